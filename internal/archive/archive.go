@@ -81,7 +81,7 @@ type queued struct {
 }
 
 // Open opens or creates the archive of a cluster in dir. It returns the newest version that it holds,
-// whose View is nil if there is none.
+// whose View is nil if there is none, or if a recovery gave that version up.
 func Open(disk vfs.FS, dir string, lineage *cert.Lineage, stretch int64) (*Archive, durable.Head, error) {
 	if err := disk.MkdirAll(dir); err != nil {
 		return nil, durable.Head{}, err
@@ -127,12 +127,15 @@ func (a *Archive) reopen(lineage *cert.Lineage) (durable.Head, error) {
 	if head, a.sinceView, err = a.replay(head, files[first:], newest); err != nil {
 		return head, err
 	}
+	a.tip = markOf(head)
+	if GivenUp(lineage, head.Header) {
+		return durable.Head{}, nil
+	}
 	if head.Certificate != nil {
 		if certified, err := lineage.VerifyCommit(head.Certificate); err != nil || certified != head.Header {
 			return head, fmt.Errorf("the trust file does not vouch for its version %d: %w", head.Header.Version(), cmp.Or(err, errDamaged))
 		}
 	}
-	a.tip = markOf(head)
 	return head, nil
 }
 

@@ -92,7 +92,7 @@ func (s story) unsearched(t *testing.T, a *Archive) (missing int) {
 	t.Helper()
 	told := make([]int, last+1)
 	for request := (&pb.HistoryRequest{Switch: "s1", Port: "2", Limit: 5, Before: last + 1}); request.Before != 0; {
-		page, err := a.History(t.Context(), s.Plan, request)
+		page, err := a.History(t.Context(), s.Plan, s.Lineage, request)
 		must(t, err)
 		for _, e := range page.Events {
 			told[e.Version]++

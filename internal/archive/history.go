@@ -23,8 +23,9 @@ const (
 )
 
 // History returns a page of the changes of the link at a port, newest first. The plan gives the
-// switches' names. When ctx ends it returns what it has found, and where to go on from.
-func (a *Archive) History(ctx context.Context, p *plan.Plan, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+// switches' names, and the lineage the versions that were given up. When ctx ends it returns what it
+// has found, and where to go on from.
+func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
 	a.queueing.Lock()
 	end := a.tip.version + 1
 	a.queueing.Unlock()
@@ -40,7 +41,12 @@ func (a *Archive) History(ctx context.Context, p *plan.Plan, req *pb.HistoryRequ
 			continue
 		}
 		err := readLog(a.disk, a.path(f), func(r logReader) error {
+			kept, err := r.lastKept(l)
+			if err != nil {
+				return err
+			}
 			for _, f := range slices.Backward(r.frames) {
+				f.Last = min(f.Last, kept)
 				if s.below < start && ctx.Err() != nil {
 					s.page.Next = s.below
 				} else if err := unlessDamaged(s.visit(r, f, limit)); err != nil {
@@ -78,7 +84,7 @@ func (s *search) skipTo(last uint64) {
 }
 
 func (s *search) visit(r logReader, f frame, limit int) error {
-	if f.First >= s.below {
+	if f.First >= s.below || f.First > f.Last {
 		return nil
 	}
 	var c content

@@ -229,13 +229,15 @@ func TestAChangeOfMembershipLeavesNoGap(t *testing.T) {
 	}
 }
 
-func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
+// loseVersions has a mirror archive versions 2 to 4, and stops it. A recovery then gives those up, and
+// the cluster goes on to version 6.
+func loseVersions(t *testing.T) (_ *standin.Cluster, _ *running, lost client.AsOf) {
 	cluster := sample(t)
 	m, kept := follow(t, cluster, true), cluster.Head
 	for range 3 {
 		cluster.PortDown("hub", "1")
 	}
-	lost := m.await(4, false)
+	lost = m.await(4, false)
 
 	next := cluster.Plan.NextRoster()
 	roster, err := next.MarshalVT()
@@ -256,6 +258,23 @@ func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
 	for range 4 {
 		cluster.AddFlows("w", 1)
 	}
+	return cluster, m, lost
+}
+
+func TestAnArchiveOpensThoughARecoveryGaveUpItsNewestVersion(t *testing.T) {
+	cluster, m, _ := loseVersions(t)
+	must.Pass(t, config.SaveTrust(filepath.Join(m.dir, config.TrustFile), cluster.Lineage))
+	m.start()
+	if asOf := m.await(6, false); asOf.Root != cluster.Head.Header.Root {
+		t.Fatalf("the mirror is at %+v", asOf)
+	}
+	if link, _, err := m.Link(t.Context(), "hub", "1", client.At(1)); err != nil || !link.Up {
+		t.Errorf("the version that was kept has %v, %v", link, err)
+	}
+}
+
+func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
+	cluster, m, lost := loseVersions(t)
 	m.start()
 	if asOf := m.await(6, false); asOf.Root != cluster.Head.Header.Root {
 		t.Fatalf("the mirror is at %+v", asOf)
@@ -272,8 +291,12 @@ func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
 	if diff, err := m.Diff(t.Context(), 1, 2, false); err == nil || !strings.Contains(err.Error(), "gave up") {
 		t.Errorf("a lost version gave %v, %v", diff, err)
 	}
-	if h, err := m.History(t.Context(), "hub", "1", 0, 10); err != nil || len(h.Events) != 1 || h.Events[0].Version != 1 {
-		t.Errorf("the history is %v, %v", h, err)
+	h, err := m.History(t.Context(), "hub", "1", 0, 10)
+	if err != nil || len(h.Events) != 1 || h.Events[0].Version != 1 {
+		t.Fatalf("the history is %v, %v", h, err)
+	}
+	if len(h.Missing) != 1 || h.Missing[0].First != 2 || h.Missing[0].Last != 6 {
+		t.Errorf("it leapt over versions 2 to 6 of the new epoch, and says that it lacks %v", h.Missing)
 	}
 }
 

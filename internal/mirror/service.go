@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/cairn-sdn/cairn/internal/archive"
-	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -65,18 +64,10 @@ func (m *Mirror) past(_ context.Context, number uint64) (*versions.Version, erro
 	} else if err != nil {
 		return nil, err
 	}
-	if m.abandoned(v.Header) {
+	if archive.GivenUp(m.ring.Lineage(), v.Header) {
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the archive's version %d is one that a recovery gave up", number))
 	}
 	return v, nil
-}
-
-// abandoned reports whether a block came after the version that its epoch was recovered from.
-func (m *Mirror) abandoned(h cert.Header) bool {
-	return slices.ContainsFunc(m.ring.Lineage().Since(h.Epoch), func(change *pb.EpochChange) bool {
-		recovery := change.GetRecovery()
-		return recovery != nil && h.Version() >= recovery.Version
-	})
 }
 
 // version returns any version that the mirror has, or the newest for 0.
@@ -227,13 +218,5 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 	defer s.searches.leave()
 	ctx, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
-	page, err := s.archive.History(ctx, p, req)
-	if err != nil {
-		return nil, err
-	}
-	page.Events = slices.DeleteFunc(page.Events, func(e *pb.LinkEvent) bool {
-		certified, _ := cert.ParseHeader(e.Proof.GetCertificate().GetHeader()) // It was checked when it came.
-		return s.abandoned(cert.Header{Epoch: certified.Epoch, Height: e.Version})
-	})
-	return page, nil
+	return s.archive.History(ctx, p, s.ring.Lineage(), req)
 }
