@@ -22,12 +22,16 @@ var labelled = openflow.Match{
 func (ports portTable) fences(planned []string) map[string]openflow.Flow {
 	stray := openflow.Flow{Priority: rule.LabelPriority - 1, Cookie: fenceCookie, Match: labelled}
 	flows := map[string]openflow.Flow{stray.Key(): stray}
+	others := slices.Collect(maps.Keys(ports.nameless))
 	for n, p := range ports.numbered {
 		if _, isLink := slices.BinarySearch(planned, p.Name); !isLink {
-			match := append(openflow.Match{openflow.Exactly(openflow.InPort, n)}, labelled...)
-			f := openflow.Flow{Priority: trap.Priority - 1, Cookie: fenceCookie, Match: match}
-			flows[f.Key()] = f
+			others = append(others, n)
 		}
+	}
+	for _, n := range others {
+		match := append(openflow.Match{openflow.Exactly(openflow.InPort, n)}, labelled...)
+		f := openflow.Flow{Priority: trap.Priority - 1, Cookie: fenceCookie, Match: match}
+		flows[f.Key()] = f
 	}
 	return flows
 }

@@ -3,12 +3,17 @@ package ovs
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+// retryAfter is how soon the trap or the fences are written again if the bridge refuses them, as it
+// does while its table is full.
+const retryAfter = time.Second
 
 // writeFlows applies one bundle at a time, until the connection ends. It waits until the monitor has
 // told of each, so the next is planned against all that came before.
@@ -19,38 +24,50 @@ func (s *session) writeFlows(installs bool) {
 			return
 		case <-s.wake:
 		}
-		changes, err := s.nextBundle(installs)
+		changes, owed, err := s.nextBundle(installs)
 		if len(changes) > 0 {
 			err = cmp.Or(s.control.Apply(changes), s.conn.Sync())
 		}
-		if err != nil {
-			s.log.Error("rules were not installed", "error", err)
+		if err == nil {
+			continue
+		}
+		s.log.Error("rules were not installed", "error", err)
+		if owed != nil {
+			time.AfterFunc(retryAfter, func() {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				*owed = true
+				s.signal()
+			})
 		}
 	}
 }
 
-func (s *session) nextBundle(installs bool) ([]openflow.Change, error) {
+// nextBundle takes the most urgent work. Each kind has a bundle of its own, so that one which is
+// refused holds up no other. For work that nobody else would ask for again, owed is the flag that does.
+func (s *session) nextBundle(installs bool) (changes []openflow.Change, owed *bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var repairs []openflow.Change
-	if s.untrapped {
-		repairs = append(repairs, openflow.Change{Flow: trap})
+	switch {
+	case len(s.vacated) > 0:
+		if installs {
+			changes = s.orphans()
+		}
+		s.vacated = nil
+	case s.untrapped:
+		s.untrapped, changes, owed = false, []openflow.Change{{Flow: trap}}, &s.untrapped
+	case s.planned == nil: // A rule without its fences would take a host's own label.
+		return nil, nil, nil
+	case s.unfenced:
+		s.unfenced, changes, owed = false, s.mendFences(), &s.unfenced
+	case len(s.decisions) > 0:
+		changes, err = s.bundle(s.decisions[0])
+		s.decisions = slices.Delete(s.decisions, 0, 1)
+	default:
+		return nil, nil, nil
 	}
-	if installs && len(s.vacated) > 0 {
-		repairs = append(repairs, s.orphans()...)
-	}
-	if s.unfenced && s.planned != nil {
-		repairs = append(repairs, s.mendFences()...)
-	}
-	if s.untrapped, s.unfenced, s.vacated = false, false, nil; len(s.decisions) > 0 {
-		s.signal()
-	}
-	if len(repairs) > 0 || len(s.decisions) == 0 {
-		return repairs, nil
-	}
-	d := s.decisions[0]
-	s.decisions = slices.Delete(s.decisions, 0, 1)
-	return s.bundle(d)
+	s.signal()
+	return changes, owed, err
 }
 
 // orphans makes the rules that output to a vacated number drop, before another port takes the number.

@@ -7,10 +7,12 @@ import "github.com/cairn-sdn/cairn/internal/openflow"
 type portTable struct {
 	numbered map[openflow.PortNumber]openflow.Port
 	named    map[string]openflow.Port
+	// nameless holds the ports whose names the view cannot take. They are never links.
+	nameless map[openflow.PortNumber]bool
 }
 
 func newPortTable() portTable {
-	return portTable{map[openflow.PortNumber]openflow.Port{}, map[string]openflow.Port{}}
+	return portTable{map[openflow.PortNumber]openflow.Port{}, map[string]openflow.Port{}, map[openflow.PortNumber]bool{}}
 }
 
 func (ports portTable) put(p openflow.Port) { ports.numbered[p.Number], ports.named[p.Name] = p, p }

@@ -41,7 +41,7 @@ type session struct {
 	sink  sink
 	ports portTable
 	flows map[string]openflow.Flow
-	// planned is nil until the agent knows the plan. Till then the fences stay as they are.
+	// planned is nil until the agent knows the plan. Till then the fences stay as they are, and decisions wait.
 	planned []string
 	// What is yet to be written to the bridge: decisions, rules to take off port numbers that have
 	// lost their ports, the trap and the fences.
@@ -112,9 +112,10 @@ func (s *session) portChanged(e openflow.PortChange) {
 		s.tell(old, false)
 		s.vacated = append(s.vacated, old.Number)
 	}
-	if !e.Remove {
+	if delete(s.ports.nameless, e.Number); !e.Remove {
 		if err := s.checkName(e.Port); err != nil {
 			s.log.Warn("leaving a port out", "number", e.Number, "name", e.Name, "error", err)
+			s.ports.nameless[e.Number] = true
 		} else {
 			s.ports.put(e.Port)
 			s.tell(e.Port, e.Live)

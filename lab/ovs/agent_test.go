@@ -83,6 +83,35 @@ func TestHostCannotBringItsOwnLabel(t *testing.T) {
 	}
 }
 
+func TestEveryPortWithoutALinkIsFenced(t *testing.T) {
+	ctx := t.Context()
+	bed, err := testbed.New(ctx, small(t))
+	must(t, err)
+	defer func() { must(t, bed.Close()) }()
+	b := bed.Bridges["b"]
+	awaitFlows(t, b, "in_port=host", has("actions=drop"))
+	add := func(name string, number int) {
+		must(t, b.Configure(ctx, "add-port br0 %s -- set Interface %[1]s type=patch options:peer=none ofport_request=%d", name, number))
+	}
+	t.Run("its name is cut to another's", func(t *testing.T) {
+		add("customer-tunnel-1", 50)
+		add("customer-tunnel-2", 51)
+		awaitFlows(t, b, "in_port=50", has("actions=drop"))
+		awaitFlows(t, b, "in_port=51", has("actions=drop"))
+	})
+	t.Run("the table was full when it came", func(t *testing.T) {
+		must(t, b.Configure(ctx, "-- --id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t"))
+		add("late", 52)
+		// Only its log shows that the bridge has refused the fence.
+		must(t, testbed.Until(ctx, func() error {
+			_, err := b.Output(ctx, "grep -rq OFPFMFC_TABLE_FULL %s", bed.Logs)
+			return err
+		}))
+		must(t, b.Configure(ctx, "clear Bridge br0 flow_tables"))
+		awaitFlows(t, b, "in_port=52", has("actions=drop"))
+	})
+}
+
 func TestAuditAndCensusBothSeeAnOperatorsLoop(t *testing.T) {
 	s, err := newScene(t.Context(), small(t), [][2]string{{"a", "b"}})
 	must(t, err)
