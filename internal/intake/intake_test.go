@@ -168,7 +168,7 @@ func TestBusyLeaderIsAskedLessButStillTimed(t *testing.T) {
 		if _, err := f.Examine(f.now, 1, block, cert.EntryIDs(block), false); err != nil {
 			t.Fatal(err)
 		}
-		if n := len(f.Review(f.now, patience, deadline).Escalate); n == 0 || n == 200 || (n < 16) != c.busy {
+		if n := len(f.Review(f.now, patience, deadline).Escalate); n == 0 || n == 200 || c.busy && n >= 16 || !c.busy && n < 100 {
 			t.Errorf("%s: escalated %d", name, n)
 		}
 		if late := len(f.Review(f.now+deadline+ms, patience, deadline).Late) > 0; late == c.busy {

@@ -158,9 +158,11 @@ func (c *chaos) disaster() bool {
 		// The others are gone for good, and never start again.
 		n.Forgetful = !slices.Contains(survivors, n)
 	}
+	// Under the founding roster these survivors hold all that is needed, so a refusal is a fault.
+	mayRefuse := c.reshuffled
 	c.reshuffled = true
 	err := c.Operators.Recover(survivors)
-	if errors.Is(err, rescue.ErrLoss) {
+	if mayRefuse && errors.Is(err, rescue.ErrLoss) {
 		c.tally.Faults["recovery refused"]++
 		return false
 	}
