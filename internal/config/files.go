@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -13,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/plan"
+	"github.com/cairn-sdn/cairn/internal/vfs"
 )
 
 // Limits on the size of a file, in bytes.
@@ -57,8 +59,19 @@ func CreateFile(path string, content []byte, perm os.FileMode) error {
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return nil
+	return syncName(path)
 }
+
+// ReplaceFile durably writes a public file, all at once, even if other processes write it too.
+func ReplaceFile(path string, content []byte) error {
+	if err := renameio.WriteFile(path, content, 0o644); err != nil {
+		return err
+	}
+	return syncName(path)
+}
+
+// syncName makes a file's name durable, which a sync of the file does not.
+func syncName(path string) error { return vfs.OS{}.SyncDir(filepath.Dir(path)) }
 
 // ReadKey reads a private key of the role R.
 func ReadKey[R keys.Role](path string) (keys.Private[R], error) {
@@ -95,10 +108,8 @@ func ReadTrustOr(path, client string) (*cert.Lineage, error) {
 	return c.Lineage, nil
 }
 
-// SaveTrust replaces a trust file, all at once. Several processes may share one.
-func SaveTrust(path string, lineage *cert.Lineage) error {
-	return renameio.WriteFile(path, lineage.Bytes(), 0o644)
-}
+// SaveTrust durably replaces a trust file. Several processes may share one.
+func SaveTrust(path string, lineage *cert.Lineage) error { return ReplaceFile(path, lineage.Bytes()) }
 
 // ReadGenesis reads a signed founding plan, and checks that the lineage starts from it.
 func ReadGenesis(path string, lineage *cert.Lineage) (*plan.Plan, error) {

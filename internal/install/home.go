@@ -24,7 +24,7 @@ func Genesis(path string, trusted *cert.Lineage) store.Genesis {
 	}
 }
 
-// CheckUser refuses to let root write in another user's folder, since a controller that runs as
+// CheckUser refuses to let root write in another user's folder, since a service that runs as
 // that user could not open the new files.
 func CheckUser(dir string) error {
 	if info, err := os.Stat(dir); err == nil && os.Geteuid() == 0 {

@@ -53,7 +53,7 @@ func newKey[R keys.Role](dir, name string, others ...file) error {
 // NewController makes a controller's key, first incarnation, configuration and card in dir. Once the
 // plan lists it, Join completes the folder.
 func NewController(dir string, c found.Controller) (found.Member, error) {
-	if err := cmp.Or(CheckUser(dir), plan.CheckAddress(c.PeerAddress), plan.CheckAddress(c.SwitchAddress), plan.CheckAddress(c.APIAddress)); err != nil {
+	if err := cmp.Or(plan.CheckAddress(c.PeerAddress), plan.CheckAddress(c.SwitchAddress), plan.CheckAddress(c.APIAddress)); err != nil {
 		return found.Member{}, err
 	}
 	if err := netfile.CheckLabel(c.Site); err != nil {
@@ -81,7 +81,7 @@ func createHome(dir, name string, key, publicKey []byte, others ...file) error {
 	for _, f := range others {
 		names = append(names, f.name)
 	}
-	w := writer{claim(dir, names...)}
+	w := writer{cmp.Or(CheckUser(dir), claim(dir, names...))}
 	w.create(filepath.Join(dir, config.KeyFile), key, secret)
 	for _, f := range others {
 		w.create(filepath.Join(dir, f.name), f.content, public)

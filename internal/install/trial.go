@@ -129,7 +129,6 @@ func (w *writer) do(step func() error) {
 func (w *writer) create(path string, content []byte, perm os.FileMode) {
 	w.do(func() error { return vfs.OS{}.MkdirAll(filepath.Dir(path)) })
 	w.do(func() error { return config.CreateFile(path, content, perm) })
-	w.do(func() error { return vfs.OS{}.SyncDir(filepath.Dir(path)) })
 }
 
 func (w *writer) founding(dir string, genesis []byte, lineage *cert.Lineage) {

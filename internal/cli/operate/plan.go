@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -141,7 +140,7 @@ func signCommand() *cobra.Command {
 		if err := d.Sign(key); err != nil {
 			return err
 		}
-		if err := renameio.WriteFile(args[0], d.Bytes(), 0o644); err != nil {
+		if err := config.ReplaceFile(args[0], d.Bytes()); err != nil {
 			return err
 		}
 		return showReview(show, d, time.Now())

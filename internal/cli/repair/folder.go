@@ -110,10 +110,16 @@ func backupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			s := summarize(backup)
+			if s.Lost != "" && s.Version == 0 {
+				return fmt.Errorf("%s holds no version to back up: %s", c.DataDir, s.Lost)
+			}
 			if err := backup.Save(disk, args[1]); err != nil {
 				return err
 			}
-			summarize(backup).print(cmd.OutOrStdout())
+			if s.print(cmd.OutOrStdout()); s.Lost != "" {
+				return fmt.Errorf("%s is written, but %s has lost its memory and may be far behind; back up another controller", args[1], c.Name)
+			}
 			return nil
 		},
 	}

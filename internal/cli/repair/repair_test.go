@@ -63,7 +63,12 @@ func TestBackUpAndRestore(t *testing.T) {
 	expect(t, "inspect plan", "!not a snapshot")
 	expect(t, "restore saved c2", "!already holds")
 	must.Pass(t, os.RemoveAll("c2/data"))
+	must.Pass(t, os.Mkdir("c2/data", 0o700))
+	expect(t, "backup c2 empty", "!holds no version")
+	expect(t, "inspect empty", "!no such file")
 	expect(t, "restore saved c2", "Restored version 1")
+	expect(t, "backup c2 doubtful", "!may be far behind")
+	expect(t, "inspect doubtful", "!lost its memory")
 	expect(t, "inspect c2", "!lost its memory")
 	expect(t, "inspect c3", "memory   whole")
 }
