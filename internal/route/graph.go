@@ -14,11 +14,16 @@
 // cost floors, which hold whatever fails, so they are computed once per plan:
 // first from landmarks, which is quick, and then as hub labels, which are exact.
 // Bounds decide how long a search takes, never what it finds.
+//
+// A search looks up a link's cost only when it is about to take the link. So a
+// route rests on a few dozen costs, and is reused at any version that keeps them.
 package route
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -54,14 +59,18 @@ type Topology struct {
 // arc is one direction of a link.
 type arc struct{ to, link, floor uint32 }
 
+// bundle is the arcs from one switch to one neighbour, and the lowest of their floors.
+type bundle struct{ to, floor, firstArc uint32 }
+
 type regionPair struct{ from, to uint32 }
 
 // Graph is a Topology laid out for searching. It is safe for concurrent use.
 type Graph struct {
 	switches []Switch
 	links    []Link
-	first    []uint32 // switch v's arcs are arcs[first[v]:first[v+1]]
-	arcs     []arc
+	first    []uint32 // switch v's bundles are bundles[first[v]:first[v+1]]
+	bundles  []bundle // with one more, whose firstArc ends the last
+	arcs     []arc    // within a bundle, by floor and then by link
 	policies map[regionPair]Role
 	withRole map[Role][]uint32
 
@@ -70,6 +79,9 @@ type Graph struct {
 	preparing atomic.Bool
 	hubs      atomic.Pointer[hubs]
 	searches  sync.Pool
+	memos     memos
+	// wasSplit says that the last labelling of islands found more than one that is not small.
+	wasSplit atomic.Bool
 }
 
 // New lays out t, which must not change afterwards. It is quick, and
@@ -81,6 +93,7 @@ func New(t Topology) (*Graph, error) {
 		policies: make(map[regionPair]Role, len(t.Policies)),
 		via:      map[Role]func() *bounds{},
 		withRole: map[Role][]uint32{},
+		memos:    newMemos(len(t.Switches)),
 	}
 	if err := g.layOutArcs(); err != nil {
 		return nil, err
@@ -123,7 +136,26 @@ func (g *Graph) layOutArcs() error {
 		add(l.A, arc{l.B, uint32(id), l.Floor})
 		add(l.B, arc{l.A, uint32(id), l.Floor})
 	}
+	g.bundleArcs()
 	return nil
+}
+
+// bundleArcs turns first from an index of arcs into one of bundles.
+func (g *Graph) bundleArcs() {
+	from := uint32(0)
+	for v := range g.switches {
+		arcs := g.arcs[from:g.first[v+1]]
+		slices.SortFunc(arcs, func(a, b arc) int {
+			return cmp.Or(cmp.Compare(a.to, b.to), cmp.Compare(a.floor, b.floor), cmp.Compare(a.link, b.link))
+		})
+		for i, a := range arcs {
+			if i == 0 || a.to != arcs[i-1].to {
+				g.bundles = append(g.bundles, bundle{a.to, a.floor, from + uint32(i)})
+			}
+		}
+		from, g.first[v+1] = g.first[v+1], uint32(len(g.bundles))
+	}
+	g.bundles = append(g.bundles, bundle{firstArc: from})
 }
 
 // Prepare computes the lower bounds, which takes about a second for 12,000
@@ -149,7 +181,14 @@ func (g *Graph) Policy(src, dst uint32) (via Role, ok bool) {
 	return via, ok
 }
 
-func (g *Graph) arcsOf(v uint32) []arc { return g.arcs[g.first[v]:g.first[v+1]] }
+func (g *Graph) bundlesOf(v uint32) []bundle { return g.bundles[g.first[v]:g.first[v+1]] }
+
+func (g *Graph) arcsOf(v uint32) []arc { return g.arcsIn(g.first[v], g.first[v+1]) }
+
+// arcsIn returns the arcs of a range of bundles.
+func (g *Graph) arcsIn(from, to uint32) []arc {
+	return g.arcs[g.bundles[from].firstArc:g.bundles[to].firstArc]
+}
 
 // across returns the other end of a link.
 func (g *Graph) across(link, from uint32) uint32 {

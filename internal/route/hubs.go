@@ -53,7 +53,7 @@ func (g *Graph) findHubs(ctx context.Context) hubs {
 	total := 0
 	for rank, root := range g.byTransit() {
 		fromRoot.lower(lists[root], 0)
-		open.push(entry{0, root})
+		open.push(entry{key: 0, node: root})
 		dist[root], seen = 0, append(seen[:0], root)
 		for len(open) > 0 {
 			next := open.pop()
@@ -62,10 +62,10 @@ func (g *Graph) findHubs(ctx context.Context) hubs {
 			}
 			lists[next.node] = append(lists[next.node], hub{uint32(rank), uint32(next.key)})
 			total++
-			for _, a := range g.arcsOf(next.node) {
+			for _, a := range g.bundlesOf(next.node) {
 				if d := next.key + uint64(a.floor); d < dist[a.to] {
 					dist[a.to], seen = d, append(seen, a.to)
-					open.push(entry{d, a.to})
+					open.push(entry{key: d, node: a.to})
 				}
 			}
 		}
@@ -99,14 +99,14 @@ func (g *Graph) byTransit() []uint32 {
 		for _, v := range order {
 			// The cap keeps the switches next to a sample's start from looking central.
 			transit[v] += min(behind[v], 1+n/20)
-			arcs := g.arcsOf(v)
-			if up := slices.IndexFunc(arcs, func(a arc) bool { return int64(dist[a.to])+int64(a.floor) == int64(dist[v]) }); up >= 0 {
-				behind[arcs[up].to] += behind[v] + 1
+			bundles := g.bundlesOf(v)
+			if up := slices.IndexFunc(bundles, func(a bundle) bool { return int64(dist[a.to])+int64(a.floor) == int64(dist[v]) }); up >= 0 {
+				behind[bundles[up].to] += behind[v] + 1
 			}
 		}
 	}
 	slices.SortFunc(order, func(a, b uint32) int {
-		return cmp.Or(transit[b]-transit[a], len(g.arcsOf(b))-len(g.arcsOf(a)), cmp.Compare(a, b))
+		return cmp.Or(transit[b]-transit[a], len(g.bundlesOf(b))-len(g.bundlesOf(a)), cmp.Compare(a, b))
 	})
 	return order
 }
@@ -116,6 +116,7 @@ type hubEstimate struct {
 	hubs          hubs
 	before, after hubDistances // the waypoint
 	source        uint32
+	waypoints     []uint32
 }
 
 // Aiming reads every waypoint's list. With more than this many, landmarks are faster.
@@ -130,9 +131,11 @@ func newHubEstimate(h hubs) *hubEstimate {
 func (e *hubEstimate) aim(source uint32, waypoints []uint32) {
 	e.before.forget(e.hubs[e.source])
 	if len(waypoints) > 0 {
-		for i := range e.after {
-			e.after[i] = far
+		// The same waypoints have the same hubs, so they will mostly be in the cache.
+		for _, w := range e.waypoints {
+			e.after.forget(e.hubs[w])
 		}
+		e.waypoints = waypoints
 	}
 	e.source = source
 	e.before.lower(e.hubs[source], 0)

@@ -54,7 +54,7 @@ func (g *Graph) plainBounds() *bounds {
 	}
 	var busiest uint32
 	for v := range uint32(len(g.switches)) {
-		if len(g.arcsOf(v)) > len(g.arcsOf(busiest)) {
+		if len(g.bundlesOf(v)) > len(g.bundlesOf(busiest)) {
 			busiest = v
 		}
 	}
@@ -118,7 +118,7 @@ func (g *Graph) spread(dist []int32) []int32 {
 	var open queue
 	for v, d := range dist {
 		if d < far {
-			open.push(entry{uint64(d), uint32(v)})
+			open.push(entry{key: uint64(d), node: uint32(v)})
 		}
 	}
 	for len(open) > 0 {
@@ -126,10 +126,10 @@ func (g *Graph) spread(dist []int32) []int32 {
 		if next.key != uint64(dist[next.node]) {
 			continue
 		}
-		for _, a := range g.arcsOf(next.node) {
+		for _, a := range g.bundlesOf(next.node) {
 			if d := next.key + uint64(a.floor); d < uint64(dist[a.to]) {
 				dist[a.to] = int32(d)
-				open.push(entry{d, a.to})
+				open.push(entry{key: d, node: a.to})
 			}
 		}
 	}

@@ -3,6 +3,8 @@ package route
 type entry struct {
 	key  uint64
 	node uint32
+	// by is, in a route search, the bundle by which node may be reached, or settle.
+	by uint32
 }
 
 // queue is a four-way min-heap. container/heap would allocate for every entry.

@@ -180,6 +180,47 @@ func TestRoutesMatchDijkstra(t *testing.T) {
 	}
 }
 
+// The same few questions are asked of versions that differ in a link or two, in any order.
+func TestRememberedRoutesMatchDijkstra(t *testing.T) {
+	recalled, outdated := 0, 0
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		switches := 2 + rng.Uint32N(24)
+		topology, table := randomNetwork(rng, int(switches))
+		g, err := New(topology)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if seed%3 > 0 {
+			g.Prepare(t.Context())
+		}
+		tables := []costs.Table{table}
+		for range 30 * min(1, len(topology.Links)) {
+			editor := tables[rng.IntN(len(tables))].Edit()
+			for range 1 + rng.IntN(3) {
+				link := rng.Uint32N(uint32(len(topology.Links)))
+				floor := topology.Links[link].Floor
+				editor.Set(link, []uint32{costs.Unusable, floor, floor, floor + 1, floor + rng.Uint32N(floor+1)}[rng.IntN(5)])
+			}
+			table = editor.Table()
+			tables = append(tables, table)
+			o := oracle{topology, table, map[uint32][]uint64{}}
+			for src := range min(switches, 4) {
+				q := question{src: src, dst: switches - 1 - src}
+				if _, ok := g.memos.recall(q, table); ok {
+					recalled++
+				} else if p, _ := g.memos.placeOf(q); p.memo.Load() != nil {
+					outdated++
+				}
+				o.check(t, g.At(table), q.src, q.dst)
+			}
+		}
+	}
+	if recalled < 1000 || outdated < 1000 {
+		t.Errorf("only %d routes were recalled, and %d outdated", recalled, outdated)
+	}
+}
+
 func TestCostsBeyond32Bits(t *testing.T) {
 	const switches, cost = 600, 1<<24 - 1
 	topology := Topology{Switches: make([]Switch, switches), Policies: []Policy{{0, 0, firewall}}}

@@ -55,6 +55,9 @@ func (r *Router) Segment(from, target uint32) (Route, bool) {
 }
 
 func (r *Router) find(q question) (Route, bool) {
+	if found, ok := r.graph.memos.recall(q, r.costs); ok {
+		return found, true
+	}
 	if known := r.islands.Load(); known != nil && known.separate(q) {
 		return Route{}, false
 	}
@@ -63,5 +66,7 @@ func (r *Router) find(q question) (Route, bool) {
 	if !s.run(r, q) {
 		return Route{}, false
 	}
-	return s.trace(r.graph, q), true
+	found := s.trace(r.graph, q)
+	r.graph.memos.note(q, found, s.obstacles, r.costs)
+	return found, true
 }

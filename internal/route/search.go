@@ -25,7 +25,7 @@ func (q question) targetNode(g *Graph) uint32 {
 
 // label is what a search knows of a node.
 type label struct {
-	dist  uint64 // cost of the best path found from here to the target
+	dist  uint64 // cost of the best path found from here to the target, or unreached
 	link  uint32 // the lowest link that starts such a path
 	bound uint32 // lower bound of the cost from the source to here
 	round uint32 // the label is valid only in this round
@@ -37,6 +37,8 @@ type search struct {
 	round    uint32
 	open     queue
 	estimate estimate
+	// obstacles are the links that were dearer than their floor, where that mattered.
+	obstacles []priced
 
 	byLandmarks landmarkEstimate
 	byHubs      *hubEstimate
@@ -46,8 +48,11 @@ type search struct {
 // Along a link it changes by no more than the link's floor.
 type estimate interface{ to(node uint32) uint32 }
 
-// A search that has expanded this many nodes may be looking for a source that is cut off.
-const suspectAfter = 64
+const (
+	unreached = math.MaxUint64
+	// settle marks an entry whose node has been reached, and is yet to be expanded.
+	settle = math.MaxUint32
+)
 
 // run labels every node that lies on a cheapest path, and reports whether there is a path.
 func (s *search) run(r *Router, q question) bool {
@@ -55,33 +60,36 @@ func (s *search) run(r *Router, q question) bool {
 	s.start(g, q)
 	s.reach(q.targetNode(g), 0, 0)
 	n := uint32(len(g.switches))
-	cheapest := uint64(math.MaxUint64)
+	cheapest := uint64(unreached)
 	// Nodes that tie with the cheapest path are expanded too: one may offer a lower link.
 	for expanded := uint32(0); len(s.open) > 0 && s.open[0].key <= cheapest; {
 		next := s.open.pop()
 		l := s.labels[next.node]
-		if next.key != l.dist+uint64(l.bound) {
+		dist := next.key - uint64(l.bound)
+		switch {
+		case dist > l.dist:
+			continue
+		case next.by != settle:
+			s.cross(r, next, dist-uint64(g.bundles[next.by].floor))
+			continue
+		case next.node == q.src:
+			cheapest = dist
 			continue
 		}
-		if next.node == q.src {
-			cheapest = l.dist
-			continue
-		}
-		expanded++
-		if expanded == suspectAfter && r.marooned(q) || expanded == suspectAfter+n/32 && r.allIslands().separate(q) {
+		if expanded++; expanded >= suspectAfter && r.hopeless(q, expanded) {
 			return false
 		}
 		v, base := next.node, uint32(0)
 		if v >= n {
 			v, base = v-n, n
 			if g.switches[v].Role == q.via {
-				s.reach(v, l.dist, 0)
+				s.reach(v, dist, 0)
 			}
 		}
-		s.warm(g.arcsOf(v), r.costs, base)
-		s.expand(g.arcsOf(v), r.costs, base, l.dist)
+		s.warm(g.bundlesOf(v), base)
+		s.expand(g, v, base, dist)
 	}
-	return cheapest != math.MaxUint64
+	return cheapest != unreached
 }
 
 func (s *search) start(g *Graph, q question) {
@@ -89,7 +97,7 @@ func (s *search) start(g *Graph, q question) {
 		clear(s.labels)
 		s.round = 1
 	}
-	s.open, s.estimate = s.open[:0], s.aim(g, q)
+	s.open, s.obstacles, s.estimate = s.open[:0], s.obstacles[:0], s.aim(g, q)
 }
 
 // aim returns the best estimate that the graph has so far.
@@ -112,17 +120,17 @@ func (s *search) aim(g *Graph, q question) estimate {
 
 // warm reads what expand is about to need. Expand would wait for each cache miss in turn, as its
 // branches depend on them; here they overlap.
-func (s *search) warm(arcs []arc, table costs.Table, base uint32) {
+func (s *search) warm(bundles []bundle, base uint32) {
 	if s.byHubs == nil {
 		return
 	}
 	const hubsPerLine = 8
 	var sum uint32
-	for _, a := range arcs {
-		sum += s.labels[base+a.to].round + table.At(a.link) + uint32(len(s.byHubs.hubs[a.to]))
+	for _, b := range bundles {
+		sum += s.labels[base+b.to].round + uint32(len(s.byHubs.hubs[b.to]))
 	}
-	for _, a := range arcs {
-		if list := s.byHubs.hubs[a.to]; s.labels[base+a.to].round != s.round {
+	for _, b := range bundles {
+		if list := s.byHubs.hubs[b.to]; s.labels[base+b.to].round != s.round {
 			for i := 0; i < len(list); i += hubsPerLine {
 				sum += list[i].rank
 			}
@@ -131,32 +139,53 @@ func (s *search) warm(arcs []arc, table costs.Table, base uint32) {
 	runtime.KeepAlive(sum)
 }
 
-// expand offers each neighbour the path through a node at cost dist from the target.
-func (s *search) expand(arcs []arc, table costs.Table, base uint32, dist uint64) {
-	for _, a := range arcs {
-		if l := &s.labels[base+a.to]; l.round == s.round && l.dist < dist+uint64(a.floor) {
-			continue
-		}
-		if cost := table.At(a.link); cost != costs.Unusable {
-			s.reach(base+a.to, dist+uint64(cost), a.link)
+// expand queues the bundles of a node at cost dist from the target, each at its floor.
+func (s *search) expand(g *Graph, v, base uint32, dist uint64) {
+	for i, b := range g.bundlesOf(v) {
+		if l, least := s.label(base+b.to), dist+uint64(b.floor); least <= l.dist {
+			s.open.push(entry{least + uint64(l.bound), base + b.to, g.first[v] + uint32(i)})
 		}
 	}
 }
 
-func (s *search) reach(node uint32, dist uint64, link uint32) {
-	l := &s.labels[node]
-	switch {
-	case l.round != s.round:
-		*l = label{dist: dist, link: link, bound: s.estimate.to(node), round: s.round}
-	case dist < l.dist:
-		l.dist, l.link = dist, link
-	case dist == l.dist:
-		l.link = min(l.link, link)
-		return
-	default:
-		return
+// cross takes the best usable link of a queued bundle, whose near end is at cost dist from the target.
+func (s *search) cross(r *Router, e entry, dist uint64) {
+	best := priced{cost: costs.Unusable}
+	beats := func(link, cost uint32) bool {
+		return best.cost == costs.Unusable || cost < best.cost || cost == best.cost && link < best.link
 	}
-	s.open.push(entry{dist + uint64(l.bound), node})
+	for _, a := range r.graph.arcsIn(e.by, e.by+1) {
+		if !beats(a.link, a.floor) {
+			break
+		}
+		p := priced{a.link, r.costs.At(a.link)}
+		if p.cost != a.floor {
+			s.obstacles = append(s.obstacles, p)
+		}
+		if p.cost != costs.Unusable && beats(p.link, p.cost) {
+			best = p
+		}
+	}
+	if best.cost != costs.Unusable {
+		s.reach(e.node, dist+uint64(best.cost), best.link)
+	}
+}
+
+func (s *search) label(node uint32) *label {
+	l := &s.labels[node]
+	if l.round != s.round {
+		*l = label{dist: unreached, bound: s.estimate.to(node), round: s.round}
+	}
+	return l
+}
+
+func (s *search) reach(node uint32, dist uint64, link uint32) {
+	if l := s.label(node); dist < l.dist {
+		l.dist, l.link = dist, link
+		s.open.push(entry{dist + uint64(l.bound), node, settle})
+	} else if dist == l.dist {
+		l.link = min(l.link, link)
+	}
 }
 
 // trace follows the labels of a finished search from the source.
