@@ -1,8 +1,8 @@
 // Package api serves the view to readers, over Connect, gRPC and gRPC-Web.
 //
-// Reads work on immutable versions and take turns on at most half of the
-// processor's cores, in rotation among the readers' identities. So no read
-// load holds up a commit, and no reader starves another.
+// Reads work on immutable versions and take turns, in rotation among the readers'
+// identities, so no reader starves another. On a controller small requests get a
+// quarter of the cores and bulk work another, and both give way to a backlog of commits.
 package api
 
 import (
@@ -79,7 +79,11 @@ func New(config Config) http.Handler {
 		config.Routers = new(routers.Cache)
 	}
 	go config.Routers.Graph(config.Ring.Plan())
-	s := &service{Config: config, turns: newScheduler(max(1, runtime.GOMAXPROCS(0)/2))}
+	slots := runtime.GOMAXPROCS(0) / 2
+	if config.Pressed != nil {
+		slots /= 2
+	}
+	s := &service{Config: config, turns: newScheduler(max(1, slots))}
 	s.turns.pressed = config.Pressed
 	// Compression would cost more than the reads do, and let a small request swell.
 	_, handler := pbconnect.NewViewServiceHandler(s, connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxChangeRequest))
@@ -181,7 +185,7 @@ func (s *service) SubmitChange(ctx context.Context, req *pb.SubmitChangeRequest)
 		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("this server takes no plan changes; send them to the controllers"))
 	}
 	var invalid error
-	if err := readerOf(ctx).run(ctx, func() { invalid = s.Ring.Plan().VerifyChange(req.Change) }); err != nil {
+	if err := readerOf(ctx).run(ctx, s.turns.quick, func() { invalid = s.Ring.Plan().VerifyChange(req.Change) }); err != nil {
 		return nil, err
 	}
 	if invalid != nil {

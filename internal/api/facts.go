@@ -31,7 +31,7 @@ func plain[T any, R proto.Message](ctx context.Context, s *service, version uint
 		return none, err
 	}
 	var result lookup.Result[T]
-	if err := readerOf(ctx).run(ctx, func() { result = fact.Read(v.View.Tree(), query(v.Header.Time)) }); err != nil {
+	if err := readerOf(ctx).run(ctx, s.turns.quick, func() { result = fact.Read(v.View.Tree(), query(v.Header.Time)) }); err != nil {
 		return none, err
 	}
 	if result.Err != nil {
@@ -78,7 +78,11 @@ func (s *service) Prove(ctx context.Context, req *pb.ProveRequest) (*pb.ProveRes
 		return nil, err
 	}
 	response := &pb.ProveResponse{Version: v.Proof}
-	if err := readerOf(ctx).run(ctx, func() { response.Proof = prove(v.View.Tree(), v.Header.Time) }); err != nil {
+	lane := s.turns.quick
+	if len(req.GetScan().GetRanges()) > 1 {
+		lane = s.turns.bulk
+	}
+	if err := readerOf(ctx).run(ctx, lane, func() { response.Proof = prove(v.View.Tree(), v.Header.Time) }); err != nil {
 		return nil, err
 	}
 	return response, readerOf(ctx).charge(ctx, len(response.Proof)/proofBytesPerRequest)

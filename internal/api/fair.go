@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,21 +17,27 @@ const (
 	maxOpen = 256
 	// Beyond this many requests a second, a reader's requests wait.
 	requestRate, requestBurst = 4000, 400
-	// While commits are pressed, a turn ends with a rest of this many times its work.
-	restPerWork, longestRest = 3, 10 * time.Millisecond
+	// While commits are pressed, each request counts as this many.
+	pressedCharge = 8
+	// Pressure is taken to last this long after it was seen, as receipts go out once the backlog has gone.
+	pressedFor = 30 * time.Millisecond
+
+	// While commits are pressed, a lane works for only a share of the time, once it has used its burst.
+	quickShare, quickBurst = 0.2, 20 * time.Millisecond
+	bulkShare, bulkBurst   = 0.04, 2 * time.Millisecond
 )
 
 var errBusy = errors.New("this reader has too many requests in progress")
 
-// scheduler runs at most a fixed number of reads at once, and gives the
-// readers that wait one turn each, in rotation.
+// scheduler shares the cores that reads may use among the readers. Small requests have a lane of
+// their own, so that bulk work can all but stop while commits need the cores.
 type scheduler struct {
-	pressed func() bool
+	quick, bulk *lane
+	pressed     func() bool
+	pressedAt   atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
-	free    int
 	readers map[string]*reader
-	waiting []*reader
 }
 
 // reader is one identity's share of a scheduler.
@@ -40,11 +46,20 @@ type reader struct {
 	identity string
 	pace     *rate.Limiter
 	open     int
-	turns    []chan struct{}
 }
 
+// newScheduler returns a scheduler with so many slots in each lane.
 func newScheduler(slots int) *scheduler {
-	return &scheduler{free: slots, readers: map[string]*reader{}}
+	return &scheduler{quick: newLane(slots, quickShare, quickBurst), bulk: newLane(slots, bulkShare, bulkBurst), readers: map[string]*reader{}}
+}
+
+func (s *scheduler) givingWay() bool {
+	if s.pressed != nil && s.pressed() {
+		s.pressedAt.Store(new(time.Now()))
+		return true
+	}
+	last := s.pressedAt.Load()
+	return last != nil && time.Since(*last) < pressedFor
 }
 
 // admit opens a request. The caller must call leave when it is over.
@@ -60,7 +75,11 @@ func (s *scheduler) admit(ctx context.Context, identity string, weight int) (*re
 	if s.mu.Unlock(); err != nil {
 		return nil, err
 	}
-	if err := r.charge(ctx, 1); err != nil {
+	charge := 1
+	if s.givingWay() {
+		charge = pressedCharge
+	}
+	if err := r.charge(ctx, charge); err != nil {
 		r.leave(weight)
 		return nil, err
 	}
@@ -97,54 +116,15 @@ func (r *reader) leave(weight int) {
 	r.open -= weight
 }
 
-// acquire waits for a turn. Unless it fails, the caller must release the turn soon.
-func (r *reader) acquire(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
+// run does one short piece of work in a turn of a lane.
+func (r *reader) run(ctx context.Context, in *lane, work func()) error {
+	if err := in.acquire(ctx, r); err != nil {
 		return err
 	}
-	r.mu.Lock()
-	if r.free > 0 {
-		r.free--
-		r.mu.Unlock()
-		return nil
-	}
-	turn := make(chan struct{})
-	if r.turns = append(r.turns, turn); len(r.turns) == 1 {
-		r.waiting = append(r.waiting, r)
-	}
-	r.mu.Unlock()
-	<-turn
-	if err := ctx.Err(); err != nil {
-		r.release()
-		return err
-	}
-	return nil
-}
-
-func (s *scheduler) release() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.waiting) == 0 {
-		s.free++
-		return
-	}
-	next := s.waiting[0]
-	s.waiting = slices.Delete(s.waiting, 0, 1)
-	close(next.turns[0])
-	if next.turns = slices.Delete(next.turns, 0, 1); len(next.turns) > 0 {
-		s.waiting = append(s.waiting, next)
-	}
-}
-
-// run does one short piece of work in a turn.
-func (r *reader) run(ctx context.Context, work func()) error {
-	if err := r.acquire(ctx); err != nil {
-		return err
-	}
-	defer r.release()
+	defer in.release()
 	began := time.Now()
-	if work(); r.pressed != nil && r.pressed() {
-		time.Sleep(min(restPerWork*time.Since(began), longestRest))
+	if work(); r.givingWay() {
+		in.rest(time.Since(began))
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func TestAFloodingReaderStarvesNobody(t *testing.T) {
 			r := admit(t, s, identity)
 			all.Go(func() {
 				defer r.leave(1)
-				_ = r.run(t.Context(), func() {
+				_ = r.run(t.Context(), s.quick, func() {
 					mu.Lock()
 					order = append(order, identity)
 					if running++; running > slots {
@@ -66,14 +66,14 @@ func TestAReaderThatGivesUpKeepsNoTurn(t *testing.T) {
 		s := newScheduler(1)
 		r := admit(t, s, "a")
 		ctx, cancel := context.WithCancel(t.Context())
-		_ = r.run(t.Context(), func() {
-			go func() { _ = r.run(ctx, func() { t.Error("abandoned work ran") }) }()
+		_ = r.run(t.Context(), s.quick, func() {
+			go func() { _ = r.run(ctx, s.quick, func() { t.Error("abandoned work ran") }) }()
 			synctest.Wait()
 			cancel()
 		})
 		synctest.Wait()
-		if s.free != 1 {
-			t.Errorf("%d slots are free", s.free)
+		if s.quick.free != 1 {
+			t.Errorf("%d slots are free", s.quick.free)
 		}
 	})
 }
@@ -91,15 +91,49 @@ func TestRequestsArePaced(t *testing.T) {
 	})
 }
 
-func TestReadsRestWhileCommitsArePressed(t *testing.T) {
+func TestReadsGiveWayWhileCommitsArePressed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for pressed, want := range map[bool]time.Duration{false: time.Millisecond, true: (1 + restPerWork) * time.Millisecond} {
-			s, start := newScheduler(1), time.Now()
+		const turn = time.Millisecond
+		for _, pressed := range []bool{false, true} {
+			s := newScheduler(1)
 			s.pressed = func() bool { return pressed }
-			_ = admit(t, s, "a").run(t.Context(), func() { time.Sleep(time.Millisecond) })
-			if took := time.Since(start); took != want {
-				t.Errorf("with pressed=%t a turn took %v", pressed, took)
+			r := admit(t, s, "a")
+			var working sync.WaitGroup
+			for in, share := range map[*lane]float64{s.quick: quickShare, s.bulk: bulkShare} {
+				working.Go(func() {
+					var worked time.Duration
+					for start := time.Now(); time.Since(start) < time.Second; worked += turn {
+						_ = r.run(t.Context(), in, func() { time.Sleep(turn) })
+					}
+					want := time.Second
+					if pressed {
+						want = time.Duration(share*float64(time.Second)) + time.Duration(in.allowance.Burst())
+					}
+					if (worked - want).Abs() > turn {
+						t.Errorf("with pressed=%t a lane worked for %v of a second, want %v", pressed, worked, want)
+					}
+				})
 			}
+			working.Wait()
+		}
+	})
+}
+
+func TestASmallRequestPassesTheSameReadersBulkWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(1)
+		s.pressed = func() bool { return true }
+		r := admit(t, s, "a")
+		var bulk sync.WaitGroup
+		defer bulk.Wait()
+		for range 16 {
+			bulk.Go(func() { _ = r.run(t.Context(), s.bulk, func() { time.Sleep(time.Millisecond) }) })
+		}
+		time.Sleep(10 * time.Millisecond)
+		start := time.Now()
+		_ = r.run(t.Context(), s.quick, func() { time.Sleep(time.Millisecond) })
+		if took := time.Since(start); took != time.Millisecond {
+			t.Errorf("it took %v", took)
 		}
 	})
 }

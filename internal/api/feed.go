@@ -137,7 +137,11 @@ func (s *service) Catchup(ctx context.Context, req *pb.CatchupRequest) (*pb.Catc
 	reader := readerOf(ctx)
 	call, _ := connect.CallInfoForHandlerContext(ctx) // A handler always has it.
 	var reply *pb.CatchupReply
-	if err := reader.run(ctx, func() {
+	lane := s.turns.quick
+	if req.GetPiece() != nil {
+		lane = s.turns.bulk
+	}
+	if err := reader.run(ctx, lane, func() {
 		if answer := s.Feed.serve(caller{reader.identity, call.Peer().Addr}, req); answer != nil {
 			reply = answer()
 		}

@@ -7,12 +7,14 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/route"
+	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -21,6 +23,12 @@ const (
 	maxQuestions = 1024
 	// questionsPerTurn keeps a turn well under a millisecond.
 	questionsPerTurn = 16
+	// More questions than this are bulk work.
+	quickQuestions = 64
+	// usualAnswer is about the size of an encoded answer.
+	usualAnswer = 384
+	// answersField is the number of the answers in a RouteAnswers.
+	answersField = 4
 )
 
 func (s *service) Ask(ctx context.Context, req *pb.AskRequest) (*pb.SignedAnswers, error) {
@@ -31,16 +39,28 @@ func (s *service) Ask(ctx context.Context, req *pb.AskRequest) (*pb.SignedAnswer
 	if err != nil {
 		return nil, err
 	}
-	answers, err := s.answer(ctx, v, req.Questions)
+	// The answers are the last field, so each is encoded as it is found, and leaves no garbage.
+	head := &pb.RouteAnswers{Version: v.View.Version(), Root: v.Header.Root[:], Time: v.Header.Time}
+	encoded := appendEncoded(make([]byte, 0, head.SizeVT()+usualAnswer*len(req.Questions)), head)
+	err = s.answer(ctx, v, req.Questions, func(a *pb.RouteAnswer) {
+		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, answersField, protowire.BytesType), uint64(a.SizeVT()))
+		encoded = appendEncoded(encoded, a)
+	})
 	if err != nil {
 		return nil, err
 	}
-	all := &pb.RouteAnswers{Version: v.View.Version(), Root: v.Header.Root[:], Time: v.Header.Time, Answers: answers}
-	signed := new(pb.SignedAnswers)
-	if signed.Answers, err = all.MarshalVT(); err == nil && s.Signer != nil {
-		signed.Signature = s.Signer.Key.Sign(keys.Answer, s.Signer.Cluster, ident.Sum(signed.Answers))
+	signed := &pb.SignedAnswers{Answers: encoded}
+	if s.Signer != nil {
+		signed.Signature = s.Signer.Key.Sign(keys.Answer, s.Signer.Cluster, ident.Sum(encoded))
 	}
-	return signed, err
+	return signed, nil
+}
+
+func appendEncoded(b []byte, m transport.Message) []byte {
+	size := m.SizeVT()
+	b = slices.Grow(b, size)[:len(b)+size]
+	_, _ = m.MarshalToSizedBufferVT(b) // It fills b from the end, and never fails.
+	return b
 }
 
 func (s *service) Route(ctx context.Context, req *pb.RouteRequest) (*pb.RouteResponse, error) {
@@ -59,40 +79,51 @@ func (s *service) answerPlainly(ctx context.Context, version uint64, q *pb.Route
 	if err != nil {
 		return nil, nil, err
 	}
-	answers, err := s.answer(ctx, v, []*pb.RouteQuestion{q})
-	if err != nil {
+	var answer *pb.RouteAnswer
+	if err := s.answer(ctx, v, []*pb.RouteQuestion{q}, func(a *pb.RouteAnswer) { answer = a }); err != nil {
 		return nil, nil, err
 	}
-	if name := answers[0].Unknown; name != nil {
+	if name := answer.Unknown; name != nil {
 		return nil, nil, connect.NewError(connect.CodeNotFound, lookup.UnknownSwitch(*name))
 	}
-	return answers[0], asOf, nil
+	return answer, asOf, nil
 }
 
-func (s *service) answer(ctx context.Context, v *versions.Version, questions []*pb.RouteQuestion) ([]*pb.RouteAnswer, error) {
-	answers := make([]*pb.RouteAnswer, 0, len(questions))
+// answer gives take the answers in order. Each is overwritten by the next.
+func (s *service) answer(ctx context.Context, v *versions.Version, questions []*pb.RouteQuestion, take func(*pb.RouteAnswer)) error {
+	lane := s.turns.quick
+	if len(questions) > quickQuestions {
+		lane = s.turns.bulk
+	}
+	a := &answerer{plan: v.View.Plan()}
 	for some := range slices.Chunk(questions, questionsPerTurn) {
-		err := readerOf(ctx).run(ctx, func() {
-			a := answerer{v.View.Plan(), s.Routers.At(v.View)}
+		err := readerOf(ctx).run(ctx, lane, func() {
+			if a.router == nil {
+				a.router = s.Routers.At(v.View)
+			}
 			for _, q := range some {
-				answers = append(answers, a.answer(q))
+				take(a.answer(q))
 			}
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return answers, nil
+	return nil
 }
 
 // answerer puts names to one version's routes.
 type answerer struct {
 	plan   *plan.Plan
 	router *route.Router
+
+	last      pb.RouteAnswer
+	lastRoute pb.RouteInfo
 }
 
-func (a answerer) answer(q *pb.RouteQuestion) *pb.RouteAnswer {
-	answer := &pb.RouteAnswer{Question: q}
+func (a *answerer) answer(q *pb.RouteQuestion) *pb.RouteAnswer {
+	a.last = pb.RouteAnswer{Question: q}
+	answer := &a.last
 	var ids [3]uint32
 	for i, name := range [...]string{q.Src, q.Dst, cmp.Or(q.At, q.Src)} {
 		id, ok := a.plan.Named(name)
@@ -113,17 +144,18 @@ func (a answerer) answer(q *pb.RouteQuestion) *pb.RouteAnswer {
 	return answer
 }
 
-func (a answerer) name(sw uint32) string { return a.plan.Switch(ident.Switch(sw)).Name }
+func (a *answerer) name(sw uint32) string { return a.plan.Switch(ident.Switch(sw)).Name }
 
-func (a answerer) port(sw, link uint32) string { return a.plan.Link(link).From(ident.Switch(sw)).Port }
+func (a *answerer) port(sw, link uint32) string { return a.plan.Link(link).From(ident.Switch(sw)).Port }
 
-func (a answerer) route(r route.Route) *pb.RouteInfo {
-	info := &pb.RouteInfo{Cost: r.Cost, Path: make([]string, len(r.Switches)), Ports: make([]string, len(r.Links))}
-	for i, sw := range r.Switches {
-		info.Path[i] = a.name(sw)
+func (a *answerer) route(r route.Route) *pb.RouteInfo {
+	info := &a.lastRoute
+	*info = pb.RouteInfo{Cost: r.Cost, Path: slices.Grow(info.Path[:0], len(r.Switches)), Ports: slices.Grow(info.Ports[:0], len(r.Links))}
+	for _, sw := range r.Switches {
+		info.Path = append(info.Path, a.name(sw))
 	}
 	for i, link := range r.Links {
-		info.Ports[i] = a.port(r.Switches[i], link)
+		info.Ports = append(info.Ports, a.port(r.Switches[i], link))
 	}
 	if r.Waypoint != route.NoWaypoint {
 		info.Waypoint = new(uint32(r.Waypoint))
@@ -131,7 +163,7 @@ func (a answerer) route(r route.Route) *pb.RouteInfo {
 	return info
 }
 
-func (a answerer) hop(at uint32, hop route.Hop) *pb.HopInfo {
+func (a *answerer) hop(at uint32, hop route.Hop) *pb.HopInfo {
 	info := &pb.HopInfo{Target: a.name(hop.Target), PastWaypoint: hop.PastWaypoint}
 	if !hop.Arrived {
 		info.Port, info.Next = a.port(at, hop.Link), a.name(hop.Next)
