@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// The least time between two requests, when none and when some are under way.
-	// A request costs a controller as much as several routes do.
-	idleGap, busyGap = time.Millisecond, 6 * time.Millisecond
+	// batchGap is the time between two batches under a steady load. A request costs a controller
+	// as much as several routes do.
+	batchGap = 10 * time.Millisecond
+	// Callers who ask again this soon after their answers were waiting for them.
+	comeBack = time.Millisecond
 	// maxBatches bounds the requests under way. Beyond it, batches grow instead.
 	maxBatches = 32
 )
@@ -23,11 +25,20 @@ type gatherer struct {
 	mu   sync.Mutex
 	open *batch
 	sent time.Time
+	// answered is when the last batch came back, and how many questions it had.
+	answered time.Time
+	callers  int
+}
+
+// allBack reports whether, with nothing under way, as many have just asked as were just answered.
+// Such callers ask in a loop, and nobody more would come if they waited. It needs the lock.
+func (g *gatherer) allBack(b *batch) bool {
+	return len(b.questions) >= g.callers && len(g.slots) == 0 && time.Since(g.answered) < comeBack
 }
 
 type batch struct {
 	questions []*pb.RouteQuestion
-	full      chan struct{}
+	due       chan struct{}
 	done      chan struct{}
 	answers   []*pb.RouteAnswer
 	asOf      AsOf
@@ -39,13 +50,13 @@ func (c *Client) askTogether(ctx context.Context, q *pb.RouteQuestion) (*pb.Rout
 	g := &c.routes
 	g.mu.Lock()
 	if g.open == nil {
-		g.open = &batch{full: make(chan struct{}), done: make(chan struct{})}
+		g.open = &batch{due: make(chan struct{}), done: make(chan struct{})}
 		go c.send(g.open, g.sent)
 	}
 	b, i := g.open, len(g.open.questions)
-	if b.questions = append(b.questions, q); len(b.questions) == maxQuestions {
+	if b.questions = append(b.questions, q); len(b.questions) == maxQuestions || g.allBack(b) {
 		g.open = nil
-		close(b.full)
+		close(b.due)
 	}
 	g.mu.Unlock()
 
@@ -60,24 +71,13 @@ func (c *Client) askTogether(ctx context.Context, q *pb.RouteQuestion) (*pb.Rout
 	return b.answers[i], b.asOf, nil
 }
 
-// await returns when b is due, given when the batch before it was sent.
-func (g *gatherer) await(b *batch, previous time.Time) {
-	for gap := idleGap; ; gap += idleGap {
-		select {
-		case <-b.full:
-			return
-		case <-time.After(time.Until(previous.Add(gap))):
-		}
-		if gap >= busyGap || len(g.slots) == 0 {
-			return
-		}
-	}
-}
-
 func (c *Client) send(b *batch, previous time.Time) {
 	defer close(b.done)
 	g := &c.routes
-	g.await(b, previous)
+	select {
+	case <-b.due:
+	case <-time.After(time.Until(previous.Add(batchGap))):
+	}
 	g.slots <- struct{}{}
 	defer func() { <-g.slots }()
 	g.mu.Lock()
@@ -86,4 +86,7 @@ func (c *Client) send(b *batch, previous time.Time) {
 	}
 	g.mu.Unlock()
 	b.answers, b.asOf, b.err = c.askAll(c.ctx, b.questions, readOptions{})
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.answered, g.callers = time.Now(), len(b.questions)
 }

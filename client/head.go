@@ -9,12 +9,17 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
 	// Reads that begin within this time share one poll of the controllers.
 	headReuse = 15 * time.Millisecond
+	// While routes are being asked for, a poll is repeated after headRenewal. Until headKept, if its
+	// lease lasts, it shows that its version and all later ones are fresh.
+	headRenewal, headKept = 150 * time.Millisecond, 300 * time.Millisecond
 	// headTimeout bounds a poll, first connections included.
 	headTimeout = 3 * time.Second
 	// Once f+1 controllers have replied, the rest get a few times as long again and
@@ -43,6 +48,8 @@ type head struct {
 type sharedHeads struct {
 	mu     sync.Mutex
 	newest *sharedHead
+	// decided is the outcome of the newest poll that has ended.
+	decided head
 }
 
 type sharedHead struct {
@@ -65,23 +72,46 @@ func (c *Client) currentHead(ctx context.Context) (head, error) {
 
 // headSince returns the outcome of a poll that began no earlier than since.
 func (c *Client) headSince(ctx context.Context, since time.Time) (head, error) {
-	c.heads.mu.Lock()
-	shared := c.heads.newest
-	if shared == nil || shared.began.Before(since) {
-		shared = &sharedHead{began: time.Now(), done: make(chan struct{})}
-		c.heads.newest = shared
-		go func() {
-			defer close(shared.done)
-			shared.head, shared.err = c.pollNewestMembers()
-		}()
-	}
-	c.heads.mu.Unlock()
+	shared := c.pollSince(since)
 	select {
 	case <-shared.done:
 		return shared.head, shared.err
 	case <-ctx.Done():
 		return head{}, ctx.Err()
 	}
+}
+
+// pollSince starts a poll, unless one began no earlier than since.
+func (c *Client) pollSince(since time.Time) *sharedHead {
+	c.heads.mu.Lock()
+	defer c.heads.mu.Unlock()
+	if shared := c.heads.newest; shared != nil && !shared.began.Before(since) {
+		return shared
+	}
+	shared := &sharedHead{began: time.Now(), done: make(chan struct{})}
+	c.heads.newest = shared
+	go func() {
+		defer close(shared.done)
+		shared.head, shared.err = c.pollNewestMembers()
+		c.heads.mu.Lock()
+		defer c.heads.mu.Unlock()
+		if !shared.head.began.Before(c.heads.decided.began) {
+			c.heads.decided = shared.head
+		}
+	}()
+	return shared
+}
+
+// leasedHead returns, without waiting, a poll whose word for freshness still holds.
+func (c *Client) leasedHead() (h head, ok bool) {
+	c.heads.mu.Lock()
+	h = c.heads.decided
+	c.heads.mu.Unlock()
+	if h.members != c.members.Load() || h.stale || time.Since(h.began) > min(h.lease, headKept) {
+		return head{}, false
+	}
+	c.pollSince(time.Now().Add(-min(headRenewal, h.lease/2)))
+	return h, true
 }
 
 // pollNewestMembers polls again whenever a poll brings a change of membership.
@@ -136,7 +166,11 @@ func (c *Client) poll(m *members, f, quorum int) (head, error) {
 		}
 	}
 	if len(replies) == 0 && len(failures) == 1 {
-		return h, fmt.Errorf("%w: %w", ErrUnavailable, failures[0])
+		err := fmt.Errorf("%w: %w", ErrUnavailable, failures[0])
+		if connect.CodeOf(err) == connect.CodeInvalidArgument { // The only server's reply is malformed, and may be huge.
+			err = finalError{err}
+		}
+		return h, err
 	} else if len(replies) == 0 {
 		return h, fmt.Errorf("%w: no controller answered:\n%w", ErrUnavailable, errors.Join(failures...))
 	}
@@ -144,6 +178,7 @@ func (c *Client) poll(m *members, f, quorum int) (head, error) {
 }
 
 func (c *Client) askHead(ctx context.Context, m *members, p *peer, hold uint64) headReply {
+	began := time.Now()
 	reply, err := p.api.Head(ctx, &pb.HeadRequest{Epoch: m.lineage.Roster().Epoch, Hold: hold})
 	if err != nil {
 		return headReply{err: p.failed(err)}
@@ -155,6 +190,7 @@ func (c *Client) askHead(ctx context.Context, m *members, p *peer, hold uint64) 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.heard, p.head = time.Now(), reply
+	p.measure(time.Since(began))
 	return headReply{HeadResponse: reply}
 }
 

@@ -10,8 +10,12 @@ import (
 // race asks as few controllers as it can, and more when they fail, disagree or are late.
 type race[T any] struct {
 	head head
-	// first is how many to ask at once, and patience how long to wait before asking more.
-	first    int
+	// order is whom to ask, best first, and first how many matching replies are needed.
+	order []*peer
+	first int
+	// held is how many of those replies were had before the race.
+	held int
+	// patience is how long to wait before asking more.
 	patience time.Duration
 	// ask runs once for each controller asked, concurrently.
 	ask func(context.Context, *peer) (T, error)
@@ -20,9 +24,11 @@ type race[T any] struct {
 }
 
 // roundTrips returns a generous time for one request, judged by the poll.
-func (h head) roundTrips() time.Duration {
+func (h head) roundTrips() time.Duration { return generous(h.took) }
+
+func generous(roundTrip time.Duration) time.Duration {
 	const slack, longest = 25 * time.Millisecond, 250 * time.Millisecond
-	return min(2*h.took+slack, longest)
+	return min(2*roundTrip+slack, longest)
 }
 
 // run returns nil once take needs no more replies.
@@ -34,7 +40,7 @@ func (r race[T]) run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	unasked := inOrder(r.head.peers, r.head.began, r.head.version)
+	unasked := r.order
 	replies := make(chan reply, len(unasked))
 	waiting := map[*peer]bool{}
 	askMore := func(n int) {
@@ -50,7 +56,7 @@ func (r race[T]) run(ctx context.Context) error {
 	late := time.NewTicker(r.patience)
 	defer late.Stop()
 	var failures []error
-	for missing := r.first; missing > 0; {
+	for missing := r.first - r.held; missing > 0; {
 		if askMore(missing - len(waiting)); len(waiting) == 0 {
 			return r.failure(missing, failures)
 		}

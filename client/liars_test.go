@@ -60,6 +60,12 @@ var lies = []struct {
 	{"an answer to another question", true, func(s *standin.Server) standin.Behaviour {
 		return resign(s, func(a *pb.RouteAnswers) { a.Answers[0].Question.Dst = "far" })
 	}},
+	{"routes of a version from the future", true, func(s *standin.Server) standin.Behaviour {
+		return resign(s, func(a *pb.RouteAnswers) { a.Version += 1000 })
+	}},
+	{"routes of an old version", true, func(s *standin.Server) standin.Behaviour {
+		return resign(s, func(a *pb.RouteAnswers) { a.Version, a.Answers[0].Route.Cost = 1, 8 })
+	}},
 	{"a bad signature", true, func(*standin.Server) standin.Behaviour {
 		return standin.Tamper(pbconnect.ViewServiceAskProcedure, func(a *pb.SignedAnswers) { a.Signature[3]++ })
 	}},

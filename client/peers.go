@@ -21,6 +21,8 @@ const (
 	shunLiar = time.Minute
 	// A controller heard this shortly before a read began counts as alive.
 	aliveWithin = 50 * time.Millisecond
+	// Controllers whose round trips differ by less than this share the load.
+	equallyNear = 4 * time.Millisecond
 )
 
 // members is the controllers of the newest known epoch.
@@ -71,6 +73,24 @@ type peer struct {
 	heard      time.Time
 	head       *pb.HeadResponse
 	shunnedTil time.Time
+	// boastedTil is until when it may not choose the version of a read.
+	boastedTil time.Time
+	roundTrip  time.Duration
+}
+
+// measure takes in the time that a poll took. Delays pass, so the estimate rises slowly. It needs the lock.
+func (p *peer) measure(took time.Duration) {
+	const inertia = 8
+	if p.roundTrip == 0 {
+		p.roundTrip = took
+	}
+	p.roundTrip = min(took, p.roundTrip+(took-p.roundTrip)/inertia)
+}
+
+func (p *peer) distance() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.roundTrip
 }
 
 // connect makes the peers of a lineage, keeping those of old that have not changed.
@@ -165,14 +185,18 @@ func (p *peer) rank(since time.Time, version uint64) int {
 	return rank
 }
 
-// inOrder returns the peers best first, and those of one rank at random, which spreads the load.
-func inOrder(peers []*peer, since time.Time, version uint64) []*peer {
-	ranks := make(map[*peer]int, len(peers))
-	for _, p := range peers {
-		ranks[p] = p.rank(since, version)
+// inOrder returns h's peers best first, and those of one rank nearest first. Chance blurs the
+// distances by as long as the work will take, so that heavy reads are spread over all.
+func (h head) inOrder(work time.Duration) []*peer {
+	type standing struct {
+		rank     int
+		distance time.Duration
 	}
-	order := slices.Clone(peers)
-	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Compare(ranks[a], ranks[b]) })
-	return order
+	of := make(map[*peer]standing, len(h.peers))
+	for _, p := range h.peers {
+		of[p] = standing{p.rank(h.began, h.version), p.distance() + rand.N(equallyNear+work)}
+	}
+	return slices.SortedFunc(slices.Values(h.peers), func(a, b *peer) int {
+		return cmp.Or(cmp.Compare(of[a].rank, of[b].rank), cmp.Compare(of[a].distance, of[b].distance))
+	})
 }

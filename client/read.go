@@ -32,7 +32,11 @@ type stamp struct {
 	time int64 // in microseconds since 1970
 }
 
-// finalError ends a read that cannot start again, since the caller has seen a part of it.
+func (h head) asOf(of stamp) AsOf {
+	return AsOf{Version: h.version, Stale: h.stale, Age: h.age, Time: time.UnixMicro(of.time), Root: of.root}
+}
+
+// finalError ends a read that must not start again: the caller has seen a part of it, or it would fail alike.
 type finalError struct{ error }
 
 func (e finalError) Unwrap() error { return e.error }
@@ -79,7 +83,7 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch func(context.Con
 			if o.from == "" {
 				h.saw(h.version)
 			}
-			return AsOf{Version: h.version, Stale: h.stale, Age: h.age, Time: time.UnixMicro(of.time), Root: of.root}, err
+			return h.asOf(of), err
 		}
 		if ctx.Err() != nil {
 			return AsOf{}, ctx.Err()

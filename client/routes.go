@@ -2,15 +2,11 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -157,6 +153,11 @@ func unknownSwitch(answer *pb.RouteAnswer) error {
 
 // askAll returns the agreed answers to questions, all at one version.
 func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o readOptions) ([]*pb.RouteAnswer, AsOf, error) {
+	if o.at == 0 && o.from == "" && len(questions) <= maxQuestions {
+		if agreed, asOf, ok := c.askNearby(ctx, questions, o.atLeast); ok {
+			return agreed, asOf, nil
+		}
+	}
 	answers := make([]*pb.RouteAnswer, len(questions))
 	asOf, err := c.read(ctx, o, func(ctx context.Context, h head) (stamp, error) {
 		const atOnce = 8
@@ -165,11 +166,11 @@ func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o re
 		group.SetLimit(atOnce)
 		for from := 0; from < len(questions); from += maxQuestions {
 			group.Go(func() error {
-				agreed, err := c.agree(ctx, h, questions[from:min(from+maxQuestions, len(questions))])
+				some := questions[from:min(from+maxQuestions, len(questions))]
+				agreed, err := c.agree(ctx, h, h.inOrder(timeFor(some)), some, nil)
 				copy(answers[from:], agreed.GetAnswers())
 				if from == 0 {
-					of.time = agreed.GetTime()
-					copy(of.root[:], agreed.GetRoot())
+					of = stampOf(agreed)
 				}
 				return err
 			})
@@ -178,66 +179,4 @@ func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o re
 		return of, err
 	})
 	return answers, asOf, err
-}
-
-// agree returns the answers that enough controllers signed alike.
-func (c *Client) agree(ctx context.Context, h head, questions []*pb.RouteQuestion) (*pb.RouteAnswers, error) {
-	type signed struct {
-		digest  ident.Hash
-		answers []byte
-	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	request := &pb.AskRequest{Version: h.version, Questions: questions}
-	signers := map[ident.Hash][]*peer{}
-	var best signed
-	err := race[signed]{
-		head:     h,
-		first:    h.need,
-		patience: h.roundTrips() + timePerQuestion*time.Duration(len(questions)),
-		ask: func(ctx context.Context, p *peer) (signed, error) {
-			reply, err := p.api.Ask(ctx, request)
-			if err != nil {
-				return signed{}, p.failed(err)
-			}
-			s := signed{ident.Sum(reply.Answers), reply.Answers}
-			if p != c.mirror && !p.Key.Verify(keys.Answer, h.lineage.Cluster(), s.digest, reply.Signature) {
-				return s, c.caught(p, errors.New("its answer does not carry its signature"))
-			}
-			return s, nil
-		},
-		take: func(p *peer, s signed) int {
-			if signers[s.digest] = append(signers[s.digest], p); len(signers[s.digest]) > len(signers[best.digest]) {
-				best = s
-			}
-			return h.need - len(signers[best.digest])
-		},
-	}.run(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for digest, peers := range signers {
-		for _, p := range peers {
-			if digest != best.digest {
-				_ = c.caught(p, fmt.Errorf("its routes for version %d differ from those that %d others signed", h.version, h.need))
-			}
-		}
-	}
-	return parseAnswers(best.answers, request)
-}
-
-// parseAnswers checks that signed answers are to this request.
-func parseAnswers(encoded []byte, request *pb.AskRequest) (*pb.RouteAnswers, error) {
-	answers := new(pb.RouteAnswers)
-	if err := answers.UnmarshalVT(encoded); err != nil {
-		return nil, fmt.Errorf("%w: the signed answers are malformed: %w", ErrUnavailable, err)
-	}
-	same := func(a *pb.RouteAnswer, q *pb.RouteQuestion) bool {
-		echo := a.GetQuestion()
-		return echo.GetSrc() == q.Src && echo.GetDst() == q.Dst && echo.GetAt() == q.At && echo.GetPastWaypoint() == q.PastWaypoint
-	}
-	if answers.Version != request.Version || !slices.EqualFunc(answers.Answers, request.Questions, same) {
-		return nil, fmt.Errorf("%w: the signed answers are to other questions", ErrUnavailable)
-	}
-	return answers, nil
 }

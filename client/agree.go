@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/keys"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// word is one controller's answers, with its signature checked.
+type word struct {
+	from    *peer
+	digest  ident.Hash
+	answers []byte
+}
+
+// timeFor returns what a controller is allowed for working out the answers.
+func timeFor(questions []*pb.RouteQuestion) time.Duration {
+	return timePerQuestion * time.Duration(len(questions))
+}
+
+func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskRequest) (word, error) {
+	reply, err := p.api.Ask(ctx, request)
+	if err != nil {
+		return word{}, p.failed(err)
+	}
+	w := word{p, ident.Sum(reply.Answers), reply.Answers}
+	if p != c.mirror && !p.Key.Verify(keys.Answer, h.lineage.Cluster(), w.digest, reply.Signature) {
+		return w, c.caught(p, errors.New("its answer does not carry its signature"))
+	}
+	return w, nil
+}
+
+// agree returns the answers at h's version that enough controllers signed alike. It asks those in
+// order. Lead, unless nil, is the word of one more, and counts like any other.
+func (c *Client) agree(ctx context.Context, h head, order []*peer, questions []*pb.RouteQuestion, lead *word) (*pb.RouteAnswers, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	request := &pb.AskRequest{Version: h.version, Questions: questions}
+	signers := map[ident.Hash][]*peer{}
+	var best word
+	r := race[word]{
+		head:     h,
+		order:    order,
+		first:    h.need,
+		patience: h.roundTrips() + timeFor(questions),
+		ask:      func(ctx context.Context, p *peer) (word, error) { return c.wordOf(ctx, h, p, request) },
+		take: func(p *peer, w word) int {
+			if signers[w.digest] = append(signers[w.digest], p); len(signers[w.digest]) > len(signers[best.digest]) {
+				best = w
+			}
+			return h.need - len(signers[best.digest])
+		},
+	}
+	if lead != nil {
+		r.held = h.need - r.take(lead.from, *lead)
+	}
+	if err := r.run(ctx); err != nil {
+		return nil, err
+	}
+	for digest, peers := range signers {
+		for _, p := range peers {
+			if digest != best.digest {
+				_ = c.caught(p, fmt.Errorf("its routes for version %d differ from those that %d others signed", h.version, h.need))
+			}
+		}
+	}
+	return parseAnswers(best.answers, request)
+}
+
+// parseAnswers checks that signed answers are to this request.
+func parseAnswers(encoded []byte, request *pb.AskRequest) (*pb.RouteAnswers, error) {
+	answers := new(pb.RouteAnswers)
+	if err := answers.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("%w: the signed answers are malformed: %w", ErrUnavailable, err)
+	}
+	same := func(a *pb.RouteAnswer, q *pb.RouteQuestion) bool {
+		echo := a.GetQuestion()
+		return echo.GetSrc() == q.Src && echo.GetDst() == q.Dst && echo.GetAt() == q.At && echo.GetPastWaypoint() == q.PastWaypoint
+	}
+	if answers.Version != request.Version || !slices.EqualFunc(answers.Answers, request.Questions, same) {
+		return nil, fmt.Errorf("%w: the signed answers are to other questions", ErrUnavailable)
+	}
+	return answers, nil
+}
+
+func stampOf(answers *pb.RouteAnswers) stamp {
+	of := stamp{time: answers.GetTime()}
+	copy(of.root[:], answers.GetRoot())
+	return of
+}
