@@ -57,7 +57,11 @@ func (d *Draft) Finish(note string) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newProposal(d.base, c)
+	p, err := newProposal(d.base, c)
+	if err == nil && d.base.CheckSpelling() == nil { // A plan that has the flaw already can still be changed.
+		err = p.Next.CheckSpelling()
+	}
+	return p, err
 }
 
 // Add lists public keys: it adds controllers, operators, readers and on-call keys, and gives new

@@ -110,7 +110,11 @@ func Draft(spec Spec) (*plan.Genesis, error) {
 	}
 	edit.Promise = plan.WirePromise(cmp.Or(spec.Latency, plan.DefaultLatency), cmp.Or(spec.Rate, plan.DefaultRate))
 	edit.Access = spec.Access()
-	return plan.NewGenesis(&pb.PlanGenesis{Nonce: spec.Nonce[:], Founded: spec.Founded.UnixMicro(), Edit: edit})
+	g, err := plan.NewGenesis(&pb.PlanGenesis{Nonce: spec.Nonce[:], Founded: spec.Founded.UnixMicro(), Edit: edit})
+	if err != nil {
+		return nil, err
+	}
+	return g, g.Plan.CheckSpelling()
 }
 
 func access[R keys.Role](named map[string]keys.Public[R], role pb.PlanAccessRole) (list []*pb.PlanAccess) {

@@ -1,6 +1,7 @@
 package netfile
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 )
@@ -29,7 +30,7 @@ func Read(dir string) (*Network, error) {
 		{PoliciesFile, n.readPolicies},
 		{ServicesFile, n.readServices},
 	} {
-		if err := file.read(filepath.Join(dir, file.name)); err != nil {
+		if err := cmp.Or(refuseMisnamed(dir, file.name), file.read(filepath.Join(dir, file.name))); err != nil {
 			return nil, err
 		}
 	}
