@@ -233,7 +233,7 @@ func TestD7HeadAdvancesByOtherMeansAtEveryStep(t *testing.T) {
 
 func TestAnchorOfANewEpochIsReached(t *testing.T) {
 	c := chain.New(4, 2)
-	have, server, f, now := c.Head, NewServer(), NewFollower(1), time.Unix(1e9, 0)
+	have, server, f, now := c.Head, NewServer(), NewFollower(1, 0), time.Unix(1e9, 0)
 	c.Next(5, 5)
 	c.Remove(7)
 	server.Add(now, nil, c.Head)

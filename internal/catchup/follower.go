@@ -84,12 +84,11 @@ type Result struct {
 	apply func(f *Follower, now time.Time)
 }
 
-// NewFollower returns an idle follower. A mirror, which is no member, passes 0.
-func NewFollower(self ident.Member) *Follower { return &Follower{self: self} }
-
-// Renumber makes later requests count up from a random number. Without that, a late answer to an
-// earlier process would pass for a wrong answer to this one.
-func (f *Follower) Renumber(random uint64) { f.lastID = random }
+// NewFollower returns an idle follower. A mirror, which is no member, passes 0 as self. Requests count
+// up from random, or a late answer to an earlier process would pass for a wrong answer to this one.
+func NewFollower(self ident.Member, random uint64) *Follower {
+	return &Follower{self: self, lastID: random}
+}
 
 // Want sets the target, unless a later one is set. The caller has verified c,
 // which is nil if the target is an anchor. The roster is of the target's epoch.

@@ -70,7 +70,7 @@ func newWorld(t testing.TB, kept, height int) *world { return shared().world(t, 
 
 func (h *history) world(t testing.TB, kept, height int) *world {
 	w := &world{
-		history: h, t: t, now: time.Unix(1e9, 0), rng: rand.New(rand.NewPCG(1, 1)), follower: NewFollower(1),
+		history: h, t: t, now: time.Unix(1e9, 0), rng: rand.New(rand.NewPCG(1, 1)), follower: NewFollower(1, 0),
 		servers: map[ident.Member]*Server{}, lies: map[ident.Member]lie{}, blamed: map[ident.Member]bool{}, height: kept - 1,
 	}
 	w.have = w.founding

@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -55,7 +56,7 @@ type progress struct {
 
 func newFollower(m *Mirror, have durable.Head) *follower {
 	f := &follower{
-		Mirror: m, identity: transport.NewIdentity(m.config.Key), have: have, moved: time.Now(), catchup: catchup.NewFollower(0),
+		Mirror: m, identity: transport.NewIdentity(m.config.Key), have: have, moved: time.Now(), catchup: catchup.NewFollower(0, rand.Uint64()),
 		events: make(chan func() error, 64), workers: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	f.catchup.EachView, f.catchup.PreferBlocks = true, m.archive != nil

@@ -60,9 +60,9 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		chain:    chain{checks: map[ident.Hash]*check{}},
 		peers:    peers{known: map[ident.Member]*peer{}, trips: pace.Trips{}},
 		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost()},
-		recovery: recovery{server: catchup.NewLeanServer(), follower: catchup.NewFollower(config.Signer.ID)},
+		recovery: recovery{server: catchup.NewLeanServer()},
 	}
-	r.recovery.follower.Renumber(r.random.Uint64())
+	r.recovery.follower = catchup.NewFollower(config.Signer.ID, r.random.Uint64())
 	r.tick(now)
 	r.startEpoch(consensus.Memory{
 		Incarnation: r.restart.incarnation, Counter: state.Memory.GetCounter(),

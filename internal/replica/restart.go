@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -51,9 +50,7 @@ func (r *Replica) onProbe(from ident.Member, p *peer, probe *pb.Probe) {
 	reply := &pb.ProbeReply{Nonce: probe.GetNonce(), Epoch: r.roster().Epoch, Remembers: r.restart.lost == "", TermEnd: r.core.TermEnd()}
 	reply.Lock, _ = r.core.Lock()
 	reply.Commit, _ = r.core.Target()
-	if p.newest != nil {
-		reply.Yours = append(reply.Yours, p.newest)
-	}
+	reply.Yours = p.newest
 	r.sendTo(from, &pb.PeerMessage{Kind: &pb.PeerMessage_ProbeReply{ProbeReply: reply}})
 }
 
@@ -63,10 +60,7 @@ func (r *Replica) onProbeReply(from ident.Member, reply *pb.ProbeReply) error {
 	if !s.probing() || reply.GetNonce() != s.nonce || reply.Epoch > r.roster().Epoch || slices.Contains(s.answered, from) {
 		return nil
 	}
-	if len(reply.Yours) > 1 {
-		return errors.New("a probe's reply holds one vote")
-	}
-	yours := reply.Yours
+	yours := []*pb.Vote{reply.Yours}
 	for _, c := range []*pb.Certificate{reply.Commit, reply.Lock} {
 		if c == nil {
 			continue

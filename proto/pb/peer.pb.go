@@ -671,8 +671,8 @@ type ProbeReply struct {
 	TermEnd   *TermEnd     `protobuf:"bytes,4,opt,name=term_end,json=termEnd,proto3" json:"term_end,omitempty"`
 	Lock      *Certificate `protobuf:"bytes,5,opt,name=lock,proto3" json:"lock,omitempty"`
 	Commit    *Certificate `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The newest votes or handovers that the sender holds from the asker.
-	Yours         []*Vote `protobuf:"bytes,7,rep,name=yours,proto3" json:"yours,omitempty"`
+	// The newest vote or handover that the sender holds from the asker, if any.
+	Yours         *Vote `protobuf:"bytes,7,opt,name=yours,proto3" json:"yours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,7 +749,7 @@ func (x *ProbeReply) GetCommit() *Certificate {
 	return nil
 }
 
-func (x *ProbeReply) GetYours() []*Vote {
+func (x *ProbeReply) GetYours() *Vote {
 	if x != nil {
 		return x.Yours
 	}
@@ -809,7 +809,7 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\bterm_end\x18\x04 \x01(\v2\x11.cairn.v1.TermEndR\atermEnd\x12)\n" +
 	"\x04lock\x18\x05 \x01(\v2\x15.cairn.v1.CertificateR\x04lock\x12-\n" +
 	"\x06commit\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\x06commit\x12$\n" +
-	"\x05yours\x18\a \x03(\v2\x0e.cairn.v1.VoteR\x05yoursB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x05yours\x18\a \x01(\v2\x0e.cairn.v1.VoteR\x05yoursB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_peer_proto_rawDescOnce sync.Once

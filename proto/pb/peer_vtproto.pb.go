@@ -681,17 +681,15 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Yours) > 0 {
-		for iNdEx := len(m.Yours) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Yours[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x3a
+	if m.Yours != nil {
+		size, err := m.Yours.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.Commit != nil {
 		size, err := m.Commit.MarshalToSizedBufferVT(dAtA[:i])
@@ -1078,11 +1076,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 		l = m.Commit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Yours) > 0 {
-		for _, e := range m.Yours {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Yours != nil {
+		l = m.Yours.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2632,8 +2628,10 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Yours = append(m.Yours, &Vote{})
-			if err := m.Yours[len(m.Yours)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if m.Yours == nil {
+				m.Yours = &Vote{}
+			}
+			if err := m.Yours.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4197,8 +4195,10 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Yours = append(m.Yours, &Vote{})
-			if err := m.Yours[len(m.Yours)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if m.Yours == nil {
+				m.Yours = &Vote{}
+			}
+			if err := m.Yours.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
