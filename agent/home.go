@@ -31,6 +31,8 @@ const (
 	// A home is read at readRate bytes a second, so its proofs take a few percent of a core at most.
 	// A message counts as minMessage at least.
 	readRate, minMessage = 4 << 20, 2 << 10
+	// measureEvery is how often at most the distance to a home is read again.
+	measureEvery = 5 * time.Second
 	// maxUnsent is two windows of the largest reports. A home that leaves more unread is dropped.
 	maxUnsent = 2 << 20
 )
@@ -114,6 +116,7 @@ func (h *home) serve(ctx context.Context) error {
 	defer a.post(false, func(m *reporter.Machine, now time.Time) { hs.detach(m, now, h) })
 
 	waiting, limiter := make(chan struct{}, readAhead), rate.NewLimiter(readRate, 2*receipt.MaxHomeMessage)
+	var measuredAt time.Time
 	for {
 		frame, err := transport.ReadFrame(conn, receipt.MaxHomeMessage)
 		if err != nil {
@@ -135,6 +138,10 @@ func (h *home) serve(ctx context.Context) error {
 		a.post(false, func(m *reporter.Machine, now time.Time) {
 			if <-waiting; h.current != c {
 				return
+			}
+			if now.Sub(measuredAt) > measureEvery {
+				measuredAt = now
+				m.Measured(h.member.ID, transport.RoundTrip(conn.NetConn()))
 			}
 			if err := a.receive(m, now, h.member.ID, message); err != nil {
 				h.complain(fmt.Errorf("false or malformed message: %w", err))

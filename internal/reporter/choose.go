@@ -3,6 +3,7 @@ package reporter
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
@@ -12,14 +13,16 @@ import (
 
 // Homes returns the f+1 controllers that the switch with this key reports to.
 //
-// The controllers stand in a ring that takes one from each site in turn, and the key picks f+1
-// neighbours in it. So every controller gets an equal share, and a switch's homes are in as many
-// sites as that allows. Each convicted home is replaced, by a controller that the key picks too.
+// The key picks one in each site, so that a switch has a home nearby wherever it is. The rest, or all
+// if the sites are too many or too uneven for that, are neighbours in a ring that takes one controller
+// from each site in turn. Each convicted home is replaced, by a controller that the key picks too.
 func Homes(roster *cert.Roster, key keys.Public[keys.Switch], convicted []ident.Member) []*cert.Member {
 	ring, want := siteRing(roster), roster.F()+1
 	hash := ident.Sum(key.Bytes())
 	start := int(binary.BigEndian.Uint32(hash[:]) % uint32(len(ring)))
 	ring = slices.Concat(ring[start:], ring[:start])
+	local := onePerSite(roster, binary.BigEndian.Uint64(hash[8:]))
+	ring = append(local, slices.DeleteFunc(ring, func(m *cert.Member) bool { return slices.Contains(local, m) })...)
 
 	isConvicted := func(m *cert.Member) bool { return slices.Contains(convicted, m.ID) }
 	homes := slices.DeleteFunc(slices.Clone(ring[:want]), isConvicted)
@@ -30,6 +33,24 @@ func Homes(roster *cert.Roster, key keys.Public[keys.Switch], convicted []ident.
 		spares = slices.Delete(spares, i, i+1)
 	}
 	return homes
+}
+
+// onePerSite returns the controller that a number picks in each site. It returns none if they would be
+// more than a switch's homes, or if one would get over one and a half times an equal share.
+func onePerSite(roster *cert.Roster, pick uint64) (picked []*cert.Member) {
+	sites, want := map[string][]*cert.Member{}, roster.F()+1
+	for i := range roster.Members {
+		m := &roster.Members[i]
+		sites[m.Site] = append(sites[m.Site], m)
+	}
+	for _, name := range slices.Sorted(maps.Keys(sites)) {
+		site := sites[name]
+		if len(sites) > want || 3*want*len(site) < 2*roster.N() {
+			return nil
+		}
+		picked, pick = append(picked, site[pick%uint64(len(site))]), pick/uint64(len(site))
+	}
+	return picked
 }
 
 // siteRing orders the controllers so that those of each site are evenly spaced.

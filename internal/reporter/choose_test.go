@@ -32,7 +32,7 @@ func TestHomesAreSpreadOverSitesAndControllers(t *testing.T) {
 					load[m.ID]++
 					sites[m.Site], ids[m.ID] = true, true
 				}
-				if len(ids) != roster.F()+1 || n > 4 && convicted == nil && len(sites) < 2 {
+				if len(ids) != roster.F()+1 || n > 4 && convicted == nil && len(sites) < 3 {
 					t.Fatalf("n=%d: %d homes in %d sites", n, len(ids), len(sites))
 				}
 				for _, m := range reporter.Homes(roster, key, nil) {
@@ -41,9 +41,17 @@ func TestHomesAreSpreadOverSitesAndControllers(t *testing.T) {
 					}
 				}
 			}
+			// With a home in each site, a site of two among seven takes 7/6 of an equal share.
 			fair := len(switches) * (roster.F() + 1) / (n - len(convicted))
-			for id, got := range load {
-				if got > fair*115/100 {
+			siteLoad, siteSize := map[string]int{}, map[string]int{}
+			for _, m := range roster.Members {
+				if load[m.ID] > 0 {
+					siteLoad[m.Site], siteSize[m.Site] = siteLoad[m.Site]+load[m.ID], siteSize[m.Site]+1
+				}
+			}
+			for _, m := range roster.Members {
+				id, got := m.ID, load[m.ID]
+				if got > fair*122/100 || got*siteSize[m.Site] > siteLoad[m.Site]*115/100 {
 					t.Errorf("n=%d, convicted %v: controller %d is home to %d, and a fair share is %d", n, convicted, id, got, fair)
 				}
 			}

@@ -10,10 +10,10 @@
 //
 // # Homes
 //
-// A switch has f+1 homes. A report goes to the one that last gave the first receipt, and to the
-// others too if that one refuses or has not answered in 70 ms. Every fourth goes to all at once. Only
-// proofs move the machine. A refusal, which has none, holds back only what is sent to the home that
-// gave it.
+// A switch has f+1 homes. A report goes to the favourite, and to the others too if that one refuses or
+// has not answered in HedgeAfter. The favourite is the nearest home, until it is late and another
+// answers first. Then reports go to both, until the nearest answers first again. Only proofs move the
+// machine. A refusal, which has none, holds back only what is sent to the home that gave it.
 //
 // # Links
 //

@@ -15,14 +15,6 @@ const (
 	busyPause, busyLimit = 40 * time.Millisecond, 2 * time.Second
 	// stalePause is how long a stale home is left alone if it never says that it is fresh again.
 	stalePause = 20 * time.Second
-	// HedgeAfter is how long the favourite home has a report to itself, and so the most that a lying
-	// one can delay it. It is above a healthy cluster's 99th percentile.
-	HedgeAfter = 70 * time.Millisecond
-	// RaceEvery says how often a report goes to every home at once, so that the nearest stays the favourite.
-	RaceEvery = 4
-	// firstHomes is how many homes a race or a hedge reaches at once, which is all of them with seven
-	// controllers. One more is tried after each further HedgeAfter, since every copy is forwarded to the leader.
-	firstHomes = 3
 	// lonelyAfter is how long no home may be in reach before another controller is tried as well.
 	// The switch may have slept through the replacement of all its homes.
 	lonelyAfter = 5 * time.Second
@@ -39,7 +31,7 @@ type homeSet struct {
 	// and scout is the last one's index in the roster.
 	lonelySince   time.Time
 	scouts, scout int
-	// favourite sent the first receipt for the latest saved report. hedgeAt is when to tell the others.
+	// favourite is the home that a report goes to first. hedgeAt is when to tell the others.
 	favourite ident.Member
 	hedgeAt   time.Time
 	// turn rotates the queries that one home is enough for.
@@ -49,6 +41,8 @@ type homeSet struct {
 // home is one connection.
 type home struct {
 	id ident.Member
+	// distance is the shortest round trip to it, or 0 if that is unknown.
+	distance time.Duration
 	// sent is how many reports of the window it has been sent, and limit how many it may be.
 	sent, limit int
 	pausedUntil time.Time
@@ -160,34 +154,6 @@ func (m *Machine) homesWake() (wake time.Time) {
 		}
 	}
 	return earliest(wake, m.homes.hedgeAt)
-}
-
-func (m *Machine) sendReports() {
-	window, hs := m.stream.window, &m.homes
-	favourite := hs.find(hs.favourite)
-	// A favourite that is gone, has refused, or will not take the whole window has no head start.
-	if hs.hedgeAt = (time.Time{}); favourite != nil && len(window) > 0 && len(window) <= favourite.limit && !m.now.Before(favourite.pausedUntil) {
-		if at := window[0].signedAt.Add(HedgeAfter); m.now.Before(at) && window[0].at.Seq%RaceEvery != 0 {
-			hs.hedgeAt = at
-		}
-	}
-	many, others := m.lineage.Roster().F()+1 > firstHomes, 0
-	for _, h := range m.homes.all {
-		if m.now.Before(h.pausedUntil) || !hs.hedgeAt.IsZero() && h != favourite {
-			continue
-		}
-		if h != favourite && len(window) > 0 {
-			others++
-			if at := window[0].signedAt.Add(time.Duration(others+2-firstHomes) * HedgeAfter); many && others >= firstHomes && m.now.Before(at) {
-				hs.hedgeAt = at
-				continue
-			}
-		}
-		for h.stale = false; h.sent < min(len(window), h.limit); h.sent++ {
-			m.out.Send = append(m.out.Send, Envelope{h.id, window[h.sent].message})
-			m.observer.Sent(h.id, window[h.sent].at)
-		}
-	}
 }
 
 // resend sends the oldest report again, as the others may only be queued behind it, and asks

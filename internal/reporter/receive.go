@@ -130,7 +130,9 @@ func (m *Machine) standingsSeen(at stamp, convicted []ident.Member) {
 	}
 	hs.standingsAt = at
 	if !slices.Equal(convicted, hs.convicted) {
-		hs.convicted = convicted
+		if hs.convicted = convicted; slices.Contains(convicted, hs.favourite) {
+			hs.favourite = 0
+		}
 		m.chooseHomes()
 	}
 }

@@ -164,7 +164,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	switch {
 	case i >= 0:
 		m.observer.Saved(proof)
-		m.homes.favourite = proof.Home
+		m.homes.won(m.homes.find(proof.Home), m.now.Sub(s.window[0].signedAt))
 		m.confirm(i + 1)
 	case !s.booted:
 		// An earlier run of the agent, or a thief, has taken the boot number.

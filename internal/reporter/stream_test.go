@@ -191,6 +191,40 @@ func TestReportGoesToOneHomeUntilThatOneFails(t *testing.T) {
 	expect(2, toReceipt)
 }
 
+func TestReportGoesToTheNearestHomeWhichWinsItsPlaceBack(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	var nearest ident.Member
+	for i, home := range n.homes {
+		if n.do(func(m *reporter.Machine) { m.Measured(home.ID, time.Duration(30-10*i)*time.Millisecond) }); i == 2 {
+			nearest = home.ID
+		}
+	}
+	expect := func(sends int, limit time.Duration) {
+		t.Helper()
+		n.sent = 0
+		if took := w.timeTo(n.setFlow(1, "east")); took > limit || n.sent != sends {
+			t.Fatalf("%d sends in %v, not %d within %v", n.sent, took, sends, limit)
+		}
+	}
+	// A lie that changes nothing, but comes first.
+	prompt := func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{honest} }
+	for range 2 {
+		w.lies[nearest] = prompt
+		w.timeTo(n.setFlow(1, "east"))
+		delete(w.lies, nearest)
+		for range 2 * reporter.RaceEvery {
+			if expect(1, toReceipt); n.savedBy != nearest {
+				t.Fatalf("the receipt came from %d, and %d is nearest", n.savedBy, nearest)
+			}
+		}
+		w.lies[nearest] = silence
+		expect(3, hedge+toReceipt)
+		expect(2, toReceipt)
+		expect(2, toReceipt)
+	}
+}
+
 func TestManyHomesAreTriedOneAfterAnother(t *testing.T) {
 	w := newWorldOf(t, 31, 1, 1)
 	w.start()

@@ -37,6 +37,7 @@ const (
 // socket is the dialling end of a shared connection.
 type socket struct {
 	*smux.Session
+	raw        net.Conn
 	unaccepted *semaphore.Weighted
 }
 
@@ -57,7 +58,7 @@ func Dialer(dial transport.DialFunc) transport.DialFunc {
 			if err != nil {
 				return nil, err
 			}
-			s := socket{session, semaphore.NewWeighted(backlog)}
+			s := socket{session, raw, semaphore.NewWeighted(backlog)}
 			sockets.Store(addr, s)
 			return s, nil
 		})
@@ -90,8 +91,17 @@ func (s socket) open(ctx context.Context) (net.Conn, error) {
 	if _, err := io.ReadFull(stream, make([]byte, 1)); err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
-	return stream, nil
+	return dialled{stream, s.raw}, nil
 }
+
+// dialled is a stream, and the socket that carries it.
+type dialled struct {
+	net.Conn
+	raw net.Conn
+}
+
+// RoundTrip is that of the socket.
+func (d dialled) RoundTrip() time.Duration { return transport.RoundTrip(d.raw) }
 
 type listener struct {
 	net.Listener

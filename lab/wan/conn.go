@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/transport"
 )
 
 const (
@@ -85,6 +87,9 @@ func newConn(raw net.Conn, delay time.Duration, cut func() bool) *conn {
 	c.room = sync.NewCond(&c.mu)
 	return c
 }
+
+// RoundTrip is what the kernel would measure if the delay were real.
+func (c *conn) RoundTrip() time.Duration { return 2*c.delay + transport.RoundTrip(c.Conn) }
 
 func passed(deadline, now time.Time) bool { return !deadline.IsZero() && !deadline.After(now) }
 
