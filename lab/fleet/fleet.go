@@ -129,8 +129,10 @@ func (f *Fleet) play(ctx context.Context, zero <-chan time.Time) {
 	case <-ctx.Done():
 		return
 	}
-	for next, more := f.playDue(ctx); more && clock.Until(ctx, next); {
-		next, more = f.playDue(ctx)
+	for next, more := f.playDue(ctx); more; next, more = f.playDue(ctx) {
+		if clock.WakeIn(time.Until(next)); !clock.Until(ctx, next) {
+			return
+		}
 	}
 }
 

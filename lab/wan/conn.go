@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/transport"
+	"github.com/cairn-sdn/cairn/lab/clock"
 )
 
 const (
@@ -160,7 +161,9 @@ func (c *conn) arm() error {
 	if next.Equal(c.armed) {
 		return nil
 	}
-	c.armed = next
+	if c.armed = next; !next.IsZero() && next.Equal(c.readWake) {
+		defer clock.WakeIn(time.Until(next))
+	}
 	return c.Conn.SetReadDeadline(next)
 }
 
@@ -200,13 +203,19 @@ func (c *conn) awaitRoom() {
 // send queues a packet. The timer is set, or transmit is running, whenever the line holds any.
 func (c *conn) send(p packet) {
 	c.out.push(p)
-	switch {
-	case len(c.out.packets) > 1:
-	case c.sender == nil:
-		c.sender = time.AfterFunc(c.delay, c.transmit)
-	default:
-		c.sender.Reset(c.delay)
+	if len(c.out.packets) == 1 {
+		c.armSender()
 	}
+}
+
+func (c *conn) armSender() {
+	wait := time.Until(c.out.packets[0].due)
+	if c.sender == nil {
+		c.sender = time.AfterFunc(wait, c.transmit)
+	} else {
+		c.sender.Reset(wait)
+	}
+	clock.WakeIn(wait)
 }
 
 func (c *conn) transmit() {
@@ -232,7 +241,7 @@ func (c *conn) transmit() {
 		c.room.Broadcast()
 	}
 	if len(c.out.packets) > 0 {
-		c.sender.Reset(time.Until(c.out.packets[0].due))
+		c.armSender()
 	}
 }
 
