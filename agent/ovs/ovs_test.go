@@ -20,18 +20,12 @@ import (
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/openflow"
 	"github.com/cairn-sdn/cairn/internal/rule"
+	"github.com/cairn-sdn/cairn/lab/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 var encode, describe = ovs.Translators()
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // rules returns rules of every form, with prefixes of every length, and the changes that add them.
 func rules(t testing.TB, labels int) (flows []*pb.Flow, changes []openflow.Change) {
@@ -51,7 +45,7 @@ func rules(t testing.TB, labels int) (flows []*pb.Flow, changes []openflow.Chang
 	for i, m := range matches {
 		f := rule.Rule{Service: 7, Match: m, Action: []rule.Action{{}, {Deliver: true}, {Port: "east", Next: label()}}[i%3]}.Flow()
 		flow, err := encode(f)
-		must(t, err)
+		must.Pass(t, err)
 		flows, changes = append(flows, f), append(changes, openflow.Change{Flow: flow})
 	}
 	return flows, changes
@@ -84,19 +78,19 @@ type bridge struct {
 func newBridge(t testing.TB) *bridge {
 	testbed.Require(t)
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
-	must(t, err)
+	must.Pass(t, err)
 	running, err := testbed.NewBridge(t.Context(), log)
-	must(t, err)
-	t.Cleanup(func() { must(t, errors.Join(running.Close(), log.Close())) })
+	must.Pass(t, err)
+	t.Cleanup(func() { must.Pass(t, errors.Join(running.Close(), log.Close())) })
 	b := &bridge{Bridge: running, flows: map[string]openflow.Flow{}}
 	for _, conn := range []**openflow.Conn{&b.watch, &b.control} {
 		socket, err := net.Dial("unix", running.Socket())
-		must(t, err)
+		must.Pass(t, err)
 		*conn, err = openflow.Open(socket, b.handle)
-		must(t, err)
+		must.Pass(t, err)
 		t.Cleanup(func() { _ = (*conn).Close() })
 	}
-	must(t, b.watch.Watch(1))
+	must.Pass(t, b.watch.Watch(1))
 	return b
 }
 
@@ -113,7 +107,7 @@ func (b *bridge) handle(e openflow.Event) {
 // holds waits until the monitor has shown that many flows. A monitor that has paused is behind a barrier.
 func (b *bridge) holds(t testing.TB, count int) {
 	t.Helper()
-	must(t, testbed.Until(t.Context(), func() error {
+	must.Pass(t, testbed.Until(t.Context(), func() error {
 		err := b.watch.Sync()
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -135,14 +129,14 @@ func removals(changes []openflow.Change) []openflow.Change {
 func TestARealBridgeGivesRulesBackAsTheyWereGiven(t *testing.T) {
 	b := newBridge(t)
 	flows, changes := rules(t, 5000)
-	must(t, b.control.Apply(changes))
+	must.Pass(t, b.control.Apply(changes))
 	b.holds(t, len(flows))
 	for i, c := range changes {
 		if got := describe(b.flows[c.Key()]); !proto.Equal(got, flows[i]) {
 			t.Fatalf("%v became %v", flows[i], got)
 		}
 	}
-	must(t, b.control.Apply(removals(changes)))
+	must.Pass(t, b.control.Apply(removals(changes)))
 	b.holds(t, 0)
 }
 
@@ -159,14 +153,14 @@ func TestARealBridgeTakesAllOfABundleOrNone(t *testing.T) {
 		}
 		b.holds(t, 0)
 	}
-	must(t, b.control.Apply(changes))
+	must.Pass(t, b.control.Apply(changes))
 	b.holds(t, len(changes))
 }
 
 func TestWatchingKeepsARealBridgesRuleForFragments(t *testing.T) {
 	b := newBridge(t)
-	must(t, b.Exec(t.Context(), "ovs-ofctl set-frags br0 drop"))
-	must(t, b.control.Watch(2))
+	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl set-frags br0 drop"))
+	must.Pass(t, b.control.Watch(2))
 	if rule, err := b.Output(t.Context(), "ovs-ofctl get-frags br0"); err != nil || strings.TrimSpace(rule) != "drop" {
 		t.Errorf("the operator had fragments dropped, and now the rule is %q: %v", rule, err)
 	}
@@ -177,9 +171,9 @@ func BenchmarkBundleOf10000Rules(b *testing.B) {
 	_, changes := rules(b, 10_000)
 	changes = changes[len(changes)-10_000:]
 	for b.Loop() {
-		must(b, bridge.control.Apply(changes))
+		must.Pass(b, bridge.control.Apply(changes))
 		b.StopTimer()
-		must(b, bridge.control.Apply(removals(changes)))
+		must.Pass(b, bridge.control.Apply(removals(changes)))
 		b.StartTimer()
 	}
 }
@@ -194,7 +188,7 @@ func FuzzDescribe(f *testing.F) {
 		wide := openflow.Flow{Match: openflow.Match{openflow.Exactly(openflow.EthType, ethType)}}
 		flow := openflow.Flow{Match: append(wide.Match, field), Actions: slices.Repeat([]openflow.Action{openflow.SetField(field)}, int(actions))}
 		got := describe(flow)
-		must(t, evidence.CheckFlow(got))
+		must.Pass(t, evidence.CheckFlow(got))
 		// A bridge has no field twice, and leaves out one whose mask is empty.
 		possible := field.ID != openflow.EthType && (!masked || slices.Max(append([]byte{0}, field.Data[len(field.Data)/2:]...)) > 0)
 		if possible && proto.Equal(got.Match, describe(wide).Match) {

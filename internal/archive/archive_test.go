@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/vfs"
 	"github.com/cairn-sdn/cairn/lab/chain"
 	"github.com/cairn-sdn/cairn/lab/memfs"
+	"github.com/cairn-sdn/cairn/lab/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -47,13 +48,6 @@ func newStory() story {
 	return s
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // resume opens an archive and writes the rest of the story. It returns the version that was last flushed.
 func (s story) resume(disk vfs.FS, dir string) (a *Archive, opened, flushed uint64, err error) {
 	a, head, err := Open(disk, dir, s.Lineage, stretch)
@@ -79,7 +73,7 @@ func (s story) lacking(t *testing.T, a *Archive) (missing []uint64) {
 			missing = append(missing, number)
 			continue
 		}
-		must(t, err)
+		must.Pass(t, err)
 		if h, err := s.Lineage.VerifyVersion(v.Proof); err != nil || h != s.heads[number].Header || v.View.Root() != h.Root {
 			t.Fatalf("version %d came back wrong: %v", number, err)
 		}
@@ -93,7 +87,7 @@ func (s story) unsearched(t *testing.T, a *Archive) (missing int) {
 	told := make([]int, last+1)
 	for request := (&pb.HistoryRequest{Switch: "s1", Port: "2", Limit: 5, Before: last + 1}); request.Before != 0; {
 		page, err := a.History(t.Context(), s.Plan, s.Lineage, request)
-		must(t, err)
+		must.Pass(t, err)
 		for _, e := range page.Events {
 			told[e.Version]++
 		}
@@ -121,7 +115,7 @@ func TestACrashAtAnyWriteLosesNothingFlushed(t *testing.T) {
 		_, _, flushed, failure := s.resume(disk, dir)
 		disk.Crash(uint64(n))
 		a, opened, _, err := s.resume(disk, dir)
-		must(t, err)
+		must.Pass(t, err)
 		if missing := s.lacking(t, a); opened < flushed || len(missing) > 0 || s.unsearched(t, a) > 0 {
 			t.Fatalf("after a crash at write %d it opened at version %d of %d, and lacks %v", n, opened, flushed, missing)
 		}
@@ -137,18 +131,18 @@ func TestACrashAtAnyWriteLosesNothingFlushed(t *testing.T) {
 func TestDamageIsAGapAndNeverAWrongAnswer(t *testing.T) {
 	s, whole := newStory(), memfs.New()
 	a, _, _, err := s.resume(whole, dir)
-	must(t, errors.Join(err, a.Close()))
+	must.Pass(t, errors.Join(err, a.Close()))
 	files, err := a.files()
-	must(t, err)
+	must.Pass(t, err)
 	gaps := 0
 	for _, f := range files {
 		content, err := vfs.ReadFile(whole, a.path(f))
-		must(t, err)
+		must.Pass(t, err)
 		for offset := prefaceSize; offset < len(content); offset += 997 {
 			disk := whole.Clone()
 			disk.Flip(a.path(f), offset)
 			damaged, _, _, err := s.resume(disk, dir)
-			must(t, err)
+			must.Pass(t, err)
 			missing := s.lacking(t, damaged)
 			if gaps += s.unsearched(t, damaged); slices.Contains(missing, last) {
 				t.Fatalf("after damage to %s at %d it never got back to the newest version", f.name(), offset)
@@ -163,14 +157,14 @@ func TestDamageIsAGapAndNeverAWrongAnswer(t *testing.T) {
 func TestLeapsAndDeletedFilesAreGaps(t *testing.T) {
 	s, disk := newStory(), memfs.New()
 	a, _, err := Open(disk, dir, s.Lineage, DefaultStretch)
-	must(t, err)
+	must.Pass(t, err)
 	for _, step := range slices.Concat(s.steps[:2], s.steps[4:]) {
-		must(t, a.Append(step))
+		must.Pass(t, a.Append(step))
 	}
 	if missing := s.lacking(t, a); !slices.Equal(missing, []uint64{5, 6, 7}) || s.unsearched(t, a) != 4 {
 		t.Errorf("after a leap from 4 to 8 it lacks %v", missing)
 	}
-	must(t, errors.Join(disk.Remove(a.path(file{1, 0, viewKind})), disk.Remove(a.path(file{2, 0, logKind}))))
+	must.Pass(t, errors.Join(disk.Remove(a.path(file{1, 0, viewKind})), disk.Remove(a.path(file{2, 0, logKind}))))
 	if missing := s.lacking(t, a); len(missing) != 7 || s.unsearched(t, a) != 8 {
 		t.Errorf("without its oldest files it lacks %v", missing)
 	}
@@ -179,15 +173,15 @@ func TestLeapsAndDeletedFilesAreGaps(t *testing.T) {
 func TestWhatIsRefused(t *testing.T) {
 	s, disk := newStory(), memfs.New()
 	a, _, _, err := s.resume(disk, dir)
-	must(t, err)
+	must.Pass(t, err)
 	if _, _, err := Open(disk, dir, s.Lineage, stretch); !errors.Is(err, vfs.ErrLocked) {
 		t.Errorf("a second mirror: %v", err)
 	}
-	must(t, a.Close())
+	must.Pass(t, a.Close())
 	if _, _, err := Open(disk, dir, chain.New(4, 2).Lineage, stretch); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("another cluster's mirror: %v", err)
 	}
-	must(t, vfs.WriteBytes(disk, a.path(file{99, last, logKind}), le.AppendUint32([]byte(magic), format+1)))
+	must.Pass(t, vfs.WriteBytes(disk, a.path(file{99, last, logKind}), le.AppendUint32([]byte(magic), format+1)))
 	if _, _, err := Open(disk, dir, s.Lineage, stretch); err == nil || !strings.Contains(err.Error(), "newer release") {
 		t.Errorf("a newer format: %v", err)
 	}
@@ -198,7 +192,7 @@ func TestStoredArchivesOpen(t *testing.T) {
 	s := newStory()
 	if *fixture != "" {
 		a, _, _, err := s.resume(vfs.OS{}, filepath.Join("testdata", *fixture))
-		must(t, errors.Join(err, a.Close(), os.Remove(filepath.Join("testdata", *fixture, "lock"))))
+		must.Pass(t, errors.Join(err, a.Close(), os.Remove(filepath.Join("testdata", *fixture, "lock"))))
 	}
 	stored, err := filepath.Glob("testdata/format*")
 	if err != nil || len(stored) == 0 {
@@ -206,13 +200,13 @@ func TestStoredArchivesOpen(t *testing.T) {
 	}
 	for _, folder := range stored {
 		copied := t.TempDir()
-		must(t, os.CopyFS(copied, os.DirFS(folder)))
+		must.Pass(t, os.CopyFS(copied, os.DirFS(folder)))
 		a, opened, _, err := s.resume(vfs.OS{}, copied)
-		must(t, err)
+		must.Pass(t, err)
 		if missing := s.lacking(t, a); opened != last || len(missing) > 0 || s.unsearched(t, a) > 0 {
 			t.Errorf("%s opened at version %d, and lacks %v", folder, opened, missing)
 		}
-		must(t, a.Close())
+		must.Pass(t, a.Close())
 	}
 }
 
@@ -224,7 +218,7 @@ func FuzzLog(f *testing.F) {
 		for _, f := range r.frames {
 			_, indexErr := r.mayChange(f, 0)
 			c, bodyErr := r.content(f)
-			must(t, errors.Join(unlessDamaged(indexErr), unlessDamaged(bodyErr)))
+			must.Pass(t, errors.Join(unlessDamaged(indexErr), unlessDamaged(bodyErr)))
 			p := replayer{head: step.From, limit: newest}
 			if p.add(c.blocks) == nil && p.apply() == nil && p.head.View.Root() != p.head.Header.Root {
 				t.Fatal("a replay ended at another root than its header's")

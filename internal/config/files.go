@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -47,6 +48,17 @@ func readText(path string) ([]byte, error) {
 	}
 	b, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), b)
 	return b, err
+}
+
+// RefuseExisting fails if there is anything at a path, so that a command can stop before
+// it does any work.
+func RefuseExisting(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s already exists; choose another name", path)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // CreateFile durably makes a file with the given permissions. It never replaces one.

@@ -9,13 +9,14 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli"
+	"github.com/cairn-sdn/cairn/lab/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
 func certifiedFlows(t *testing.T, bed *testbed.Testbed, sw string, wanted func([]*client.Flow) bool) {
 	t.Helper()
-	must(t, testbed.Until(t.Context(), func() error {
+	must.Pass(t, testbed.Until(t.Context(), func() error {
 		flows, _, err := bed.Client.Flows(t.Context(), sw)
 		if err == nil && !wanted(flows) {
 			err = fmt.Errorf("the certified flows are %v", flows)
@@ -28,8 +29,8 @@ func TestReportOnlyReportsEveryFlowAndInstallsNone(t *testing.T) {
 	o, ctx := small(t), t.Context()
 	o.ReportOnly = true
 	bed, err := testbed.New(ctx, o)
-	must(t, err)
-	defer func() { must(t, bed.Close()) }()
+	must.Pass(t, err)
+	defer func() { must.Pass(t, bed.Close()) }()
 	c := bed.Bridges["c"]
 	foreign := []string{
 		"priority=5,ip,nw_dst=192.0.2.0/24,actions=output:fw",
@@ -40,7 +41,7 @@ func TestReportOnlyReportsEveryFlowAndInstallsNone(t *testing.T) {
 		"table=3,ip,ct_state=+trk,reg0=1,actions=" + strings.Repeat("resubmit(,4),", 30) + "output:a",
 	}
 	for _, flow := range foreign {
-		must(t, c.AddFlow(ctx, "%s", flow))
+		must.Pass(t, c.AddFlow(ctx, "%s", flow))
 	}
 	const trap = 1
 	certifiedFlows(t, bed, "c", func(flows []*client.Flow) bool {
@@ -48,7 +49,7 @@ func TestReportOnlyReportsEveryFlowAndInstallsNone(t *testing.T) {
 			return f.Prefix == "192.0.2.0/24" && f.OutPort == firewall
 		})
 	})
-	must(t, c.Exec(ctx, "ovs-ofctl del-flows br0 ip"))
+	must.Pass(t, c.Exec(ctx, "ovs-ofctl del-flows br0 ip"))
 	certifiedFlows(t, bed, "c", func(flows []*client.Flow) bool { return len(flows) == 2+trap })
 	awaitFlows(t, bed.Bridges["a"], "table=0", func(listing string) bool { return strings.Count(listing, "\n") == trap })
 }
@@ -58,13 +59,13 @@ func inject(t *testing.T, b *testbed.Bridge, port string, serial int, actions st
 	t.Helper()
 	const ethernet, udp = "0600000000010600000000020800", "0009000900080000"
 	ip := fmt.Sprintf("4500001c%04x000004110000c00002010a000102", serial)
-	must(t, b.Exec(t.Context(), "ovs-ofctl -O OpenFlow14 packet-out br0 in_port=%s,packet=%s,actions=%sresubmit(,0)", port, ethernet+ip+udp, actions))
+	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl -O OpenFlow14 packet-out br0 in_port=%s,packet=%s,actions=%sresubmit(,0)", port, ethernet+ip+udp, actions))
 }
 
 func TestHostCannotBringItsOwnLabel(t *testing.T) {
 	s, err := newScene(t.Context(), small(t), [][2]string{{"a", "b"}})
-	must(t, err)
-	defer func() { must(t, s.close()) }()
+	must.Pass(t, err)
+	defer func() { must.Pass(t, s.close()) }()
 	b := s.Bridges["b"]
 	awaitFlows(t, b, "in_port=host", has("actions=drop"))
 	var label []string
@@ -76,8 +77,8 @@ func TestHostCannotBringItsOwnLabel(t *testing.T) {
 	inject(t, b, testbed.HostPort, 1, push)
 	// From a link the same frame is delivered, and the census sees that it skipped the firewall.
 	inject(t, b, firewall, 2, push)
-	must(t, s.taking(t.Context(), "b", direct))
-	must(t, s.census.Stop())
+	must.Pass(t, s.taking(t.Context(), "b", direct))
+	must.Pass(t, s.census.Stop())
 	if c := census.Count(s.census.Journeys(), firewall); c.Bypassed != 1 {
 		t.Errorf("only the frame from the link was to be delivered: %+v", c)
 	}
@@ -86,12 +87,12 @@ func TestHostCannotBringItsOwnLabel(t *testing.T) {
 func TestEveryPortWithoutALinkIsFenced(t *testing.T) {
 	ctx := t.Context()
 	bed, err := testbed.New(ctx, small(t))
-	must(t, err)
-	defer func() { must(t, bed.Close()) }()
+	must.Pass(t, err)
+	defer func() { must.Pass(t, bed.Close()) }()
 	b := bed.Bridges["b"]
 	awaitFlows(t, b, "in_port=host", has("actions=drop"))
 	add := func(name string, number int) {
-		must(t, b.Configure(ctx, "add-port br0 %s -- set Interface %[1]s type=patch options:peer=none ofport_request=%d", name, number))
+		must.Pass(t, b.Configure(ctx, "add-port br0 %s -- set Interface %[1]s type=patch options:peer=none ofport_request=%d", name, number))
 	}
 	t.Run("its name is cut to another's", func(t *testing.T) {
 		add("customer-tunnel-1", 50)
@@ -100,25 +101,25 @@ func TestEveryPortWithoutALinkIsFenced(t *testing.T) {
 		awaitFlows(t, b, "in_port=51", has("actions=drop"))
 	})
 	t.Run("the table was full when it came", func(t *testing.T) {
-		must(t, b.Configure(ctx, "-- --id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t"))
+		must.Pass(t, b.Configure(ctx, "-- --id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t"))
 		add("late", 52)
 		// Only its log shows that the bridge has refused the fence.
-		must(t, testbed.Until(ctx, func() error {
+		must.Pass(t, testbed.Until(ctx, func() error {
 			_, err := b.Output(ctx, "grep -rq OFPFMFC_TABLE_FULL %s", bed.Logs)
 			return err
 		}))
-		must(t, b.Configure(ctx, "clear Bridge br0 flow_tables"))
+		must.Pass(t, b.Configure(ctx, "clear Bridge br0 flow_tables"))
 		awaitFlows(t, b, "in_port=52", has("actions=drop"))
 	})
 }
 
 func TestAuditAndCensusBothSeeAnOperatorsLoop(t *testing.T) {
 	s, err := newScene(t.Context(), small(t), [][2]string{{"a", "b"}})
-	must(t, err)
-	defer func() { must(t, s.close()) }()
+	must.Pass(t, err)
+	defer func() { must.Pass(t, s.close()) }()
 	audit := func(status int, text string) {
 		t.Helper()
-		must(t, testbed.Until(t.Context(), func() error {
+		must.Pass(t, testbed.Until(t.Context(), func() error {
 			var out strings.Builder
 			if got := cli.Run(t.Context(), []string{"--config", s.ClientConfig, "audit"}, nil, &out, &out); got != status || !strings.Contains(out.String(), text) {
 				return fmt.Errorf("audit ended with %d:\n%s", got, &out)
@@ -128,14 +129,14 @@ func TestAuditAndCensusBothSeeAnOperatorsLoop(t *testing.T) {
 	}
 	audit(cli.OK, "0 bypasses, 0 loops, 0 black holes")
 	for _, hop := range [][2]string{{"a", "c"}, {"c", firewall}, {firewall, "a"}} {
-		must(t, s.Bridges[hop[0]].AddFlow(t.Context(), "priority=65000,ip,nw_dst=10.0.1.2,actions=dec_ttl,output:%s", hop[1]))
+		must.Pass(t, s.Bridges[hop[0]].AddFlow(t.Context(), "priority=65000,ip,nw_dst=10.0.1.2,actions=dec_ttl,output:%s", hop[1]))
 	}
-	must(t, testbed.Until(t.Context(), func() error {
+	must.Pass(t, testbed.Until(t.Context(), func() error {
 		if c := census.Count(s.census.Journeys(), firewall); c.Looped == 0 {
 			return fmt.Errorf("packets: %+v", c)
 		}
 		return nil
 	}))
-	must(t, s.traffic.stop())
+	must.Pass(t, s.traffic.stop())
 	audit(cli.Failed, "10.0.1.2")
 }

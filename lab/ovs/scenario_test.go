@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/lab/clock"
+	"github.com/cairn-sdn/cairn/lab/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -41,31 +42,24 @@ func small(t *testing.T) testbed.Options {
 	return testbed.Options{Network: n, Controllers: 4, Logs: logs, KeepAlive: 500 * time.Millisecond}
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // busy starts traffic on the small network. At the test's end none of it may have gone astray.
 func busy(t *testing.T) *scene {
 	s, err := newScene(t.Context(), small(t), [][2]string{{"a", "b"}})
-	must(t, err)
+	must.Pass(t, err)
 	t.Cleanup(func() {
-		must(t, s.close())
+		must.Pass(t, s.close())
 		if c := census.Count(s.census.Journeys(), firewall); c.Bypassed+c.Looped > 0 || c.Delivered == 0 {
 			t.Errorf("packets: %+v", c)
 		}
 	})
-	must(t, s.taking(t.Context(), "b", direct))
+	must.Pass(t, s.taking(t.Context(), "b", direct))
 	return s
 }
 
 // awaitUsable waits until the certified view says so of a port's link.
 func awaitUsable(t *testing.T, bed *testbed.Testbed, sw, port string, usable bool) {
 	t.Helper()
-	must(t, testbed.Until(t.Context(), func() error {
+	must.Pass(t, testbed.Until(t.Context(), func() error {
 		link, _, err := bed.Client.Link(t.Context(), sw, port)
 		if err == nil && link.Usable != usable {
 			err = fmt.Errorf("the link is %v", link)
@@ -77,7 +71,7 @@ func awaitUsable(t *testing.T, bed *testbed.Testbed, sw, port string, usable boo
 // awaitFlows waits until a bridge's own listing of the flows that a filter selects is as wanted.
 func awaitFlows(t *testing.T, b *testbed.Bridge, filter string, wanted func(listing string) bool) {
 	t.Helper()
-	must(t, testbed.Until(t.Context(), func() error {
+	must.Pass(t, testbed.Until(t.Context(), func() error {
 		listing, err := b.Output(t.Context(), "ovs-ofctl -O OpenFlow14 --no-stats dump-flows br0 %s", filter)
 		if err == nil && !wanted(listing) {
 			err = errors.New("the flows are:\n" + listing)
@@ -95,10 +89,10 @@ func TestN5OneWayFailureCarriesNoRoute(t *testing.T) {
 	// The second failure is against the watched traffic, which could still cross.
 	for _, port := range []netfile.Port{{Switch: "a", Name: firewall}, {Switch: firewall, Name: "a"}} {
 		repair, err := s.Cut(ctx, port, testbed.OneWay)
-		must(t, err)
+		must.Pass(t, err)
 		awaitUsable(t, s.Testbed, "a", firewall, false)
-		must(t, s.taking(ctx, "b", detour))
-		must(t, s.talking(ctx))
+		must.Pass(t, s.taking(ctx, "b", detour))
+		must.Pass(t, s.talking(ctx))
 		for _, end := range []netfile.Port{port, {Switch: port.Name, Name: port.Switch}} {
 			if state, err := s.Bridges[end.Switch].Output(ctx, "ip link show dev %s", end.Name); !strings.Contains(state, "LOWER_UP") {
 				t.Fatalf("the carrier was lost: %s %v", state, err)
@@ -107,8 +101,8 @@ func TestN5OneWayFailureCarriesNoRoute(t *testing.T) {
 		if route, err := s.Client.Route(ctx, "a", "b"); err != nil || !slices.Equal(route.Path, detour) {
 			t.Fatalf("the route is %v, %v", route.Path, err)
 		}
-		must(t, repair())
-		must(t, s.taking(ctx, "b", direct))
+		must.Pass(t, repair())
+		must.Pass(t, s.taking(ctx, "b", direct))
 	}
 }
 
@@ -117,14 +111,14 @@ func TestN10AgentRestartLosesNoPacket(t *testing.T) {
 	began := time.Now()
 	for _, sw := range direct {
 		before, _, err := s.Client.Switch(ctx, sw)
-		must(t, err)
-		must(t, s.StopAgent(sw))
+		must.Pass(t, err)
+		must.Pass(t, s.StopAgent(sw))
 		if sw == firewall {
 			// Its neighbours miss more keep-alives than a failure takes.
-			must(t, clock.Sleep(ctx, 5*s.KeepAlive))
+			must.Pass(t, clock.Sleep(ctx, 5*s.KeepAlive))
 		}
-		must(t, s.StartAgent(sw))
-		must(t, testbed.Until(ctx, func() error {
+		must.Pass(t, s.StartAgent(sw))
+		must.Pass(t, testbed.Until(ctx, func() error {
 			after, _, err := s.Client.Switch(ctx, sw)
 			if err == nil && (after.Boot == before.Boot || after.Seq == 0) {
 				err = errors.New("the new agent has not reported")
@@ -132,11 +126,11 @@ func TestN10AgentRestartLosesNoPacket(t *testing.T) {
 			return err
 		}))
 	}
-	must(t, clock.Sleep(ctx, 5*s.KeepAlive))
+	must.Pass(t, clock.Sleep(ctx, 5*s.KeepAlive))
 	ended := time.Now()
-	must(t, s.taking(ctx, "b", direct))
+	must.Pass(t, s.taking(ctx, "b", direct))
 	_, err := s.flowing(ctx, "a")
-	must(t, errors.Join(err, s.census.Stop()))
+	must.Pass(t, errors.Join(err, s.census.Stop()))
 	if c := census.Count(census.Between(s.census.Journeys(), began, ended), firewall); c.Delivered != c.Sent || c.TCP == 0 {
 		t.Errorf("while the agents restarted: %+v", c)
 	}
@@ -147,16 +141,16 @@ func TestN10SwitchRestartBringsRulesBack(t *testing.T) {
 	for _, sw := range []string{firewall, "a"} {
 		s.Bridges[sw].Crash()
 		awaitUsable(t, s.Testbed, "a", firewall, false)
-		must(t, s.Reboot(ctx, sw))
-		must(t, s.taking(ctx, "b", direct))
+		must.Pass(t, s.Reboot(ctx, sw))
+		must.Pass(t, s.taking(ctx, "b", direct))
 	}
-	must(t, s.talking(ctx))
+	must.Pass(t, s.talking(ctx))
 	awaitFlows(t, s.Bridges["a"], "in_port=host", has("actions=drop"))
 
 	// Another controller that clears the table takes the agent's own flows with it.
-	must(t, s.Bridges[firewall].Exec(ctx, "ovs-ofctl del-flows br0"))
+	must.Pass(t, s.Bridges[firewall].Exec(ctx, "ovs-ofctl del-flows br0"))
 	awaitFlows(t, s.Bridges[firewall], "", has("dl_type=0x88b5"))
-	must(t, s.taking(ctx, "b", direct))
+	must.Pass(t, s.taking(ctx, "b", direct))
 }
 
 func TestN11ReusedPortNumberInheritsNothing(t *testing.T) {
@@ -165,29 +159,29 @@ func TestN11ReusedPortNumberInheritsNothing(t *testing.T) {
 			s, ctx := busy(t), t.Context()
 			a, b := s.Bridges["a"], s.Bridges["b"]
 			number, err := a.Output(ctx, "ovs-vsctl get Interface fw ofport")
-			must(t, err)
+			must.Pass(t, err)
 			number = strings.TrimSpace(number)
 			awaitFlows(t, a, "out_port="+number, has("push_mpls"))
 			if agentAway {
-				must(t, s.StopAgent("a"))
+				must.Pass(t, s.StopAgent("a"))
 			}
 
 			// The number of the link to the firewall passes to a new cable, straight to b.
-			must(t, testbed.Wire(ctx, a.Space, "b", b.Space, "a"))
-			must(t, errors.Join(b.Plug(ctx, "a"), a.Exec(ctx, "ip link set dev b up")))
-			must(t, a.Configure(ctx, "del-port fw -- add-port br0 b -- set Interface b ofport_request=%s", number))
+			must.Pass(t, testbed.Wire(ctx, a.Space, "b", b.Space, "a"))
+			must.Pass(t, errors.Join(b.Plug(ctx, "a"), a.Exec(ctx, "ip link set dev b up")))
+			must.Pass(t, a.Configure(ctx, "del-port fw -- add-port br0 b -- set Interface b ofport_request=%s", number))
 			if reused, err := a.Output(ctx, "ovs-vsctl get Interface b ofport"); strings.TrimSpace(reused) != number {
 				t.Fatalf("the new port has number %s, not %s: %v", reused, number, err)
 			}
 			if agentAway {
-				must(t, s.StartAgent("a"))
+				must.Pass(t, s.StartAgent("a"))
 			}
 
 			awaitUsable(t, s.Testbed, "a", firewall, false)
-			must(t, s.taking(ctx, "b", detour))
+			must.Pass(t, s.taking(ctx, "b", detour))
 			awaitFlows(t, a, "out_port="+number, func(listing string) bool { return listing == "" })
 			awaitFlows(t, a, "in_port="+number, has("actions=drop"))
-			must(t, testbed.Until(ctx, func() error {
+			must.Pass(t, testbed.Until(ctx, func() error {
 				link, _, err := s.Client.Link(ctx, "a", "b")
 				if err == nil && (!link.Quarantined || link.Usable) {
 					err = fmt.Errorf("the new link is %v", link)
@@ -200,11 +194,11 @@ func TestN11ReusedPortNumberInheritsNothing(t *testing.T) {
 
 func TestN11RulesOutliveTheControllersButNotTheirPort(t *testing.T) {
 	s, ctx := busy(t), t.Context()
-	must(t, s.StopControllers())
-	must(t, clock.Sleep(ctx, 5*s.KeepAlive))
-	must(t, s.taking(ctx, "b", direct))
-	must(t, s.talking(ctx))
+	must.Pass(t, s.StopControllers())
+	must.Pass(t, clock.Sleep(ctx, 5*s.KeepAlive))
+	must.Pass(t, s.taking(ctx, "b", direct))
+	must.Pass(t, s.talking(ctx))
 
-	must(t, s.Bridges["a"].Configure(ctx, "del-port fw"))
+	must.Pass(t, s.Bridges["a"].Configure(ctx, "del-port fw"))
 	awaitFlows(t, s.Bridges["a"], "table=0,ip,nw_dst=10.0.1.0/24", has("actions=drop"))
 }

@@ -115,8 +115,8 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 		values[i] = flags.StringArray(w.flag, nil, w.usage+": `"+w.columns+"`")
 	}
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		if exists(args[0]) {
-			return fmt.Errorf("%s already exists; choose another name", args[0])
+		if err := config.RefuseExisting(args[0]); err != nil {
+			return err
 		}
 		added, err := card.Read(*cards...)
 		if err != nil {

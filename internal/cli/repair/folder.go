@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -81,17 +80,6 @@ func readFolder(path string) (snapshot.Snapshot, error) {
 	return c.folder.Inspect()
 }
 
-func refuseExisting(path string) error {
-	_, err := os.Lstat(path)
-	if err == nil {
-		return fmt.Errorf("%s already exists; choose another name", path)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
 func backupCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "backup CONTROLLER FILE",
@@ -99,7 +87,7 @@ func backupCommand() *cobra.Command {
 		Long:  "Save a controller's view and log in one new file, which holds no secret key.\nThe controller may be running. " + controllerHelp,
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := refuseExisting(args[1]); err != nil {
+			if err := config.RefuseExisting(args[1]); err != nil {
 				return err
 			}
 			c, err := locate(args[0])

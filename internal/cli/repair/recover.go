@@ -77,7 +77,7 @@ func draftCommand(configPath func() string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := refuseExisting(filepath.Join(dir, orderFile)); err != nil {
+		if err := config.RefuseExisting(filepath.Join(dir, orderFile)); err != nil {
 			return fmt.Errorf("%s already holds an order; delete it only if nobody has signed it or a copy", dir)
 		}
 		cards, err := card.Read(*add...)

@@ -24,7 +24,7 @@ func beginCommand() *cobra.Command {
 		Long:  "Make a recovery's folder, and give the recovery a random name. Survivors are sealed under that\nname, so that no evidence from an earlier day can pass for theirs.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := refuseExisting(args[0]); err != nil {
+			if err := config.RefuseExisting(args[0]); err != nil {
 				return err
 			}
 			if err := disk.MkdirAll(args[0]); err != nil {
@@ -59,7 +59,7 @@ func sealCommand() *cobra.Command {
 	name := cmd.Flags().String("for", "", "the `NAME` that 'recover begin' printed")
 	_ = cmd.MarkFlagRequired("for") // The flag exists.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := refuseExisting(args[1]); err != nil {
+		if err := config.RefuseExisting(args[1]); err != nil {
 			return err
 		}
 		c, err := locateToChange(args[0])

@@ -1,0 +1,116 @@
+package mirror_test
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/config"
+	"github.com/cairn-sdn/cairn/internal/keys"
+	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/lab/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestAChangeOfMembershipLeavesNoGap(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, true)
+	m.stop()
+	for _, member := range []uint8{7, 6} {
+		cluster.PortDown("hub", "1")
+		step, _ := cluster.Remove(cluster.Plan.Roster().Members[member-1].ID)
+		cluster.Publish(step)
+		cluster.LinkUp("w", "1", "hub", "1", 5)
+	}
+	m.start()
+	m.await(cluster.Head.Header.Version(), false)
+	h, err := m.History(t.Context(), "w", "1", 0, 10)
+	if err != nil || len(h.Events) != 5 || len(h.Missing) > 0 {
+		t.Errorf("got %+v, %v", h, err)
+	}
+	if lineage, err := config.ReadTrust(filepath.Join(m.dir, config.TrustFile)); err != nil || lineage.Roster().N() != 5 {
+		t.Errorf("the trust file was not brought up to date: %v", err)
+	}
+	m.stop()
+	for _, s := range cluster.Servers {
+		s.Stop()
+	}
+	m.start()
+	if link, _, err := m.Link(t.Context(), "w", "1", client.At(5)); err != nil || link.Up {
+		t.Errorf("from the archive alone, version 5 has %v, %v", link, err)
+	}
+}
+
+// loseVersions has a mirror archive versions 2 to 4, and stops it. A recovery then gives those up, and
+// the cluster goes on to version 6.
+func loseVersions(t *testing.T) (_ *standin.Cluster, _ *running, lost client.AsOf) {
+	cluster := sample(t)
+	m, kept := follow(t, cluster, true), cluster.Head
+	for range 3 {
+		cluster.PortDown("hub", "1")
+	}
+	lost = m.await(4, false)
+
+	next := cluster.Plan.NextRoster()
+	roster, err := next.MarshalVT()
+	must.Pass(t, err)
+	v, err := kept.View.Recover(roster)
+	must.Pass(t, err)
+	root := v.Root()
+	order := &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}
+	for _, key := range cluster.Operators {
+		signature := key.Sign(keys.Recovery, cluster.Plan.Cluster(), cert.RecoveryDigest(v.Plan().Roster().Hash, order))
+		public := key.Public().Array()
+		order.Signatures = append(order.Signatures, &pb.OperatorSignature{Key: public[:], Signature: signature})
+	}
+	cluster.Lineage, err = cluster.Lineage.Follow(&pb.EpochChange{Roster: roster, Proof: &pb.EpochChange_Recovery{Recovery: order}})
+	must.Pass(t, err)
+	cluster.Head = kept.Enter(cluster.Lineage)
+	m.stop()
+	for range 4 {
+		cluster.AddFlows("w", 1)
+	}
+	return cluster, m, lost
+}
+
+func TestAnArchiveOpensThoughARecoveryGaveUpItsNewestVersion(t *testing.T) {
+	cluster, m, _ := loseVersions(t)
+	must.Pass(t, config.SaveTrust(filepath.Join(m.dir, config.TrustFile), cluster.Lineage))
+	m.start()
+	if asOf := m.await(6, false); asOf.Root != cluster.Head.Header.Root {
+		t.Fatalf("the mirror is at %+v", asOf)
+	}
+	if link, _, err := m.Link(t.Context(), "hub", "1", client.At(1)); err != nil || !link.Up {
+		t.Errorf("the version that was kept has %v, %v", link, err)
+	}
+}
+
+func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
+	cluster, m, lost := loseVersions(t)
+	m.start()
+	if asOf := m.await(6, false); asOf.Root != cluster.Head.Header.Root {
+		t.Fatalf("the mirror is at %+v", asOf)
+	}
+	for u, err := range m.Watch(t.Context(), lost, false) {
+		if !errors.Is(err, client.ErrStartAgain) {
+			t.Fatalf("a watch from a lost version gave %+v, %v", u, err)
+		}
+	}
+	cluster.Certify()
+	m.await(7, false)
+	m.stop()
+	m.start()
+	if diff, err := m.Diff(t.Context(), 1, 2, false); err == nil || !strings.Contains(err.Error(), "gave up") {
+		t.Errorf("a lost version gave %v, %v", diff, err)
+	}
+	h, err := m.History(t.Context(), "hub", "1", 0, 10)
+	if err != nil || len(h.Events) != 1 || h.Events[0].Version != 1 {
+		t.Fatalf("the history is %v, %v", h, err)
+	}
+	if len(h.Missing) != 1 || h.Missing[0].First != 2 || h.Missing[0].Last != 6 {
+		t.Errorf("it leapt over versions 2 to 6 of the new epoch, and says that it lacks %v", h.Missing)
+	}
+}
