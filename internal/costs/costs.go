@@ -5,31 +5,45 @@
 // need no lock.
 package costs
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/prefetch"
+)
 
 // Unusable is the cost of a link that may carry no route.
 const Unusable uint32 = 0
 
-const pageSize = 256
+// A change copies a page, its book and, once for each version, the list of books.
+const pageSize, bookPages = 128, 16
 
-type page [pageSize]uint32
+type (
+	page [pageSize]uint32
+	book [bookPages]*page
+)
 
 // Table maps each link id below Len to a cost. The zero Table has no links.
 type Table struct {
-	pages []*page
+	books []*book
 	links int
 }
 
 // New returns a table of n links, all unusable.
 func New(n int) Table {
-	return Table{pages: slices.Repeat([]*page{new(page)}, (n+pageSize-1)/pageSize), links: n}
+	const bookSize = pageSize * bookPages
+	empty := (*book)(slices.Repeat([]*page{new(page)}, bookPages))
+	return Table{books: slices.Repeat([]*book{empty}, (n+bookSize-1)/bookSize), links: n}
 }
 
 // Len returns the number of links.
 func (t Table) Len() int { return t.links }
 
+func (t Table) page(link uint32) *page {
+	return t.books[link/(pageSize*bookPages)][link/pageSize%bookPages]
+}
+
 // At returns the cost of a link, or Unusable.
-func (t Table) At(link uint32) uint32 { return t.pages[link/pageSize][link%pageSize] }
+func (t Table) At(link uint32) uint32 { return t.page(link)[link%pageSize] }
 
 // Edit starts a batch of changes. It leaves t as it is.
 func (t Table) Edit() *Editor { return &Editor{base: t, next: t} }
@@ -50,15 +64,21 @@ func (e *Editor) Set(link, cost uint32) {
 		return
 	}
 	if !e.changed {
-		e.next.pages, e.changed = slices.Clone(e.base.pages), true
+		e.next.books, e.changed = slices.Clone(e.base.books), true
 	}
-	i := link / pageSize
-	if e.next.pages[i] == e.base.pages[i] {
-		copied := *e.base.pages[i]
-		e.next.pages[i] = &copied
+	i := link / (pageSize * bookPages)
+	if e.next.books[i] == e.base.books[i] {
+		e.next.books[i] = new(*e.base.books[i])
 	}
-	e.next.pages[i][link%pageSize] = cost
+	p := &e.next.books[i][link/pageSize%bookPages]
+	if *p == e.base.page(link) {
+		*p = new(**p)
+	}
+	(*p)[link%pageSize] = cost
 }
+
+// Prefetch asks for the memory that setting a link's cost will read.
+func (e *Editor) Prefetch(link uint32) { prefetch.Value(e.next.page(link)) }
 
 // Table returns the table with the changes so far. Later changes do not show in it.
 func (e *Editor) Table() Table {

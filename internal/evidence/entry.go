@@ -9,9 +9,11 @@ package evidence
 import (
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
+	"github.com/cairn-sdn/cairn/internal/prefetch"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -50,16 +52,29 @@ type Entry struct {
 	Rejoin *pb.Rejoin
 }
 
+// wholeEntry holds a usual report in one object, for the caches' sake and the collector's.
+type wholeEntry struct {
+	Entry
+	report      Report
+	statement   [1]Statement
+	observation [1][]byte
+}
+
+// Prefetch asks for the entry's memory, but not for what Raw and Report.Links point to.
+func (e *Entry) Prefetch() { prefetch.Bytes(e, unsafe.Sizeof(wholeEntry{})) }
+
 // Parse decodes an entry. The result refers to raw, which must not change afterwards.
 func Parse(raw []byte) (*Entry, error) {
 	if len(raw) == 0 || len(raw) > MaxEntrySize {
 		return nil, fmt.Errorf("an entry has 1 to %d bytes, not %d", MaxEntrySize, len(raw))
 	}
-	e := &Entry{Raw: raw, Kind: Kind(raw[0]), Body: raw[1:]}
+	whole := new(wholeEntry)
+	e := &whole.Entry
+	e.Raw, e.Kind, e.Body = raw, Kind(raw[0]), raw[1:]
 	switch e.Kind {
 	case KindChange, KindProof:
 	case KindReport, KindRejoin:
-		if err := e.parseSigned(); err != nil {
+		if err := whole.parseSigned(); err != nil {
 			return nil, err
 		}
 	default:
@@ -69,7 +84,7 @@ func Parse(raw []byte) (*Entry, error) {
 	return e, nil
 }
 
-func (e *Entry) parseSigned() (err error) {
+func (e *wholeEntry) parseSigned() error {
 	if len(e.Raw) > MaxReportSize {
 		return fmt.Errorf("the report has %d bytes; the limit is %d", len(e.Raw), MaxReportSize)
 	}
@@ -79,8 +94,8 @@ func (e *Entry) parseSigned() (err error) {
 	e.Signature, e.Body = e.Body[:keys.SignatureSize], e.Body[keys.SignatureSize:]
 	e.Digest = ident.Sum(e.Body)
 	if e.Kind == KindReport {
-		e.Report, err = parseReport(e.Body)
-		return err
+		e.Report, e.report.Statements, e.report.observations = &e.report, e.statement[:0], e.observation[:0]
+		return e.report.parse(e.Body)
 	}
 	e.Rejoin = new(pb.Rejoin)
 	if err := e.Rejoin.UnmarshalVT(e.Body); err != nil {

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"slices"
 	"strings"
@@ -100,6 +101,11 @@ func FuzzReusedDecoderEqualsProtobuf(f *testing.F) {
 	flow := &pb.Flow{Priority: 7, Match: &pb.Match{InPort: "p"}, Actions: []*pb.Action{{Kind: &pb.Action_Output{Output: "q"}}}}
 	set, bare := encode(&pb.Observation{Kind: &pb.Observation_FlowSet{FlowSet: flow}}), encode(&pb.Observation{Kind: &pb.Observation_FlowSet{FlowSet: &pb.Flow{}}})
 	remove := encode(&pb.Observation{Kind: &pb.Observation_FlowDelete{FlowDelete: flow}})
+	// The last bytes of these only look like an output.
+	lookalike := encode(&pb.Observation{Kind: &pb.Observation_FlowSet{FlowSet: &pb.Flow{Match: &pb.Match{Other: "\x22\x03\x0a\x01q"}}}})
+	for _, raw := range [][]byte{lookalike, encode(linkUp(1, 2, 3)), encode(down("p")), remove, slices.Concat(encode(down("p")), set)} {
+		f.Add(raw)
+	}
 	for _, raw := range [][]byte{nil, bare, set, slices.Concat(set, set), slices.Concat(set, remove), slices.Concat(set, remove, bare), set[:len(set)-1]} {
 		f.Add(raw)
 	}
@@ -112,7 +118,7 @@ func FuzzReusedDecoderEqualsProtobuf(f *testing.F) {
 			t.Fatalf("got error %v; want %v", err, wantErr)
 		}
 		for _, o := range []*pb.Observation{got, want} {
-			if flow := o.GetFlowSet(); flow != nil && flow.Match == nil {
+			if flow := cmp.Or(o.GetFlowSet(), o.GetFlowDelete()); flow != nil && flow.Match == nil {
 				flow.Match = &pb.Match{}
 			}
 		}

@@ -3,8 +3,7 @@ package evidence
 import (
 	"iter"
 	"sync"
-
-	"google.golang.org/protobuf/encoding/protowire"
+	"unsafe"
 
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -41,14 +40,37 @@ func (r *Report) FlowChanges() iter.Seq2[int, *pb.Observation] {
 	}
 }
 
-// decoder decodes one observation after another, and uses the same memory for each flow.
+// decoder decodes one observation after another in the same memory. Protobuf merges into what is there
+// already, and merging into an empty message is decoding it.
 type decoder struct {
 	observation pb.Observation
-	set         pb.Observation_FlowSet
-	flow        pb.Flow
-	match       pb.Match
-	actions     [MaxActions]*pb.Action
+
+	up        pb.Observation_LinkUp
+	linkUp    pb.LinkUp
+	statement pb.LinkStatement
+	low, high pb.End
+
+	down     pb.Observation_PortDown
+	portDown pb.PortDown
+
+	set     pb.Observation_FlowSet
+	remove  pb.Observation_FlowDelete
+	flow    pb.Flow
+	match   pb.Match
+	actions [2]*pb.Action
+	action  pb.Action
+	output  pb.Action_Output
 }
+
+// The first bytes of fields: each is a number, and the wire type of bytes.
+const (
+	linkUpTag     = 1<<3 | 2
+	portDownTag   = 2<<3 | 2
+	flowSetTag    = 3<<3 | 2
+	flowDeleteTag = 4<<3 | 2
+	actionTag     = 4<<3 | 2
+	outputTag     = 1<<3 | 2
+)
 
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
@@ -58,12 +80,60 @@ func (d *decoder) release() {
 }
 
 func (d *decoder) decode(raw []byte) (*pb.Observation, error) {
-	const flowSetField = 3
-	*d = decoder{}
-	// Protobuf merges into what is there already, and merging into an empty flow is decoding it.
-	if field, _, _ := protowire.ConsumeTag(raw); field == flowSetField {
-		d.observation.Kind, d.set.FlowSet = &d.set, &d.flow
-		d.flow.Match, d.flow.Actions = &d.match, d.actions[:0]
+	if d.decodeForwarding(raw) {
+		return &d.observation, nil
 	}
+	d.expect(raw)
 	return &d.observation, d.observation.UnmarshalVTUnsafe(raw)
+}
+
+// expect empties the observation, and gives it the kind that raw starts with.
+func (d *decoder) expect(raw []byte) {
+	d.observation = pb.Observation{}
+	if len(raw) == 0 {
+		return
+	}
+	switch raw[0] {
+	case linkUpTag:
+		d.observation.Kind, d.up.LinkUp, d.linkUp = &d.up, &d.linkUp, pb.LinkUp{}
+	case portDownTag:
+		d.observation.Kind, d.down.PortDown, d.portDown = &d.down, &d.portDown, pb.PortDown{}
+	case flowSetTag:
+		d.observation.Kind, d.set.FlowSet = &d.set, d.emptyFlow()
+	case flowDeleteTag:
+		d.observation.Kind, d.remove.FlowDelete = &d.remove, d.emptyFlow()
+	}
+}
+
+func (d *decoder) emptyFlow() *pb.Flow {
+	d.flow, d.match = pb.Flow{Match: &d.match, Actions: d.actions[:0]}, pb.Match{}
+	return &d.flow
+}
+
+func (d *decoder) emptyStatement() *pb.LinkStatement {
+	d.statement, d.low, d.high = pb.LinkStatement{Low: &d.low, High: &d.high}, pb.End{}, pb.End{}
+	return &d.statement
+}
+
+// decodeForwarding decodes a short flow that ends with an output, as nearly all do, and reports whether
+// raw is one. It spares the two objects that protobuf makes for an action. If what precedes the bytes
+// of such an action decodes, it ends between two fields, so those bytes are the last field.
+func (d *decoder) decodeForwarding(raw []byte) bool {
+	if len(raw) < 2 || raw[0] != flowSetTag && raw[0] != flowDeleteTag || raw[1] >= 0x80 || int(raw[1]) != len(raw)-2 {
+		return false
+	}
+	for size := 1; size+6 <= len(raw); size++ {
+		before, name := raw[2:len(raw)-size-4], raw[len(raw)-size:]
+		if [4]byte(raw[2+len(before):]) != [4]byte{actionTag, byte(size + 2), outputTag, byte(size)} {
+			continue
+		}
+		d.expect(raw)
+		if d.flow.UnmarshalVTUnsafe(before) != nil {
+			return false
+		}
+		d.output.Output, d.action.Kind = unsafe.String(&name[0], size), &d.output
+		d.flow.Actions = append(d.flow.Actions, &d.action)
+		return true
+	}
+	return false
 }

@@ -62,60 +62,68 @@ type Report struct {
 type Statement struct {
 	// Index is its place among the observations.
 	Index int
-	// Down is nil for a link-up.
-	Down *pb.PortDown
+	// Port and N are those of a port-down. Port is empty for a link-up.
+	Port string
+	N    uint64
 }
+
+// End is one end of a link-up.
+type End struct {
+	Switch, Generation uint32
+	Port               string
+	Boot, N            uint64
+}
+
+func endOf(e *pb.End) End { return End{e.Switch, e.Generation, e.Port, e.Boot, e.N} }
 
 // Link is a decoded link-up.
 type Link struct {
 	// Own is the reporter's end, and Peer the end that countersigned.
-	Own, Peer *pb.End
+	Own, Peer End
 	Cost      uint32
 	// Digest is the hash of the statement.
 	Digest           ident.Hash
 	Countersignature []byte
 }
 
-func parseReport(body []byte) (*Report, error) {
-	var wire pb.ReportOutline
+func (r *Report) parse(body []byte) error {
+	wire := pb.ReportOutline{Observations: r.observations}
 	if err := wire.UnmarshalVTUnsafe(body); err != nil {
-		return nil, fmt.Errorf("malformed report: %w", err)
+		return fmt.Errorf("malformed report: %w", err)
 	}
 	switch {
 	case wire.Boot == 0:
-		return nil, errors.New("boots count from 1")
+		return errors.New("boots count from 1")
 	case wire.Seq == 0 && (len(wire.Nonce) != NonceSize || len(wire.Observations) > 0):
-		return nil, fmt.Errorf("a boot report holds a nonce of %d bytes and nothing else", NonceSize)
+		return fmt.Errorf("a boot report holds a nonce of %d bytes and nothing else", NonceSize)
 	case wire.Seq > 0 && len(wire.Nonce) > 0:
-		return nil, errors.New("only a boot report holds a nonce")
+		return errors.New("only a boot report holds a nonce")
 	case len(wire.Observations) > MaxObservations:
-		return nil, fmt.Errorf("the report has %d observations; the limit is %d", len(wire.Observations), MaxObservations)
+		return fmt.Errorf("the report has %d observations; the limit is %d", len(wire.Observations), MaxObservations)
 	}
-	r := &Report{
-		Switch: ident.Switch(wire.Switch), Generation: wire.Generation, Position: Position{wire.Boot, wire.Seq},
-		Nonce: wire.Nonce, observations: wire.Observations,
-	}
+	r.Switch, r.Generation, r.Position = ident.Switch(wire.Switch), wire.Generation, Position{wire.Boot, wire.Seq}
+	r.Nonce, r.observations = wire.Nonce, wire.Observations
 	d := decoders.Get().(*decoder)
 	defer d.release()
 	for i, raw := range r.observations {
 		o, err := d.decode(raw)
 		if err != nil {
-			return nil, fmt.Errorf("malformed report: %w", err)
+			return fmt.Errorf("malformed report: %w", err)
 		}
-		if err := r.check(i, o); err != nil {
-			return nil, fmt.Errorf("observation %d: %w", i+1, err)
+		if err := r.check(i, o, d); err != nil {
+			return fmt.Errorf("observation %d: %w", i+1, err)
 		}
 	}
-	return r, nil
+	return nil
 }
 
-func (r *Report) check(index int, o *pb.Observation) error {
+func (r *Report) check(index int, o *pb.Observation, d *decoder) error {
 	switch o := o.Kind.(type) {
 	case *pb.Observation_LinkUp:
-		r.Statements = append(r.Statements, Statement{index, nil})
-		return r.addLink(o.LinkUp)
+		r.Statements = append(r.Statements, Statement{Index: index})
+		return r.addLink(o.LinkUp, d.emptyStatement())
 	case *pb.Observation_PortDown:
-		r.Statements = append(r.Statements, Statement{index, o.PortDown})
+		r.Statements = append(r.Statements, Statement{index, o.PortDown.GetPort(), o.PortDown.GetN()})
 		return CheckPort(o.PortDown.GetPort())
 	case *pb.Observation_FlowSet:
 		return CheckFlow(o.FlowSet)
@@ -127,12 +135,11 @@ func (r *Report) check(index int, o *pb.Observation) error {
 	return errors.New("unknown kind of observation")
 }
 
-func (r *Report) addLink(up *pb.LinkUp) error {
+func (r *Report) addLink(up *pb.LinkUp, s *pb.LinkStatement) error {
 	if len(r.Links) == MaxLinkUps {
 		return fmt.Errorf("a report holds at most %d link-ups", MaxLinkUps)
 	}
-	s, err := ParseStatement(up.GetStatement())
-	if err != nil {
+	if err := parseStatement(up.GetStatement(), s); err != nil {
 		return err
 	}
 	if len(up.Countersignature) != keys.SignatureSize {
@@ -145,23 +152,30 @@ func (r *Report) addLink(up *pb.LinkUp) error {
 	if ident.Switch(own.Switch) != r.Switch {
 		return errors.New("the reporter is not an end of the link")
 	}
-	r.Links = append(r.Links, Link{own, peer, s.Cost, ident.Sum(up.Statement), up.Countersignature})
+	r.Links = append(r.Links, Link{endOf(own), endOf(peer), s.Cost, ident.Sum(up.Statement), up.Countersignature})
 	return nil
 }
 
 // ParseStatement decodes a link statement and checks its form. The result refers to raw.
 func ParseStatement(raw []byte) (*pb.LinkStatement, error) {
 	s := new(pb.LinkStatement)
+	if err := parseStatement(raw, s); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func parseStatement(raw []byte, s *pb.LinkStatement) error {
 	if err := s.UnmarshalVTUnsafe(raw); err != nil {
-		return nil, fmt.Errorf("malformed link statement: %w", err)
+		return fmt.Errorf("malformed link statement: %w", err)
 	}
 	if s.Low == nil || s.High == nil || s.Low.Switch >= s.High.Switch {
-		return nil, errors.New("a link statement names two switches, the lower first")
+		return errors.New("a link statement names two switches, the lower first")
 	}
 	if s.Cost < 1 || s.Cost > MaxCost {
-		return nil, fmt.Errorf("a cost is 1 to %d, not %d", MaxCost, s.Cost)
+		return fmt.Errorf("a cost is 1 to %d, not %d", MaxCost, s.Cost)
 	}
-	return s, cmp.Or(CheckPort(s.Low.Port), CheckPort(s.High.Port))
+	return cmp.Or(CheckPort(s.Low.Port), CheckPort(s.High.Port))
 }
 
 // Countersign returns an end's signature of an encoded link statement.

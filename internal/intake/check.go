@@ -82,6 +82,7 @@ func (c *Content) Verified() bool {
 // it. It may be called on any goroutine.
 func (c *Content) Apply(parent *view.View, h *cert.Header, final bool) (*view.View, error) {
 	ed := parent.Edit()
+	ed.Expect(c.entries)
 	for i, it := range c.Items {
 		var err error
 		if !final {

@@ -121,6 +121,7 @@ func (d *draft) take(it *Item) {
 // flight, or are void because of one. It may be called on any goroutine.
 func (c *Content) Build(tip *view.View, height uint64, time int64) (*Content, *view.View) {
 	ed, built := tip.Edit(), &Content{Items: make([]*Item, 0, len(c.Items))}
+	ed.Expect(c.entries)
 	for _, it := range c.Items {
 		if ed.Apply(it.Entry, time) == nil {
 			built.add(it)

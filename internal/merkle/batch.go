@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 )
 
@@ -16,7 +15,8 @@ const editsPerWorker = 128
 type Batch struct {
 	root  *node
 	edits int
-	entry page // scratch
+	// Scratch.
+	entry, overfull page
 }
 
 // Edit starts a batch of changes on top of t, which stays as it is.
@@ -38,7 +38,7 @@ func (b *Batch) Put(key, value []byte) {
 	b.edits++
 	b.entry = appendEntry(b.entry[:0], key, value)
 	copied, _, _ := b.entry.first() // the caller's key may lie in a page that is about to change
-	b.root = edit(b.root, copied, b.entry)
+	b.root = b.edit(b.root, copied, b.entry)
 }
 
 // Delete removes key, and reports whether it was there.
@@ -47,7 +47,7 @@ func (b *Batch) Delete(key []byte) bool {
 		return false
 	}
 	b.edits++
-	b.root = edit(b.root, key, nil)
+	b.root = b.edit(b.root, key, nil)
 	return true
 }
 
@@ -62,30 +62,32 @@ func (b *Batch) DeletePrefix(prefix []byte) {
 // Commit hashes what changed, on several cores if that is much, and returns the
 // new Tree. The batch may go on from there.
 func (b *Batch) Commit() Tree {
-	if b.root != nil {
-		sealAll(b.root, min(b.edits/editsPerWorker, 2*runtime.GOMAXPROCS(0)))
+	workers := b.edits / editsPerWorker
+	if workers > 1 {
+		workers = min(workers, 2*runtime.GOMAXPROCS(0))
 	}
+	b.root = sealAll(b.root, workers)
 	b.edits = 0
 	return Tree{b.root}
 }
 
 // edit replaces key's entry below n. An empty entry removes it, and then the key
 // must be there.
-func edit(n *node, key []byte, entry page) *node {
+func (b *Batch) edit(n *node, key []byte, entry page) *node {
 	if n == nil {
-		return newPage(bytes.Clone(entry), 1)
+		return newPage(1, 0, entry)
 	}
 	if n.kind == kindPage {
-		return editPage(n, key, entry)
+		return b.editPage(n, key, entry)
 	}
 	if pos := firstDiff(key, n.pivot()); pos < int(n.bit) {
 		pair := [2]*node{n, n}
-		pair[bitAt(key, pos)] = edit(nil, key, entry)
+		pair[bitAt(key, pos)] = newPage(1, 0, entry)
 		return branchAt(key, pos, pair[0], pair[1])
 	}
-	side := bitAt(key, int(n.bit))
-	otherSize := n.child[1-side].size // read now, so that this cache miss overlaps the descent's
-	return replaceChild(n, side, edit(n.child[side], key, entry), otherSize)
+	pair, side := *n.children(), bitAt(key, int(n.bit))
+	pair[side] = b.edit(pair[side], key, entry)
+	return rejoin(n, pair[0], pair[1])
 }
 
 // prune removes the keys below n that start with prefix. There is at least one.
@@ -94,8 +96,9 @@ func prune(n *node, prefix []byte) *node {
 		if int(n.bit) >= len(prefix)*bitsPerByte {
 			return nil
 		}
-		side := bitAt(prefix, int(n.bit))
-		return replaceChild(n, side, prune(n.child[side], prefix), n.child[1-side].size)
+		pair, side := *n.children(), bitAt(prefix, int(n.bit))
+		pair[side] = prune(pair[side], prefix)
+		return rejoin(n, pair[0], pair[1])
 	}
 	var kept page
 	count := 0
@@ -107,83 +110,85 @@ func prune(n *node, prefix []byte) *node {
 	if count == 0 {
 		return nil
 	}
-	return newPage(kept, count)
+	return newPage(count, 0, kept)
 }
 
-// replaceChild returns what becomes of a branch when one child changes, or goes.
-func replaceChild(n *node, side int, changed *node, otherSize int64) *node {
-	other := n.child[1-side]
-	if changed == nil {
-		return other
+// rejoin returns what becomes of a branch when its children change, or go.
+func rejoin(n, left, right *node) *node {
+	switch {
+	case left == nil:
+		return right
+	case right == nil:
+		return left
+	case left.size+right.size <= pageBytes: // then both are pages
+		return newPage(int(left.count+right.count), 0, left.page(), right.page())
 	}
-	n = n.own()
-	n.child[side] = changed
-	n.size, n.count = changed.size+otherSize, changed.count+other.count
-	if n.size <= pageBytes { // then both children are pages
-		return newPage(slices.Concat(n.child[0].data, n.child[1].data), int(n.count))
-	}
-	return n
+	return n.with(left, right)
 }
 
-func editPage(n *node, key []byte, entry page) *node {
-	start, end, _ := page(n.data).find(key)
-	count := int(n.count)
+func (b *Batch) editPage(n *node, key []byte, entry page) *node {
+	p, count := n.page(), int(n.count)
+	start, end, _ := p.find(key)
 	switch {
 	case start == end:
 		count++
 	case len(entry) == 0:
 		count--
 	}
-	if count == 0 {
+	room := 0
+	if n.dirty && start == end { // A page that has grown twice is likely to go on.
+		room = pageBytes
+	}
+	switch {
+	case count == 0:
 		return nil
+	case count > 1 && len(p)-(end-start)+len(entry) > pageBytes:
+		b.overfull = append(append(append(b.overfull[:0], p[:start]...), entry...), p[end:]...)
+		return split(b.overfull, count, room)
+	case n.dirty && n.splice(start, end, entry):
+		n.count = uint32(count)
+		return n
 	}
-	if n.dirty {
-		n.data = slices.Replace(n.data, start, end, entry...)
-		n.size, n.count = int64(len(n.data)), uint32(count)
-	} else {
-		n = newPage(bytes.Join([][]byte{n.data[:start], entry, n.data[end:]}, nil), count)
-	}
-	return split(n)
+	return newPage(count, room, p[:start], entry, p[end:])
 }
 
-// split turns a dirty page that is too full into a subtree.
-func split(n *node) *node {
-	if n.size <= pageBytes || n.count == 1 {
-		return n
+// split copies a run of entries into a subtree.
+func split(p page, count, room int) *node {
+	if len(p) <= pageBytes || count == 1 {
+		return newPage(count, room, p)
 	}
 	// Sorted keys first differ where the least alike pair of neighbours does.
 	var cut, left int
 	pos := MaxKey * bitsPerByte
-	first, _, rest := page(n.data).first()
+	first, _, rest := p.first()
 	for i, prev := 1, first; len(rest) > 0; i++ {
 		key, _, next := rest.first()
 		if d := firstDiff(prev, key); d < pos {
-			pos, cut, left = d, len(n.data)-len(rest), i
+			pos, cut, left = d, len(p)-len(rest), i
 		}
 		prev, rest = key, next
 	}
-	right := newPage(bytes.Clone(n.data[cut:]), int(n.count)-left)
-	return branchAt(first, pos, split(newPage(n.data[:cut], left)), split(right))
+	return branchAt(first, pos, split(p[:cut], left, room), split(p[cut:], count-left, room))
 }
 
-func sealAll(n *node, workers int) {
-	if !n.dirty {
-		return
+// sealAll hashes the dirty nodes below n, and returns n or an equal page that takes less memory.
+func sealAll(n *node, workers int) *node {
+	if n == nil || !n.dirty {
+		return n
 	}
-	switch l, r := n.child[0], n.child[1]; {
-	case n.kind == kindPage:
-		if cap(n.data) > len(n.data)*5/4+16 { // room to grow is of no more use
-			n.data = bytes.Clone(n.data)
+	if n.kind == kindPage {
+		if n.spare() > int(n.size)/8+16 { // room to grow is of no more use
+			n = newPage(int(n.count), 0, n.page())
 		}
-	case workers > 1 && l.dirty && r.dirty:
-		share := int((int64(workers)*l.size + n.size/2) / n.size)
+	} else if c := n.children(); workers > 1 && c[0].dirty && c[1].dirty {
+		share := int((int64(workers)*c[0].size + n.size/2) / n.size)
 		var wg sync.WaitGroup
-		wg.Go(func() { sealAll(l, share) })
-		sealAll(r, workers-share)
+		wg.Go(func() { c[0] = sealAll(c[0], share) })
+		c[1] = sealAll(c[1], workers-share)
 		wg.Wait()
-	default:
-		sealAll(l, workers)
-		sealAll(r, workers)
+	} else {
+		c[0], c[1] = sealAll(c[0], workers), sealAll(c[1], workers)
 	}
 	n.seal()
+	return n
 }

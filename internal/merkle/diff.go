@@ -60,12 +60,12 @@ func (c *cursor) open() {
 	n := c.next()
 	c.skip()
 	if n.kind == kindPage {
-		c.page = n.data
+		c.page = n.page()
 		return
 	}
 	for side := 1; side >= 0; side-- {
 		if c.keys.enters(n, side) {
-			c.stack = append(c.stack, n.child[side])
+			c.stack = append(c.stack, n.children()[side])
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (t Tree) WriteTo(w io.Writer) (written int64, err error) {
 		buf = appendPartial(append(buf, 0, 0, 0, 0), queue[0], func(parent *node, side int) bool {
 			shown := open(parent, side)
 			if !shown {
-				queue = append(queue, parent.child[side])
+				queue = append(queue, parent.children()[side])
 			}
 			return shown
 		})
@@ -131,9 +131,9 @@ func fill(n *node, pieces map[Hash]*node) bool {
 	if n.count > 0 {
 		return true
 	}
-	for side, c := range n.child {
+	for side, c := range n.children() {
 		if c.kind == kindStub {
-			if n.child[side] = link(c.hash, pieces); n.child[side] == nil {
+			if n.children()[side] = link(c.hash, pieces); n.children()[side] == nil {
 				return false
 			}
 		} else if !fill(c, pieces) {

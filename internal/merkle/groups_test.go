@@ -16,6 +16,13 @@ type randomGroups struct {
 func (g randomGroups) Len() int            { return len(g.prefixes) }
 func (g randomGroups) Prefix(i int) []byte { return g.prefixes[i] }
 
+func (g randomGroups) Foresee(lo, hi int, hints *Hints) {
+	for _, prefix := range g.prefixes[lo:hi] {
+		hints.Add(prefix)
+		hints.Add(append(bytes.Clone(prefix), 0, 0x20))
+	}
+}
+
 func (g randomGroups) Edit(i int, b *Batch) {
 	rng := rand.New(rand.NewPCG(g.seed, uint64(i)))
 	for range rng.IntN(12) {
@@ -38,7 +45,7 @@ func TestGroupsOnManyCoresEqualEditsInTurn(t *testing.T) {
 		tree, _ := mutate(rng, Tree{}, nil, rng.IntN(3)*50)
 		for range 12 {
 			groups := randomGroups{seed: rng.Uint64()}
-			for range rng.IntN(40) {
+			for range rng.IntN([]int{40, 400}[seed%2]) {
 				groups.prefixes = append(groups.prefixes, []byte{[]byte{0, 1, 0x80}[rng.IntN(3)], byte(rng.IntN(1 + int(seed)))})
 			}
 			slices.SortFunc(groups.prefixes, bytes.Compare)

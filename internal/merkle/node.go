@@ -1,7 +1,6 @@
 package merkle
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 )
@@ -18,31 +17,21 @@ const (
 	kindStub // a subtree known by hash and size alone; never part of a Tree
 )
 
-// A node fills the 96-byte size class. Only a dirty node may change, and only
-// the Batch that made it can reach one.
+// A node is the head of a page, a branch or a stub; layout.go has what follows it in memory. Only a
+// dirty node may change, and only the Batch that made it can reach one.
 type node struct {
-	child [2]*node
-	data  []byte  // the page, or a pivot too long for short
-	short [8]byte // a short pivot, kept inline to spare a cache miss at each level
-	size  int64   // bytes of all pages below
-	count uint32  // entries below; 0 in and above a stub
-	bit   uint16
+	size  int64  // bytes of all pages below
+	count uint32 // entries below; 0 in and above a stub
+	bit   uint16 // where a branch splits; in a page, the bytes of room past its end
 	kind  kind
 	dirty bool
 	hash  Hash
 }
 
-func newPage(p page, count int) *node {
-	return &node{kind: kindPage, data: p, size: int64(len(p)), count: uint32(count), dirty: true}
-}
-
 func newBranch(pivot []byte, left, right *node) *node {
-	n := &node{kind: kindBranch, child: [2]*node{left, right}, bit: uint16(pivotBit(pivot)), dirty: true}
-	if len(pivot) > len(n.short) {
-		n.data = bytes.Clone(pivot)
-	} else {
-		copy(n.short[:], pivot)
-	}
+	n := allocBranch(pivotBit(pivot))
+	copy(n.pivot(), pivot)
+	*n.children() = [2]*node{left, right}
 	n.total()
 	return n
 }
@@ -53,25 +42,23 @@ func branchAt(key []byte, pos int, left, right *node) *node {
 	return newBranch(appendPivot(buf[:0], key, pos), left, right)
 }
 
-func (n *node) pivot() []byte {
-	if n.data != nil {
-		return n.data
-	}
-	return n.short[:n.bit/bitsPerByte+1]
-}
+// toward returns the child of a branch below which key belongs.
+func (n *node) toward(key []byte) *node { return n.children()[bitAt(key, int(n.bit))] }
 
-// own returns a dirty branch that can stand for n.
-func (n *node) own() *node {
-	if n.dirty {
-		return n
+// with returns a dirty branch that stands for n with other children.
+func (n *node) with(left, right *node) *node {
+	if !n.dirty {
+		old := n
+		n = allocBranch(int(old.bit))
+		copy(n.pivot(), old.pivot())
 	}
-	clone := *n
-	clone.dirty = true
-	return &clone
+	*n.children() = [2]*node{left, right}
+	n.total()
+	return n
 }
 
 func (n *node) total() {
-	l, r := n.child[0], n.child[1]
+	l, r := n.children()[0], n.children()[1]
 	n.size, n.count = l.size+r.size, l.count+r.count
 	if l.count == 0 || r.count == 0 {
 		n.count = 0
@@ -81,9 +68,9 @@ func (n *node) total() {
 // seal hashes a node whose children are sealed, and so freezes it.
 func (n *node) seal() {
 	if n.kind == kindPage {
-		n.hash = sha256.Sum256(n.data)
+		n.hash = sha256.Sum256(n.page())
 	} else {
-		l, r := n.child[0], n.child[1]
+		l, r := n.children()[0], n.children()[1]
 		n.hash = branchHash(&l.hash, &r.hash, l.size, r.size, n.pivot())
 	}
 	n.dirty = false

@@ -1,7 +1,5 @@
 package merkle
 
-import "bytes"
-
 // A partial tree is a subtree with some parts replaced by stubs. Range proofs
 // and pieces are both partial trees, written parent first:
 //
@@ -14,10 +12,10 @@ type opener func(parent *node, side int) bool
 func appendPartial(dst []byte, n *node, open opener) []byte {
 	dst = append(dst, byte(n.kind))
 	if n.kind == kindPage {
-		return appendSized(dst, n.data)
+		return appendSized(dst, n.page())
 	}
 	dst = appendSized(dst, n.pivot())
-	for side, c := range n.child {
+	for side, c := range n.children() {
 		if open(n, side) {
 			dst = appendPartial(dst, c, open)
 		} else {
@@ -53,7 +51,10 @@ func (r *reader) subtree(parentBit int) *node {
 		return n
 	case kindPage:
 		p, count := r.page()
-		n = newPage(bytes.Clone(p), count)
+		if r.err != nil {
+			return nil
+		}
+		n = newPage(count, 0, p)
 	case kindBranch:
 		pivot := r.sized(MaxKey)
 		if len(pivot) == 0 || pivotBit(pivot) <= parentBit {
@@ -81,7 +82,7 @@ type slot struct {
 	side   int
 }
 
-func (s slot) node() *node { return s.parent.child[s.side] }
+func (s slot) node() *node { return s.parent.children()[s.side] }
 
 // stubs appends the slots below n that hold stubs, and reports whether n shows
 // exactly what open asks for.
@@ -89,7 +90,7 @@ func stubs(dst []slot, n *node, open opener) (_ []slot, exact bool) {
 	if n.kind != kindBranch {
 		return dst, true
 	}
-	for side, c := range n.child {
+	for side, c := range n.children() {
 		if open(n, side) == (c.kind == kindStub) {
 			return dst, false
 		}

@@ -15,11 +15,8 @@ const (
 	maxHeld         = 4096
 )
 
-// Limits on the messages of a transfer.
-const (
-	MaxPiece   = 2 << 20
-	MaxRequest = 3 + MaxKey + 4*maxHeld
-)
+// MaxPiece bounds an answer in a transfer.
+const MaxPiece = 2 << 20
 
 // A place names a subtree in any version: one side of a pivot. The zero place is the root.
 type place struct {
@@ -36,10 +33,10 @@ func locate(n *node, p place) *node {
 	}
 	pos := pivotBit(p.pivot)
 	for n.kind == kindBranch && int(n.bit) < pos {
-		n = n.child[bitAt(p.pivot, int(n.bit))]
+		n = n.toward(p.pivot)
 	}
 	if n.kind == kindBranch && int(n.bit) == pos {
-		return n.child[p.side]
+		return n.children()[p.side]
 	}
 	return n
 }
@@ -57,13 +54,13 @@ func (n *node) fingerprint() fingerprint {
 func pieceOpener(n *node, held map[fingerprint]*node) opener {
 	if n.size <= pieceBytes {
 		return func(parent *node, side int) bool {
-			_, ok := held[parent.child[side].fingerprint()]
+			_, ok := held[parent.children()[side].fingerprint()]
 			return !ok
 		}
 	}
 	room := outlineBranches
 	return func(parent *node, side int) bool {
-		if room == 0 || parent.child[side].size <= pieceBytes {
+		if room == 0 || parent.children()[side].size <= pieceBytes {
 			return false
 		}
 		room--

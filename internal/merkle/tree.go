@@ -40,9 +40,9 @@ func (t Tree) Get(key []byte) (value []byte, ok bool) {
 		return nil, false
 	}
 	for n.kind == kindBranch {
-		n = n.child[bitAt(key, int(n.bit))]
+		n = n.toward(key)
 	}
-	start, end, value := page(n.data).find(key)
+	start, end, value := n.page().find(key)
 	return value, start < end
 }
 
@@ -63,14 +63,14 @@ func (t Tree) rank(key []byte) int {
 	}
 	for n.kind == kindBranch {
 		if bytes.Compare(key, n.pivot()) < 0 {
-			n = n.child[0]
+			n = n.children()[0]
 		} else {
-			before += int(n.child[0].count)
-			n = n.child[1]
+			before += int(n.children()[0].count)
+			n = n.children()[1]
 		}
 	}
-	start, _, _ := page(n.data).find(key)
-	count, _ := page(n.data[:start]).check()
+	start, _, _ := n.page().find(key)
+	count, _ := n.page()[:start].check()
 	return before + count
 }
 
@@ -96,7 +96,7 @@ func scan(n *node, r Range, yield func(key, value []byte) bool) scanEnd {
 	case kindStub:
 		return scanBlocked
 	case kindBranch:
-		for side, c := range n.child {
+		for side, c := range n.children() {
 			if r.enters(n, side) {
 				if end := scan(c, r, yield); end != scanFinished {
 					return end
@@ -104,8 +104,8 @@ func scan(n *node, r Range, yield func(key, value []byte) bool) scanEnd {
 			}
 		}
 	case kindPage:
-		start, _, _ := page(n.data).find(r.From)
-		for p := page(n.data[start:]); len(p) > 0; {
+		start, _, _ := n.page().find(r.From)
+		for p := n.page()[start:]; len(p) > 0; {
 			key, value, rest := p.first()
 			if !r.endsAfter(key) {
 				break

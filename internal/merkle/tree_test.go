@@ -56,7 +56,7 @@ func referenceHash(m model, keys []string) (Hash, uint64) {
 func randomKey(rng *rand.Rand) []byte {
 	var key []byte
 	if rng.IntN(8) == 0 {
-		key = bytes.Repeat([]byte{1}, []int{7, 60, MaxKey - 5}[rng.IntN(3)])
+		key = bytes.Repeat([]byte{1}, []int{7, 13, 29, 60, MaxKey - 5}[rng.IntN(5)])
 	}
 	for range 1 + rng.IntN(5) {
 		key = append(key, []byte{0, 1, 0x55, 0x80, 0xff}[rng.IntN(5)])
@@ -182,7 +182,7 @@ func TestRootIsStable(t *testing.T) {
 }
 
 func TestNodeFitsItsSizeClass(t *testing.T) {
-	if size := unsafe.Sizeof(node{}); size > 96 {
-		t.Errorf("a node has %d bytes", size)
+	if size := unsafe.Sizeof(branch{}); size > 80 {
+		t.Errorf("a branch has %d bytes", size)
 	}
 }

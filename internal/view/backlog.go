@@ -1,8 +1,8 @@
 package view
 
 import (
+	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/fact"
@@ -48,6 +48,7 @@ type task struct {
 // statement is what an observation says of one port, and what became of that.
 type statement struct {
 	port, old fact.Port
+	wire      wire
 	// paired means that the next statement is the link's other end. A void one has lapsed.
 	paired, void, stored bool
 }
@@ -60,11 +61,11 @@ func (s *statement) span() int {
 	return 1
 }
 
-func (s *statement) standing() fact.Port {
+func (s *statement) standing() *fact.Port {
 	if s.stored {
-		return s.port
+		return &s.port
 	}
-	return s.old
+	return &s.old
 }
 
 type group struct {
@@ -90,10 +91,34 @@ func (b *backlog) sort() {
 	}
 }
 
-func (b *backlog) reset() {
+func (b *backlog) workers() int {
+	if b.work < 2*workPerWorker {
+		return 1
+	}
+	return min(int(b.work/workPerWorker), runtime.GOMAXPROCS(0))
+}
+
+// spareBacklogs saves making a backlog for each block. A sync.Pool would keep one for each core, and
+// lose the large ones between bursts.
+var spareBacklogs = make(chan *backlog, 2)
+
+func takeBacklog() *backlog {
+	select {
+	case b := <-spareBacklogs:
+		return b
+	default:
+		return new(backlog)
+	}
+}
+
+func (b *backlog) release() {
 	clear(b.tasks)
 	clear(b.statements)
 	*b = backlog{tasks: b.tasks[:0], statements: b.statements[:0], order: b.order[:0], groups: b.groups[:0]}
+	select {
+	case spareBacklogs <- b:
+	default:
+	}
 }
 
 func (b *backlog) Len() int { return len(b.groups) }
@@ -115,9 +140,6 @@ func (b *backlog) Edit(i int, batch *merkle.Batch) {
 		batch.Put(fact.AppendStreamKey(w.key[:0], w.sw), w.stream.Append(w.value[:0]))
 	}
 }
-
-// backlogs saves making a backlog for each block.
-var backlogs = sync.Pool{New: func() any { return new(backlog) }}
 
 // superseded appends the indexes of the last report's observations that were set aside.
 func (b *backlog) superseded(list []int) []int {

@@ -20,6 +20,7 @@ const switches, parallel, flowsEach = 12000, 15, 167
 
 func applyAll(b *testing.B, v *view.View, entries []*evidence.Entry) *view.View {
 	ed := v.Edit()
+	ed.Expect(slices.Values(entries))
 	for _, e := range entries {
 		if err := ed.Apply(e, v.Time()); err != nil {
 			b.Fatal(err)

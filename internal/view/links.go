@@ -19,31 +19,48 @@ import (
 // switchesPerWorker is the fewest switches whose links repay another core.
 const switchesPerWorker = 256
 
-// judge returns the link between two ports, lower switch first, and its id if it is planned.
-func (s *state) judge(a, b fact.Port) (l fact.Link, id uint32) {
+// wire is the planned link at a port, if there is one.
+type wire struct {
+	id      uint32
+	planned bool
+}
+
+func (s *state) wireAt(p *fact.Port) wire {
+	id, planned := s.plan.LinkAt(p.Switch, p.Name)
+	return wire{id, planned}
+}
+
+// judge returns the link between two ports, lower switch first, given the wire at either.
+func (s *state) judge(a, b *fact.Port, w wire) fact.Link {
 	if a.Switch > b.Switch {
 		a, b = b, a
 	}
 	wanted := plan.Link{A: a.Switch, B: b.Switch, APort: a.Name, BPort: b.Name}
-	id, ok := s.plan.LinkAt(a.Switch, a.Name)
-	if ok {
-		if planned := s.plan.Link(id); planned.B == b.Switch && planned.BPort == b.Name {
-			wanted = planned
+	if w.planned {
+		planned := s.plan.Link(w.id)
+		if wanted.Floor = planned.Floor; wanted != planned {
+			wanted.Floor = 0
 		}
 	}
 	terms := fact.TermsOf(wanted, s.plan.Switch(a.Switch), s.plan.Switch(b.Switch), s.plan.Drains(), s.time)
-	return fact.Link{A: a, B: b, Terms: terms}, id
+	return fact.Link{A: *a, B: *b, Terms: terms}
+}
+
+// judgeUp is judge for a port that says "up", and the port that it names.
+func (s *state) judgeUp(p *fact.Port) (fact.Link, wire) {
+	peer, w := s.Port(p.Peer.Switch, p.Peer.Name), s.wireAt(p)
+	return s.judge(p, &peer, w), w
 }
 
 func portKey(e fact.End) []byte { return fact.AppendPortKey(nil, e.Switch, e.Name) }
 
 // part forgets the link that a port's statement made, if it made one.
-func (ed *Editor) part(p fact.Port) {
+func (ed *Editor) part(p *fact.Port, w wire) {
 	if !p.SaysUp() {
 		return
 	}
-	if id, planned := ed.plan.LinkAt(p.Switch, p.Name); planned {
-		ed.costs.Set(id, costs.Unusable)
+	if w.planned {
+		ed.costs.Set(w.id, costs.Unusable)
 	}
 	if ed.quarantine.Uncommitted().Len() == 0 {
 		return
@@ -58,10 +75,10 @@ func (ed *Editor) part(p fact.Port) {
 }
 
 // join records the link that two ports' statements make, if they make one.
-func (ed *Editor) join(a, b fact.Port) {
-	switch l, id := ed.judge(a, b); {
+func (ed *Editor) join(a, b *fact.Port, w wire) {
+	switch l := ed.judge(a, b, w); {
 	case l.Status() == fact.Usable:
-		ed.costs.Set(id, l.Cost())
+		ed.costs.Set(w.id, l.Cost())
 	case l.Status().Quarantined():
 		ed.quarantine.Put(portKey(l.A.End), portKey(l.B.End))
 	}
@@ -70,8 +87,9 @@ func (ed *Editor) join(a, b fact.Port) {
 // reassess judges the link at a port again, after the plan or the time has changed.
 func (ed *Editor) reassess(sw ident.Switch, port string) {
 	if p := ed.Port(sw, port); p.SaysUp() {
-		ed.part(p)
-		ed.join(p, ed.Port(p.Peer.Switch, p.Peer.Name))
+		peer, w := ed.Port(p.Peer.Switch, p.Peer.Name), ed.wireAt(&p)
+		ed.part(&p, w)
+		ed.join(&p, &peer, w)
 	}
 }
 
@@ -134,9 +152,9 @@ func (v *View) judgeSwitch(sw ident.Switch, usable []uint32, quarantined []fact.
 		if !p.SaysUp() || p.Peer.Switch < sw {
 			continue
 		}
-		switch l, id := v.judge(p, v.Port(p.Peer.Switch, p.Peer.Name)); {
+		switch l, w := v.judgeUp(&p); {
 		case l.Status() == fact.Usable:
-			usable[id] = l.Cost()
+			usable[w.id] = l.Cost()
 		case l.Status().Quarantined():
 			quarantined = append(quarantined, l)
 		}

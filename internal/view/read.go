@@ -78,8 +78,8 @@ func (v *View) Convictions() iter.Seq[fact.Conviction] {
 // Link returns the state of the planned link with that id.
 func (v *View) Link(id uint32) fact.Link {
 	planned := v.plan.Link(id)
-	l, _ := v.judge(v.Port(planned.A, planned.APort), v.Port(planned.B, planned.BPort))
-	return l
+	a, b := v.Port(planned.A, planned.APort), v.Port(planned.B, planned.BPort)
+	return v.judge(&a, &b, wire{id, true})
 }
 
 // Quarantined yields the links that are up against the plan, in order of their lower ends.
@@ -87,7 +87,7 @@ func (v *View) Quarantined() iter.Seq[fact.Link] {
 	return func(yield func(fact.Link) bool) {
 		for key := range v.quarantine.Scan(merkle.Range{}) {
 			a := v.portAt(key)
-			if l, _ := v.judge(a, v.Port(a.Peer.Switch, a.Peer.Name)); !yield(l) {
+			if l, _ := v.judgeUp(&a); !yield(l) {
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package view
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/evidence"
@@ -24,6 +25,7 @@ func Replay(v *View, blocks []*pb.Block) (*View, error) {
 		if b.err != nil {
 			return nil, fmt.Errorf("replay block %d: %w", b.header.Height, b.err)
 		}
+		ed.Expect(slices.Values(b.entries))
 		for i, e := range b.entries {
 			if err := ed.Apply(e, b.header.Time); err != nil {
 				return nil, fmt.Errorf("replay block %d, entry %d: %w", b.header.Height, i+1, err)

@@ -2,10 +2,12 @@ package view
 
 import (
 	"fmt"
-	"runtime"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/fact"
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/plan"
+	"github.com/cairn-sdn/cairn/internal/prefetch"
 )
 
 // A report is applied in three steps. It is judged in its turn, from the progress table alone, and
@@ -35,19 +37,19 @@ func (ed *Editor) applyReport(e *evidence.Entry, time int64) error {
 		ed.flush()
 	}
 	if ed.backlog == nil {
-		ed.backlog = backlogs.Get().(*backlog)
+		ed.backlog = takeBacklog()
 	}
 	b, links := ed.backlog, r.Links
 	b.addTask(r.Switch, task{entry: e, time: time, statement: len(b.statements)})
 	b.work += e.Work()
 	for _, s := range r.Statements {
-		if s.Down == nil {
+		if s.Port == "" {
 			ed.queueLinkUp(r, &links[0], time)
 			links = links[1:]
 			continue
 		}
-		counter := fact.Counter{Generation: r.Generation, Boot: r.Boot, N: s.Down.N}
-		down := fact.Port{End: fact.End{Switch: r.Switch, Name: s.Down.Port, Counter: counter}, Time: time}
+		counter := fact.Counter{Generation: r.Generation, Boot: r.Boot, N: s.N}
+		down := fact.Port{End: fact.End{Switch: r.Switch, Name: s.Port, Counter: counter}, Time: time}
 		b.statements = append(b.statements, statement{port: down})
 	}
 	ed.last = e
@@ -57,7 +59,7 @@ func (ed *Editor) applyReport(e *evidence.Entry, time int64) error {
 // queueLinkUp offers the statement to each end. Each end is judged alone, so the
 // result does not depend on how the two switches' reports interleave.
 func (ed *Editor) queueLinkUp(r *evidence.Report, l *evidence.Link, time int64) {
-	b, own, peer := ed.backlog, fact.EndOf(l.Own), fact.EndOf(l.Peer)
+	b, own, peer := ed.backlog, endOf(&l.Own), endOf(&l.Peer)
 	if own.Generation != r.Generation || own.Boot != r.Boot || !ed.isCurrent(peer) {
 		b.statements = append(b.statements, statement{void: true})
 		return
@@ -66,6 +68,10 @@ func (ed *Editor) queueLinkUp(r *evidence.Report, l *evidence.Link, time int64) 
 	b.statements = append(b.statements,
 		statement{port: fact.Port{End: own, Cost: l.Cost, Peer: peer, Time: time}, paired: true},
 		statement{port: fact.Port{End: peer, Cost: l.Cost, Peer: own, Time: time}})
+}
+
+func endOf(e *evidence.End) fact.End {
+	return fact.End{Switch: ident.Switch(e.Switch), Name: e.Port, Counter: fact.Counter{Generation: e.Generation, Boot: e.Boot, N: e.N}}
 }
 
 // isCurrent reports whether a countersigner named its current key and boot.
@@ -82,27 +88,51 @@ func (ed *Editor) flush() {
 	}
 	ed.backlog, b.plan, b.last = nil, ed.plan, ed.last
 	b.sort()
-	ed.batch.EditGroups(b, min(int(b.work/workPerWorker), runtime.GOMAXPROCS(0)))
+	ed.batch.EditGroups(b, b.workers())
 	ed.changed()
-	for rest := b.statements; len(rest) > 0; rest = rest[rest[0].span():] {
-		ed.settle(rest[:rest[0].span()])
+	for rest := b.statements; len(rest) > 0; {
+		found := ed.findWires(rest)
+		for some := rest[:found]; len(some) > 0; some = some[some[0].span():] {
+			ed.settle(some[:some[0].span()])
+		}
+		rest = rest[found:]
 	}
 	if ed.last != nil {
 		ed.superseded = b.superseded(ed.superseded[:0])
 	}
-	b.reset()
-	backlogs.Put(b)
+	b.release()
+}
+
+// findWires looks up the wires of the first statements, and fetches their costs. It returns how many.
+func (ed *Editor) findWires(statements []statement) int {
+	var room [64]plan.LinkSearch
+	if len(statements) > len(room) {
+		statements = statements[:len(room)+1-statements[len(room)-1].span()] // A pair stays together.
+	}
+	prefetch.Slice(statements)
+	searches := room[:len(statements)]
+	for i := range statements {
+		searches[i].Switch, searches[i].Port = statements[i].port.Switch, statements[i].port.Name
+	}
+	ed.plan.FindLinks(searches)
+	for i := range searches {
+		s := &searches[i]
+		if statements[i].wire = (wire{s.ID, s.Found}); s.Found {
+			ed.costs.Prefetch(s.ID)
+		}
+	}
+	return len(statements)
 }
 
 // settle ends the links that an observation's statements replaced, and records the one that they make.
 func (ed *Editor) settle(statements []statement) {
 	for i := range statements {
 		if s := &statements[i]; s.stored {
-			ed.part(s.old)
+			ed.part(&s.old, s.wire)
 		}
 	}
 	if len(statements) == 2 && anyStored(statements) {
-		ed.join(statements[0].standing(), statements[1].standing())
+		ed.join(statements[0].standing(), statements[1].standing(), statements[0].wire)
 	}
 }
 

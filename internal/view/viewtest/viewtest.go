@@ -45,6 +45,8 @@ type Net struct {
 	S []*Switch
 	// Blocks holds what Commit has committed, each signed by controller 1.
 	Blocks []*pb.Block
+	// Unsigned makes the switches sign with zeros, for benchmarks that never call Verify.
+	Unsigned bool
 
 	tb testing.TB
 }
@@ -107,6 +109,7 @@ func (n *Net) Ups() (reports []*evidence.Entry) {
 // Try commits the entries as one block, a millisecond after the last, or changes nothing.
 func (n *Net) Try(entries ...*evidence.Entry) error {
 	ed, time := n.View.Edit(), n.View.Time()+1000
+	ed.Expect(slices.Values(entries))
 	var raw [][]byte
 	for i, verdict := range n.View.Verify(entries) {
 		if err := errors.Join(n.View.Screen(entries[i]), verdict); err != nil {
@@ -213,6 +216,10 @@ func (s *Switch) Reports(observations []*pb.Observation) (reports []*evidence.En
 
 func (s *Switch) sign(r *pb.Report) *evidence.Entry {
 	r.Switch, r.Generation, r.Boot, r.Seq = uint32(s.ID), s.Generation, s.At.Boot, s.At.Seq
+	if s.net.Unsigned {
+		body, _ := r.MarshalVT() // It never fails.
+		return s.net.Entry(evidence.Wrap(evidence.KindReport, make([]byte, keys.SignatureSize), body))
+	}
 	return s.net.Entry(evidence.SignReport(s.net.Plan.Cluster(), s.Key, r))
 }
 
@@ -234,7 +241,10 @@ func Handshake(a *Switch, aPort string, b *Switch, bPort string, cost uint32) (b
 	}
 	raw, _ := statement.MarshalVT() // It never fails.
 	countersigned := func(by *Switch) *pb.Observation {
-		up := &pb.LinkUp{Statement: raw, Countersignature: evidence.Countersign(by.net.Plan.Cluster(), by.Key, raw)}
+		up := &pb.LinkUp{Statement: raw, Countersignature: make([]byte, keys.SignatureSize)}
+		if !by.net.Unsigned {
+			up.Countersignature = evidence.Countersign(by.net.Plan.Cluster(), by.Key, raw)
+		}
 		return &pb.Observation{Kind: &pb.Observation_LinkUp{LinkUp: up}}
 	}
 	return countersigned(b), countersigned(a)

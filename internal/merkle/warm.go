@@ -1,0 +1,75 @@
+package merkle
+
+import (
+	"sync"
+
+	"github.com/cairn-sdn/cairn/internal/prefetch"
+)
+
+// maxHints bounds one warming, past which the first paths would leave the cache again.
+const maxHints = 256
+
+// Hints lists keys that are about to be read, proved or edited.
+type Hints struct {
+	keys  []byte
+	walks []walk
+}
+
+// A walk is a key on its way down.
+type walk struct {
+	at         *node
+	start, end uint32
+}
+
+// Add lists a key, and reports whether there is room for more.
+func (h *Hints) Add(key []byte) bool {
+	if len(h.walks) < maxHints {
+		start := len(h.keys)
+		h.keys = append(h.keys, key...)
+		h.walks = append(h.walks, walk{start: uint32(start), end: uint32(len(h.keys))})
+	}
+	return len(h.walks) < maxHints
+}
+
+var spareHints = sync.Pool{New: func() any { return new(Hints) }}
+
+// Warm brings the paths of the keys that list adds, and their siblings, into this core's cache. One
+// path is a chain of some twenty cache misses. Many are walked in step, so that theirs overlap.
+func (t Tree) Warm(list func(*Hints)) {
+	if t.root == nil {
+		return
+	}
+	h := spareHints.Get().(*Hints)
+	list(h)
+	for i := range h.walks {
+		h.walks[i].at = t.root
+	}
+	for walks := h.walks; len(walks) > 0; {
+		walks = h.step(walks)
+	}
+	clear(h.walks)
+	h.keys, h.walks = h.keys[:0], h.walks[:0]
+	spareHints.Put(h)
+}
+
+// step takes each walk one level down, and returns those that go on.
+func (h *Hints) step(walks []walk) []walk {
+	var last *node
+	going := walks[:0]
+	for _, w := range walks {
+		n := w.at
+		if n.kind == kindPage {
+			p := n.page()
+			prefetch.Slice(p[:min(len(p), pageBytes)])
+			continue
+		}
+		if n != last { // Neighbours share most of their way.
+			last = n
+			n.children()[0].prefetch()
+			n.children()[1].prefetch()
+		}
+		w.at = n.toward(h.keys[w.start:w.end])
+		going = append(going, w)
+	}
+	return going
+}

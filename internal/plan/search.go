@@ -1,0 +1,56 @@
+package plan
+
+import (
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/prefetch"
+)
+
+// LinkSearch is one question to FindLinks.
+type LinkSearch struct {
+	Switch ident.Switch
+	Port   string
+	// ID and Found are the answer, as from LinkAt.
+	ID    uint32
+	Found bool
+
+	candidates []uint32
+}
+
+// FindLinks is LinkAt for some dozens of ports. Their searches go in step, so that the cache misses overlap.
+func (p *Plan) FindLinks(searches []LinkSearch) {
+	w := p.wiring
+	for i := range searches {
+		s := &searches[i]
+		s.ID, s.Found, s.candidates = 0, false, w.of(s.Switch)
+		prefetch.Slice(s.candidates[:min(len(s.candidates), 64)])
+	}
+	for open := true; open; {
+		open = false
+		for i := range searches {
+			if c := searches[i].candidates; len(c) > 0 {
+				prefetch.Value(&w.links[c[len(c)/2]])
+				open = true
+			}
+		}
+		for i := range searches {
+			searches[i].halve(w)
+		}
+	}
+}
+
+func (s *LinkSearch) halve(w *wiring) {
+	c := s.candidates
+	if len(c) == 0 {
+		return
+	}
+	switch id := c[len(c)/2]; strings.Compare(w.ports[w.links[id].portAt(s.Switch)], s.Port) {
+	case 0:
+		s.ID, s.Found, s.candidates = id, true, nil
+	case 1:
+		s.candidates = c[:len(c)/2]
+	default:
+		s.candidates = c[len(c)/2+1:]
+	}
+}

@@ -1,0 +1,163 @@
+package view_test
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/view"
+	vt "github.com/cairn-sdn/cairn/internal/view/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// unevenNet is a network of the reference size whose switches differ in flows and in activity.
+type unevenNet struct {
+	*vt.Net
+	rng   *rand.Rand
+	flows []uint32
+}
+
+func newUnevenNet(b *testing.B) *unevenNet {
+	n := &unevenNet{Net: vt.New(b, vt.Ring(switches, parallel)), rng: rand.New(rand.NewPCG(1, 2))}
+	n.Unsigned = true
+	load := slices.Concat(n.Boots(), n.Ups())
+	for _, s := range n.S {
+		count := 40 + uint32(n.rng.ExpFloat64()*120)
+		if s.ID == 0 {
+			count = 100000
+		}
+		var flows []*pb.Observation
+		for i := range count {
+			flows = append(flows, vt.Set(vt.Flow(i, "e0")))
+		}
+		load, n.flows = append(load, s.Reports(flows)...), append(n.flows, count)
+	}
+	for block := range slices.Chunk(load, 50) {
+		n.View = applyAll(b, n.View, block)
+	}
+	for range 2000 { // A minute of storm ages the heap.
+		n.View = applyAll(b, n.View, n.storm(150))
+	}
+	return n
+}
+
+// storm makes reports of one update each, in the mix of the lab's storms. A tenth of the links have half of them.
+func (n *unevenNet) storm(reports int) (entries []*evidence.Entry) {
+	for range reports {
+		id := n.rng.Uint32N(switches * parallel)
+		if n.rng.IntN(9) < 4 {
+			id = id%parallel + id/(10*parallel)*(10*parallel)
+		}
+		l := n.Plan.Link(id)
+		s, flow := n.S[l.A], vt.Flow(n.rng.Uint32N(n.flows[l.A]*5/4), l.APort)
+		var o *pb.Observation
+		switch kind := n.rng.IntN(100); {
+		case kind < 22:
+			o = vt.Set(flow)
+		case kind < 37:
+			o = vt.Delete(flow)
+		case kind < 74:
+			o = s.Down(l.APort)
+		default:
+			o, _ = vt.Handshake(s, l.APort, n.S[l.B], l.BPort, 10+n.rng.Uint32N(100))
+		}
+		entries = append(entries, s.Report(o))
+	}
+	return entries
+}
+
+var ballast = make([]byte, 64<<20)
+
+// cold times f alone, after emptying the caches as the rest of a controller's work does. It
+// reports the median.
+type cold struct {
+	times          []time.Duration
+	bytes, objects uint64
+}
+
+func (c *cold) run(f func()) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for i := 0; i < len(ballast); i += 64 {
+		ballast[i]++
+	}
+	start := time.Now()
+	f()
+	c.times = append(c.times, time.Since(start))
+	runtime.ReadMemStats(&after)
+	c.bytes, c.objects = c.bytes+after.TotalAlloc-before.TotalAlloc, c.objects+after.Mallocs-before.Mallocs
+}
+
+func (c *cold) report(b *testing.B, each int) {
+	items := float64(b.N * each)
+	slices.Sort(c.times)
+	b.ReportMetric(float64(c.times[len(c.times)/2])/float64(each), "ns/op")
+	b.ReportMetric(float64(c.bytes)/items, "garbage-B/op")
+	b.ReportMetric(float64(c.objects)/items, "objects/op")
+}
+
+// BenchmarkCold measures what a controller pays for one report, with cold caches and an aged heap.
+func BenchmarkCold(b *testing.B) {
+	n := newUnevenNet(b)
+	b.Run("Collect", func(b *testing.B) {
+		for b.Loop() {
+			runtime.GC()
+		}
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/objects:objects"}}
+		metrics.Read(live)
+		b.ReportMetric(float64(live[0].Value.Uint64()-uint64(len(ballast)))/(1<<20), "live-MiB")
+		b.ReportMetric(float64(live[1].Value.Uint64()), "live-objects")
+	})
+	for _, size := range []int{25, 250, 2000} {
+		b.Run(fmt.Sprint("Apply", size), func(b *testing.B) {
+			var c cold
+			for b.Loop() {
+				block := n.storm(size)
+				c.run(func() { n.View = applyAll(b, n.View, block) })
+			}
+			c.report(b, size)
+		})
+	}
+	const each = 25
+	b.Run("Parse", func(b *testing.B) {
+		var c cold
+		block, twin := n.storm(100*each), 0
+		n.View = applyAll(b, n.View, block)
+		for b.Loop() {
+			twin = (twin + each) % len(block)
+			c.run(func() {
+				for _, e := range block[twin:][:each] {
+					n.Entry(e.Raw)
+				}
+			})
+		}
+		c.report(b, each)
+	})
+	b.Run("Prove", func(b *testing.B) {
+		var c cold
+		for b.Loop() {
+			c.run(func() { proveSome(n.View, n.rng, each) })
+		}
+		c.report(b, each)
+	})
+	b.Run("Snapshot", func(b *testing.B) {
+		for b.Loop() {
+			if _, err := n.View.Tree().WriteTo(io.Discard); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
+
+func proveSome(v *view.View, rng *rand.Rand, count int) {
+	for range count {
+		v.ProveStream(ident.Switch(rng.IntN(switches)))
+	}
+}

@@ -1,0 +1,116 @@
+package view
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/fact"
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/merkle"
+	"github.com/cairn-sdn/cairn/internal/prefetch"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// A report follows some forty pointers into memory that no cache holds, and waiting for each in turn
+// would be most of its cost. So each step of applying first fetches what many reports will need, one
+// level of pointers at a time. Nothing here changes a result.
+
+const (
+	// hintedTasks and hintedFlows bound the hints for one switch and one report. Further keys
+	// mostly lie near those.
+	hintedTasks, hintedFlows = 32, 4
+	// hintedBytes holds the whole of a report of one update.
+	hintedBytes = 128
+)
+
+// Expect makes the Apply of these entries faster, if it comes soon. It ranges over them several times.
+func (ed *Editor) Expect(entries iter.Seq[*evidence.Entry]) {
+	for e := range entries {
+		e.Prefetch()
+	}
+	for e := range entries {
+		if r := e.Report; r != nil {
+			prefetch.Slice(r.Links[:min(len(r.Links), 1)])
+			prefetch.Value(ed.progress.sheet(r.Switch))
+			prefetch.Value(ed.plan.Switch(r.Switch))
+		}
+	}
+	for e := range entries {
+		if r := e.Report; r != nil {
+			prefetch.Value(ed.progress.row(r.Switch))
+			if len(r.Links) > 0 {
+				peer := ident.Switch(r.Links[0].Peer.Switch)
+				prefetch.Value(ed.progress.row(peer))
+				prefetch.Value(ed.plan.Switch(peer))
+			}
+		}
+	}
+}
+
+// WarmStreams makes proofs of these switches' streams faster, if they come soon and on this goroutine.
+// It heeds the first few hundred.
+func (v *View) WarmStreams(switches iter.Seq[ident.Switch]) {
+	v.tree.Warm(func(hints *merkle.Hints) {
+		var key [keyRoom]byte
+		for sw := range switches {
+			if !hints.Add(fact.AppendStreamKey(key[:0], sw)) {
+				return
+			}
+		}
+	})
+}
+
+// eachHinted visits the first tasks of some groups.
+func (b *backlog) eachHinted(lo, hi int, visit func(ident.Switch, *task)) {
+	for _, g := range b.groups[lo:hi] {
+		for _, o := range g.order[:min(len(g.order), hintedTasks)] {
+			visit(g.sw, &b.tasks[uint32(o)])
+		}
+	}
+}
+
+// Foresee lists the keys that some switches' tasks will write.
+func (b *backlog) Foresee(lo, hi int, hints *merkle.Hints) {
+	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) { prefetch.Value(t) })
+	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) {
+		if t.entry != nil {
+			t.entry.Prefetch()
+		}
+		if t.statement < len(b.statements) {
+			prefetch.Value(&b.statements[t.statement])
+		}
+	})
+	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) {
+		if t.entry != nil {
+			prefetch.Slice(t.entry.Body[:min(len(t.entry.Body), hintedBytes)])
+		}
+	})
+	var key [keyRoom]byte
+	streamed := ^ident.Switch(0)
+	b.eachHinted(lo, hi, func(sw ident.Switch, t *task) {
+		if t.entry == nil || len(t.entry.Report.Statements) > 0 {
+			hints.Add(fact.AppendPortKey(key[:0], sw, b.statements[t.statement].port.Name))
+		}
+		if t.entry == nil {
+			return
+		}
+		if sw != streamed {
+			streamed = sw
+			hints.Add(fact.AppendStreamKey(key[:0], sw))
+		}
+		for i, o := range t.entry.Report.FlowChanges() {
+			if !hints.Add(appendChangedKey(key[:0], sw, o)) || i+1 >= hintedFlows {
+				break
+			}
+		}
+	})
+}
+
+// appendChangedKey appends the key of the flow that an observation sets or deletes, or else the prefix of all.
+func appendChangedKey(dst []byte, sw ident.Switch, o *pb.Observation) []byte {
+	if f := cmp.Or(o.GetFlowSet(), o.GetFlowDelete()); f != nil {
+		return fact.AppendFlowKey(dst, sw, f)
+	}
+	return fact.AppendFlowPrefix(dst, sw)
+}
