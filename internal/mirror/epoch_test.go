@@ -102,7 +102,7 @@ func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
 	cluster.Certify()
 	m.await(7, false)
 	m.stop()
-	m.start()
+	m = start(t, m.dir, true) // The old client may not yet have seen its connections close.
 	if diff, err := m.Diff(t.Context(), 1, 2, false); err == nil || !strings.Contains(err.Error(), "gave up") {
 		t.Errorf("a lost version gave %v, %v", diff, err)
 	}

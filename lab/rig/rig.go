@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,6 +117,9 @@ func (r *Rig) Until(check func() error) {
 func (r *Rig) AwaitStatus(name string, wanted func(*pb.ServerStatus) bool) (status *pb.ServerStatus) {
 	r.t.Helper()
 	r.Until(func() (err error) {
+		if !slices.Contains(r.Client.Membership().Names, name) {
+			_, _ = r.Client.Version(r.t.Context()) // A read brings any newer roster.
+		}
 		if status, err = r.Client.Controller(r.t.Context(), name); err == nil && !wanted(status) {
 			status.Proof = nil
 			err = fmt.Errorf("the status is not as wanted: %v", status)

@@ -93,7 +93,7 @@ func TestAControllerIsReplacedUnderWrites(t *testing.T) {
 	l.change("--remove-controller", "c1", "--add", l.path("c5"))
 	l.cairnctl("join", l.path("c5"), l.path(config.GenesisFile), l.path(config.TrustFile))
 	l.start("c5")
-	l.AwaitRoute() // A client learns of a new roster when it reads.
+	l.AwaitRoute()
 	l.AwaitReady("c5")
 	_ = l.stops["c1"]() // It may already have stopped, saying that it was removed.
 	if err := l.stops["c2"](); err != nil {
