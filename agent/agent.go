@@ -97,7 +97,9 @@ func (a *Agent) Run(ctx context.Context) error {
 			a.list(m)
 			continue
 		}
-		a.publish(m.Status())
+		status := m.Status()
+		a.publish(status)
+		homes.setNeed(needOf(status))
 		// The timer is only ever brought forward, since a needless Flush costs less than moving it.
 		if wake := effects.Wake; !wake.IsZero() && (alarm.IsZero() || wake.Before(alarm)) {
 			alarm = wake

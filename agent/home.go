@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,10 +18,6 @@ import (
 
 const (
 	dialTimeout = 15 * time.Second
-	// The pause before dialling again is random up to a bound, which doubles from redialFirst to
-	// redialLimit. A switch with no home at all is in more of a hurry, and more so with changes to report.
-	redialFirst, redialLimit  = 250 * time.Millisecond, 6 * time.Second
-	redialAlone, redialUrgent = 2 * time.Second, 500 * time.Millisecond
 	// steady is how long a connection must last for the pause to start again from redialFirst.
 	steady = 10 * time.Second
 	// readAhead is how many of one home's messages may wait for the machine, so that a home that
@@ -53,7 +48,7 @@ func (h *home) is(m *cert.Member) bool {
 
 func (h *home) run(ctx context.Context, spread time.Duration) {
 	for reported := ""; ; {
-		if !h.pause(ctx, spread) {
+		if !h.homes.redials.wait(ctx, spread) {
 			return
 		}
 		began := time.Now()
@@ -69,31 +64,6 @@ func (h *home) run(ctx context.Context, spread time.Duration) {
 	}
 }
 
-// pause waits for a random time up to spread, or less if the switch comes to need a home. It returns
-// false if ctx ends.
-func (h *home) pause(ctx context.Context, spread time.Duration) bool {
-	share := rand.Float64()
-	for waited := time.Duration(0); ctx.Err() == nil; {
-		switch status := h.homes.agent.Status(); {
-		case status.Connected > 0:
-		case status.Settled:
-			spread = min(spread, redialAlone)
-		default:
-			spread = min(spread, redialUrgent)
-		}
-		step := min(time.Duration(share*float64(spread))-waited, redialUrgent/2)
-		if step <= 0 {
-			return true
-		}
-		select {
-		case <-time.After(step):
-			waited += step
-		case <-ctx.Done():
-		}
-	}
-	return false
-}
-
 func (h *home) complain(err error) {
 	a := h.homes.agent
 	a.post(false, func(*reporter.Machine, time.Time) {
@@ -106,9 +76,11 @@ func (h *home) serve(ctx context.Context) error {
 	hs, a := h.homes, h.homes.agent
 	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	conn, err := hs.identity.Dial(dialCtx, a.config.Dial, h.member.SwitchAddress, h.member.Key.Public().Array())
-	if cancel(); err != nil {
+	cancel()
+	if hs.redials.dialled(err == nil); err != nil {
 		return err
 	}
+	defer hs.redials.closed()
 	c := &connection{conn: conn}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()

@@ -11,33 +11,36 @@ import (
 	"github.com/cairn-sdn/cairn/internal/transport"
 )
 
-// After a conviction or a change of roster nearly every switch has a new home, and their handshakes
-// all at once would stall commits. So a switch that still has a home dials the new one at a random
-// time within a spread that grows with its number, and thus with the size of the network. It keeps
-// its former home for handOver longer than that.
-const (
-	minSpread, maxSpread = 2 * time.Second, 30 * time.Second
-	spreadPerSwitch      = 3 * time.Millisecond
-	handOver             = time.Second
-)
+// handOver is how much longer a switch keeps a former home than it may take to dial the new one.
+const handOver = time.Second
 
 // homes keeps a connection to each chosen controller. It belongs to the goroutine of Run.
 type homes struct {
 	agent    *Agent
 	identity *transport.Identity
 	all      []*home
-	running  sync.WaitGroup
+	redials  redials
+	// need is what redials was last told.
+	need    need
+	running sync.WaitGroup
 }
 
 func newHomes(a *Agent) *homes {
 	return &homes{agent: a, identity: transport.NewIdentity(a.config.Key)}
 }
 
+func (hs *homes) setNeed(n need) {
+	if n != hs.need {
+		hs.need = n
+		hs.redials.setNeed(n)
+	}
+}
+
 // choose connects to the controllers that are new, and retires those that are left out.
 func (hs *homes) choose(ctx context.Context, members []*cert.Member) {
 	var spread time.Duration
 	if hs.connected() {
-		spread = min(minSpread+time.Duration(hs.agent.Status().Switch)*spreadPerSwitch, maxSpread)
+		spread = needOf(hs.agent.Status()).spread
 	}
 	for _, h := range hs.all {
 		h.retired = !slices.ContainsFunc(members, h.is)

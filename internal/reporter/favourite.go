@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// HedgeAfter is how long the favourite home has a report to itself, and so the most that a lying
-	// one can delay it. It is above a healthy cluster's 99th percentile.
-	HedgeAfter = 70 * time.Millisecond
 	// RaceEvery says how often a report goes to every home at once while the favourite's distance is
 	// unknown, so that the quickest takes its place.
 	RaceEvery = 4
@@ -22,7 +19,7 @@ const (
 )
 
 // Measured gives the shortest round trip that the connection to a controller has shown. A home may
-// fake it, which wins it no more than a head start of HedgeAfter.
+// fake it, which wins it no more than the favourite's head start.
 func (m *Machine) Measured(id ident.Member, roundTrip time.Duration) {
 	if h := m.homes.find(id); h != nil {
 		h.distance = roundTrip
@@ -41,10 +38,16 @@ func (hs *homeSet) nearest(best *home) *home {
 	return best
 }
 
-// won notes that a home gave the first receipt for a report, which took that long. A favourite loses
-// its place to a farther home only by being late, since one close race says little.
-func (hs *homeSet) won(winner *home, took time.Duration) {
-	favourite := hs.find(hs.favourite)
+// won notes that a home gave the first receipt for a report. A favourite loses its place to a farther
+// home only by being late, since one close race says little.
+func (m *Machine) won(winner *home, r *report) {
+	hs := &m.homes
+	favourite, took := hs.find(hs.favourite), m.now.Sub(r.signedAt)
+	var shared time.Duration
+	if len(r.sentTo) >= min(m.lineage.Roster().F()+1, firstHomes) {
+		shared = m.now.Sub(r.sentAt)
+	}
+	hs.patience.Answered(m.now, took, shared)
 	if !slices.Contains(hs.convicted, winner.id) && (favourite == nil || took >= HedgeAfter || !favourite.nearerThan(winner)) {
 		hs.favourite = winner.id
 	}
@@ -58,10 +61,15 @@ func (m *Machine) headStart(favourite *home) time.Time {
 		favourite.distance == 0 && window[0].at.Seq%RaceEvery == 0 {
 		return time.Time{}
 	}
-	if at := window[0].signedAt.Add(HedgeAfter); m.now.Before(at) {
+	if at := m.hedgeTime(); m.now.Before(at) {
 		return at
 	}
 	return time.Time{}
+}
+
+func (m *Machine) hedgeTime() time.Time {
+	signed := m.stream.window[0].signedAt
+	return signed.Add(m.homes.patience.Wait(signed))
 }
 
 func (m *Machine) sendReports() {
@@ -80,7 +88,7 @@ func (m *Machine) sendReports() {
 	for _, h := range hs.all {
 		if h != favourite && len(window) > 0 && !m.now.Before(h.pausedUntil) {
 			others++
-			if at := window[0].signedAt.Add(time.Duration(others+2-firstHomes) * HedgeAfter); many && others >= firstHomes && m.now.Before(at) {
+			if at := m.hedgeTime().Add(time.Duration(others+1-firstHomes) * HedgeAfter); many && others >= firstHomes && m.now.Before(at) {
 				hs.hedgeAt = earliest(hs.hedgeAt, at)
 				continue
 			}
@@ -96,7 +104,11 @@ func (m *Machine) sendWindow(h *home) {
 	}
 	window := m.stream.window
 	for h.stale = false; h.sent < min(len(window), h.limit); h.sent++ {
-		m.out.Send = append(m.out.Send, Envelope{h.id, window[h.sent].message})
-		m.observer.Sent(h.id, window[h.sent].at)
+		r := window[h.sent]
+		if r.sentAt = m.now; !slices.Contains(r.sentTo, h.id) {
+			r.sentTo = append(r.sentTo, h.id)
+		}
+		m.out.Send = append(m.out.Send, Envelope{h.id, r.message})
+		m.observer.Sent(h.id, r.at)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	busyPause, busyLimit = 40 * time.Millisecond, 2 * time.Second
 	// stalePause is how long a stale home is left alone if it never says that it is fresh again.
 	stalePause = 20 * time.Second
+	// starvedAfter is how long a report waits for too few homes before the others are dialled in a hurry.
+	starvedAfter = 400 * time.Millisecond
 	// lonelyAfter is how long no home may be in reach before another controller is tried as well.
 	// The switch may have slept through the replacement of all its homes.
 	lonelyAfter = 5 * time.Second
@@ -34,6 +36,9 @@ type homeSet struct {
 	// favourite is the home that a report goes to first. hedgeAt is when to tell the others.
 	favourite ident.Member
 	hedgeAt   time.Time
+	patience  Patience
+	// joinedAt is when the newest connection was made.
+	joinedAt time.Time
 	// turn rotates the queries that one home is enough for.
 	turn int
 }
@@ -92,7 +97,7 @@ func (hs *homeSet) confirmed(n int) {
 func (m *Machine) Connected(now time.Time, id ident.Member) {
 	m.Disconnected(now, id)
 	m.homes.all = append(m.homes.all, &home{id: id, limit: evidence.Window})
-	m.homes.lonelySince = time.Time{}
+	m.homes.lonelySince, m.homes.joinedAt = time.Time{}, now
 	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Installs: m.config.Installs}
 	for _, id := range m.homes.convicted {
 		hello.Convicted = append(hello.Convicted, uint32(id))
@@ -153,7 +158,20 @@ func (m *Machine) homesWake() (wake time.Time) {
 			wake = earliest(wake, h.pausedUntil)
 		}
 	}
+	if at := m.starvedAt(); at.After(m.now) {
+		wake = earliest(wake, at)
+	}
 	return earliest(wake, m.homes.hedgeAt)
+}
+
+// starvedAt returns when the switch will have waited too long for the homes in reach, which may all be
+// liars. It is zero if they are enough to include an honest one, or if no report waits.
+func (m *Machine) starvedAt() time.Time {
+	hs, window := &m.homes, m.stream.window
+	if len(window) == 0 || len(hs.all) == 0 || len(hs.all) > m.lineage.Roster().F() {
+		return time.Time{}
+	}
+	return slices.MaxFunc([]time.Time{window[0].signedAt, hs.joinedAt}, time.Time.Compare).Add(starvedAfter)
 }
 
 // resend sends the oldest report again, as the others may only be queued behind it, and asks

@@ -74,10 +74,13 @@ type link struct {
 type report struct {
 	link
 	signedAt time.Time
-	message  *pb.SwitchMessage
-	ports    []statement
-	flows    int
-	tags     []Tag
+	// sentTo lists the homes that it has gone to, the last time at sentAt.
+	sentTo  []ident.Member
+	sentAt  time.Time
+	message *pb.SwitchMessage
+	ports   []statement
+	flows   int
+	tags    []Tag
 }
 
 func (m *Machine) tickStream() {
@@ -164,7 +167,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	switch {
 	case i >= 0:
 		m.observer.Saved(proof)
-		m.homes.won(m.homes.find(proof.Home), m.now.Sub(s.window[0].signedAt))
+		m.won(m.homes.find(proof.Home), s.window[0])
 		m.confirm(i + 1)
 	case !s.booted:
 		// An earlier run of the agent, or a thief, has taken the boot number.

@@ -36,4 +36,6 @@ type Status struct {
 	Settled bool
 	// Connected counts the homes in reach.
 	Connected int
+	// Starved is whether a report has waited long while some homes are out of reach.
+	Starved bool
 }

@@ -1,0 +1,40 @@
+package reporter
+
+import "time"
+
+const (
+	// HedgeAfter is how long the favourite home has a report to itself while the cluster keeps up, and
+	// so the most that a lying one can then delay it. It is above a healthy cluster's 99th percentile.
+	HedgeAfter = 70 * time.Millisecond
+	// In a cluster that is slow through every home, the wait is slowFactor times what the homes take,
+	// up to hedgeLimit, which leaves time to keep the promise. It is tested again after slowFor.
+	slowFactor, hedgeLimit, slowFor = 3, 400 * time.Millisecond, 5 * time.Second
+)
+
+// Patience says how long to wait for the favourite home before sending a report to the others. Copies
+// would only feed an overload, so it grows when two reports in a row were slow although an honest home
+// held them. A liar cannot bring that about. The zero value is ready for use.
+type Patience struct {
+	last, wait time.Duration
+	until      time.Time
+}
+
+// Wait returns the favourite's head start for a report that was signed at that time.
+func (p *Patience) Wait(signed time.Time) time.Duration {
+	if signed.Before(p.until) {
+		return p.wait
+	}
+	return HedgeAfter
+}
+
+// Answered takes a report's first receipt. It came that long after the report was signed, and shared
+// after the last of the homes was sent it. Shared is 0 if some never were.
+func (p *Patience) Answered(now time.Time, took, shared time.Duration) {
+	if shared == 0 && took >= HedgeAfter {
+		return // The favourite alone may be slow.
+	}
+	if wait := min(slowFactor*min(shared, p.last), hedgeLimit); wait > p.Wait(now) {
+		p.wait, p.until = wait, now.Add(slowFor)
+	}
+	p.last = shared
+}
