@@ -64,7 +64,7 @@ func (p *Pool) Examine(now time.Duration, term uint64, entries [][]byte, ids []i
 			p.verifier.hurry(it)
 		}
 	}
-	p.load.add(now, c.Items)
+	p.proposed(now, c.Items)
 	return c, nil
 }
 

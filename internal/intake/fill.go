@@ -84,7 +84,7 @@ func (p *Pool) Pick(now time.Duration, limit evidence.Work) *Content {
 			f.offer(s)
 		}
 	}
-	p.load.add(now, d.Items)
+	p.proposed(now, d.Items)
 	return &Content{d.Items, d.Work, d.size}
 }
 

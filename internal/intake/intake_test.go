@@ -149,37 +149,6 @@ func TestClockStartsWhenPredecessorsAreHeld(t *testing.T) {
 	}
 }
 
-func TestBusyLeaderIsAskedLessButStillTimed(t *testing.T) {
-	for name, c := range map[string]struct {
-		switches int
-		busy     bool
-	}{"many switches": {300, true}, "two stolen keys": {2, false}} {
-		f := newFixture(t, 500, 500, false)
-		f.Review(f.now, patience, deadline)
-		for sw := range 200 {
-			f.submit(f.report(300+sw, 1))
-		}
-		f.verify()
-		var block [][]byte
-		for i := range 300 {
-			block = append(block, f.report(i%c.switches, 1).Raw)
-		}
-		f.now += deadline - 10*ms
-		if _, err := f.Examine(f.now, 1, block, cert.EntryIDs(block), false); err != nil {
-			t.Fatal(err)
-		}
-		if n := len(f.Review(f.now, patience, deadline).Escalate); n == 0 || n == 200 || c.busy && n >= 16 || !c.busy && n < 100 {
-			t.Errorf("%s: escalated %d", name, n)
-		}
-		if late := len(f.Review(f.now+deadline+ms, patience, deadline).Late) > 0; late == c.busy {
-			t.Errorf("%s: late after one deadline is %t", name, late)
-		}
-		if len(f.Review(f.now+busyDeadlines*deadline+ms, patience, deadline).Late) == 0 {
-			t.Errorf("%s: full blocks excuse censorship", name)
-		}
-	}
-}
-
 func TestFloodingSwitchLeavesRoomAndTurnsForOthers(t *testing.T) {
 	f := newFixture(t, 4, 5000, true)
 	taken := 0

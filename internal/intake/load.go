@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
-	"github.com/cairn-sdn/cairn/internal/ident"
 )
 
 // switchCredit is the most that one switch adds to the load in two deadlines. It takes about fifty
@@ -16,16 +15,27 @@ const switchCredit = 32 * evidence.ReportWork
 type load struct {
 	rate     int
 	deadline time.Duration
-	// recent holds the blocks of the last two deadlines, and total their credit.
-	recent []credit
-	total  evidence.Work
+	// recent holds the blocks of the last two deadlines. Total is their credit, and work all of their work.
+	recent      []credit
+	total, work evidence.Work
+	// flying holds the present term's blocks of reports that are not final, and proposed is when the
+	// newest came.
+	flying   []credit
+	proposed time.Duration
 	// added holds what each switch has added to the load, and since when.
-	added map[ident.Switch]credit
+	added []share
 }
 
+// credit is a block's part of the load.
 type credit struct {
-	at   time.Duration
-	work evidence.Work
+	at           time.Duration
+	credit, work evidence.Work
+	last         *Item
+}
+
+type share struct {
+	since time.Duration
+	work  evidence.Work
 }
 
 // over returns the work of twice the promised rate for that long. Over a deadline that is K.
@@ -33,36 +43,67 @@ func (l *load) over(d time.Duration) evidence.Work {
 	return min(evidence.Work(2*float64(l.rate)*d.Seconds()+1)*evidence.ReportWork, homeRoom/2)
 }
 
-func (l *load) add(now time.Duration, block []*Item) {
-	c := credit{at: now}
+// proposed counts a block towards the load.
+func (p *Pool) proposed(now time.Duration, block []*Item) {
+	l, c := &p.load, credit{at: now}
+	if more := p.view.Plan().NumSwitches() - len(l.added); more > 0 {
+		l.added = append(l.added, make([]share, more)...)
+	}
 	for _, it := range block {
-		if it.Report == nil {
+		if it.Report == nil || int(it.Report.Switch) >= len(l.added) {
 			continue
 		}
-		own := l.added[it.Report.Switch]
-		if own.work == 0 || now-own.at > 2*l.deadline {
-			own = credit{at: now}
+		own := &l.added[it.Report.Switch]
+		if own.work == 0 || now-own.since > 2*l.deadline {
+			*own = share{since: now}
 		}
 		work := min(it.work, switchCredit-own.work)
-		l.added[it.Report.Switch] = credit{own.at, own.work + work}
-		c.work += work
+		own.work, c.credit, c.work = own.work+work, c.credit+work, c.work+it.work
+		if it.included && p.items[it.ID] == it {
+			c.last = it
+		}
 	}
-	l.recent, l.total = append(l.recent, c), l.total+c.work
+	if c.last != nil {
+		l.flying, l.proposed = append(l.flying, c), now
+	}
+	c.last = nil
+	l.recent, l.total, l.work = append(l.recent, c), l.total+c.credit, l.work+c.work
 }
 
 func (l *load) advance(now, deadline time.Duration) {
 	l.deadline = deadline
-	l.recent = slices.DeleteFunc(l.recent, func(c credit) bool {
-		old := now-c.at > 2*deadline
-		if old {
-			l.total -= c.work
+	for ; len(l.recent) > 0 && now-l.recent[0].at > 2*deadline; l.recent = l.recent[1:] {
+		l.total, l.work = l.total-l.recent[0].credit, l.work-l.recent[0].work
+	}
+	// Blocks become final in order, so an older one that still seems to fly has been left behind.
+	for i, c := range slices.Backward(l.flying) {
+		if c.last.gone {
+			l.flying = slices.Delete(l.flying, 0, i+1)
+			break
 		}
-		return old
-	})
+	}
 }
 
+// full reports whether the leader has in flight what the promised rate brings in a deadline. If those
+// blocks are certified in time, it keeps up that rate.
+func (l *load) full() bool {
+	var total evidence.Work
+	for _, c := range l.flying {
+		total += c.credit
+	}
+	return total >= l.over(l.deadline/2) && l.broad()
+}
+
+// broad reports whether most of the load comes from switches that are within their credit.
+func (l *load) broad() bool { return 2*l.total >= l.work }
+
 // level is 1 at one and a half times the promised rate, which a steady storm stays under.
-func (l *load) level() float64 { return float64(l.total) / float64(l.over(l.deadline*3/2)) }
+func (l *load) level() float64 {
+	if l.deadline == 0 {
+		return 0 // There has been no review yet.
+	}
+	return float64(l.total) / float64(l.over(l.deadline*3/2))
+}
 
 // Stretch lengthens an interval over which entries are gathered, up to threefold as the load rises.
 // Fewer and larger batches and blocks cost less, just when cores are scarce and a few milliseconds

@@ -101,7 +101,7 @@ func New(v *view.View, workers, rate int) *Pool {
 		view: v, items: map[ident.Hash]*Item{}, streams: map[ident.Switch]*stream{},
 		charged: map[ident.Member]evidence.Work{}, pressed: map[ident.Member]evidence.Work{},
 		verifier: verifier{workers: max(workers, 1), suspects: map[ident.Switch]bool{}},
-		load:     load{rate: rate, deadline: time.Second, added: map[ident.Switch]credit{}},
+		load:     load{rate: rate},
 	}
 }
 

@@ -12,76 +12,112 @@ import (
 type watch struct {
 	// included is set once a block of the present term holds the entry.
 	included bool
-	// forwarded is when a home sent it to the leader, and escalated is set once it has told everyone.
+	// escalated is set once a home has told everyone, and overdue once anyone has.
+	escalated, overdue bool
+	// timed is set once the leader's time has begun, and crowded if the leader has been busy since.
+	timed, crowded bool
+	// forwarded is when a home sent the entry to the leader.
 	forwarded time.Duration
-	escalated bool
-	overdue   bool
-	// clock is when the leader's time began, if timed is set.
-	timed bool
-	clock time.Duration
-	// crowded is set if the leader has been busy since then.
-	crowded bool
+	// clock is when the leader's time began, and excused is what the watcher had excused by then.
+	clock, excused time.Duration
 	// urgedBy marks, at the leader, the peers whose queues hold the entry.
 	urgedBy uint64
 }
 
-// watcher keeps a leader from sitting on entries.
+// watcher keeps a leader from sitting on entries. A home forwards each entry to the leader, and
+// escalates it to everyone if it is not soon in a block. Everyone then passes it to the leader and
+// times it. review.go says how many are escalated and timed.
 //
-// A home forwards each entry to the leader, and escalates it to everyone if it is not soon in a block.
-// Everyone then passes it to the leader and times it. A controller escalates, and times, oldest first
-// and at twice the promised rate, which comes to K of work in a deadline: so a leader cannot throttle
-// a storm, and a burst need not be certified all at once. What the leader has lately put in blocks
-// counts towards K, down to a floor that still exposes censorship. So a burst or an overload, in which
-// everything is overdue and the leader is doing all it can, asks little more of it.
+// Its times leave out what has been excused: the time that this controller took over the leader's blocks.
 type watcher struct {
 	term uint64
 	// began is when the term did.
-	began time.Duration
-	// own holds the home's entries and overdue all escalated ones, oldest first.
-	own, overdue []*Item
-	forward      []*Item
-	delays       []time.Duration
-	reviewed     time.Duration
+	began, reviewed, excused time.Duration
+	// lagged is how long the controller has lagged since the last review.
+	lagged time.Duration
+	// pressure grows while reports are late and nothing explains it.
+	pressure time.Duration
+
+	// forward goes to the leader at once, and inherited, which was pending when the term began, by and by.
+	forward, inherited []*Item
+	// A home's reports are unseen, then shown in a block, or escalated. Overdue ones are untimed, then timed.
+	unseen, shown, untimed line
+	escalated, timed       []*Item
+	delays                 []time.Duration
 }
 
-// busyDeadlines is the time that a leader gets for an entry if it is busy meanwhile. Its blocks then
-// queue at the voters, also for a while after it has stopped.
-const busyDeadlines = 3
+// line holds reports oldest first, so that a review looks only at those whose turn has come.
+type line struct {
+	items []*Item
+	// blocked holds those whose turn came before their predecessors did.
+	blocked []*Item
+}
 
-func (w *watcher) restartClocks() {
-	for _, it := range w.overdue {
-		it.timed = false
+// turn is what becomes of the report at the head of a line.
+type turn uint8
+
+const (
+	served turn = iota
+	// blocked lets the next report go first, and held does not.
+	blocked
+	held
+)
+
+func (l *line) add(it *Item) {
+	if it.Report != nil {
+		l.items = append(l.items, it)
 	}
 }
 
-// allowance is how much work may be escalated, and how much timed.
-type allowance struct {
-	// held bounds the total, and more what one review adds once the total is past the floor.
-	held, more, floor evidence.Work
+// serve gives reports their turns until one is held.
+func (l *line) serve(take func(*Item) turn) {
+	l.blocked = slices.DeleteFunc(l.blocked, func(it *Item) bool { return it.gone || take(it) == served })
+	for ; len(l.items) > 0; l.items[0], l.items = nil, l.items[1:] {
+		if it := l.items[0]; !it.gone {
+			switch take(it) {
+			case held:
+				return
+			case blocked:
+				l.blocked = append(l.blocked, it)
+			case served:
+			}
+		}
+	}
 }
 
-// among returns one home's share of what n may escalate. Each escalation goes to every controller, so a
-// larger cluster escalates no more in all than one of seven.
-func (a *allowance) among(n int) allowance {
-	const whole = 7
-	share := func(w evidence.Work) evidence.Work { return w * whole / evidence.Work(max(n, whole)) }
-	return allowance{share(a.held), share(a.more), max(share(a.floor), 1)}
+func isGone(it *Item) bool { return it.gone }
+
+// judged returns the time on the leader's clock.
+func (w *watcher) judged(now time.Duration) time.Duration { return now - w.excused }
+
+func (w *watcher) restartClocks() {
+	for _, it := range w.timed {
+		it.timed, it.crowded = false, false
+	}
+	w.untimed.blocked = append(slices.DeleteFunc(w.timed, func(it *Item) bool { return it.Report == nil }), w.untimed.blocked...)
+	w.timed = nil
 }
 
-func (a *allowance) open() bool { return a.floor > 0 || a.held > 0 && a.more > 0 }
-
-func (a *allowance) keep(it *Item) { a.held, a.floor = a.held-it.work, a.floor-it.work }
-
-func (a *allowance) add(it *Item) {
-	a.keep(it)
-	a.more -= it.work
+// Lagged says that the controller has been behind with its own work, or slow to hear from a quorum, for that long, and returns how much
+// of it does not count against the leader. That is seven eighths, or nothing if a few switches are the
+// cause: else a leader with a stolen key could keep the voters busy and take its time.
+func (p *Pool) Lagged(d time.Duration) (excused time.Duration) {
+	if w := &p.watcher; p.load.broad() {
+		excused = d * 7 / 8
+		w.lagged, w.excused = w.lagged+d, w.excused+excused
+	}
+	return excused
 }
 
 // adopt starts a home's care of a placed entry.
 func (p *Pool) adopt(now time.Duration, it *Item) {
 	w := &p.watcher
-	it.forwarded, w.own = now, append(w.own, it)
-	if !it.included && it.Report != nil {
+	it.forwarded = w.judged(now)
+	if it.Report == nil || p.filler.leading {
+		return
+	}
+	w.unseen.add(it)
+	if !it.included {
 		w.forward = append(w.forward, it)
 	}
 }
@@ -94,15 +130,16 @@ func (p *Pool) press(it *Item, by ident.Member) {
 	}
 	for _, o := range p.upTo(it) {
 		if !o.overdue {
-			o.overdue, p.watcher.overdue = true, append(p.watcher.overdue, o)
+			o.overdue = true
+			p.watcher.untimed.add(o)
 		}
 	}
 }
 
 // finish drops an entry whose place is final.
 func (p *Pool) finish(now time.Duration, it *Item) {
-	if !it.gone && it.timed {
-		p.watcher.delays = append(p.watcher.delays, now-it.clock)
+	if w := &p.watcher; !it.gone && it.timed {
+		w.delays = append(w.delays, w.judged(now)-it.clock)
 	}
 	p.drop(it)
 }
@@ -110,8 +147,8 @@ func (p *Pool) finish(now time.Duration, it *Item) {
 // BeginTerm starts over with a new leader, which may be this controller.
 func (p *Pool) BeginTerm(now time.Duration, term uint64, leading bool) {
 	w := &p.watcher
-	w.term, w.began = term, now
-	p.filler, w.forward, w.delays = filler{leading: leading, others: true}, nil, nil
+	*w = watcher{term: term, began: w.judged(now), reviewed: w.reviewed, excused: w.excused}
+	p.filler, p.load.flying = filler{leading: leading, others: true}, nil
 	for _, s := range p.streams {
 		s.queued = false
 	}
@@ -119,11 +156,27 @@ func (p *Pool) BeginTerm(now time.Duration, term uint64, leading bool) {
 		if it.gone {
 			continue
 		}
-		it.watch = watch{overdue: it.overdue, forwarded: now}
+		it.watch = watch{overdue: it.overdue}
+		if it.overdue {
+			w.untimed.add(it)
+		}
 		if it.placed && it.Report != nil {
 			p.filler.offer(p.streams[it.Report.Switch])
 			if it.home {
-				w.forward = append(w.forward, it)
+				w.inherited = append(w.inherited, it)
+			}
+		}
+	}
+	p.resend(now, p.load.over(p.load.deadline/2))
+}
+
+// resend forwards about that much more of what a new leader has inherited. The whole of a backlog at
+// once would keep it from opening its term, and then its successor.
+func (p *Pool) resend(now time.Duration, work evidence.Work) {
+	for w := &p.watcher; len(w.inherited) > 0 && work > 0; w.inherited[0], w.inherited = nil, w.inherited[1:] {
+		if it := w.inherited[0]; !it.gone {
+			if p.adopt(now, it); !it.included {
+				work -= it.work
 			}
 		}
 	}
@@ -134,77 +187,4 @@ func (p *Pool) Forwards() []*Item {
 	list := slices.DeleteFunc(p.watcher.forward, func(it *Item) bool { return it.gone || it.included })
 	p.watcher.forward = nil
 	return list
-}
-
-// Review is the result of looking over the pending entries.
-type Review struct {
-	// Escalate goes to everyone, and Urge to the leader, both as overdue.
-	Escalate, Urge []*Item
-	// Late lists the entries that have missed the deadline.
-	Late []*Item
-	// Busy is set if the leader is proposing well over the promised rate, and Backlog if more is overdue
-	// than may be timed.
-	Busy, Backlog bool
-	// Delays says how long each timed entry took that has become final since the last review.
-	Delays []time.Duration
-}
-
-// Review escalates the entries that have not been in a block within patience, and times overdue ones.
-func (p *Pool) Review(now, patience, deadline time.Duration) Review {
-	w := &p.watcher
-	gone := func(it *Item) bool { return it.gone }
-	w.own, w.overdue = slices.DeleteFunc(w.own, gone), slices.DeleteFunc(w.overdue, gone)
-	l := &p.load
-	l.advance(now, deadline)
-	left := allowance{held: l.over(deadline) - l.total/2, more: l.over(now - w.reviewed), floor: l.over(deadline / 16)}
-	r := Review{Delays: w.delays, Busy: l.level() >= 1}
-	w.delays, w.reviewed = nil, now
-	p.escalate(&r, now, patience, deadline, left.among(p.view.Plan().Roster().N()))
-	p.time(&r, now, deadline, left)
-	return r
-}
-
-func (p *Pool) escalate(r *Review, now, patience, deadline time.Duration, left allowance) {
-	for _, it := range p.watcher.own {
-		wait := patience
-		if it.included {
-			// The block may be one that only this controller was shown.
-			wait += deadline
-		}
-		switch {
-		case it.escalated:
-			left.keep(it)
-		case it.Report != nil && (p.filler.leading || !left.open() || now-it.forwarded < wait || !p.ready(it)):
-		default:
-			for _, o := range p.upTo(it) {
-				if !o.escalated {
-					o.escalated, r.Escalate = true, append(r.Escalate, o)
-					left.add(o)
-				}
-			}
-			p.press(it, 0)
-		}
-	}
-}
-
-func (p *Pool) time(r *Review, now, deadline time.Duration, left allowance) {
-	for _, it := range p.watcher.overdue {
-		switch {
-		case it.timed:
-			left.keep(it)
-			it.crowded = it.crowded || r.Busy
-			if took := now - it.clock; took > busyDeadlines*deadline || took > deadline && !it.crowded {
-				r.Late = append(r.Late, it)
-			}
-		case !left.open() && it.Report != nil:
-			r.Backlog = true
-		case p.ready(it):
-			left.add(it)
-			// A new leader must first collect the handovers and be sent what is pending.
-			it.timed, it.clock = true, max(now, p.watcher.began+deadline/2)
-			if !it.included && !it.escalated {
-				r.Urge = append(r.Urge, it)
-			}
-		}
-	}
 }

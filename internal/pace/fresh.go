@@ -54,6 +54,17 @@ func (f *Freshness) Answer(now time.Time, from ident.Member, nonce uint64, lock 
 	return 0, false
 }
 
+// Unanswered returns how long the controller has been waiting for a quorum to answer a ping.
+func (f *Freshness) Unanswered(now time.Time, quorum int) (longest time.Duration) {
+	for _, q := range slices.Backward(f.questions) {
+		if 1+len(q.answers) >= quorum {
+			break
+		}
+		longest = now.Sub(q.sent)
+	}
+	return longest
+}
+
 // Until returns when answers turn stale, given the newest applied certificate and when it was applied.
 func (f *Freshness) Until(applied cert.Mark, at time.Time, quorum int, promise time.Duration) time.Time {
 	for _, q := range slices.Backward(f.questions) {

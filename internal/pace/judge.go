@@ -13,13 +13,17 @@ const (
 	maxDoublings = 6
 	// The slower test looks at this many slots, each a fifth of the promise long.
 	slots = 20
+	// A slow slot adds spellCost to a leader's debt, and any other takes 1 off. So a leader that is slow
+	// for more than an eighth of the time reaches maxDebt in the end.
+	spellCost, maxDebt = 7, 7 * slots
 )
 
 // Judge watches the leaders of one epoch. Its times are readings of a Clock.
 type Judge struct {
 	timing Timing
 	n, f   int
-	trip   time.Duration
+	// trip is D, and usual follows it down at once, but up only over some seconds.
+	trip, usual time.Duration
 
 	doublings int
 	// shortTerms counts the terms in a row that ended soon, and barren those without a certificate.
@@ -30,7 +34,9 @@ type Judge struct {
 	leader ident.Member
 	// calm is when the term began, or the deadline was last halved.
 	began, calm, progress time.Duration
-	certified, skipped    bool
+	// steady is when the controller will not have lagged for a deadline.
+	steady             time.Duration
+	certified, skipped bool
 	// doubt is why the controller complains, and doubtEnds when it stops unless it finds a reason again.
 	doubt     Doubt
 	doubtEnds time.Duration
@@ -38,6 +44,7 @@ type Judge struct {
 	slot       slot
 	slowSlots  uint32
 	slotBegins time.Duration
+	debt       int
 }
 
 // slot counts the overdue entries that were certified in one short span.
@@ -50,7 +57,21 @@ type slot struct {
 func NewJudge(timing Timing, n, f int) *Judge { return &Judge{timing: timing, n: n, f: f} }
 
 // SetTrip gives the newest value of Trips.Quorum.
-func (j *Judge) SetTrip(d time.Duration) { j.trip = d }
+func (j *Judge) SetTrip(d time.Duration) {
+	const beatsToSettle = 200
+	j.trip, j.usual = d, min(d, cmp.Or(j.usual, d)+(d-j.usual)/beatsToSettle)
+}
+
+// Congested returns how much of the time that has passed is due to congestion, given how long a ping has
+// been waiting for a quorum. T is four round trips only up to a bound. While they are longer than that
+// allows, and longer than usual, no leader could be in time, and f liars cannot bring that about.
+func (j *Judge) Congested(passed, unanswered time.Duration) time.Duration {
+	trip, normal := max(j.trip, unanswered), max(j.timing.maxDeadline()/4, j.usual*3/2)
+	if trip <= normal {
+		return 0
+	}
+	return passed - time.Duration(float64(passed)*float64(normal)/float64(trip))
+}
 
 // Deadline returns T, the time that the leader has to certify an overdue entry.
 func (j *Judge) Deadline() time.Duration {
@@ -63,6 +84,9 @@ func (j *Judge) Patience(toLeader time.Duration) time.Duration {
 	return min(toLeader, j.Deadline()/4) + j.Deadline()*3/20
 }
 
+// Silence returns how long a peer may say nothing, or a leader propose nothing, before it is given up.
+func (j *Judge) Silence() time.Duration { return j.Deadline() * 7 / 10 }
+
 // Begin starts a term.
 func (j *Judge) Begin(now time.Duration, leader ident.Member) {
 	if j.leader != 0 && !j.skipped {
@@ -71,7 +95,7 @@ func (j *Judge) Begin(now time.Duration, leader ident.Member) {
 	j.barren++
 	j.leader, j.began, j.calm, j.progress = leader, now, now, now
 	j.certified, j.skipped, j.doubtEnds = false, false, 0
-	j.slot, j.slowSlots, j.slotBegins = slot{}, 0, now
+	j.slot, j.slowSlots, j.slotBegins, j.debt = slot{}, 0, now, 0
 }
 
 // depose notes that the leader lost its term for lateness. The deadline doubles only after f+1 short
@@ -98,6 +122,11 @@ func (j *Judge) Certified(now time.Duration) {
 // Excuse restarts the leader's clock, for a controller that was in no state to judge.
 func (j *Judge) Excuse(now time.Duration) { j.progress = now }
 
+// Lagged takes time off the leader's clock, for a controller that was behind with its own work.
+func (j *Judge) Lagged(now, excused time.Duration) {
+	j.progress, j.steady = min(j.progress+excused, now), now+j.Deadline()
+}
+
 // Timed notes how long the leader took over an overdue entry.
 func (j *Judge) Timed(delay time.Duration) {
 	j.slot.timed++
@@ -114,8 +143,12 @@ type Evidence struct {
 	Convicted, Silent, Resigned bool
 	// Overdue is set if an entry has missed the deadline, and Backlog if more are overdue than are timed.
 	Overdue, Backlog bool
-	// Busy is set while the leader proposes well over the promised rate, so that its blocks queue at the voters.
-	Busy bool
+	// Busy is set while the leader proposes well over the promised rate, and InFlight while it has
+	// proposed reports that are not final. With both, its blocks queue at the voters.
+	Busy, InFlight bool
+	// Idle is how long the leader has proposed no report, with none in flight, and Ignored how long it
+	// has known of an overdue one meanwhile.
+	Idle, Ignored time.Duration
 }
 
 // Doubt is a reason to complain about a term. The empty Doubt is none.
@@ -128,6 +161,7 @@ const (
 	Silent   Doubt = "the leader is silent"
 	Deposed  Doubt = "the leader was deposed recently"
 	Stalled  Doubt = "no block was certified in time"
+	Idle     Doubt = "the leader has stopped proposing"
 	Overdue  Doubt = "an overdue entry was not certified in time"
 	Dawdling Doubt = "overdue entries keep taking longer than the round trips explain"
 )
@@ -141,7 +175,7 @@ func (j *Judge) Doubts(now time.Duration, e Evidence) Doubt {
 		j.doubt, j.skipped = doubt, doubt != late
 	}
 	if doubt != "" {
-		j.doubtEnds = now + 2*j.timing.Promise
+		j.doubtEnds = now + j.timing.Promise/2
 	}
 	return j.doubt
 }
@@ -166,7 +200,7 @@ func (j *Judge) skips(e Evidence) Doubt {
 
 func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 	allowed, creeping := j.Deadline()+j.timing.Heartbeat()/2, j.creeping(now, e.Backlog || e.Busy)
-	if e.Busy {
+	if e.Busy && e.InFlight {
 		allowed *= 2
 	}
 	if e.Self {
@@ -179,22 +213,33 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 	case e.Self:
 	case e.Overdue:
 		return Overdue
+	case j.idle(now, e):
+		return Idle
 	case creeping:
 		return Dawdling
 	}
 	return ""
 }
 
+// idle is the quick test. A leader that has work, and nothing in flight to wait for, needs no time for
+// votes. It holds only while all is calm, as a burst can keep a leader from its work for longer.
+func (j *Judge) idle(now time.Duration, e Evidence) bool {
+	return j.certified && now >= j.steady && !e.Busy && e.Idle > j.Silence() && e.Ignored > j.Deadline()*3/10
+}
+
 // creeping is the slower test. A slot is slow if the 95th percentile of its delays is more than the
-// round trips explain, with no backlog to blame. A burst spoils a slot or two; half of them is a habit.
+// round trips explain, with no backlog to blame. A burst spoils a slot or two; half of them is a habit,
+// and so are spells that keep coming back.
 func (j *Judge) creeping(now time.Duration, backlog bool) bool {
 	j.slot.backlog = j.slot.backlog || backlog
 	if now-j.slotBegins >= j.timing.Promise/5 {
 		j.slowSlots = j.slowSlots << 1 & (1<<slots - 1)
 		if !j.slot.backlog && 20*j.slot.slow > j.slot.timed {
-			j.slowSlots |= 1
+			j.slowSlots, j.debt = j.slowSlots|1, min(j.debt+spellCost, maxDebt+slots)
+		} else {
+			j.debt = max(j.debt-1, 0)
 		}
 		j.slot, j.slotBegins = slot{}, now
 	}
-	return bits.OnesCount32(j.slowSlots) >= slots/2
+	return bits.OnesCount32(j.slowSlots) >= slots/2 || j.debt >= maxDebt
 }

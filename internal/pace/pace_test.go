@@ -98,6 +98,38 @@ func TestSlowerTestTellsAHabitFromABurst(t *testing.T) {
 	}
 }
 
+func TestOnlyUnusualRoundTripsAreCongestion(t *testing.T) {
+	j := NewJudge(timing, 7, 2)
+	j.SetTrip(10 * ms)
+	if j.SetTrip(25 * ms); j.Congested(10*ms, 30*ms) != 0 {
+		t.Error("liars that slow the quorum to the farthest site are an excuse")
+	}
+	if j.SetTrip(75 * ms); j.Congested(10*ms, 0) != 5*ms || j.Congested(10*ms, 150*ms) != 7500*time.Microsecond {
+		t.Error("the leader does not get four round trips")
+	}
+	for range 400 {
+		j.SetTrip(75 * ms)
+	}
+	if j.Congested(10*ms, 75*ms) != 0 {
+		t.Error("distance passes for congestion for ever")
+	}
+}
+
+func TestIdleLeaderIsGivenUpEarlyOnlyWhileAllIsCalm(t *testing.T) {
+	j, idle := NewJudge(timing, 7, 2), Evidence{Idle: 75 * ms, Ignored: 35 * ms}
+	j.Begin(0, 1)
+	j.Certified(0)
+	if j.Doubts(50*ms, Evidence{Idle: time.Hour}) != "" {
+		t.Error("it has nothing to propose")
+	}
+	if j.Lagged(50*ms, ms); j.Doubts(60*ms, idle) != "" {
+		t.Error("the controller has just lagged itself")
+	}
+	if j.Certified(140 * ms); j.Doubts(150*ms, idle) != Idle {
+		t.Error("it is waited for")
+	}
+}
+
 func TestFreshnessNeedsAQuorumsLocksAndANewCertificate(t *testing.T) {
 	sent, at := time.Unix(100, 0), func(height uint64) cert.Mark { return cert.Mark{Epoch: 1, Term: 1, Height: height} }
 	var f Freshness

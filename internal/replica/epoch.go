@@ -21,7 +21,7 @@ func (r *Replica) startEpoch(memory consensus.Memory) {
 		anchor, _ := r.lineage.Anchor()
 		r.core = consensus.New[applied](r.self, roster, anchor, nil, memory)
 	}
-	r.watch = watch{judge: pace.NewJudge(r.timing, roster.N(), roster.F())}
+	r.watch = watch{judge: pace.NewJudge(r.timing, roster.N(), roster.F()), reviewed: r.awake}
 	r.beginTerm()
 }
 

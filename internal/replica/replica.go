@@ -42,6 +42,7 @@ type Replica struct {
 	chain    chain
 	peers    peers
 	watch    watch
+	backlog  backlog
 	restart  restart
 	recovery recovery
 	charges  charges
@@ -102,6 +103,7 @@ func (finished) event() {}
 
 // start has work done on another goroutine, which must leave the replica alone.
 func (r *Replica) start(priority Priority, work func() finished) {
+	work = r.track(priority, work)
 	r.out.Jobs = append(r.out.Jobs, Job{Priority: priority, Run: func() Event { return work() }})
 }
 

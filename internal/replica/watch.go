@@ -13,10 +13,13 @@ import (
 type watch struct {
 	judge *pace.Judge
 	term  uint64
+	began time.Duration
 	// toLeader is the round trip to the leader.
 	toLeader time.Duration
 	// next is when to look again.
 	next time.Time
+	// reviewed is when it last looked, and period how much later it meant to look again.
+	reviewed, period time.Duration
 	// complained is set once the controller has complained about this term, and repeat at each
 	// heartbeat, when it may say again what it has said.
 	complained, repeat bool
@@ -32,6 +35,7 @@ func (r *Replica) followTerm() {
 func (r *Replica) beginTerm() {
 	w, leader := &r.watch, r.core.Leader()
 	w.term, w.complained, w.next, w.toLeader = r.core.Term(), false, time.Time{}, r.peers.trips.To(leader)
+	w.began = r.awake
 	w.judge.Begin(r.awake, leader)
 	r.pool.BeginTerm(r.awake, w.term, leader == r.self.ID)
 	r.office = office{window: newWindow()}
@@ -45,11 +49,12 @@ func (r *Replica) review() {
 		r.wakeAt(w.next)
 		return
 	}
+	r.excuseLag()
 	period := r.timing.Heartbeat() / 10
 	if r.pool.Len() == 0 {
 		period *= 3
 	}
-	w.next = r.now.Add(period)
+	w.next, w.reviewed, w.period = r.now.Add(period), r.awake, period
 	r.wakeAt(w.next)
 
 	review := r.pool.Review(r.awake, w.judge.Patience(w.toLeader), w.judge.Deadline())
@@ -86,11 +91,15 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 	case leader == 0:
 		return leaderless
 	}
-	e := pace.Evidence{Self: leader == r.self.ID, Resigned: r.core.Resigned(), Overdue: len(review.Late) > 0, Backlog: review.Backlog, Busy: review.Busy}
+	e := pace.Evidence{
+		Self: leader == r.self.ID, Resigned: r.core.Resigned(), Overdue: len(review.Late) > 0, Backlog: review.Backlog,
+		Busy: review.Busy, InFlight: review.InFlight, Idle: review.Idle, Ignored: review.Ignored - r.watch.toLeader,
+	}
 	if !e.Self {
 		p := r.peer(leader)
 		e.Convicted = r.head.View.Standing(leader).Convicted || r.shuns(p)
-		e.Silent = r.awake-p.heardAwake > judge.Deadline()
+		// One that falls silent only in office may just be hard at work on its backlog.
+		e.Silent = r.awake-p.heardAwake > judge.Silence() && r.watch.began-p.heardAwake > r.timing.Heartbeat()
 	}
 	e.Resigned = e.Resigned && !e.Self
 	return judge.Doubts(r.awake, e)

@@ -65,10 +65,10 @@ func TestOverloadIsPushedBack(t *testing.T) {
 	overload(t, 2000).wantTerm(1)
 }
 
-// Disks this slow cannot sync a new leader's window within the deadline, so leaders do change.
+// Disks this slow cannot sync a new leader's window within the deadline, which is not the leader's fault.
 func TestOverloadOfVerySlowDisksKeepsTheRate(t *testing.T) {
 	t.Parallel()
-	overload(t, 1000)
+	overload(t, 1000).wantTerm(1)
 }
 
 // overload has the disks set the capacity, in reports a second. Switches offer three times that,

@@ -1,0 +1,192 @@
+package intake
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/evidence"
+)
+
+// How much is escalated and timed.
+//
+// A sample of the oldest late reports exposes a leader that stalls or censors, and it is all that a home
+// escalates while there is a reason for the delay: the home is behind with the leader's blocks, or the
+// leader has plenty in flight. Copies would only take cores when they are scarcest.
+//
+// A leader could serve the sample and throttle the rest. So when reports stay late with no such reason,
+// a home escalates at twice the promised rate, which comes to K of work in a deadline. Clocks start at
+// that rate too. What the leader has lately put in blocks counts towards K, down to a floor.
+const (
+	// A sample, and the floor of what is timed, are these fractions of K.
+	samplesInK, floorsInK = 96, 16
+	// busyDeadlines is the time that a leader gets for an entry if it is busy meanwhile. Its blocks then
+	// queue at the voters, also for a while after it has stopped. Nothing gives it longer to propose one.
+	busyDeadlines = 3
+)
+
+// Review is the result of looking over the pending entries.
+type Review struct {
+	// Escalate goes to everyone, and Urge to the leader, both as overdue.
+	Escalate, Urge []*Item
+	// Late lists the entries that have missed the deadline.
+	Late []*Item
+	// Busy is set if the leader is proposing well over the promised rate, and Backlog if more is overdue
+	// than may be timed.
+	Busy, Backlog bool
+	// InFlight is set if the leader has proposed reports that are not final. If it has not, Idle is how
+	// long ago it last did, and Ignored how long a timed report has waited for a block.
+	InFlight      bool
+	Idle, Ignored time.Duration
+	// Delays says how long each timed entry took that has become final since the last review.
+	Delays []time.Duration
+}
+
+// allowance is how much work may be escalated, or timed.
+type allowance struct {
+	// held bounds the total, and more what one review adds once the total is past the floor.
+	held, more, floor evidence.Work
+}
+
+// among returns one home's share of what n may escalate. Each escalation goes to every controller, so a
+// larger cluster escalates no more in all than one of seven.
+func (a *allowance) among(n int) allowance {
+	const whole = 7
+	share := func(w evidence.Work) evidence.Work { return w * whole / evidence.Work(max(n, whole)) }
+	return allowance{share(a.held), share(a.more), max(share(a.floor), 1)}
+}
+
+func (a *allowance) open() bool { return a.floor > 0 || a.held > 0 && a.more > 0 }
+
+func (a *allowance) keep(it *Item) { a.held, a.floor = a.held-it.work, a.floor-it.work }
+
+func (a *allowance) add(it *Item) {
+	a.keep(it)
+	a.more -= it.work
+}
+
+// Review escalates the entries that have not been in a block within patience, and times overdue ones.
+// Its cost grows with what has changed and what is timed, not with what is pending.
+func (p *Pool) Review(now, patience, deadline time.Duration) Review {
+	w, l := &p.watcher, &p.load
+	l.advance(now, deadline)
+	judged := w.judged(now)
+	passed := max(judged-w.reviewed, 0)
+	r := Review{Delays: w.delays, Busy: l.level() >= 1, InFlight: len(l.flying) > 0}
+
+	full := allowance{held: l.over(deadline) - l.total/2, more: l.over(passed), floor: l.over(deadline / floorsInK)}
+	own := allowance{floor: l.over(deadline / samplesInK)}
+	if w.pressure >= deadline/2 {
+		own.held, own.more = full.held, full.more
+	}
+	p.resend(now, full.more)
+	change := -passed - w.lagged
+	if p.escalate(&r, judged, patience, deadline, own.among(p.view.Plan().Roster().N())) && !l.full() {
+		change = passed - w.lagged
+	}
+	w.pressure = min(max(w.pressure+change, 0), deadline)
+	w.delays, w.reviewed, w.lagged = nil, judged, 0
+
+	p.startClocks(&r, judged, deadline, full)
+	w.readClocks(&r, judged, deadline)
+	if !r.InFlight {
+		r.Idle = now - l.proposed
+	}
+	return r
+}
+
+// escalate reports whether more reports are late than a sample.
+func (p *Pool) escalate(r *Review, now, patience, deadline time.Duration, left allowance) (late bool) {
+	w := &p.watcher
+	w.escalated = slices.DeleteFunc(w.escalated, isGone)
+	for _, it := range w.escalated {
+		left.keep(it)
+	}
+	send := func(it *Item) {
+		for _, o := range p.upTo(it) {
+			if !o.escalated {
+				o.escalated, r.Escalate, w.escalated = true, append(r.Escalate, o), append(w.escalated, o)
+				left.add(o)
+			}
+		}
+		p.press(it, 0)
+	}
+	after := func(wait time.Duration, it *Item) turn {
+		switch {
+		case it.escalated:
+		case now-it.forwarded < wait:
+			return held
+		case !p.ready(it):
+			return blocked
+		default:
+			if late = late || left.floor <= 0; !left.open() {
+				return held
+			}
+			send(it)
+		}
+		return served
+	}
+	for _, it := range p.others {
+		if it.home && !it.escalated {
+			send(it)
+		}
+	}
+	w.unseen.serve(func(it *Item) turn {
+		if it.included {
+			w.shown.add(it)
+			return served
+		}
+		return after(patience, it)
+	})
+	// The block may be one that only this controller was shown.
+	w.shown.serve(func(it *Item) turn { return after(patience+deadline, it) })
+	return late
+}
+
+func (p *Pool) startClocks(r *Review, now, deadline time.Duration, left allowance) {
+	w := &p.watcher
+	w.timed = slices.DeleteFunc(w.timed, isGone)
+	for _, it := range w.timed {
+		left.keep(it)
+	}
+	start := func(it *Item) {
+		left.add(it)
+		// A new leader must first collect the handovers and be sent what is pending.
+		it.timed, it.clock, it.excused = true, max(now, w.began+deadline/2), w.excused
+		w.timed = append(w.timed, it)
+		if !it.included && !it.escalated {
+			r.Urge = append(r.Urge, it)
+		}
+	}
+	for _, it := range p.others {
+		if it.overdue && !it.timed {
+			start(it)
+		}
+	}
+	w.untimed.serve(func(it *Item) turn {
+		switch {
+		case !left.open():
+			r.Backlog = true
+			return held
+		case !p.ready(it):
+			return blocked
+		}
+		start(it)
+		return served
+	})
+}
+
+func (w *watcher) readClocks(r *Review, now, deadline time.Duration) {
+	for _, it := range w.timed {
+		it.crowded = it.crowded || r.Busy
+		took, allowed := now-it.clock, deadline
+		if it.crowded {
+			allowed *= busyDeadlines
+		}
+		if took > allowed || !it.included && took+w.excused-it.excused > busyDeadlines*deadline {
+			r.Late = append(r.Late, it)
+		}
+		if !r.InFlight && !it.included && it.Report != nil {
+			r.Ignored = max(r.Ignored, took)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package intake
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/cert"
+)
+
+// lateReports returns a home that has forwarded 200 reports, and is then shown a block of 300 from so many
+// other switches. K is 100 reports.
+func lateReports(t *testing.T, switches int) *fixture {
+	f := newFixture(t, 500, 500, false)
+	f.Review(f.now, patience, deadline)
+	for sw := range 200 {
+		f.submit(f.report(300+sw, 1))
+	}
+	f.verify()
+	f.now += patience + 5*ms
+	if switches == 0 {
+		return f
+	}
+	var block [][]byte
+	for i := range 300 {
+		block = append(block, f.report(i%switches, 1).Raw)
+	}
+	if _, err := f.Examine(f.now, 1, block, cert.EntryIDs(block), false); err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+// watch reviews for so long, lagging all the while or not at all. It returns how many reports were
+// escalated, and when the first was late, or 0.
+func (f *fixture) watch(length time.Duration, lagging bool) (escalated int, late time.Duration) {
+	for passed := time.Duration(0); passed < length; passed, f.now = passed+5*ms, f.now+5*ms {
+		if lagging {
+			f.Lagged(5 * ms)
+		}
+		r := f.Review(f.now, patience, deadline)
+		if escalated += len(r.Escalate); late == 0 && len(r.Late) > 0 {
+			late = passed
+		}
+	}
+	return escalated, late
+}
+
+func TestSampleComesFirstAndThenTwiceThePromisedRate(t *testing.T) {
+	f := lateReports(t, 0)
+	if n, _ := f.watch(deadline/4, false); n == 0 || n > 4 {
+		t.Errorf("escalated %d at first", n)
+	}
+	if n, _ := f.watch(2*deadline, false); n < 100 || n > 160 {
+		t.Errorf("escalated %d in the end", n)
+	}
+}
+
+func TestExcusesAreBoundedAndNeedManySwitches(t *testing.T) {
+	for name, c := range map[string]struct {
+		switches int
+		lagging  bool
+		late     time.Duration
+	}{
+		"a busy leader":                      {300, false, busyDeadlines * deadline},
+		"a busy leader and a lagging home":   {300, true, busyDeadlines * deadline},
+		"a lagging home":                     {0, true, busyDeadlines * deadline},
+		"two stolen keys":                    {2, false, deadline},
+		"two stolen keys and a lagging home": {2, true, deadline},
+	} {
+		f := lateReports(t, c.switches)
+		f.watcher.began = -deadline
+		escalated, late := f.watch(c.late+10*ms, c.lagging)
+		if late <= c.late-5*ms {
+			t.Errorf("%s: late after %v", name, late)
+		}
+		if excused := c.late > deadline; escalated == 0 || (escalated <= 4) != excused {
+			t.Errorf("%s: escalated %d", name, escalated)
+		}
+	}
+}
+
+func TestJumpRestartsTheLongerDeadlineToo(t *testing.T) {
+	f := lateReports(t, 300)
+	f.watch(deadline, false)
+	f.now += 2 * deadline
+	f.Jump(f.view)
+	if _, late := f.watch(2*deadline, false); late != deadline+5*ms {
+		t.Errorf("late after %v", late)
+	}
+}

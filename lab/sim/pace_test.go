@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/workload"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// escalations counts the copies of reports that are sent as overdue from now on.
+func (s scene) escalations() *int {
+	count := new(int)
+	s.sent(Batches, func(m *pb.PeerMessage) bool {
+		if m.GetBatch().Overdue {
+			*count += len(m.GetBatch().Entries)
+		}
+		return false
+	})
+	return count
+}
+
+func TestTwoStoppedLeadersCostLittleMoreThanOne(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	s.Load(1000)
+	s.run(200 * time.Millisecond)
+	s.Nodes[0].Kill()
+	s.Nodes[1].Kill()
+	s.run(500 * time.Millisecond)
+	s.wantTerm(3)
+	if t.Log(s.slowest()); s.slowest() > 190*time.Millisecond {
+		t.Error("a report waited too long")
+	}
+}
+
+func TestBurstOnSlowMachinesDeposesNobodyAndIsNotCopied(t *testing.T) {
+	t.Parallel()
+	const burst = 1200
+	s := stage(t, Config{Seed: 1, Switches: 300}).boot()
+	for _, n := range s.Nodes {
+		n.DiskRate, n.JobTime = 300<<10, 20*time.Millisecond
+	}
+	copies := s.escalations()
+	for i := range burst {
+		s.Switches[i%len(s.Switches)].ReportFlows(0, 1)
+	}
+	s.await("the burst is saved", 2*time.Second, s.Saved)
+	s.run(300 * time.Millisecond)
+	s.wantTerm(1)
+	// Escalating all of it would take 18 copies of each report.
+	if t.Log(*copies, s.slowest()); *copies > 3*burst {
+		t.Error("too much was escalated")
+	}
+}
+
+// The leader gets no report but those that are escalated, which is as if it served only them.
+func TestServingOnlyWhatIsEscalatedCannotThrottle(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Switches: 300}).boot()
+	s.Network.Filter = func(_, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
+		if b := m.GetBatch(); b != nil && !b.Overdue && to == s.Nodes[0] {
+			return nil
+		}
+		return m
+	}
+	s.Load(4000)
+	s.run(time.Second)
+	if t.Log(s.slowest()); s.slowest() > 200*time.Millisecond {
+		t.Error("a report waited too long")
+	}
+}
+
+func TestALeaderThatCreepsInSpellsIsDeposedInTheEnd(t *testing.T) {
+	t.Parallel()
+	s, _ := attack(t, 0, time.Second, lieOf(workload.Creep), lieOf(workload.Creep))
+	s.await("an honest controller leads", 30*time.Second, func() bool { return s.Oracle.Top.Header.Term > 2 })
+	t.Log(s.Now())
+}
