@@ -1,8 +1,10 @@
 package forwarding
 
 import (
+	"iter"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/view"
 )
 
@@ -43,22 +45,38 @@ func RoundAt(v *view.View, before int64) (Round, bool) {
 // chores is what a round asks of a service whose path works.
 type chores struct{ review, follow, sweep bool }
 
-func (r Round) cycle() uint64 {
-	return uint64(max(minCycle, len(r.View.Plan().Services())/reviewsPerTick))
-}
+func (r Round) cycle() uint64 { return cycleOf(r.View.Plan()) }
+
+func cycleOf(p *plan.Plan) uint64 { return uint64(max(minCycle, len(p.Services())/reviewsPerTick)) }
 
 // colourOf returns the lowest bit of the labels that a service is given in this round.
 func (r Round) colourOf(service uint32) uint32 {
 	return uint32((r.Tick + uint64(service) + r.cycle() - recolour) / r.cycle() % 2)
 }
 
+// at returns c and the chores of a tick at that phase of a service's cycle.
+func (c chores) at(phase uint64) chores {
+	return chores{c.review || phase == 0, c.follow || phase <= lastFollow && phase%followEvery == 0, c.sweep || phase == sweepAt}
+}
+
 func (r Round) choresOf(service uint32) (c chores) {
 	cycle := r.cycle()
 	for tick := r.since + 1; tick <= r.Tick; tick++ {
-		phase := (tick + uint64(service)) % cycle
-		c.review = c.review || phase == 0
-		c.follow = c.follow || phase <= lastFollow && phase%followEvery == 0
-		c.sweep = c.sweep || phase == sweepAt
+		c = c.at((tick + uint64(service)) % cycle)
 	}
 	return c
+}
+
+// phasesWithChores yields the numbers, modulo the cycle, of the services that have chores.
+func (r Round) phasesWithChores() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		cycle := r.cycle()
+		for tick := r.since + 1; tick <= r.Tick; tick++ {
+			for phase := range uint64(sweepAt + 1) {
+				if (chores{}).at(phase) != (chores{}) && !yield((phase+cycle-tick%cycle)%cycle) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -27,12 +27,16 @@ type Deriver struct{ index index }
 func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.RuleChange {
 	x := &d.index
 	x.advance(r.View)
-	w := &work{Round: r, router: router, doors: x.doors, ways: map[gap]route.Route{}, out: changes{r.View, map[ident.Switch]*pb.RuleChange{}}}
+	w := &work{Round: r, router: router, doors: x.doors, agenda: &x.agenda, ways: map[gap]route.Route{}, out: changes{r.View, map[ident.Switch]*pb.RuleChange{}}}
 	var broken, pathless []*service
-	for _, s := range x.planned {
+	for _, s := range x.agenda.take(r) {
 		w.tidy(s)
+		works := s.works(r.View.Costs(), 0, len(s.path))
+		if !works || s.oldDoors() {
+			x.agenda.flag(s)
+		}
 		switch {
-		case s.works(r.View.Costs(), 0, len(s.path)):
+		case works:
 			w.maintain(s)
 		case len(s.links) > 0 || s.evades:
 			broken = append(broken, s)
@@ -57,6 +61,7 @@ type work struct {
 	Round
 	router *route.Router
 	doors  map[place]bool
+	agenda *agenda
 	ways   map[gap]route.Route
 	out    changes
 }
@@ -64,7 +69,9 @@ type work struct {
 // tidy brings a service's path up to date, and shuts the ways in that the plan has dropped.
 func (w *work) tidy(s *service) {
 	if s.stale {
+		former := slices.Clone(s.links)
 		s.follow(w.View.Plan())
+		w.agenda.moved(s, former)
 	}
 	if !s.oldDoors() {
 		return

@@ -17,6 +17,7 @@ type index struct {
 	// planned is in the plan's order, and doors has the first rule of each.
 	planned []*service
 	doors   map[place]bool
+	agenda  agenda
 }
 
 // advance moves to another version, at a cost that follows what differs.
@@ -27,7 +28,9 @@ func (x *index) advance(v *view.View) {
 	if p := v.Plan(); x.plan == nil || x.plan.Hash() != p.Hash() {
 		x.followRevocations(p)
 		x.replan(p)
+		x.agenda.reset(x.planned, v.Costs(), cycleOf(p))
 	}
+	x.agenda.followCosts(v.Costs())
 	for change := range merkle.Diff(x.tree, v.Tree(), merkle.Range{}) {
 		if sw, part, _ := fact.Owner(change.Key); part == fact.PartFlow && counts(x.plan, sw) {
 			x.note(sw, change.Key, change.Old, false)
@@ -73,6 +76,7 @@ func (x *index) note(sw ident.Switch, key, value []byte, present bool) {
 	if r.Label == 0 {
 		s.doors += count
 	}
+	x.agenda.flag(s)
 	x.forgetIfGone(s)
 }
 
@@ -106,7 +110,7 @@ func (x *index) replan(p *plan.Plan) {
 			continue
 		}
 		s := x.service(planned.ID)
-		s.Service, s.planned, s.stale = planned, true, true
+		s.Service, s.planned, s.stale, s.place = planned, true, true, len(x.planned)
 		s.stage = via[[2]string{p.Switch(s.From).Region, p.Switch(s.To).Region}]
 		x.planned, x.doors[s.door()] = append(x.planned, s), true
 	}

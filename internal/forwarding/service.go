@@ -33,6 +33,9 @@ func (p place) rank() uint32 {
 type service struct {
 	plan.Service
 	planned bool
+	// place is its index among the planned services, and flagged says that it is on the agenda.
+	place   int
+	flagged bool
 	// stage is that of a packet as it comes to the first switch.
 	stage rule.Stage
 	rules map[place]rule.Action
