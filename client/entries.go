@@ -14,6 +14,15 @@ import (
 // FlowEntries is AllFlows for a program that interprets the flows: it gives them as their switches
 // reported them. It reads only the switch with the given name, unless that is empty.
 func (c *Client) FlowEntries(ctx context.Context, only string, visit func(sw string, flow *pb.Flow) error, options ...ReadOption) (AsOf, error) {
+	return eachFlow(ctx, c, only, func(f *pb.Flow) *pb.Flow { return f }, visit, options)
+}
+
+// eachFlow visits the flows in the form that describe, which runs concurrently, gives them.
+func eachFlow[T any](ctx context.Context, c *Client, only string, describe func(*pb.Flow) T, visit func(sw string, flow T) error, options []ReadOption) (AsOf, error) {
+	type held struct {
+		sw   string
+		flow T
+	}
 	return c.aboutPlan(ctx, options, func(ctx context.Context, h head, p *plan.Plan, _ stamp) error {
 		var ranges []merkle.Range
 		switch id, known := p.Named(only); {
@@ -24,14 +33,14 @@ func (c *Client) FlowEntries(ctx context.Context, only string, visit func(sw str
 		default:
 			return finalError{fmt.Errorf("there is no switch %q", only)}
 		}
-		err := c.scanMany(ctx, h, ranges, func(e merkle.Entry) error {
+		err := scanMany(ctx, c, h, ranges, func(e merkle.Entry) (held, error) {
 			flow, err := fact.DecodeFlow(e.Key, e.Value)
 			if err != nil {
-				return err
+				return held{}, err
 			}
 			sw, _, _ := fact.Owner(e.Key)
-			return visit(p.Switch(sw).Name, flow)
-		})
+			return held{p.Switch(sw).Name, describe(flow)}, nil
+		}, func(f held) error { return visit(f.sw, f.flow) })
 		if err != nil {
 			return finalError{err}
 		}

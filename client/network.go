@@ -10,7 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/merkle"
 	"github.com/cairn-sdn/cairn/internal/plan"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Network is every switch and link at one version.
@@ -25,7 +24,7 @@ type Network struct {
 func (c *Client) Network(ctx context.Context, options ...ReadOption) (network Network, asOf AsOf, err error) {
 	asOf, err = c.aboutPlan(ctx, options, func(ctx context.Context, h head, p *plan.Plan, of stamp) error {
 		whole := lookup.NewNetwork(p, of.time)
-		err := c.scanMany(ctx, h, rangesOf(p, lookup.StateRange), whole.Add)
+		err := scanMany(ctx, c, h, rangesOf(p, lookup.StateRange), func(e merkle.Entry) (merkle.Entry, error) { return e, nil }, whole.Add)
 		if err == nil {
 			network = Network{whole.Switches(), whole.Links()}
 		}
@@ -36,7 +35,7 @@ func (c *Client) Network(ctx context.Context, options ...ReadOption) (network Ne
 
 // AllFlows calls visit once for every flow at one version, switch by switch, and stops at its first error.
 func (c *Client) AllFlows(ctx context.Context, visit func(sw string, flow *Flow) error, options ...ReadOption) (AsOf, error) {
-	return c.FlowEntries(ctx, "", func(sw string, f *pb.Flow) error { return visit(sw, lookup.DescribeFlow(f)) }, options...)
+	return eachFlow(ctx, c, "", lookup.DescribeFlow, visit, options)
 }
 
 func rangesOf(p *plan.Plan, of func(ident.Switch) merkle.Range) []merkle.Range {

@@ -121,12 +121,12 @@ func (c *Client) scan(ctx context.Context, h head, ranges []merkle.Range) (entri
 }
 
 // scanMany is scan for any number of ranges, several requests at a time. It
-// calls visit with each record, in order.
-func (c *Client) scanMany(ctx context.Context, h head, ranges []merkle.Range, visit func(merkle.Entry) error) error {
-	const ahead = 8
+// decodes the records on several cores, and calls visit with each, in order.
+func scanMany[T any](ctx context.Context, c *Client, h head, ranges []merkle.Range, decode func(merkle.Entry) (T, error), visit func(T) error) error {
+	const ahead = 12
 	type run struct {
-		entries []merkle.Entry
-		err     error
+		items []T
+		err   error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var fetching sync.WaitGroup
@@ -135,7 +135,7 @@ func (c *Client) scanMany(ctx context.Context, h head, ranges []merkle.Range, vi
 	runs := make(chan chan run, ahead)
 	fetching.Go(func() {
 		defer close(runs)
-		for chunk := range slices.Chunk(ranges, lookup.MaxRanges) {
+		for chunk := range slices.Chunk(ranges, lookup.MaxRanges/2) {
 			done := make(chan run, 1)
 			select {
 			case runs <- done:
@@ -144,7 +144,11 @@ func (c *Client) scanMany(ctx context.Context, h head, ranges []merkle.Range, vi
 			}
 			fetching.Go(func() {
 				entries, _, err := c.scan(ctx, h, chunk)
-				done <- run{entries, err}
+				items := make([]T, len(entries))
+				for i := 0; i < len(entries) && err == nil; i++ {
+					items[i], err = decode(entries[i])
+				}
+				done <- run{items, err}
 			})
 		}
 	})
@@ -153,8 +157,8 @@ func (c *Client) scanMany(ctx context.Context, h head, ranges []merkle.Range, vi
 		if r.err != nil {
 			return r.err
 		}
-		for _, e := range r.entries {
-			if err := visit(e); err != nil {
+		for _, item := range r.items {
+			if err := visit(item); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/htmlindex"
@@ -35,24 +36,85 @@ type xmlGraph struct {
 		Data   []xmlData  `xml:"data"`
 		Graphs []xmlGraph `xml:"graph"`
 	} `xml:"node"`
-	Edges []struct {
-		Source     string    `xml:"source,attr"`
-		Target     string    `xml:"target,attr"`
-		SourcePort string    `xml:"sourceport,attr"`
-		TargetPort string    `xml:"targetport,attr"`
-		Directed   string    `xml:"directed,attr"`
-		Data       []xmlData `xml:"data"`
-	} `xml:"edge"`
+	Edges      []xmlEdge  `xml:"edge"`
 	Hyperedges []struct{} `xml:"hyperedge"`
 }
 
+// Edges and data are most of a file, so they are read from the tokens, without reflection.
+
+type xmlEdge struct {
+	ends     [2]netfile.Port
+	directed string
+	data     []xmlData
+}
+
 type xmlData struct {
-	Key   string `xml:"key,attr"`
-	Value string `xml:",chardata"`
-	// yEd keeps a node's label inside its drawing.
-	Drawing struct {
-		Label string `xml:"NodeLabel"`
-	} `xml:",any"`
+	key, value string
+	// label is a node's label, which yEd keeps inside its drawing.
+	label string
+}
+
+func attr(element xml.StartElement, name string) string {
+	for _, a := range element.Attr {
+		if a.Name.Local == name {
+			return a.Value
+		}
+	}
+	return ""
+}
+
+// content returns the text of the open element. Child must read each element in it to its end.
+func content(d *xml.Decoder, child func(xml.StartElement) error) (string, error) {
+	var text strings.Builder
+	for {
+		token, err := d.Token()
+		switch token := token.(type) {
+		case xml.CharData:
+			if text.Len() > 0 || len(bytes.TrimSpace(token)) > 0 {
+				text.Write(token)
+			}
+		case xml.StartElement:
+			err = child(token)
+		case xml.EndElement:
+			return text.String(), nil
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+}
+
+// UnmarshalXML implements xml.Unmarshaler.
+func (e *xmlEdge) UnmarshalXML(d *xml.Decoder, start xml.StartElement) error {
+	e.ends = [2]netfile.Port{{Switch: attr(start, "source"), Name: attr(start, "sourceport")}, {Switch: attr(start, "target"), Name: attr(start, "targetport")}}
+	e.directed = attr(start, "directed")
+	var usual [8]xmlData
+	data := usual[:0]
+	_, err := content(d, func(child xml.StartElement) error {
+		if child.Name.Local != "data" {
+			return d.Skip()
+		}
+		var datum xmlData
+		err := datum.UnmarshalXML(d, child)
+		data = append(data, datum)
+		return err
+	})
+	e.data = slices.Clone(data)
+	return err
+}
+
+// UnmarshalXML implements xml.Unmarshaler.
+func (x *xmlData) UnmarshalXML(d *xml.Decoder, start xml.StartElement) (err error) {
+	x.key = attr(start, "key")
+	x.value, err = content(d, func(child xml.StartElement) error {
+		drawing := struct {
+			Label string `xml:"NodeLabel"`
+		}{x.label}
+		err := d.DecodeElement(&drawing, &child)
+		x.label = drawing.Label
+		return err
+	})
+	return err
 }
 
 // graphMLReader gathers a document's graphs, nested ones too, into one.
@@ -110,13 +172,15 @@ func (r *graphMLReader) addGraphs(graphs []xmlGraph) error {
 				return err
 			}
 		}
-		for _, e := range g.Edges {
+		r.edges = slices.Grow(r.edges, len(g.Edges))
+		for i, e := range g.Edges {
 			r.edges = append(r.edges, edge{
-				ends:   [2]netfile.Port{{Switch: e.Source, Name: e.SourcePort}, {Switch: e.Target, Name: e.TargetPort}},
-				attrs:  r.attributes(e.Data, r.edgeDefaults),
-				oneWay: e.Directed == "true" || e.Directed == "" && g.EdgeDefault == "directed",
-				where:  fmt.Sprintf("the edge from %.80q to %.80q", e.Source, e.Target),
+				ends:   e.ends,
+				attrs:  r.attributes(e.data, r.edgeDefaults),
+				oneWay: e.directed == "true" || e.directed == "" && g.EdgeDefault == "directed",
+				where:  fmt.Sprintf("the edge from %.80q to %.80q", e.ends[0].Switch, e.ends[1].Switch),
 			})
+			g.Edges[i].data = nil // The collector may have it.
 		}
 	}
 	return nil
@@ -125,8 +189,8 @@ func (r *graphMLReader) addGraphs(graphs []xmlGraph) error {
 func (r *graphMLReader) attributes(data []xmlData, defaults attributes) attributes {
 	attrs := maps.Clone(defaults)
 	for _, d := range data {
-		attrs.set(cmp.Or(r.names[d.Key], d.Key), d.Value)
-		attrs.set("label", d.Drawing.Label)
+		attrs.set(cmp.Or(r.names[d.key], d.key), d.value)
+		attrs.set("label", d.label)
 	}
 	return attrs
 }

@@ -18,9 +18,9 @@ type cable struct {
 
 // wire makes one cable of each link in g, with a name for both of its ports.
 func wire(g *graph, index map[string]int) ([]cable, error) {
-	var cables []cable
+	cables := make([]cable, 0, len(g.edges)) // It never moves, as plugged points into it.
 	unpaired := map[[2]netfile.Port][]edge{} // one-way edges that await their opposite
-	plugged := map[netfile.Port]edge{}
+	plugged := make(map[netfile.Port]*edge, 2*len(g.edges))
 	loops, displaced, lopsided := 0, 0, 0
 	for _, e := range g.edges {
 		c, err := resolve(e, index)
@@ -50,7 +50,7 @@ func wire(g *graph, index map[string]int) ([]cable, error) {
 			}
 			for _, end := range c.ends {
 				if end.Name != "" {
-					plugged[end] = c.edge
+					plugged[end] = &cables[len(cables)-1].edge
 				}
 			}
 		}
@@ -89,17 +89,17 @@ func resolve(e edge, index map[string]int) (cable, error) {
 	return c, nil
 }
 
-func firstPlugged(ends [2]netfile.Port, plugged map[netfile.Port]edge) (netfile.Port, edge, bool) {
+func firstPlugged(ends [2]netfile.Port, plugged map[netfile.Port]*edge) (netfile.Port, *edge, bool) {
 	for _, end := range ends {
 		if e, ok := plugged[end]; ok {
 			return end, e, true
 		}
 	}
-	return netfile.Port{}, edge{}, false
+	return netfile.Port{}, nil, false
 }
 
 // numberPorts gives each nameless port its switch's lowest free number.
-func numberPorts(cables []cable, named map[netfile.Port]edge) {
+func numberPorts(cables []cable, named map[netfile.Port]*edge) {
 	last := map[string]int{}
 	for i := range cables {
 		for side := range cables[i].ends {

@@ -1,10 +1,11 @@
 package trace
 
 import (
-	"iter"
 	"net/netip"
 	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/plan"
@@ -36,10 +37,17 @@ type Coverage struct {
 // Wherever a table on the way tells parts of a prefix apart, it tries each part. It calls found once for
 // each fault, prefix and last switch, in the order of the switches.
 func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
+	var sorting errgroup.Group
+	sorting.SetLimit(runtime.GOMAXPROCS(0))
 	for id := range ident.Switch(p.NumSwitches()) {
-		n.Table(p.Switch(id).Name).sort() // From here on the snapshot is only read.
+		t := n.Table(p.Switch(id).Name)
+		sorting.Go(func() error {
+			t.sort()
+			return nil
+		})
 	}
-	judge, audited := NewJudge(p), make(chan chan *auditor, runtime.GOMAXPROCS(0))
+	_ = sorting.Wait() // From here on the snapshot is only read.
+	judge, audited := NewJudge(p), make(chan chan *auditor, 4*runtime.GOMAXPROCS(0))
 	go func() {
 		defer close(audited)
 		for id := range ident.Switch(p.NumSwitches()) {
@@ -59,8 +67,10 @@ func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
 }
 
 func auditSwitch(judge *Judge, n Network, id ident.Switch) *auditor {
-	a, tried := &auditor{Judge: judge, network: n, seen: map[sighting]bool{}}, map[origin]bool{}
-	for o := range a.origins(id) {
+	a := &auditor{Judge: judge, follower: follower{Network: n}, seen: map[sighting]bool{}}
+	origins := a.origins(id)
+	tried := make(map[origin]bool, len(origins))
+	for _, o := range origins {
 		if !tried[o] {
 			tried[o] = true
 			a.explore(o)
@@ -73,7 +83,7 @@ func auditSwitch(judge *Judge, n Network, id ident.Switch) *auditor {
 type auditor struct {
 	*Judge
 	Coverage
-	network  Network
+	follower
 	findings []Finding
 	seen     map[sighting]bool
 }
@@ -92,13 +102,14 @@ type sighting struct {
 	last   string
 }
 
-func (a *auditor) origins(id ident.Switch) iter.Seq[origin] {
+func (a *auditor) origins(id ident.Switch) []origin {
 	name := a.plan.Switch(id).Name
-	var all []origin
+	entries := a.Network.Table(name).from(key{})
+	all := make([]origin, 0, len(entries)+len(a.services[id]))
 	for _, s := range a.services[id] {
 		all = append(all, origin{End{Switch: name}, 0, s.Prefix})
 	}
-	for _, e := range a.network.Table(name).from(key{}) {
+	for _, e := range entries {
 		switch at := (End{name, e.inPort}); {
 		case e.table != 0:
 		case e.label != 0 && e.cookie&rule.CookieMask == rule.Cookie: // Only its service's packets bear that label.
@@ -108,7 +119,7 @@ func (a *auditor) origins(id ident.Switch) iter.Seq[origin] {
 			all = append(all, origin{at, 0, everywhere[0]}, origin{at, 0, everywhere[1]})
 		}
 	}
-	return slices.Values(all)
+	return all
 }
 
 // explore tries the first address of a prefix, and each one at which a table that is met starts or
@@ -128,7 +139,7 @@ func (a *auditor) explore(o origin) {
 					continue
 				}
 				split[s.Switch] = true
-				for part := range a.network.Table(s.Switch).within(o.prefix) {
+				for part := range a.Network.Table(s.Switch).within(o.prefix) {
 					if len(probes) >= maxProbes {
 						complete = false
 						break
@@ -157,13 +168,13 @@ func after(p netip.Prefix) netip.Addr {
 func (a *auditor) try(o origin, dst netip.Addr) []Way {
 	a.Packets++
 	p := Packet{o.End, o.label, dst}
-	ways := Follow(a.network, p)
+	ways := a.follow(p)
 	for _, w := range ways {
 		if w.Fate == Unknown {
 			a.Unfollowed++
 		}
 		fault := a.Fault(p, w)
-		if fault == "" || fault == Bypass && !a.entrance(a.network, p) {
+		if fault == "" || fault == Bypass && !a.entrance(a.Network, p) {
 			continue
 		}
 		service, served := a.Service(p.Switch, dst)
@@ -175,7 +186,7 @@ func (a *auditor) try(o origin, dst netip.Addr) []Way {
 		}
 		if !a.seen[s] {
 			a.seen[s] = true
-			a.findings = append(a.findings, Finding{fault, service.Name, p, w})
+			a.findings = append(a.findings, Finding{fault, service.Name, p, Way{slices.Clone(w.Steps), w.Fate}})
 		}
 	}
 	return ways

@@ -67,7 +67,7 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 		return ""
 	case w.Fate == Delivered && j.misses(w, from, last):
 		return Bypass
-	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown, w.Fate == Unmatched && len(w.Switches()) > 1:
+	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown, w.Fate == Unmatched && slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.table == 0 }):
 		return BlackHole
 	}
 	return ""

@@ -4,8 +4,8 @@ import "github.com/cairn-sdn/cairn/proto/pb"
 
 // Snapshot is a Network that is held in memory.
 type Snapshot struct {
-	tables map[string]*Table
-	links  map[End]link
+	tables  map[string]*Table
+	outputs map[string]*details
 }
 
 type link struct {
@@ -14,28 +14,30 @@ type link struct {
 }
 
 // NewSnapshot returns a network with no flows or links.
-func NewSnapshot() *Snapshot { return &Snapshot{map[string]*Table{}, map[End]link{}} }
+func NewSnapshot() *Snapshot { return &Snapshot{map[string]*Table{}, map[string]*details{}} }
 
 // AddLink adds a link. A port that is planned one way and cabled another keeps the link that is up.
 func (s *Snapshot) AddLink(l *pb.LinkInfo) {
 	ends := [2]End{{l.A, l.APort}, {l.B, l.BPort}}
 	for i, end := range ends {
-		if !s.links[end].up {
-			s.links[end] = link{ends[1-i], l.Up}
+		if links := s.Table(end.Switch).links; !links[end.Port].up {
+			links[end.Port] = link{ends[1-i], l.Up}
 		}
 	}
 }
 
 // Table implements Network. Flows may be added to its result.
 func (s *Snapshot) Table(sw string) *Table {
-	if s.tables[sw] == nil {
-		s.tables[sw] = new(Table)
+	t := s.tables[sw]
+	if t == nil {
+		t = &Table{outputs: s.outputs, links: map[string]link{}}
+		s.tables[sw] = t
 	}
-	return s.tables[sw]
+	return t
 }
 
 // Link implements Network.
 func (s *Snapshot) Link(sw, port string) (far End, up, ok bool) {
-	l, ok := s.links[End{sw, port}]
+	l, ok := s.Table(sw).links[port]
 	return l.far, l.up, ok
 }

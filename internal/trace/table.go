@@ -5,6 +5,7 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
@@ -17,7 +18,12 @@ const mplsBits = 1<<20 - 1
 // entry is a flow, in less memory than its message takes.
 type entry struct {
 	key
-	priority      uint32
+	priority uint32
+	*details
+}
+
+// details is the part of an entry that many have alike.
+type details struct {
 	inPort, other string
 	actions       []*pb.Action
 	cookie        uint64
@@ -29,9 +35,14 @@ type key struct {
 	prefix netip.Prefix
 }
 
-func (e *entry) compare(k key) int {
-	return cmp.Or(cmp.Compare(e.table, k.table), cmp.Compare(e.label, k.label),
-		e.prefix.Addr().Compare(k.prefix.Addr()), cmp.Compare(e.prefix.Bits(), k.prefix.Bits()))
+func (k *key) compare(other *key) int {
+	if k.table != other.table || k.label != other.label {
+		return cmp.Or(cmp.Compare(k.table, other.table), cmp.Compare(k.label, other.label))
+	}
+	if order := k.prefix.Addr().Compare(other.prefix.Addr()); order != 0 {
+		return order
+	}
+	return cmp.Compare(k.prefix.Bits(), other.prefix.Bits())
 }
 
 func (e *entry) flow() *pb.Flow {
@@ -48,31 +59,27 @@ func (e *entry) takesType(ethType string) bool {
 
 // Table is one switch's flows. Its zero value is empty.
 type Table struct {
-	entries []*entry
+	entries []entry
 	sorted  bool
-	// lengths lists the prefix lengths in use, and tables the tables.
-	lengths []int
-	tables  []uint32
-	// outputs lets the many flows that only name a port share their actions.
-	outputs map[string][]*pb.Action
+	// shapes lists the kinds of prefix in use, and tables the tables.
+	shapes []shape
+	tables []uint32
+	// outputs lets the many flows that only name a port share their details. Tables may share it.
+	outputs map[string]*details
+	// links has the link at each port, in a Snapshot.
+	links map[string]link
 }
+
+// shape is a prefix's length in bits, and its address's. With no prefix they are -1 and 0.
+type shape struct{ bits, of int }
 
 // Add takes a well-formed flow.
 func (t *Table) Add(f *pb.Flow) {
 	m := f.GetMatch()
 	prefix, _ := evidence.ParsePrefix(m.GetPrefix()) // The voters checked it.
-	e := &entry{key{f.Table, m.GetLabel(), prefix}, f.Priority, m.GetInPort(), m.GetOther(), f.Actions, f.Cookie}
-	if len(f.Actions) == 1 && f.Actions[0].GetOutput() != "" {
-		if t.outputs == nil {
-			t.outputs = map[string][]*pb.Action{}
-		}
-		if shared := t.outputs[f.Actions[0].GetOutput()]; shared != nil {
-			e.actions = shared
-		}
-		t.outputs[f.Actions[0].GetOutput()] = e.actions
-	}
-	if prefix.IsValid() && !slices.Contains(t.lengths, prefix.Bits()) {
-		t.lengths = append(t.lengths, prefix.Bits())
+	e := entry{key{f.Table, m.GetLabel(), prefix}, f.Priority, t.detailsOf(f)}
+	if s := (shape{prefix.Bits(), prefix.Addr().BitLen()}); !slices.Contains(t.shapes, s) {
+		t.shapes = append(t.shapes, s)
 	}
 	if !slices.Contains(t.tables, f.Table) {
 		t.tables = append(t.tables, f.Table)
@@ -80,18 +87,32 @@ func (t *Table) Add(f *pb.Flow) {
 	t.entries, t.sorted = append(t.entries, e), false
 }
 
+func (t *Table) detailsOf(f *pb.Flow) *details {
+	m, port := f.GetMatch(), ""
+	if len(f.Actions) == 1 && m.GetInPort() == "" && m.GetOther() == "" && f.Cookie == 0 {
+		port = f.Actions[0].GetOutput()
+	}
+	if shared := t.outputs[port]; shared != nil {
+		return shared
+	}
+	d := &details{m.GetInPort(), m.GetOther(), f.Actions, f.Cookie}
+	if port != "" && t.outputs != nil {
+		t.outputs[port] = d
+	}
+	return d
+}
+
 func (t *Table) sort() {
 	if !t.sorted {
-		slices.SortStableFunc(t.entries, func(a, b *entry) int { return a.compare(b.key) })
-		t.sorted = true
+		slices.SortStableFunc(t.entries, func(a, b entry) int { return a.compare(&b.key) })
+		t.entries, t.sorted = slices.Clone(t.entries), true // The copy has no room to spare.
 	}
 }
 
 // from returns the entries from a key on.
-func (t *Table) from(k key) []*entry {
+func (t *Table) from(k key) []entry {
 	t.sort()
-	i, _ := slices.BinarySearchFunc(t.entries, k, (*entry).compare)
-	return t.entries[i:]
+	return t.entries[sort.Search(len(t.entries), func(i int) bool { return t.entries[i].compare(&k) >= 0 }):]
 }
 
 // matching returns the entries that may take a packet, by falling priority, and of equals the most
@@ -105,11 +126,8 @@ func (t *Table) matching(table uint32, inPort string, label uint64, dst netip.Ad
 	}
 	look := func(label uint64, prefix netip.Prefix) {
 		k := key{table, label, prefix}
-		for _, e := range t.from(k) {
-			if e.key != k {
-				break
-			}
-			if (e.inPort == "" || e.inPort == inPort) && e.takesType(ethType) {
+		for rest := t.from(k); len(rest) > 0 && rest[0].key == k; rest = rest[1:] {
+			if e := &rest[0]; (e.inPort == "" || e.inPort == inPort) && e.takesType(ethType) {
 				found = append(found, e)
 			}
 		}
@@ -120,12 +138,13 @@ func (t *Table) matching(table uint32, inPort string, label uint64, dst netip.Ad
 	if plain := label & mplsBits; plain != label && plain != 0 {
 		look(plain, netip.Prefix{})
 	}
-	for _, bits := range t.lengths {
-		if prefix, err := dst.Prefix(bits); label == 0 && err == nil && prefix.IsValid() {
-			look(0, prefix)
+	for _, s := range t.shapes {
+		if s.of == 0 {
+			look(0, netip.Prefix{})
+		} else if label == 0 && s.of == dst.BitLen() {
+			look(0, netip.PrefixFrom(dst, s.bits).Masked())
 		}
 	}
-	look(0, netip.Prefix{})
 	slices.SortStableFunc(found, func(a, b *entry) int {
 		return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(b.prefix.Bits(), a.prefix.Bits()))
 	})

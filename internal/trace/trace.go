@@ -85,23 +85,31 @@ func (w Way) Switches() (names []string) {
 }
 
 // Follow returns every way that a packet may go.
-func Follow(n Network, p Packet) []Way {
-	f, first := follower{Network: n, dst: p.Dst}, Step{End: p.End}
-	if p.Label != 0 {
-		first.labels = []uint64{p.Label}
-	}
-	f.look(nil, first)
-	return f.ways
-}
+func Follow(n Network, p Packet) []Way { return (&follower{Network: n}).follow(p) }
 
 type follower struct {
 	Network
 	dst  netip.Addr
 	ways []Way
+	// ended holds the steps of all the ways, and current those of the one being followed.
+	ended   []Step
+	current [16]Step
+}
+
+// follow overwrites the ways that it returned before.
+func (f *follower) follow(p Packet) []Way {
+	f.dst, f.ways, f.ended = p.Dst, f.ways[:0], f.ended[:0]
+	first := Step{End: p.End}
+	if p.Label != 0 {
+		first.labels = []uint64{p.Label}
+	}
+	f.look(f.current[:0], first)
+	return f.ways
 }
 
 func (f *follower) end(steps []Step, fate Fate) {
-	f.ways = append(f.ways, Way{slices.Clone(steps), fate})
+	f.ended = append(f.ended, steps...)
+	f.ways = append(f.ways, Way{slices.Clip(f.ended[len(f.ended)-len(steps):]), fate})
 }
 
 // look goes on from a look-up. Branches share the memory of steps, as each ends before the next starts.

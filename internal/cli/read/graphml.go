@@ -1,45 +1,14 @@
 package read
 
 import (
+	"bufio"
 	"encoding/xml"
-	"fmt"
 	"io"
 	"strconv"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/netfile"
 )
-
-type graphML struct {
-	XMLName xml.Name   `xml:"http://graphml.graphdrawing.org/xmlns graphml"`
-	Keys    []graphKey `xml:"key"`
-	Graph   struct {
-		ID          string      `xml:"id,attr"`
-		EdgeDefault string      `xml:"edgedefault,attr"`
-		Nodes       []graphItem `xml:"node"`
-		Edges       []graphItem `xml:"edge"`
-	} `xml:"graph"`
-}
-
-type graphKey struct {
-	ID   string `xml:"id,attr"`
-	For  string `xml:"for,attr"`
-	Name string `xml:"attr.name,attr"`
-	Type string `xml:"attr.type,attr"`
-}
-
-// graphItem is a node or an edge.
-type graphItem struct {
-	ID     string      `xml:"id,attr"`
-	Source string      `xml:"source,attr,omitempty"`
-	Target string      `xml:"target,attr,omitempty"`
-	Data   []graphData `xml:"data"`
-}
-
-type graphData struct {
-	Key   string `xml:"key,attr"`
-	Value string `xml:",chardata"`
-}
 
 // attribute is one column of the nodes or the edges. An empty value is left out.
 type attribute[T any] struct {
@@ -66,35 +35,51 @@ var edgeAttributes = []attribute[*client.Link]{
 	{"why", "string", (*client.Link).GetWhy},
 }
 
-func keysOf[T any](domain string, attributes []attribute[T]) (keys []graphKey) {
-	for _, a := range attributes {
-		keys = append(keys, graphKey{a.name, domain, a.name, a.kind})
-	}
-	return keys
-}
+// graphWriter writes the elements one by one, as the XML encoder takes several times as long.
+// Its buffer keeps the first error for Flush.
+type graphWriter struct{ *bufio.Writer }
 
-func dataOf[T any](item T, attributes []attribute[T]) (data []graphData) {
-	for _, a := range attributes {
-		if value := a.value(item); value != "" {
-			data = append(data, graphData{a.name, value})
+// put writes markup and text by turns, and escapes the text.
+func (w graphWriter) put(parts ...string) {
+	for i, part := range parts {
+		if i%2 == 0 {
+			_, _ = w.WriteString(part)
+		} else {
+			_ = xml.EscapeText(w.Writer, []byte(part))
 		}
 	}
-	return data
 }
 
-func writeGraphML(w io.Writer, network client.Network, asOf client.AsOf) error {
-	doc := graphML{Keys: append(keysOf("node", nodeAttributes), keysOf("edge", edgeAttributes)...)}
-	doc.Graph.ID, doc.Graph.EdgeDefault = fmt.Sprintf("version-%d", asOf.Version), "undirected"
+func putKeys[T any](w graphWriter, domain string, attributes []attribute[T]) {
+	for _, a := range attributes {
+		w.put("\n "+`<key id="`, a.name, `" for="`, domain, `" attr.name="`, a.name, `" attr.type="`, a.kind, `"></key>`)
+	}
+}
+
+func putData[T any](w graphWriter, item T, attributes []attribute[T]) {
+	for _, a := range attributes {
+		if value := a.value(item); value != "" {
+			w.put("\n   "+`<data key="`, a.name, `">`, value, "</data>")
+		}
+	}
+}
+
+func writeGraphML(to io.Writer, network client.Network, asOf client.AsOf) error {
+	w := graphWriter{bufio.NewWriterSize(to, 64<<10)}
+	w.put(xml.Header + `<graphml xmlns="http://graphml.graphdrawing.org/xmlns">`)
+	putKeys(w, "node", nodeAttributes)
+	putKeys(w, "edge", edgeAttributes)
+	w.put("\n "+`<graph id="version-`, strconv.FormatUint(asOf.Version, 10), `" edgedefault="undirected">`)
 	for _, sw := range network.Switches {
-		doc.Graph.Nodes = append(doc.Graph.Nodes, graphItem{ID: sw.Name, Data: dataOf(sw, nodeAttributes)})
+		w.put("\n  "+`<node id="`, sw.Name, `">`)
+		putData(w, sw, nodeAttributes)
+		w.put("\n  </node>")
 	}
 	for i, l := range network.Links {
-		doc.Graph.Edges = append(doc.Graph.Edges, graphItem{fmt.Sprintf("link:%d", i), l.A, l.B, dataOf(l, edgeAttributes)})
+		w.put("\n  "+`<edge id="link:`, strconv.Itoa(i), `" source="`, l.A, `" target="`, l.B, `">`)
+		putData(w, l, edgeAttributes)
+		w.put("\n  </edge>")
 	}
-	if _, err := io.WriteString(w, xml.Header); err != nil {
-		return err
-	}
-	encoder := xml.NewEncoder(w)
-	encoder.Indent("", " ")
-	return encoder.Encode(doc)
+	w.put("\n </graph>\n</graphml>")
+	return w.Flush()
 }

@@ -195,7 +195,10 @@ func TestExportsReadBack(t *testing.T) {
 
 	path := filepath.Join(dir, "topology.json")
 	want(t, cluster, "export rfc8345 "+path)
-	var doc map[string]map[string][]ietfNetwork
+	var doc map[string]map[string][]struct {
+		Nodes []ietfNode `json:"node"`
+		Links []ietfLink `json:"ietf-network-topology:link"`
+	}
 	if err := json.Unmarshal(read(t, path), &doc); err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,12 +11,6 @@ import (
 )
 
 // These follow the modules ietf-network and ietf-network-topology of RFC 8345, as RFC 7951 encodes them.
-
-type ietfNetwork struct {
-	ID    string     `json:"network-id"`
-	Nodes []ietfNode `json:"node,omitempty"`
-	Links []ietfLink `json:"ietf-network-topology:link,omitempty"`
-}
 
 type ietfNode struct {
 	ID    string     `json:"node-id"`
@@ -39,15 +34,15 @@ type ietfLink struct {
 }
 
 // writeRFC8345 writes each usable link once in each direction. The model has no place for costs or states.
-func writeRFC8345(w io.Writer, network client.Network, asOf client.AsOf) error {
-	out := ietfNetwork{ID: fmt.Sprintf("cairn:version-%d", asOf.Version)}
+func writeRFC8345(to io.Writer, network client.Network, asOf client.AsOf) error {
+	links := make([]ietfLink, 0, 2*len(network.Links))
 	ports := map[string][]ietfPort{}
-	add := func(from, fromPort, to, toPort string) {
+	add := func(from, fromPort, far, farPort string) {
 		// Identifiers are URIs, and a port's name is any text.
-		fromPort, toPort = (&url.URL{Path: fromPort}).EscapedPath(), (&url.URL{Path: toPort}).EscapedPath()
+		fromPort, farPort = (&url.URL{Path: fromPort}).EscapedPath(), (&url.URL{Path: farPort}).EscapedPath()
 		l := ietfLink{ID: from + "/" + fromPort}
-		l.Source.Node, l.Source.Port, l.Destination.Node, l.Destination.Port = from, fromPort, to, toPort
-		out.Links, ports[from] = append(out.Links, l), append(ports[from], ietfPort{fromPort})
+		l.Source.Node, l.Source.Port, l.Destination.Node, l.Destination.Port = from, fromPort, far, farPort
+		links, ports[from] = append(links, l), append(ports[from], ietfPort{fromPort})
 	}
 	for _, l := range network.Links {
 		if l.Usable {
@@ -55,10 +50,27 @@ func writeRFC8345(w io.Writer, network client.Network, asOf client.AsOf) error {
 			add(l.B, l.BPort, l.A, l.APort)
 		}
 	}
-	for _, sw := range network.Switches {
-		out.Nodes = append(out.Nodes, ietfNode{sw.Name, ports[sw.Name]})
+	nodes := make([]ietfNode, len(network.Switches))
+	for i, sw := range network.Switches {
+		nodes[i] = ietfNode{sw.Name, ports[sw.Name]}
 	}
-	encoder := json.NewEncoder(w)
-	encoder.SetIndent("", " ")
-	return encoder.Encode(map[string]any{"ietf-network:networks": map[string]any{"network": []ietfNetwork{out}}})
+	w := bufio.NewWriterSize(to, 64<<10) // It keeps the first error for Flush.
+	_, _ = fmt.Fprintf(w, `{"ietf-network:networks": {"network": [{"network-id": "cairn:version-%d"`, asOf.Version)
+	writeList(w, "node", nodes)
+	writeList(w, "ietf-network-topology:link", links)
+	_, _ = w.WriteString("}]}}\n")
+	return w.Flush()
+}
+
+// writeList adds a member to an object, unless it has no items, with one item on each line.
+func writeList[T any](w *bufio.Writer, name string, items []T) {
+	if len(items) == 0 {
+		return
+	}
+	encoder, before := json.NewEncoder(w), fmt.Sprintf(",\n%q: [\n ", name)
+	for i := range items {
+		_, _ = w.WriteString(before)
+		_, before = encoder.Encode(&items[i]), ","
+	}
+	_ = w.WriteByte(']')
 }
