@@ -159,6 +159,11 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 }
 
 func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadResponse, error) {
+	if req.Certificate && s.Feed != nil {
+		if err := s.Feed.polls.Wait(ctx); err != nil {
+			return nil, connect.NewError(connect.CodeResourceExhausted, err)
+		}
+	}
 	until := s.Ring.FreshUntil()
 	fresh, age := s.Ring.Fresh()
 	head := &pb.HeadResponse{Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}

@@ -17,8 +17,9 @@ const (
 	maxOpen = 256
 	// Beyond this many requests a second, a reader's requests wait.
 	requestRate, requestBurst = 4000, 400
-	// While commits are pressed, each request counts as this many.
-	pressedCharge = 8
+	// A request is taken to cost this much outside its turns, so a controller admits requestRate of them
+	// for each slot, from all readers together. While commits are pressed, it admits a pressedCharge-th.
+	requestCost, pressedCharge = time.Second / requestRate, 5
 	// Pressure is taken to last this long after it was seen, as receipts go out once the backlog has gone.
 	pressedFor = 30 * time.Millisecond
 
@@ -33,8 +34,10 @@ var errBusy = errors.New("this reader has too many requests in progress")
 // their own, so that bulk work can all but stop while commits need the cores.
 type scheduler struct {
 	quick, bulk *lane
-	pressed     func() bool
-	pressedAt   atomic.Pointer[time.Time]
+	// door paces the requests themselves. Only a server that commits has pressed, and uses it.
+	door      *lane
+	pressed   func() bool
+	pressedAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	readers map[string]*reader
@@ -50,7 +53,10 @@ type reader struct {
 
 // newScheduler returns a scheduler with so many slots in each lane.
 func newScheduler(slots int) *scheduler {
-	return &scheduler{quick: newLane(slots, quickShare, quickBurst), bulk: newLane(slots, bulkShare, bulkBurst), readers: map[string]*reader{}}
+	return &scheduler{
+		quick: newLane(slots, quickShare, quickBurst), bulk: newLane(slots, bulkShare, bulkBurst),
+		door: newLane(slots, 1, requestBurst*requestCost), readers: map[string]*reader{},
+	}
 }
 
 func (s *scheduler) givingWay() bool {
@@ -75,15 +81,27 @@ func (s *scheduler) admit(ctx context.Context, identity string, weight int) (*re
 	if s.mu.Unlock(); err != nil {
 		return nil, err
 	}
-	charge := 1
-	if s.givingWay() {
-		charge = pressedCharge
+	if err = r.charge(ctx, 1); err == nil && s.pressed != nil {
+		err = r.passDoor(ctx)
 	}
-	if err := r.charge(ctx, charge); err != nil {
+	if err != nil {
 		r.leave(weight)
 		return nil, err
 	}
 	return r, nil
+}
+
+func (r *reader) passDoor(ctx context.Context) error {
+	if err := r.door.acquire(ctx, r); err != nil {
+		return err
+	}
+	defer r.door.release()
+	if r.givingWay() {
+		r.door.rest(pressedCharge * requestCost)
+	} else {
+		r.door.rest(requestCost)
+	}
+	return nil
 }
 
 // enter adds to the weight of the reader's requests in progress. It needs the scheduler's lock.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -134,6 +135,28 @@ func TestASmallRequestPassesTheSameReadersBulkWork(t *testing.T) {
 		_ = r.run(t.Context(), s.quick, func() { time.Sleep(time.Millisecond) })
 		if took := time.Since(start); took != time.Millisecond {
 			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestManyKeysGetNoMoreRequestsThanOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for pressed, perSecond := range map[bool]int{false: requestRate, true: requestRate / pressedCharge} {
+			s, start := newScheduler(1), time.Now()
+			s.pressed = func() bool { return pressed }
+			const keys, seconds = 100, 10
+			var asking sync.WaitGroup
+			for key := range keys {
+				asking.Go(func() {
+					for range perSecond * seconds / keys {
+						admit(t, s, strconv.Itoa(key)).leave(1)
+					}
+				})
+			}
+			asking.Wait()
+			if took := time.Since(start).Round(10 * time.Millisecond); took != seconds*time.Second-requestBurst*requestCost {
+				t.Errorf("with pressed=%t, %d seconds' requests took %v", pressed, seconds, took)
+			}
 		}
 	})
 }

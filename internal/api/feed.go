@@ -20,6 +20,9 @@ const (
 	// A storm is about a megabyte a second for each.
 	feedRate = 64 << 20
 	minReply = 16 << 10
+	// All mirrors together may poll this often a second. Each fetches only what a poll has shown it,
+	// so more mirrors make fewer and larger requests each.
+	pollRate, pollBurst = 640, 64
 	// A reader is charged one request for so many bytes, which holds it to half of feedRate.
 	feedBytesPerRequest = feedRate / 2 / requestRate
 
@@ -34,7 +37,7 @@ var errFeedBusy = errors.New("this controller is serving as many mirrors as it c
 // Feed keeps recent blocks and views for mirrors. It is apart from what the controller keeps for its
 // peers, so that mirrors take nothing from them.
 type Feed struct {
-	pace *rate.Limiter
+	pace, polls *rate.Limiter
 
 	// A commit waits only for arriving, which nobody holds for more than a moment.
 	arriving sync.Mutex
@@ -54,7 +57,7 @@ type arrival struct {
 // NewFeed returns an empty feed.
 func NewFeed() *Feed {
 	return &Feed{
-		pace: rate.NewLimiter(feedRate, catchup.MaxReply), server: catchup.NewServer(),
+		pace: rate.NewLimiter(feedRate, catchup.MaxReply), polls: rate.NewLimiter(pollRate, pollBurst), server: catchup.NewServer(),
 		runs: seats{first: pieceSeats, list: make([]seat, runSeats)}, pieces: seats{list: make([]seat, pieceSeats)},
 	}
 }
@@ -137,11 +140,7 @@ func (s *service) Catchup(ctx context.Context, req *pb.CatchupRequest) (*pb.Catc
 	reader := readerOf(ctx)
 	call, _ := connect.CallInfoForHandlerContext(ctx) // A handler always has it.
 	var reply *pb.CatchupReply
-	lane := s.turns.quick
-	if req.GetPiece() != nil {
-		lane = s.turns.bulk
-	}
-	if err := reader.run(ctx, lane, func() {
+	if err := reader.run(ctx, s.turns.bulk, func() {
 		if answer := s.Feed.serve(caller{reader.identity, call.Peer().Addr}, req); answer != nil {
 			reply = answer()
 		}

@@ -12,7 +12,7 @@ import (
 // lane runs at most a fixed number of turns at once, and gives the readers that wait one turn
 // each, in rotation.
 type lane struct {
-	// allowance paces the lane while commits are pressed, in nanoseconds of work.
+	// allowance paces the lane when it rests, in nanoseconds of work.
 	allowance *rate.Limiter
 
 	mu      sync.Mutex
@@ -26,7 +26,7 @@ type queued struct {
 	turns  []chan struct{}
 }
 
-// newLane returns a lane that, when pressed, works for share of the time on each slot, after a first burst.
+// newLane returns a lane that, if it rests, works for share of the time on each slot, after a first burst.
 func newLane(slots int, share float64, burst time.Duration) *lane {
 	return &lane{free: slots, allowance: rate.NewLimiter(rate.Limit(share*float64(slots)*float64(time.Second)), int(burst))}
 }
