@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/config"
 	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/internal/program"
 )
 
@@ -22,7 +23,7 @@ func controllerCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		go controller.TuneGC(cmd.Context())
+		go memory.Tune(cmd.Context())
 		return controller.Run(cmd.Context(), conf, controller.Standard(), newLog().With("controller", conf.Name))
 	}
 	return cmd

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/internal/mirror"
 	"github.com/cairn-sdn/cairn/internal/program"
 )
@@ -27,7 +27,7 @@ func mirrorCommand() *cobra.Command {
 		if *listen != "" {
 			conf.Listen = *listen
 		}
-		go controller.TuneGC(cmd.Context())
+		go memory.Tune(cmd.Context())
 		m, err := mirror.Open(conf, newLog())
 		if err != nil {
 			return err

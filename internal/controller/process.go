@@ -1,53 +1,12 @@
 package controller
 
 import (
-	"context"
 	"log/slog"
 	"math"
-	"os"
-	"runtime/debug"
-	runtimemetrics "runtime/metrics"
 	"syscall"
-	"time"
 
 	"github.com/cairn-sdn/cairn/internal/plan"
 )
-
-// Between collections the heap may grow to heapBudget, within these percentages of what is live.
-// Go's fixed 100% collects a small heap needlessly often, and doubles a large one.
-const (
-	// heapBudget leaves the rest of a gibibyte for stacks, the runtime and gaps between objects.
-	heapBudget   = 672 << 20
-	minGCPercent = 33
-	maxGCPercent = 400
-)
-
-// TuneGC sizes the whole process's heap for a server, until ctx ends. GOGC overrides it.
-func TuneGC(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
-	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	tick := time.NewTicker(250 * time.Millisecond)
-	defer tick.Stop()
-	for current := 0; ; {
-		runtimemetrics.Read(live)
-		// Setting it stops the world for a moment, so small changes are left alone.
-		if next := gcPercent(live[0].Value.Uint64()); 10*max(next-current, current-next) > current {
-			current = next
-			debug.SetGCPercent(current)
-		}
-		select {
-		case <-tick.C:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func gcPercent(live uint64) int {
-	return min(max(int(100*heapBudget/max(live, 1<<20))-100, minGCPercent), maxGCPercent)
-}
 
 // reservedFiles is what the log, the peers and their handshakes may need.
 const reservedFiles = 768

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/internal/view"
 	vt "github.com/cairn-sdn/cairn/internal/view/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -105,6 +106,7 @@ func (c *cold) report(b *testing.B, each int) {
 
 // BenchmarkCold measures what a controller pays for one report, with cold caches and an aged heap.
 func BenchmarkCold(b *testing.B) {
+	go memory.Tune(b.Context())
 	n := newUnevenNet(b)
 	b.Run("Collect", func(b *testing.B) {
 		for b.Loop() {

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/child"
 	"github.com/cairn-sdn/cairn/lab/fleet"
@@ -62,7 +62,7 @@ func controllerProcess() *cobra.Command {
 		if shared {
 			o.Adapt = trunk.Adapt
 		}
-		go controller.TuneGC(cmd.Context())
+		go memory.Tune(cmd.Context())
 		o.In, o.Out, o.Log = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 		return node.Run(cmd.Context(), o)
 	})

@@ -76,7 +76,7 @@ type node struct {
 var errDismissed = errors.New("standard input has closed")
 
 // Run runs a controller until ctx or o.In ends. A process that runs only this should also run
-// controller.TuneGC, as the real server does.
+// memory.Tune, as the real server does.
 func Run(ctx context.Context, o Options) error {
 	conf, err := config.LoadController(o.Config)
 	if err != nil {

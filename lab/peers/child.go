@@ -10,7 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/lab/child"
 	"github.com/cairn-sdn/cairn/lab/peers/load"
 	"github.com/cairn-sdn/cairn/lab/peers/proxy"
@@ -55,7 +55,7 @@ func runChild(role, text string) error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	go controller.TuneGC(ctx) // Every system gets the collector's settings that Cairn has.
+	go memory.Tune(ctx) // Every system gets the collector's settings that Cairn has.
 	if role == fleetRole {
 		return runFleet(ctx, s)
 	}

@@ -1,0 +1,74 @@
+package memory
+
+import (
+	"os"
+	"strings"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// hugePages asks for huge pages where the kernel gives them only on request, which Go never makes.
+// A server's reads are scattered over its heap, so with small pages most also miss the TLB, and in a
+// virtual machine that costs nearly as much as the read.
+type hugePages struct {
+	// inHeap is any object in the heap, or nil if there is nothing to ask.
+	inHeap *[1 << 10]byte
+	// covered is where the part of the heap that has been asked for ends.
+	covered uintptr
+}
+
+// newHugePages is not inlined, so that what it makes is in the heap.
+//
+//go:noinline
+func newHugePages() *hugePages {
+	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	if !strings.Contains(string(mode), "[madvise]") || strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") {
+		return &hugePages{}
+	}
+	return &hugePages{inHeap: new([1 << 10]byte)}
+}
+
+// cover asks for what the heap has grown by. A failure costs only speed, so none is reported.
+func (h *hugePages) cover() {
+	if h.inHeap == nil {
+		return
+	}
+	self, err := procfs.Self()
+	if err != nil {
+		return
+	}
+	maps, _ := self.ProcMaps()
+	start, end := adjoining(maps, uintptr(unsafe.Pointer(h.inHeap)))
+	if start = max(start, h.covered); start >= end {
+		return
+	}
+	h.covered = end
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE)
+	// What is already in use would wait minutes for the kernel's own thread.
+	const hugePage = 2 << 20
+	for ; start < end; start += hugePage {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, min(hugePage, end-start), unix.MADV_COLLAPSE)
+	}
+}
+
+// adjoining returns the unbroken run of anonymous, writable memory around an address.
+func adjoining(maps []*procfs.ProcMap, address uintptr) (start, end uintptr) {
+	for _, m := range maps {
+		if !m.Perms.Write || m.Inode != 0 {
+			continue
+		}
+		if m.StartAddr != end {
+			if end > address {
+				break
+			}
+			start = m.StartAddr
+		}
+		end = m.EndAddr
+	}
+	if start > address || end <= address {
+		return 0, 0
+	}
+	return start, end
+}
