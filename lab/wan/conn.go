@@ -68,6 +68,8 @@ type conn struct {
 	net.Conn
 	delay time.Duration
 	cut   func() bool
+	// courier, unless nil, takes the place of the timer.
+	courier *courier
 
 	reading sync.Mutex // It is held through Read, and guards in.
 	in      line
@@ -75,6 +77,7 @@ type conn struct {
 	mu                          sync.Mutex
 	out                         line
 	sender                      *time.Timer
+	try                         transport.TryWriter
 	room                        *sync.Cond
 	readDeadline, writeDeadline time.Time
 	readWake                    time.Time // It is when the current Read has a packet due.
@@ -209,6 +212,9 @@ func (c *conn) send(p packet) {
 }
 
 func (c *conn) armSender() {
+	if c.courier != nil && c.courier.expect(c, c.out.packets[0].due) {
+		return
+	}
 	wait := time.Until(c.out.packets[0].due)
 	if c.sender == nil {
 		c.sender = time.AfterFunc(wait, c.transmit)

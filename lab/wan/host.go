@@ -25,6 +25,7 @@ type Host struct {
 	// peerListen is where this host listens for its peers.
 	peerListen string
 	group      atomic.Pointer[[]string]
+	courier    courier
 }
 
 // Host returns the network of the controller that has the peer address self. It listens for its
@@ -59,7 +60,9 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if _, err := raw.Write(transport.AppendFrame(nil, []byte(h.self))); err != nil {
 		return nil, errors.Join(err, raw.Close())
 	}
-	return newConn(raw, delay, cut), nil
+	c := newConn(raw, delay, cut)
+	c.courier = &h.courier
+	return c, nil
 }
 
 // Listen listens for peers, switches or readers.
