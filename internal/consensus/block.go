@@ -132,7 +132,7 @@ func (c *Core[S]) Unchecked() []*Node[S] {
 		case parent.checked || slices.Contains(list, parent):
 			list = append(list, n)
 		}
-		if len(list) == 2*Window {
+		if len(list) == Reach {
 			break
 		}
 	}

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -89,6 +88,8 @@ type Core[S State] struct {
 	// spared is the newest term whose first block was let into a full tree, and learned the newest
 	// whose opening's lock was looked at.
 	spared, learned uint64
+	// ripe is set when a checked block may have a quorum of votes that have not been counted.
+	ripe bool
 	// moved is set when the base moves, and cleared by Retry.
 	moved bool
 	out   Output[S]
@@ -236,20 +237,24 @@ func (c *Core[S]) Memory() Memory {
 
 // settle draws every conclusion that the tree allows.
 func (c *Core[S]) settle() {
-	for c.tree.changed {
+	for c.tree.changed || c.ripe {
+		if !c.tree.changed {
+			c.countAll()
+			continue
+		}
 		c.tree.changed = false
 		c.trace()
 		if n := c.tree.nodes[c.target.hash]; n != nil && n.checked {
 			c.finalize(n)
 			continue
 		}
-		// Counting may finalize blocks, which changes the order.
-		for _, n := range slices.Clone(c.tree.order) {
-			if n.checked && c.tree.nodes[n.Hash] == n {
+		if c.countAll(); c.ripe {
+			continue
+		}
+		for _, n := range c.tree.order {
+			if n.checked {
 				c.prepare(n)
-				c.count(n, cert.Prepare)
 				c.commit(n)
-				c.count(n, cert.Commit)
 			}
 		}
 	}

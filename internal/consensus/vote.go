@@ -65,7 +65,7 @@ func (c *Core[S]) onVote(from ident.Member, v *pb.Vote) error {
 	n := c.tree.nodes[ident.Hash(v.Block)]
 	switch {
 	case n != nil && n.checked:
-		c.count(n, v.Kind)
+		c.ripe = c.ripe || len(t) >= c.roster.Quorum()
 	case len(t.voters(v.Block)) == c.roster.F()+1:
 		c.tree.changed = true
 	}
@@ -119,20 +119,37 @@ func (c *Core[S]) needVotedBlocks() {
 	}
 }
 
-// count makes a certificate if a checked block has a quorum of votes of that kind.
-func (c *Core[S]) count(n *Node[S], kind pb.VoteKind) {
+// countAll makes the certificates that checked blocks have the votes for. The highest commit
+// certificate comes first, as no signature has to be checked for the blocks that it makes final.
+func (c *Core[S]) countAll() {
+	c.ripe = false
+	for _, n := range slices.Backward(c.tree.order) {
+		if n.checked && c.count(n, cert.Commit) {
+			c.ripe = true // The blocks above it are counted once it is final.
+			return
+		}
+	}
+	for _, n := range c.tree.order {
+		if n.checked {
+			c.count(n, cert.Prepare)
+		}
+	}
+}
+
+// count makes a certificate if a checked block has a quorum of votes of that kind, and reports whether it did.
+func (c *Core[S]) count(n *Node[S], kind pb.VoteKind) bool {
 	t := c.tallies[round{kind, n.Header.Term, n.Header.Height}]
 	if len(t) < c.roster.Quorum() || n.certified || (kind == cert.Prepare && n.hasLock) {
-		return
+		return false
 	}
 	for {
 		chosen := c.choose(t, n)
 		if len(chosen) < c.roster.Quorum() {
-			return
+			return false
 		}
 		if votes, ok := c.verify(chosen); ok {
 			c.note(proven{&pb.Certificate{Kind: kind, Header: n.Block.Header, Votes: cert.Endorsements(votes)}, n.Header.Mark(), n.Hash})
-			return
+			return true
 		}
 	}
 }
