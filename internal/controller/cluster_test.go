@@ -227,7 +227,7 @@ func TestMonitoringFollowsTheQuorum(t *testing.T) {
 	c.StartSwitches()
 	c.awaitPage("/readyz", " 200 ")
 	c.awaitPage("/metrics", "cairn_spare_controllers 1\n")
-	c.awaitPage("/debug/pprof/goroutine?debug=1", "controller.(*controller).loop")
+	c.awaitPage("/debug/pprof/goroutine?debug=1", "controller.(*loop).run")
 	c.AwaitSaved()
 	c.stop("c3", "c4")
 	c.awaitPage("/readyz", " 503 the controller is not in touch")

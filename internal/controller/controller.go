@@ -1,9 +1,9 @@
 // Package controller runs a replica: it owns the clock, the disk and the network, which the
 // replica, a pure state machine, never touches.
 //
-// One goroutine, the loop, passes in whatever is ready and carries out the effects. It waits for
-// nothing but input: syncs belong to the log writer, signature checks to the pool, sockets to the
-// mesh and the gateway, and readers work on immutable versions in the ring.
+// The loop takes one turn at a time: it passes in whatever is ready and carries out the effects. A
+// turn waits for nothing: syncs belong to the log writer, signature checks to the pool, sockets to
+// the mesh and the gateway, and readers work on immutable versions in the ring.
 package controller
 
 import (
@@ -81,8 +81,10 @@ type controller struct {
 	// Only the loop touches these.
 	machine replica.Machine
 	latency latency
+	pacing  pacing
 
-	events    *mailbox[replica.Event]
+	loop      *loop
+	events    mailbox[replica.Event]
 	submitted chan replica.Submitted
 	writer    *writer
 	pool      *pool
@@ -130,32 +132,43 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		log.Warn("this controller must rejoin before it votes", "why", lost)
 	}
 	signer := cert.Signer{Cluster: conf.Lineage.Cluster(), ID: self.ID, Key: conf.Key}
-	return assemble(conf, parts, log, signer, disk, state).serve(ctx, parts, sockets)
+	c, err := assemble(conf, parts, log, signer, disk, state)
+	if err != nil {
+		return err
+	}
+	return c.serve(ctx, parts, sockets)
 }
 
-func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cert.Signer, disk *store.Store, state durable.State) *controller {
+func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cert.Signer, disk *store.Store, state durable.State) (*controller, error) {
 	c := &controller{
 		config: conf, log: log, signer: signer, identity: transport.NewIdentity(conf.Key), metrics: newMetrics(),
-		events: newMailbox[replica.Event](), submitted: make(chan replica.Submitted, maxSubmitted),
-		ring: versions.NewRing(state.Head.View.Plan(), state.Lineage), feed: api.NewFeed(),
+		submitted: make(chan replica.Submitted, maxSubmitted),
+		ring:      versions.NewRing(state.Head.View.Plan(), state.Lineage), feed: api.NewFeed(),
+	}
+	var err error
+	if c.loop, err = newLoop(c.turn); err != nil {
+		return nil, err
+	}
+	if c.writer, err = newWriter(disk, c.post, c.bring, c.metrics, log); err != nil {
+		c.loop.alarm.Close()
+		return nil, err
 	}
 	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
 	c.tally = newTally(func(who string) bool { return c.ring.Lineage().Roster().Named(who) != nil }, c.metrics.offences, log)
-	c.writer = newWriter(disk, c.events.post, c.metrics, log)
 	c.gateway = parts.Gateway(gateway.Config{Key: conf.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record})
 
 	// The pool needs two workers, as it keeps one for urgent jobs.
 	settings := replica.Config{Signer: signer, Workers: min(max(runtime.GOMAXPROCS(0), 2), maxWorkers)}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
-	c.pool = newPool(settings.Workers, c.events.post)
+	c.pool = newPool(settings.Workers, c.post)
 	c.mesh = mesh.New(mesh.Config{
-		Self: signer.ID, Identity: c.identity, Dial: parts.Network.Dial, Offence: c.tally.record, Log: log,
+		Self: signer.ID, Identity: c.identity, Dial: parts.Network.Dial, Offence: c.tally.record, Arrived: c.loop.help, Log: log,
 	}, state.Lineage.Roster())
 	c.rules = c.newDispatcher()
 	c.metrics.registry.MustRegister(collector{c})
-	return c
+	return c, nil
 }
 
 func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners) error {
@@ -167,7 +180,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners)
 	})
 
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.loop(running) })
+	group.Go(func() error { return c.loop.run(running) })
 	group.Go(func() error { return c.writer.run(running, group) })
 	group.Go(func() error { return c.rules.Run(running) })
 	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })

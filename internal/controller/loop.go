@@ -2,132 +2,108 @@ package controller
 
 import (
 	"context"
-	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/mesh"
-	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/proto/pb"
+	"github.com/cairn-sdn/cairn/internal/alarm"
 )
 
 const (
-	// maxSubmitted holds a storm's burst of reports while the loop is busy.
-	maxSubmitted = 8192
-	// turnSubmitted is how many of them one turn takes, so that votes do not wait behind a burst.
-	turnSubmitted = 512
-	// maxSleep bounds the wait between turns, which the health check relies on.
-	maxSleep = time.Second
-
-	// A loop that is late by pause has been stopped or starved, and its peers' messages are still in
-	// the sockets. It reads until none has come for settleQuiet, or for settleLimit at most, before
-	// it lets the replica judge anyone late.
-	pause       = 50 * time.Millisecond
-	settleQuiet = 2 * time.Millisecond
-	settleLimit = 15 * time.Millisecond
+	// submitWait is how long a report waits for a turn that something else brings about.
+	submitWait = 500 * time.Microsecond
+	// helperTurns is how many turns in a row a goroutine with other duties takes.
+	helperTurns = 2
 )
 
-// loop drives the replica until ctx ends.
-func (c *controller) loop(ctx context.Context) error {
-	timer := time.NewTimer(maxSleep)
-	defer timer.Stop()
-	for woke := time.Now(); ctx.Err() == nil; {
-		now := time.Now()
-		effects := c.machine.Flush(now)
-		if err := c.carryOut(ctx, now, &effects); err != nil {
-			return err
-		}
-		c.metrics.turn.Observe(time.Since(woke).Seconds())
+// loop decides who takes the next turn. Waking a thread costs more than most turns do, so whoever
+// brings a message or a finished sync takes it, if nobody else is taking one. The loop's own
+// goroutine takes the turns that are timed or left over.
+type loop struct {
+	// turn returns when the next one is due.
+	turn  func() (time.Time, error)
+	alarm *alarm.Alarm
+	// wanted is set if input has come since the latest turn began.
+	wanted atomic.Bool
+	// patient is set instead if that input can wait for submitWait.
+	patient atomic.Bool
 
-		sleep := maxSleep
-		if !effects.Wake.IsZero() {
-			sleep = min(max(effects.Wake.Sub(now), 0), maxSleep)
-		}
-		due := now.Add(sleep)
-		c.await(ctx, timer, due)
-		woke = time.Now()
-		c.gather(woke)
-		if time.Since(due) > pause {
-			c.settle(ctx, timer)
-		}
-	}
-	return nil
+	// turning is held through each turn, and whenever run is not running.
+	turning sync.Mutex
+	err     error
 }
 
-// await returns true when input is waiting, and false at the deadline.
-func (c *controller) await(ctx context.Context, timer *time.Timer, deadline time.Time) bool {
-	timer.Reset(time.Until(deadline))
-	select {
-	case <-c.events.ready:
-	case <-c.mesh.Ready():
-	case e := <-c.submitted:
-		c.take(time.Now(), e)
-	case <-timer.C:
-		return false
-	case <-ctx.Done():
-		return false
+func newLoop(turn func() (time.Time, error)) (*loop, error) {
+	a, err := alarm.New()
+	if err != nil {
+		return nil, err
 	}
-	return true
+	l := &loop{turn: turn, alarm: a}
+	l.turning.Lock()
+	return l, nil
 }
 
-// gather passes in the finished jobs and syncs, and a bounded share of each other source.
-func (c *controller) gather(now time.Time) {
-	for _, event := range c.events.take() {
-		c.machine.Step(now, event)
-	}
-	c.mesh.Drain(func(from ident.Member, message *pb.PeerMessage) {
-		if share := message.GetDecisionSeal(); share != nil {
-			c.rules.Receive(from, share)
-			return
+// run lets turns be taken until ctx ends or one fails.
+func (l *loop) run(ctx context.Context) error {
+	defer l.alarm.Close()
+	defer context.AfterFunc(ctx, l.wake)()
+	for l.err == nil {
+		if l.wanted.Store(false); ctx.Err() != nil {
+			break
 		}
-		c.machine.Step(now, replica.Received{From: from, Message: message})
-	})
-	for range min(len(c.submitted), turnSubmitted) {
-		c.take(now, <-c.submitted)
-	}
-}
-
-func (c *controller) take(now time.Time, s replica.Submitted) {
-	c.latency.start(now, s.Entry)
-	c.machine.Step(now, s)
-}
-
-func (c *controller) settle(ctx context.Context, timer *time.Timer) {
-	c.metrics.pauses.Inc()
-	for began := time.Now(); time.Since(began) < settleLimit && c.await(ctx, timer, time.Now().Add(settleQuiet)); {
-		c.gather(time.Now())
-	}
-}
-
-// carryOut does first what others are waiting for.
-func (c *controller) carryOut(ctx context.Context, now time.Time, e *replica.Effects) error {
-	if err := c.follow(e.Status.Lineage); err != nil {
-		return err
-	}
-	c.writer.add(ctx, e)
-	c.pool.add(e.Jobs)
-	for _, envelope := range e.Send {
-		lane := mesh.Normal
-		if envelope.Bulk {
-			lane = mesh.Bulk
+		if !l.take() {
+			l.leave()
+			l.alarm.Wait()
+			l.turning.Lock()
 		}
-		c.mesh.Send(now, envelope.To, lane, envelope.Message)
 	}
-	if len(e.Send) > 0 {
-		c.mesh.Flush()
+	return l.err
+}
+
+// help is for a goroutine that has queued input, holds no lock, and can spare the time for a turn.
+func (l *loop) help() {
+	l.wanted.Store(true)
+	if !l.turning.TryLock() {
+		return
 	}
-	c.publish(now, e.Commits, e.Status.FreshUntil)
-	for _, r := range e.Refusals {
-		c.refuse(r)
-	}
-	for _, o := range e.Offences {
-		if o.Doubtful {
-			o.Err = fmt.Errorf("%w: %w", errDoubtful, o.Err)
-		} else {
-			c.mesh.Penalize(now, o.Member)
+	for i := 0; i < helperTurns && l.err == nil && l.wanted.Swap(false); i++ {
+		if l.take() {
+			l.wanted.Store(true)
 		}
-		c.tally.record(c.nameOf(o.Member), o.Err)
 	}
-	c.setStatus(now, e.Status)
-	return nil
+	l.leave()
+}
+
+// wake is for any other goroutine that has queued input.
+func (l *loop) wake() {
+	l.wanted.Store(true)
+	l.alarm.Ring()
+}
+
+// soon is for input that can wait a little, in the hope of sharing a turn.
+func (l *loop) soon() {
+	if !l.patient.Swap(true) {
+		l.alarm.By(time.Now().Add(submitWait))
+	}
+}
+
+// take takes a turn, and reports whether another is due already. If not, it sets the alarm.
+func (l *loop) take() (again bool) {
+	var due time.Time
+	l.patient.Store(false)
+	if due, l.err = l.turn(); l.err != nil || l.wanted.Load() || !due.After(time.Now()) {
+		return true
+	}
+	l.alarm.Set(due)
+	return false
+}
+
+// leave gives up the lock. Input that came meanwhile found it taken, or had its ring undone.
+func (l *loop) leave() {
+	l.turning.Unlock()
+	if l.wanted.Load() {
+		l.alarm.Ring()
+	} else if l.patient.Load() {
+		l.alarm.By(time.Now().Add(submitWait))
+	}
 }

@@ -20,7 +20,7 @@ import (
 
 func TestUrgentJobsNeverWaitForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		done, release := newMailbox[replica.Event](), make(chan struct{})
+		done, release := new(mailbox[replica.Event]), make(chan struct{})
 		p := newPool(3, done.post)
 		defer p.close()
 		slow := replica.Job{Run: func() replica.Event {

@@ -130,6 +130,7 @@ func (c *controller) refuse(r replica.Refusal) {
 func (c *controller) submit(e *evidence.Entry) bool {
 	select {
 	case c.submitted <- replica.Submitted{Entry: e}:
+		c.loop.soon()
 		return true
 	default:
 		c.metrics.refusals.WithLabelValues("busy").Inc()

@@ -3,11 +3,12 @@ package controller
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/cairn-sdn/cairn/internal/alarm"
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/store"
@@ -33,46 +34,55 @@ type write struct {
 
 // writer owns the store. All that is asked of it during one sync shares the next.
 type writer struct {
-	store   *store.Store
-	post    func(replica.Event)
-	metrics *metrics
-	log     *slog.Logger
-	writes  *mailbox[write]
-	backlog *semaphore.Weighted
+	store *store.Store
+	// Both pass an event to the loop. Bring may take a turn, and post never does.
+	post, bring func(replica.Event)
+	metrics     *metrics
+	log         *slog.Logger
+	alarm       *alarm.Alarm
+	writes      mailbox[write]
+	// unwritten is the size of the writes that wait, and asked is set if any of them cannot be put off.
+	unwritten atomic.Int64
+	asked     atomic.Bool
 
 	unsynced int64
 	reminded time.Time
 }
 
-func newWriter(s *store.Store, post func(replica.Event), m *metrics, log *slog.Logger) *writer {
-	return &writer{store: s, post: post, metrics: m, log: log, writes: newMailbox[write](), backlog: semaphore.NewWeighted(maxUnwritten)}
+func newWriter(s *store.Store, post, bring func(replica.Event), m *metrics, log *slog.Logger) (*writer, error) {
+	a, err := alarm.New()
+	return &writer{store: s, post: post, bring: bring, metrics: m, log: log, alarm: a}, err
 }
 
-func (w *writer) add(ctx context.Context, e *replica.Effects) {
+// add queues a write. Records that nobody waits for go with the next sync.
+func (w *writer) add(e *replica.Effects) {
 	if len(e.Store) == 0 && e.Sync == 0 && e.Checkpoint == nil {
 		return
 	}
-	size := 0
+	next := write{records: e.Store, sync: e.Sync, checkpoint: e.Checkpoint}
 	for _, r := range e.Store {
-		size += r.SizeVT()
+		next.size += int64(r.SizeVT())
 	}
-	next := write{e.Store, int64(min(size, maxUnwritten)), e.Sync, e.Checkpoint}
-	if w.backlog.Acquire(ctx, next.size) == nil {
-		w.writes.post(next)
+	w.writes.post(next)
+	if w.unwritten.Add(next.size) >= maxUnsynced || e.Sync != 0 || e.Checkpoint != nil {
+		w.asked.Store(true)
+		w.alarm.Ring()
 	}
 }
 
+// behind reports whether the loop must wait for the disk.
+func (w *writer) behind() bool { return w.unwritten.Load() >= maxUnwritten }
+
 // run returns when ctx ends, or with the disk's first error. Slow work goes to background.
 func (w *writer) run(ctx context.Context, background *errgroup.Group) error {
-	for {
+	defer w.alarm.Close()
+	defer context.AfterFunc(ctx, w.alarm.Ring)()
+	for ctx.Err() == nil {
 		if upkeep := w.store.Upkeep(); upkeep != nil {
 			background.Go(upkeep)
 		}
-		select {
-		case <-w.writes.ready:
-		case <-ctx.Done():
-			return nil
-		}
+		w.alarm.Wait()
+		w.asked.Store(false)
 		if err := w.commit(w.writes.take(), background); err != nil {
 			return err
 		}
@@ -81,6 +91,7 @@ func (w *writer) run(ctx context.Context, background *errgroup.Group) error {
 			w.post(replica.CheckpointDue{})
 		}
 	}
+	return nil
 }
 
 func (w *writer) commit(group []write, background *errgroup.Group) error {
@@ -89,7 +100,7 @@ func (w *writer) commit(group []write, background *errgroup.Group) error {
 		if err := w.store.Append(next.records); err != nil {
 			return err
 		}
-		w.backlog.Release(next.size)
+		w.unwritten.Add(-next.size)
 		w.unsynced += next.size
 		wanted = max(wanted, next.sync)
 		if next.checkpoint != nil {
@@ -106,10 +117,14 @@ func (w *writer) commit(group []write, background *errgroup.Group) error {
 		return err
 	}
 	w.unsynced = 0
-	if wanted != 0 {
-		w.post(replica.Synced{Sync: wanted})
-	}
 	w.metrics.sync.Observe(time.Since(began).Seconds())
+	switch {
+	case wanted == 0:
+	case w.asked.Load():
+		w.post(replica.Synced{Sync: wanted})
+	default:
+		w.bring(replica.Synced{Sync: wanted})
+	}
 	return nil
 }
 

@@ -1,8 +1,10 @@
 package mesh
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +17,9 @@ import (
 // maxHandshakes bounds the callers that have not yet shown a key. A new caller displaces the oldest,
 // so strangers who stall cannot keep a peer out.
 const maxHandshakes = 512
+
+// readBuffer holds one TLS record.
+const readBuffer = 16 << 10
 
 var errStranger = errors.New("the key is not that of a controller in the newest roster")
 
@@ -94,11 +99,12 @@ func (m *Mesh) read(ctx context.Context, conn *tls.Conn, p *peer, lane Lane) err
 	if err := in.limiter.WaitN(ctx, messageCharge); err != nil {
 		return err
 	}
-	for {
+	defer m.config.Arrived()
+	for frames := bufio.NewReaderSize(conn, readBuffer); ; {
 		if err := p.ban.serve(ctx); err != nil {
 			return err
 		}
-		frame, err := transport.ReadFrame(conn, MaxMessageSize)
+		frame, err := transport.ReadFrame(frames, MaxMessageSize)
 		if err != nil {
 			return err
 		}
@@ -109,22 +115,38 @@ func (m *Mesh) read(ctx context.Context, conn *tls.Conn, p *peer, lane Lane) err
 		if err := in.put(ctx, frame); err != nil {
 			return err
 		}
-		signal(m.ready)
+		// Messages that came together share a turn.
+		if !holdsFrame(frames) || len(in.queue) >= turnMessages {
+			m.config.Arrived()
+		}
 	}
 }
 
-// beat shows the caller that the connection works. It is all that travels in this direction.
+// holdsFrame reports whether a whole frame can be read without waiting.
+func holdsFrame(r *bufio.Reader) bool {
+	rest := r.Buffered() - transport.FrameHeaderSize
+	if rest < 0 {
+		return false
+	}
+	header, _ := r.Peek(transport.FrameHeaderSize)
+	return uint64(binary.BigEndian.Uint32(header)) <= uint64(rest)
+}
+
+// beat shows the caller that the connection works. It is all that travels in this direction. All
+// connections beat at the same moments, so that one waking serves them all.
 func beat(ctx context.Context, conn *tls.Conn) {
-	tick := time.NewTicker(heartbeatEvery)
+	tick := time.NewTimer(0)
 	defer tick.Stop()
 	for {
-		if _, err := conn.Write(heartbeat); err != nil {
-			return
-		}
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
 			return
 		}
+		if _, err := conn.Write(heartbeat); err != nil {
+			return
+		}
+		now := time.Now()
+		tick.Reset(now.Truncate(heartbeatEvery).Add(heartbeatEvery).Sub(now))
 	}
 }

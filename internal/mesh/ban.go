@@ -66,7 +66,7 @@ func (b *ban) serve(ctx context.Context) error {
 	if !b.holds(time.Now()) {
 		return nil
 	}
-	tick := time.NewTicker(heartbeatEvery)
+	tick := time.NewTicker(firstBan / 10)
 	defer tick.Stop()
 	for ctx.Err() == nil && b.holds(time.Now()) {
 		select {

@@ -7,14 +7,16 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/transport"
 )
 
 // After a partition TCP may back off for as long as the partition lasted, and it repeats a
 // connection request only after a second. So the mesh relies on neither: it replaces a connection
 // whose heartbeats stop, and starts new attempts while older ones are still waiting.
 const (
-	heartbeatEvery = 100 * time.Millisecond
-	silenceLimit   = 500 * time.Millisecond
+	heartbeatEvery = 200 * time.Millisecond
+	silenceLimit   = 600 * time.Millisecond
 	attemptEvery   = 150 * time.Millisecond
 	// answeredPause is the wait once the peer's machine has taken a connection. The network then works
 	// and the peer is slow, and more handshakes would starve it further.
@@ -44,7 +46,7 @@ func (m *Mesh) maintain(p *peer, lane Lane) {
 		written := make(chan struct{})
 		go func() {
 			defer close(written)
-			p.write(ctx, conn, out)
+			out.serve(ctx, conn)
 		}()
 		hangUp := closeWith(ctx, conn.NetConn())
 		retire = func() {
@@ -66,30 +68,12 @@ func (m *Mesh) maintain(p *peer, lane Lane) {
 func listen(conn *tls.Conn) error {
 	beats := make([]byte, 256)
 	for {
-		_ = conn.SetReadDeadline(time.Now().Add(silenceLimit))
+		began := time.Now()
+		_ = conn.SetReadDeadline(began.Add(silenceLimit))
 		if _, err := conn.Read(beats); err != nil {
 			return err
 		}
-		time.Sleep(heartbeatEvery / 10)
-	}
-}
-
-// write answers the first heartbeat, and then sends what is queued.
-func (p *peer) write(ctx context.Context, conn *tls.Conn, out *outbox) {
-	buffer := make([]byte, 0, maxWrite)
-	for b := heartbeat; ctx.Err() == nil; b = out.next(buffer) {
-		if len(b) == 0 {
-			select {
-			case <-out.wake:
-			case <-ctx.Done():
-			}
-			continue
-		}
-		if _, err := conn.Write(b); err != nil {
-			_ = conn.NetConn().Close()
-			return
-		}
-		p.sent.Add(uint64(len(b)))
+		time.Sleep(heartbeatEvery/20 - time.Since(began))
 	}
 }
 
@@ -155,7 +139,7 @@ func (m *Mesh) dial(ctx context.Context, p *peer, lane Lane, answered chan<- str
 	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	config := m.config.Identity.Client(p.key)
 	config.NextProtos = []string{protocols[lane]}
-	conn := tls.Client(raw, config)
+	conn := tls.Client(&transport.Eager{Conn: raw}, config)
 	_, err = conn.Read(make([]byte, 1))
 	if !keep() {
 		return nil, fmt.Errorf("no answer: %w", ctx.Err())

@@ -105,8 +105,8 @@ func (in *inbox) put(ctx context.Context, frame []byte) error {
 	return err
 }
 
-// drain takes one turn's worth of messages, and reports whether more are waiting.
-func (in *inbox) drain(receive func(*pb.PeerMessage)) (n int, more bool) {
+// drain takes one turn's worth of messages, and returns how many.
+func (in *inbox) drain(receive func(*pb.PeerMessage)) (n int) {
 	weight := 0
 	for ; n < turnMessages && weight < turnWeight && len(in.queue) > 0; n++ {
 		r := <-in.queue
@@ -116,5 +116,5 @@ func (in *inbox) drain(receive func(*pb.PeerMessage)) (n int, more bool) {
 	if n > 0 {
 		in.memory.Release(int64(weight))
 	}
-	return n, len(in.queue) > 0
+	return n
 }

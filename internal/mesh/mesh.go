@@ -41,6 +41,8 @@ type Config struct {
 	Dial     transport.DialFunc
 	// Offence is told of bad input, from any goroutine. Who is a member's name or an address.
 	Offence func(who string, err error)
+	// Arrived is told that Drain has something to give. It is called by the peer's reader, which waits for it.
+	Arrived func()
 	Log     *slog.Logger
 }
 
@@ -51,7 +53,6 @@ type Mesh struct {
 	stop   context.CancelFunc
 	tasks  sync.WaitGroup
 	peers  atomic.Pointer[[]*peer]
-	ready  chan struct{}
 }
 
 type peer struct {
@@ -67,7 +68,7 @@ type peer struct {
 	// asked is when the peer was last sent a catch-up request.
 	asked atomic.Pointer[time.Time]
 
-	sent, received, dropped atomic.Uint64
+	received, dropped atomic.Uint64
 }
 
 // invitation is how long after a catch-up request a peer may use all of the Bulk lane's allowance.
@@ -81,7 +82,7 @@ func (p *peer) invited(now time.Time, lane Lane) bool {
 
 // New starts dialling the members of a roster.
 func New(config Config, roster *cert.Roster) *Mesh {
-	m := &Mesh{config: config, ready: make(chan struct{}, 1)}
+	m := &Mesh{config: config}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.peers.Store(new([]*peer))
 	m.SetRoster(roster)
@@ -156,7 +157,7 @@ func (m *Mesh) Send(now time.Time, to []ident.Member, lane Lane, message *pb.Pee
 	}
 }
 
-// Flush starts writing what Send has queued, with one write for each connection.
+// Flush starts writing what Send has queued, with one write for each connection. It never waits.
 func (m *Mesh) Flush() {
 	for _, p := range *m.peers.Load() {
 		for _, out := range p.out {
@@ -165,8 +166,10 @@ func (m *Mesh) Flush() {
 	}
 }
 
-// Ready signals that Drain has something to give.
-func (m *Mesh) Ready() <-chan struct{} { return m.ready }
+// Waiting reports whether Drain has something to give.
+func (m *Mesh) Waiting() bool {
+	return m.find(func(p *peer) bool { return len(p.in[Normal].queue)+len(p.in[Bulk].queue) > 0 }) != nil
+}
 
 // Drain passes on a bounded share of each peer's waiting messages, and returns how many it passed.
 // Only one goroutine may call it.
@@ -174,11 +177,7 @@ func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) i
 	total := 0
 	for lane := range lanes {
 		for _, p := range *m.peers.Load() {
-			n, more := p.in[lane].drain(func(message *pb.PeerMessage) { receive(p.id, message) })
-			total += n
-			if more {
-				signal(m.ready)
-			}
+			total += p.in[lane].drain(func(message *pb.PeerMessage) { receive(p.id, message) })
 		}
 	}
 	return total
@@ -218,7 +217,7 @@ type Link struct {
 func (m *Mesh) Links() []Link {
 	var links []Link
 	for _, p := range *m.peers.Load() {
-		links = append(links, Link{p.name, p.out[Normal].connected.Load(), p.sent.Load(), p.received.Load(), p.dropped.Load()})
+		links = append(links, Link{p.name, p.out[Normal].connected.Load(), p.out[Normal].sent.Load() + p.out[Bulk].sent.Load(), p.received.Load(), p.dropped.Load()})
 	}
 	return links
 }

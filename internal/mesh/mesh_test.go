@@ -30,6 +30,7 @@ type node struct {
 	*Mesh
 	host     *wan.Host
 	offences chan string
+	ready    chan struct{}
 }
 
 // start returns a roster of four, and the meshes of the first running members.
@@ -41,7 +42,7 @@ func start(t *testing.T, running int) (*cert.Roster, []*node, []*transport.Ident
 	var starts []func()
 	for i := range 4 {
 		id, key, name := ident.Member(i+1), keys.Generate[keys.Controller](), fmt.Sprint("c", i+1)
-		n := &node{host: sites.Host(name, "127.0.0.1:0"), offences: make(chan string, 1000)}
+		n := &node{host: sites.Host(name, "127.0.0.1:0"), offences: make(chan string, 1000), ready: make(chan struct{}, 1)}
 		l, err := n.host.Listen("127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -51,7 +52,7 @@ func start(t *testing.T, running int) (*cert.Roster, []*node, []*transport.Ident
 		nodes, identities = append(nodes, n), append(identities, transport.NewIdentity(key))
 		starts = append(starts, func() {
 			offence := func(who string, err error) { n.offences <- who + ": " + err.Error() }
-			n.Mesh = New(Config{id, identities[i], n.host.Dial, offence, slog.New(slog.DiscardHandler)}, roster)
+			n.Mesh = New(Config{id, identities[i], n.host.Dial, offence, func() { signal(n.ready) }, slog.New(slog.DiscardHandler)}, roster)
 			n.Serve(l)
 			t.Cleanup(n.Close)
 		})
@@ -76,8 +77,11 @@ func (n *node) await(t *testing.T, done func(ident.Member, *pb.PeerMessage) bool
 	t.Helper()
 	for finished := false; !finished; {
 		select {
-		case <-n.Ready():
+		case <-n.ready:
 			n.Drain(func(from ident.Member, m *pb.PeerMessage) { finished = done(from, m) || finished })
+			if n.Waiting() {
+				signal(n.ready)
+			}
 		case <-time.After(patience):
 			t.Fatal("the message did not come")
 		}
@@ -196,7 +200,7 @@ func TestASlowPeerIsNotSwampedWithHandshakes(t *testing.T) {
 			conn, _ := net.Pipe()
 			return conn, nil
 		}
-		m := New(Config{1, transport.NewIdentity(key), unread, func(string, error) {}, slog.New(slog.DiscardHandler)}, roster)
+		m := New(Config{1, transport.NewIdentity(key), unread, func(string, error) {}, func() {}, slog.New(slog.DiscardHandler)}, roster)
 		time.Sleep(time.Minute)
 		m.Close()
 		if each := dials.Load() / int64(len(protocols)); each < 60 || each > 180 {
@@ -358,4 +362,24 @@ func TestWithoutAQuorumNoBanOutlastsAFirstOne(t *testing.T) {
 	if b.shorten(); b.holds(end) || !b.holds(now) {
 		t.Errorf("the shortened ban lasts %v", b.until.Sub(now))
 	}
+}
+
+func TestSendingNeverWaitsForAPeerThatHasStoppedReading(t *testing.T) {
+	_, nodes, _ := start(t, 2)
+	until(t, func() bool { return nodes[0].Links()[0].Connected })
+	// Each is small enough for Flush to write, and together they overfill the peer's queue and the sockets.
+	const count = 1800
+	for i := range count {
+		block := &pb.Block{Header: fmt.Append(nil, i), Entries: [][]byte{make([]byte, maxDirect/2)}}
+		nodes[0].Send(time.Time{}, []ident.Member{2}, Normal, &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: block}})
+		nodes[0].Flush()
+	}
+	next := 0
+	nodes[1].await(t, func(_ ident.Member, m *pb.PeerMessage) bool {
+		if got := string(m.GetBlock().Header); got != fmt.Sprint(next) {
+			t.Fatalf("got block %s; want %d", got, next)
+		}
+		next++
+		return next == count
+	})
 }

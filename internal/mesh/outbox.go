@@ -1,9 +1,13 @@
 package mesh
 
 import (
+	"context"
+	"crypto/tls"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/transport"
 )
 
 const (
@@ -13,6 +17,8 @@ const (
 	maxWait = time.Second
 	// maxWrite is the most that is gathered into one write.
 	maxWrite = 64 << 10
+	// maxDirect is the most that Flush writes itself. More is worth a goroutine for each peer.
+	maxDirect = 16 << 10
 )
 
 type queued struct {
@@ -24,6 +30,12 @@ type queued struct {
 type outbox struct {
 	wake      chan struct{}
 	connected atomic.Bool
+	sent      atomic.Uint64
+
+	// writing is held by whoever takes frames and writes them, and guards the fields below.
+	writing sync.Mutex
+	conn    *tls.Conn // Its NetConn is a transport.Eager.
+	buffer  []byte
 
 	mu     sync.Mutex
 	frames []queued
@@ -53,11 +65,66 @@ func (o *outbox) pop() []byte {
 	return frame
 }
 
-func (o *outbox) flush() {
+func (o *outbox) queued() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.frames) > 0 {
+	return o.size
+}
+
+// flush writes a few small frames itself, if that takes no waiting, and leaves all else to serve.
+func (o *outbox) flush() {
+	if size := o.queued(); size > 0 && (size > maxDirect || !o.writeDirectly()) {
 		signal(o.wake)
+	}
+}
+
+func (o *outbox) writeDirectly() (done bool) {
+	if !o.writing.TryLock() {
+		return false
+	}
+	defer o.writing.Unlock()
+	if o.conn == nil || eager(o.conn).Behind() {
+		return false
+	}
+	return o.write(o.next(o.buffer)) == nil && !eager(o.conn).Behind()
+}
+
+func eager(conn *tls.Conn) *transport.Eager { return conn.NetConn().(*transport.Eager) }
+
+// write never waits. The caller holds writing.
+func (o *outbox) write(b []byte) error {
+	n, err := o.conn.Write(b)
+	if o.sent.Add(uint64(n)); err != nil {
+		_ = o.conn.NetConn().Close()
+	}
+	return err
+}
+
+// serve answers the first heartbeat, and then writes what flush leaves, until ctx ends or the connection fails.
+func (o *outbox) serve(ctx context.Context, conn *tls.Conn) {
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	o.conn, o.buffer = conn, make([]byte, 0, maxWrite)
+	defer func() { o.conn = nil }()
+	eager(conn).Hurry()
+	for b := heartbeat; ctx.Err() == nil; {
+		// A large frame goes in parts, so that little is kept while the peer is slow.
+		part := b[:min(len(b), maxWrite)]
+		if o.write(part) != nil || eager(conn).Finish() != nil {
+			_ = conn.NetConn().Close()
+			return
+		}
+		if b = b[len(part):]; len(b) == 0 {
+			b = o.next(o.buffer)
+		}
+		if len(b) == 0 {
+			o.writing.Unlock()
+			select {
+			case <-o.wake:
+			case <-ctx.Done():
+			}
+			o.writing.Lock()
+		}
 	}
 }
 

@@ -110,6 +110,9 @@ func (r *Replica) start(priority Priority, work func() finished) {
 // Flush works out what follows from the events so far, and from the time.
 func (r *Replica) Flush(now time.Time) Effects {
 	r.tick(now)
+	if !r.out.Wake.After(now) {
+		r.out.Wake = time.Time{} // This is the call that the events asked for.
+	}
 	r.drain()
 	if !now.Before(r.heartbeat) {
 		r.beat()

@@ -140,7 +140,8 @@ func (b *box) report(o *pb.Observation) []byte {
 func (s *scene) forward(id ident.Member) func(entries ...[]byte) {
 	signer := s.Signer(id)
 	m := mesh.New(mesh.Config{
-		Self: id, Identity: transport.NewIdentity(signer.Key), Dial: transport.TCP{}.Dial,
+		Arrived: func() {},
+		Self:    id, Identity: transport.NewIdentity(signer.Key), Dial: transport.TCP{}.Dial,
 		Offence: func(string, error) {}, Log: slog.New(slog.DiscardHandler),
 	}, s.Plan.Roster())
 	s.t.Cleanup(m.Close)

@@ -1,0 +1,141 @@
+package controller
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/mesh"
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// maxSubmitted holds a storm's burst of reports while the loop is busy.
+	maxSubmitted = 8192
+	// turnSubmitted is how many of them one turn takes, so that votes do not wait behind a burst.
+	turnSubmitted = 512
+	// maxSleep bounds the wait between turns, which the health check relies on.
+	maxSleep = time.Second
+
+	// A loop that is late by pause has been stopped or starved, and its peers' messages are still in
+	// the sockets. It reads until none has come for settleQuiet, or for settleLimit at most, before
+	// it lets the replica judge anyone late.
+	pause       = 50 * time.Millisecond
+	settleQuiet = 2 * time.Millisecond
+	settleLimit = 15 * time.Millisecond
+)
+
+// pacing is what one turn must know of the last.
+type pacing struct {
+	due time.Time
+	// After a pause, settled is when the replica is flushed at the latest, and quiet when it is if no more input comes.
+	settled, quiet time.Time
+}
+
+// turn passes in what is ready, carries out the effects, and returns when the next turn is due.
+func (c *controller) turn() (time.Time, error) {
+	began, p := time.Now(), &c.pacing
+	if c.writer.behind() {
+		return began.Add(settleQuiet), nil
+	}
+	taken := c.gather(began)
+	if !p.due.IsZero() && began.Sub(p.due) > pause {
+		c.metrics.pauses.Inc()
+		p.due, p.settled, p.quiet = time.Time{}, began.Add(settleLimit), began.Add(settleQuiet)
+	}
+	if began.Before(p.settled) && (taken > 0 || began.Before(p.quiet)) {
+		if taken > 0 {
+			p.quiet = began.Add(settleQuiet)
+		}
+		return c.nextTurn(began, min(p.quiet.Sub(began), p.settled.Sub(began))), nil
+	}
+
+	now := time.Now()
+	effects := c.machine.Flush(now)
+	if err := c.carryOut(now, &effects); err != nil {
+		return now, err
+	}
+	c.metrics.turn.Observe(time.Since(began).Seconds())
+	sleep := maxSleep
+	if !effects.Wake.IsZero() {
+		sleep = min(max(effects.Wake.Sub(now), 0), maxSleep)
+	}
+	*p = pacing{due: now.Add(sleep)}
+	return c.nextTurn(now, sleep), nil
+}
+
+func (c *controller) nextTurn(now time.Time, sleep time.Duration) time.Time {
+	if c.mesh.Waiting() || len(c.submitted) > 0 {
+		return now
+	}
+	return now.Add(sleep)
+}
+
+// gather passes in the finished jobs and syncs, and a bounded share of each other source. It
+// returns how many events that was.
+func (c *controller) gather(now time.Time) int {
+	events := c.events.take()
+	for _, event := range events {
+		c.machine.Step(now, event)
+	}
+	messages := c.mesh.Drain(func(from ident.Member, message *pb.PeerMessage) {
+		if share := message.GetDecisionSeal(); share != nil {
+			c.rules.Receive(from, share)
+			return
+		}
+		c.machine.Step(now, replica.Received{From: from, Message: message})
+	})
+	entries := min(len(c.submitted), turnSubmitted)
+	for range entries {
+		s := <-c.submitted
+		c.latency.start(now, s.Entry)
+		c.machine.Step(now, s)
+	}
+	return len(events) + messages + entries
+}
+
+// post queues an event, from any goroutine.
+func (c *controller) post(e replica.Event) {
+	c.events.post(e)
+	c.loop.wake()
+}
+
+// bring queues an event, and takes the turn for it if it can.
+func (c *controller) bring(e replica.Event) {
+	c.events.post(e)
+	c.loop.help()
+}
+
+// carryOut does first what others are waiting for.
+func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
+	if err := c.follow(e.Status.Lineage); err != nil {
+		return err
+	}
+	c.writer.add(e)
+	c.pool.add(e.Jobs)
+	for _, envelope := range e.Send {
+		lane := mesh.Normal
+		if envelope.Bulk {
+			lane = mesh.Bulk
+		}
+		c.mesh.Send(now, envelope.To, lane, envelope.Message)
+	}
+	if len(e.Send) > 0 {
+		c.mesh.Flush()
+	}
+	c.publish(now, e.Commits, e.Status.FreshUntil)
+	for _, r := range e.Refusals {
+		c.refuse(r)
+	}
+	for _, o := range e.Offences {
+		if o.Doubtful {
+			o.Err = fmt.Errorf("%w: %w", errDoubtful, o.Err)
+		} else {
+			c.mesh.Penalize(now, o.Member)
+		}
+		c.tally.record(c.nameOf(o.Member), o.Err)
+	}
+	c.setStatus(now, e.Status)
+	return nil
+}
