@@ -34,6 +34,8 @@ type Reader struct {
 	proof []byte // the proofs made so far, or those still to be checked
 	part  []byte // scratch for one read's proof
 	err   error
+	// unwanted means that the result will be thrown away, and blind that reads need only be proved.
+	unwanted, blind bool
 }
 
 // Read runs q on the tree of a view.
@@ -44,13 +46,30 @@ func Read[T any](tree merkle.Tree, q Query[T]) T {
 
 // Prove runs q on the tree of a view, and also returns the proof of its result.
 func Prove[T any](tree merkle.Tree, q Query[T]) (T, []byte) {
+	return prove(nil, tree, q, false)
+}
+
+// AppendProof appends the proof that Prove would give. It decodes nothing that q reads in Reader.Final.
+func AppendProof[T any](dst []byte, tree merkle.Tree, q Query[T]) []byte {
+	_, dst = prove(dst, tree, q, true)
+	return dst
+}
+
+func prove[T any](dst []byte, tree merkle.Tree, q Query[T], unwanted bool) (T, []byte) {
 	r := provers.Get().(*Reader)
-	*r = Reader{mode: proving, tree: tree, proof: r.proof[:0], part: r.part}
+	*r = Reader{mode: proving, tree: tree, proof: r.proof[:0], part: r.part, unwanted: unwanted}
 	result := q(r)
-	result, proof := must(result, r.err), append([]byte(nil), r.proof...)
+	result, dst = must(result, r.err), append(dst, r.proof...)
 	r.tree = merkle.Tree{}
 	provers.Put(r)
-	return result, proof
+	return result, dst
+}
+
+// Final runs reads on whose results no other read depends. Where only the proof is wanted they find nothing.
+func (r *Reader) Final(reads func()) {
+	r.blind = r.unwanted
+	reads()
+	r.blind = false
 }
 
 // provers keeps the buffers in which proofs grow.
@@ -104,7 +123,9 @@ func (r *Reader) get(key []byte) (value []byte, ok bool) {
 		return value, ok
 	case r.mode == proving:
 		r.part = r.tree.AppendProof(r.part[:0], key)
-		r.proof = appendText(r.proof, r.part)
+		if r.proof = appendText(r.proof, r.part); r.blind {
+			return nil, false
+		}
 	}
 	return r.tree.Get(key)
 }
@@ -132,7 +153,9 @@ func (r *Reader) scan(keys merkle.Range, limit int) (entries []merkle.Entry, nex
 		return entries, next
 	case r.mode == proving:
 		r.part = r.tree.AppendRangeProof(r.part[:0], keys, limit)
-		r.proof = appendText(r.proof, r.part)
+		if r.proof = appendText(r.proof, r.part); r.blind {
+			return nil, nil
+		}
 	}
 	entries = slices.Grow(entries, min(limit, r.tree.Count(keys)))
 	for key, value := range r.tree.Scan(keys) {

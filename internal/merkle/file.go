@@ -24,11 +24,12 @@ func (t Tree) WriteTo(w io.Writer) (written int64, err error) {
 		written, buf = written+int64(n), buf[:0]
 		return err
 	}
-	var queue []*node
+	var queue, scratch []*node
 	if t.root != nil {
 		queue = append(queue, t.root)
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
+		scratch = warmPiece(queue[0], scratch)
 		start, open := len(buf), pieceOpener(queue[0], nil)
 		buf = appendPartial(append(buf, 0, 0, 0, 0), queue[0], func(parent *node, side int) bool {
 			shown := open(parent, side)

@@ -45,8 +45,7 @@ func (b *Batch) editGroups(n *node, groups Groups, lo, hi, workers int, inRun bo
 	mid := lo + sort.Search(hi-lo, func(i int) bool { return bitAt(groups.Prefix(lo+i), int(n.bit)) == 1 })
 	left, right := n.children()[0], n.children()[1]
 	if !inRun {
-		left.prefetch()
-		right.prefetch()
+		n.prefetchChildren()
 	}
 	switch share := (workers*(mid-lo) + (hi-lo)/2) / (hi - lo); {
 	case mid == hi:

@@ -94,6 +94,7 @@ func (t Tree) Piece(request []byte) ([]byte, error) {
 		held[fingerprint(binary.LittleEndian.Uint32(f))] = nil
 	}
 	n := locate(t.root, p)
+	warmPiece(n, nil)
 	room := min(n.size, pieceBytes) * 9 / 8
 	return appendPartial(make([]byte, 0, room), n, pieceOpener(n, held)), nil
 }

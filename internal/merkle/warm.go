@@ -59,17 +59,40 @@ func (h *Hints) step(walks []walk) []walk {
 	for _, w := range walks {
 		n := w.at
 		if n.kind == kindPage {
-			p := n.page()
-			prefetch.Slice(p[:min(len(p), pageBytes)])
+			n.prefetchPage()
 			continue
 		}
 		if n != last { // Neighbours share most of their way.
 			last = n
-			n.children()[0].prefetch()
-			n.children()[1].prefetch()
+			n.prefetchChildren()
 		}
 		w.at = n.toward(h.keys[w.start:w.end])
 		going = append(going, w)
 	}
 	return going
 }
+
+// warmPiece fetches all that the piece of n shows, a level at a time, unless that is an outline.
+// It returns its scratch.
+func warmPiece(n *node, scratch []*node) []*node {
+	if n.size > pieceBytes {
+		return scratch
+	}
+	nodes := append(scratch[:0], n)
+	for i := 0; i < len(nodes); i++ {
+		if n := nodes[i]; n.kind == kindPage {
+			n.prefetchPage()
+		} else {
+			n.prefetchChildren()
+			nodes = append(nodes, n.children()[:]...)
+		}
+	}
+	return nodes
+}
+
+func (n *node) prefetchChildren() {
+	n.children()[0].prefetch()
+	n.children()[1].prefetch()
+}
+
+func (n *node) prefetchPage() { prefetch.Slice(n.page()[:min(n.size, pageBytes)]) }

@@ -84,6 +84,11 @@ func CheckScope(scope *pb.RecordScope) error {
 // Prove returns the proof of a scope that has passed CheckScope. It first sets the size of the
 // scope's page of flows, and drops the enrolments that would not fit in a message.
 func Prove(tree merkle.Tree, sw ident.Switch, scope *pb.RecordScope) []byte {
+	return AppendProof(nil, tree, sw, scope)
+}
+
+// AppendProof is Prove into a buffer.
+func AppendProof(dst []byte, tree merkle.Tree, sw ident.Switch, scope *pb.RecordScope) []byte {
 	if flows := scope.GetFlows(); flows != nil {
 		keys := merkle.Prefix(fact.AppendFlowPrefix(nil, sw))
 		keys.From = slices.Concat(keys.From, flows.From)
@@ -96,8 +101,8 @@ func Prove(tree merkle.Tree, sw ident.Switch, scope *pb.RecordScope) []byte {
 		flows.Limit = uint32(page.flows)
 	}
 	for {
-		_, proof := fact.Prove(tree, query(sw, scope))
-		if len(proof) <= maxProof || len(scope.Enrolments) == 0 {
+		proof := fact.AppendProof(dst, tree, query(sw, scope))
+		if len(proof)-len(dst) <= maxProof || len(scope.Enrolments) == 0 {
 			return proof
 		}
 		scope.Enrolments = scope.Enrolments[:len(scope.Enrolments)/2]
@@ -135,13 +140,15 @@ func (p *pageSize) full() bool { return p.flows >= flowsPerPage || p.bytes >= by
 
 func query(sw ident.Switch, scope *pb.RecordScope) fact.Query[Facts] {
 	return func(r *fact.Reader) (f Facts) {
-		f.Stream = r.Stream(sw)
-		if span := scope.GetPorts(); span != nil {
-			f.Ports, f.NextPort = r.Statements(sw, span.First, span.Last, portsPerPage)
-		}
-		if span := scope.GetFlows(); span != nil {
-			f.Flows = fact.FlowsOf(sw, span.From, int(span.Limit))(r)
-		}
+		r.Final(func() {
+			f.Stream = r.Stream(sw)
+			if span := scope.GetPorts(); span != nil {
+				f.Ports, f.NextPort = r.Statements(sw, span.First, span.Last, portsPerPage)
+			}
+			if span := scope.GetFlows(); span != nil {
+				f.Flows = fact.FlowsOf(sw, span.From, int(span.Limit))(r)
+			}
+		})
 		for _, id := range scope.GetEnrolments() {
 			if s := r.Enrolment(ident.Switch(id)); s != nil {
 				f.Keys = append(f.Keys, Key{ident.Switch(id), s.Generation, s})

@@ -22,11 +22,11 @@ func applyAll(b *testing.B, v *view.View, entries []*evidence.Entry) *view.View 
 	ed := v.Edit()
 	ed.Expect(slices.Values(entries))
 	for _, e := range entries {
-		if err := ed.Apply(e, v.Time()); err != nil {
+		if err := ed.Apply(e, v.Time()+1000); err != nil {
 			b.Fatal(err)
 		}
 	}
-	return ed.Finish(v.Version()+1, v.Time())
+	return ed.Finish(v.Version()+1, v.Time()+1000)
 }
 
 // storm signs reports of one update each: half flows, a third cuts and a sixth repairs.
@@ -119,7 +119,7 @@ func BenchmarkFullNetwork(b *testing.B) {
 		})
 	}
 	for name, edit := range map[string]*pb.PlanEdit{
-		"Drain":  {Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: 1}, Until: full.Time() + 1}}},
+		"Drain":  {Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: 1}, Until: full.Time() + 1e6}}},
 		"Unwire": {Unwire: []*pb.PlanPort{{Switch: 1, Port: "e0"}}},
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -103,6 +103,7 @@ func (s *state) screenProof(e *evidence.Entry) (accuse.Claim, error) {
 func (v *View) Verify(entries []*evidence.Entry) []error {
 	verdicts := make([]error, len(entries))
 	cluster := v.plan.Cluster()
+	v.warmKeys(entries)
 	var batch keys.Batch[keys.Switch]
 	for i, e := range entries {
 		r := e.Report

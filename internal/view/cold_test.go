@@ -1,6 +1,7 @@
 package view_test
 
 import (
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,6 +19,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+var scale = flag.Int("scale", 1, "how many times the reference network BenchmarkCold uses")
+
 // unevenNet is a network of the reference size whose switches differ in flows and in activity.
 type unevenNet struct {
 	*vt.Net
@@ -26,9 +29,12 @@ type unevenNet struct {
 }
 
 func newUnevenNet(b *testing.B) *unevenNet {
-	n := &unevenNet{Net: vt.New(b, vt.Ring(switches, parallel)), rng: rand.New(rand.NewPCG(1, 2))}
+	n := &unevenNet{Net: vt.New(b, vt.Ring(*scale*switches, parallel)), rng: rand.New(rand.NewPCG(1, 2))}
 	n.Unsigned = true
-	load := slices.Concat(n.Boots(), n.Ups())
+	for block := range slices.Chunk(slices.Concat(n.Boots(), n.Ups()), 50) {
+		n.View = applyAll(b, n.View, block)
+	}
+	var load []*evidence.Entry
 	for _, s := range n.S {
 		count := 40 + uint32(n.rng.ExpFloat64()*120)
 		if s.ID == 0 {
@@ -39,9 +45,9 @@ func newUnevenNet(b *testing.B) *unevenNet {
 			flows = append(flows, vt.Set(vt.Flow(i, "e0")))
 		}
 		load, n.flows = append(load, s.Reports(flows)...), append(n.flows, count)
-	}
-	for block := range slices.Chunk(load, 50) {
-		n.View = applyAll(b, n.View, block)
+		if len(load) >= 50 || int(s.ID) == len(n.S)-1 {
+			n.View, load = applyAll(b, n.View, load), nil
+		}
 	}
 	for range 2000 { // A minute of storm ages the heap.
 		n.View = applyAll(b, n.View, n.storm(150))
@@ -52,7 +58,7 @@ func newUnevenNet(b *testing.B) *unevenNet {
 // storm makes reports of one update each, in the mix of the lab's storms. A tenth of the links have half of them.
 func (n *unevenNet) storm(reports int) (entries []*evidence.Entry) {
 	for range reports {
-		id := n.rng.Uint32N(switches * parallel)
+		id := n.rng.Uint32N(uint32(n.Plan.NumLinks()))
 		if n.rng.IntN(9) < 4 {
 			id = id%parallel + id/(10*parallel)*(10*parallel)
 		}
@@ -149,6 +155,26 @@ func BenchmarkCold(b *testing.B) {
 		}
 		c.report(b, each)
 	})
+	b.Run("Replay", func(b *testing.B) {
+		const blocks, size = 2000, 25
+		before := n.View
+		var run []*pb.Block
+		for range blocks {
+			block := n.storm(size)
+			after := applyAll(b, n.View, block)
+			var raw [][]byte
+			for _, e := range block {
+				raw = append(raw, e.Raw)
+			}
+			run, n.View = append(run, n.Propose(1, after.Root(), raw...)), after
+		}
+		for b.Loop() {
+			if _, err := view.Replay(before, run); err != nil {
+				b.Fatal(err)
+			}
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N*blocks*size), "ns/op")
+	})
 	b.Run("Snapshot", func(b *testing.B) {
 		for b.Loop() {
 			if _, err := n.View.Tree().WriteTo(io.Discard); err != nil {
@@ -160,6 +186,6 @@ func BenchmarkCold(b *testing.B) {
 
 func proveSome(v *view.View, rng *rand.Rand, count int) {
 	for range count {
-		v.ProveStream(ident.Switch(rng.IntN(switches)))
+		v.ProveStream(ident.Switch(rng.IntN(*scale * switches)))
 	}
 }

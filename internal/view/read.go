@@ -35,8 +35,7 @@ func streamIn(t merkle.Tree, sw ident.Switch) fact.Stream {
 
 // ProveStream returns the proof in a receipt, for fact.VerifyStream.
 func (v *View) ProveStream(sw ident.Switch) []byte {
-	_, proof := fact.Prove(v.tree, fact.StreamOf(sw))
-	return proof
+	return fact.AppendProof(nil, v.tree, fact.StreamOf(sw))
 }
 
 // Port returns a switch's newest statement about a port. Its counter is zero if there has been none.

@@ -48,6 +48,30 @@ func (ed *Editor) Expect(entries iter.Seq[*evidence.Entry]) {
 	}
 }
 
+// warmKeys fetches the reports' signatures and their signers' keys.
+func (v *View) warmKeys(entries []*evidence.Entry) {
+	for _, e := range entries {
+		e.Prefetch()
+	}
+	for _, e := range entries {
+		if r := e.Report; r != nil {
+			prefetch.Slice(e.Signature)
+			prefetch.Slice(r.Links[:min(len(r.Links), 1)])
+			prefetch.Value(v.plan.Switch(r.Switch))
+		}
+	}
+	for _, e := range entries {
+		if r := e.Report; r != nil {
+			prefetch.Value(v.plan.SwitchKey(r.Switch, r.Generation))
+			if len(r.Links) > 0 {
+				l := &r.Links[0]
+				prefetch.Slice(l.Countersignature)
+				prefetch.Value(v.plan.SwitchKey(ident.Switch(l.Peer.Switch), l.Peer.Generation))
+			}
+		}
+	}
+}
+
 // WarmStreams makes proofs of these switches' streams faster, if they come soon and on this goroutine.
 // It heeds the first few hundred.
 func (v *View) WarmStreams(switches iter.Seq[ident.Switch]) {
