@@ -12,9 +12,9 @@ import (
 const (
 	// Gather is how long entries that hold up no vote may wait for others to share a batch with.
 	Gather = 2 * time.Millisecond
-	// A job is worth a core of its own at about 32 signatures, and gains little past 256.
-	minJob = 32 * evidence.SignatureWork
-	maxJob = 256 * evidence.SignatureWork
+	// A job is worth a core of its own at about 48 signatures, and gains little past 512.
+	minJob = 48 * evidence.SignatureWork
+	maxJob = 512 * evidence.SignatureWork
 )
 
 type stage uint8
@@ -28,6 +28,7 @@ const (
 
 // verifier queues the entries whose signatures have not been checked.
 //
+// Entries wait while every worker is busy, so batches grow, and signatures get cheaper, as cores get scarce.
 // Senders in good standing share batches, which is what makes them large enough to pay. A peer that
 // forges spoils one batch and is then shunned by the caller; a switch that does is kept apart for good.
 type verifier struct {
@@ -39,9 +40,9 @@ type verifier struct {
 	suspects map[ident.Switch]bool
 	apart    []*Item
 	// running counts the jobs that are not urgent, and started is when the last began.
-	running      int
-	runningApart bool
-	started      time.Duration
+	running, runningUrgent int
+	runningApart           bool
+	started                time.Duration
 }
 
 type lane struct {
@@ -106,34 +107,31 @@ func (p *Pool) Jobs(now time.Duration) (jobs []*Job, wait time.Duration) {
 		}
 		return len(j.items) > 0
 	}
-	for share := v.share(v.urgent); len(v.urgent) > 0; {
+	for len(v.urgent) > 0 && v.runningUrgent < v.workers {
 		j := &Job{Urgent: true}
-		v.urgent = j.take(v.urgent, share)
-		start(j)
+		if v.urgent = j.take(v.urgent, share(len(v.urgent), v.workers-v.runningUrgent)); start(j) {
+			v.runningUrgent++
+		}
 	}
 	if len(v.apart) > 0 && !v.runningApart {
 		j := &Job{apart: true}
 		v.apart = j.take(v.apart, minJob)
 		v.runningApart = start(j)
 	}
-	if due := v.started + p.Stretch(Gather); v.queued() > 0 && now < due && v.queued() < int(maxJob/evidence.ReportWork) {
+	if due := v.started + p.Stretch(Gather); v.queued() > 0 && now < due && v.queued() < int(maxJob/2/evidence.ReportWork) {
 		return jobs, due - now
 	}
 	for v.queued() > 0 && v.running < v.workers {
-		if start(v.gather()) {
+		if start(v.gather(share(v.queued(), v.workers-v.running))) {
 			v.running, v.started = v.running+1, now
 		}
 	}
 	return jobs, 0
 }
 
-// share returns the work for each job that spreads a queue over the workers.
-func (v *verifier) share(queue []*Item) evidence.Work {
-	var total evidence.Work
-	for _, it := range queue {
-		total += it.work
-	}
-	return min(max(total/evidence.Work(v.workers)+1, minJob), maxJob)
+// share returns the work for a job that spreads that many entries over the idle workers.
+func share(entries, idle int) evidence.Work {
+	return min(max(evidence.Work(entries/idle+1)*evidence.ReportWork, minJob), maxJob)
 }
 
 func (v *verifier) queued() int {
@@ -145,9 +143,9 @@ func (v *verifier) queued() int {
 }
 
 // gather makes a job from all the lanes, in equal parts while they last.
-func (v *verifier) gather() *Job {
+func (v *verifier) gather(limit evidence.Work) *Job {
 	j := &Job{}
-	for j.work < maxJob && v.queued() > 0 {
+	for j.work < limit && v.queued() > 0 {
 		l := v.lanes[0]
 		l.items = j.take(l.items, j.work+minJob)
 		copy(v.lanes, v.lanes[1:])
@@ -162,7 +160,9 @@ func (p *Pool) Done(now time.Duration, j *Job) {
 	switch {
 	case j.apart:
 		v.runningApart = false
-	case !j.Urgent:
+	case j.Urgent:
+		v.runningUrgent--
+	default:
 		v.running--
 	}
 	plan := j.view.Plan().Hash()
