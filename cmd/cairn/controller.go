@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/config"
 	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/internal/program"
 )
@@ -23,6 +24,7 @@ func controllerCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		cores.KeepSpareThreads()
 		go memory.Tune(cmd.Context())
 		return controller.Run(cmd.Context(), conf, controller.Standard(), newLog().With("controller", conf.Name))
 	}

@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +24,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/api"
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/config"
+	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/dispatch"
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/evidence"
@@ -158,8 +158,7 @@ func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cer
 	c.tally = newTally(func(who string) bool { return c.ring.Lineage().Roster().Named(who) != nil }, c.metrics.offences, log)
 	c.gateway = parts.Gateway(gateway.Config{Key: conf.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record})
 
-	// The pool needs two workers, as it keeps one for urgent jobs.
-	settings := replica.Config{Signer: signer, Workers: min(max(runtime.GOMAXPROCS(0), 2), maxWorkers)}
+	settings := replica.Config{Signer: signer, Workers: min(cores.Count(), maxWorkers)}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post)

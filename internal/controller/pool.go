@@ -8,7 +8,7 @@ import (
 )
 
 // pool runs the replica's jobs, urgent ones first. Other jobs never take the last worker, so an
-// urgent one need not wait for them, and a core stays free for the loop and the sockets.
+// urgent one need not wait for them.
 type pool struct {
 	done    func(replica.Event)
 	workers sync.WaitGroup
@@ -21,10 +21,11 @@ type pool struct {
 	closed bool
 }
 
+// newPool returns a pool that runs that many jobs at once, and an urgent one besides.
 func newPool(workers int, done func(replica.Event)) *pool {
-	p := &pool{done: done, room: workers - 1}
+	p := &pool{done: done, room: workers}
 	p.work.L = &p.mu
-	for range workers {
+	for range workers + 1 {
 		p.workers.Go(p.run)
 	}
 	return p

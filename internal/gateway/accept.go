@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/transport"
 )
 
@@ -58,7 +58,7 @@ func (g *Gateway) serve(ctx context.Context, l net.Listener, maxOpen int64) {
 		}
 		return nil
 	})
-	perSecond := min(handshakesPerCore*runtime.GOMAXPROCS(0), max(handshakeRate, g.config.Ring.Plan().NumSwitches()/10))
+	perSecond := min(handshakesPerCore*cores.Count(), max(handshakeRate, g.config.Ring.Plan().NumSwitches()/10))
 	pace, warn := rate.NewLimiter(rate.Limit(perSecond), perSecond/100), rate.Sometimes{Interval: time.Minute}
 	lobby := lobby{seats: int(max(min(maxStrangers, maxOpen/2), 1))}
 	var open atomic.Int64

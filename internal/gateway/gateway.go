@@ -9,13 +9,13 @@ package gateway
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
@@ -87,7 +87,7 @@ type client struct {
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	return &Gateway{
-		config: config, crew: crew{size: min(max(runtime.GOMAXPROCS(0)/2, 1), maxWriters)},
+		config: config, crew: crew{size: min(max(cores.Count()/2, 1), maxWriters)},
 		gate: gate{tickets: map[ident.Switch][]ticket{}}, switches: map[ident.Switch]*client{},
 		parked: map[*session]struct{}{}, refused: map[*session]struct{}{}, telling: rate.NewLimiter(newsRate, newsBurst),
 	}

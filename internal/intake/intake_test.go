@@ -15,6 +15,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+const gather = 2 * time.Millisecond
+
 const (
 	ms       = time.Millisecond
 	patience = 25 * ms
@@ -60,8 +62,8 @@ func (f *fixture) receive(from ident.Member, overdue bool, e *evidence.Entry) er
 
 func (f *fixture) verify() {
 	for {
-		f.now += Gather
-		jobs, _ := f.Jobs(f.now)
+		f.now += gather
+		jobs, _ := f.Jobs(f.now, gather)
 		if len(jobs) == 0 {
 			return
 		}

@@ -105,9 +105,5 @@ func (l *load) level() float64 {
 	return float64(l.total) / float64(l.over(l.deadline*3/2))
 }
 
-// Stretch lengthens an interval over which entries are gathered, up to threefold as the load rises.
-// Fewer and larger batches and blocks cost less, just when cores are scarce and a few milliseconds
-// matter least.
-func (p *Pool) Stretch(interval time.Duration) time.Duration {
-	return time.Duration(float64(interval) * min(max(p.load.level(), 1), 3))
-}
+// Load returns how much the leader has lately proposed. From 1 up the voters count it as busy.
+func (p *Pool) Load() float64 { return p.load.level() }

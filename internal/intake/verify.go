@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// Gather is how long entries that hold up no vote may wait for others to share a batch with.
-	Gather = 2 * time.Millisecond
 	// A job is worth a core of its own at about 48 signatures, and gains little past 512.
 	minJob = 48 * evidence.SignatureWork
 	maxJob = 512 * evidence.SignatureWork
@@ -98,8 +96,9 @@ func (j *Job) take(queue []*Item, limit evidence.Work) []*Item {
 }
 
 // Jobs returns the verifications to start now, each of which must be given to Done, and how long
-// until there may be more. That is 0 if there will be none before the next entry or result.
-func (p *Pool) Jobs(now time.Duration) (jobs []*Job, wait time.Duration) {
+// until there may be more. That is 0 if there will be none before the next entry or result. Entries
+// that hold up no vote wait up to gather for others to share a batch with.
+func (p *Pool) Jobs(now, gather time.Duration) (jobs []*Job, wait time.Duration) {
 	v := &p.verifier
 	start := func(j *Job) bool {
 		if j.view = p.view; len(j.items) > 0 {
@@ -118,7 +117,7 @@ func (p *Pool) Jobs(now time.Duration) (jobs []*Job, wait time.Duration) {
 		v.apart = j.take(v.apart, minJob)
 		v.runningApart = start(j)
 	}
-	if due := v.started + p.Stretch(Gather); v.queued() > 0 && now < due && v.queued() < int(maxJob/2/evidence.ReportWork) {
+	if due := v.started + gather; v.queued() > 0 && now < due && v.queued() < int(maxJob/2/evidence.ReportWork) {
 		return jobs, due - now
 	}
 	for v.queued() > 0 && v.running < v.workers {
@@ -128,6 +127,9 @@ func (p *Pool) Jobs(now time.Duration) (jobs []*Job, wait time.Duration) {
 	}
 	return jobs, 0
 }
+
+// Verifying reports whether a job is running whose entries are for the leader's next block.
+func (p *Pool) Verifying() bool { return p.verifier.running > 0 }
 
 // share returns the work for a job that spreads that many entries over the idle workers.
 func share(entries, idle int) evidence.Work {

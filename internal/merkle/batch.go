@@ -3,8 +3,9 @@ package merkle
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"sync"
+
+	"github.com/cairn-sdn/cairn/internal/cores"
 )
 
 // editsPerWorker is the fewest edits whose hashing repays waking another core.
@@ -64,7 +65,7 @@ func (b *Batch) DeletePrefix(prefix []byte) {
 func (b *Batch) Commit() Tree {
 	workers := b.edits / editsPerWorker
 	if workers > 1 {
-		workers = min(workers, 2*runtime.GOMAXPROCS(0))
+		workers = min(workers, 2*cores.Count())
 	}
 	b.root = sealAll(b.root, workers)
 	b.edits = 0

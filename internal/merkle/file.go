@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/cairn-sdn/cairn/internal/cores"
 )
 
 // streamFormat starts a stored tree. Pieces follow, each after its length as
@@ -81,7 +82,7 @@ func readPieces(r io.Reader) (map[Hash]*node, error) {
 		pieces = map[Hash]*node{}
 		group  errgroup.Group
 	)
-	buffers := make(chan []byte, runtime.GOMAXPROCS(0)+1)
+	buffers := make(chan []byte, cores.Count()+1)
 	for range cap(buffers) {
 		buffers <- nil
 	}

@@ -49,7 +49,12 @@ func (r *Replica) onBatch(from ident.Member, p *peer, b *pb.Batch) error {
 
 // verify starts the signature checks that are due.
 func (r *Replica) verify() {
-	jobs, wait := r.pool.Jobs(r.awake)
+	// A leader verifies once for each block. A home forwards twice, as it cannot tell when that is.
+	gather := r.interval()
+	if r.core.Leader() != r.self.ID {
+		gather /= 2
+	}
+	jobs, wait := r.pool.Jobs(r.awake, gather)
 	for _, j := range jobs {
 		priority := Normal
 		if j.Urgent {

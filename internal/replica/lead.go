@@ -8,9 +8,13 @@ import (
 	"github.com/cairn-sdn/cairn/internal/intake"
 )
 
-// intervalPerMember spaces blocks under load. Each block costs every controller two votes from
-// each member, so larger clusters cut them less often: 7 do every 5 ms.
-const intervalPerMember = 700 * time.Microsecond
+const (
+	// intervalPerMember spaces blocks under load. Each block costs every controller two votes from
+	// each member, so larger clusters cut them less often: 7 do every 5 ms.
+	intervalPerMember = 700 * time.Microsecond
+	// blocksPerRound is the most blocks that are not full to have in flight.
+	blocksPerRound = 6
+)
 
 // office is a leader's state in its term.
 type office struct {
@@ -22,6 +26,15 @@ type office struct {
 	window window
 }
 
+// interval returns the time between blocks that are not full. It grows up to threefold as the load rises
+// or blocks are slow to be certified. Fewer and larger batches and blocks cost less, just when cores
+// are scarce and a few milliseconds matter least.
+func (r *Replica) interval() time.Duration {
+	least := time.Duration(r.roster().N()) * intervalPerMember
+	wanted := max(time.Duration(float64(least)*r.pool.Load()), r.office.window.round/blocksPerRound)
+	return min(max(wanted, least), 3*least)
+}
+
 // lead begins on a block if this controller leads and one is due.
 func (r *Replica) lead() {
 	o := &r.office
@@ -29,9 +42,12 @@ func (r *Replica) lead() {
 	if parent == nil || o.building != nil {
 		return
 	}
-	interval, idle := time.Duration(r.roster().N())*intervalPerMember, r.timing.Heartbeat()
-	if !o.full {
-		interval = max(r.pool.Stretch(interval), o.window.spacing(interval))
+	// The interval is kept by verify, so a block is cut as soon as its entries have their verdicts.
+	interval, idle := r.interval(), r.timing.Heartbeat()
+	if o.full {
+		interval = 0
+	} else if !r.pool.Verifying() {
+		interval /= 2
 	}
 	content := &intake.Content{}
 	// A term's first block is empty, so that nothing delays its certificate.
@@ -40,7 +56,7 @@ func (r *Replica) lead() {
 			r.wakeAt(o.began.Add(interval))
 			return
 		}
-		if room := o.window.room(inFlight(parent)); room > 0 {
+		if room := o.window.room(inFlight(parent), r.pool.Load() >= 1); room > 0 {
 			content = r.pool.Pick(r.awake, room)
 			o.full = content.Work >= room
 		}
@@ -48,7 +64,9 @@ func (r *Replica) lead() {
 	if len(content.Items) > 0 || first || r.now.Sub(o.began) >= idle {
 		o.began, o.building = r.now, content
 		r.build(parent, content)
-		r.wakeAt(r.now.Add(interval))
+		if r.pool.Waiting() {
+			r.wakeAt(r.now.Add(interval))
+		}
 	}
 	r.wakeAt(o.began.Add(idle))
 }

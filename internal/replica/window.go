@@ -7,12 +7,16 @@ import (
 )
 
 const (
-	// minWindow carries twice the promised 5,000 reports a second through a round of 125 ms.
-	minWindow = evidence.MaxBlockWork
-	maxWindow = 6 * evidence.MaxBlockWork
-	// A window is cut into this many blocks at least, so that the leader applies one while the voters
-	// check another.
-	blocksPerWindow = 6
+	// minWindow carries twice the promised 5,000 reports a second through a round of 125 ms. With
+	// firstWindow a busy leader proposes a whole burst in one round.
+	minWindow   = evidence.MaxBlockWork
+	firstWindow = 2 * evidence.MaxBlockWork
+	maxWindow   = 7 * evidence.MaxBlockWork
+	// busySlack is how many times the window, and the deadline, a busy leader takes. The voters allow more.
+	busySlack = 2
+	// blockWork is a full block's: about 600 reports. A backlog is cut small, so that the leader applies
+	// one block while the voters check a second and the homes send the receipts of a third.
+	blockWork = evidence.MaxBlockWork / 2
 )
 
 // window bounds the work that a leader has in flight.
@@ -24,6 +28,7 @@ const (
 // as a smaller window does not shorten that delay.
 type window struct {
 	size evidence.Work
+	busy bool
 	// cut is when the window was last made smaller, and filled is set once it has held work back.
 	cut    time.Time
 	filled bool
@@ -31,21 +36,19 @@ type window struct {
 	round time.Duration
 }
 
-func newWindow() window { return window{size: 2 * minWindow} }
+func newWindow() window { return window{size: firstWindow} }
 
 // room returns the work that the next block may hold, or 0 or less if it must wait.
-func (w *window) room(inFlight evidence.Work) evidence.Work {
-	block := w.size / blocksPerWindow
-	if left := w.size - inFlight; left < block {
+func (w *window) room(inFlight evidence.Work, busy bool) evidence.Work {
+	size := w.size
+	if w.busy = busy; busy {
+		size *= busySlack
+	}
+	block := min(size/6, blockWork)
+	if left := size - inFlight; left < block {
 		w.filled, block = true, left
 	}
 	return block
-}
-
-// spacing lengthens the interval between blocks, up to threefold, when they are slow to be certified.
-// The voters are then short of cores, and votes are the one cost that the leader can cut.
-func (w *window) spacing(interval time.Duration) time.Duration {
-	return min(max(w.round/blocksPerWindow, interval), 3*interval)
 }
 
 // certified takes note of how long a block took, if it is the leader's own.
@@ -55,11 +58,13 @@ func (w *window) certified(now time.Time, block applied, deadline time.Duration)
 	}
 	took := now.Sub(block.proposed)
 	w.round += (took - w.round) / 8
+	if w.busy {
+		deadline *= busySlack
+	}
 	switch {
-	case !w.filled:
-	case took <= deadline*2/3:
+	case took <= deadline*2/3 && (w.filled || w.size < firstWindow):
 		w.size, w.filled = min(w.size+block.content.Work/2, maxWindow), false
-	case took > deadline && block.proposed.After(w.cut):
+	case took > deadline && w.filled && block.proposed.After(w.cut):
 		w.size, w.cut, w.filled = max(w.size*3/4, minWindow), now, false
 	}
 }

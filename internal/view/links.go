@@ -2,10 +2,10 @@ package view
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/costs"
 	"github.com/cairn-sdn/cairn/internal/fact"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -123,7 +123,7 @@ func (ed *Editor) retime(time int64) {
 // deriveLinks works out the costs and the quarantine from the tree alone.
 func (v *View) deriveLinks() (costs.Table, merkle.Tree) {
 	switches := v.plan.NumSwitches()
-	workers := min(runtime.GOMAXPROCS(0), 1+switches/switchesPerWorker)
+	workers := min(cores.Count(), 1+switches/switchesPerWorker)
 	usable := make([]uint32, v.plan.NumLinks())
 	quarantined := make([][]fact.Link, workers)
 	var wg sync.WaitGroup

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/lab/child"
 	"github.com/cairn-sdn/cairn/lab/peers/load"
@@ -66,6 +67,7 @@ func runChild(role, text string) error {
 	if role == proxyRole {
 		return proxy.Run(ctx, s)
 	}
+	cores.KeepSpareThreads()
 	if s.Profile != "" {
 		defer child.AwaitProfile(s.Profile)()
 	}
