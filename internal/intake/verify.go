@@ -108,7 +108,7 @@ func (p *Pool) Jobs(now, gather time.Duration) (jobs []*Job, wait time.Duration)
 	}
 	for len(v.urgent) > 0 && v.runningUrgent < v.workers {
 		j := &Job{Urgent: true}
-		if v.urgent = j.take(v.urgent, share(len(v.urgent), v.workers-v.runningUrgent)); start(j) {
+		if v.urgent = j.take(v.urgent, jobWork(len(v.urgent), v.workers-v.runningUrgent)); start(j) {
 			v.runningUrgent++
 		}
 	}
@@ -121,7 +121,7 @@ func (p *Pool) Jobs(now, gather time.Duration) (jobs []*Job, wait time.Duration)
 		return jobs, due - now
 	}
 	for v.queued() > 0 && v.running < v.workers {
-		if start(v.gather(share(v.queued(), v.workers-v.running))) {
+		if start(v.gather(jobWork(v.queued(), v.workers-v.running))) {
 			v.running, v.started = v.running+1, now
 		}
 	}
@@ -131,8 +131,8 @@ func (p *Pool) Jobs(now, gather time.Duration) (jobs []*Job, wait time.Duration)
 // Verifying reports whether a job is running whose entries are for the leader's next block.
 func (p *Pool) Verifying() bool { return p.verifier.running > 0 }
 
-// share returns the work for a job that spreads that many entries over the idle workers.
-func share(entries, idle int) evidence.Work {
+// jobWork returns the work for a job that spreads that many entries over the idle workers.
+func jobWork(entries, idle int) evidence.Work {
 	return min(max(evidence.Work(entries/idle+1)*evidence.ReportWork, minJob), maxJob)
 }
 

@@ -18,7 +18,7 @@ type system struct {
 }
 
 var systems = map[string]system{
-	"cairn":           {cairn.Run, load.Style{Checker: cairn.Checker, Hedge: reporter.HedgeAfter, RaceEvery: reporter.RaceEvery}},
+	"cairn":           {cairn.Run, load.Style{Checker: cairn.Checker, Patience: func() load.Patience { return new(reporter.Patience) }}},
 	"cometbft":        {comet.Run, load.Style{Checker: comet.Checker}},
 	"cometbft-shared": {comet.Run, load.Style{Checker: comet.Checker, Shared: true}},
 	"etcd":            {etcd.Run, load.Style{Checker: etcd.Checker}},
@@ -27,8 +27,8 @@ var systems = map[string]system{
 // styleFor gives a peer what suits the trial: every home at once for latency, and one home for the
 // highest rate. Cairn's switches always do as its agent does.
 func (s system) styleFor(climbs bool) load.Style {
-	if climbs && s.style.Hedge == 0 {
-		s.style.Hedge = promise
+	if climbs && s.style.Patience == nil {
+		s.style.Patience = func() load.Patience { return load.Fixed(promise) }
 	}
 	return s.style
 }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"time"
@@ -92,6 +93,9 @@ func (f *Fleet) settle(sw ident.Switch, a Answer, home *front.Pipe, now time.Tim
 		state.waiting, state.favourite = state.waiting-1, home
 		if fate.tries > 1 {
 			state.overdue--
+		}
+		if state.patience != nil {
+			state.patience.Answered(now, fate.wait, now.Sub(cmp.Or(fate.shared, now)))
 		}
 	}
 	return nil

@@ -33,14 +33,27 @@ const patience = time.Minute
 type Style struct {
 	// Checker makes the check of one cluster's answers.
 	Checker func(*cert.Lineage) Checker
-	// Hedge, unless 0, is how long a report is left with its switch's favourite home, the
-	// one that last answered first. Then it goes to the others, as do the reports behind it.
-	Hedge time.Duration
-	// RaceEvery, unless 0, says how often a switch's report goes to every home at once all the same.
-	RaceEvery uint64
+	// Patience, if set, makes a switch's rule for how long a report is left with the home in its own
+	// site. Then it goes to the others, as do the reports behind it. Without one it goes to all at once.
+	Patience func() Patience
 	// Shared has all of a site's switches share one connection to each node.
 	Shared bool
 }
+
+// Patience is as reporter.Patience.
+type Patience interface {
+	Wait(signed time.Time) time.Duration
+	Answered(now time.Time, took, shared time.Duration)
+}
+
+// Fixed is a Patience that never changes.
+type Fixed time.Duration
+
+// Wait implements Patience.
+func (f Fixed) Wait(time.Time) time.Duration { return time.Duration(f) }
+
+// Answered implements Patience.
+func (Fixed) Answered(time.Time, time.Duration, time.Duration) {}
 
 // Fleet is one site's switches.
 type Fleet struct {
@@ -73,6 +86,7 @@ type session struct {
 type state struct {
 	waiting, overdue int
 	favourite        *front.Pipe
+	patience         Patience
 }
 
 // NewFleet reads the switches' keys, and takes a third of the switches.
@@ -110,6 +124,9 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 		id := sync.OnceValue(func() *transport.Identity { return transport.NewIdentity(f.tape.keys[sw]) })
 		homes := reporter.Homes(f.lineage.Roster(), f.tape.keys[sw].Public(), nil)
 		s.homes[sw] = make([]*front.Pipe, len(homes))
+		if style.Patience != nil {
+			s.states[sw].patience = style.Patience()
+		}
 		for i, home := range homes {
 			if !style.Shared || shared[home.ID] == nil {
 				shared[home.ID] = sync.OnceValues(func() (*front.Pipe, error) { return f.dial(id(), home) })
@@ -118,6 +135,10 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 			dials.Go(func() (err error) {
 				if s.homes[sw][i], err = open(); err != nil {
 					s.stop(err)
+				} else if home.Site == f.site {
+					s.mu.Lock()
+					defer s.mu.Unlock()
+					s.states[sw].favourite = s.homes[sw][i]
 				}
 				return err
 			})

@@ -41,8 +41,9 @@ type fate struct {
 	wait       time.Duration
 	tries      int
 	answered   bool
-	// alone is the home that has it, if only one does.
-	alone *front.Pipe
+	// alone is the home that has it, if only one does, and shared is when all were first sent it.
+	shared time.Time
+	alone  *front.Pipe
 }
 
 // Play sends a storm that has been prepared, and waits for every answer.
@@ -99,9 +100,8 @@ func (f *Fleet) send(i int, now time.Time) {
 	if fate.tries++; fate.tries == 2 {
 		state.overdue++
 	}
-	races := f.style.RaceEvery > 0 && r.seq%f.style.RaceEvery == 0
-	if f.style.Hedge > 0 && !races && state.overdue == 0 && state.favourite != nil {
-		fate.retry, fate.alone = now.Add(f.style.Hedge), state.favourite
+	if state.patience != nil && state.overdue == 0 && state.favourite != nil {
+		fate.retry, fate.alone = now.Add(state.patience.Wait(now)), state.favourite
 		state.favourite.Send(m)
 		return
 	}
@@ -109,6 +109,9 @@ func (f *Fleet) send(i int, now time.Time) {
 		if home != fate.alone {
 			home.Send(m)
 		}
+	}
+	if fate.shared.IsZero() {
+		fate.shared = now
 	}
 	fate.retry, fate.alone = now.Add(retryAfter), nil
 }
