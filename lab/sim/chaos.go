@@ -61,6 +61,9 @@ func (c *chaos) play() {
 	// Each schedule draws on only some kinds of fault, so that each kind is sometimes common.
 	repertoire := slices.DeleteFunc(slices.Clone(strikes), func(strike) bool { return !c.oneIn(3) })
 	repertoire = append(repertoire, pick(c.World, strikes))
+	if slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.twin }) {
+		repertoire = append(repertoire, twinSplit) // Twins that are never apart do little harm.
+	}
 	pace := 20*time.Millisecond + c.Within(300*time.Millisecond)
 	for c.Run(c.Within(pace)) == nil && c.now < chaosTime {
 		s, victim := pick(c.World, repertoire), pick(c.World, c.Nodes)

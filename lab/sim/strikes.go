@@ -19,6 +19,8 @@ func always(play func(*chaos, *Node)) func(*chaos, *Node) bool {
 	return func(c *chaos, n *Node) bool { play(c, n); return true }
 }
 
+var twinSplit = strike{"split twins", (*chaos).splitTwins}
+
 var strikes = []strike{
 	{"kill", always(func(c *chaos, n *Node) { n.Kill(); c.later(n.Start) })},
 	{"power cut", always(func(c *chaos, n *Node) { n.CutPower(); c.soon(n.Start) })},
@@ -34,7 +36,7 @@ var strikes = []strike{
 	{"bit rot", forgetting(func(_ *chaos, n *Node) { n.Rot() })},
 	{"rollback", (*chaos).rollBack},
 	{"partition", always(func(c *chaos, _ *Node) { c.Network.Isolate(c.some(0.35)...); c.later(c.Network.Heal) })},
-	{"split twins", (*chaos).splitTwins},
+	twinSplit,
 	{"one-way cut", always(func(c *chaos, n *Node) { c.Network.Cut(n, pick(c.World, c.Nodes)); c.later(c.Network.Heal) })},
 	{"bad network", always((*chaos).degrade)},
 	{"sieve", always((*chaos).sieve)},
