@@ -12,7 +12,7 @@ const (
 	minWindow   = evidence.MaxBlockWork
 	firstWindow = 2 * evidence.MaxBlockWork
 	maxWindow   = 7 * evidence.MaxBlockWork
-	// busySlack is how many times the window, and the deadline, a busy leader takes. The voters allow more.
+	// busySlack is how many times the window a leader has in flight while the voters count it as busy.
 	busySlack = 2
 	// blockWork is a full block's: about 600 reports. A backlog is cut small, so that the leader applies
 	// one block while the voters check a second and the homes send the receipts of a third.
@@ -59,7 +59,7 @@ func (w *window) certified(now time.Time, block applied, deadline time.Duration)
 	took := now.Sub(block.proposed)
 	w.round += (took - w.round) / 8
 	if w.busy {
-		deadline *= busySlack
+		deadline += deadline / 2 // The voters allow three, as an overdue entry may wait two rounds.
 	}
 	switch {
 	case took <= deadline*2/3 && (w.filled || w.size < firstWindow):
