@@ -56,3 +56,47 @@ its term, and its clock hardly runs while it is starved, so commits stopped for 
   even a liar, and dials the others slowly. Dialling soon after a second with no receipt (`50c9050`) shortened nothing: the
   longest wait went from 12 to 21 s, and the switches' machines fell 2 s behind. Other changes lay between the two runs. It
   was taken out, and the same tail later showed in a run with no liar. Its cause is not known.
+
+## A second reading: the operators' tools, the mirror and the bridge
+
+The first pass had followed the path of a report. This one read what runs seldom: recovery, backups, founding, the archive,
+the Open vSwitch driver and the package. Each fault but the last was reproduced before its fix.
+
+| Where | The fault | Fix |
+|---|---|---|
+| The bridge's fences | OpenFlow cuts names to 15 bytes. The second of two ports that then share a name was left out of the port table, and so got no fence: its host could send a label and skip the firewall. | Such ports are remembered by number, and fenced. |
+| The same | A bundle of repairs was tried once. If a full table refused it, the fences stayed away after there was room again. | Each kind of repair has its own bundle, and is tried again each second. Rules also wait for the first fences, a gap seen only by reading. |
+| The archive | After a recovery with a loss, a mirror whose trust file knew of it would never start again: its newest version was no longer vouched for. The existing test passed only because it restarted with the old trust file. | It starts from the founding plan, and keeps the archive. |
+| A link's history | Given-up events were filtered out after the search, so their versions were not named as missing. | The search clips each log at the last version that was kept. |
+| `backup` | It saved version 0 of an emptied folder and exited with 0. A nightly job would have rotated the good backups away. | It fails whenever the memory is lost. |
+| Network files | A switch in the region `WEST` escaped the policies for `west`, and `Policies.csv` was passed over. Both routed round the firewall without a word. | The drafting tools refuse both. The cluster's own rules are unchanged, so old plans still open. |
+| `rename` | The library that replaces the trust file syncs the file and not its folder. This one is from reading only. | Sync the folder. |
+
+358 resaved forms of the sample files (other delimiters, encodings, title rows, stray characters) gave no crash, and no
+silent misreading but the region above.
+
+**At full size.** With 12,000 switches and 2M flows, one run each. Four backups during a storm took 1.0 to 1.1 s. All seven
+controllers were then killed and three folders deleted. Sealing took 0.8 s a survivor, the draft 1.1 s and each `apply` 0.6 to
+1.0 s; the order kept version 1323, the newest that any of the seven held. All seven voted 1.5 s after their start, with no
+switches running. A restore from a backup of the epoch before took 0.9 s, and that controller voted 1.2 s later. In another
+storm a mirror's export of a version 8 s old equalled the controllers' export of it, byte for byte.
+
+**The package** was installed in a throw-away overlay, and the manual followed with its real users through an install, a backup
+and an eviction. Each unit's command ran with no capabilities and one writable folder, and made no system call that its filter
+forbids. `systemd-analyze verify` is silent, and `security` gives 1.5, 1.5 and 1.9. They have still not run under systemd itself.
+
+## Five more changed tests
+
+| Test | Verdict |
+|---|---|
+| The mesh's bans | Stricter: exact lengths, where the old test had a range. Nothing tests that a stale controller calls `Relent`. |
+| The bad-route test's homes | Stricter: the liars are now two of one switch's three homes. |
+| The mirror's `/readyz` poll | It would miss a check that flaps. The old form was a timed test, and the stale side is still checked at once. Kept. |
+| The busy leader | Weaker: an idle leader had to be asked for 100 reports, and then for only 16. It is 100 again. |
+| The simulator's named losses | Weaker than it looked: any refusal to recover was excused, so tools that always refused would have passed. Now only a cluster whose members have changed may refuse. Of 2,500 seeds, 155 recovered, one was refused and none failed. |
+
+On two cores two tests raced: one asked for a newcomer's status before any read had brought the roster, and one reused a
+connection that its own restart had closed.
+
+A dead-code finder reports nothing that neither a program nor a test reaches. Without generated code and import lists, 105
+repeated runs of six lines remain, all alike in shape only: lists of fields, constants and flags.
