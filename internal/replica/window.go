@@ -7,13 +7,12 @@ import (
 )
 
 const (
-	// minWindow carries twice the promised 5,000 reports a second through a round of 125 ms. With
-	// firstWindow a busy leader proposes a whole burst in one round.
+	// minWindow carries twice the promised 5,000 reports a second through a round of 125 ms, and
+	// burstWindow a whole burst in one round.
 	minWindow   = evidence.MaxBlockWork
 	firstWindow = 2 * evidence.MaxBlockWork
-	maxWindow   = 7 * evidence.MaxBlockWork
-	// busySlack is how many times the window a leader has in flight while the voters count it as busy.
-	busySlack = 2
+	burstWindow = 4 * evidence.MaxBlockWork
+	maxWindow   = 14 * evidence.MaxBlockWork
 	// blockWork is a full block's: about 600 reports. A backlog is cut small, so that the leader applies
 	// one block while the voters check a second and the homes send the receipts of a third.
 	blockWork = evidence.MaxBlockWork / 2
@@ -38,11 +37,12 @@ type window struct {
 
 func newWindow() window { return window{size: firstWindow} }
 
-// room returns the work that the next block may hold, or 0 or less if it must wait.
-func (w *window) room(inFlight evidence.Work, busy bool) evidence.Work {
+// room returns the work that the next block may hold, or 0 or less if it must wait. A leader that
+// the voters count as busy has longer, so it need not hold back a burst that finds them quick.
+func (w *window) room(inFlight evidence.Work, busy bool, deadline time.Duration) evidence.Work {
 	size := w.size
-	if w.busy = busy; busy {
-		size *= busySlack
+	if w.busy = busy; busy && w.round < deadline {
+		size = max(size, burstWindow)
 	}
 	block := min(size/6, blockWork)
 	if left := size - inFlight; left < block {
