@@ -16,9 +16,15 @@ const complaintLife = 20
 
 // turnover holds what it takes to end a term and start the next.
 type turnover struct {
-	complaints map[ident.Member]*complaint
+	// complaints are about the present term and the next, and older ones until they lapse.
+	complaints map[grievance]*complaint
 	// own is the controller's handover for the present term.
 	own *pb.Handover
+}
+
+type grievance struct {
+	member ident.Member
+	term   uint64
 }
 
 type complaint struct {
@@ -26,49 +32,56 @@ type complaint struct {
 	age  int
 }
 
-func newTurnover() turnover { return turnover{complaints: map[ident.Member]*complaint{}} }
+func newTurnover() turnover { return turnover{complaints: map[grievance]*complaint{}} }
 
 func (t *turnover) age() {
-	maps.DeleteFunc(t.complaints, func(_ ident.Member, c *complaint) bool {
+	maps.DeleteFunc(t.complaints, func(_ grievance, c *complaint) bool {
 		c.age++
 		return c.age > complaintLife
 	})
 }
 
-// Complain tells everyone that the present term should end. The host calls it again at each
+// Complain tells everyone that the present term should end, and with skipNext the next one too, which
+// saves a round of messages if its leader is not worth waiting for. The host calls it again at each
 // heartbeat for as long as it thinks so.
-func (c *Core[S]) Complain() {
+func (c *Core[S]) Complain(skipNext bool) {
 	if c.roster.Member(c.signer.ID) == nil {
 		return
 	}
-	own := c.turnover.complaints[c.signer.ID]
-	if own == nil || own.vote.Term != c.term {
-		own = &complaint{vote: c.signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: c.roster.Epoch, Term: c.term})}
-		c.turnover.complaints[c.signer.ID] = own
+	if skipNext {
+		c.complainAbout(c.term + 1)
+	}
+	c.complainAbout(c.term)
+	c.countComplaints()
+}
+
+func (c *Core[S]) complainAbout(term uint64) {
+	own := c.turnover.complaints[grievance{c.signer.ID, term}]
+	if own == nil {
+		own = &complaint{vote: c.signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: c.roster.Epoch, Term: term})}
+		c.turnover.complaints[grievance{c.signer.ID, term}] = own
 	}
 	own.age = 0
 	c.send(c.others, voteMessage(own.vote))
-	c.countComplaints()
 }
 
 // Resigned reports whether the leader has complained about its own term.
 func (c *Core[S]) Resigned() bool {
-	held := c.turnover.complaints[c.Leader()]
-	return held != nil && held.vote.Term == c.term
+	return c.turnover.complaints[grievance{c.Leader(), c.term}] != nil
 }
 
 func (c *Core[S]) onComplaint(from ident.Member, v *pb.Vote) error {
 	if v.Term < c.term || v.Term > c.term+1 {
 		return nil
 	}
-	if held := c.turnover.complaints[from]; held != nil && held.vote.Term >= v.Term {
+	if held := c.turnover.complaints[grievance{from, v.Term}]; held != nil {
 		held.age = 0
 		return nil
 	}
 	if err := cert.VerifyVote(c.roster.Cluster, c.roster.Key(from), v); err != nil {
 		return fmt.Errorf("a complaint about term %d: %w", v.Term, err)
 	}
-	c.turnover.complaints[from] = &complaint{vote: v}
+	c.turnover.complaints[grievance{from, v.Term}] = &complaint{vote: v}
 	c.countComplaints()
 	return nil
 }
@@ -77,7 +90,7 @@ func (c *Core[S]) countComplaints() {
 	for _, term := range []uint64{c.term + 1, c.term} {
 		var votes []*pb.Vote
 		for _, m := range c.all {
-			if held := c.turnover.complaints[m]; held != nil && held.vote.Term == term {
+			if held := c.turnover.complaints[grievance{m, term}]; held != nil {
 				votes = append(votes, held.vote)
 			}
 		}

@@ -198,6 +198,11 @@ func (j *Judge) skips(e Evidence) Doubt {
 	return ""
 }
 
+// Passes reports whether the next leader would be skipped, given whether it has lied or is silent.
+func (j *Judge) Passes(next ident.Member, unfit bool) bool {
+	return j.barren < j.n && (unfit || slices.Contains(j.deposed[max(0, len(j.deposed)+1-j.f):], next))
+}
+
 func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 	allowed, creeping := j.Deadline()+j.timing.Heartbeat()/2, j.creeping(now, e.Backlog || e.Busy)
 	if e.Busy && e.InFlight {

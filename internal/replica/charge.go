@@ -78,7 +78,7 @@ func (r *Replica) chargeBatch(offer intake.Offer, err error, certain bool) {
 		r.doubt(offer, err)
 	}
 	if certain {
-		r.offence(offer.From, fmt.Errorf("it forwarded an invalid entry: %w", err))
+		r.contain(offer.From, fmt.Errorf("it forwarded an invalid entry: %w", err))
 	}
 }
 
@@ -92,7 +92,7 @@ func (r *Replica) doubt(offer intake.Offer, err error) {
 	if p := r.peer(offer.From); !p.doubted {
 		p.doubted = true
 		err = fmt.Errorf("it forwarded an entry under an old or unknown root: %w", err)
-		r.out.Offences = append(r.out.Offences, Offence{offer.From, err, true})
+		r.out.Offences = append(r.out.Offences, Offence{Member: offer.From, Err: err, Doubtful: true})
 	}
 }
 
@@ -120,7 +120,11 @@ func (r *Replica) chargeBlock(n *node, index int) {
 // chargeLies deals with all that the core holds against its peers.
 func (r *Replica) chargeLies(out *consensus.Output[applied]) {
 	for _, o := range out.Offences {
-		r.offence(o.Member, o.Err)
+		if bad := new(intake.EntryError); errors.As(o.Err, &bad) {
+			r.contain(o.Member, o.Err)
+		} else {
+			r.offence(o.Member, o.Err)
+		}
 	}
 	for _, pair := range out.DoubleVotes {
 		r.prove(accuse.DoubleVote(pair[0], pair[1]), nil)
@@ -145,8 +149,16 @@ func (r *Replica) prove(proof *evidence.Entry, err error) {
 // So a liar can make a controller do costly work in vain only about once a second.
 func (r *Replica) offence(member ident.Member, err error) {
 	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err})
+	if p := r.peer(member); !r.shuns(p) || !p.shunned.wholly {
+		r.shun(p, true)
+	}
+}
+
+// contain is offence for an invalid entry. It goes on counting the peer's votes, which cost little to
+// check: without them the slowest of the others would set the pace.
+func (r *Replica) contain(member ident.Member, err error) {
+	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err, Contained: true})
 	if p := r.peer(member); !r.shuns(p) {
-		p.shunnedUntil = r.awake + 2*r.timing.Promise
-		r.pool.Shun(member)
+		r.shun(p, false)
 	}
 }

@@ -133,6 +133,8 @@ type Offence struct {
 	Err    error
 	// Doubtful is set if an honest peer that lags far behind might have sent it too.
 	Doubtful bool
+	// Contained is set if the peer's other messages are still wanted.
+	Contained bool
 }
 
 // Phase says whether a controller votes, and if not, why.

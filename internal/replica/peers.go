@@ -31,11 +31,12 @@ type peers struct {
 }
 
 type peer struct {
-	heard        time.Time
-	heardAwake   time.Duration
-	voting       bool
-	shunnedUntil time.Duration
-	doubted      bool
+	id         ident.Member
+	heard      time.Time
+	heardAwake time.Duration
+	voting     bool
+	shunned    shunning
+	doubted    bool
 	// requests, fetched and entries are what is left of its allowances.
 	requests, fetched, entries int
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
@@ -49,21 +50,19 @@ func (p *peer) refill() {
 func (r *Replica) peer(id ident.Member) *peer {
 	p := r.peers.known[id]
 	if p == nil {
-		p = &peer{heardAwake: r.awake}
+		p = &peer{id: id, heardAwake: r.awake}
 		p.refill()
 		r.peers.known[id] = p
 	}
 	return p
 }
 
-func (r *Replica) shuns(p *peer) bool { return r.awake < p.shunnedUntil }
-
 func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
 	if from == r.self.ID || r.roster().Member(from) == nil {
 		return
 	}
 	p := r.peer(from)
-	if r.shuns(p) {
+	if r.ignores(p, m) {
 		return
 	}
 	p.heard, p.heardAwake = r.now, r.awake
@@ -99,7 +98,7 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 func (r *Replica) dispatchRationed(from ident.Member, p *peer, m *pb.PeerMessage) error {
 	switch k := m.Kind.(type) {
 	case *pb.PeerMessage_Ping:
-		r.onPing(from, k.Ping)
+		r.onPing(from, p, k.Ping)
 	case *pb.PeerMessage_Pong:
 		r.onPong(from, p, k.Pong)
 	case *pb.PeerMessage_Probe:
@@ -154,12 +153,15 @@ func (r *Replica) ping() {
 }
 
 // onPing brings a peer that has fallen behind up to date, and tells it this controller's lock.
-func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
+func (r *Replica) onPing(from ident.Member, p *peer, ping *pb.Ping) {
 	switch theirs := markOf(ping.GetCommitted()); {
 	case theirs.Epoch < r.roster().Epoch:
 		r.showEpochs(from, theirs.Epoch)
 	case theirs.Epoch == r.roster().Epoch:
 		r.core.Update(from, ping.Term, r.peers.settled.After(theirs))
+	}
+	if r.onProbation(p) {
+		return
 	}
 	_, lock := r.core.Lock()
 	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting()}

@@ -69,7 +69,7 @@ func (r *Replica) review() {
 	r.status.Doubt = r.doubts(&review)
 	if r.status.Doubt != "" && (!w.complained || w.repeat) {
 		w.complained = true
-		r.core.Complain()
+		r.core.Complain(r.passesNext())
 	}
 	w.repeat = false
 	r.drain()
@@ -97,12 +97,24 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 	}
 	if !e.Self {
 		p := r.peer(leader)
-		e.Convicted = r.head.View.Standing(leader).Convicted || r.shuns(p)
+		e.Convicted = r.lied(p)
 		// One that falls silent only in office may just be hard at work on its backlog.
 		e.Silent = r.awake-p.heardAwake > judge.Silence() && r.watch.began-p.heardAwake > r.timing.Heartbeat()
 	}
 	e.Resigned = e.Resigned && !e.Self
 	return judge.Doubts(r.awake, e)
+}
+
+func (r *Replica) lied(p *peer) bool { return r.head.View.Standing(p.id).Convicted || r.shuns(p) }
+
+// passesNext reports whether to complain about the next term along with this one.
+func (r *Replica) passesNext() bool {
+	next, judge := r.roster().Leader(r.core.Term()+1), r.watch.judge
+	if next == r.self.ID || r.core.Leader() == 0 {
+		return false
+	}
+	p := r.peer(next)
+	return judge.Passes(next, r.lied(p) || r.awake-p.heardAwake > judge.Silence())
 }
 
 // assembled reports whether to open an epoch's first term. Controllers that have just started give

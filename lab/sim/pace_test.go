@@ -34,6 +34,22 @@ func TestTwoStoppedLeadersCostLittleMoreThanOne(t *testing.T) {
 	}
 }
 
+func TestForgersVotesStillCountAndTheirSwitchesAreSentAway(t *testing.T) {
+	t.Parallel()
+	s, _ := attack(t, 3, 700*time.Millisecond, lieOf(workload.Forge), lieOf(workload.Accuse))
+	for range 20 {
+		if s.run(50 * time.Millisecond); s.Nodes[3].Fresh() || s.Nodes[4].Fresh() {
+			t.Fatal("a liar takes reports that it cannot pass on")
+		}
+	}
+	s.Nodes[5].Kill()
+	s.Nodes[6].Kill()
+	height := s.Oracle.Top.Header.Height
+	if s.run(200 * time.Millisecond); s.Oracle.Top.Header.Height < height+5 {
+		t.Error("the liars' votes make no quorum")
+	}
+}
+
 func TestBurstOnSlowMachinesDeposesNobodyAndIsNotCopied(t *testing.T) {
 	t.Parallel()
 	const burst = 1200

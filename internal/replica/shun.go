@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// shunning is what a peer has earned by an offence.
+type shunning struct {
+	until time.Duration
+	// pardon is the peer's at the time. A new one ends the shunning.
+	pardon uint64
+	// wholly is set if nothing that it sends is looked at.
+	wholly bool
+}
+
+func (r *Replica) shun(p *peer, wholly bool) {
+	p.shunned = shunning{until: r.awake + 2*r.timing.Promise, pardon: r.head.View.Plan().Pardon(p.id), wholly: wholly}
+	r.pool.Shun(p.id)
+}
+
+// shuns reports whether the controller refuses a peer's entries and blocks, at the least.
+func (r *Replica) shuns(p *peer) bool { return r.shunsWithin(p, 0) }
+
+// shunsWithin reports whether it does, or did less than so long ago.
+func (r *Replica) shunsWithin(p *peer, d time.Duration) bool {
+	s := &p.shunned
+	return s.until > 0 && r.awake < s.until+d && s.pardon == r.head.View.Plan().Pardon(p.id)
+}
+
+// onProbation reports whether a peer's pings go unanswered. It is then stale, and sends its switches to
+// other homes, rather than take reports that it cannot pass on. That lasts a little longer than the
+// shunning, so that one that lies again at once does not call them back in between.
+func (r *Replica) onProbation(p *peer) bool { return r.shunsWithin(p, r.timing.Promise/2) }
+
+// ignores reports whether to drop a message unread.
+func (r *Replica) ignores(p *peer, m *pb.PeerMessage) bool {
+	switch {
+	case !r.shuns(p):
+		return false
+	case m.GetVote().GetKind() == cert.Complaint && !p.shunned.wholly:
+		// A liar's complaint is not wanted, unless the leader has stopped and it may be the fifth.
+		return r.now.Sub(r.chain.committed) < r.watch.judge.Silence()
+	}
+	return p.shunned.wholly || m.GetBatch() != nil || m.GetBlock() != nil
+}
