@@ -11,13 +11,18 @@ import (
 // stolen keys to make a leader look busy.
 const switchCredit = 32 * evidence.ReportWork
 
+// fewSwitches is how many switches it takes for a load to be broad: none counts for more than half of
+// that share of it.
+const fewSwitches = 8
+
 // load measures how much the leader has lately put in blocks, against what the plan promises.
 type load struct {
 	rate     int
 	deadline time.Duration
-	// recent holds the blocks of the last two deadlines. Total is their credit, and work all of their work.
-	recent      []credit
-	total, work evidence.Work
+	// recent holds the blocks of the last two deadlines. Total is their credit, work all of their work,
+	// and spread that part of it which is no switch's outsize share.
+	recent              []credit
+	total, work, spread evidence.Work
 	// flying holds the present term's blocks of reports that are not final, and proposed is when the
 	// newest came.
 	flying   []credit
@@ -28,9 +33,9 @@ type load struct {
 
 // credit is a block's part of the load.
 type credit struct {
-	at           time.Duration
-	credit, work evidence.Work
-	last         *Item
+	at                   time.Duration
+	credit, work, spread evidence.Work
+	last                 *Item
 }
 
 type share struct {
@@ -57,8 +62,9 @@ func (p *Pool) proposed(now time.Duration, block []*Item) {
 		if own.work == 0 || now-own.since > 2*l.deadline {
 			*own = share{since: now}
 		}
-		work := min(it.work, switchCredit-own.work)
-		own.work, c.credit, c.work = own.work+work, c.credit+work, c.work+it.work
+		within := func(limit evidence.Work) evidence.Work { return min(max(limit-own.work, 0), it.work) }
+		c.credit, c.spread = c.credit+within(switchCredit), c.spread+within(max(switchCredit, l.work/(2*fewSwitches)))
+		own.work, c.work = own.work+it.work, c.work+it.work
 		if it.included && p.items[it.ID] == it {
 			c.last = it
 		}
@@ -67,13 +73,14 @@ func (p *Pool) proposed(now time.Duration, block []*Item) {
 		l.flying, l.proposed = append(l.flying, c), now
 	}
 	c.last = nil
-	l.recent, l.total, l.work = append(l.recent, c), l.total+c.credit, l.work+c.work
+	l.recent, l.total, l.work, l.spread = append(l.recent, c), l.total+c.credit, l.work+c.work, l.spread+c.spread
 }
 
 func (l *load) advance(now, deadline time.Duration) {
 	l.deadline = deadline
 	for ; len(l.recent) > 0 && now-l.recent[0].at > 2*deadline; l.recent = l.recent[1:] {
-		l.total, l.work = l.total-l.recent[0].credit, l.work-l.recent[0].work
+		c := &l.recent[0]
+		l.total, l.work, l.spread = l.total-c.credit, l.work-c.work, l.spread-c.spread
 	}
 	// Blocks become final in order, so an older one that still seems to fly has been left behind.
 	for i, c := range slices.Backward(l.flying) {
@@ -94,8 +101,8 @@ func (l *load) full() bool {
 	return total >= l.over(l.deadline/2) && l.broad()
 }
 
-// broad reports whether most of the load comes from switches that are within their credit.
-func (l *load) broad() bool { return 2*l.total >= l.work }
+// broad reports whether the load comes from more than a few switches.
+func (l *load) broad() bool { return 2*l.spread >= l.work }
 
 // level is 1 at one and a half times the promised rate, which a steady storm stays under.
 func (l *load) level() float64 {
