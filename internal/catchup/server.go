@@ -50,14 +50,15 @@ const (
 
 // Server answers peers that are catching up.
 type Server struct {
-	// lean keeps no more blocks than a controller would take in place of pieces.
-	lean    bool
-	head    cert.Header
-	blocks  []keptBlock // in order, perhaps with gaps
-	total   int64       // bytes of all blocks ever added
-	views   []keptView  // oldest first; the last is the head's
-	pins    map[ident.Member]pin
-	allowed map[ident.Member]*rate.Limiter
+	// archiving is set once a follower has asked for blocks without a limit. Until then the server keeps
+	// no more than would be taken in place of pieces.
+	archiving bool
+	head      cert.Header
+	blocks    []keptBlock // in order, perhaps with gaps
+	total     int64       // bytes of all blocks ever added
+	views     []keptView  // oldest first; the last is the head's
+	pins      map[ident.Member]pin
+	allowed   map[ident.Member]*rate.Limiter
 }
 
 type keptBlock struct {
@@ -82,13 +83,6 @@ type pin struct {
 // NewServer returns a server that holds nothing yet.
 func NewServer() *Server {
 	return &Server{pins: map[ident.Member]pin{}, allowed: map[ident.Member]*rate.Limiter{}}
-}
-
-// NewLeanServer is NewServer for followers that do not set PreferBlocks.
-func NewLeanServer() *Server {
-	s := NewServer()
-	s.lean = true
-	return s
 }
 
 // Add records a new head, and the blocks that end in it, if they are at hand.
@@ -121,7 +115,7 @@ func (s *Server) expire(now time.Time) {
 	// Certificates stay with their blocks, and can outweigh them.
 	const keptBlocks = 32 << 10
 	limit := int64(keptBytes)
-	if n := len(s.views); s.lean && n > 0 {
+	if n := len(s.views); !s.archiving && n > 0 {
 		limit = min(limit, backlogLimit(s.views[n-1].tree))
 	}
 	for len(s.blocks) > keptBlocks || len(s.blocks) > 0 && s.total-s.blocks[0].offset > limit {
@@ -156,6 +150,7 @@ func (s *Server) Serve(now time.Time, from ident.Member, r *pb.CatchupRequest) f
 	}
 	switch k := r.GetKind().(type) {
 	case *pb.CatchupRequest_Run:
+		s.archiving = s.archiving || k.Run.GetLimit() == 0
 		if run, size := s.run(r.Epoch, r.Height, k.Run.GetLimit()); run != nil {
 			allowed.ReserveN(now, int(size/requestBytes))
 			return func() *pb.CatchupReply {

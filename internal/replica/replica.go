@@ -61,7 +61,7 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		chain:    chain{checks: map[ident.Hash]*check{}},
 		peers:    peers{known: map[ident.Member]*peer{}, trips: pace.Trips{}},
 		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost()},
-		recovery: recovery{server: catchup.NewLeanServer()},
+		recovery: recovery{server: catchup.NewServer()},
 	}
 	r.recovery.follower = catchup.NewFollower(config.Signer.ID, r.random.Uint64())
 	r.tick(now)
