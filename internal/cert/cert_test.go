@@ -1,8 +1,11 @@
 package cert
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -51,6 +54,21 @@ func (c committee) votes(kind pb.VoteKind, h Header) []*pb.Vote {
 
 func (c committee) certify(kind pb.VoteKind, h Header) *pb.Certificate {
 	return &pb.Certificate{Kind: kind, Header: h.Bytes(), Votes: Endorsements(c.votes(kind, h))}
+}
+
+func TestAHeaderIsItsFieldsInOrderBigEndian(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for range 100 {
+		raw := make([]byte, HeaderSize)
+		_, _ = random.Read(raw)
+		var want Header
+		if _, err := binary.Decode(raw, binary.BigEndian, &want); err != nil {
+			t.Fatal(err)
+		}
+		if h, err := ParseHeader(raw); err != nil || h != want || !bytes.Equal(h.Bytes(), raw) || h.Hash() != ident.Sum(raw) {
+			t.Fatalf("%x reads as %+v, with error %v; want %+v", raw, h, err, want)
+		}
+	}
 }
 
 var block = Header{Epoch: 1, Term: 2, Height: 3, Time: 4, Proposer: 2, Root: ident.Hash{5}}

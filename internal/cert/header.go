@@ -44,8 +44,13 @@ func ParseHeader(b []byte) (Header, error) {
 	if len(b) != HeaderSize {
 		return h, fmt.Errorf("a block header has %d bytes, not %d", HeaderSize, len(b))
 	}
-	if _, err := binary.Decode(b, binary.BigEndian, &h); err != nil {
-		return h, err
+	be := binary.BigEndian
+	h.Epoch, h.Term, h.Height, h.Time = be.Uint64(b), be.Uint64(b[8:]), be.Uint64(b[16:]), int64(be.Uint64(b[24:]))
+	h.Closing, h.Proposer = be.Uint32(b[32:]), ident.Member(be.Uint32(b[36:]))
+	h.Incarnation, h.Pardon = be.Uint64(b[40:]), be.Uint64(b[48:])
+	b = b[56:]
+	for _, hash := range h.hashes() {
+		b = b[copy(hash[:], b):]
 	}
 	if uint64(h.Closing) > h.Height {
 		return Header{}, fmt.Errorf("block %d cannot be closing block %d", h.Height, h.Closing)
@@ -53,14 +58,29 @@ func ParseHeader(b []byte) (Header, error) {
 	return h, nil
 }
 
-// Bytes encodes the header.
-func (h *Header) Bytes() []byte {
-	b, _ := binary.Append(make([]byte, 0, HeaderSize), binary.BigEndian, h) // Its size is fixed.
+func (h *Header) hashes() [6]*ident.Hash {
+	return [...]*ident.Hash{&h.Parent, &h.ParentRoot, &h.Entries, &h.Opening, &h.Root, &h.NextRoster}
+}
+
+// appendTo is written out because binary.Append would use reflection, on every vote and receipt.
+func (h *Header) appendTo(b []byte) []byte {
+	be := binary.BigEndian
+	for _, n := range [...]uint64{h.Epoch, h.Term, h.Height, uint64(h.Time)} {
+		b = be.AppendUint64(b, n)
+	}
+	b = be.AppendUint32(be.AppendUint32(b, h.Closing), uint32(h.Proposer))
+	b = be.AppendUint64(be.AppendUint64(b, h.Incarnation), h.Pardon)
+	for _, hash := range h.hashes() {
+		b = append(b, hash[:]...)
+	}
 	return b
 }
 
+// Bytes encodes the header.
+func (h *Header) Bytes() []byte { return h.appendTo(make([]byte, 0, HeaderSize)) }
+
 // Hash returns the name of the block.
-func (h *Header) Hash() ident.Hash { return ident.Sum(h.Bytes()) }
+func (h *Header) Hash() ident.Hash { return ident.Sum(h.appendTo(make([]byte, 0, HeaderSize))) }
 
 // Version returns the version whose root the header gives.
 func (h *Header) Version() uint64 { return h.Height - uint64(h.Closing) }
