@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/lab/history"
@@ -19,7 +20,7 @@ type recorder struct {
 	replica.Machine
 	record     *history.Writer
 	offences   *rate.Limiter
-	view       *view.View
+	convicted  []uint32
 	status     *history.Status
 	freshUntil time.Time
 }
@@ -44,8 +45,10 @@ func (r *recorder) Flush(now time.Time) replica.Effects {
 		}
 	}
 	for _, c := range effects.Commits {
-		r.view = c.Head.View
 		r.record.AddAt(now, &history.Record_Commit{Commit: &history.Commit{Header: c.Head.Header.Bytes(), Certificate: c.Head.Certificate, CaughtUp: c.CaughtUp}})
+	}
+	if n := len(effects.Commits); n > 0 {
+		r.convicted = convicts(effects.Commits[n-1].Head.View, effects.Status.Lineage.Roster())
 	}
 	for _, o := range effects.Offences {
 		if r.offences.AllowN(now, 1) {
@@ -66,18 +69,24 @@ func (r *recorder) noteStatus(now time.Time, s replica.Status) (changed bool) {
 		old.Fresh, changed = false, true
 		r.record.AddAt(r.freshUntil, &history.Record_Status{Status: old})
 	}
-	roster := s.Lineage.Roster()
-	next := &history.Status{Phase: string(s.Phase), Epoch: roster.Epoch, Term: s.Term, Leader: uint32(s.Leader), Fresh: now.Before(s.FreshUntil), Voted: s.Votes > 0}
-	for _, m := range roster.Members {
-		if r.view != nil && r.view.Standing(m.ID).Convicted {
-			next.Convicted = append(next.Convicted, uint32(m.ID))
-		}
-	}
-	r.status, r.freshUntil = next, s.FreshUntil
-	if old.Phase == next.Phase && old.Epoch == next.Epoch && old.Term == next.Term && old.Fresh == next.Fresh && old.Voted == next.Voted &&
-		slices.Equal(old.Convicted, next.Convicted) {
+	epoch, fresh, voted := s.Lineage.Roster().Epoch, now.Before(s.FreshUntil), s.Votes > 0
+	r.freshUntil = s.FreshUntil
+	if old.Phase == string(s.Phase) && old.Epoch == epoch && old.Term == s.Term && old.Fresh == fresh && old.Voted == voted &&
+		slices.Equal(old.Convicted, r.convicted) {
 		return changed
 	}
-	r.record.AddAt(now, &history.Record_Status{Status: next})
+	r.status = &history.Status{
+		Phase: string(s.Phase), Epoch: epoch, Term: s.Term, Leader: uint32(s.Leader), Fresh: fresh, Voted: voted, Convicted: r.convicted,
+	}
+	r.record.AddAt(now, &history.Record_Status{Status: r.status})
 	return true
+}
+
+func convicts(v *view.View, roster *cert.Roster) (list []uint32) {
+	for _, m := range roster.Members {
+		if v.Standing(m.ID).Convicted {
+			list = append(list, uint32(m.ID))
+		}
+	}
+	return list
 }
