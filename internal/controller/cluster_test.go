@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/config"
 	"github.com/cairn-sdn/cairn/internal/controller"
 	"github.com/cairn-sdn/cairn/internal/keys"
+	"github.com/cairn-sdn/cairn/internal/reporter"
 	"github.com/cairn-sdn/cairn/internal/store"
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/lab/memfs"
@@ -31,11 +32,13 @@ type cluster struct {
 	t     *testing.T
 	disks map[string]*memfs.FS
 	stops map[string]func() error
+	// monitored serves its metrics at the spare address.
+	monitored string
 }
 
 func newCluster(t *testing.T, n int) *cluster {
 	t.Parallel()
-	return &cluster{rig.New(t, n), t, map[string]*memfs.FS{}, map[string]func() error{}}
+	return &cluster{rig.New(t, n), t, map[string]*memfs.FS{}, map[string]func() error{}, "c1"}
 }
 
 func (c *cluster) must(err error) {
@@ -48,7 +51,7 @@ func (c *cluster) must(err error) {
 func (c *cluster) config(name string) *config.Controller {
 	conf, err := config.LoadController(c.Config(name))
 	c.must(err)
-	if name == "c1" {
+	if name == c.monitored {
 		conf.Metrics = c.Spare
 	}
 	return conf
@@ -220,19 +223,24 @@ func (c *cluster) awaitPage(path, want string) {
 
 func TestMonitoringFollowsTheQuorum(t *testing.T) {
 	c := newCluster(t, 4)
-	c.start("c1")
+	// With its other home stopped, a switch has to report to the monitored one.
+	homes := reporter.Homes(c.Plan.Roster(), c.Plan.SwitchKey(0, 1).Public(), nil)
+	c.monitored = homes[0].Name
+	c.start(c.monitored)
 	c.awaitPage("/healthz", " 200 ")
 	c.awaitPage("/readyz", " 503 probing")
-	c.start(c.without("c1")...)
+	c.start(c.without(c.monitored)...)
 	c.StartSwitches()
 	c.awaitPage("/readyz", " 200 ")
 	c.awaitPage("/metrics", "cairn_spare_controllers 1\n")
 	c.awaitPage("/debug/pprof/goroutine?debug=1", "controller.(*loop).run")
+	c.stop(homes[1].Name)
 	c.AwaitSaved()
-	c.stop("c3", "c4")
+	c.AwaitSaved() // The first receipt may have been on its way.
+	c.stop(c.without(c.monitored, homes[1].Name)[0])
 	c.awaitPage("/readyz", " 503 the controller is not in touch")
 	c.awaitPage("/metrics", "cairn_spare_controllers -1\n")
-	c.awaitPage("/metrics", `cairn_peer_connected{peer="c3"} 0`)
+	c.awaitPage("/metrics", fmt.Sprintf("cairn_peer_connected{peer=%q} 0", homes[1].Name))
 	page, err := get(http.DefaultClient, "http://"+c.Spare+"/metrics")
 	if err != nil || strings.Contains(page, "cairn_commit_seconds_count 0\n") {
 		t.Errorf("no commit was timed: %v", err)
