@@ -6,6 +6,7 @@ package replica
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/catchup"
@@ -114,7 +115,7 @@ func (r *Replica) Flush(now time.Time) Effects {
 		r.out.Wake = time.Time{} // This is the call that the events asked for.
 	}
 	r.drain()
-	if !now.Before(r.heartbeat) {
+	if r.beatDue() {
 		r.beat()
 	}
 	r.catchUp()
@@ -139,9 +140,18 @@ func (r *Replica) tick(now time.Time) {
 	r.now, r.awake = now, r.clock.Advance(now, r.timing.Heartbeat()/2)
 }
 
+// beatDue lets a beat come a little early if a vote is going out, so that its pings share the packets.
+func (r *Replica) beatDue() bool {
+	wait := r.heartbeat.Sub(r.now)
+	return wait <= 0 || wait < r.timing.Heartbeat()/5 && slices.ContainsFunc(r.out.Send, func(e Envelope) bool { return e.Message.GetVote() != nil })
+}
+
 // beat does all that is periodic, and so makes up for any lost message.
 func (r *Replica) beat() {
-	r.heartbeat = r.now.Add(r.timing.Heartbeat())
+	if r.heartbeat.Before(r.now) {
+		r.heartbeat = r.now
+	}
+	r.heartbeat = r.heartbeat.Add(r.timing.Heartbeat())
 	r.ping()
 	r.probe()
 	r.core.Retry()
