@@ -25,7 +25,11 @@ func timeFor(questions []*pb.RouteQuestion) time.Duration {
 }
 
 func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskRequest) (word, error) {
-	reply, err := p.api.Ask(ctx, request)
+	api := p.api.ViewServiceClient
+	if h.brisk {
+		api = p.api.Brisk
+	}
+	reply, err := api.Ask(ctx, request)
 	if err != nil {
 		return word{}, p.failed(err)
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// batchGap is the time between two batches under a steady load. A request costs a controller
 	// as much as several routes do.
-	batchGap = 10 * time.Millisecond
+	batchGap = 12 * time.Millisecond
 	// Callers who ask again this soon after their answers were waiting for them.
 	comeBack = time.Millisecond
 	// maxBatches bounds the requests under way. Beyond it, batches grow instead.

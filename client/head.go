@@ -42,6 +42,8 @@ type head struct {
 	lease time.Duration
 	// took is how long the replies took.
 	took time.Duration
+	// brisk says that the read is one of a stream of small ones.
+	brisk bool
 }
 
 // sharedHeads lets concurrent reads share polls.

@@ -10,6 +10,9 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+// More questions than this may have to wait at a controller, and so be abandoned.
+const briskQuestions = 64
+
 // askNearby answers questions without waiting for a poll, if a recent one still vouches for freshness.
 // The nearest controller leads: it answers at its newest version, and the next nearest are asked
 // for that one. A lying lead can hold the version back to the poll's, or waste one attempt.
@@ -18,7 +21,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	if !ok {
 		return nil, AsOf{}, false
 	}
-	h.version = max(h.version, h.newest.Load(), atLeast)
+	h.version, h.brisk = max(h.version, h.newest.Load(), atLeast), len(questions) <= briskQuestions
 	order := h.inOrder(timeFor(questions))
 	lead := c.askLead(ctx, h, order, questions)
 	if version := lead.version(); lead != nil && version >= h.version {

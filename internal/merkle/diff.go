@@ -76,7 +76,7 @@ func align(a, b *cursor) {
 		switch x, y := a.next(), b.next(); {
 		case x == nil && y == nil:
 			return
-		case x != nil && y != nil && x.hash == y.hash:
+		case x != nil && y != nil && (x == y || x.hash == y.hash):
 			a.skip()
 			b.skip()
 		case y == nil || x != nil && x.size >= y.size:

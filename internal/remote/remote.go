@@ -19,6 +19,8 @@ import (
 const (
 	dialTimeout = 2 * time.Second
 	maxResponse = 32 << 20
+	// HTTP/1.1 has no ping, so an idle connection, which may have died, is soon dropped.
+	briskConnections, briskIdle = 16, 5 * time.Second
 	// One version may clear a million flows, and a watch gives it as one message.
 	maxMirrorResponse = 256 << 20
 )
@@ -28,24 +30,31 @@ type Server struct {
 	pbconnect.ViewServiceClient
 	// MirrorServiceClient is nil for a controller.
 	pbconnect.MirrorServiceClient
-	transport *http.Transport
+	// Brisk suits a steady stream of small calls that are seldom abandoned. To a controller it speaks
+	// HTTP/1.1 on a few connections of its own, which costs a third less a call, and fewer packets.
+	Brisk      pbconnect.ViewServiceClient
+	transports []*http.Transport
 }
 
 // Controller reaches a controller over mutual TLS.
 func Controller(self *transport.Identity, dial transport.DialFunc, m *cert.Member) *Server {
-	s := &Server{transport: &http.Transport{
-		DialContext:            dialer(dial),
-		TLSClientConfig:        self.Client(m.Key.Public().Array()),
-		TLSHandshakeTimeout:    dialTimeout,
-		ForceAttemptHTTP2:      true,
-		DisableCompression:     true,
-		MaxConnsPerHost:        1,
-		MaxResponseHeaderBytes: maxError,
-		IdleConnTimeout:        time.Minute,
-		HTTP2:                  &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: dialTimeout},
-	}}
-	s.ViewServiceClient = pbconnect.NewViewServiceClient(web(bounded{s.transport}), "https://"+m.APIAddress, limits(maxResponse), connect.WithCodec(weighing{}))
-	return s
+	secure := func() *http.Transport {
+		return &http.Transport{
+			DialContext:            dialer(dial),
+			TLSClientConfig:        self.Client(m.Key.Public().Array()),
+			TLSHandshakeTimeout:    dialTimeout,
+			DisableCompression:     true,
+			MaxResponseHeaderBytes: maxError,
+		}
+	}
+	shared, brisk := secure(), secure()
+	shared.ForceAttemptHTTP2, shared.MaxConnsPerHost, shared.IdleConnTimeout = true, 1, time.Minute
+	shared.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: dialTimeout}
+	brisk.MaxConnsPerHost, brisk.MaxIdleConnsPerHost, brisk.IdleConnTimeout = briskConnections, briskConnections, briskIdle
+	over := func(t *http.Transport) pbconnect.ViewServiceClient {
+		return pbconnect.NewViewServiceClient(web(bounded{t}), "https://"+m.APIAddress, limits(maxResponse), connect.WithCodec(weighing{}))
+	}
+	return &Server{ViewServiceClient: over(shared), Brisk: over(brisk), transports: []*http.Transport{shared, brisk}}
 }
 
 // Mirror reaches a mirror at a URL, or over plain HTTP at a host and port.
@@ -53,16 +62,17 @@ func Mirror(address string) *Server {
 	if !strings.Contains(address, "://") {
 		address = "http://" + address
 	}
-	s := &Server{transport: &http.Transport{
-		DialContext: dialer(transport.TCP{}.Dial), DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute,
-	}}
-	s.ViewServiceClient = pbconnect.NewViewServiceClient(web(s.transport), address, limits(maxResponse))
-	s.MirrorServiceClient = pbconnect.NewMirrorServiceClient(web(s.transport), address, limits(maxMirrorResponse))
-	return s
+	plain := &http.Transport{DialContext: dialer(transport.TCP{}.Dial), DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
+	view := pbconnect.NewViewServiceClient(web(plain), address, limits(maxResponse))
+	return &Server{view, pbconnect.NewMirrorServiceClient(web(plain), address, limits(maxMirrorResponse)), view, []*http.Transport{plain}}
 }
 
 // Close closes the connections that are not in use.
-func (s *Server) Close() { s.transport.CloseIdleConnections() }
+func (s *Server) Close() {
+	for _, t := range s.transports {
+		t.CloseIdleConnections()
+	}
+}
 
 // web follows no redirect, which is just a wrong answer.
 func web(transport http.RoundTripper) *http.Client {

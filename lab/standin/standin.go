@@ -168,6 +168,7 @@ func Hang(procedure string) Behaviour {
 				honest.ServeHTTP(w, r)
 				return
 			}
+			_, _ = io.Copy(io.Discard, r.Body) // Until then, HTTP/1.1 does not notice a caller leave.
 			<-r.Context().Done()
 		})
 	}
