@@ -1,38 +1,40 @@
-// Package memory sets up a whole process's heap for a server.
+// Package memory sets up a whole process's heap for a server: how far it may grow, when it is
+// collected, and the size of its pages.
 package memory
 
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
 
-// Go's fixed 100% collects a small heap needlessly often, and doubles one that should stay within a gibibyte.
-const (
-	// heapBudget leaves the rest of a gibibyte for stacks, the runtime and gaps between objects.
-	heapBudget   = 672 << 20
-	minGCPercent = 33
-	maxGCPercent = 400
-)
-
-// Tune sizes the heap and keeps it in huge pages, until ctx ends. GOGC overrides the sizing.
+// Tune looks after the heap until ctx ends. GOGC leaves its size and its collections to the runtime, and
+// GOMEMLIMIT still applies.
 func Tune(ctx context.Context) {
-	sizing := os.Getenv("GOGC") == ""
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}}
-	tick := time.NewTicker(250 * time.Millisecond)
+	steering, ownLimit := os.Getenv("GOGC") == "", debug.SetMemoryLimit(-1)
+	tick := time.NewTicker(100 * time.Millisecond)
 	defer tick.Stop()
-	pages := newHugePages()
-	for current, mapped := 0, uint64(0); ; {
-		metrics.Read(samples)
-		// Setting it stops the world for a moment, so small changes are left alone.
-		if next := gcPercent(samples[0].Value.Uint64()); sizing && 10*max(next-current, current-next) > current {
+	var (
+		pages   = newHugePages()
+		timer   collectionTimer
+		current size
+		mapped  uint64
+	)
+	for {
+		h := readHeap()
+		// Each setting stops the world for a moment, so small changes are left alone.
+		if next := sizeFor(h); steering && next.differs(current) {
 			current = next
-			debug.SetGCPercent(current)
+			debug.SetGCPercent(current.percent)
+			debug.SetMemoryLimit(min(current.limit, ownLimit))
+		} else if steering && timer.due(h) {
+			runtime.GC()
 		}
-		if now := samples[1].Value.Uint64(); now != mapped {
-			mapped = now
+		if h.mapped != mapped {
+			mapped = h.mapped
 			pages.cover()
 		}
 		select {
@@ -43,9 +45,41 @@ func Tune(ctx context.Context) {
 	}
 }
 
-// gcPercent lets the heap grow to the budget. A heap that has outgrown the budget belongs to a larger
-// network, and gets as much room again as it is over, so that an update's share of collecting stays the same.
-func gcPercent(live uint64) int {
-	room := int(100*heapBudget/max(live, 1<<20)) - 100
-	return min(max(room, -room, minGCPercent), maxGCPercent)
+// heap is what the runtime says of its memory, in bytes.
+type heap struct {
+	// live is what the last collection found, and goal the size by which the next should end.
+	live, goal uint64
+	// allocated is the sum of all objects ever made.
+	allocated uint64
+	// mapped is all the runtime's memory, and overhead the part that can hold no objects.
+	mapped, overhead uint64
+	// collections counts those that have ended. Each makes a pause as it starts, and another as it ends.
+	collections, pauses uint64
+}
+
+func readHeap() (h heap) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/heap/goal:bytes"},
+		{Name: "/gc/heap/allocs:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/sched/pauses/total/gc:seconds"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	for i, field := range []*uint64{&h.live, &h.goal, &h.allocated, &h.collections, &h.mapped} {
+		*field = samples[i].Value.Uint64()
+	}
+	for _, count := range samples[5].Value.Float64Histogram().Counts {
+		h.pauses += count
+	}
+	h.overhead = h.mapped
+	for _, s := range samples[6:] {
+		h.overhead -= s.Value.Uint64()
+	}
+	return h
 }
