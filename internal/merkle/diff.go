@@ -13,6 +13,7 @@ type Change struct{ Key, Old, New []byte }
 // equal subtrees, so its cost follows the number of changes.
 func Diff(before, after Tree, r Range) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
+		warmDiff(before.root, after.root, r)
 		a, b := newCursor(before, r), newCursor(after, r)
 		for {
 			align(&a, &b)

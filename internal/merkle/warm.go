@@ -90,6 +90,32 @@ func warmPiece(n *node, scratch []*node) []*node {
 	return nodes
 }
 
+// warmDiff fetches the paths on which two trees differ within r, a level at a time, as far as they have
+// one shape. It gives up on a difference that is too wide to stay in the cache.
+func warmDiff(before, after *node, r Range) {
+	if before == after || before == nil || after == nil {
+		return
+	}
+	var pairs [maxHints][2]*node // a ring
+	pairs[0] = [2]*node{before, after}
+	for head, tail := 0, 1; head < tail && tail-head < len(pairs); head++ {
+		x, y := pairs[head%len(pairs)][0], pairs[head%len(pairs)][1]
+		switch {
+		case x.kind == kindPage && y.kind == kindPage:
+			x.prefetchPage()
+			y.prefetchPage()
+		case x.kind == kindBranch && y.kind == kindBranch && x.bit == y.bit:
+			for side, c := range x.children() {
+				if d := y.children()[side]; c != d && r.enters(x, side) {
+					c.prefetch()
+					d.prefetch()
+					pairs[tail%len(pairs)], tail = [2]*node{c, d}, tail+1
+				}
+			}
+		}
+	}
+}
+
 func (n *node) prefetchChildren() {
 	n.children()[0].prefetch()
 	n.children()[1].prefetch()

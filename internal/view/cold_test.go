@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/memory"
+	"github.com/cairn-sdn/cairn/internal/merkle"
 	"github.com/cairn-sdn/cairn/internal/view"
 	vt "github.com/cairn-sdn/cairn/internal/view/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -85,29 +86,34 @@ var ballast = make([]byte, 64<<20)
 // cold times f alone, after emptying the caches as the rest of a controller's work does. It
 // reports the median.
 type cold struct {
-	times          []time.Duration
-	bytes, objects uint64
+	times                   []time.Duration
+	bytes, objects, counted uint64
 }
 
 func (c *cold) run(f func()) {
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
+	// Counting garbage disturbs the allocator, so one run in sixteen is for that alone.
+	if uint64(len(c.times)) > 15*c.counted {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		f()
+		runtime.ReadMemStats(&after)
+		c.bytes, c.objects = c.bytes+after.TotalAlloc-before.TotalAlloc, c.objects+after.Mallocs-before.Mallocs
+		c.counted++
+		return
+	}
 	for i := 0; i < len(ballast); i += 64 {
 		ballast[i]++
 	}
 	start := time.Now()
 	f()
 	c.times = append(c.times, time.Since(start))
-	runtime.ReadMemStats(&after)
-	c.bytes, c.objects = c.bytes+after.TotalAlloc-before.TotalAlloc, c.objects+after.Mallocs-before.Mallocs
 }
 
 func (c *cold) report(b *testing.B, each int) {
-	items := float64(b.N * each)
 	slices.Sort(c.times)
 	b.ReportMetric(float64(c.times[len(c.times)/2])/float64(each), "ns/op")
-	b.ReportMetric(float64(c.bytes)/items, "garbage-B/op")
-	b.ReportMetric(float64(c.objects)/items, "objects/op")
+	b.ReportMetric(float64(c.bytes)/float64(c.counted)/float64(each), "garbage-B/op")
+	b.ReportMetric(float64(c.objects)/float64(c.counted)/float64(each), "objects/op")
 }
 
 // BenchmarkCold measures what a controller pays for one report, with cold caches and an aged heap.
@@ -148,10 +154,25 @@ func BenchmarkCold(b *testing.B) {
 		}
 		c.report(b, each)
 	})
-	b.Run("Prove", func(b *testing.B) {
+	for _, warm := range []bool{false, true} {
+		b.Run(fmt.Sprint("Prove/warmed=", warm), func(b *testing.B) {
+			var c cold
+			for b.Loop() {
+				c.run(func() { n.proveSome(each, warm) })
+			}
+			c.report(b, each)
+		})
+	}
+	b.Run("Diff", func(b *testing.B) {
 		var c cold
 		for b.Loop() {
-			c.run(func() { proveSome(n.View, n.rng, each) })
+			before := n.View
+			n.View = applyAll(b, before, n.storm(each))
+			c.run(func() {
+				for change := range merkle.Diff(before.Tree(), n.View.Tree(), merkle.Range{}) {
+					runtime.KeepAlive(change)
+				}
+			})
 		}
 		c.report(b, each)
 	})
@@ -184,8 +205,15 @@ func BenchmarkCold(b *testing.B) {
 	})
 }
 
-func proveSome(v *view.View, rng *rand.Rand, count int) {
-	for range count {
-		v.ProveStream(ident.Switch(rng.IntN(*scale * switches)))
+func (n *unevenNet) proveSome(count int, warm bool) {
+	some := make([]ident.Switch, count)
+	for i := range some {
+		some[i] = ident.Switch(n.rng.IntN(len(n.S)))
+	}
+	if warm {
+		n.View.WarmStreams(slices.Values(some))
+	}
+	for _, sw := range some {
+		n.View.ProveStream(sw)
 	}
 }
