@@ -22,6 +22,9 @@ const (
 	// busyDeadlines is the time that a leader gets for an entry if it is busy meanwhile. Its blocks then
 	// queue at the voters, also for a while after it has stopped. Nothing gives it longer to propose one.
 	busyDeadlines = 3
+	// A controller is strained once it has lagged for this share of the last few deadlines. Its peers then
+	// lag too, at other moments, so a round takes longer than its own lag explains.
+	strainedShare, strainDeadlines = 0.25, 5
 )
 
 // Review is the result of looking over the pending entries.
@@ -30,15 +33,26 @@ type Review struct {
 	Escalate, Urge []*Item
 	// Late lists the entries that have missed the deadline.
 	Late []*Item
-	// Busy is set if the leader is proposing well over the promised rate, and Backlog if more is overdue
-	// than may be timed.
-	Busy, Backlog bool
+	// Busy is set if the leader is proposing well over the promised rate, Strained if this controller has
+	// lagged much of late, and Backlog if more is overdue than may be timed.
+	Busy, Strained, Backlog bool
 	// InFlight is set if the leader has proposed reports that are not final. If it has not, Idle is how
 	// long ago it last did, and Ignored how long a timed report has waited for a block.
 	InFlight      bool
 	Idle, Ignored time.Duration
 	// Delays says how long each timed entry took that has become final since the last review.
 	Delays []time.Duration
+}
+
+// strain is a running mean of the share of time that the controller has lagged.
+type strain struct {
+	share float64
+	at    time.Duration
+}
+
+func (s *strain) add(now, lagged, over time.Duration) {
+	passed := min(now-s.at, over)
+	s.share, s.at = s.share+(float64(min(lagged, passed))-s.share*float64(passed))/float64(over), now
 }
 
 // allowance is how much work may be escalated, or timed.
@@ -71,7 +85,8 @@ func (p *Pool) Review(now, patience, deadline time.Duration) Review {
 	l.advance(now, deadline)
 	judged := w.judged(now)
 	passed := max(judged-w.reviewed, 0)
-	r := Review{Delays: w.delays, Busy: l.level() >= 1, InFlight: len(l.flying) > 0}
+	w.strain.add(now, w.lagged, strainDeadlines*deadline)
+	r := Review{Delays: w.delays, Strained: w.strain.share >= strainedShare, Busy: l.level() >= 1, InFlight: len(l.flying) > 0}
 
 	full := allowance{held: l.over(deadline) - l.total/2, more: l.over(passed), floor: l.over(deadline / floorsInK)}
 	own := allowance{floor: l.over(deadline / samplesInK)}
@@ -80,7 +95,7 @@ func (p *Pool) Review(now, patience, deadline time.Duration) Review {
 	}
 	p.resend(now, full.more)
 	change := -passed - w.lagged
-	if p.escalate(&r, judged, patience, deadline, own.among(p.view.Plan().Roster().N())) && !l.full() {
+	if p.escalate(&r, judged, patience, deadline, own.among(p.view.Plan().Roster().N())) && !l.full() && !r.Strained {
 		change = passed - w.lagged
 	}
 	w.pressure = min(max(w.pressure+change, 0), deadline)
@@ -177,7 +192,7 @@ func (p *Pool) startClocks(r *Review, now, deadline time.Duration, left allowanc
 
 func (w *watcher) readClocks(r *Review, now, deadline time.Duration) {
 	for _, it := range w.timed {
-		it.crowded = it.crowded || r.Busy
+		it.crowded = it.crowded || r.Busy || r.Strained
 		took, allowed := now-it.clock, deadline
 		if it.crowded {
 			allowed *= busyDeadlines

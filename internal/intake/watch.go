@@ -14,7 +14,8 @@ type watch struct {
 	included bool
 	// escalated is set once a home has told everyone, and overdue once anyone has.
 	escalated, overdue bool
-	// timed is set once the leader's time has begun, and crowded if the leader has been busy since.
+	// timed is set once the leader's time has begun, and crowded if the leader has been busy since,
+	// or the controller strained.
 	timed, crowded bool
 	// forwarded is when a home sent the entry to the leader.
 	forwarded time.Duration
@@ -35,6 +36,7 @@ type watcher struct {
 	began, reviewed, excused time.Duration
 	// lagged is how long the controller has lagged since the last review.
 	lagged time.Duration
+	strain strain
 	// pressure grows while reports are late and nothing explains it.
 	pressure time.Duration
 
@@ -147,7 +149,7 @@ func (p *Pool) finish(now time.Duration, it *Item) {
 // BeginTerm starts over with a new leader, which may be this controller.
 func (p *Pool) BeginTerm(now time.Duration, term uint64, leading bool) {
 	w := &p.watcher
-	*w = watcher{term: term, began: w.judged(now), reviewed: w.reviewed, excused: w.excused}
+	*w = watcher{term: term, began: w.judged(now), reviewed: w.reviewed, excused: w.excused, strain: w.strain}
 	p.filler, p.load.flying = filler{leading: leading, others: true}, nil
 	for _, s := range p.streams {
 		s.queued = false

@@ -146,6 +146,8 @@ type Evidence struct {
 	// Busy is set while the leader proposes well over the promised rate, and InFlight while it has
 	// proposed reports that are not final. With both, its blocks queue at the voters.
 	Busy, InFlight bool
+	// Strained is set while the controller has lagged much of late, as any leader then will.
+	Strained bool
 	// Idle is how long the leader has proposed no report, with none in flight, and Ignored how long it
 	// has known of an overdue one meanwhile.
 	Idle, Ignored time.Duration
@@ -204,8 +206,8 @@ func (j *Judge) Passes(next ident.Member, unfit bool) bool {
 }
 
 func (j *Judge) late(now time.Duration, e Evidence) Doubt {
-	allowed, creeping := j.Deadline()+j.timing.Heartbeat()/2, j.creeping(now, e.Backlog || e.Busy)
-	if e.Busy && e.InFlight {
+	allowed, creeping := j.Deadline()+j.timing.Heartbeat()/2, j.creeping(now, e.Backlog || e.Busy || e.Strained)
+	if e.Busy && e.InFlight || e.Strained {
 		allowed *= 2
 	}
 	if e.Self {
@@ -229,7 +231,7 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 // idle is the quick test. A leader that has work, and nothing in flight to wait for, needs no time for
 // votes. It holds only while all is calm, as a burst can keep a leader from its work for longer.
 func (j *Judge) idle(now time.Duration, e Evidence) bool {
-	return j.certified && now >= j.steady && !e.Busy && e.Idle > j.Silence() && e.Ignored > j.Deadline()*3/10
+	return j.certified && now >= j.steady && !e.Busy && !e.Strained && e.Idle > j.Silence() && e.Ignored > j.Deadline()*3/10
 }
 
 // creeping is the slower test. A slot is slow if the 95th percentile of its delays is more than the

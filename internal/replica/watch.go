@@ -69,7 +69,7 @@ func (r *Replica) review() {
 	r.status.Doubt = r.doubts(&review)
 	if r.status.Doubt != "" && (!w.complained || w.repeat) {
 		w.complained = true
-		r.core.Complain(r.passesNext())
+		r.core.Complain(r.passesNext(&review))
 	}
 	w.repeat = false
 	r.drain()
@@ -93,13 +93,13 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 	}
 	e := pace.Evidence{
 		Self: leader == r.self.ID, Resigned: r.core.Resigned(), Overdue: len(review.Late) > 0, Backlog: review.Backlog,
-		Busy: review.Busy, InFlight: review.InFlight, Idle: review.Idle, Ignored: review.Ignored - r.watch.toLeader,
+		Busy: review.Busy, Strained: review.Strained, InFlight: review.InFlight, Idle: review.Idle, Ignored: review.Ignored - r.watch.toLeader,
 	}
 	if !e.Self {
 		p := r.peer(leader)
 		e.Convicted = r.lied(p)
 		// One that falls silent only in office may just be hard at work on its backlog.
-		e.Silent = r.awake-p.heardAwake > judge.Silence() && r.watch.began-p.heardAwake > r.timing.Heartbeat()
+		e.Silent = r.silent(p, review) && r.watch.began-p.heardAwake > r.timing.Heartbeat()
 	}
 	e.Resigned = e.Resigned && !e.Self
 	return judge.Doubts(r.awake, e)
@@ -107,14 +107,22 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 
 func (r *Replica) lied(p *peer) bool { return r.head.View.Standing(p.id).Convicted || r.shuns(p) }
 
+func (r *Replica) silent(p *peer, review *intake.Review) bool {
+	limit := r.watch.judge.Silence()
+	if review.Strained {
+		limit *= 3
+	}
+	return r.awake-p.heardAwake > limit
+}
+
 // passesNext reports whether to complain about the next term along with this one.
-func (r *Replica) passesNext() bool {
+func (r *Replica) passesNext(review *intake.Review) bool {
 	next, judge := r.roster().Leader(r.core.Term()+1), r.watch.judge
 	if next == r.self.ID || r.core.Leader() == 0 {
 		return false
 	}
 	p := r.peer(next)
-	return judge.Passes(next, r.lied(p) || r.awake-p.heardAwake > judge.Silence())
+	return judge.Passes(next, r.lied(p) || r.silent(p, review))
 }
 
 // assembled reports whether to open an epoch's first term. Controllers that have just started give
