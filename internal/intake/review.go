@@ -22,6 +22,9 @@ const (
 	// busyDeadlines is the time that a leader gets for an entry if it is busy meanwhile. Its blocks then
 	// queue at the voters, also for a while after it has stopped. Nothing gives it longer to propose one.
 	busyDeadlines = 3
+	// shownDeadlines is the time for an entry that is in a block. The rest is up to the voters, unless the
+	// leader keeps its blocks from some of them, and as a habit that is dawdling.
+	shownDeadlines = 2
 	// A controller is strained once it has lagged for this share of the last few deadlines. Its peers then
 	// lag too, at other moments, so a round takes longer than its own lag explains.
 	strainedShare, strainDeadlines = 0.25, 5
@@ -196,6 +199,8 @@ func (w *watcher) readClocks(r *Review, now, deadline time.Duration) {
 		took, allowed := now-it.clock, deadline
 		if it.crowded {
 			allowed *= busyDeadlines
+		} else if it.included {
+			allowed *= shownDeadlines
 		}
 		if took > allowed || !it.included && took+w.excused-it.excused > busyDeadlines*deadline {
 			r.Late = append(r.Late, it)

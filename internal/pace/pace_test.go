@@ -98,6 +98,26 @@ func TestSlowerTestTellsAHabitFromABurst(t *testing.T) {
 	}
 }
 
+func TestSpellsAddUpButBurstsDoNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow, every time.Duration
+		doubt       bool
+	}{"spells": {400 * ms, 2 * time.Second, true}, "bursts": {800 * ms, 10 * time.Second, false}} {
+		j, doubt := NewJudge(timing, 7, 2), false
+		j.SetTrip(10 * ms)
+		j.Begin(0, 1)
+		for now := time.Duration(0); now < time.Minute; now += 5 * ms {
+			if j.Certified(now); now%c.every < c.slow {
+				j.Timed(90 * ms)
+			}
+			doubt = j.Doubts(now, Evidence{}) == Dawdling || doubt
+		}
+		if doubt != c.doubt {
+			t.Errorf("%s: doubt is %t", name, doubt)
+		}
+	}
+}
+
 func TestOnlyUnusualRoundTripsAreCongestion(t *testing.T) {
 	j := NewJudge(timing, 7, 2)
 	j.SetTrip(10 * ms)

@@ -62,12 +62,6 @@ func (a *creep) limit(s *scene) time.Duration {
 	if a.wary && s.now.Sub(a.opened)%creepCycle > creepSpell {
 		return deadline / 4
 	}
-	var roundTrip time.Duration
-	for _, p := range s.out.Status.Peers {
-		if p.Voting && p.RoundTrip < deadline/2 {
-			roundTrip = max(roundTrip, p.RoundTrip)
-		}
-	}
-	// The votes must fit in the deadline too, but its clock starts only when a home has lost patience.
-	return deadline*9/10 - roundTrip - a.margin
+	// An entry need only be in a block by the deadline, whose clock starts when a home has lost patience.
+	return deadline - a.margin
 }
