@@ -13,13 +13,13 @@ const (
 	creepProbe = 100
 	// A complaint is repeated for a second, so the liar gives ground at most that often.
 	creepCalm = 1200 * time.Millisecond
-	// A wary liar is slow for creepSpell in each creepCycle, which is too seldom to count as a habit.
+	// A wary liar is slow for creepSpell in each creepCycle, which is too seldom for the quicker test of habit.
 	creepSpell, creepCycle = 600 * time.Millisecond, 2 * time.Second
 )
 
 // creep, as leader, delays every block by as much as the deadline allows, and gives ground when
 // anyone complains. The test for habitual slowness removes it all the same. Once it has seen that
-// happen, to itself or a fellow, it is wary: it is that slow only in spells, and so keeps its term.
+// happen, to itself or a fellow, it is wary: it is that slow only in spells, and keeps its term longer.
 type creep struct {
 	deaf
 	wary bool

@@ -7,7 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
-// The second liar learns to be slow only in spells, and may keep its term. It must then cost little.
+// The second liar learns to be slow only in spells. It must cost little for as long as it keeps its term.
 func TestALeaderThatCreepsInSpellsStaysWithinTheTarget(t *testing.T) {
 	t.Parallel()
 	const longest = 250 * time.Millisecond
