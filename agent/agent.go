@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/decision"
 	"github.com/cairn-sdn/cairn/internal/reporter"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -25,7 +24,7 @@ import (
 // maxQueuedFrames bounds the frames that wait on one port. More are lost, as on a busy link.
 const maxQueuedFrames = 16
 
-// event is a call of the machine, made on the goroutine of Run.
+// event is a call of the machine, made in a turn of the runner.
 type event func(m *reporter.Machine, now time.Time)
 
 // Agent speaks for one switch. Its methods are safe for concurrent use, also before Run.
@@ -33,8 +32,6 @@ type Agent struct {
 	config  Config
 	started atomic.Bool
 	wake    chan struct{}
-	// decisions belongs to the goroutine of Run.
-	decisions decision.Gate
 
 	mu      sync.Mutex
 	events  []event
@@ -73,90 +70,14 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	_, config.Fences = a.config.Installer.(Fencer)
 	_, _ = rand.Read(config.Seed[:]) // It never fails.
-	m, homes := reporter.New(time.Now(), config), newHomes(a)
-	defer homes.wait()
+	r := newRunner(ctx, a, reporter.New(time.Now(), config))
+	defer r.homes.wait()
 	defer a.stop()
-
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	var events []event
-	var alarm time.Time
-	for {
-		events = a.take(events)
-		now := time.Now()
-		for _, e := range events {
-			e(m, now)
-		}
-		if ctx.Err() != nil {
-			a.sendFrames(m.Leave(now))
-			return nil
-		}
-		effects := m.Flush(now)
-		a.carryOut(ctx, effects, homes)
-		if effects.List {
-			a.list(m)
-			continue
-		}
-		status := m.Status()
-		a.publish(status)
-		homes.setNeed(needOf(status))
-		// The timer is only ever brought forward, since a needless Flush costs less than moving it.
-		if wake := effects.Wake; !wake.IsZero() && (alarm.IsZero() || wake.Before(alarm)) {
-			alarm = wake
-			timer.Reset(time.Until(wake))
-		}
-		select {
-		case <-a.wake:
-		case <-timer.C:
-			alarm = time.Time{}
-		case <-ctx.Done():
-		}
+	defer context.AfterFunc(ctx, a.poke)()
+	for r.turn(nil) {
+		<-a.wake
 	}
-}
-
-func (a *Agent) carryOut(ctx context.Context, effects reporter.Effects, homes *homes) {
-	if effects.Planned != nil {
-		a.config.Installer.(Fencer).Fence(effects.Planned)
-	}
-	a.sendFrames(effects.Frames)
-	homes.send(effects.Send)
-	if effects.Lineage != nil && a.config.SaveTrust != nil {
-		if err := a.config.SaveTrust(effects.Lineage); err != nil {
-			a.config.Observer.Problem(0, fmt.Errorf("saving the new list of controllers: %w", err))
-		}
-	}
-	if effects.Homes != nil {
-		homes.choose(ctx, effects.Homes)
-	}
-}
-
-func (a *Agent) sendFrames(frames []reporter.Frame) {
-	for _, f := range frames {
-		a.config.Driver.Send(f.Port, f.Data)
-	}
-}
-
-// list reads the driver's whole state. What is malformed is left out, and named to the observer.
-func (a *Agent) list(m *reporter.Machine) {
-	wellFormed := func(err error) bool {
-		if err != nil {
-			a.config.Observer.Problem(0, fmt.Errorf("the driver's listing: %w", err))
-		}
-		return err == nil
-	}
-	var ports []Port
-	for _, p := range a.config.Driver.Ports() {
-		if wellFormed(reporter.CheckPort(p)) {
-			ports = append(ports, p)
-		}
-	}
-	m.List(time.Now(), ports, func(yield func(reporter.Flow) bool) {
-		for flow := range a.config.Driver.Flows() {
-			if f, err := reporter.NewFlow(flow); wellFormed(err) && !yield(f) {
-				return
-			}
-		}
-	})
+	return nil
 }
 
 // SetPort tells of a change of light or cost. If the link is to be up, the tag is certified once a
@@ -230,6 +151,11 @@ func (a *Agent) post(change bool, e event) {
 		a.changes, a.status.Settled = true, false
 	}
 	a.mu.Unlock()
+	a.poke()
+}
+
+// poke has the goroutine of Run take a turn.
+func (a *Agent) poke() {
 	select {
 	case a.wake <- struct{}{}:
 	default:

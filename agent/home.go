@@ -2,9 +2,7 @@ package agent
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,16 +18,13 @@ const (
 	dialTimeout = 15 * time.Second
 	// steady is how long a connection must last for the pause to start again from redialFirst.
 	steady = 10 * time.Second
-	// readAhead is how many of one home's messages may wait for the machine, so that a home that
-	// floods cannot keep another's receipt waiting.
-	readAhead = 2
 	// A home is read at readRate bytes a second, so its proofs take a few percent of a core at most.
 	// A message counts as minMessage at least.
 	readRate, minMessage = 4 << 20, 2 << 10
 	// measureEvery is how often at most the distance to a home is read again.
 	measureEvery = 5 * time.Second
-	// maxUnsent is two windows of the largest reports. A home that leaves more unread is dropped.
-	maxUnsent = 2 << 20
+	// No message of up to lightMessage bytes can decode to more memory than one may take.
+	lightMessage = 8 << 10
 )
 
 // home dials one controller, again and again.
@@ -37,7 +32,7 @@ type home struct {
 	homes  *homes
 	member *cert.Member
 	cancel context.CancelFunc
-	// current and retired belong to the goroutine of Run.
+	// current and retired are used in the runner's turns.
 	current *connection
 	retired bool
 }
@@ -75,22 +70,21 @@ func (h *home) complain(err error) {
 func (h *home) serve(ctx context.Context) error {
 	hs, a := h.homes, h.homes.agent
 	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-	conn, err := hs.identity.Dial(dialCtx, a.config.Dial, h.member.SwitchAddress, h.member.Key.Public().Array())
+	c, err := hs.connect(dialCtx, h.member)
 	cancel()
 	if hs.redials.dialled(err == nil); err != nil {
 		return err
 	}
 	defer hs.redials.closed()
-	c := &connection{conn: conn}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 	a.post(false, func(m *reporter.Machine, now time.Time) { hs.attach(m, now, h, c) })
 	defer a.post(false, func(m *reporter.Machine, now time.Time) { hs.detach(m, now, h) })
 
-	waiting, limiter := make(chan struct{}, readAhead), rate.NewLimiter(readRate, 2*receipt.MaxHomeMessage)
+	limiter := rate.NewLimiter(readRate, 2*receipt.MaxHomeMessage)
 	var measuredAt time.Time
 	for {
-		frame, err := transport.ReadFrame(conn, receipt.MaxHomeMessage)
+		frame, err := transport.ReadFrame(c.conn, receipt.MaxHomeMessage)
 		if err != nil {
 			return err
 		}
@@ -102,20 +96,16 @@ func (h *home) serve(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("malformed message: %w", err)
 		}
-		select {
-		case waiting <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		a.post(false, func(m *reporter.Machine, now time.Time) {
-			if <-waiting; h.current != c {
+		// One message for each turn, so that a home that floods cannot keep another's receipt waiting.
+		hs.runner.turn(func(m *reporter.Machine, now time.Time) {
+			if h.current != c {
 				return
 			}
 			if now.Sub(measuredAt) > measureEvery {
 				measuredAt = now
-				m.Measured(h.member.ID, transport.RoundTrip(conn.NetConn()))
+				m.Measured(h.member.ID, transport.RoundTrip(c.eager.Conn))
 			}
-			if err := a.receive(m, now, h.member.ID, message); err != nil {
+			if err := hs.runner.receive(now, h.member.ID, message); err != nil {
 				h.complain(fmt.Errorf("false or malformed message: %w", err))
 				hs.detach(m, now, h)
 			}
@@ -125,47 +115,10 @@ func (h *home) serve(ctx context.Context) error {
 
 func decodeHomeMessage(frame []byte) (*pb.HomeMessage, error) {
 	message := new(pb.HomeMessage)
-	if _, err := transport.Weigh(frame, message.ProtoReflect().Descriptor(), 2*receipt.MaxHomeMessage); err != nil {
-		return nil, err
+	if len(frame) > lightMessage {
+		if _, err := transport.Weigh(frame, message.ProtoReflect().Descriptor(), 2*receipt.MaxHomeMessage); err != nil {
+			return nil, err
+		}
 	}
 	return message, message.UnmarshalVTUnsafe(frame)
 }
-
-// connection writes without blocking its caller. It has a goroutine only while there is something
-// to write.
-type connection struct {
-	conn *tls.Conn
-
-	mu      sync.Mutex
-	unsent  []byte
-	writing bool
-}
-
-// send takes over frames.
-func (c *connection) send(frames []byte) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case !c.writing:
-		c.writing = true
-		go c.write(frames)
-	case len(c.unsent) > maxUnsent:
-		c.close()
-	default:
-		c.unsent = append(c.unsent, frames...)
-	}
-}
-
-func (c *connection) write(frames []byte) {
-	for frames != nil {
-		if _, err := c.conn.Write(frames); err != nil {
-			c.close()
-		}
-		c.mu.Lock()
-		frames, c.unsent, c.writing = c.unsent, nil, c.unsent != nil
-		c.mu.Unlock()
-	}
-}
-
-// close skips TLS's farewell, which could block.
-func (c *connection) close() { _ = c.conn.NetConn().Close() }

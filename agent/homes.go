@@ -14,9 +14,10 @@ import (
 // handOver is how much longer a switch keeps a former home than it may take to dial the new one.
 const handOver = time.Second
 
-// homes keeps a connection to each chosen controller. It belongs to the goroutine of Run.
+// homes keeps a connection to each chosen controller. It is used in the runner's turns.
 type homes struct {
 	agent    *Agent
+	runner   *runner
 	identity *transport.Identity
 	all      []*home
 	redials  redials
@@ -25,8 +26,8 @@ type homes struct {
 	running sync.WaitGroup
 }
 
-func newHomes(a *Agent) *homes {
-	return &homes{agent: a, identity: transport.NewIdentity(a.config.Key)}
+func newHomes(r *runner) *homes {
+	return &homes{agent: r.agent, runner: r, identity: transport.NewIdentity(r.agent.config.Key)}
 }
 
 func (hs *homes) setNeed(n need) {
@@ -98,13 +99,13 @@ func (hs *homes) connected() bool {
 }
 
 func (hs *homes) send(envelopes []reporter.Envelope) {
+	if len(envelopes) == 0 {
+		return
+	}
 	for _, h := range hs.all {
-		if h.current == nil {
-			continue
-		}
 		var frames []byte
 		for _, e := range envelopes {
-			if e.To == h.member.ID {
+			if e.To == h.member.ID && h.current != nil {
 				frames = transport.AppendMessage(frames, e.Message)
 			}
 		}

@@ -4,11 +4,10 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/decision"
-	"github.com/cairn-sdn/cairn/internal/reporter"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Installer changes a switch's flow table. The agent calls it from the goroutine that calls the
+// Installer changes a switch's flow table. The agent never calls it during another call of it or of the
 // [Driver], and only with changes that f+1 controllers have signed, newer than all before them.
 type Installer interface {
 	// Install adds the flows of set, each in place of any with its table, priority and match, and
@@ -35,8 +34,8 @@ type (
 )
 
 // receive takes a home's message. An error means that it was false or malformed.
-func (a *Agent) receive(m *reporter.Machine, now time.Time, from Controller, message *pb.HomeMessage) error {
-	d := message.GetDecision()
+func (r *runner) receive(now time.Time, from Controller, message *pb.HomeMessage) error {
+	a, m, d := r.agent, r.machine, message.GetDecision()
 	if d == nil {
 		return m.Receive(now, from, message)
 	}
@@ -44,7 +43,7 @@ func (a *Agent) receive(m *reporter.Machine, now time.Time, from Controller, mes
 	if a.config.Installer == nil || !status.Booted {
 		return nil
 	}
-	change, err := a.decisions.Admit(a.config.Seals, m.Roster(), status.Switch, status.Saved.Boot, d)
+	change, err := r.decisions.Admit(a.config.Seals, m.Roster(), status.Switch, status.Saved.Boot, d)
 	if change != nil {
 		a.config.Installer.Install(change.Set, change.Remove)
 	}

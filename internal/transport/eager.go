@@ -33,7 +33,7 @@ type noRoom struct{}
 func (noRoom) TryWrite([]byte) int { return 0 }
 
 // maxKept bounds what an Eager keeps. TLS answers some records by itself, so a peer can cause writes.
-const maxKept = 1 << 20
+const maxKept = 2 << 20
 
 var errBehind = errors.New("the other end has stopped reading")
 

@@ -1,0 +1,121 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/decision"
+	"github.com/cairn-sdn/cairn/internal/reporter"
+)
+
+// runner drives the machine of a running agent. Whichever goroutine has something for the machine takes
+// a turn at it, since waking another would cost as much as checking a receipt.
+type runner struct {
+	agent *Agent
+	ctx   context.Context
+
+	// mu is held through a turn.
+	mu        sync.Mutex
+	machine   *reporter.Machine
+	homes     *homes
+	decisions decision.Gate
+	events    []event
+	timer     *time.Timer
+	alarm     time.Time
+	ended     bool
+}
+
+func newRunner(ctx context.Context, a *Agent, m *reporter.Machine) *runner {
+	r := &runner{agent: a, ctx: ctx, machine: m}
+	r.homes = newHomes(r)
+	r.timer = time.AfterFunc(time.Hour, func() { r.turn(nil) })
+	return r
+}
+
+// turn gives the machine the agent's waiting events and then own, which may be nil, and carries out the
+// effects. It returns false once the agent has ended.
+func (r *runner) turn(own event) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ended {
+		return false
+	}
+	a, m := r.agent, r.machine
+	for ; ; own = nil {
+		r.events = a.take(r.events)
+		now := time.Now()
+		for _, e := range r.events {
+			e(m, now)
+		}
+		if own != nil {
+			own(m, now)
+		}
+		if r.ended = r.ctx.Err() != nil; r.ended {
+			r.timer.Stop()
+			r.sendFrames(m.Leave(now))
+			return false
+		}
+		effects := m.Flush(now)
+		if r.carryOut(effects); effects.List {
+			r.list()
+			continue
+		}
+		status := m.Status()
+		a.publish(status)
+		r.homes.setNeed(needOf(status))
+		if wake := effects.Wake; !wake.IsZero() && (!wake.Equal(r.alarm) || !now.Before(wake)) {
+			r.alarm = wake
+			r.timer.Reset(time.Until(wake))
+		}
+		return true
+	}
+}
+
+func (r *runner) carryOut(effects reporter.Effects) {
+	a, homes := r.agent, r.homes
+	if effects.Planned != nil {
+		a.config.Installer.(Fencer).Fence(effects.Planned)
+	}
+	r.sendFrames(effects.Frames)
+	homes.send(effects.Send)
+	if effects.Lineage != nil && a.config.SaveTrust != nil {
+		if err := a.config.SaveTrust(effects.Lineage); err != nil {
+			a.config.Observer.Problem(0, fmt.Errorf("saving the new list of controllers: %w", err))
+		}
+	}
+	if effects.Homes != nil {
+		homes.choose(r.ctx, effects.Homes)
+	}
+}
+
+func (r *runner) sendFrames(frames []reporter.Frame) {
+	for _, f := range frames {
+		r.agent.config.Driver.Send(f.Port, f.Data)
+	}
+}
+
+// list reads the driver's whole state. What is malformed is left out, and named to the observer.
+func (r *runner) list() {
+	a := r.agent
+	wellFormed := func(err error) bool {
+		if err != nil {
+			a.config.Observer.Problem(0, fmt.Errorf("the driver's listing: %w", err))
+		}
+		return err == nil
+	}
+	var ports []Port
+	for _, p := range a.config.Driver.Ports() {
+		if wellFormed(reporter.CheckPort(p)) {
+			ports = append(ports, p)
+		}
+	}
+	r.machine.List(time.Now(), ports, func(yield func(reporter.Flow) bool) {
+		for flow := range a.config.Driver.Flows() {
+			if f, err := reporter.NewFlow(flow); wellFormed(err) && !yield(f) {
+				return
+			}
+		}
+	})
+}
