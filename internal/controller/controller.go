@@ -123,7 +123,6 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	}
 	files := shareFiles(limit)
 	files.check(state.Head.View.Plan(), log)
-	sockets.switches = netutil.LimitListener(sockets.switches, files.switches)
 	sockets.api = netutil.LimitListener(sockets.api, files.readers)
 
 	log.Info("started", "cluster", conf.Lineage.Cluster(), "epoch", state.Lineage.Roster().Epoch,
@@ -132,14 +131,14 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		log.Warn("this controller must rejoin before it votes", "why", lost)
 	}
 	signer := cert.Signer{Cluster: conf.Lineage.Cluster(), ID: self.ID, Key: conf.Key}
-	c, err := assemble(conf, parts, log, signer, disk, state)
+	c, err := assemble(conf, parts, log, signer, disk, state, files)
 	if err != nil {
 		return err
 	}
 	return c.serve(ctx, parts, sockets)
 }
 
-func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cert.Signer, disk *store.Store, state durable.State) (*controller, error) {
+func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cert.Signer, disk *store.Store, state durable.State, files fileBudget) (*controller, error) {
 	c := &controller{
 		config: conf, log: log, signer: signer, identity: transport.NewIdentity(conf.Key), metrics: newMetrics(),
 		submitted: make(chan replica.Submitted, maxSubmitted),
@@ -156,7 +155,7 @@ func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cer
 	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
 	c.tally = newTally(func(who string) bool { return c.ring.Lineage().Roster().Named(who) != nil }, c.metrics.offences, log)
-	c.gateway = parts.Gateway(gateway.Config{Key: conf.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record})
+	c.gateway = parts.Gateway(gateway.Config{Key: conf.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record, Connections: files.switches})
 
 	settings := replica.Config{Signer: signer, Workers: min(cores.Count(), maxWorkers)}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/cairn-sdn/cairn/internal/plan"
+	"github.com/cairn-sdn/cairn/internal/reporter"
 )
 
 // reservedFiles is what the log, the peers and their handshakes may need.
@@ -29,8 +30,7 @@ func shareFiles(limit int) fileBudget {
 
 // check says so if there is no room for this controller's share of the switches.
 func (b fileBudget) check(p *plan.Plan, log *slog.Logger) {
-	roster := p.Roster()
-	homed := p.NumSwitches() * (roster.F() + 1) / roster.N()
+	homed := reporter.MostHomed(p.Roster(), p.NumSwitches())
 	if b.switches < homed {
 		log.Error("the open-file limit is too low for this controller's switches: raise it with ulimit -n, or LimitNOFILE under systemd",
 			"limit", b.limit, "wanted", 2*homed+reservedFiles, "switches", homed, "room_for", b.switches)

@@ -8,10 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,29 +29,28 @@ const (
 	handshakeTimeout                 = 10 * time.Second
 	// maxStrangers bounds the connections that have yet to show a key.
 	maxStrangers = 4096
-	// spareFiles are kept for the disk, the peers and the readers.
-	spareFiles = 512
 )
 
 var errUnknownKey = errors.New("the plan lists no switch with this key")
 
 // Serve accepts switches until ctx ends, and returns once all their connections are closed.
 func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		return fmt.Errorf("reading the limit on open files: %w", err)
-	}
-	limit := int64(min(files.Cur, 1<<30))
-	g.serve(ctx, l, cmp.Or(int64(g.config.Connections), limit-min(spareFiles, limit/2)))
-	return nil
-}
-
-func (g *Gateway) serve(ctx context.Context, l net.Listener, maxOpen int64) {
+	maxOpen := cmp.Or(int64(g.config.Connections), math.MaxInt32)
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() { g.sweepUntil(ctx) })
+	watches := make([]*watch, g.crew.size)
+	for i := range watches {
+		p, err := newPoller()
+		if err != nil {
+			return fmt.Errorf("watching switches' connections: %w", err)
+		}
+		defer p.close()
+		watches[i] = &watch{poller: p, running: &running, sessions: map[uint64]*session{}}
+		running.Go(func() { watches[i].run(nil) })
+	}
 
 	config := transport.NewIdentity(g.config.Key).Server(func(key transport.Key) error {
 		if _, ok := g.config.Ring.Plan().WithKey(key); !ok {
@@ -70,17 +70,28 @@ func (g *Gateway) serve(ctx context.Context, l net.Listener, maxOpen int64) {
 		}
 		open.Add(1)
 		leave := lobby.seat(raw)
-		running.Go(func() {
+		in := &inlet{Eager: transport.Eager{Conn: raw}}
+		s := &session{gateway: g, conn: tls.Server(in, config), in: in, watch: watches[rand.N(len(watches))]}
+		s.ctx, s.cancel = context.WithCancel(ctx)
+		running.Add(1)
+		context.AfterFunc(s.ctx, func() {
+			defer running.Done()
 			defer open.Add(-1)
-			defer raw.Close()
-			defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-			s, ok := g.handshake(ctx, tls.Server(raw, config))
-			if leave(); ok {
-				s.run()
+			_ = raw.Close()
+			s.watch.drop(s)
+			g.remove(s)
+		})
+		running.Go(func() {
+			ok := s.handshake()
+			if leave(); ok && g.add(s) {
+				s.read()
+			} else {
+				s.close()
 			}
 		})
 		_ = pace.Wait(ctx) // It fails only when ctx has ended, and Accept sees that too.
 	})
+	return nil
 }
 
 func (g *Gateway) sweepUntil(ctx context.Context) {
@@ -96,19 +107,20 @@ func (g *Gateway) sweepUntil(ctx context.Context) {
 }
 
 // handshake blames nobody when it fails, since nobody has proved who they are.
-func (g *Gateway) handshake(ctx context.Context, conn *tls.Conn) (*session, bool) {
+func (s *session) handshake() bool {
+	conn := s.conn
 	if conn.SetDeadline(time.Now().Add(handshakeTimeout)) != nil || conn.Handshake() != nil || conn.SetDeadline(time.Time{}) != nil {
-		return nil, false
+		return false
 	}
 	key, err := transport.PeerKey(conn.ConnectionState())
-	p := g.config.Ring.Plan()
+	p := s.gateway.config.Ring.Plan()
 	sw, ok := p.WithKey(key)
 	if err != nil || !ok {
-		return nil, false
+		return false
 	}
-	s := &session{gateway: g, conn: conn, sw: sw, name: p.Switch(sw).Name, key: key}
-	s.ctx, s.cancel = context.WithCancel(ctx)
-	return s, true
+	s.sw, s.name, s.key = sw, p.Switch(sw).Name, key
+	s.in.open(s)
+	return true
 }
 
 // lobby holds the connections that have yet to show a key. When it is full a newcomer displaces the

@@ -8,23 +8,26 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/found"
 	"github.com/cairn-sdn/cairn/internal/netfile"
+	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/internal/versions"
 )
 
-// jammed is a connection whose first write never ends.
+// jammed is a connection whose first write after the handshake never ends.
 type jammed struct {
 	net.Conn
+	on      bool
 	reached chan<- struct{}
 	done    <-chan struct{}
 }
 
-func (j jammed) Write([]byte) (int, error) {
+func (j *jammed) Write(p []byte) (int, error) {
+	if !j.on {
+		return j.Conn.Write(p)
+	}
 	j.reached <- struct{}{}
 	<-j.done
 	return 0, net.ErrClosed
 }
-
-func (jammed) Close() error { return nil }
 
 func TestBlockedSwitchesCannotUseUpTheCrew(t *testing.T) {
 	cluster, err := found.New(&netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Core}}}, found.Options{})
@@ -32,9 +35,18 @@ func TestBlockedSwitchesCannotUseUpTheCrew(t *testing.T) {
 		t.Fatal(err)
 	}
 	g, reached := New(Config{Ring: versions.NewRing(cluster.Plan, cluster.Lineage())}), make(chan struct{})
+	key := cluster.Switches[0]
+	id := transport.NewIdentity(key)
 	for range 5 * maxWriters {
-		conn := tls.Client(jammed{reached: reached, done: t.Context().Done()}, &tls.Config{ServerName: "switch"})
-		s := &session{gateway: g, conn: conn, greeted: true}
+		near, far := net.Pipe()
+		jam := &jammed{Conn: near, reached: reached, done: t.Context().Done()}
+		in := &inlet{Eager: transport.Eager{Conn: jam}}
+		s := &session{gateway: g, conn: tls.Server(in, id.Server(func(transport.Key) error { return nil })), in: in, greeted: true}
+		go func() { _ = tls.Client(far, id.Client(key.Public().Array())).Handshake() }()
+		if !s.handshake() {
+			t.Fatal("no handshake")
+		}
+		jam.on = true
 		s.ctx, s.cancel = context.WithCancel(t.Context())
 		s.resume()
 		<-reached

@@ -10,7 +10,7 @@ import (
 // Answer returns what a greeted switch 0 would be sent after a message, with no connection.
 func Answer(ring *versions.Ring, payload []byte) []byte {
 	g := New(Config{Ring: ring, Submit: func(*evidence.Entry) bool { return false }})
-	s := &session{gateway: g, ctx: context.Background(), greeted: true, writing: true}
+	s := &session{gateway: g, in: new(inlet), ctx: context.Background(), greeted: true, writing: true}
 	if _, err := s.receive(payload); err != nil {
 		return nil
 	}

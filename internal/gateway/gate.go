@@ -56,12 +56,8 @@ type applicant struct {
 	turn chan struct{}
 }
 
-// enter waits for the report's turn, or until it is let go to be refused. It returns false if ctx ends first.
-func (g *gate) enter(ctx context.Context, sw ident.Switch, at evidence.Position, work evidence.Work) bool {
-	a := g.apply(sw, ticket{at: at, work: work})
-	if a == nil {
-		return true
-	}
+// wait waits for the report's turn, or until it is let go to be refused. It returns false if ctx ends first.
+func (a *applicant) wait(ctx context.Context) bool {
 	select {
 	case <-a.turn:
 		return true
@@ -70,6 +66,7 @@ func (g *gate) enter(ctx context.Context, sw ident.Switch, at evidence.Position,
 	}
 }
 
+// apply lets a report in, or else returns its place in the queue.
 func (g *gate) apply(sw ident.Switch, t ticket) *applicant {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -1,7 +1,7 @@
 // Package gateway is a controller's side of its switches' connections. It takes reports, and gives
 // receipts, refusals and certified records.
 //
-// Each connection has a goroutine that reads, and a small crew writes to them all in turn.
+// A few goroutines read all the connections, and a small crew writes to them in turn.
 // Nothing is queued for a switch but a few notes of what it is owed, and the writer proves those
 // against whatever version is then the latest. So a switch that does not read costs no memory and
 // delays nobody, and a commit costs the controller's own goroutine one look-up for each reporter.
@@ -48,12 +48,12 @@ type Config struct {
 	Submit func(*evidence.Entry) bool
 	// Offence records bad input against the TLS identity that sent it.
 	Offence func(who string, err error)
-	// Connections bounds the open connections. 0 means what the limit on open files allows.
+	// Connections bounds the open connections. 0 means no bound.
 	Connections int
 }
 
 // newsRate is how many switches a second are told of a conviction or a new roster.
-const newsRate, newsBurst = 500, 32
+const newsRate, newsBurst = 200, 16
 
 // Gateway serves switches.
 type Gateway struct {
@@ -71,8 +71,8 @@ type Gateway struct {
 	// plan and news are what the sessions were last checked against.
 	plan ident.Hash
 	news news
-	// untold sessions have yet to hear the news, unless a receipt has brought it. They are told a few
-	// at each commit, since thousands at once would hold up the receipts.
+	// untold sessions have yet to hear the news. They are told a few at each commit, since its proof
+	// costs as much as ten receipts.
 	untold  []*session
 	telling *rate.Limiter
 }
@@ -86,11 +86,13 @@ type client struct {
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	return &Gateway{
-		config: config, crew: crew{size: min(max(cores.Count()/2, 1), maxWriters)},
+	g := &Gateway{
+		config: config, crew: crew{size: min(max(cores.Count()/2, 1), maxWriters), wake: make(chan struct{})},
 		gate: gate{tickets: map[ident.Switch][]ticket{}}, switches: map[ident.Switch]*client{},
 		parked: map[*session]struct{}{}, refused: map[*session]struct{}{}, telling: rate.NewLimiter(newsRate, newsBurst),
 	}
+	g.crew.prepare = g.warm
+	return g
 }
 
 // Connections returns the number of switches' connections.
@@ -124,7 +126,7 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 		g.each(func(s *session) { g.untold = append(g.untold, s) })
 	}
 	for ; len(g.untold) > 0 && g.telling.Allow(); g.untold = g.untold[1:] {
-		g.untold[0].nudge()
+		g.untold[0].tell()
 		g.untold[0] = nil
 	}
 	drain(g.parked, (*session).nudge)
@@ -180,10 +182,14 @@ func (g *Gateway) enlist(set map[*session]struct{}, s *session) {
 	}
 }
 
-// add registers a session, and ends the switch's oldest if it has too many.
-func (g *Gateway) add(s *session) {
+// add registers a session, and ends the switch's oldest if it has too many. It returns false if the
+// session has ended.
+func (g *Gateway) add(s *session) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if s.listed = s.ctx.Err() == nil; !s.listed {
+		return false
+	}
 	c := g.switches[s.sw]
 	if c == nil {
 		c = &client{limiter: rate.NewLimiter(workRate, workBurst)}
@@ -197,12 +203,15 @@ func (g *Gateway) add(s *session) {
 	g.sessions++
 	// The plan may have changed since the handshake.
 	s.closeIfBarred(g.config.Ring.Plan())
+	return true
 }
 
 func (g *Gateway) remove(s *session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.unlist(s)
+	if s.listed {
+		g.unlist(s)
+	}
 }
 
 func (g *Gateway) unlist(s *session) {

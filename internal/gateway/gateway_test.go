@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -253,6 +254,39 @@ func TestSwitchThatFloodsAndNeverReadsHoldsUpNobody(t *testing.T) {
 		c.report(seq)
 		c.expectReceipt(seq)
 	}
+}
+
+func TestSwitchesThatStopInMidMessageHoldUpNobody(t *testing.T) {
+	homes := serve(t)
+	c := call(t, homes, 0)
+	for cut := range 24 {
+		halting, message := call(t, homes, 1), query(&pb.RecordQuery{Scope: &pb.RecordScope{Enrolments: make([]uint32, 20)}})
+		halting.send(message[:cut+1])
+		c.report(uint64(cut))
+		c.expectReceipt(uint64(cut))
+		halting.send(slices.Concat(message[cut+1:], message))
+		for range 2 {
+			if got := halting.next().GetRecord().GetScope().GetEnrolments(); len(got) != 20 {
+				t.Fatalf("after a halt at byte %d, the answer has %d keys", cut+1, len(got))
+			}
+		}
+	}
+}
+
+func TestIdleSwitchesTakeNoGoroutines(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has a poller")
+	}
+	homes := serve(t)
+	for sw := range ident.Switch(2) {
+		c := call(t, homes, sw)
+		c.report(0)
+		c.expectReceipt(0)
+	}
+	notary.Await(t, "no goroutine waits for one switch", func() bool {
+		stacks := make([]byte, 1<<20)
+		return !bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("gateway.(*session).read"))
+	})
 }
 
 func TestSilentStrangersCannotKeepASwitchOut(t *testing.T) {

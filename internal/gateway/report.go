@@ -44,8 +44,11 @@ func (s *session) report(raw []byte) (evidence.Work, error) {
 	if s.answeredAtOnce(at) {
 		return size / 256, nil
 	}
-	in := g.gate.enter(s.ctx, sw, at, evidence.SignatureWork+size/bytesPerWork)
-	if !in || s.answeredAtOnce(at) {
+	place := g.gate.apply(sw, ticket{at: at, work: evidence.SignatureWork + size/bytesPerWork})
+	if place != nil {
+		s.in.beforeWaiting()
+	}
+	if place != nil && !place.wait(s.ctx) || s.answeredAtOnce(at) {
 		g.gate.leave(sw, at)
 		return size / 256, nil
 	}

@@ -34,6 +34,12 @@ const (
 type session struct {
 	gateway *Gateway
 	conn    *tls.Conn
+	in      *inlet
+	watch   *watch
+	// watchID is guarded by the watch.
+	watchID uint64
+	// listed is guarded by the gateway.
+	listed  bool
 	sw      ident.Switch
 	name    string
 	key     transport.Key
@@ -50,9 +56,10 @@ type session struct {
 	// decision is the newest that has not been sent, if the switch installs any.
 	installs bool
 	decision func() *pb.Decision
+	// newsDue says that it is the session's turn to be told what is new.
+	newsDue bool
 	// writing says that the session has, or waits for, a writer, and again that it needs another turn.
 	writing, again bool
-	apartUntil     time.Time
 
 	// These belong to the writer. The hello sets them before there is one.
 	epoch    uint64
@@ -62,32 +69,54 @@ type session struct {
 
 func (s *session) close() {
 	s.cancel()
-	_ = s.conn.NetConn().Close() // TLS's farewell could block.
+	_ = s.in.Close() // TLS's farewell could block.
 }
 
-// run reads until the connection ends or the switch sends bad input.
-func (s *session) run() {
-	g := s.gateway
-	g.add(s)
-	defer g.remove(s)
-	defer s.close()
-	for {
-		frame, err := transport.ReadFrame(s.conn, receipt.MaxSwitchMessage)
-		if err != nil && !errors.Is(err, transport.ErrFrameSize) {
-			return
+// read takes messages until the connection ends, the switch sends bad input, or a watch takes over.
+func (s *session) read() {
+	for s.in.spent = false; ; {
+		s.in.between = true
+		frame, err := transport.ReadFrame(s, receipt.MaxSwitchMessage)
+		if errors.Is(err, errIdle) {
+			if s.in.relieve != nil || s.watch.take(s) {
+				return
+			}
+			s.in.socket = nil
+			continue
 		}
 		var work evidence.Work
 		if err == nil {
 			work, err = s.receive(frame)
+		} else if !errors.Is(err, transport.ErrFrameSize) {
+			break
 		}
 		if err != nil {
-			g.config.Offence("switch "+s.name, err)
-			return
+			s.gateway.config.Offence("switch "+s.name, err)
+			break
 		}
-		if s.limiter.WaitN(s.ctx, int(messageWork+work)) != nil {
-			return
+		if !s.charge(messageWork + work) {
+			break
 		}
 	}
+	s.close()
+}
+
+// Read reads part of a frame.
+func (s *session) Read(p []byte) (int, error) {
+	n, err := s.conn.Read(p)
+	if s.in.between = s.in.between && n == 0; n > 0 && errors.Is(err, errIdle) {
+		err = nil // TLS has looked past the bytes that it gives.
+	}
+	return n, err
+}
+
+// charge waits until the switch's allowance covers some work. It returns false if the session ends first.
+func (s *session) charge(work evidence.Work) bool {
+	if s.limiter.AllowN(time.Now(), int(work)) {
+		return s.ctx.Err() == nil
+	}
+	s.in.beforeWaiting()
+	return s.limiter.WaitN(s.ctx, int(work)) == nil
 }
 
 func (s *session) receive(frame []byte) (evidence.Work, error) {
@@ -152,6 +181,8 @@ func (s *session) streamMoved() {
 		s.wakeWriter()
 	}
 }
+
+func (s *session) tell() { s.owe(func() { s.newsDue = true }) }
 
 // nudge has the writer look for anything that the switch is owed.
 func (s *session) nudge() { s.owe(func() {}) }

@@ -54,6 +54,19 @@ func (g *Gateway) latest() *provedVersion {
 	return p
 }
 
+// warm fetches into the processor's cache, all at once, what the sessions' proofs will read.
+func (g *Gateway) warm(sessions []*session) {
+	if v := g.config.Ring.Latest(); v != nil {
+		v.View.WarmStreams(func(yield func(ident.Switch) bool) {
+			for _, s := range sessions {
+				if !yield(s.sw) {
+					return
+				}
+			}
+		})
+	}
+}
+
 // send writes what the switch is owed, and returns the buffer, which may have grown.
 func (s *session) send(buffer []byte) []byte {
 	s.mu.Lock()
@@ -69,6 +82,8 @@ func (s *session) send(buffer []byte) []byte {
 
 func (s *session) appendOwed(b []byte) []byte {
 	g := s.gateway
+	// The turn for news is taken before the version is read, so that the version has the news.
+	newsDue := s.takeNewsDue()
 	v := g.latest()
 	// The lineage is read after the version, so that it reaches the version's epoch.
 	if lineage := g.config.Ring.Lineage(); lineage.Roster().Epoch > s.epoch {
@@ -86,7 +101,7 @@ func (s *session) appendOwed(b []byte) []byte {
 		return b
 	}
 
-	if changed := !v.news.equal(s.told); changed || !s.welcomed {
+	if changed := !v.news.equal(s.told); newsDue && changed || !s.welcomed {
 		scope := &pb.RecordScope{Standings: changed}
 		if !s.welcomed {
 			scope.Enrolments = []uint32{uint32(s.sw)}
@@ -117,6 +132,14 @@ func (s *session) park(seen *versions.Version) {
 	if g.enlist(g.parked, s); g.config.Ring.Latest() != seen {
 		s.nudge()
 	}
+}
+
+func (s *session) takeNewsDue() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	due := s.newsDue
+	s.newsDue = false
+	return due
 }
 
 func (s *session) takeNotices() []*pb.HomeMessage {

@@ -21,7 +21,11 @@ func Homes(roster *cert.Roster, key keys.Public[keys.Switch], convicted []ident.
 	hash := ident.Sum(key.Bytes())
 	start := int(binary.BigEndian.Uint32(hash[:]) % uint32(len(ring)))
 	ring = slices.Concat(ring[start:], ring[:start])
-	local := onePerSite(roster, binary.BigEndian.Uint64(hash[8:]))
+	var local []*cert.Member
+	pick := binary.BigEndian.Uint64(hash[8:])
+	for _, site := range coveredSites(roster) {
+		local, pick = append(local, site[pick%uint64(len(site))]), pick/uint64(len(site))
+	}
 	ring = append(local, slices.DeleteFunc(ring, func(m *cert.Member) bool { return slices.Contains(local, m) })...)
 
 	isConvicted := func(m *cert.Member) bool { return slices.Contains(convicted, m.ID) }
@@ -35,22 +39,30 @@ func Homes(roster *cert.Roster, key keys.Public[keys.Switch], convicted []ident.
 	return homes
 }
 
-// onePerSite returns the controller that a number picks in each site. It returns none if they would be
-// more than a switch's homes, or if one would get over one and a half times an equal share.
-func onePerSite(roster *cert.Roster, pick uint64) (picked []*cert.Member) {
+// MostHomed returns about how many of a network's switches have the busiest controller as a home.
+func MostHomed(roster *cert.Roster, switches int) int {
+	most := switches * (roster.F() + 1) / roster.N()
+	for _, site := range coveredSites(roster) {
+		most = max(most, switches/len(site))
+	}
+	return most
+}
+
+// coveredSites returns the controllers by site if every switch is to have a home in each. That is not
+// so if the sites are more than its homes, or if a controller would get over 1.5 times an equal share.
+func coveredSites(roster *cert.Roster) (covered [][]*cert.Member) {
 	sites, want := map[string][]*cert.Member{}, roster.F()+1
 	for i := range roster.Members {
 		m := &roster.Members[i]
 		sites[m.Site] = append(sites[m.Site], m)
 	}
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
-		site := sites[name]
-		if len(sites) > want || 3*want*len(site) < 2*roster.N() {
+		if len(sites) > want || 3*want*len(sites[name]) < 2*roster.N() {
 			return nil
 		}
-		picked, pick = append(picked, site[pick%uint64(len(site))]), pick/uint64(len(site))
+		covered = append(covered, sites[name])
 	}
-	return picked
+	return covered
 }
 
 // siteRing orders the controllers so that those of each site are evenly spaced.
