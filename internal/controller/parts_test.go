@@ -100,10 +100,10 @@ func TestALowFileLimitIsNamedAndTheAdviceSuffices(t *testing.T) {
 		shareFiles(limit).check(c.Plan, slog.New(slog.NewTextHandler(&log, nil)))
 		return log.String()
 	}
-	if got := said(256); !strings.Contains(got, "open-file limit is too low") || !strings.Contains(got, "wanted=1368") {
+	if got := said(256); !strings.Contains(got, "open-file limit is too low") || !strings.Contains(got, "wanted=1468") {
 		t.Errorf("at 256 it said %q", got)
 	}
-	if got := said(1368); got != "" {
+	if got := said(1468); got != "" {
 		t.Errorf("at the wanted limit it said %q", got)
 	}
 }

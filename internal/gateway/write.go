@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -200,9 +201,12 @@ func (s *session) appendAnswer(b []byte, v *provedVersion, q *pb.RecordQuery) []
 	return b
 }
 
+var proofs = sync.Pool{New: func() any { return new([]byte) }}
+
 func (s *session) appendRecord(b []byte, v *provedVersion, scope *pb.RecordScope) []byte {
-	record := pb.SwitchRecord{
-		Certificate: v.certificate, Switch: uint32(s.sw), Scope: scope, Proof: receipt.Prove(v.View.Tree(), s.sw, scope),
-	}
+	proof := proofs.Get().(*[]byte)
+	defer proofs.Put(proof)
+	*proof = receipt.AppendProof((*proof)[:0], v.View.Tree(), s.sw, scope)
+	record := pb.SwitchRecord{Certificate: v.certificate, Switch: uint32(s.sw), Scope: scope, Proof: *proof}
 	return transport.AppendMessage(b, &pb.HomeMessage{Kind: &pb.HomeMessage_Record{Record: &record}})
 }
