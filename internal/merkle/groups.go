@@ -3,6 +3,7 @@ package merkle
 import (
 	"sort"
 	"sync"
+	"sync/atomic"
 )
 
 // Groups is a list of edits in groups. All keys that a group reads or edits start with its prefix.
@@ -22,69 +23,107 @@ type Groups interface {
 // that their nodes stay in a core's own cache until they are hashed.
 const runGroups = 48
 
+// A run is the groups from lo up to hi, whose keys belong below root. Edited is what becomes of root.
+type run struct {
+	lo, hi       int
+	root, edited *node
+}
+
 // EditGroups has the effect of calling Edit for each group in turn. It walks the path that several
 // groups share only once, and uses up to that many cores.
 func (b *Batch) EditGroups(groups Groups, workers int) {
-	if groups.Len() > 0 {
-		b.root = b.editGroups(b.root, groups, 0, groups.Len(), workers, false)
+	if groups.Len() == 0 {
+		return
 	}
+	whole, limit := run{hi: groups.Len(), root: b.root}, runGroups
+	if workers > 1 {
+		limit = min(limit, 1+groups.Len()/(3*workers))
+	}
+	if groups.Len() <= limit { // More edits may follow, so hashing can wait.
+		b.root = b.editRun(groups, whole)
+		return
+	}
+	runs := whole.cut(nil, groups, limit)
+	editRuns(groups, runs, workers)
+	b.root = whole.rebuild(groups, func(r run) (*node, bool) {
+		if r.root != runs[0].root {
+			return nil, false
+		}
+		edited := runs[0].edited
+		runs = runs[1:]
+		return edited, true
+	})
 }
 
-// editGroups edits the groups from lo up to hi, whose keys belong below n. It borrows b.root.
-func (b *Batch) editGroups(n *node, groups Groups, lo, hi, workers int, inRun bool) *node {
-	if !inRun && hi-lo <= runGroups && (workers <= 1 || hi-lo == 1) {
-		return b.editRun(n, groups, lo, hi)
+// editRuns edits the runs, and hashes each while it is at hand. Each worker takes the next that is
+// left, so one that gets its core late holds nothing up.
+func editRuns(groups Groups, runs []run, workers int) {
+	var taken atomic.Int64
+	var left sync.WaitGroup
+	left.Add(len(runs))
+	work := func() {
+		var b Batch
+		for i := taken.Add(1) - 1; i < int64(len(runs)); i = taken.Add(1) - 1 {
+			runs[i].edited = sealAll(b.editRun(groups, runs[i]), 0)
+			left.Done()
+		}
 	}
-	if n == nil || !n.parts(groups.Prefix(lo)) || hi-lo > 1 && !n.parts(groups.Prefix(hi-1)) {
-		b.root = n
-		for i := lo; i < hi; i++ {
+	for range min(workers, len(runs)) - 1 {
+		go work()
+	}
+	work()
+	left.Wait()
+}
+
+// editRun fetches all that a run needs, and edits it. It borrows b.root.
+func (b *Batch) editRun(groups Groups, r run) *node {
+	Tree{r.root}.Warm(func(hints *Hints) { groups.Foresee(r.lo, r.hi, hints) })
+	return r.rebuild(groups, func(r run) (*node, bool) {
+		if r.divisible(groups) {
+			return nil, false
+		}
+		b.root = r.root
+		for i := r.lo; i < r.hi; i++ {
 			groups.Edit(i, b)
 		}
-		return b.root
-	}
-	mid := lo + sort.Search(hi-lo, func(i int) bool { return bitAt(groups.Prefix(lo+i), int(n.bit)) == 1 })
-	left, right := n.children()[0], n.children()[1]
-	if !inRun {
-		n.prefetchChildren()
-	}
-	switch share := (workers*(mid-lo) + (hi-lo)/2) / (hi - lo); {
-	case mid == hi:
-		left = b.editGroups(left, groups, lo, hi, workers, inRun)
-	case mid == lo:
-		right = b.editGroups(right, groups, lo, hi, workers, inRun)
-	case share > 0 && share < workers:
-		wait := editAside(left, groups, lo, mid, share)
-		right = b.editGroups(right, groups, mid, hi, workers-share, inRun)
-		aside := wait()
-		left, b.edits = aside.root, b.edits+aside.edits
-	default:
-		left = b.editGroups(left, groups, lo, mid, share, inRun)
-		right = b.editGroups(right, groups, mid, hi, workers-share, inRun)
-	}
-	return rejoin(n, left, right)
+		return b.root, true
+	})
 }
 
-// editRun fetches all that a few groups need, edits them, and hashes the result while it is at hand.
-func (b *Batch) editRun(n *node, groups Groups, lo, hi int) *node {
-	Tree{n}.Warm(func(hints *Hints) { groups.Foresee(lo, hi, hints) })
-	edits := b.edits
-	n = b.editGroups(n, groups, lo, hi, 0, true)
-	if hi-lo == groups.Len() { // The whole is as small, and more edits may follow.
-		return n
+// cut appends parts of r in order, each of at most limit groups if the tree allows.
+func (r run) cut(runs []run, groups Groups, limit int) []run {
+	switch {
+	case r.lo == r.hi:
+		return runs
+	case r.hi-r.lo <= limit || !r.divisible(groups):
+		return append(runs, r)
 	}
-	b.edits = edits
-	return sealAll(n, 0)
+	r.root.prefetchChildren()
+	left, right := r.halves(groups)
+	return right.cut(left.cut(runs, groups, limit), groups, limit)
 }
 
-// editAside starts editGroups on another goroutine, with a batch of its own.
-func editAside(n *node, groups Groups, lo, hi, workers int) (wait func() *Batch) {
-	var wg sync.WaitGroup
-	b := new(Batch)
-	wg.Go(func() { b.root = b.editGroups(n, groups, lo, hi, workers, false) })
-	return func() *Batch {
-		wg.Wait()
-		return b
+// rebuild halves r until edit takes each part that has groups, and joins the results.
+func (r run) rebuild(groups Groups, edit func(run) (edited *node, taken bool)) *node {
+	if r.lo == r.hi {
+		return r.root
 	}
+	if edited, taken := edit(r); taken {
+		return edited
+	}
+	left, right := r.halves(groups)
+	return rejoin(r.root, left.rebuild(groups, edit), right.rebuild(groups, edit))
+}
+
+// divisible reports whether each group lies wholly on one side of the root.
+func (r run) divisible(groups Groups) bool {
+	return r.root != nil && r.root.parts(groups.Prefix(r.lo)) && (r.hi-r.lo == 1 || r.root.parts(groups.Prefix(r.hi-1)))
+}
+
+func (r run) halves(groups Groups) (left, right run) {
+	bit := int(r.root.bit)
+	mid := r.lo + sort.Search(r.hi-r.lo, func(i int) bool { return bitAt(groups.Prefix(r.lo+i), bit) == 1 })
+	return run{lo: r.lo, hi: mid, root: r.root.children()[0]}, run{lo: mid, hi: r.hi, root: r.root.children()[1]}
 }
 
 // parts reports whether all keys with a prefix belong to the same side of n.

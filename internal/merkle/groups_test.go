@@ -2,8 +2,11 @@ package merkle
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -60,6 +63,65 @@ func TestGroupsOnManyCoresEqualEditsInTurn(t *testing.T) {
 				t.Fatalf("seed %d: %d entries under %x; want %d under %x", seed, got.Len(), got.Root(), want.Len(), want.Root())
 			}
 			tree = got
+		}
+	}
+}
+
+// listedGroups holds each group's edits. A nil value deletes.
+type listedGroups [][]Entry
+
+func (g listedGroups) Len() int            { return len(g) }
+func (g listedGroups) Prefix(i int) []byte { return g[i][0].Key[:2] }
+
+func (g listedGroups) Foresee(lo, hi int, hints *Hints) {
+	for _, e := range slices.Concat(g[lo:hi]...) {
+		hints.Add(e.Key)
+	}
+}
+
+func (g listedGroups) Edit(i int, b *Batch) {
+	for _, e := range g[i] {
+		if e.Value == nil {
+			b.Delete(e.Key)
+		} else {
+			b.Put(e.Key, e.Value)
+		}
+	}
+}
+
+// Pages hide their bytes behind their nodes, so the collector runs throughout.
+func TestRunsEqualTheReferenceWhileOldVersionsAreRead(t *testing.T) {
+	for seed := range uint64(6) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		tree, m := Tree{}, model{}
+		for range 8 {
+			var readers sync.WaitGroup
+			old, oldModel := tree, maps.Clone(m)
+			readers.Go(runtime.GC)
+			readers.Go(func() { checkEqual(t, old, oldModel) })
+			b := tree.Edit()
+			for range 1 + rng.IntN(3) { // The later calls meet both dirty and sealed nodes.
+				var groups listedGroups
+				deleting := rng.IntN(4)
+				for prefix := rng.IntN(9); prefix < 400; prefix += 1 + rng.IntN(1<<rng.IntN(2+int(seed))) {
+					var edits []Entry
+					for range 1 + rng.IntN(6) {
+						e := Entry{Key: append([]byte{byte(prefix >> 8), byte(prefix)}, make([]byte, 7*rng.IntN(7))...)}
+						if delete(m, string(e.Key)); rng.IntN(3) >= deleting {
+							e.Value = bytes.Repeat([]byte{byte(rng.Uint32())}, 1+rng.IntN(200))
+							m[string(e.Key)] = string(e.Value)
+						}
+						edits = append(edits, e)
+					}
+					groups = append(groups, edits)
+				}
+				b.EditGroups(groups, rng.IntN(6))
+			}
+			tree = b.Commit()
+			checkEqual(t, tree, m)
+			if readers.Wait(); t.Failed() {
+				t.Fatalf("seed %d", seed)
+			}
 		}
 	}
 }
