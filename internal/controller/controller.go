@@ -21,7 +21,6 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cairn-sdn/cairn/internal/alarm"
 	"github.com/cairn-sdn/cairn/internal/api"
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/config"
@@ -89,7 +88,6 @@ type controller struct {
 	submitted chan replica.Submitted
 	writer    *writer
 	pool      *pool
-	aide      *aide
 	mesh      *mesh.Mesh
 	gateway   Gateway
 	ring      *versions.Ring
@@ -133,28 +131,27 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		log.Warn("this controller must rejoin before it votes", "why", lost)
 	}
 	signer := cert.Signer{Cluster: conf.Lineage.Cluster(), ID: self.ID, Key: conf.Key}
-	var own alarms
-	for _, a := range []**alarm.Alarm{&own.loop, &own.writer, &own.aide} {
-		if *a, err = alarm.New(); err != nil {
-			return err
-		}
-		defer (*a).Close()
+	c, err := assemble(conf, parts, log, signer, disk, state, files)
+	if err != nil {
+		return err
 	}
-	return assemble(conf, parts, log, signer, disk, state, files, own).serve(ctx, parts, sockets)
+	return c.serve(ctx, parts, sockets)
 }
 
-// alarms wake the goroutines that every block passes through.
-type alarms struct{ loop, writer, aide *alarm.Alarm }
-
-func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cert.Signer, disk *store.Store, state durable.State, files fileBudget, own alarms) *controller {
+func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cert.Signer, disk *store.Store, state durable.State, files fileBudget) (*controller, error) {
 	c := &controller{
 		config: conf, log: log, signer: signer, identity: transport.NewIdentity(conf.Key), metrics: newMetrics(),
 		submitted: make(chan replica.Submitted, maxSubmitted),
 		ring:      versions.NewRing(state.Head.View.Plan(), state.Lineage), feed: api.NewFeed(),
 	}
-	c.loop = newLoop(c.turn, own.loop)
-	c.writer = &writer{store: disk, post: c.post, bring: c.bring, metrics: c.metrics, log: log, alarm: own.writer}
-	c.aide = &aide{post: c.post, bring: c.bring, alarm: own.aide}
+	var err error
+	if c.loop, err = newLoop(c.turn); err != nil {
+		return nil, err
+	}
+	if c.writer, err = newWriter(disk, c.post, c.bring, c.metrics, log); err != nil {
+		c.loop.alarm.Close()
+		return nil, err
+	}
 	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
 	c.tally = newTally(func(who string) bool { return c.ring.Lineage().Roster().Named(who) != nil }, c.metrics.offences, log)
@@ -169,7 +166,7 @@ func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cer
 	}, state.Lineage.Roster())
 	c.rules = c.newDispatcher()
 	c.metrics.registry.MustRegister(collector{c})
-	return c
+	return c, nil
 }
 
 func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners) error {
@@ -183,7 +180,6 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners)
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.loop.run(running) })
 	group.Go(func() error { return c.writer.run(running, group) })
-	group.Go(func() error { return c.aide.run(running) })
 	group.Go(func() error { return c.rules.Run(running) })
 	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
 	group.Go(func() error { return c.serveAPI(running, sockets.api, handler) })

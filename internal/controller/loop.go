@@ -17,7 +17,7 @@ const (
 )
 
 // loop decides who takes the next turn. Waking a thread costs more than most turns do, so whoever
-// brings a message, or a finished sync or job, takes it, if nobody else is taking one. The loop's own
+// brings a message or a finished sync takes it, if nobody else is taking one. The loop's own
 // goroutine takes the turns that are timed or left over.
 type loop struct {
 	// turn returns when the next one is due.
@@ -33,14 +33,19 @@ type loop struct {
 	err     error
 }
 
-func newLoop(turn func() (time.Time, error), a *alarm.Alarm) *loop {
+func newLoop(turn func() (time.Time, error)) (*loop, error) {
+	a, err := alarm.New()
+	if err != nil {
+		return nil, err
+	}
 	l := &loop{turn: turn, alarm: a}
 	l.turning.Lock()
-	return l
+	return l, nil
 }
 
 // run lets turns be taken until ctx ends or one fails.
 func (l *loop) run(ctx context.Context) error {
+	defer l.alarm.Close()
 	defer context.AfterFunc(ctx, l.wake)()
 	for l.err == nil {
 		if l.wanted.Store(false); ctx.Err() != nil {

@@ -7,52 +7,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/cairn-sdn/cairn/internal/alarm"
-	"github.com/cairn-sdn/cairn/internal/replica"
 )
 
-func newAlarm(t *testing.T) *alarm.Alarm {
-	a, err := alarm.New()
+func startLoop(t *testing.T, turn func() (time.Time, error)) (*loop, func() error) {
+	l, err := newLoop(turn)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(a.Close)
-	return a
-}
-
-func TestTheAideRunsOneJobAtATimeAndMissesNone(t *testing.T) {
-	const jobs = 1000
-	a, done := &aide{alarm: newAlarm(t)}, make(chan replica.Event)
-	job := func(n uint64) func() replica.Event {
-		return func() replica.Event {
-			if a.offer(nil) {
-				t.Error("it took a job while it ran another")
-			}
-			return replica.Synced{Sync: n}
-		}
-	}
-	// Odd jobs come of the turn that the aide takes, and even ones from outside.
-	a.bring = func(e replica.Event) {
-		if n := e.(replica.Synced).Sync; n%2 == 1 {
-			done <- e
-		} else if !a.offer(job(n + 1)) {
-			t.Error("it refused the job that came of its own turn")
-		}
-	}
-	a.post = a.bring
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	running.Go(func() { _ = a.run(t.Context()) })
-	for n := uint64(0); n < jobs; n += 2 {
-		if !a.offer(job(n)) || <-done != (replica.Synced{Sync: n + 1}) {
-			t.Fatalf("job %d was refused, or ran out of order", n)
-		}
-	}
-}
-
-func startLoop(t *testing.T, turn func() (time.Time, error)) (*loop, func() error) {
-	l := newLoop(turn, newAlarm(t))
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
 	go func() { ended <- l.run(ctx) }()

@@ -113,9 +113,7 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 		return err
 	}
 	c.writer.add(e)
-	if len(e.Jobs) != 1 || !c.aide.offer(e.Jobs[0].Run) {
-		c.pool.add(e.Jobs)
-	}
+	c.pool.add(e.Jobs)
 	for _, envelope := range e.Send {
 		lane := mesh.Normal
 		if envelope.Bulk {

@@ -49,6 +49,11 @@ type writer struct {
 	reminded time.Time
 }
 
+func newWriter(s *store.Store, post, bring func(replica.Event), m *metrics, log *slog.Logger) (*writer, error) {
+	a, err := alarm.New()
+	return &writer{store: s, post: post, bring: bring, metrics: m, log: log, alarm: a}, err
+}
+
 // add queues a write. Records that nobody waits for go with the next sync.
 func (w *writer) add(e *replica.Effects) {
 	if len(e.Store) == 0 && e.Sync == 0 && e.Checkpoint == nil {
@@ -70,6 +75,7 @@ func (w *writer) behind() bool { return w.unwritten.Load() >= maxUnwritten }
 
 // run returns when ctx ends, or with the disk's first error. Slow work goes to background.
 func (w *writer) run(ctx context.Context, background *errgroup.Group) error {
+	defer w.alarm.Close()
 	defer context.AfterFunc(ctx, w.alarm.Ring)()
 	for ctx.Err() == nil {
 		if upkeep := w.store.Upkeep(); upkeep != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // spare covers the threads that sleep in system calls, and a few for the loop and the sockets.
-const spare = 6
+const spare = 5
 
 var count = runtime.GOMAXPROCS(0)
 
