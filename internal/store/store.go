@@ -45,9 +45,9 @@ func (g *growth) add(r *pb.Record, size int) {
 // records. Both limits rise with the view, so that snapshots never cost more
 // than a fixed multiple of what the log does.
 const (
-	minEntryBytes = 8 << 20
+	minEntryBytes = 16 << 20
 	minLogBytes   = 64 << 20
-	entryShare    = 12
+	entryShare    = 6
 	logShare      = 2
 )
 
