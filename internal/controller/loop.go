@@ -12,13 +12,15 @@ import (
 const (
 	// submitWait is how long a report waits for a turn that something else brings about.
 	submitWait = 500 * time.Microsecond
-	// helperTurns is how many turns in a row a goroutine with other duties takes.
-	helperTurns = 2
+	// A goroutine with other duties begins no turn after helping for helpLimit, or after a turn of longTurn.
+	helpLimit = 200 * time.Microsecond
+	longTurn  = 2 * time.Millisecond
 )
 
 // loop decides who takes the next turn. Waking a thread costs more than most turns do, so whoever
 // brings a message or a finished sync takes it, if nobody else is taking one. The loop's own
-// goroutine takes the turns that are timed or left over.
+// goroutine takes the turns that are timed or left over, and all of them in a burst, when a socket
+// or the disk would be left waiting.
 type loop struct {
 	// turn returns when the next one is due.
 	turn  func() (time.Time, error)
@@ -31,6 +33,7 @@ type loop struct {
 	// turning is held through each turn, and whenever run is not running.
 	turning sync.Mutex
 	err     error
+	took    time.Duration // by the latest turn
 }
 
 func newLoop(turn func() (time.Time, error)) (*loop, error) {
@@ -66,7 +69,7 @@ func (l *loop) help() {
 	if !l.turning.TryLock() {
 		return
 	}
-	for i := 0; i < helperTurns && l.err == nil && l.wanted.Swap(false); i++ {
+	for began := time.Now(); l.err == nil && l.took < longTurn && time.Since(began) < helpLimit && l.wanted.Swap(false); {
 		if l.take() {
 			l.wanted.Store(true)
 		}
@@ -89,9 +92,11 @@ func (l *loop) soon() {
 
 // take takes a turn, and reports whether another is due already. If not, it sets the alarm.
 func (l *loop) take() (again bool) {
-	var due time.Time
 	l.patient.Store(false)
-	if due, l.err = l.turn(); l.err != nil || l.wanted.Load() || !due.After(time.Now()) {
+	began := time.Now()
+	due, err := l.turn()
+	l.err, l.took = err, time.Since(began)
+	if err != nil || l.wanted.Load() || due.Sub(began) <= l.took {
 		return true
 	}
 	l.alarm.Set(due)
