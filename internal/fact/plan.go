@@ -2,6 +2,7 @@ package fact
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -9,12 +10,33 @@ import (
 )
 
 // Head reads the plan's roster, promise, pardons and drains. It gives nil only after an error.
+// The result is shared, and must not be changed.
 func (r *Reader) Head() *plan.Head {
-	head, ok := record(r, PlanKey(plan.HeadKey()), plan.DecodeHead)
+	head, ok := record(r, PlanKey(plan.HeadKey()), decodeHead)
 	if !ok {
 		r.fail(ErrRecord)
 	}
 	return head
+}
+
+// lastHead spares unpacking the roster's keys again, which costs ten times a proof. After a conviction
+// every switch is sent a proof that reads the head.
+var lastHead atomic.Pointer[decodedHead]
+
+type decodedHead struct {
+	record string
+	head   *plan.Head
+}
+
+func decodeHead(record []byte) (*plan.Head, error) {
+	if last := lastHead.Load(); last != nil && last.record == string(record) {
+		return last.head, nil
+	}
+	head, err := plan.DecodeHead(record)
+	if err == nil {
+		lastHead.Store(&decodedHead{string(record), head})
+	}
+	return head, err
 }
 
 // Enrolment reads a switch's name, role and keys. It gives nil if there is no such switch.

@@ -73,12 +73,12 @@ func (h *Hints) step(walks []walk) []walk {
 }
 
 // warmPiece fetches all that the piece of n shows, a level at a time, unless that is an outline.
-// It returns its scratch.
-func warmPiece(n *node, scratch []*node) []*node {
+// It takes scratch for the nodes, and returns it.
+func warmPiece(n *node, nodes []*node) []*node {
 	if n.size > pieceBytes {
-		return scratch
+		return nodes
 	}
-	nodes := append(scratch[:0], n)
+	nodes = append(nodes[:0], n)
 	for i := 0; i < len(nodes); i++ {
 		if n := nodes[i]; n.kind == kindPage {
 			n.prefetchPage()
