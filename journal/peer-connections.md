@@ -17,6 +17,9 @@ silent connection stays in use until the new one is up, so a false alarm costs o
 Measured once, with dc1 cut off for 4 s at 1,000 updates a second, round trips of 10, 20 and 25 ms and the lab's copy of
 TCP's backoff: stale after 468 ms, and commits again 68 ms after the heal. It has not met a real kernel's backoff yet.
 
+The figures later became 200 and 600 ms, with all connections beating at the same moments: with 31 controllers the
+heartbeats had been 600 packets a second each way. See [block-cost.md](block-cost.md).
+
 **Fewer attempts at a peer that is only slow.** With eight test programs on two cores, a cluster of seven failed to form for a
 minute. A handshake took longer than its 3 s limit, so each lane kept some twenty in progress, and those took the time that
 any one of them needed. The quick attempts are for lost connection requests. Once the peer's machine has taken one, the next

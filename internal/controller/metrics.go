@@ -114,6 +114,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, l := range c.mesh.Links() {
 		peer := prometheus.Labels{"peer": l.Name}
 		emit(prometheus.GaugeValue, peer, "cairn_peer_connected", "1 if the connection to the peer works.", number(l.Connected))
+		emit(prometheus.GaugeValue, peer, "cairn_peer_banned", "1 if the peer is not read, for an offence.", number(l.Banned))
 		emit(prometheus.CounterValue, peer, "cairn_peer_sent_bytes_total", "Bytes sent to the peer.", float64(l.Sent))
 		emit(prometheus.CounterValue, peer, "cairn_peer_received_bytes_total", "Bytes received from the peer.", float64(l.Received))
 		emit(prometheus.CounterValue, peer, "cairn_peer_dropped_total", "Messages dropped because the peer was dead or slow.", float64(l.Dropped))

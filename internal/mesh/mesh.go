@@ -209,6 +209,8 @@ func (m *Mesh) Relent() {
 type Link struct {
 	Name      string
 	Connected bool
+	// Banned is set while the peer is not read, for an offence.
+	Banned bool
 	// Sent and Received count bytes; Dropped counts messages that were never written.
 	Sent, Received, Dropped uint64
 }
@@ -217,7 +219,8 @@ type Link struct {
 func (m *Mesh) Links() []Link {
 	var links []Link
 	for _, p := range *m.peers.Load() {
-		links = append(links, Link{p.name, p.out[Normal].connected.Load(), p.out[Normal].sent.Load() + p.out[Bulk].sent.Load(), p.received.Load(), p.dropped.Load()})
+		sent := p.out[Normal].sent.Load() + p.out[Bulk].sent.Load()
+		links = append(links, Link{p.name, p.out[Normal].connected.Load(), p.ban.holds(time.Now()), sent, p.received.Load(), p.dropped.Load()})
 	}
 	return links
 }
