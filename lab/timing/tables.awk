@@ -1,5 +1,6 @@
 # Reads figures (table, row, column, value) and then a page, and prints the page with the ranges of the figures in
-# the table that follows each line "<!-- TABLE -->". In a column's name, a semicolon stands for a comma.
+# the table that follows each line "<!-- TABLE -->", under a caption.
+# In a column's name, a semicolon stands for a comma.
 
 function shown(x, text) {
 	if (x < 10) return sprintf("%.2f", x)
@@ -20,7 +21,7 @@ function show(table, r, c, line, rule) {
 		rule = rule "---|"
 	}
 	gsub(";", ",", line)
-	print "\n" line "\n" rule
+	print "\n" caption "\n\n" line "\n" rule
 	for (r = 1; r <= rows[table]; r++) {
 		line = "| " row[table, r] " |"
 		for (c = 1; c <= columns[table]; c++) line = line " " cell(table SUBSEP row[table, r] SUBSEP column[table, c]) " |"
@@ -38,7 +39,7 @@ NR == FNR {
 	next
 }
 
-replacing && /^(\||$)/ { next }
+replacing && /^(\||Measured |$)/ { next }
 
 {
 	print
