@@ -9,6 +9,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// fringe is the least that is left in small pages at the heap's end, and the least that is asked for at
+// once. The end comes and goes, and a virtual machine can take 10 ms to supply a huge page, while any
+// thread that touches it waits.
+const fringe = 64 << 20
+
 // hugePages asks for huge pages where the kernel gives them only on request, which Go never makes.
 // A server's reads are scattered over its heap, so with small pages most also miss the TLB, and in a
 // virtual machine that costs nearly as much as the read.
@@ -41,9 +46,10 @@ func (h *hugePages) cover() {
 	}
 	maps, _ := self.ProcMaps()
 	start, end := adjoining(maps, uintptr(unsafe.Pointer(h.inHeap)))
-	if start = max(start, h.covered); start >= end {
+	if start = max(start, h.covered); start+2*fringe > end {
 		return
 	}
+	end -= fringe
 	h.covered = end
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE)
 	// What is already in use would wait minutes for the kernel's own thread.
