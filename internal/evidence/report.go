@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
@@ -103,6 +104,7 @@ func (r *Report) parse(body []byte) error {
 	}
 	r.Switch, r.Generation, r.Position = ident.Switch(wire.Switch), wire.Generation, Position{wire.Boot, wire.Seq}
 	r.Nonce, r.observations = wire.Nonce, wire.Observations
+	r.makeRoom()
 	d := decoders.Get().(*decoder)
 	defer d.release()
 	for i, raw := range r.observations {
@@ -115,6 +117,19 @@ func (r *Report) parse(body []byte) error {
 		}
 	}
 	return nil
+}
+
+// makeRoom sizes the lists by the first byte of each observation, which is nearly always its kind.
+func (r *Report) makeRoom() {
+	var ups, downs int
+	for _, raw := range r.observations {
+		if len(raw) > 0 && raw[0] == linkUpTag {
+			ups++
+		} else if len(raw) > 0 && raw[0] == portDownTag {
+			downs++
+		}
+	}
+	r.Statements, r.Links = slices.Grow(r.Statements, ups+downs), slices.Grow(r.Links, min(ups, MaxLinkUps))
 }
 
 func (r *Report) check(index int, o *pb.Observation, d *decoder) error {

@@ -22,7 +22,7 @@
 // # Use
 //
 // A [Tree] is immutable and safe for any number of readers. A [Batch] makes the
-// next one. [Tree.AppendProof] and [Tree.AppendRangeProof] give proofs that [Verify]
+// next one. [Tree.Warm] overlaps the cache misses of many keys. [Tree.AppendProof] and [Tree.AppendRangeProof] give proofs that [Verify]
 // and [VerifyRange] check with nothing but the root. [Tree.Piece] and [Assembler]
 // move a tree between peers that do not trust each other, and [Tree.WriteTo]
 // and [Read] put the same pieces on a disk.
