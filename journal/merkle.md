@@ -55,3 +55,5 @@ sender stubs those out. The stub carries the whole hash, so a collision, even a 
 A peer could answer each request with a true branch and two stubs, for ever slow and never wrong. To make that an error,
 branches hash their children's sizes, and the receiver runs the sender's own rule over the piece. It costs about 3 bytes
 for each level of a proof, and gives catch-up an exact progress figure.
+
+How nodes lie in memory, and how their cache misses came to overlap after all, is in [view-memory.md](view-memory.md).

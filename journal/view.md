@@ -64,3 +64,4 @@ a proof copies only the signed fields.
 | Heap, with the plan and the benchmark's own keys | 160 MiB |
 
 The aim was 5 µs a report. It is missed for the reason in [merkle.md](merkle.md): cache misses and allocation along the path.
+[view-memory.md](view-memory.md) has what was done about that later.
