@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -18,15 +19,7 @@ import (
 // BenchmarkBurstOfReceipts has one commit owe a record to 1,700 switches. Meanwhile a byte goes back
 // and forth on another socket, as votes would, and its slowest round trip is what they would lose.
 func BenchmarkBurstOfReceipts(b *testing.B) {
-	network := new(netfile.Network)
-	for i := range 1700 {
-		network.Switches = append(network.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: "r", Role: netfile.Core})
-	}
-	homes := notary.Serve(b, network)
-	var callers []*caller
-	for sw := range network.Switches {
-		callers = append(callers, call(b, homes, ident.Switch(sw)))
-	}
+	homes, callers := callAll(b, 1700)
 	slowest := pingPong(b)
 	var bursts, trips []time.Duration
 	for b.Loop() {
@@ -82,4 +75,37 @@ func pingPong(b *testing.B) (slowest *atomic.Int64) {
 		}
 	}()
 	return slowest
+}
+
+// BenchmarkCollectIdleSessions is one garbage collection of a process that holds both ends of 4,000
+// idle connections. The callers' ends have no goroutines.
+func BenchmarkCollectIdleSessions(b *testing.B) {
+	const sessions = 4000
+	_, callers := callAll(b, sessions)
+	for _, c := range callers {
+		c.report(0)
+	}
+	for _, c := range callers {
+		c.expectReceipt(0)
+	}
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	for b.Loop() {
+		runtime.GC()
+	}
+	b.ReportMetric(float64(memory.StackInuse)/sessions, "stack-B/session")
+	runtime.KeepAlive(callers)
+}
+
+func callAll(b *testing.B, switches int) (*notary.Homes, []*caller) {
+	network := new(netfile.Network)
+	for i := range switches {
+		network.Switches = append(network.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: "r", Role: netfile.Core})
+	}
+	homes := notary.Serve(b, network)
+	var callers []*caller
+	for sw := range network.Switches {
+		callers = append(callers, call(b, homes, ident.Switch(sw)))
+	}
+	return homes, callers
 }
