@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -59,9 +60,10 @@ const newsRate, newsBurst = 200, 16
 type Gateway struct {
 	config Config
 	// proved is the latest version, with what all its records share.
-	proved atomic.Pointer[provedVersion]
-	gate   gate
-	crew   crew
+	proved  atomic.Pointer[provedVersion]
+	crowded atomic.Bool
+	gate    gate
+	crew    crew
 
 	mu       sync.Mutex
 	switches map[ident.Switch]*client
@@ -73,8 +75,28 @@ type Gateway struct {
 	news news
 	// untold sessions have yet to hear the news. They are told a few at each commit, since its proof
 	// costs as much as ten receipts.
-	untold  []*session
-	telling *rate.Limiter
+	untold round
+	// crowd sets crowded, and unwarned sessions have yet to hear of its last change.
+	crowd    crowd
+	unwarned round
+}
+
+// round is sessions that wait for their turn, at a limited rate.
+type round struct {
+	left []*session
+	pace *rate.Limiter
+}
+
+func (r *round) begin(g *Gateway) {
+	r.left = nil
+	g.each(func(s *session) { r.left = append(r.left, s) })
+}
+
+func (r *round) advance(now time.Time, do func(*session)) {
+	for ; len(r.left) > 0 && r.pace.AllowN(now, 1); r.left = r.left[1:] {
+		do(r.left[0])
+		r.left[0] = nil
+	}
 }
 
 // client is one switch. It outlives its connections, so that a new one brings no new allowance.
@@ -89,7 +111,8 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config: config, crew: crew{size: min(max(cores.Count()/2, 1), maxWriters), wake: make(chan struct{})},
 		gate: gate{tickets: map[ident.Switch][]ticket{}}, switches: map[ident.Switch]*client{},
-		parked: map[*session]struct{}{}, refused: map[*session]struct{}{}, telling: rate.NewLimiter(newsRate, newsBurst),
+		parked: map[*session]struct{}{}, refused: map[*session]struct{}{},
+		untold: round{pace: rate.NewLimiter(newsRate, newsBurst)}, unwarned: round{pace: rate.NewLimiter(crowdNewsRate, crowdNewsBurst)},
 	}
 	g.crew.prepare = g.warm
 	return g
@@ -122,13 +145,15 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 		g.each(func(s *session) { s.closeIfBarred(g.config.Ring.Plan()) })
 	}
 	if news := newsOf(v); !news.equal(g.news) {
-		g.news, g.untold = news, nil
-		g.each(func(s *session) { g.untold = append(g.untold, s) })
+		g.news = news
+		g.untold.begin(g)
 	}
-	for ; len(g.untold) > 0 && g.telling.Allow(); g.untold = g.untold[1:] {
-		g.untold[0].tell()
-		g.untold[0] = nil
+	now := time.Now()
+	if crowded := g.crowd.commit(now, len(switches)); g.crowded.Swap(crowded) != crowded {
+		g.unwarned.begin(g)
 	}
+	g.untold.advance(now, (*session).tell)
+	g.unwarned.advance(now, (*session).nudge)
 	drain(g.parked, (*session).nudge)
 	if fresh {
 		drain(g.refused, (*session).resume)

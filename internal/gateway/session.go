@@ -65,6 +65,7 @@ type session struct {
 	epoch    uint64
 	welcomed bool
 	told     news
+	crowded  bool
 }
 
 func (s *session) close() {

@@ -96,6 +96,9 @@ func (s *session) appendOwed(b []byte) []byte {
 	for _, notice := range s.takeNotices() {
 		b = transport.AppendMessage(b, notice)
 	}
+	if crowded := g.crowded.Load(); crowded != s.crowded {
+		b, s.crowded = transport.AppendMessage(b, &pb.HomeMessage{Kind: &pb.HomeMessage_Crowded{Crowded: crowded}}), crowded
+	}
 	b = s.appendDecision(b)
 	if v == nil {
 		s.park(nil)

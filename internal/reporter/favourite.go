@@ -53,6 +53,16 @@ func (m *Machine) won(winner *home, r *report) {
 	}
 }
 
+func (m *Machine) countCrowded() {
+	count := 0
+	for _, h := range m.homes.all {
+		if h.crowded {
+			count++
+		}
+	}
+	m.homes.patience.SetCrowded(count > m.lineage.Roster().F())
+}
+
 // headStart returns when the homes other than the favourite get the window, or zero if that is now.
 // A favourite that is gone, has refused, or will not take the whole window has no head start.
 func (m *Machine) headStart(favourite *home) time.Time {

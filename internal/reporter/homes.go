@@ -52,6 +52,8 @@ type home struct {
 	sent, limit int
 	pausedUntil time.Time
 	stale       bool
+	// crowded is its last word on the cluster's load.
+	crowded bool
 	// busy counts its recent refusals for lack of room.
 	busy int
 	// strainedAt is when it last refused a report as busy or stale.
@@ -111,6 +113,7 @@ func (m *Machine) Disconnected(now time.Time, id ident.Member) {
 	m.now = now
 	hs := &m.homes
 	hs.all = slices.DeleteFunc(hs.all, func(h *home) bool { return h.id == id })
+	m.countCrowded()
 	m.out.Send = slices.DeleteFunc(m.out.Send, func(e Envelope) bool { return e.To == id })
 	if len(hs.all) == 0 && hs.lonelySince.IsZero() {
 		hs.lonelySince = now

@@ -17,7 +17,7 @@ import (
 )
 
 // hedge is how long a switch leaves a report with one home.
-const hedge = 70 * time.Millisecond
+const hedge = 120 * time.Millisecond
 
 func silence(*conn, *pb.HomeMessage) []*pb.HomeMessage { return nil }
 

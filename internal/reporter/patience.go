@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// HedgeAfter is how long the favourite home has a report to itself while the cluster keeps up, and
-	// so the most that a lying one can then delay it. It is above a healthy cluster's 99th percentile.
-	HedgeAfter = 70 * time.Millisecond
+	// so the most that a lying one can then delay it. Copies cost most in a burst, and this outlasts one.
+	HedgeAfter = 120 * time.Millisecond
 	// In a cluster that is slow through every home, the wait is slowFactor times what the homes take,
 	// up to hedgeLimit, which leaves time to keep the promise. It is tested again after slowFor.
 	slowFactor, hedgeLimit, slowFor = 3, 400 * time.Millisecond, 5 * time.Second
@@ -17,11 +17,19 @@ const (
 type Patience struct {
 	last, wait time.Duration
 	until      time.Time
+	crowded    bool
 }
+
+// SetCrowded says whether f+1 homes, and so an honest one, say that the cluster is crowded. The wait is
+// then the longest at once: learning it would triple the load when there is least to spare.
+func (p *Patience) SetCrowded(crowded bool) { p.crowded = crowded }
 
 // Wait returns the favourite's head start for a report that was signed at that time.
 func (p *Patience) Wait(signed time.Time) time.Duration {
-	if signed.Before(p.until) {
+	switch {
+	case p.crowded:
+		return hedgeLimit
+	case signed.Before(p.until):
 		return p.wait
 	}
 	return HedgeAfter

@@ -25,7 +25,7 @@ func hedges(honest time.Duration, took func(wait time.Duration) time.Duration) (
 }
 
 func TestASlowClusterGetsFewCopies(t *testing.T) {
-	for slow := 110 * time.Millisecond; slow < 400*time.Millisecond; slow += 10 * time.Millisecond {
+	for slow := 190 * time.Millisecond; slow < 400*time.Millisecond; slow += 10 * time.Millisecond {
 		if count, _ := hedges(slow, func(time.Duration) time.Duration { return slow }); count > 240/15 {
 			t.Errorf("at %v, %d of 240 reports were hedged", slow, count)
 		}

@@ -27,6 +27,9 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		m.refused(h, kind.Refusal)
 	case *pb.HomeMessage_Resume:
 		h.resume()
+	case *pb.HomeMessage_Crowded:
+		h.crowded = kind.Crowded
+		m.countCrowded()
 	case *pb.HomeMessage_EpochChange:
 		return m.follow(kind.EpochChange)
 	}

@@ -225,6 +225,39 @@ func TestReportGoesToTheNearestHomeWhichWinsItsPlaceBack(t *testing.T) {
 	}
 }
 
+func TestOnlyAllThreeHomesCanAskForPatience(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	say := func(home int, crowded bool) {
+		n.conn(n.homes[home].ID).send(&pb.HomeMessage{Kind: &pb.HomeMessage_Crowded{Crowded: crowded}})
+	}
+	sendsAfterAHedge := func(take func()) int {
+		for w.timeTo(n.setFlow(1, "east")); (w.View().Position(0).Seq+1)%reporter.RaceEvery == 0; {
+			w.timeTo(n.setFlow(1, "east"))
+		}
+		w.discard, n.sent = func(*evidence.Report) bool { return true }, 0
+		n.setFlow(1, "west")
+		take()
+		w.run(hedge + hedge/2)
+		sent := n.sent
+		w.discard = nil
+		w.settle()
+		return sent
+	}
+	for i, step := range []struct {
+		take func()
+		want int
+	}{
+		{func() { say(0, true); say(1, true) }, 3},
+		{func() { say(2, true) }, 1},
+		{func() { say(1, false) }, 3},
+	} {
+		if got := sendsAfterAHedge(step.take); got != step.want {
+			t.Errorf("step %d: %d sends, not %d", i, got, step.want)
+		}
+	}
+}
+
 func TestManyHomesAreTriedOneAfterAnother(t *testing.T) {
 	w := newWorldOf(t, 31, 1, 1)
 	w.start()

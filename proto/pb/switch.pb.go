@@ -504,6 +504,7 @@ type HomeMessage struct {
 	//	*HomeMessage_Resume
 	//	*HomeMessage_EpochChange
 	//	*HomeMessage_Decision
+	//	*HomeMessage_Crowded
 	Kind          isHomeMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -591,6 +592,15 @@ func (x *HomeMessage) GetDecision() *Decision {
 	return nil
 }
 
+func (x *HomeMessage) GetCrowded() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*HomeMessage_Crowded); ok {
+			return x.Crowded
+		}
+	}
+	return false
+}
+
 type isHomeMessage_Kind interface {
 	isHomeMessage_Kind()
 }
@@ -617,6 +627,13 @@ type HomeMessage_Decision struct {
 	Decision *Decision `protobuf:"bytes,5,opt,name=decision,proto3,oneof"`
 }
 
+type HomeMessage_Crowded struct {
+	// Whether the cluster has far more than its promised load, so that a late
+	// receipt is no reason to try other homes. Sent when it changes; at first
+	// it is false.
+	Crowded bool `protobuf:"varint,6,opt,name=crowded,proto3,oneof"`
+}
+
 func (*HomeMessage_Record) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Refusal) isHomeMessage_Kind() {}
@@ -626,6 +643,8 @@ func (*HomeMessage_Resume) isHomeMessage_Kind() {}
 func (*HomeMessage_EpochChange) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Decision) isHomeMessage_Kind() {}
+
+func (*HomeMessage_Crowded) isHomeMessage_Kind() {}
 
 // SwitchRecord proves facts about a switch at one version. Every record proves
 // the stream, and so is a receipt. A home sends one:
@@ -1086,13 +1105,14 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\x84\x02\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xa0\x02\n" +
 	"\vHomeMessage\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.cairn.v1.SwitchRecordH\x00R\x06record\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.cairn.v1.ReportRefusalH\x00R\arefusal\x12\x18\n" +
 	"\x06resume\x18\x03 \x01(\bH\x00R\x06resume\x12:\n" +
 	"\fepoch_change\x18\x04 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\vepochChange\x120\n" +
-	"\bdecision\x18\x05 \x01(\v2\x12.cairn.v1.DecisionH\x00R\bdecisionB\x06\n" +
+	"\bdecision\x18\x05 \x01(\v2\x12.cairn.v1.DecisionH\x00R\bdecision\x12\x1a\n" +
+	"\acrowded\x18\x06 \x01(\bH\x00R\acrowdedB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\fSwitchRecord\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x16\n" +
@@ -1203,6 +1223,7 @@ func file_cairn_v1_switch_proto_init() {
 		(*HomeMessage_Resume)(nil),
 		(*HomeMessage_EpochChange)(nil),
 		(*HomeMessage_Decision)(nil),
+		(*HomeMessage_Crowded)(nil),
 	}
 	file_cairn_v1_switch_proto_msgTypes[9].OneofWrappers = []any{
 		(*LinkFrame_Offer)(nil),

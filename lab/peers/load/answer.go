@@ -33,8 +33,8 @@ func Proved(root ident.Hash, r *pb.SwitchRecord) (Answer, error) {
 	return Answer{Seq: facts.Stream.Seq, Hash: facts.Stream.Hash}, err
 }
 
-// listen reads until the connection ends or an answer is wrong.
-func (f *Fleet) listen(conn net.Conn, home *front.Pipe) error {
+// listen reads until the connection ends or an answer is wrong. Sw is the switch that made it.
+func (f *Fleet) listen(sw ident.Switch, conn net.Conn, home *front.Pipe) error {
 	for {
 		frame, err := transport.ReadFrame(conn, receipt.MaxHomeMessage)
 		if err != nil {
@@ -49,11 +49,26 @@ func (f *Fleet) listen(conn net.Conn, home *front.Pipe) error {
 			err = f.record(kind.Record, home)
 		case *pb.HomeMessage_Refusal:
 			err = f.refusal(kind.Refusal)
+		case *pb.HomeMessage_Crowded:
+			f.crowded(sw, kind.Crowded)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// crowded takes a home's change of mind about the load.
+func (f *Fleet) crowded(sw ident.Switch, crowded bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	state := &f.states[sw]
+	if crowded {
+		state.crowded++
+	} else {
+		state.crowded--
+	}
+	state.patience.SetCrowded(state.crowded == len(f.homes[sw]))
 }
 
 // record checks a record, unless its switch waits for none: another home was quicker.

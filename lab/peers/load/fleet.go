@@ -44,6 +44,7 @@ type Style struct {
 type Patience interface {
 	Wait(signed time.Time) time.Duration
 	Answered(now time.Time, took, shared time.Duration)
+	SetCrowded(bool)
 }
 
 // Fixed is a Patience that never changes.
@@ -54,6 +55,9 @@ func (f Fixed) Wait(time.Time) time.Duration { return time.Duration(f) }
 
 // Answered implements Patience.
 func (Fixed) Answered(time.Time, time.Duration, time.Duration) {}
+
+// SetCrowded implements Patience.
+func (Fixed) SetCrowded(bool) {}
 
 // Fleet is one site's switches.
 type Fleet struct {
@@ -85,8 +89,10 @@ type session struct {
 // state counts a switch's unanswered reports, and those of them that are overdue.
 type state struct {
 	waiting, overdue int
-	favourite        *front.Pipe
-	patience         Patience
+	// crowded counts the homes that say so.
+	crowded   int
+	favourite *front.Pipe
+	patience  Patience
 }
 
 // NewFleet reads the switches' keys, and takes a third of the switches.
@@ -129,7 +135,7 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 		}
 		for i, home := range homes {
 			if !style.Shared || shared[home.ID] == nil {
-				shared[home.ID] = sync.OnceValues(func() (*front.Pipe, error) { return f.dial(id(), home) })
+				shared[home.ID] = sync.OnceValues(func() (*front.Pipe, error) { return f.dial(sw, id(), home) })
 			}
 			open := shared[home.ID]
 			dials.Go(func() (err error) {
@@ -155,13 +161,13 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 }
 
 // dial tries until the node listens.
-func (f *Fleet) dial(id *transport.Identity, home *cert.Member) (*front.Pipe, error) {
+func (f *Fleet) dial(sw ident.Switch, id *transport.Identity, home *cert.Member) (*front.Pipe, error) {
 	ctx, cancel := context.WithTimeout(f.ctx, patience)
 	defer cancel()
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		conn, err := id.Dial(ctx, f.sites.Dialer(f.site), home.SwitchAddress, transport.Key(home.Key.Public().Bytes()))
 		if err == nil {
-			return f.greet(conn, conn.NetConn(), home), nil
+			return f.greet(sw, conn, conn.NetConn(), home), nil
 		}
 		if ctx.Err() != nil {
 			return nil, fmt.Errorf("connecting to %s: %w", home.Name, err)
@@ -169,10 +175,10 @@ func (f *Fleet) dial(id *transport.Identity, home *cert.Member) (*front.Pipe, er
 	}
 }
 
-func (f *Fleet) greet(conn, raw net.Conn, home *cert.Member) *front.Pipe {
+func (f *Fleet) greet(sw ident.Switch, conn, raw net.Conn, home *cert.Member) *front.Pipe {
 	context.AfterFunc(f.ctx, func() { _ = raw.Close() })
 	pipe := front.NewPipe(conn)
-	f.busy.Go(func() { f.stop(fmt.Errorf("reading from %s: %w", home.Name, f.listen(conn, pipe))) })
+	f.busy.Go(func() { f.stop(fmt.Errorf("reading from %s: %w", home.Name, f.listen(sw, conn, pipe))) })
 	pipe.Send(&pb.SwitchMessage{Kind: &pb.SwitchMessage_Hello{Hello: &pb.SwitchHello{Epoch: f.lineage.Roster().Epoch}}})
 	return pipe
 }
