@@ -38,8 +38,9 @@ func (c *crew) startSwitches(shares []int) error {
 	if len(c.cpus) > 0 {
 		cores = len(c.cpus)
 	}
-	// Many processes that each took every core would spend their time looking for work.
-	threads := min(cores, 1+cores/max(len(shares), 1))
+	// Real switches each have a processor, and a burst falls on a few of these processes. But many
+	// that each took every core would spend their time looking for work.
+	threads := min(cores, 8, 1+8*cores/max(len(shares), 1))
 	c.progress = map[int]fleet.Progress{}
 	for _, number := range shares {
 		c.progress[number] = fleet.Progress{}
