@@ -10,8 +10,9 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// More questions than this may have to wait at a controller, and so be abandoned.
-const briskQuestions = 64
+// More questions than this are bulk work. That may have to wait at a controller, so it is
+// better asked of all the signers at once.
+const nearbyQuestions = 64
 
 // askNearby answers questions without waiting for a poll, if a recent one still vouches for freshness.
 // The nearest controller leads: it answers at its newest version, and the next nearest are asked
@@ -21,7 +22,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	if !ok {
 		return nil, AsOf{}, false
 	}
-	h.version, h.brisk = max(h.version, h.newest.Load(), atLeast), len(questions) <= briskQuestions
+	h.version, h.brisk = max(h.version, h.newest.Load(), atLeast), true
 	order := h.inOrder(timeFor(questions))
 	lead := c.askLead(ctx, h, order, questions)
 	if version := lead.version(); lead != nil && version >= h.version {

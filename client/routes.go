@@ -153,7 +153,7 @@ func unknownSwitch(answer *pb.RouteAnswer) error {
 
 // askAll returns the agreed answers to questions, all at one version.
 func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o readOptions) ([]*pb.RouteAnswer, AsOf, error) {
-	if o.at == 0 && o.from == "" && len(questions) <= maxQuestions {
+	if o.at == 0 && o.from == "" && len(questions) <= nearbyQuestions {
 		if agreed, asOf, ok := c.askNearby(ctx, questions, o.atLeast); ok {
 			return agreed, asOf, nil
 		}
