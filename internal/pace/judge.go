@@ -148,6 +148,8 @@ type Evidence struct {
 	Busy, InFlight bool
 	// Strained is set while the controller has lagged much of late, as any leader then will.
 	Strained bool
+	// Empty is set while no entry is pending.
+	Empty bool
 	// Idle is how long the leader has proposed no report, with none in flight, and Ignored how long it
 	// has known of an overdue one meanwhile.
 	Idle, Ignored time.Duration
@@ -207,7 +209,9 @@ func (j *Judge) Passes(next ident.Member, unfit bool) bool {
 
 func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 	allowed, creeping := j.Deadline()+j.timing.Heartbeat()/2, j.creeping(now, e.Backlog || e.Busy || e.Strained)
-	if e.Busy && e.InFlight || e.Strained {
+	// While nothing waits, patience costs nothing, so long as answers stay fresh. A second bad leader in a
+	// row would be too much for that.
+	if e.Busy && e.InFlight || e.Strained || e.Empty && now-j.began >= 10*j.Deadline() {
 		allowed *= 2
 	}
 	if e.Self {

@@ -34,6 +34,22 @@ func TestTwoStoppedLeadersCostLittleMoreThanOne(t *testing.T) {
 	}
 }
 
+func TestIdleClusterRidesOutAHiccupAndStaysFreshThroughADeath(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	s.run(1200 * time.Millisecond)
+	s.Network.Impose(Rule{Kinds: Blocks, For: 150 * time.Millisecond, Hold: true})
+	s.run(time.Second)
+	s.wantTerm(1)
+	s.Nodes[0].Kill()
+	s.Nodes[1].Kill()
+	for range 100 {
+		if s.run(10 * time.Millisecond); !every(s.Nodes[2:], (*Node).Fresh) {
+			t.Fatal("answers turned stale")
+		}
+	}
+}
+
 func TestForgersVotesStillCountAndTheirSwitchesAreSentAway(t *testing.T) {
 	t.Parallel()
 	s, _ := attack(t, 3, 700*time.Millisecond, lieOf(workload.Forge), lieOf(workload.Accuse))
