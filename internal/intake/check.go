@@ -119,3 +119,12 @@ func NextRoster(after *view.View, epoch uint64) ident.Hash {
 	}
 	return ident.Hash{}
 }
+
+// entries yields the block's entries.
+func (c *Content) entries(yield func(*evidence.Entry) bool) {
+	for _, it := range c.Items {
+		if !yield(it.Entry) {
+			return
+		}
+	}
+}
