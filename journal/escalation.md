@@ -36,3 +36,96 @@ over 100,000 a second, twice its target capacity, exactly when it is overloaded.
 - **Block time is bounded by the voter's clock plus 10 s**, the one local test in the voter's check.
   Without it a leader could end every drain by dating a block next year. The block is left unchecked,
   not rejected, so skew costs a leader change at worst and blames nobody.
+
+## Whose time is it?
+
+### The problem, again
+
+After all of the above, one healthy storm in three still changed its leader, and every load did, up to
+eleven times. In a run with two forgers the burst's p99 was 531 ms, and the forgers had little to do with
+it: their honest successor was deposed 100 ms into the burst.
+
+I printed the state behind each complaint. Nearly all were about an entry that was already in a block, at a
+controller with five to twenty blocks in flight. The leader had done its part. "Busy", which was meant to
+cover this, is a rate, and a starved cluster never reaches that rate.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| Lower the rate that counts as busy | Not built. A steady storm would then give every censor 3T. |
+| Complain only if the leader has put newer entries first | Not built. With hedged reports a home cannot know which reached the leader first. |
+| Peers say in their pongs that they lag | Not built, and not needed: see below. |
+| Send a late block on to the peers that have not voted | Not built. It copies the largest messages under overload. |
+| Each controller takes its own lag off the leader's clock | Chosen. |
+
+A round is slow only if more than f controllers are slow, and then fewer than a quorum are left to complain. So
+a purely local excuse is enough, and nobody has to be believed. But liars do not complain about each other, so
+an excuse that a leader can induce in a single honest controller protects it. Each excuse is therefore bounded: it needs
+load from eight switches or more, it slows the clock to an eighth and does not stop it, and nothing extends the
+3T for getting an entry into a block.
+
+The test bed was `tenth` at 1,500 updates a second with bursts, the whole drill on six cores of a machine whose
+load average was 55 to 150 from other work. So these are single, noisy runs, and they show the order of the steps
+more than the size of each.
+
+| Step | Changes of leader in the load | In the storm | p99, ms |
+|---|---|---|---|
+| Before | 4 | 9 | 424 |
+| Own jobs, syncs and loop excused; a sample escalated | 8 | 0 | 176 |
+| A new leader's backlog metered; silence counts only from before its term | 3 | 0 | 169 |
+| Slow pings excused; a doubt is repeated for 250 ms, not 1 s | 2 | 0 | 301 |
+| Slow pings excused in proportion (load average 150) | 2 | 3 | 1,220 |
+| A controller that has lagged for a quarter of 5T gives 3T | 0 | 0 | 247 |
+| An entry in a block gets 2T | 0, and no complaint | 0, and no complaint | 184 |
+
+Two guesses were wrong. I expected a controller's own lag to explain a slow round, and it explained about half:
+the leader lags, then this voter, then another, one after the other. And I first lowered the time for "silent",
+which made things worse: each new leader was sent every home's whole backlog, went quiet while it parsed that, and
+was skipped, five in a row.
+
+The first test of "a few switches" reused the per-switch credit of "busy". Four reports of 128 flows exceed that, so
+it failed in the simulator's overload test as soon as the window grew. A switch now counts up to a sixteenth of the load.
+
+### A sample
+
+Each home could escalate at twice the promised rate, so seven could at fourteen times, and a burst was all copied before
+the leader counted as busy. Stalling and censorship show in a sample just as soon. Only throttling needs volume. So a
+home escalates about ten reports at a time, and opens up to the old rate after T/2 of lateness that nothing explains.
+That gives a throttler T/2 once in each spell. Escalating hashes was not built: a peer cannot start a clock on a
+report that it has not verified.
+
+In the simulator, a burst of 1,200 reports on slow disks made 65,280 copies and three changes of leader before,
+and 608 copies and none after. A leader that gets nothing but what is escalated holds the slowest of 4,000 reports a
+second to 57 ms, against 45 before.
+
+The old review walked every pending entry every 5 ms, a fifth of the loop at 30,000 a second. Entries now wait in lines,
+and only the heads and what is timed are looked at.
+
+### Sooner for a leader that does nothing
+
+T + 25 ms ran from the last certificate, which comes a round after the last block, and doubled if the leader had been
+busy. A leader with nothing in flight needs no time for votes, so it now has 0.7T from its last block, if all is calm. A
+successor that is silent too is complained about in the same breath. In the simulator, with the leader and the next
+killed at 1,000 reports a second, the slowest report took 212 ms, then 164 with the first change, and 150 with all.
+Of that, about 80 is the wait, 25 the complaints and handovers, and 45 a commit by the five that are left. I did not try
+less than 0.7T: idle heartbeats are 50 ms apart, and hiccups of that length were common on the shared machine.
+
+### What it costs
+
+A creeping leader has until T to show a block, where it had until T to get it certified. The lab's liar was made to use
+that, and the slowest report in the simulator went from 111 to 162 ms, for the second or so until it is deposed. A
+leader that shows blocks early to one honest controller could reach 2T, for an eighth of the time. No liar does that yet.
+Slowness in spells now adds up: a slow tenth of a second costs seven, and any other pays back one.
+
+## Offenders' votes
+
+Any offence had a peer banned from the mesh for up to 8 s. Two forgers or false accusers were thus as good as dead, and
+the slowest of the other five set the pace. One stall of one of them stopped everything, which is the likely cause of a
+gap of a second under `accuse`. Worse than dead: as each ban lapsed they turned fresh, called their switches back, and
+went stale again. One run had 10,657 reports refused as stale, and 2.28 sends for each report.
+
+An invalid entry now costs its sender only its batches and blocks. Its votes are cheap to check, and count. Its pings go
+unanswered for a little longer than that, so it stays stale. A like run had 4,542 refusals
+and 1.46 sends, though the agents' rules changed in between too. A liar that wants to can still
+be mute, so this does not improve the worst case. It only stops us from doing the liar's work.

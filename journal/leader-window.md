@@ -48,6 +48,7 @@ overdue entry can wait three rounds. It stays at T.
 
 A machine that cannot certify 1.5 times the promised rate never looks busy, and still deposes leaders
 until the deadline has doubled. So does the first second of a load, when handshakes take the CPU.
+That was mended later; see [escalation.md](escalation.md#whose-time-is-it).
 
 ## The window: three tries
 
