@@ -125,7 +125,8 @@ the slowest of the other five set the pace. One stall of one of them stopped eve
 gap of a second under `accuse`. Worse than dead: as each ban lapsed they turned fresh, called their switches back, and
 went stale again. One run had 10,657 reports refused as stale, and 2.28 sends for each report.
 
-An invalid entry now costs its sender only its batches and blocks. Its votes are cheap to check, and count. Its pings go
-unanswered for a little longer than that, so it stays stale. A like run had 4,542 refusals
+An invalid entry now costs its sender only its batches and blocks. Its votes are cheap to check, and count. Its pings are
+answered as if by a non-voter for a little longer than that, so it stays stale. At first they went unanswered, and a liar that had
+just stopped took that for congestion, and held back the fifth complaint about a paused leader for 200 ms. A like run had 4,542 refusals
 and 1.46 sends, though the agents' rules changed in between too. A liar that wants to can still
 be mute, so this does not improve the worst case. It only stops us from doing the liar's work.

@@ -28,6 +28,8 @@ const (
 	// A controller is strained once it has lagged for this share of the last few deadlines. Its peers then
 	// lag too, at other moments, so a round takes longer than its own lag explains.
 	strainedShare, strainDeadlines = 0.25, 5
+	// calmShare is the most that it lags while all is calm.
+	calmShare = 0.02
 )
 
 // Review is the result of looking over the pending entries.
@@ -37,8 +39,8 @@ type Review struct {
 	// Late lists the entries that have missed the deadline.
 	Late []*Item
 	// Busy is set if the leader is proposing well over the promised rate, Strained if this controller has
-	// lagged much of late, and Backlog if more is overdue than may be timed.
-	Busy, Strained, Backlog bool
+	// lagged much of late, Calm if hardly at all, and Backlog if more is overdue than may be timed.
+	Busy, Strained, Calm, Backlog bool
 	// InFlight is set if the leader has proposed reports that are not final. If it has not, Idle is how
 	// long ago it last did, and Ignored how long a timed report has waited for a block.
 	InFlight      bool
@@ -89,7 +91,10 @@ func (p *Pool) Review(now, patience, deadline time.Duration) Review {
 	judged := w.judged(now)
 	passed := max(judged-w.reviewed, 0)
 	w.strain.add(now, w.lagged, strainDeadlines*deadline)
-	r := Review{Delays: w.delays, Strained: w.strain.share >= strainedShare, Busy: l.level() >= 1, InFlight: len(l.flying) > 0}
+	r := Review{
+		Delays: w.delays, Strained: w.strain.share >= strainedShare, Calm: w.strain.share <= calmShare,
+		Busy: l.level() >= 1, InFlight: len(l.flying) > 0,
+	}
 
 	full := allowance{held: l.over(deadline) - l.total/2, more: l.over(passed), floor: l.over(deadline / floorsInK)}
 	own := allowance{floor: l.over(deadline / samplesInK)}

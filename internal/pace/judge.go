@@ -34,9 +34,7 @@ type Judge struct {
 	leader ident.Member
 	// calm is when the term began, or the deadline was last halved.
 	began, calm, progress time.Duration
-	// steady is when the controller will not have lagged for a deadline.
-	steady             time.Duration
-	certified, skipped bool
+	certified, skipped    bool
 	// doubt is why the controller complains, and doubtEnds when it stops unless it finds a reason again.
 	doubt     Doubt
 	doubtEnds time.Duration
@@ -123,9 +121,7 @@ func (j *Judge) Certified(now time.Duration) {
 func (j *Judge) Excuse(now time.Duration) { j.progress = now }
 
 // Lagged takes time off the leader's clock, for a controller that was behind with its own work.
-func (j *Judge) Lagged(now, excused time.Duration) {
-	j.progress, j.steady = min(j.progress+excused, now), now+j.Deadline()
-}
+func (j *Judge) Lagged(now, excused time.Duration) { j.progress = min(j.progress+excused, now) }
 
 // Timed notes how long the leader took over an overdue entry.
 func (j *Judge) Timed(delay time.Duration) {
@@ -146,8 +142,9 @@ type Evidence struct {
 	// Busy is set while the leader proposes well over the promised rate, and InFlight while it has
 	// proposed reports that are not final. With both, its blocks queue at the voters.
 	Busy, InFlight bool
-	// Strained is set while the controller has lagged much of late, as any leader then will.
-	Strained bool
+	// Strained is set while the controller has lagged much of late, as any leader then will, and Calm
+	// while it has hardly lagged at all.
+	Strained, Calm bool
 	// Empty is set while no entry is pending.
 	Empty bool
 	// Idle is how long the leader has proposed no report, with none in flight, and Ignored how long it
@@ -224,7 +221,7 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 	case e.Self:
 	case e.Overdue:
 		return Overdue
-	case j.idle(now, e):
+	case j.idle(e):
 		return Idle
 	case creeping:
 		return Dawdling
@@ -234,8 +231,8 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 
 // idle is the quick test. A leader that has work, and nothing in flight to wait for, needs no time for
 // votes. It holds only while all is calm, as a burst can keep a leader from its work for longer.
-func (j *Judge) idle(now time.Duration, e Evidence) bool {
-	return j.certified && now >= j.steady && !e.Busy && !e.Strained && e.Idle > j.Silence() && e.Ignored > j.Deadline()*3/10
+func (j *Judge) idle(e Evidence) bool {
+	return j.certified && e.Calm && !e.Busy && e.Idle > j.Silence() && e.Ignored > j.Deadline()*3/10
 }
 
 // creeping is the slower test. A slot is slow if the 95th percentile of its delays is more than the

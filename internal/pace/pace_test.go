@@ -136,13 +136,13 @@ func TestOnlyUnusualRoundTripsAreCongestion(t *testing.T) {
 }
 
 func TestIdleLeaderIsGivenUpEarlyOnlyWhileAllIsCalm(t *testing.T) {
-	j, idle := NewJudge(timing, 7, 2), Evidence{Idle: 75 * ms, Ignored: 35 * ms}
+	j, idle := NewJudge(timing, 7, 2), Evidence{Calm: true, Idle: 75 * ms, Ignored: 35 * ms}
 	j.Begin(0, 1)
 	j.Certified(0)
-	if j.Doubts(50*ms, Evidence{Idle: time.Hour}) != "" {
+	if j.Doubts(50*ms, Evidence{Calm: true, Idle: time.Hour}) != "" {
 		t.Error("it has nothing to propose")
 	}
-	if j.Lagged(50*ms, ms); j.Doubts(60*ms, idle) != "" {
+	if j.Doubts(60*ms, Evidence{Idle: time.Hour, Ignored: 35 * ms}) != "" {
 		t.Error("the controller has just lagged itself")
 	}
 	if j.Certified(140 * ms); j.Doubts(150*ms, idle) != Idle {

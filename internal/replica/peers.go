@@ -160,11 +160,8 @@ func (r *Replica) onPing(from ident.Member, p *peer, ping *pb.Ping) {
 	case theirs.Epoch == r.roster().Epoch:
 		r.core.Update(from, ping.Term, r.peers.settled.After(theirs))
 	}
-	if r.onProbation(p) {
-		return
-	}
 	_, lock := r.core.Lock()
-	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting()}
+	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting() && !r.onProbation(p)}
 	r.afterPendingSync(consensus.Message{To: []ident.Member{from}, Body: &pb.PeerMessage{Kind: &pb.PeerMessage_Pong{Pong: pong}}})
 }
 

@@ -30,7 +30,7 @@ func (r *Replica) shunsWithin(p *peer, d time.Duration) bool {
 	return s.until > 0 && r.awake < s.until+d && s.pardon == r.head.View.Plan().Pardon(p.id)
 }
 
-// onProbation reports whether a peer's pings go unanswered. It is then stale, and sends its switches to
+// onProbation reports whether to deny a peer the answers that keep it fresh. It then sends its switches to
 // other homes, rather than take reports that it cannot pass on. That lasts a little longer than the
 // shunning, so that one that lies again at once does not call them back in between.
 func (r *Replica) onProbation(p *peer) bool { return r.shunsWithin(p, r.timing.Promise/2) }

@@ -93,7 +93,7 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 	}
 	e := pace.Evidence{
 		Self: leader == r.self.ID, Resigned: r.core.Resigned(), Overdue: len(review.Late) > 0, Backlog: review.Backlog,
-		Busy: review.Busy, Strained: review.Strained, Empty: r.pool.Len() == 0,
+		Busy: review.Busy, Strained: review.Strained, Calm: review.Calm, Empty: r.pool.Len() == 0,
 		InFlight: review.InFlight, Idle: review.Idle, Ignored: review.Ignored - r.watch.toLeader,
 	}
 	if !e.Self {

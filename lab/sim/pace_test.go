@@ -66,6 +66,16 @@ func TestForgersVotesStillCountAndTheirSwitchesAreSentAway(t *testing.T) {
 	}
 }
 
+func TestLiarThatHasJustStoppedHelpsToReplaceADeadLeader(t *testing.T) {
+	t.Parallel()
+	s, gang := attack(t, 3, 300*time.Millisecond, lieOf(workload.Forge))
+	s.Nodes[5].Kill()
+	s.run(400 * time.Millisecond)
+	gang.Honest(s.Nodes[3])
+	s.Nodes[0].Kill()
+	s.await("the next leader commits", 250*time.Millisecond, func() bool { return s.Oracle.Top.Header.Term == 2 })
+}
+
 func TestBurstOnSlowMachinesDeposesNobodyAndIsNotCopied(t *testing.T) {
 	t.Parallel()
 	const burst = 1200

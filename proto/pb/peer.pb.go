@@ -559,7 +559,7 @@ type Pong struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Lock  *Mark                  `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
-	// False while the sender is probing, catching up or rejoining.
+	// False while the sender is probing, catching up or rejoining, or has just caught the asker lying.
 	Voting        bool `protobuf:"varint,3,opt,name=voting,proto3" json:"voting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
