@@ -84,6 +84,20 @@ func TestHonestHistoryPasses(t *testing.T) {
 	}
 }
 
+// A vote is recorded before its sync, so a kill may lose it, and the next life may sign the same one.
+func TestAVoteLostInAKillMayBeSignedAgain(t *testing.T) {
+	d := smallDrill(t, 1, 1)
+	records := d.files[controller(1)]
+	lastVotes := records[len(records)-4:]
+	if lastVotes[0].GetVote().GetKind() != cert.Prepare || lastVotes[1].GetVote().GetKind() != cert.Commit {
+		t.Fatalf("want the last block's two votes, got %v", lastVotes)
+	}
+	d.restart(1)
+	d.files[controller(1)] = slices.Clone(lastVotes)
+	d.commit()
+	d.expectClean(d.checkIn(d.write()))
+}
+
 // The view and the model must agree however reports interleave, and whatever the plan forbids.
 func TestModelAgreesWithView(t *testing.T) {
 	for seed := range uint64(8) {

@@ -63,6 +63,11 @@ var doctored = []struct {
 		d.voteFor(4, cert.Prepare, d.propose(d.tip.Root))
 		d.commit()
 	}},
+	{"counter reused after a restart", check.Voting, "used the counter", func(d *drill) {
+		d.restart(1)
+		d.counter = 0
+		d.commit()
+	}},
 	{"two locks", check.Voting, "two locks", func(d *drill) {
 		d.add(controller(1), &history.Record_Lock{Lock: d.certify(cert.Prepare, d.propose(d.tip.Root))})
 		d.commit()
@@ -127,6 +132,15 @@ var doctored = []struct {
 	{"receipt for a lost report", check.Saved, "the log has reached", withReceipt(func(r *history.Receipt) { r.Seq++ })},
 	{"receipt for other reports", check.Saved, "other reports", withReceipt(func(r *history.Receipt) { r.Chain = make([]byte, 32) })},
 	{"receipt under another root", check.Saved, "another root", withReceipt(func(r *history.Receipt) { r.Root = nil })},
+	{"receipt with no certificate", check.Saved, "no certificate for it", func(d *drill) {
+		d.commit(d.report(0))
+		d.files[switchFile] = slices.Delete(d.files[switchFile], len(d.files[switchFile])-2, len(d.files[switchFile])-1)
+	}},
+	{"answer before its certificate", check.Saved, "before any controller", func(d *drill) {
+		d.longRoute().Version++
+		d.wait(20 * time.Millisecond)
+		d.commit()
+	}},
 	{"two answers", check.Equal, "two answers", func(d *drill) { d.longRoute(); d.longRoute().Cost++ }},
 	{"answer under another root", check.Equal, "another root", func(d *drill) { d.longRoute().Root = make([]byte, 32) }},
 	{"wrong cost", check.Route, "its links cost", func(d *drill) { d.longRoute().Cost-- }},
@@ -146,6 +160,16 @@ var doctored = []struct {
 		detour := d.answerLong()
 		detour.Version--
 		d.give(detour)
+	}},
+	{"wrong one of two equal links", check.Route, "breaks a tie wrongly", func(d *drill) {
+		read := d.answerLong()
+		link, _ := d.state.LinkAt(read.Src, read.Ports[0])
+		a, b, cost := d.end(link, 0), d.end(link, 1), d.state.Cost(link)
+		a.Port, b.Port = "~twin", "~twin"
+		d.commit(d.change(&pb.PlanEdit{Wire: []*pb.PlanLink{{A: a.Switch, APort: a.Port, B: b.Switch, BPort: b.Port, Floor: cost}}}))
+		d.commit(d.report(int(a.Switch), d.upBetween(a, b, cost)))
+		read = d.longRoute()
+		read.Ports[0] = "~twin"
 	}},
 	{"loop", check.Route, "loop", func(d *drill) {
 		read := d.longRoute()

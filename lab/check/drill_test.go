@@ -41,11 +41,18 @@ type drill struct {
 
 	switches
 	files map[party][]*history.Record
+	// killed holds the records of lives that have ended, oldest first.
+	killed []life
 }
 
 type party struct {
 	role history.Role
 	name string
+}
+
+type life struct {
+	party
+	records []*history.Record
 }
 
 var (
@@ -80,6 +87,12 @@ func (d *drill) wait(span time.Duration) { d.now += span.Microseconds() }
 func (d *drill) fault(name string, action workload.Action) {
 	d.now++
 	d.add(party{history.Supervisor, name}, &history.Record_Fault{Fault: &history.Fault{Action: string(action), Controller: name}})
+}
+
+// restart has a controller go on in a new file.
+func (d *drill) restart(member int) {
+	who := controller(member)
+	d.killed, d.files[who] = append(d.killed, life{who, d.files[who]}), nil
 }
 
 // vote has a controller sign and record a vote.
@@ -221,9 +234,13 @@ func (d *drill) write() string {
 	out := d.TempDir()
 	dir := filepath.Join(out, "history")
 	must(0, os.Mkdir(dir, 0o750))
-	for to := range d.files {
-		w := must(history.Create(dir, to.role, to.name))
-		for _, rec := range d.files[to] {
+	lives := slices.Clone(d.killed)
+	for who, records := range d.files {
+		lives = append(lives, life{who, records})
+	}
+	for _, l := range lives {
+		w := must(history.Create(dir, l.role, l.name))
+		for _, rec := range l.records {
 			w.AddAt(time.UnixMicro(rec.Time), rec.Kind)
 		}
 		must(0, w.Close())

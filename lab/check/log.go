@@ -46,6 +46,7 @@ func (c *checker) finalClaims() []claim {
 	c.record.each(history.Switches, func(f *file, rec *history.Record) {
 		if proof := rec.GetCertified(); proof != nil {
 			if top := c.certified(proof.Certificate, commitVote); top != nil {
+				f.certified = max(f.certified, top.version())
 				claims = append(claims, claim{top, "a switch of share " + f.Name, rec.Time, true})
 			}
 		}

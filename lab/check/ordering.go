@@ -18,12 +18,26 @@ func (c *checker) checkOrdering() {
 			c.checkOpening(parent, b)
 		}
 	}
-	voters := map[voterID]*voter{}
+	voters, senders := map[voterID]*voter{}, c.senders()
 	for _, f := range c.record.files {
 		if f.Role == history.Controller {
-			c.checkLife(f, voters)
+			c.checkLife(f, voters, senders)
 		}
 	}
+}
+
+// senders returns the life that is known to have sent each published vote. That is the last one that
+// recorded it, since a vote that a kill kept off the disk may be signed again, byte for byte.
+func (c *checker) senders() map[voteID]*file {
+	senders := map[voteID]*file{}
+	c.record.each(history.Controller, func(f *file, rec *history.Record) {
+		if v := rec.GetVote(); v != nil && c.rosters[v.Epoch] != nil {
+			if _, ok := c.rosters[v.Epoch].published.Load(idOf(v)); ok {
+				senders[idOf(v)] = f
+			}
+		}
+	})
+	return senders
 }
 
 func (c *checker) checkLocks() {
@@ -86,7 +100,7 @@ type voter struct {
 
 // checkLife checks the votes of one life of a controller. A vote is recorded before it is on disk,
 // so only those that were published bind later lives, and none does after a rollback.
-func (c *checker) checkLife(f *file, published map[voterID]*voter) {
+func (c *checker) checkLife(f *file, published map[voterID]*voter, senders map[voteID]*file) {
 	voters := map[voterID]*voter{}
 	var prepared *pb.Vote
 	for _, rec := range f.records {
@@ -111,7 +125,7 @@ func (c *checker) checkLife(f *file, published map[voterID]*voter) {
 			prepared = v
 		}
 		voters[id].promise(v)
-		if _, ok := c.rosters[v.Epoch].published.Load(idOf(v)); ok {
+		if senders[idOf(v)] == f {
 			published[id].promise(v)
 		}
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -19,6 +20,10 @@ const defaultPromise = 500 * time.Millisecond
 type port struct {
 	sw   uint32
 	name string
+}
+
+func (p port) compare(o port) int {
+	return cmp.Or(cmp.Compare(p.sw, o.sw), cmp.Compare(p.name, o.name))
 }
 
 type plannedSwitch struct {

@@ -3,9 +3,13 @@ package check
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cairn-sdn/cairn/lab/history"
 )
+
+// clockSkew is how far the clocks of a drill's machines may differ.
+const clockSkew = 5 * time.Millisecond
 
 // checkReads checks the versions, the roots and the stale tags that readers were given.
 func (c *checker) checkReads() {
@@ -14,14 +18,7 @@ func (c *checker) checkReads() {
 		number uint32
 	}
 	readers := map[readerID][]*history.Record{}
-	// applied holds each moment at which a controller applied a certificate.
-	var applied []int64
-	c.record.each(history.Controller, func(_ *file, rec *history.Record) {
-		if rec.GetCommit() != nil {
-			applied = append(applied, rec.Time)
-		}
-	})
-	slices.Sort(applied)
+	applied, reached := c.commitTimes()
 	c.record.each(history.Readers, func(f *file, rec *history.Record) {
 		read := rec.GetRead()
 		if read == nil || read.Error != "" {
@@ -29,6 +26,12 @@ func (c *checker) checkReads() {
 		}
 		if read.Version < uint64(len(c.log)) && len(read.Root) > 0 && hashOf(read.Root) != c.log[read.Version].Root {
 			c.violate(Equal, "%s names another root than the log's", describe(read))
+		}
+		if read.Version < uint64(len(c.log)) && rec.Time < reached[read.Version]-clockSkew.Microseconds() {
+			c.violate(Saved, "%s was given before any controller held that version as final", describe(read))
+		}
+		if f.Name == history.MirrorReader {
+			c.count("answers from a mirror", 1)
 		}
 		id := readerID{f, read.Reader}
 		readers[id] = append(readers[id], rec)
@@ -41,6 +44,25 @@ func (c *checker) checkReads() {
 	for _, reads := range readers {
 		c.checkMonotonic(reads)
 	}
+}
+
+// commitTimes returns, in order, each moment at which a controller applied a certificate, and for each
+// version when the first one reached it. Liars count, since a mirror may follow one.
+func (c *checker) commitTimes() (applied, reached []int64) {
+	reached = slices.Repeat([]int64{never}, len(c.log))
+	c.record.each(history.Controller, func(_ *file, rec *history.Record) {
+		if commit := rec.GetCommit(); commit != nil {
+			applied = append(applied, rec.Time)
+			if b, err := parseBlock(commit.Header); err == nil && c.final[b.hash] != nil && b.version() < uint64(len(reached)) {
+				reached[b.version()] = min(reached[b.version()], rec.Time)
+			}
+		}
+	})
+	slices.Sort(applied)
+	for v := len(reached) - 2; v >= 0; v-- {
+		reached[v] = min(reached[v], reached[v+1])
+	}
+	return applied, reached
 }
 
 // checkFresh checks that an answer with no stale tag misses nothing that was saved more than the

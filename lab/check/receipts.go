@@ -5,7 +5,7 @@ import "github.com/cairn-sdn/cairn/lab/history"
 // gatherReceipts returns the receipts by version.
 func (c *checker) gatherReceipts() map[uint64][]*history.Receipt {
 	receipts := map[uint64][]*history.Receipt{}
-	c.record.each(history.Switches, func(_ *file, rec *history.Record) {
+	c.record.each(history.Switches, func(f *file, rec *history.Record) {
 		r := rec.GetReceipt()
 		if r == nil {
 			return
@@ -13,6 +13,9 @@ func (c *checker) gatherReceipts() map[uint64][]*history.Receipt {
 		if r.Version >= uint64(len(c.log)) {
 			c.violate(Saved, "switch number %d has a receipt at version %d, which the log never reaches", r.Switch, r.Version)
 			return
+		}
+		if r.Version > f.certified && f.ended() {
+			c.violate(Saved, "switch number %d has a receipt at version %d, but no certificate for it", r.Switch, r.Version)
 		}
 		receipts[r.Version] = append(receipts[r.Version], r)
 	})

@@ -34,6 +34,8 @@ type file struct {
 	blocks  []*block
 	// records holds the other records that the checker has a use for, in order.
 	records []*history.Record
+	// certified is the highest version for which a switch in the file held a commit certificate.
+	certified uint64
 }
 
 type signedReport struct {
@@ -84,6 +86,11 @@ func (f *file) keep(rec *history.Record) error {
 		f.records = append(f.records, rec)
 	}
 	return nil
+}
+
+// ended reports whether the party stopped in good order, so that its file is whole.
+func (f *file) ended() bool {
+	return len(f.records) > 0 && f.records[len(f.records)-1].GetMilestone().GetStage() == history.Stage_STAGE_STOPPED
 }
 
 func (r *record) index(f *file) {

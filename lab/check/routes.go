@@ -109,12 +109,24 @@ func (r *routes) check(rule Rule, whose string, answers []*history.Read, sample 
 		}
 		r.searches.Go(func() error {
 			r.count("routes searched", 1)
-			if best := g.cheapest(costs, src, dst, via, claimed); best != claimed {
+			if route, best := g.cheapest(costs, src, dst, via, claimed); best != claimed {
 				r.violate(rule, "%s%s misses one that costs %d", whose, describe(a), best)
+			} else if i := g.departure(a, route); i >= 0 {
+				r.violate(rule, "%s%s breaks a tie wrongly: it should leave %s by port %q", whose, describe(a), a.Path[i], route[i].port)
 			}
 			return nil
 		})
 	}
+}
+
+// departure returns the first hop at which an answer leaves a route of the same cost, or -1.
+func (g *graph) departure(a *history.Read, route []hop) int {
+	for i, h := range route {
+		if a.Path[i+1] != g.names[h.to] || len(a.Ports) > 0 && a.Ports[i] != h.port {
+			return i
+		}
+	}
+	return -1
 }
 
 // walk checks that a route joins its ends over usable links, costs what it says, passes a switch

@@ -3,55 +3,75 @@ package check
 import (
 	"container/heap"
 	"math"
+	"slices"
 )
 
 // graph is the planned wiring and policies. It never changes, so searches run beside the replay.
 type graph struct {
-	hops  [][]hop
-	roles []string
+	// hops holds each switch's links, in the order in which they win a tie.
+	hops         [][]hop
+	names, roles []string
 }
 
-type hop struct{ to, link uint32 }
+type hop struct {
+	to, link uint32
+	port     string
+}
 
 func newGraph(p *plan) *graph {
 	g := &graph{hops: make([][]hop, len(p.switches))}
 	for _, s := range p.switches {
-		g.roles = append(g.roles, s.role)
+		g.names, g.roles = append(g.names, s.name), append(g.roles, s.role)
 	}
 	for i, l := range p.links {
-		a, b := l.ends[0].sw, l.ends[1].sw
-		g.hops[a] = append(g.hops[a], hop{b, uint32(i)})
-		g.hops[b] = append(g.hops[b], hop{a, uint32(i)})
+		a, b := l.ends[0], l.ends[1]
+		g.hops[a.sw] = append(g.hops[a.sw], hop{b.sw, uint32(i), a.name})
+		g.hops[b.sw] = append(g.hops[b.sw], hop{a.sw, uint32(i), b.name})
+	}
+	lowerEnd := func(h hop) port { return slices.MinFunc(p.links[h.link].ends[:], port.compare) }
+	for _, hops := range g.hops {
+		slices.SortFunc(hops, func(x, y hop) int { return lowerEnd(x).compare(lowerEnd(y)) })
 	}
 	return g
 }
 
 const unreachable = math.MaxUint64
 
-// cheapest returns the cost of the cheapest route, through a switch of the role via if there is one.
-// The result is exact if some route costs no more than limit.
-func (g *graph) cheapest(costs []uint32, src, dst uint32, via string, limit uint64) uint64 {
-	from := g.distances(costs, src, limit)
-	if via == "" {
-		return from[dst]
-	}
-	best, to := uint64(unreachable), g.distances(costs, dst, limit)
-	for sw, role := range g.roles {
-		if role == via && from[sw] != unreachable && to[sw] != unreachable {
-			best = min(best, from[sw]+to[sw])
+// cheapest returns the one route that docs/routes.md allows, through a switch of the role via if there
+// is one, and its cost. The result is exact if some route costs no more than limit.
+func (g *graph) cheapest(costs []uint32, src, dst uint32, via string, limit uint64) (route []hop, cost uint64) {
+	after := g.distances(costs, frontier{{dst, 0}}, limit)
+	left := after
+	if via != "" {
+		var waypoints frontier
+		for sw, role := range g.roles {
+			if role == via && after[sw] != unreachable {
+				waypoints = append(waypoints, reached{uint32(sw), after[sw]})
+			}
 		}
+		left = g.distances(costs, waypoints, limit)
 	}
-	return best
+	if cost = left[src]; cost == unreachable {
+		return nil, cost
+	}
+	for at := src; left[at] > 0; at = route[len(route)-1].to {
+		if g.roles[at] == via {
+			left = after
+		}
+		route = append(route, g.hops[at][slices.IndexFunc(g.hops[at], func(h hop) bool {
+			return costs[h.link] > 0 && left[h.to] < left[at] && left[at]-left[h.to] == uint64(costs[h.link])
+		})])
+	}
+	return route, cost
 }
 
-// distances is Dijkstra's search, from src to every switch within the limit.
-func (g *graph) distances(costs []uint32, src uint32, limit uint64) []uint64 {
-	distance := make([]uint64, len(g.hops))
-	for i := range distance {
-		distance[i] = unreachable
+// distances is Dijkstra's search, from the open switches to every switch within the limit.
+func (g *graph) distances(costs []uint32, open frontier, limit uint64) []uint64 {
+	distance := slices.Repeat([]uint64{unreachable}, len(g.hops))
+	for _, start := range open {
+		distance[start.sw] = start.distance
 	}
-	distance[src] = 0
-	for open := (frontier{{src, 0}}); len(open) > 0; {
+	for heap.Init(&open); len(open) > 0; {
 		near := heap.Pop(&open).(reached)
 		if near.distance > distance[near.sw] {
 			continue

@@ -45,7 +45,11 @@ func (d *drill) end(link, side int) *pb.End {
 
 // up returns a link's "up" for its first end to report.
 func (d *drill) up(link int, cost uint32) *pb.Observation {
-	s := &pb.LinkStatement{Low: d.end(link, 0), High: d.end(link, 1), Cost: cost}
+	return d.upBetween(d.end(link, 0), d.end(link, 1), cost)
+}
+
+func (d *drill) upBetween(reporter, other *pb.End, cost uint32) *pb.Observation {
+	s := &pb.LinkStatement{Low: reporter, High: other, Cost: cost}
 	peer := d.Switches[s.High.Switch]
 	if s.Low.Switch > s.High.Switch {
 		s.Low, s.High = s.High, s.Low

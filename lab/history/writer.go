@@ -19,6 +19,9 @@ import (
 // flushEvery is how long a record may wait in memory.
 const flushEvery = 100 * time.Millisecond
 
+// MirrorReader is the name of the readers' file whose answers came from a mirror.
+const MirrorReader = "mirror"
+
 // Kind is what a record holds, such as a *Record_Signed.
 type Kind = isRecord_Kind
 
