@@ -144,8 +144,10 @@ func TestDrillThroughFaults(t *testing.T) {
 
 func TestDrillEvictsAControllerOverSharedConnections(t *testing.T) {
 	b := newBench(t, 3, "500,evict,c2")
-	b.run("drill", "net", "--out", "out", "--controllers", "4", "--shared-connections")
-	b.passed("c1", "c3", "c4", "c5")
+	b.run("drill", "net", "--out", "out", "--controllers", "4", "--shared-connections", "--mirror")
+	if r := b.passed("c1", "c3", "c4", "c5"); r.Checked["answers from a mirror"] == 0 {
+		t.Errorf("the mirror's answers went unchecked: %v", r.Checked)
+	}
 }
 
 func TestDrillFailsWhenUpdatesAreLost(t *testing.T) {

@@ -90,6 +90,7 @@ func drillCommand() *cobra.Command {
 	d.flags(cmd.Flags())
 	requiredFolder(cmd, &d.Out, "out", "folder for the results")
 	cmd.Flags().BoolVar(&d.Keep, "keep", false, "keep the run folder, with the controllers' keys and disks, as OUT/run")
+	cmd.Flags().BoolVar(&d.Mirror, "mirror", false, "run a mirror with an archive, and check its answers to 100 route questions a second too")
 	cmd.Flags().BoolVar(&d.Profile, "profile", false, "write CPU profiles of each process, of the load and of the schedule, in OUT/profiles")
 	return cmd
 }
@@ -139,7 +140,7 @@ func up(ctx context.Context, w *workload.Workload, o Options, run runfolder.Dir,
 	}
 	defer func() { err = cmp.Or(err, r.stop()) }()
 	if mirrorAt != "" {
-		stopMirror, err := r.startMirror(mirrorAt)
+		_, stopMirror, err := r.startMirror(mirrorAt)
 		if err != nil {
 			return err
 		}

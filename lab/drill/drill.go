@@ -26,6 +26,8 @@ type Drill struct {
 	Keep bool
 	// Profile has each process write CPU profiles of the load and of the schedule.
 	Profile bool
+	// Mirror runs a mirror, and records a reader of it with the others.
+	Mirror bool
 
 	// alongside, if set, runs while the schedule plays, and settled once all is certified.
 	alongside func(ctx context.Context, r *rig, zero time.Time)
@@ -71,6 +73,13 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trou
 	debug.FreeOSMemory() // now, and not by a collection in mid-storm
 	if err := r.load(); err != nil {
 		return nil, err
+	}
+	if d.Mirror {
+		stop, err := r.readMirror()
+		if err != nil {
+			return nil, err
+		}
+		defer func() { note(stop()) }()
 	}
 	r.say("the whole network is certified; the schedule takes %.0f s", r.folder.Span.Seconds())
 	if err := r.play(d.alongside); err != nil {

@@ -32,6 +32,12 @@ func Wrap(m replica.Machine, record *history.Writer) replica.Machine {
 
 func (r *recorder) Flush(now time.Time) replica.Effects {
 	effects := r.Machine.Flush(now)
+	if r.status.Epoch == 0 {
+		// A recovery is applied while the controller is stopped, so only its next start can show it.
+		for _, change := range effects.Status.Lineage.Since(1) {
+			r.record.AddAt(now, &history.Record_Epoch{Epoch: change})
+		}
+	}
 	for _, stored := range effects.Store {
 		switch kind := stored.Kind.(type) {
 		case *pb.Record_Block:

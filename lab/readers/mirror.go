@@ -1,0 +1,35 @@
+package readers
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/config"
+	"github.com/cairn-sdn/cairn/lab/clock"
+	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/runfolder"
+)
+
+// mirrorEvery is the time between two questions to a mirror.
+const mirrorEvery = 10 * time.Millisecond
+
+// RunMirror asks the mirror at address the drill's questions, until ctx ends.
+func RunMirror(ctx context.Context, dir runfolder.Dir, address string, record *history.Writer) error {
+	questions, err := dir.Questions()
+	if err != nil || len(questions.Queries) == 0 {
+		return err
+	}
+	r := reader{Questions: questions, record: record, asking: new(sync.WaitGroup)}
+	if r.client, err = client.Open(dir.Path(config.ClientFile), client.WithMirror(address)); err != nil {
+		return err
+	}
+	defer r.client.Close()
+	defer r.asking.Wait()
+	for i, start := 0, time.Now(); clock.Until(ctx, start.Add(time.Duration(i)*mirrorEvery)); i++ {
+		q := r.Queries[i%len(r.Queries)]
+		r.asking.Go(func() { r.ask(ctx, q.Src, q.Dst, 0) })
+	}
+	return nil
+}
