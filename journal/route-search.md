@@ -59,3 +59,23 @@ A backward search for a source that is cut off would cover the whole network. Af
 whether the source sits on an island of at most 32 switches, which covers a dead switch. Later it labels all islands,
 once per version. The "split" row above pays that once for every 16 routes, and was measured when the labelling waited
 for an eighth of the switches to be expanded; at a thirty-second it takes 139 µs.
+
+## Cold searches
+
+The benchmark's 20 µs became 110 µs in a storm, where each search starts with cold caches. Of 13.2 s in one drill's profiles,
+2.3 s were reads of the cost table, 1.8 s labelling islands, and most of the rest reading hub lists.
+
+| Change | Why |
+|---|---|
+| Parallel links form one bundle, queued at its floor; costs are read when it leaves the queue | A search passes several hundred links and takes a dozen. |
+| Islands are labelled after a sixth of the switches, unless the network was last seen split | After a backbone cut, long searches that would succeed were paying for it in each version. |
+| A route is kept with the costs that it rested on, and checked against the version asked for | Lazy reading gives that list for nothing. No version is below the floors, so the links never looked at cannot matter. |
+
+A kept route needs no invalidation, serves older versions too, and costs nothing on the commit path. It helps only questions
+that recur, as a drill's 2,000 do, and services' reviews. A question is kept at its second search, so random ones evict little.
+The share that hits was not counted. Together the changes brought searching to 1.7 s in a 12 s storm, about 24 µs for each
+question. Random questions from one controller came at 31,000 to 32,000 a second in a storm, on one core. With warm caches the
+benchmark shows no gain beyond its noise.
+
+Two ideas were dropped on paper. A slack for each link, from the detour that it forces, prunes nothing here, as edge switches are
+meshed and most of their links lie on some cheapest path. A table of distances from each pod errs by as much as a detour costs.

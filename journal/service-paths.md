@@ -54,6 +54,19 @@ before the sweep, which takes only the other colour and spares whatever a kept r
 It is not a proof: a late turn may still rejoin the path at a rule that another turn has just made spare. That would cost
 packets until the next round, never safety.
 
+## Rounds that look only at what changed
+
+With 10,000 services, deriving took 25 s of the controllers' 191 s in a 15 s storm. A quarter of that was checking every hop
+of every path in every round, a cache miss each. An agenda now lists the services whose rules changed, whose path crosses a link
+that has become unusable, or that have a chore. The decisions are the same, which the property test checks against a deriver
+that has just started. Deriving then took 17 s of 156 s, and the p99 from a cut to a new path was 355 ms, with commits at 234
+(one run; 615 and 338 before, on a busier machine). Commits had become faster meanwhile, and a repair waits for two of them, so
+most of that gain is probably not the agenda's. The largest part left is the tree's diff, 7 s, which waits for memory.
+
+Turning a broken path at once, without waiting for its detour's reports, would save one of the two commits. It was not built:
+a drained link still carries packets, and a round that saw the turn before the detour would lose the rest of the path and lay a
+whole new one.
+
 ## Left undone
 
 Paths that are laid while the network is still loading are far from their routes, and are all laid again. In one 30 s storm

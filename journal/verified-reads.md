@@ -1,4 +1,4 @@
-# Verified reads: poll, then ask three at one version
+# Verified reads: a leased poll, and the nearest three at one version
 
 ## The problem
 
@@ -44,8 +44,81 @@ open loop, for 6 s. The machine was oversubscribed two to three times, so the CP
   nearly as much. No difference showed through the noise. A profile then put 40% of the servers' time in the searches
   themselves, at about three times their cost on a quiet machine.
 
+## Second design: the nearest controller names the version
+
+At 88fc030 the drill's 2,000 routes a second took 37 s of the controllers' 264 s in a 20 s storm, 0.27 of a core each. Under
+half of that was searching. By count each controller served about 380 calls a second, 170 of them polls, at over 400 µs a call.
+
+The poll was doing two jobs. It showed freshness, and for that its replies already carried a lease of over 400 ms. It also
+chose a recent version, and only that needed repeating every 15 ms. Now the lease covers the first job, and one controller does
+the second: it answers at its newest version, and two others are asked for the same. That is still two steps, but the first
+is local. Asking the nearest in place of three at random was the larger part of the gain in latency.
+
+| Option | Result |
+|---|---|
+| Versions carried back on each answer, and the lowest of three taken | Not built. It is one step, but the version is a whole batch and half a round trip older: reckoned at 10 to 19 ms more from a cut to a route. |
+| Answers signed for a range of versions | Not built. A repaired link anywhere may change a route, so the range is costly to know. |
+| A framed stream of our own | Not built. It would be the cheapest, but it is a second protocol, and the liars and limits all work on HTTP handlers. |
+| HTTP/1.1 for the small batches | Kept. It has no serving loop or writer goroutine to cross, and one write each way. It cannot abandon a call without closing the connection, so polls and bulk work stay on HTTP/2. |
+| A lead for batches of any size (721b149) | Dropped. With 2,000 callers in a storm it gave 9,200 routes a second. The likely cause is that the lead's patience ran out in the queue, and the work was done again. |
+
+The cost of the calls alone was taken on the `small` network, where searches are trivial, with `--reads 2000` against
+`--reads 0`. The variants ran side by side on a machine at a load of 80 to 160, one run each in each of two sets.
+
+| | Cores a controller, above idle | A read's p50, ms |
+|---|---|---|
+| 88fc030 | 0.12 (second set) | 42, 47 |
+| A lead, 10 ms batches, HTTP/2 | 0.094, 0.083 | 23, 27 |
+| The same on HTTP/1.1; 12 ms batches in the second set | 0.068, 0.047 | 22, 25 |
+
+In a 12 s storm on the reference network with `--cores 4`, all of the API then took 5.2 s of the seven profiles: 0.06 of a core
+each, a third of it searching. Neither figure counts the scheduler's or the collector's share.
+
+A batch used to leave as soon as nothing was under way. With three local controllers that would have been every millisecond
+or two. It now leaves early only if as many callers have just come back as were just answered, which is what a closed loop
+looks like, and an open one does not.
+
+## Giving way
+
+The first rule was a rest of three times the work after each turn, while commits had a backlog. That left a greedy reader half
+a core in a burst, made small reads rest as long as large ones, and did not count a request's own cost, which is spent outside
+its turns. Its limits were also for each key, so enough mirrors could take every core. Now there are three paced queues for all
+readers together: requests, small work and bulk work. Answers are also encoded without a message for each, to spare the collector.
+
+One storm of 40 s, with `--cores 3`, had another load around each of its four bursts. The loads ran on the switches' cores.
+
+| Load | Routes a second | The burst's p99, ms | From a block's storing to its first commit, p99 | From the commit at the home to a checked receipt, p99 |
+|---|---|---|---|---|
+| 16 callers with 256 routes each, at one controller | 32,400 | 180 | 73 | 38 |
+| None | | 180 | 46 | 79 |
+| 2,000 verified callers, with a lead for every batch | 9,200 | 233 | 64 | 113 |
+| 4 mirrors, started 6 s before | | 291 | 38 | 192 |
+
+Ordering was no slower with the mirrors. The last two loads lengthened the receipts' stage, which includes the switches whose
+cores they shared; one run cannot tell that from an effect on the homes. A repeat was spoilt by other work on the machine (a
+load of 130, and bursts of 485 ms with no readers), as were two drills with `--cores 4`, whose switches played events 600 ms late.
+
+## A test that failed under the race detector
+
+`TestALiarCannotFillAReadersMemory` saw 106 MiB allocated against its limit of 64. There was no race. Its one poll was really
+three, as a failed read is tried again, and each read the liar's 4 MiB into a buffer that doubles; the detector's build
+allocates more for that. A malformed reply from the only server asked now ends the read. The test is unchanged.
+
 ## Facts
 
 Proofs were first specified as one stream per lookup, so that an export could keep its version alive. A stream cannot be
 hedged, though, and after a lie in its middle it must be resumed elsewhere. Each page is now its own request, checked and
 hedged like any other, and a bounded hold keeps the version. A full CSV export with 2M flows took 3.6 s in the set-up above.
+
+## Whole-network commands
+
+One run each against a quiet reference cluster, on a machine at a load of 60 to 100. The outputs were compared with the old
+ones: the same bytes, but for white space in the JSON.
+
+| Command | Before, s and MiB | After | What it was |
+|---|---|---|---|
+| `audit` | 8.1, 970 | 3.4, 581 | Flows were decoded and sorted on one core, and took 128 bytes and a pointer each. |
+| `export csv` | 4.7, 180 | 2.3, 217 | The same decoding. |
+| `export rfc8345` | 3.5, 401 | 1.0, 174 | The document was built whole, and then indented. |
+| `export graphml` | 2.7, 199 | 1.2, 155 | The XML encoder's reflection. |
+| `import` | 4.2, 430 | 3.9, 364 | Reading edges from tokens gained less than hoped: the tokenizer itself is half of the time. |
