@@ -3,14 +3,15 @@ package gateway
 import "time"
 
 const (
-	// A cluster is crowded from when it has committed crowdBurst reports beyond crowdRate a second, which
-	// is twice the promised storm, until it is back within that rate. A fibre cut's burst is too small.
-	crowdRate, crowdBurst = 10_000, 5_000
+	// A cluster is crowded from when it has committed crowdedAt seconds' worth of the promised load, beyond
+	// crowdRate times that load, until it is back within that rate. A burst on top of a stall is too little.
+	// No more than crowdMemory seconds' worth is remembered.
+	crowdRate, crowdedAt, crowdMemory = 2, 1.5, 2
 	// crowdNewsRate is how many switches a second are told when that changes.
 	crowdNewsRate, crowdNewsBurst = 20_000, 256
 )
 
-// crowd is a leaky bucket of committed reports.
+// crowd is a leaky bucket of committed reports, in seconds of the promised load.
 type crowd struct {
 	level   float64
 	at      time.Time
@@ -18,10 +19,10 @@ type crowd struct {
 }
 
 // commit counts some reports, and reports whether the cluster is now crowded.
-func (c *crowd) commit(now time.Time, reports int) bool {
+func (c *crowd) commit(now time.Time, reports, promisedRate int) bool {
 	c.level, c.at = max(c.level-crowdRate*now.Sub(c.at).Seconds(), 0), now
 	c.crowded = c.crowded && c.level > 0
-	c.level = min(c.level+float64(reports), 2*crowdBurst)
-	c.crowded = c.crowded || c.level > crowdBurst
+	c.level = min(c.level+float64(reports)/float64(promisedRate), crowdMemory)
+	c.crowded = c.crowded || c.level > crowdedAt
 	return c.crowded
 }

@@ -149,7 +149,8 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 		g.untold.begin(g)
 	}
 	now := time.Now()
-	if crowded := g.crowd.commit(now, len(switches)); g.crowded.Swap(crowded) != crowded {
+	_, promisedRate := v.View.Plan().Promise()
+	if crowded := g.crowd.commit(now, len(switches), promisedRate); g.crowded.Swap(crowded) != crowded {
 		g.unwarned.begin(g)
 	}
 	g.untold.advance(now, (*session).tell)

@@ -273,6 +273,21 @@ func TestSwitchesThatStopInMidMessageHoldUpNobody(t *testing.T) {
 	}
 }
 
+func TestOtherQueriesDoNotPushOutASurvey(t *testing.T) {
+	homes := serve(t)
+	c := call(t, homes, 0)
+	homes.Stale.Store(true)
+	later := homes.View().Version() + 3
+	c.send(query(&pb.RecordQuery{MinVersion: later, Scope: &pb.RecordScope{Ports: &pb.PortSpan{}}}))
+	c.send(slices.Repeat(query(&pb.RecordQuery{MinVersion: later, Scope: &pb.RecordScope{Enrolments: []uint32{1}}}), 20))
+	c.send(query(&pb.RecordQuery{}))
+	c.next() // The home has read them all.
+	homes.Stale.Store(false)
+	if scope := c.next().GetRecord().GetScope(); scope.GetPorts() == nil {
+		t.Errorf("the first answer is for %v", scope)
+	}
+}
+
 func TestIdleSwitchesTakeNoGoroutines(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has a poller")

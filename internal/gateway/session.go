@@ -164,8 +164,20 @@ func (s *session) query(q *pb.RecordQuery) (evidence.Work, error) {
 	if scope.GetPorts() != nil || scope.GetFlows() != nil || scope.GetFloors() || scope.GetStandings() {
 		work += pageWork
 	}
-	s.owe(func() { s.queries = push(s.queries, q, maxQueries) })
+	s.owe(func() {
+		// A switch soon repeats its other queries, but waits seconds for a page of a survey.
+		if i := slices.IndexFunc(s.queries, isMinor); i >= 0 && len(s.queries) == maxQueries {
+			s.queries = slices.Delete(s.queries, i, i+1)
+		}
+		s.queries = push(s.queries, q, maxQueries)
+	})
 	return min(work, workBurst/2), nil
+}
+
+// isMinor reports whether a query is for anything but a page of all the switch's ports or flows.
+func isMinor(q *pb.RecordQuery) bool {
+	ports := q.GetScope().GetPorts()
+	return q.GetScope().GetFlows() == nil && (ports == nil || ports.Last != "")
 }
 
 func (s *session) resume() { s.notify(&pb.HomeMessage{Kind: &pb.HomeMessage_Resume{Resume: true}}) }

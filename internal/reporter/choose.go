@@ -26,7 +26,7 @@ func Homes(roster *cert.Roster, key keys.Public[keys.Switch], convicted []ident.
 	for _, site := range coveredSites(roster) {
 		local, pick = append(local, site[pick%uint64(len(site))]), pick/uint64(len(site))
 	}
-	ring = append(local, slices.DeleteFunc(ring, func(m *cert.Member) bool { return slices.Contains(local, m) })...)
+	ring = slices.Concat(local, slices.DeleteFunc(ring, func(m *cert.Member) bool { return slices.Contains(local, m) }))
 
 	isConvicted := func(m *cert.Member) bool { return slices.Contains(convicted, m.ID) }
 	homes := slices.DeleteFunc(slices.Clone(ring[:want]), isConvicted)

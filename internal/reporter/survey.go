@@ -13,8 +13,8 @@ import (
 const (
 	// surveyEvery is the usual time between surveys.
 	surveyEvery = 15 * time.Minute
-	// askAgainAfter is how long a survey waits for a page from homes that stay connected.
-	askAgainAfter = 15 * time.Second
+	// askAgainAfter is how long a survey first waits for a page from homes that stay connected. It doubles.
+	askAgainAfter, askAgainLimit = 4 * time.Second, 15 * time.Second
 )
 
 // survey is a comparison of the certified record with the switch, page by page.
@@ -32,6 +32,8 @@ type survey struct {
 	begun   bool
 	// askAt is when to ask for scope, and nextAt when to start the next survey.
 	askAt, nextAt time.Time
+	// asks counts the times that scope has been asked for.
+	asks int
 	// tags are certified with the reports that the survey leads to.
 	tags []Tag
 	// portsRead says whether this boot has read all its ports.
@@ -64,7 +66,7 @@ func (m *Machine) Reconcile(now time.Time, tag Tag) {
 
 func (m *Machine) startSurvey() {
 	s := &m.survey
-	s.number++
+	s.number, s.asks = s.number+1, 0
 	s.barrier, s.begun, s.askAt = m.stream.last.at.Seq, false, m.now
 	s.scope = &pb.RecordScope{Ports: &pb.PortSpan{}, Flows: &pb.FlowSpan{}}
 	m.peers.floors, m.peers.floorsFrom = nil, m.stream.newest
@@ -100,7 +102,7 @@ func (m *Machine) tickSurvey() {
 	if !s.begun {
 		s.begun, s.base = true, m.stream.newest
 	}
-	s.askAt = m.after(askAgainAfter)
+	s.askAt, s.asks = m.after(doubled(askAgainAfter, s.asks, askAgainLimit)), s.asks+1
 	m.askAll(&pb.RecordQuery{MinVersion: s.base.version, Scope: s.scope})
 }
 
@@ -128,7 +130,7 @@ func (m *Machine) surveySeen(scope *pb.RecordScope, at stamp, facts *receipt.Fac
 		next.Flows = &pb.FlowSpan{From: facts.Flows.Next}
 	}
 	s.scope, s.askAt, s.portsRead = next, m.now, s.portsRead || next.Ports == nil
-	if next.Ports == nil && next.Flows == nil {
+	if s.asks = 0; next.Ports == nil && next.Flows == nil {
 		s.scope, s.nextAt = nil, m.after(surveyEvery)
 	}
 	if scope.Flows == nil {
