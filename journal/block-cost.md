@@ -42,13 +42,17 @@ next is never rescheduled, so after 10 ms the monitor takes it for a hog, takes 
 A yield before each sleep cures that. `Gosched` wakes a thread each time; `goyield` does not, and is reached by linkname.
 Each sleeper holds one of GOMAXPROCS. With GOMAXPROCS=4 the monitor's switches came back (1,570), though CPU was no
 worse than before the change (0.64 against 0.71); with 7 they were gone. Hence the spare threads of `internal/cores`.
+With GOMAXPROCS=1 the sleepers did real harm: side by side, a p99 of 493 ms against 121. I had landed it without trying
+that. An alarm now sleeps in the kernel only if there is a thread to spare for it, and otherwise uses Go's timer.
 
 Smaller things, not measured apart:
 
 - Votes are counted once a turn, the highest commit certificate first, so a controller that is behind checks one quorum.
 - A record that nobody waits for does not wake the log writer, and a released vote no longer asks for a second turn.
 - Pings leave with a vote if one is going. The mesh's heartbeats are half as many, and go at the same moments.
-- Headers are encoded without reflection, and snapshots are half as frequent.
+- Headers are encoded without reflection.
+- Snapshots are half as frequent. The commit says that replay had become twice as fast, which was wrong: it went from 8.9
+  to 6.1 µs a report on one core. So the longest replay, about 100,000 reports, is a third longer than it was.
 
 ## Where the time goes
 
@@ -68,6 +72,10 @@ So a block takes 4.5 ms more than the wire: 0.5 for the leader to apply it, 1.5 
 
 The quickest quorum is exactly dc1 and dc2. A stall at any of those five costs up to 10 ms, until dc3's votes arrive,
 and that is the p99 outside bursts.
+
+Timing every turn found one such stall: 8 to 10 ms, every 3 s or so at each controller, and some turns of that length had a
+single page fault. On this virtual machine the first touch of a huge page often takes 8.4 ms. The end of the heap now stays in
+small pages. The same trace at full size showed only the other work on the machine.
 
 ## Tried and dropped
 

@@ -3,7 +3,8 @@
 // Go's own timers fire up to a millisecond late in an idle process, and a timer or a channel wakes
 // several threads: one for the goroutine, one to look for more work, and the runtime's monitor. On
 // Linux the waiter here sleeps in the kernel, which wakes that one thread on time. The price is
-// that the waiter keeps one of GOMAXPROCS while it sleeps, so a process should have few alarms.
+// that the waiter keeps one of GOMAXPROCS while it sleeps. So only as many alarms work that way as
+// package cores has threads to spare, and the others use Go's timers.
 package alarm
 
 import (
@@ -22,13 +23,7 @@ type Alarm struct {
 }
 
 // New returns an alarm that is not set.
-func New() (*Alarm, error) {
-	t, err := newTimer()
-	if err != nil {
-		return nil, err
-	}
-	return &Alarm{timer: t}, nil
-}
+func New() *Alarm { return &Alarm{timer: newTimer()} }
 
 // Set makes the alarm ring at t, and not before.
 func (a *Alarm) Set(t time.Time) {

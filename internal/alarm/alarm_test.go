@@ -1,22 +1,56 @@
 package alarm
 
 import (
+	"fmt"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/cores"
 )
 
-func open(t *testing.T) *Alarm {
-	a, err := New()
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(a.Close)
-	return a
+// spare gives the process that many threads to spare.
+func spare(t *testing.T, n int) {
+	before := runtime.GOMAXPROCS(cores.Count() + n)
+	t.Cleanup(func() { runtime.GOMAXPROCS(before) })
 }
 
-func TestSetReplacesAndByOnlyAdvances(t *testing.T) {
-	a, now := open(t), time.Now()
+// eachKind runs a test with one of Go's timers, and with the kernel's.
+func eachKind(t *testing.T, test func(*testing.T, *Alarm)) {
+	for n := range 2 {
+		t.Run(fmt.Sprint(n, " spare"), func(t *testing.T) {
+			spare(t, n)
+			a := New()
+			defer a.Close()
+			test(t, a)
+		})
+	}
+}
+
+func TestOnlySpareThreadsSleepInTheKernel(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has the timer")
+	}
+	spare(t, 1)
+	inKernel := func(a *Alarm) bool {
+		_, ok := a.timer.(counted)
+		return ok
+	}
+	first, second := New(), New()
+	first.Close()
+	second.Close()
+	third := New()
+	defer third.Close()
+	if !inKernel(first) || inKernel(second) || !inKernel(third) {
+		t.Errorf("the timers are %T, %T and %T", first.timer, second.timer, third.timer)
+	}
+}
+
+func TestSetReplacesAndByOnlyAdvances(t *testing.T) { eachKind(t, setAndAdvance) }
+
+func setAndAdvance(t *testing.T, a *Alarm) {
+	now := time.Now()
 	due := now.Add(20 * time.Millisecond)
 	a.Set(now)
 	a.Set(now.Add(time.Hour))
@@ -27,9 +61,10 @@ func TestSetReplacesAndByOnlyAdvances(t *testing.T) {
 	}
 }
 
-func TestNoRingIsLost(t *testing.T) {
+func TestNoRingIsLost(t *testing.T) { eachKind(t, ringOften) }
+
+func ringOften(t *testing.T, a *Alarm) {
 	const rounds = 2000
-	a := open(t)
 	var asked atomic.Int64
 	seen := make(chan int64)
 	go func() {
@@ -52,7 +87,7 @@ func TestNoRingIsLost(t *testing.T) {
 }
 
 func TestAClosedAlarmIgnoresCalls(t *testing.T) {
-	a := open(t)
+	a := New()
 	a.Close()
 	if a.Ring(); !a.due.IsZero() {
 		t.Fatal("a closed alarm was set")

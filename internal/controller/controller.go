@@ -131,27 +131,17 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		log.Warn("this controller must rejoin before it votes", "why", lost)
 	}
 	signer := cert.Signer{Cluster: conf.Lineage.Cluster(), ID: self.ID, Key: conf.Key}
-	c, err := assemble(conf, parts, log, signer, disk, state, files)
-	if err != nil {
-		return err
-	}
-	return c.serve(ctx, parts, sockets)
+	return assemble(conf, parts, log, signer, disk, state, files).serve(ctx, parts, sockets)
 }
 
-func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cert.Signer, disk *store.Store, state durable.State, files fileBudget) (*controller, error) {
+func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cert.Signer, disk *store.Store, state durable.State, files fileBudget) *controller {
 	c := &controller{
 		config: conf, log: log, signer: signer, identity: transport.NewIdentity(conf.Key), metrics: newMetrics(),
 		submitted: make(chan replica.Submitted, maxSubmitted),
 		ring:      versions.NewRing(state.Head.View.Plan(), state.Lineage), feed: api.NewFeed(),
 	}
-	var err error
-	if c.loop, err = newLoop(c.turn); err != nil {
-		return nil, err
-	}
-	if c.writer, err = newWriter(disk, c.post, c.bring, c.metrics, log); err != nil {
-		c.loop.alarm.Close()
-		return nil, err
-	}
+	c.loop = newLoop(c.turn)
+	c.writer = newWriter(disk, c.post, c.bring, c.metrics, log)
 	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
 	c.tally = newTally(func(who string) bool { return c.ring.Lineage().Roster().Named(who) != nil }, c.metrics.offences, log)
@@ -166,7 +156,7 @@ func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cer
 	}, state.Lineage.Roster())
 	c.rules = c.newDispatcher()
 	c.metrics.registry.MustRegister(collector{c})
-	return c, nil
+	return c
 }
 
 func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners) error {

@@ -36,14 +36,10 @@ type loop struct {
 	took    time.Duration // by the latest turn
 }
 
-func newLoop(turn func() (time.Time, error)) (*loop, error) {
-	a, err := alarm.New()
-	if err != nil {
-		return nil, err
-	}
-	l := &loop{turn: turn, alarm: a}
+func newLoop(turn func() (time.Time, error)) *loop {
+	l := &loop{turn: turn, alarm: alarm.New()}
 	l.turning.Lock()
-	return l, nil
+	return l
 }
 
 // run lets turns be taken until ctx ends or one fails.

@@ -10,10 +10,7 @@ import (
 )
 
 func startLoop(t *testing.T, turn func() (time.Time, error)) (*loop, func() error) {
-	l, err := newLoop(turn)
-	if err != nil {
-		t.Fatal(err)
-	}
+	l := newLoop(turn)
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
 	go func() { ended <- l.run(ctx) }()

@@ -49,9 +49,8 @@ type writer struct {
 	reminded time.Time
 }
 
-func newWriter(s *store.Store, post, bring func(replica.Event), m *metrics, log *slog.Logger) (*writer, error) {
-	a, err := alarm.New()
-	return &writer{store: s, post: post, bring: bring, metrics: m, log: log, alarm: a}, err
+func newWriter(s *store.Store, post, bring func(replica.Event), m *metrics, log *slog.Logger) *writer {
+	return &writer{store: s, post: post, bring: bring, metrics: m, log: log, alarm: alarm.New()}
 }
 
 // add queues a write. Records that nobody waits for go with the next sync.

@@ -212,7 +212,8 @@ func (c *conn) send(p packet) {
 }
 
 func (c *conn) armSender() {
-	if c.courier != nil && c.courier.expect(c, c.out.packets[0].due) {
+	if c.courier != nil {
+		c.courier.expect(c, c.out.packets[0].due)
 		return
 	}
 	wait := time.Until(c.out.packets[0].due)

@@ -27,23 +27,18 @@ type call struct {
 	due  time.Time
 }
 
-// expect reports whether the courier will call on a connection at that time.
-func (k *courier) expect(c *conn, due time.Time) bool {
+// expect has the courier call on a connection at that time.
+func (k *courier) expect(c *conn, due time.Time) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.alarm == nil {
-		a, err := alarm.New()
-		if err != nil {
-			return false
-		}
-		k.alarm = a
-		go k.run(a)
+		k.alarm = alarm.New()
+		go k.run(k.alarm)
 	}
 	i, _ := slices.BinarySearchFunc(k.calls, due, func(c call, t time.Time) int { return c.due.Compare(t) })
 	if k.calls = slices.Insert(k.calls, i, call{c, due}); !k.busy {
 		k.alarm.By(k.calls[0].due)
 	}
-	return true
 }
 
 func (k *courier) run(a *alarm.Alarm) {

@@ -15,21 +15,21 @@ import (
 //go:linkname yield runtime.goyield
 func yield()
 
-// timer is a timerfd in blocking mode, which the runtime's poller does not know of.
-type timer int
+// kernelTimer is a timerfd in blocking mode, which the runtime's poller does not know of.
+type kernelTimer int
 
-func newTimer() (timer, error) {
+func newKernelTimer() (timer, error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
-	return timer(fd), os.NewSyscallError("timerfd_create", err)
+	return kernelTimer(fd), os.NewSyscallError("timerfd_create", err)
 }
 
-func (t timer) arm(after time.Duration) {
+func (t kernelTimer) arm(after time.Duration) {
 	if err := unix.TimerfdSettime(int(t), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}, nil); err != nil {
 		panic("alarm: cannot set an open timer: " + err.Error())
 	}
 }
 
-func (t timer) wait() {
+func (t kernelTimer) wait() {
 	// The runtime's monitor takes a goroutine that is never rescheduled for one that hogs its processor.
 	// It then takes the processor away, and watches closely, at thousands of wakings a second.
 	yield()
@@ -45,4 +45,4 @@ func (t timer) wait() {
 	}
 }
 
-func (t timer) close() { _ = unix.Close(int(t)) }
+func (t kernelTimer) close() { _ = unix.Close(int(t)) }
