@@ -106,8 +106,8 @@ func TestAStaleControllerHearsItsBannedPeersAgain(t *testing.T) {
 	defer c.mesh.Close()
 	// The fourth ban began two seconds ago, and lasts eight.
 	now := time.Now()
-	for _, ago := range []time.Duration{17, 12, 7, 2} {
-		c.mesh.Penalize(now.Add(-ago*time.Second), roster.Members[1].ID)
+	for _, ago := range []int{17, 12, 7, 2} {
+		c.mesh.Penalize(now.Add(-time.Duration(ago)*time.Second), roster.Members[1].ID)
 	}
 	if c.publish(now, nil, now.Add(time.Second)); !c.mesh.Links()[0].Banned {
 		t.Error("a fresh controller cut the ban short")

@@ -95,8 +95,8 @@ func (m *Mesh) Close() {
 	m.tasks.Wait()
 }
 
-// SetRoster changes who the peers are. Connections to members that are unchanged stay up. Only one
-// goroutine may call it.
+// SetRoster changes who the peers are. Connections to members that are unchanged stay up. One
+// goroutine at a time may call it.
 func (m *Mesh) SetRoster(roster *cert.Roster) {
 	old := *m.peers.Load()
 	var next []*peer
@@ -172,7 +172,7 @@ func (m *Mesh) Waiting() bool {
 }
 
 // Drain passes on a bounded share of each peer's waiting messages, and returns how many it passed.
-// Only one goroutine may call it.
+// One goroutine at a time may call it.
 func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) int {
 	total := 0
 	for lane := range lanes {

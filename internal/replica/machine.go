@@ -12,7 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Machine is a controller without its clock, sockets and disk. One goroutine drives it: it passes
+// Machine is a controller without its clock, sockets and disk. One goroutine at a time passes
 // in every event that is ready, calls Flush, and carries out the effects. It also calls Flush once
 // at the start, and at Effects.Wake.
 type Machine interface {
