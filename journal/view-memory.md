@@ -87,7 +87,9 @@ A trace of one controller showed three things.
 - Following the budget took a `SetGCPercent` after most collections, and each stops the world. The limit is set once.
 - The runtime began a collection at 666 of 681 MiB. A burst allocates more than that gap. So a collection is now started by hand
   when a fifth of the room is left, unless a burst is under way. Its effect on latency was not measured apart: the machine's
-  noise was larger.
+  noise was larger. On four cores, one controller's storm collections were all started by hand and another's all by the runtime,
+  which came first while the share was a sixth. On 32 overloaded cores they began 30 to 40 MiB before the goal, not 90. The
+  likely cause is that the runtime's counters leave out what each core has cached.
 
 A heap far past the budget used to grow by a third between collections, which is why ten times the network spent a quarter of
 its CPU there. It now grows by about 70% at that size. With the fewer objects, an update's share of marking the view should

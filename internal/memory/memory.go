@@ -49,8 +49,8 @@ func Tune(ctx context.Context) {
 type heap struct {
 	// live is what the last collection found, and goal the size by which the next should end.
 	live, goal uint64
-	// allocated is the sum of all objects ever made.
-	allocated uint64
+	// allocated is the sum of all objects ever made, and objects of those not yet swept away.
+	allocated, objects uint64
 	// mapped is all the runtime's memory, and overhead the part that can hold no objects.
 	mapped, overhead uint64
 	// collections counts those that have ended. Each makes a pause as it starts, and another as it ends.
@@ -77,7 +77,7 @@ func readHeap() (h heap) {
 	for _, count := range samples[5].Value.Float64Histogram().Counts {
 		h.pauses += count
 	}
-	h.overhead = h.mapped
+	h.objects, h.overhead = samples[6].Value.Uint64(), h.mapped
 	for _, s := range samples[6:] {
 		h.overhead -= s.Value.Uint64()
 	}

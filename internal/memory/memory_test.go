@@ -30,7 +30,8 @@ func TestRoomFollowsTheLiveHeap(t *testing.T) {
 func play(each func(h *heap) (allocatedMiB uint64)) (dueAtMiB uint64) {
 	var timer collectionTimer
 	for h := (heap{live: 300 * mib, goal: 900 * mib}); h.allocated < 600*mib; {
-		if h.allocated += each(&h) * mib; timer.due(h) {
+		h.allocated += each(&h) * mib
+		if h.objects = h.live + h.allocated; timer.due(h) {
 			return h.allocated / mib
 		}
 	}
@@ -54,7 +55,7 @@ func TestCollectionsStartEarlyAndNotInABurst(t *testing.T) {
 			h.pauses = h.allocated / (450 * mib)
 			return 4
 		}, 0},
-		"the runtime has collected": {func(h *heap) uint64 {
+		"the dead are not yet swept": {func(h *heap) uint64 {
 			h.collections = h.allocated / (400 * mib)
 			return 4
 		}, 0},

@@ -60,6 +60,8 @@ func (t *collectionTimer) due(h heap) bool {
 	}
 	room := h.goal - h.live
 	reserve := room / reserveShare
+	// The objects include dead ones until those are swept, which is long before half the room is used.
+	full := h.objects >= h.goal-reserve && h.allocated-t.collected.allocated >= room/2
 	// At a rate that would use the reserve at once, collecting early is only collecting more often.
-	return quiet && 4*recent < reserve && h.allocated-t.collected.allocated >= room-reserve
+	return full && quiet && 4*recent < reserve
 }
