@@ -82,3 +82,31 @@ from 2 s to 8 s, doubling to 32 s. That change has not been measured on its own.
 A semaphore on TLS handshakes would be held across the network, so a few silent connections could
 take it all. Accepts are paced instead, and when too many connections have yet to show a key, the
 oldest is closed.
+
+## Reading without a goroutine for each switch
+
+Scanning the stacks of parked sessions was over a quarter of the collector's marking, and each cycle shrank stacks that the next report
+grew again. So I built the epoll after all (ab282f8). TLS allows it: a temporary error from below leaves the connection usable, so each turn
+gets one read of the socket and then such an error. A session that must wait, in the middle of a frame, at the gate or for its allowance, keeps
+the goroutine, and the watch goes on with a new one. The lab's connection says when it may be bypassed, so drills run this code.
+Writes no longer wait either, which removed the crew's timer and its sessions set apart.
+
+| | A goroutine each | Watched |
+|---|---|---|
+| Stack for a session, `BenchmarkCollectIdleSessions` | 8,315 B | 140 B |
+| One collection there, two runs on a busy machine | 59, 95 ms | 53, 64 ms |
+| `BenchmarkReport`, saturated | 71, 75 µs | 68, 77 µs |
+
+So it saves memory and marking, and nothing on a report when the cores are full: what is left there is system calls. The controllers'
+resident memory in a drill did not fall. A session still holds about 12 KB of heap, nearly all inside `crypto/tls`. Sessions on the lab's shared
+connections have no socket, and keep their goroutines, so the drill at ten times the network gains nothing.
+
+The first drill ran none of this, though every test passed: the controller wrapped its listener in a limiter whose connections hide
+the socket. Only the profile showed it. The gateway now keeps that limit itself.
+
+## A load that ended 16 s late
+
+In one load every report was certified after 12.6 s, and one process of switches settled after 29 s. Only a survey waits that long without
+signing anything: it asked again after about 15 s. A home keeps eight queries for a switch and dropped the oldest, and a switch with many
+ports asks for its neighbours' keys right after its survey. I infer that this was the cause; the history does not record queries.
+Surveys are now dropped last, and asked for again after about 4 s.

@@ -69,3 +69,60 @@ conviction was the cause. Every home told each of its 5,000 switches at once, ah
 the same queue, and then 10,000 new TLS connections arrived within two seconds. Five honest leaders
 were deposed. Small drills had never shown it. Homes now tell 500 switches a second, and a switch that
 still has a home takes up to 30 s to move.
+
+## A home in every site, and the kernel's round trips
+
+Splitting each update's wait into stages, from a drill's history, showed that 16% of reports outside bursts went to a
+far home alone, at 10 to 30 ms more. I expected noisy races to be the cause. About 70% of those in the two small sites had
+another: three neighbours in a ring of 3+2+2 leave one switch in seven with no home in dc2, and one in seven with none in
+dc3. The key now picks one home in each site (e798150). A controller in a site of two has 6,000 connections, not 5,143.
+
+To find the nearest I considered pings, timing the dial, and having receipts say how long the home held the report. The first
+two are measured while a load saturates both ends, and the third is the home's own word. `TCP_INFO`'s shortest round trip
+costs no packet and leaves out both programs' queues. The lab's delaying connection adds its delay to that figure. With it, the
+races are needed only where it is unknown. A far home that wins a hedge shares the reports with the nearest until that one is
+first again, so no timer decides when to go back.
+
+One run each of 20 s of `meridian`, `--rtt 10,20,25`, with the leader in dc2 in both:
+
+| | p50 / p99 outside bursts, ms | Sends for a report | Cores of the switches |
+|---|---|---|---|
+| Ring, races (88fc030) | 39.6 / 76 | 1.76 | 4.8 |
+| One in each site, nearest | 34.2 / 59 | 1.25 | 3.5 |
+
+## How long to wait for the nearest
+
+At 70 ms nearly every report of a burst was sent twice more, at the moment when its receipt was due. One run each, two bursts
+in each, on a machine with a load average of about 40:
+
+| Wait | Reports hedged | p99 of each burst, ms | p99 from final at the home to a verified receipt, ms |
+|---|---|---|---|
+| 70 ms | 6,697 | 206, 101 | 79, 24 |
+| 150 ms | 9 | 104, 124 | 12, 13 |
+
+The wait is now 120 ms. That is 50 ms more for a lying or silent home, and a silent one gets it once for each switch.
+I did not build a notice that says "I hold it": a liar sends it too, so it would only tell dead homes from the rest, at a
+packet for each late report.
+
+An overload needs more. A wait that follows the favourite's latency can be stretched by the favourite. But once a report has been
+hedged an honest home holds it, so the time from the hedge to the first receipt is the cluster's own. `Patience` waits three
+times that, after two such reports in a row. I thought that this would settle overloads. It did not: in the comparison with the peers
+Cairn held 48,000 reports a second with a fixed 500 ms, and collapsed at 30,000 with `Patience`, because every switch triples
+its load twice before it learns. So homes now also tell all their switches when the committed rate is far over the promise, and a
+switch believes f+1 of them. The notice is withdrawn, not left to expire: one of the f+1 is honest and will do so. `Patience` stays
+for machines that are slow within the promised rate, and for when a home is down.
+
+## After a power cut
+
+With all seven restarted, the backlog took seconds longer than the commits. The slowest reports had all been waiting for a
+connection: each switch dialled its three homes at once, so 36,000 handshakes stood in queues that move at 1,200 a second for each
+controller, and the last switch got its first when nearly all were done. The 8 s timer for resending, which fitted the range of 4 to 13 s
+just as well, played no part in that run. A switch that has lost all its homes now dials one at a time, and the others at leisure
+unless a report waits.
+
+## News of a conviction
+
+Homes told 500 switches a second, but any receipt brought the news too, unpaced. Its proof decodes the roster at both ends, and
+was half of all proving at the homes in a drill with two forgers, so a burst soon after a conviction paid for it 4,000 times. It now comes only in
+its turn, at 200 a second. Nothing waits for it, since a convicted home that drops reports loses its place like any other. Switches that
+waited to dial also polled four times a second, and now sleep until their need changes.
