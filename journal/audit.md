@@ -100,3 +100,14 @@ connection that its own restart had closed.
 
 A dead-code finder reports nothing that neither a program nor a test reaches. Without generated code and import lists, 105
 repeated runs of six lines remain, all alike in shape only: lists of fields, constants and flags.
+
+## Reading the work on speed
+
+Every change of an existing test since `88fc030` was read, with most of the product's changes. None skipped a check or a
+sync. Two things were sent back. Homes called the cluster crowded at a fixed 10,000 reports a second, so under a plan that
+promises more, a lying home could have delayed reports by 400 ms within the promise; it now scales. And a planted bug had been
+made easier to catch, though the tests still caught the original.
+
+To test the rolling upgrade, the runbooks ran with a wrapper that picks `88fc030`'s program or the present one at random at
+each start, so clusters were mixed and folders passed both ways. All seven passed three times with old agents and clients,
+and three times with new ones, at `201020a`. It is not in `.ci/run`, which would need the old commit in every clone.
