@@ -45,8 +45,6 @@ type Item struct {
 	plan ident.Hash
 	// inBlock is set if a proposed block holds the entry, which must then be verified whatever else happens.
 	inBlock bool
-	// vouchers marks the members that say they have verified it.
-	vouchers uint64
 
 	// offer is the first offer, whose sender is charged for the entry. It is nil if only blocks hold it.
 	offer *Offer
@@ -91,7 +89,6 @@ type Pool struct {
 	rejections       []Rejection
 
 	verifier verifier
-	vouchers vouchers
 	watcher  watcher
 	filler   filler
 	load     load
@@ -103,7 +100,6 @@ func New(v *view.View, workers, rate int) *Pool {
 	return &Pool{
 		view: v, items: map[ident.Hash]*Item{}, streams: map[ident.Switch]*stream{},
 		charged: map[ident.Member]evidence.Work{}, pressed: map[ident.Member]evidence.Work{},
-		vouchers: vouchers{newer: map[ident.Hash]uint64{}, older: map[ident.Hash]uint64{}},
 		verifier: verifier{workers: max(workers, 1), suspects: map[ident.Switch]bool{}},
 		load:     load{rate: rate},
 	}
@@ -135,11 +131,8 @@ func (p *Pool) Receive(now time.Duration, offer Offer) (err error) {
 		return err
 	}
 	overdue := offer.Batch.Overdue && p.pressed[offer.From] < peerRoom
-	if it, err = p.admit(now, it, e, offer, overdue); err != nil {
+	if it, err = p.admit(now, it, e, offer, overdue); err != nil || !overdue || it.gone {
 		return err
-	}
-	if it.vouchers |= bit(offer.From); !overdue || it.gone {
-		return nil
 	}
 	if it.pressedBy == 0 {
 		it.pressedBy = offer.From
@@ -191,7 +184,7 @@ func (p *Pool) hasRoom(from ident.Member, e *evidence.Entry) bool {
 }
 
 func (p *Pool) add(now time.Duration, e *evidence.Entry) *Item {
-	it := &Item{Entry: e, work: e.Work(), since: now, vouchers: p.vouchers.of(e.ID)}
+	it := &Item{Entry: e, work: e.Work(), since: now}
 	p.items[e.ID], p.order = it, append(p.order, it)
 	return it
 }
@@ -262,7 +255,6 @@ func (p *Pool) Commit(now time.Duration, v *view.View, items []*Item) {
 		p.finish(now, it)
 	}
 	if replanned {
-		p.distrust()
 		p.rescreen(p.order)
 	} else {
 		p.rescreen(slices.Clone(p.others))
@@ -275,7 +267,6 @@ func (p *Pool) Jump(v *view.View) {
 	for sw, s := range p.streams {
 		s.floor = v.Position(sw)
 	}
-	p.distrust()
 	p.rescreen(p.order)
 	p.watcher.restartClocks()
 }
@@ -309,7 +300,6 @@ func (p *Pool) screen(it *Item) error {
 
 // Sweep drops what has been held too long, such as a report whose predecessor never came.
 func (p *Pool) Sweep(now time.Duration) {
-	p.vouchers.sweep(now)
 	p.order = slices.DeleteFunc(p.order, func(it *Item) bool {
 		if !it.gone && now-it.since > abandonAfter && !p.awaited(it) {
 			p.drop(it)

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -79,8 +78,6 @@ type Job struct {
 	entries  []*evidence.Entry
 	work     evidence.Work
 	verdicts []error
-	// vouched holds the items for which more than f members have vouched. They are not verified here.
-	vouched []*Item
 }
 
 // Run does the work. It may be called on any goroutine.
@@ -90,11 +87,8 @@ func (j *Job) Run() { j.verdicts = j.view.Verify(j.entries) }
 func (j *Job) take(queue []*Item, limit evidence.Work) []*Item {
 	for ; len(queue) > 0 && j.work < limit; queue = queue[1:] {
 		if it := queue[0]; it.stage == waiting && (!it.gone || it.inBlock) {
-			if it.stage = verifying; it.vouchedBy(j.view.Plan().Roster().F()) {
-				j.vouched = append(j.vouched, it)
-			} else {
-				j.items, j.entries, j.work = append(j.items, it), append(j.entries, it.Entry), j.work+it.work
-			}
+			it.stage = verifying
+			j.items, j.entries, j.work = append(j.items, it), append(j.entries, it.Entry), j.work+it.work
 		}
 		queue[0] = nil
 	}
@@ -107,36 +101,31 @@ func (j *Job) take(queue []*Item, limit evidence.Work) []*Item {
 func (p *Pool) Jobs(now, gather time.Duration) (jobs []*Job, wait time.Duration) {
 	v := &p.verifier
 	start := func(j *Job) bool {
-		for _, it := range j.vouched {
-			if it.stage, it.plan, wait = verified, p.view.Plan().Hash(), time.Nanosecond; it.offer != nil && !it.gone {
-				p.place(now, it)
-			}
-		}
-		if len(j.items) > 0 {
+		if j.view = p.view; len(j.items) > 0 {
 			jobs = append(jobs, j)
 		}
 		return len(j.items) > 0
 	}
 	for len(v.urgent) > 0 && v.runningUrgent < v.workers {
-		j := &Job{Urgent: true, view: p.view}
+		j := &Job{Urgent: true}
 		if v.urgent = j.take(v.urgent, jobWork(len(v.urgent), v.workers-v.runningUrgent)); start(j) {
 			v.runningUrgent++
 		}
 	}
 	if len(v.apart) > 0 && !v.runningApart {
-		j := &Job{apart: true, view: p.view}
+		j := &Job{apart: true}
 		v.apart = j.take(v.apart, minJob)
 		v.runningApart = start(j)
 	}
 	if due := v.started + gather; v.queued() > 0 && now < due && v.queued() < int(maxJob/2/evidence.ReportWork) {
-		return jobs, cmp.Or(wait, due-now)
+		return jobs, due - now
 	}
 	for v.queued() > 0 && v.running < v.workers {
-		if start(v.gather(p.view, jobWork(v.queued(), v.workers-v.running))) {
+		if start(v.gather(jobWork(v.queued(), v.workers-v.running))) {
 			v.running, v.started = v.running+1, now
 		}
 	}
-	return jobs, wait
+	return jobs, 0
 }
 
 // Verifying reports whether a job is running whose entries are for the leader's next block.
@@ -156,8 +145,8 @@ func (v *verifier) queued() int {
 }
 
 // gather makes a job from all the lanes, in equal parts while they last.
-func (v *verifier) gather(under *view.View, limit evidence.Work) *Job {
-	j := &Job{view: under}
+func (v *verifier) gather(limit evidence.Work) *Job {
+	j := &Job{}
 	for j.work < limit && v.queued() > 0 {
 		l := v.lanes[0]
 		l.items = j.take(l.items, j.work+minJob)
@@ -192,9 +181,6 @@ func (p *Pool) Done(now time.Duration, j *Job) {
 			p.reject(it, it.err, lie)
 		case it.offer != nil && !it.gone:
 			p.place(now, it)
-			if !j.Urgent && len(j.items) >= MinShared && !p.filler.leading {
-				p.vouchers.fresh = append(p.vouchers.fresh, it.ID)
-			}
 		}
 	}
 }

@@ -80,7 +80,6 @@ func (r *Replica) examine(n *node) *check {
 	content, err := r.pool.Examine(r.awake, n.Header.Term, n.Block.Entries, n.IDs, n.Certified())
 	switch {
 	case err == nil:
-		content.Vouch(n.Header.Proposer)
 		r.chain.checks[n.Hash] = &check{content: content}
 	case n.Parent() != nil:
 		r.reject(n, err)

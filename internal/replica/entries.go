@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -34,12 +33,6 @@ func (r *Replica) onBatch(from ident.Member, p *peer, b *pb.Batch) error {
 	}
 	if r.behind() {
 		return nil
-	}
-	for id := range slices.Chunk(b.Verified, len(ident.Hash{})) {
-		if p.entries--; p.entries < 0 || len(id) < len(ident.Hash{}) {
-			break
-		}
-		r.pool.Vouch(from, ident.Hash(id))
 	}
 	for i := range b.Entries {
 		if p.entries--; p.entries < 0 || r.shuns(p) {
@@ -97,32 +90,7 @@ func (r *Replica) overtaken(rejection intake.Rejection) bool {
 }
 
 // forward sends the leader what this controller's switches have reported.
-// When they are many, f partners verify them too, and each tells everyone what it has verified.
-func (r *Replica) forward() {
-	to, items := r.toLeader(), r.pool.Forwards()
-	if len(to) > 0 && len(items) >= intake.MinShared {
-		to = append(to, r.partners()...)
-	}
-	r.sendEntries(to, items, false)
-	var verified []byte
-	for _, id := range r.pool.Vouched() {
-		verified = append(verified, id[:]...)
-	}
-	if len(verified) > 0 {
-		r.send(r.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Batch{Batch: &pb.Batch{Member: uint32(r.self.ID), Verified: verified}}})
-	}
-}
-
-// partners returns the f voters that follow this controller in the roster, the leader aside.
-func (r *Replica) partners() []ident.Member {
-	others := r.core.Others()
-	after, _ := slices.BinarySearch(others, r.self.ID)
-	ring := slices.DeleteFunc(slices.Concat(others[after:], others[:after]), func(id ident.Member) bool {
-		p := r.peer(id)
-		return id == r.core.Leader() || !p.voting || r.awake-p.heardAwake > r.watch.judge.Deadline()
-	})
-	return ring[:min(len(ring), r.roster().F())]
-}
+func (r *Replica) forward() { r.sendEntries(r.toLeader(), r.pool.Forwards(), false) }
 
 // toLeader returns the leader as a list of receivers, which is empty if there is none but this controller.
 func (r *Replica) toLeader() []ident.Member {

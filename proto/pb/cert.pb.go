@@ -803,9 +803,7 @@ type Batch struct {
 	Entries   [][]byte `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	Signature []byte   `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The entries are overdue: the receiver times them, or as leader takes them first.
-	Overdue bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// The hashes, end to end, of other reports whose signatures the sender has found good. They are not signed.
-	Verified      []byte `protobuf:"bytes,8,opt,name=verified,proto3" json:"verified,omitempty"`
+	Overdue       bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,13 +885,6 @@ func (x *Batch) GetOverdue() bool {
 		return x.Overdue
 	}
 	return false
-}
-
-func (x *Batch) GetVerified() []byte {
-	if x != nil {
-		return x.Verified
-	}
-	return nil
 }
 
 // EpochChange leads from one roster to the next.
@@ -1237,7 +1228,7 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\aopening\x18\x04 \x01(\fR\aopening\"b\n" +
 	"\aOpening\x12,\n" +
 	"\thandovers\x18\x01 \x03(\v2\x0e.cairn.v1.VoteR\thandovers\x12)\n" +
-	"\x04lock\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x04lock\"\xe2\x01\n" +
+	"\x04lock\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x04lock\"\xc6\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1245,8 +1236,7 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\v2\x0f.cairn.v1.StampR\x05stamp\x12\x18\n" +
 	"\aentries\x18\x05 \x03(\fR\aentries\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x18\n" +
-	"\aoverdue\x18\a \x01(\bR\aoverdue\x12\x1a\n" +
-	"\bverified\x18\b \x01(\fR\bverified\"\x9b\x01\n" +
+	"\aoverdue\x18\a \x01(\bR\aoverdue\"\x9b\x01\n" +
 	"\vEpochChange\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x129\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x15.cairn.v1.CertificateH\x00R\vcertificate\x120\n" +
