@@ -42,7 +42,7 @@ type Review struct {
 	// lagged much of late, Calm if hardly at all, and Backlog if more is overdue than may be timed.
 	Busy, Strained, Calm, Backlog bool
 	// InFlight is set if the leader has proposed reports that are not final. If it has not, Idle is how
-	// long ago it last did, and Ignored how long a timed report has waited for a block.
+	// long ago it last did. Ignored is how long a timed report has waited for a block.
 	InFlight      bool
 	Idle, Ignored time.Duration
 	// Delays says how long each timed entry took that has become final since the last review.
@@ -210,7 +210,7 @@ func (w *watcher) readClocks(r *Review, now, deadline time.Duration) {
 		if took > allowed || !it.included && took+w.excused-it.excused > busyDeadlines*deadline {
 			r.Late = append(r.Late, it)
 		}
-		if !r.InFlight && !it.included && it.Report != nil {
+		if !it.included && it.Report != nil {
 			r.Ignored = max(r.Ignored, took)
 		}
 	}

@@ -147,8 +147,8 @@ type Evidence struct {
 	Strained, Calm bool
 	// Empty is set while no entry is pending.
 	Empty bool
-	// Idle is how long the leader has proposed no report, with none in flight, and Ignored how long it
-	// has known of an overdue one meanwhile.
+	// Idle is how long the leader has proposed no report, with none in flight, or has said nothing at all.
+	// Ignored is how long it has known of an overdue one that is in no block.
 	Idle, Ignored time.Duration
 }
 

@@ -98,7 +98,8 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 	}
 	if !e.Self {
 		p := r.peer(leader)
-		e.Convicted = r.lied(p)
+		// One that stopped while it sent a block leaves that in flight for good.
+		e.Convicted, e.Idle = r.lied(p), max(e.Idle, r.awake-p.heardAwake)
 		// One that falls silent only in office may just be hard at work on its backlog.
 		e.Silent = r.silent(p, review) && r.watch.began-p.heardAwake > r.timing.Heartbeat()
 	}

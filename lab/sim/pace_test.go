@@ -25,6 +25,9 @@ func TestTwoStoppedLeadersCostLittleMoreThanOne(t *testing.T) {
 	s := stage(t, Config{Seed: 1}).boot()
 	s.Load(1000)
 	s.run(200 * time.Millisecond)
+	// Only the leader's own site gets its last blocks.
+	s.Network.Impose(Rule{Kinds: Blocks, From: s.Nodes[:2], To: s.Nodes[3:], For: time.Hour})
+	s.run(5 * time.Millisecond)
 	s.Nodes[0].Kill()
 	s.Nodes[1].Kill()
 	s.run(500 * time.Millisecond)
