@@ -33,22 +33,37 @@ const up, down = "up", "down"
 // Write makes a folder in dir for each named controller, all at the newest version. It returns that
 // version, and an error for each controller that could not be read.
 func Write(ctx context.Context, c *client.Client, names []string, w *workload.Workload, dir string) (version uint64, err error) {
-	held, err := c.Hold(ctx)
-	if err != nil {
+	if version, err = sharedVersion(ctx, c, names); err != nil {
 		return 0, fmt.Errorf("no final version could be read: %w", err)
 	}
 	errs := make([]error, len(names))
 	var reading sync.WaitGroup
 	for i, name := range names {
 		reading.Go(func() {
-			s := source{c, []client.ReadOption{client.At(held.Version), client.From(name)}, filepath.Join(dir, name)}
+			s := source{c, []client.ReadOption{client.At(version), client.From(name)}, filepath.Join(dir, name)}
 			if err := s.write(ctx, w); err != nil {
 				errs[i] = errors.Join(fmt.Errorf("%s could not be exported: %w", name, err), os.RemoveAll(s.dir))
 			}
 		})
 	}
 	reading.Wait()
-	return held.Version, errors.Join(errs...)
+	return version, errors.Join(errs...)
+}
+
+// sharedVersion returns a new version that all the controllers hold. One that is catching up leaps over
+// versions, so it may take a few tries. After the last, those that still lack it fail to be exported.
+func sharedVersion(ctx context.Context, c *client.Client, names []string) (uint64, error) {
+	const tries = 4
+	for try := 1; ; try++ {
+		held, err := c.Hold(ctx)
+		lacks := func(name string) bool {
+			_, err := c.Hold(ctx, client.At(held.Version), client.From(name))
+			return err != nil
+		}
+		if err != nil || try == tries || !slices.ContainsFunc(names, lacks) {
+			return held.Version, err
+		}
+	}
 }
 
 // source is one controller at one version.
