@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+)
+
+// drill is a named measurement: the arguments of gen and of drill, and the rows of faults.csv.
+type drill struct {
+	gen, flags string
+	faults     []string
+}
+
+const storm = "meridian --seconds 20"
+
+func faulty(faults ...string) drill { return drill{gen: storm, faults: faults} }
+
+// both has the leader and its successor suffer one fault, which ends after ten seconds.
+func both(action, undo string) drill {
+	return faulty("8000,"+action+",leader,", "8000,"+action+",next,", "18000,"+undo+",all,")
+}
+
+// lying has the leader and its successor tell these lies from that time on.
+func lying(at int, lies ...string) drill {
+	d := faulty()
+	for _, lie := range lies {
+		d.faults = append(d.faults, fmt.Sprintf("%d,lie,leader,%s", at, lie), fmt.Sprintf("%d,lie,next,%s", at, lie))
+	}
+	return d
+}
+
+func drills() map[string]drill {
+	all := map[string]drill{
+		"storm":     {gen: storm},
+		"long":      {gen: "meridian"},
+		"pinned":    {gen: storm, flags: "--cores 3"},
+		"normal":    {gen: "normal --seconds 20"},
+		"no-bursts": {gen: storm + " --bursts=false"},
+		"services":  {gen: storm + " --services 10000"},
+		"tenth":     {gen: "tenth --seconds 20"},
+		"tenfold":   {gen: "tenfold --seconds 20", flags: "--shared-connections --switches-per-process 5000 --stagger 7s --patience 5m"},
+
+		"kill":       both("kill", "restart"),
+		"pause":      both("pause", "resume"),
+		"isolate":    both("isolate", "heal"),
+		"wipe":       faulty("1000,lie,c5,bad-snapshot", "8000,wipe,c3,", "12000,restart,c3,"),
+		"outage":     faulty("8000,isolate,dc1,", "12000,heal,all,"),
+		"blackout":   faulty("8000,kill,dc1,", "8000,kill,dc2,", "8000,kill,dc3,", "8300,restart,all,"),
+		"slow-one":   faulty("8000,lie,leader,slow:2000"),
+		"homes":      faulty("3000,lie,c1,censor", "3000,lie,c4,censor", "3000,lie,c1,mute", "3000,lie,c4,mute"),
+		"slow":       lying(8000, "slow:2000"),
+		"creep":      lying(3000, "creep"),
+		"censor":     lying(3000, "censor"),
+		"equivocate": lying(3000, "equivocate"),
+		"forge":      lying(3000, "forge"),
+		"replay":     lying(3000, "replay"),
+		"flood":      lying(3000, "flood"),
+		"quiet-lies": lying(3000, "dark", "accuse", "bad-route", "stale-read"),
+	}
+	for _, n := range []int{4, 13, 31} {
+		all[fmt.Sprint("controllers-", n)] = drill{gen: storm, flags: fmt.Sprint("--controllers ", n)}
+	}
+	for thousands := 10; thousands <= 50; thousands += 5 {
+		all[fmt.Sprintf("rate-%dk", thousands)] = drill{gen: fmt.Sprint("peak --rate ", 1000*thousands)}
+	}
+	return all
+}
+
+func (d drill) faultsFile() []byte {
+	return []byte(strings.Join(append([]string{"at_ms,action,target,arg"}, d.faults...), "\n") + "\n")
+}
