@@ -33,7 +33,13 @@ type records struct {
 	blocks  map[ident.Hash]*history.Block
 	commits map[ident.Hash]int64 // when a controller first held the block as final
 	names   map[ident.Member]string
+	// locks holds the header of the highest lock at each height, and recoveries when each height
+	// that a recovery kept was first held as final.
+	locks      map[height]cert.Header
+	recoveries map[height]int64
 }
+
+type height struct{ epoch, number uint64 }
 
 // life is what one file says about its own process.
 type life struct {
@@ -58,7 +64,10 @@ func load(dir string) (*records, error) {
 	if err != nil {
 		return nil, err
 	}
-	rec := &records{blocks: map[ident.Hash]*history.Block{}, commits: map[ident.Hash]int64{}, names: map[ident.Member]string{}}
+	rec := &records{
+		blocks: map[ident.Hash]*history.Block{}, commits: map[ident.Hash]int64{}, names: map[ident.Member]string{},
+		locks: map[height]cert.Header{}, recoveries: map[height]int64{},
+	}
 	if rec.plan, err = plan.ParseGenesis(genesis); err != nil {
 		return nil, err
 	}
@@ -116,7 +125,7 @@ func (rec *records) scan(l *life) error {
 			l.usage = append(l.usage, r)
 		case *history.Record_Milestone:
 			l.stages[kind.Milestone.Stage] = r.Time
-		case *history.Record_Block, *history.Record_Commit, *history.Record_Epoch:
+		case *history.Record_Block, *history.Record_Lock, *history.Record_Commit, *history.Record_Epoch:
 			return rec.addToLog(r)
 		}
 		return nil
@@ -132,18 +141,33 @@ func (rec *records) addToLog(r *history.Record) error {
 			return err
 		}
 		rec.blocks[ident.Sum(kind.Block.Header)] = kind.Block
-	case *history.Record_Commit:
-		if hash := ident.Sum(kind.Commit.Header); rec.commits[hash] == 0 || r.Time < rec.commits[hash] {
-			rec.commits[hash] = r.Time
+	case *history.Record_Lock:
+		h, err := cert.ParseHeader(kind.Lock.Header)
+		if err != nil {
+			return err
 		}
+		if at := (height{h.Epoch, h.Height}); h.Term >= rec.locks[at].Term {
+			rec.locks[at] = h
+		}
+	case *history.Record_Commit:
+		keepFirst(rec.commits, ident.Sum(kind.Commit.Header), r.Time)
 	case *history.Record_Epoch:
 		roster, err := cert.ParseRoster(rec.plan.Cluster(), kind.Epoch.Roster)
 		if err != nil {
 			return err
 		}
 		rec.name(roster)
+		if recovery := kind.Epoch.GetRecovery(); recovery != nil {
+			keepFirst(rec.recoveries, height{roster.Epoch - 1, recovery.Version - 1}, r.Time)
+		}
 	}
 	return nil
+}
+
+func keepFirst[K comparable](times map[K]int64, key K, at int64) {
+	if times[key] == 0 || at < times[key] {
+		times[key] = at
+	}
 }
 
 func (rec *records) name(roster *cert.Roster) {

@@ -28,6 +28,12 @@ type finalBlock struct {
 
 func (rec *records) finalLog() *finalLog {
 	log := &finalLog{holder: map[ident.Hash]*finalBlock{}}
+	// A recovery may go on from a block that was only locked.
+	for kept, at := range rec.recoveries {
+		if lock, ok := rec.locks[kept]; ok {
+			keepFirst(rec.commits, lock.Hash(), at)
+		}
+	}
 	seen := map[ident.Hash]bool{}
 	byTime := slices.SortedFunc(maps.Keys(rec.commits), func(a, b ident.Hash) int { return cmp.Compare(rec.commits[a], rec.commits[b]) })
 	for _, hash := range byTime {

@@ -20,6 +20,11 @@ import (
 // TestMeasure gives the figures of a small history that can be worked out by hand: a link is cut at
 // 100 ms, one end's report commits at once, and the other's waits out an outage from 200 to 1,000 ms.
 func TestMeasure(t *testing.T) {
+	t.Run("the last block is certified", func(t *testing.T) { testMeasure(t, false) })
+	t.Run("the last block is kept by a recovery", func(t *testing.T) { testMeasure(t, true) })
+}
+
+func testMeasure(t *testing.T, recovered bool) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -59,7 +64,13 @@ func TestMeasure(t *testing.T) {
 		head = cert.Header{Epoch: 1, Term: term, Height: head.Height + 1, Proposer: ident.Member(term), Parent: head.Hash()}
 		switches(signed, &history.Record_Signed{Signed: &history.Signed{Entry: entry}})
 		c2(final, &history.Record_Block{Block: history.Outline(&pb.Block{Header: head.Bytes(), Entries: [][]byte{entry}})})
-		c2(final, &history.Record_Commit{Commit: &history.Commit{Header: head.Bytes()}})
+		if recovered && term == 2 {
+			roster, _ := cluster.Plan.NextRoster().MarshalVT()
+			c2(signed, &history.Record_Lock{Lock: &pb.Certificate{Header: head.Bytes()}})
+			c2(final, &history.Record_Epoch{Epoch: &pb.EpochChange{Roster: roster, Proof: &pb.EpochChange_Recovery{Recovery: &pb.Recovery{Version: head.Height + 1}}}})
+		} else {
+			c2(final, &history.Record_Commit{Commit: &history.Commit{Header: head.Bytes()}})
+		}
 		switches(final+5, &history.Record_Receipt{Receipt: &history.Receipt{Switch: sw, Boot: 1, Seq: seq}})
 	}
 	end := func(sw uint32) *pb.End { return &pb.End{Switch: sw, Port: "1", Generation: 1, Boot: 1, N: 1} }
