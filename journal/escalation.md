@@ -111,6 +111,14 @@ killed at 1,000 reports a second, the slowest report took 212 ms, then 164 with 
 Of that, about 80 is the wait, 25 the complaints and handovers, and 45 a commit by the five that are left. I did not try
 less than 0.7T: idle heartbeats are 50 ms apart, and hiccups of that length were common on the shared machine.
 
+With real processes, a leader that was stopped while it sent a block left that block in flight at its own site, whose
+complaints came 50 ms after the others. Saying nothing at all now counts as idle too.
+
+In the comparison's trial with two stopped nodes, p99 stayed at 180 ms (two runs), which I did not expect. The leader was
+no longer the cause. Each switch whose favourite home is stopped waits out its hedge once, 120 ms by then, and they are well
+over 1% of the reports. With the hedge set to 45 ms, as an experiment, one run gave 113 ms. That hedge would copy every burst
+to all homes. Having the live homes tell their switches of a silent peer would avoid both, and was not built.
+
 ### What it costs
 
 A creeping leader has until T to show a block, where it had until T to get it certified. The lab's liar was made to use
@@ -130,3 +138,22 @@ answered as if by a non-voter for a little longer than that, so it stays stale. 
 just stopped took that for congestion, and held back the fifth complaint about a paused leader for 200 ms. A like run had 4,542 refusals
 and 1.46 sends, though the agents' rules changed in between too. A liar that wants to can still
 be mute, so this does not improve the worst case. It only stops us from doing the liar's work.
+
+## Drills after these changes
+
+One run each of 12 s with one burst, `--rtt 10,20,25`, on the shared machine at a load average of 30 to 90. Other work on
+the cost of reports landed in between, so the gain is not all from this page. The healthy p99 was then 166 to 193 ms on a quiet machine.
+
+| Drill | Network | p99 / worst 5 s / longest gap, ms |
+|---|---|---|
+| Two forgers, before | `meridian` | 480 / 499 / 140 |
+| Two forgers | `meridian` | 235 / 246 / 80 |
+| Two false accusers | `meridian` | 202 / 207 / 90 |
+| c1 and c4 mute and censoring | `meridian` | 182 / 203 / 59 |
+| A leader that proposes every 2 s | `tenth` | 133 / 146 / 123 |
+| Two such in a row | `tenth` | 287 / 321 / 262 |
+| Two such, starting in the burst, before the last two changes | `tenth` | 383 / 411 / 337 |
+| One killed, and the leader paused 20 ms after a forger stops | `tenth` | 212 / 331 / 165 |
+
+A run with 31 controllers said little: the load average reached 196, p99 was 3.6 s, and two exports lost their
+connections. It had one change of leader, but up to 10,000 escalations a second while the leader alone was starved.
