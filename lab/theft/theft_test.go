@@ -6,7 +6,6 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -109,10 +108,34 @@ func TestFourStolenKeysGetNoFalseLinkOrRouteAccepted(t *testing.T) {
 	})
 	s.wantRoute("false batches", none)
 
-	var lies atomic.Int64
-	s.impersonate(1, &lies)
-	s.impersonate(2, &lies)
-	for lies.Load() < 20 && t.Context().Err() == nil {
+	var p plot
+	p.version.Store(1)
+	s.impersonate(1, &p)
+	s.impersonate(2, &p)
+	for p.lies.Load() < 20 && t.Context().Err() == nil {
 		s.wantRoute("false answers", none)
+	}
+	for _, ahead := range []uint64{0, 1000} {
+		p.leads.Store(0)
+		s.until("the impostors lead five reads", func() bool {
+			s.askAfterPoll(&p, ahead)
+			return p.leads.Load() >= 5
+		})
+	}
+}
+
+// askAfterPoll asks as a busy reader does, which lets its nearest controller choose the version. The
+// reader is new, so it does not yet shun the impostors, who claim to be that many versions ahead.
+func (s *scene) askAfterPoll(p *plot, ahead uint64) {
+	c, err := client.Open(filepath.Join(s.Dir, config.ClientFile))
+	s.must(err)
+	defer c.Close()
+	for range 2 {
+		if now, err := c.Version(s.t.Context()); err == nil {
+			p.version.Store(now.Version + ahead)
+		}
+	}
+	if route, err := c.Route(s.t.Context(), "w1", "e1"); err == nil && route.Found {
+		s.t.Fatalf("led by an impostor, a reader takes the route %v", route.Path)
 	}
 }

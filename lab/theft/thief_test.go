@@ -1,6 +1,7 @@
 package theft
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -158,12 +159,20 @@ func (s *scene) forward(id ident.Member) func(entries ...[]byte) {
 type impostor struct {
 	pbconnect.UnimplementedViewServiceHandler
 	signer cert.Signer
-	lies   *atomic.Int64
+	*plot
 }
 
-func (s *scene) impersonate(id ident.Member, lies *atomic.Int64) {
+// plot is what the impostors share.
+type plot struct {
+	// version is the one that they call their newest.
+	version atomic.Uint64
+	// lies counts their answers, and leads those for which the reader let them choose the version.
+	lies, leads atomic.Int64
+}
+
+func (s *scene) impersonate(id ident.Member, p *plot) {
 	signer := s.Signer(id)
-	_, handler := pbconnect.NewViewServiceHandler(impostor{signer: signer, lies: lies})
+	_, handler := pbconnect.NewViewServiceHandler(impostor{signer: signer, plot: p})
 	server := &http.Server{Handler: handler, TLSConfig: transport.NewIdentity(signer.Key).Server(func(transport.Key) error { return nil })}
 	l, err := net.Listen("tcp", s.Plan.Roster().Member(id).APIAddress)
 	s.must(err)
@@ -171,13 +180,15 @@ func (s *scene) impersonate(id ident.Member, lies *atomic.Int64) {
 	s.t.Cleanup(func() { _ = server.Close() })
 }
 
-func (impostor) Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error) {
-	return &pb.HeadResponse{Version: 1, FreshFor: durationpb.New(time.Hour)}, nil
+func (i impostor) Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error) {
+	return &pb.HeadResponse{Version: i.version.Load(), FreshFor: durationpb.New(time.Hour)}, nil
 }
 
 func (i impostor) Ask(_ context.Context, request *pb.AskRequest) (*pb.SignedAnswers, error) {
 	direct := &pb.RouteInfo{Cost: 1, Path: []string{"w1", "e1"}, Ports: []string{"2"}}
-	raw, err := (&pb.RouteAnswers{Version: request.Version, Answers: []*pb.RouteAnswer{{Question: request.Questions[0], Route: direct}}}).MarshalVT()
-	i.lies.Add(1)
+	raw, err := (&pb.RouteAnswers{Version: cmp.Or(request.Version, i.version.Load()), Answers: []*pb.RouteAnswer{{Question: request.Questions[0], Route: direct}}}).MarshalVT()
+	if i.lies.Add(1); request.Version == 0 {
+		i.leads.Add(1)
+	}
 	return &pb.SignedAnswers{Answers: raw, Signature: i.signer.Key.Sign(keys.Answer, i.signer.Cluster, ident.Sum(raw))}, err
 }
