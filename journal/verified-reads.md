@@ -85,18 +85,20 @@ a core in a burst, made small reads rest as long as large ones, and did not coun
 its turns. Its limits were also for each key, so enough mirrors could take every core. Now there are three paced queues for all
 readers together: requests, small work and bulk work. Answers are also encoded without a message for each, to spare the collector.
 
-One storm of 40 s, with `--cores 3`, had another load around each of its four bursts. The loads ran on the switches' cores.
+Two storms of 40 s, with `--cores 3`, had another load around each of their four bursts. The loads ran on the same machine, which
+other work kept at a load of about 25 in the first and 60 in the second. Only the first had a lead for large batches.
 
 | Load | Routes a second | The burst's p99, ms | From a block's storing to its first commit, p99 | From the commit at the home to a checked receipt, p99 |
 |---|---|---|---|---|
-| 16 callers with 256 routes each, at one controller | 32,400 | 180 | 73 | 38 |
-| None | | 180 | 46 | 79 |
-| 2,000 verified callers, with a lead for every batch | 9,200 | 233 | 64 | 113 |
-| 4 mirrors, started 6 s before | | 291 | 38 | 192 |
+| 16 callers with 256 routes each, at one controller | 32,400; 36,300 | 180; 165 | 73; 48 | 38; 54 |
+| None | | 180; 328 | 46; 172 | 79; 48 |
+| 2,000 verified callers | 9,200; 14,000 | 233; 200 | 64; 84 | 113; 63 |
+| 4 mirrors, started 6 s before | | 291; 148 | 38; 52 | 192; 27 |
 
-Ordering was no slower with the mirrors. The last two loads lengthened the receipts' stage, which includes the switches whose
-cores they shared; one run cannot tell that from an effect on the homes. A repeat was spoilt by other work on the machine (a
-load of 130, and bursts of 485 ms with no readers), as were two drills with `--cores 4`, whose switches played events 600 ms late.
+No load stands out from the spread of the bursts without one, but that spread is wide. Two more runs were spoilt by a machine
+load of 130 to 150. In those the controllers probably had a backlog for most of the time, and the verified callers got only
+3,100 and 1,300 routes a second, with calls of up to 7.7 s. Bulk work has no floor but its share, and a client that finds it
+late asks more controllers, which adds to the work.
 
 ## A test that failed under the race detector
 
