@@ -104,9 +104,16 @@ repeated runs of six lines remain, all alike in shape only: lists of fields, con
 ## Reading the work on speed
 
 Every change of an existing test since `88fc030` was read, with most of the product's changes. None skipped a check or a
-sync. Two things were sent back. Homes called the cluster crowded at a fixed 10,000 reports a second, so under a plan that
-promises more, a lying home could have delayed reports by 400 ms within the promise; it now scales. And a planted bug had been
-made easier to catch, though the tests still caught the original.
+sync. One thing was sent back. Homes called the cluster crowded at a fixed 10,000 reports a second, so under a plan that
+promises more, a lying home could have delayed reports by 400 ms within the promise; it now scales.
+
+One planted bug had been made easier to catch: it now stops the overdue entries' clocks, where it only removed their deadline.
+I took that for a weakening and put the old one back, and it survived 5,000 random schedules. The likely reason is that they
+ask only that a leader go in the end, which other rules now see to. `TestBadLeadersAreReplacedInTime` does fail with it, so
+the new row stays.
+
+Not settled: a voter that lags takes seven eighths of that time off the leader's clock. No liar of the lab tries to make the
+voters lag on purpose, as by holding reports and then proposing them in a lump.
 
 To test the rolling upgrade, the runbooks ran with a wrapper that picks `88fc030`'s program or the present one at random at
 each start, so clusters were mixed and folders passed both ways. All seven passed three times with old agents and clients,
