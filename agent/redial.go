@@ -12,8 +12,8 @@ const (
 	// redialLimit. A switch with no home at all is in more of a hurry, and more so with changes to report.
 	redialFirst, redialLimit  = 250 * time.Millisecond, 6 * time.Second
 	redialAlone, redialUrgent = 2 * time.Second, 500 * time.Millisecond
-	// oneAtATime is how long a dial holds back the switch's next.
-	oneAtATime = 2 * time.Second
+	// oneAtATime is how long a dial holds back the switch's others, and so what silent homes can add.
+	oneAtATime = time.Second
 
 	// After a conviction, a change of roster or an outage nearly every switch needs new connections, and
 	// their handshakes all at once would stall commits. So a switch that has a home dials the others at
@@ -41,7 +41,7 @@ type redials struct {
 	mu   sync.Mutex
 	need need
 	open int
-	// heldUntil is when the dial under way stops holding back the next.
+	// heldUntil is when the dial under way stops holding back the others.
 	heldUntil time.Time
 	// changed, if anyone waits, is closed when any of the above changes.
 	changed chan struct{}
@@ -113,9 +113,10 @@ func (r *redials) claim(p *pause) (time.Duration, <-chan struct{}) {
 	if p.alone {
 		left = max(left, r.heldUntil.Sub(now))
 	}
-	if left <= 0 {
+	switch {
+	case left <= 0 && r.heldUntil.IsZero():
 		r.heldUntil = now.Add(oneAtATime)
-	} else if r.changed == nil {
+	case left > 0 && r.changed == nil:
 		r.changed = make(chan struct{})
 	}
 	return left, r.changed

@@ -24,11 +24,20 @@ func TestASwitchThatLostAllHomesHurriesForOneOnly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, turns := lostAll(t)
 		first := <-turns
-		time.Sleep(time.Second)
+		time.Sleep(oneAtATime / 2)
 		r.dialled(true)
 		r.setNeed(needOf(Status{Switch: 12_000, Connected: 1}))
 		if second, third := <-turns, <-turns; first > redialUrgent || second < maxSpread/4 || third > first+time.Second+maxSpread {
 			t.Errorf("dialled after %v, %v and %v", first, second, third)
+		}
+	})
+}
+
+func TestTwoSilentHomesHoldBackTheThirdOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, turns := lostAll(t)
+		if first, _, third := <-turns, <-turns, <-turns; third-first > oneAtATime {
+			t.Errorf("the first dial came after %v, and the third after %v", first, third)
 		}
 	})
 }

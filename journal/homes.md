@@ -112,6 +112,24 @@ its load twice before it learns. So homes now also tell all their switches when 
 switch believes f+1 of them. The notice is withdrawn, not left to expire: one of the f+1 is honest and will do so. `Patience` stays
 for machines that are slow within the promised rate, and for when a home is down.
 
+The price shows under faults. Beside the peers, with two controllers paused, p99 was 180 ms with a wait of 120 and 113 with 45: each switch
+whose nearest home is paused pays the wait once. Live homes could tell their switches that a peer is silent, which needs no trust
+since it only causes a copy. That is not built.
+
+All homes against the nearest with a hedge, at 552f538, one run each, on a machine with a load average of 90 to 140. The attack is
+c1 censoring and mute, and c4 paused:
+
+| | Sends for a report | Cores of a controller | Cores of the switches | p50 / p99, ms |
+|---|---|---|---|---|
+| Nearest, healthy | 1.46 | 0.76-0.81 | 2.5 | 54 / 461 |
+| All, healthy | 3.00 | 0.88-0.97 | 3.9 | 39 / 273 |
+| Nearest, attack | 1.59 | 0.72-0.78 | 2.6 | 68 / 348 |
+| All, attack | 3.01 | 0.74-0.87 | 3.2 | 69 / 307 |
+
+The latencies favour all homes, but differ from run to run by more than that on such a machine, and the nearest alone had 33 / 118 when it
+was quieter. They do not rank the designs. The nearest stays for its packets and CPU. In the attack runs the paused controller could not be
+exported at the end, since it no longer held the version.
+
 ## After a power cut
 
 With all seven restarted, the backlog took seconds longer than the commits. The slowest reports had all been waiting for a
@@ -119,6 +137,10 @@ connection: each switch dialled its three homes at once, so 36,000 handshakes st
 controller, and the last switch got its first when nearly all were done. The 8 s timer for resending, which fitted the range of 4 to 13 s
 just as well, played no part in that run. A switch that has lost all its homes now dials one at a time, and the others at leisure
 unless a report waits.
+
+The gain is not shown. The one run before the change drained in 3.5 s; the four after it took 6 to 30 s, on a machine whose load
+average was 100 to 200 and whose controllers kept turning stale. A run on a tenth of the network did show a cost: each silent home held
+back the next dial for 2 s. The hold is now 1 s, and once only.
 
 ## News of a conviction
 
