@@ -79,3 +79,5 @@ to the median.
 It then became adaptive, up to 15 ms, as the load or the time to certify a block rises. In the comparison
 with CometBFT, fixed intervals of 14 ms for blocks and 6 ms for signatures, with a larger window, raised
 the highest rate from 17,500 to 30,000 a second, but cost 12 ms at the median at 5,000.
+
+The window was changed again when it turned out to limit the rate: see [highest-rate.md](highest-rate.md).
