@@ -45,3 +45,39 @@ machine at a load of about 80.
 
 A test of a malformed export looked for the parser's error and did not find it. The checker had gone on with the rows
 that it had, and twenty "route is missing" lines filled that rule's quota first. It now stops at an unreadable file.
+
+## A second reading, after the work on speed
+
+The work on speed added route reuse, reads led by the nearest controller, lazy vote counting and new socket handling. The
+checker was read again with one question: which of their likely faults would it pass?
+
+| Gap | Why it mattered | Now |
+|---|---|---|
+| Any cheapest route passed. | A remembered route can stay cheapest while the rule for ties moves to another. Controllers that remember alike would agree, so `equal answers` would be silent too. | The search gives the one allowed route. It runs from the target, and for a policy again from all waypoints at once, so it is still two searches. |
+| A receipt was compared only with the final log. | A receipt given before its certificate passes, if the block commits later. | The switches' file must hold a certificate that reaches it. |
+| So was an answer. | The same, for a read of a version that is not final. | Some controller must have held the version by then. Liars count here, as a mirror may follow one. |
+| No mirror was recorded. | Its routes and its stale tag were in no drill. | `drill --mirror` |
+| No recovery was recorded. | The checker had rules for one, but they had met only made-up histories. | A controller records its lineage at each start. |
+| The thief never led a read. | Its impostors claimed version 1, so readers asked them last. | They claim the true version, and one far ahead. With the lead's word counted twice, planted in the client, the test failed four times of four. |
+
+None of the new rules found a fault in the product. A rule that every forger must be caught was considered and left out: the
+history does not say whether a liar found anything to forge, so it would fail honest runs.
+
+**Random schedules.** 139 drills of 20 to 24 s ran on the `small`, `demo` and `tenth` networks while the code was changing, on a
+machine at a load of 50 to 260; 56 of them were built with the race detector. About half kept to two faults. The rest added
+outages to two liars or wiped disks. Two were spoilt by deleting their history while they ran. The other 137 lost no update,
+and showed no race or crash. Their latencies say little, at that load.
+
+**Three false alarms, all the lab's.**
+
+- Four of those drills said "c4 used the counter 1908 after 1908". The vote had been recorded, and the kill came before its
+  write. The next life signed the same vote, and Ed25519 gave the same bytes. That one reached a certificate, so the checker took
+  the first for sent. A published vote now binds only from the last life that recorded it.
+- The first real recovery gave 126 violations. It is applied while the controller is stopped, so nothing had recorded it.
+- The second called one update lost, though every export held it. Its block was only locked when the site died, and the recovery
+  kept it. The checker knew that case, and the ledger of updates did not.
+
+**Doctoring a real record.** The tests doctor made-up histories, so one real record of `outages` on the `demo` network was
+also changed, one record at a time: a bit of a committed header, a signed report left out, a hop left out, a certificate cut to four
+votes, a receipt one report ahead, a stale tag removed. Each gave its rule's violation, but the last did not at first. The first stale
+answer of an outage comes before the 500 ms are up, so it may rightly be called fresh. The hundredth was caught, at 509 ms.
