@@ -130,6 +130,16 @@ The latencies favour all homes, but differ from run to run by more than that on 
 was quieter. They do not rank the designs. The nearest stays for its packets and CPU. In the attack runs the paused controller could not be
 exported at the end, since it no longer held the version.
 
+Measured again on a quiet machine at 0b81515, in storms of 20 s, one run each. The attack is c1 and c4 censoring and mute:
+
+| | p50 / p99 healthy, ms | Under attack | Cores, healthy / attack |
+|---|---|---|---|
+| Nearest | 31.5 / 87 | 44.2 / 178 | 1.18 / 1.03 |
+| All | 31.1 / 110 | 44.8 / 125 | 1.32 / 1.31 |
+
+So each wins where it was expected to, by about the cost of the copies in a burst and of the hedge under attack. The nearest stays: it meets
+both targets in these runs and all homes misses one, and its packets are a third as many.
+
 ## After a power cut
 
 With all seven restarted, the backlog took seconds longer than the commits. The slowest reports had all been waiting for a
@@ -140,7 +150,10 @@ unless a report waits.
 
 The gain is not shown. The one run before the change drained in 3.5 s; the four after it took 6 to 30 s, on a machine whose load
 average was 100 to 200 and whose controllers kept turning stale. A run on a tenth of the network did show a cost: each silent home held
-back the next dial for 2 s. The hold is now 1 s, and once only.
+back the next dial for 2 s. The hold is now 1 s, and once only. On a quiet machine the drain then took 4.0 s, and 5.5 to 6.8 s with
+two liars and services, so there is still no sign of a gain. And in a long schedule of crashes one report waited 1.1 s to reach its third home after
+losing the other two, which fits a leisurely redial being hurried only after 400 ms. This change may be a loser. It was kept only because the case
+that it is for, handshakes on small machines, could not be measured.
 
 ## News of a conviction
 

@@ -1,0 +1,109 @@
+# The first release on separate machines
+
+These figures are of commits up to 88fc030, and most are single runs. They are kept because they are the only ones from separate
+machines: when the code was next made about three times faster, no such machines could be had.
+
+Seven 4-core AMD EPYC virtual machines held the controllers, in three sites with real delays, and others held the switches and readers.
+Their virtual network took about 40% of each one's CPU, they were saturated in bursts, and their speed drifted by up to a half within an hour.
+
+With no bursts, in 30 s runs at 4906b3f, p50 / p99 were 42 / 94 ms at 800 updates a second, 50 / 129 at 5,000, 267 / 1,075 at 10,000,
+and 1,908 / 3,400 at 15,000.
+
+## Faults and lies
+
+Unless a row says otherwise, the leader and its successor are both at fault. Each cell gives p99, the worst 5 s
+window's p99, and the longest gap between commits. Bold breaks the promise.
+
+| Fault | One machine, 20 s, 514b939 to 4116ade | Separate machines, 30 s, 277f8ec to 4906b3f |
+|---|---|---|
+| None | 173 / 209 / 42 | 455 / 531 / 203 |
+| `slow:2000`, the leader alone | 236 / 318 / 300 | 333 / 373 / 211 |
+| `slow:2000` | 304 / 378 / 367 | 402 / 463 / 337 |
+| `slow:2000`, starting in a burst | | 403 / 453 / 327 |
+| `creep` | 218 / 255 / 51 | 410 / 510 / 118 |
+| `censor` | 258 / 283 / 64 | 386 / 495 / 82 |
+| `censor:one` | 194 / 215 / 34 | 328 / 400 / 108 |
+| `equivocate` | 257 / 283 / 77 | 432 / 499 / 263 |
+| `forge` | 371 / 409 / 150 | **927** / 1,217 / 467 |
+| `replay` | 352 / 395 / 155 | **863** / 972 / 516 |
+| `dark` | 167 / 182 / 39 | 414 / 480 / 104 |
+| `mute`, c1 and c2 in dc1 | 236 / 250 / 37 | 490 / 623 / 470 |
+| `mute` and `censor`, c1 and c4: two of some switches' homes | 233 / 276 / 67 | **562** / 635 / 324 |
+| `bad-route` | 207 / 217 / 72 | 320 / 393 / 79 |
+| `stale-read` | 178 / 192 / 28 | 313 / 394 / 36 |
+| `flood` | 247 / 275 / 94 | 381 / 415 / 128 |
+| `accuse` | 166 / 209 / 86 | **1,013** / 1,186 / 1,005 |
+| Killed for 10 s | 199 / 214 / 164 | 482 / 664 / 254 |
+| Paused for 10 s | 233 / 245 / 155 | 427 / 493 / 305 |
+| Cut off for 10 s | 214 / 253 / 180 | 353 / 388 / 198 |
+| One wiped, and one `bad-snapshot` | 192 / 216 / 179 | 400 / 460 / 191 |
+| One forger, evicted and replaced | 301 / 340 / 89 | 440 / 501 / 155 |
+
+`forge`, `replay` and `equivocate` ended with exactly the liars convicted, and no honest controller ever was.
+With two controllers out, the slowest of the other five sets the pace, and they carry all the switches. The four
+bold runs came before the last two changes to the leader's deadlines, and were not repeated on those machines;
+[promises.md](../docs/promises.md) has later runs there. The `replay` run there had no exports to check.
+
+## Restarts
+
+On separate machines, in the storm. Every receipt held.
+
+| Drill | Result |
+|---|---|
+| Each of the seven wiped in turn | voting again in 2.8 to 4.5 s; p99 373 |
+| Each rolled back in turn | voting again in 0.8 to 3.1 s; p99 **591** |
+| Two killed for 10 s | voting again in 2.9 and 3.1 s |
+| One wiped for 18 s, two `bad-snapshot` | it reached the right root in 2.7 s; with three faulty, writes waited for it |
+| All seven killed at once, twenty times | commits resumed 0.9 to 1.5 s after each restart, and the backlog drained in 4 to 13 s |
+| dc1 cut off for 4 s | stale in 487 ms, commits 184 ms after the heal, and the backlog drained in 1.6 s |
+
+### Thirty minutes
+
+On separate machines at 1ae4722: six storms of 30 s, with about 680 updates a second between them, and 500 reads a
+second. That made 2M updates, with p99 284 and 17 leader changes. Each controller's highest memory in each five
+minutes stayed between 876 and 908 MiB, and its data folder under 220 MiB. The processes' peaks, the load and the final export included,
+reached 1,073 MiB. The exports were not checked.
+
+## More controllers
+
+The reference network.
+
+| Controllers | Runs | p50 (ms) | p99 (ms) | Worst window (ms) | Leader changes | CPU an update (µs) | Peak memory (MiB) | Load (s) |
+|---|---|---|---|---|---|---|---|---|
+| 4 | 5 | 45–59 | 238–333 | 269–373 | 0–1 | 285–311 | 921–1,000 | 15–17 |
+| 7 | 4 | 48–57 | 256–310 | 296–349 | 0–4 | 274–283 | 960–985 | 15–17 |
+| 13 | 3 | 67–72 | 328–417 | 445–456 | 1–3 | 280–284 | 961–970 | 19–20 |
+| 31 | 1 | 85 | 1,622 | 1,735 | 3 | 265 | 844 | 42 |
+
+A controller's CPU and memory do not grow with the cluster. The wait in a burst does, as a late report is copied to more homes
+and peers. The run with 31 lasted 20 s and had no exports to check. Its controllers were placed 10+11+10, one of them on half
+of an 8-core machine, and another started only just before the storm. The other runs are from before large clusters
+[spread their hedges](../docs/switches.md#homes), which also affects 13.
+
+## A larger network
+
+Seven controllers. A switch has 15 links and 167 flows on average.
+
+| Switches | Runs | p50 (ms) | p99 (ms) | Worst window (ms) | Leader changes | CPU an update (µs) | Peak memory (MiB) | Load (s) |
+|---|---|---|---|---|---|---|---|---|
+| 1,200 | 3 | 44–49 | 74–80 | 82–101 | 0 | 246–256 | 523–541 | 2–3 |
+| 12,000 | 4 | 48–57 | 256–310 | 296–349 | 0–4 | 274–283 | 960–985 | 15–17 |
+| 120,000 | 1 | 323 | 4,919 | 6,073 | 30 | 410 | 4,394 | 324 |
+
+The largest run lasted 120 s and used `--shared-connections --switches-per-process 5000 --stagger 13s`, so its load time is
+mostly that of its 24 waves. Booting all 120,000 switches at once has never been seen to finish. An update costs 1.46 times the
+CPU that it does on the reference network, against a target of 1.5; one run cannot tell those apart. Of its 290,000 reads,
+3,748 failed and 8,930 were stale. Checking its history took 23 GiB.
+
+With each of 12,000 switches in a process of its own (`--switches-per-process 1`, 28 machines, one run at 86ab108), the load
+took 37 s, p50 was 77 ms and p99 509 ms. The harness played events up to 482 ms late, which counts as latency.
+
+## Reads and commands
+
+At 120,000 switches, one pass on the separate machines at 88fc030 or before gave 10,800 bulk and 16,800 verified routes a second.
+`Network` took 5.6 s, `AllFlows` 20 s, and `inspect`, `backup` and `restore` 8, 13 and 10 s. No other call took over 101 ms.
+
+| Start-up | 48 switches | 12,000 | 120,000 |
+|---|---|---|---|
+| A founding controller is listening, s | 0.004 | 0.24 | 2.6 |
+| One killed in a storm votes again, s from its restart | 0.12 | 0.80 | not measured |
