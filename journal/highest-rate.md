@@ -76,6 +76,12 @@ forged report, and get an honest leader convicted, where now that takes five. Fo
 ## Why not twice CometBFT
 
 CometBFT runs Cairn's own checks and view, so it gained from the same work: the cheaper view, the spare threads and the nearest home took it
-from 35,000 to about 48,000 a second. Both then spend most of their time in the same code. Twice that rate is 31 µs a report on three cores, and
-signatures, parsing and applying take about as much before a socket is read. Shared checks are the only design that Cairn can use and CometBFT cannot, and
+from about 35,000 to 48,000 a second in single trials of 3 s. In the full comparison, with trials of 8 s, it held 37,500 and Cairn 35,640. Both then spend most of their time in the same code. Twice its rate is 30 to 40 µs a report on three cores, and
+signatures, parsing and applying take about 30 before a socket is read. Shared checks are the only design that Cairn can use and CometBFT cannot, and
 their ceiling is a fifth. A faster library would help both alike.
+
+## Still open
+
+In the full comparison Cairn lost rates with a median of 65, 147 and 198 ms and a p99 near 600, the first at only 20,000 a second. So what ends a trial
+now is a stall, not a lack of cores. The candidates are the copies made before the homes say that they are crowded, the first touch of a growing heap, and
+the host. None has been tested.
