@@ -112,5 +112,8 @@ func (l *load) level() float64 {
 	return float64(l.total) / float64(l.over(l.deadline*3/2))
 }
 
-// Load returns how much the leader has lately proposed. From 1 up the voters count it as busy.
+// Load returns how much the leader has lately proposed.
 func (p *Pool) Load() float64 { return p.load.level() }
+
+// Busy reports whether that is well over the promised rate. The leader and the voters judge it alike.
+func (p *Pool) Busy() bool { return p.Load() >= 1 }

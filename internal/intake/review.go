@@ -93,7 +93,7 @@ func (p *Pool) Review(now, patience, deadline time.Duration) Review {
 	w.strain.add(now, w.lagged, strainDeadlines*deadline)
 	r := Review{
 		Delays: w.delays, Strained: w.strain.share >= strainedShare, Calm: w.strain.share <= calmShare,
-		Busy: l.level() >= 1, InFlight: len(l.flying) > 0,
+		Busy: p.Busy(), InFlight: len(l.flying) > 0,
 	}
 
 	full := allowance{held: l.over(deadline) - l.total/2, more: l.over(passed), floor: l.over(deadline / floorsInK)}

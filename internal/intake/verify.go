@@ -37,7 +37,7 @@ type verifier struct {
 	lanes    []lane
 	suspects map[ident.Switch]bool
 	apart    []*Item
-	// running counts the jobs that are not urgent, and started is when the last began.
+	// running and runningUrgent count the jobs of each kind, and started is when the last of the former began.
 	running, runningUrgent int
 	runningApart           bool
 	started                time.Duration

@@ -56,7 +56,7 @@ func (r *Replica) lead() {
 			r.wakeAt(o.began.Add(interval))
 			return
 		}
-		if room := o.window.room(inFlight(parent), r.pool.Load() >= 1, r.watch.judge.Deadline()); room > 0 {
+		if room := o.window.room(inFlight(parent), r.pool.Busy(), r.watch.judge.Deadline()); room > 0 {
 			content = r.pool.Pick(r.awake, room)
 			o.full = content.Work >= room
 		}

@@ -16,6 +16,8 @@ const (
 	// blockWork is a full block's: about 600 reports. A backlog is cut small, so that the leader applies
 	// one block while the voters check a second and the homes send the receipts of a third.
 	blockWork = evidence.MaxBlockWork / 2
+	// A small window is cut into this many blocks, for the same reason.
+	blocksPerWindow = 6
 )
 
 // window bounds the work that a leader has in flight.
@@ -44,7 +46,7 @@ func (w *window) room(inFlight evidence.Work, busy bool, deadline time.Duration)
 	if w.busy = busy; busy && w.round < deadline {
 		size = max(size, burstWindow)
 	}
-	block := min(size/6, blockWork)
+	block := min(size/blocksPerWindow, blockWork)
 	if left := size - inFlight; left < block {
 		w.filled, block = true, left
 	}
