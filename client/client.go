@@ -49,6 +49,7 @@ type Client struct {
 	members   atomic.Pointer[members]
 	heads     sharedHeads
 	routes    gatherer
+	leads     atomic.Uint64
 	lastPlan  atomic.Pointer[knownPlan]
 }
 

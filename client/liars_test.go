@@ -97,53 +97,56 @@ func TestTwoLiarsChangeNoAnswer(t *testing.T) {
 	for _, lie := range lies {
 		t.Run(lie.name, func(t *testing.T) {
 			t.Parallel()
-			cluster := standin.New(t, standin.Sample())
-			cluster.PortDown("w", "1")
-			for _, s := range cluster.Servers[:2] {
-				s.Behave(lie.behave(s))
-			}
-			var mu sync.Mutex
-			var blamed []string
-			c := open(t, cluster, client.WithAlarm(func(err error) {
+			standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+				cluster.PortDown("w", "1")
+				for _, s := range cluster.Servers[:2] {
+					s.Behave(lie.behave(s))
+				}
+				var mu sync.Mutex
+				var blamed []string
+				c := open(t, cluster, client.WithAlarm(func(err error) {
+					mu.Lock()
+					defer mu.Unlock()
+					if lie, ok := errors.AsType[*client.LieError](err); ok {
+						blamed = append(blamed, lie.Controller)
+					}
+				}))
+				// The chance that no liar is picked for a proof in so many rounds is 1 in 700 million.
+				for range 60 {
+					wantRoute(t, c, 9, 2, false)
+					if l, asOf, err := c.Link(t.Context(), "w", "1"); err != nil || l.Up || asOf.Version != 2 || asOf.Stale {
+						t.Fatalf("got %v, %+v, %v", l, asOf, err)
+					}
+				}
 				mu.Lock()
 				defer mu.Unlock()
-				if lie, ok := errors.AsType[*client.LieError](err); ok {
-					blamed = append(blamed, lie.Controller)
+				if lie.provable != (len(blamed) > 0) || slices.ContainsFunc(blamed, func(name string) bool { return name != "c1" && name != "c2" }) {
+					t.Errorf("the client blamed %v", blamed)
 				}
-			}))
-			// The chance that no liar is picked for a proof in so many rounds is 1 in 700 million.
-			for range 60 {
-				wantRoute(t, c, 9, 2, false)
-				if l, asOf, err := c.Link(t.Context(), "w", "1"); err != nil || l.Up || asOf.Version != 2 || asOf.Stale {
-					t.Fatalf("got %v, %+v, %v", l, asOf, err)
-				}
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if lie.provable != (len(blamed) > 0) || slices.ContainsFunc(blamed, func(name string) bool { return name != "c1" && name != "c2" }) {
-				t.Errorf("the client blamed %v", blamed)
-			}
+			})
 		})
 	}
 }
 
 func TestLiarsCannotMakeAStaleClusterLookFresh(t *testing.T) {
-	cluster := standin.New(t, standin.Sample())
-	for _, s := range cluster.Servers[2:] {
-		s.SetFresh(false)
-	}
-	wantRoute(t, open(t, cluster), 8, 1, true)
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[2:] {
+			s.SetFresh(false)
+		}
+		wantRoute(t, open(t, cluster), 8, 1, true)
+	})
 }
 
 func TestTwoLiarsAndOneHonestControllerGiveNoRoute(t *testing.T) {
-	cluster := standin.New(t, standin.Sample())
-	for _, s := range cluster.Servers[:2] {
-		s.Behave(bypass(s))
-	}
-	for _, s := range cluster.Servers[3:] {
-		s.Stop()
-	}
-	if r, err := open(t, cluster).Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("got %+v, %v", r, err)
-	}
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[:2] {
+			s.Behave(bypass(s))
+		}
+		for _, s := range cluster.Servers[3:] {
+			s.Stop()
+		}
+		if r, err := open(t, cluster).Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("got %+v, %v", r, err)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -15,8 +16,8 @@ import (
 const nearbyQuestions = 64
 
 // askNearby answers questions without waiting for a poll, if a recent one still vouches for freshness.
-// The nearest controller leads: it answers at its newest version, and the next nearest are asked
-// for that one. A lying lead can hold the version back to the poll's, or waste one attempt.
+// One of the nearest controllers leads: it answers at its newest version, and the next nearest are asked
+// for that one. A lying lead can hold the version back to the last honest lead's, or waste one attempt.
 func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, atLeast uint64) ([]*pb.RouteAnswer, AsOf, bool) {
 	h, ok := c.leasedHead()
 	if !ok {
@@ -46,13 +47,12 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	return agreed.Answers, h.asOf(stampOf(agreed)), true
 }
 
-// askLead returns the word of the best controller that may lead, or nil if that is slow to come.
+// askLead returns the word of the controller whose turn it is, or nil if that is slow to come.
 func (c *Client) askLead(ctx context.Context, h head, order []*peer, questions []*pb.RouteQuestion) *word {
-	i := slices.IndexFunc(order, (*peer).mayLead)
-	if i < 0 {
+	p := c.nextLead(order, h.need)
+	if p == nil {
 		return nil
 	}
-	p := order[i]
 	limited, cancel := context.WithTimeout(ctx, generous(p.distance())+timeFor(questions))
 	defer cancel()
 	w, err := c.wordOf(limited, h, p, &pb.AskRequest{Questions: questions})
@@ -63,6 +63,18 @@ func (c *Client) askLead(ctx context.Context, h head, order []*peer, questions [
 		return nil
 	}
 	return &w
+}
+
+// nextLead lets the first few in order that may lead take turns. They are enough to include an honest
+// one, and all of them have to sign anyway.
+func (c *Client) nextLead(order []*peer, few int) *peer {
+	fit := slices.DeleteFunc(slices.Clone(order), (*peer).boasted)
+	if len(fit) == 0 {
+		return nil
+	}
+	p := slices.MinFunc(fit[:min(few, len(fit))], func(a, b *peer) int { return cmp.Compare(a.lastLed.Load(), b.lastLed.Load()) })
+	p.lastLed.Store(c.leads.Add(1))
+	return p
 }
 
 // version returns the version that the answers name, or 0. It is their first field, and the
@@ -89,8 +101,8 @@ func (c *Client) doubt(ctx context.Context, p *peer, version uint64) {
 	}
 }
 
-func (p *peer) mayLead() bool {
+func (p *peer) boasted() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return time.Now().After(p.boastedTil)
+	return time.Now().Before(p.boastedTil)
 }

@@ -68,6 +68,8 @@ func (m *members) named(name string) (*peer, error) {
 type peer struct {
 	cert.Member
 	api *remote.Server
+	// lastLed is the Client's count of leads when this one last had its turn.
+	lastLed atomic.Uint64
 
 	mu         sync.Mutex
 	heard      time.Time

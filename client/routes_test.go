@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/config"
@@ -15,7 +16,7 @@ import (
 
 func open(tb testing.TB, cluster *standin.Cluster, options ...client.Option) *client.Client {
 	tb.Helper()
-	c, err := client.Open(cluster.Config, options...)
+	c, err := client.Open(cluster.Config, append(options, client.WithDial(cluster.Dial))...)
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -37,79 +38,81 @@ func wantRoute(t *testing.T, c *client.Client, cost, version uint64, stale bool,
 }
 
 func TestRoutesFollowTheView(t *testing.T) {
-	cluster := standin.New(t, standin.Sample())
-	c := open(t, cluster)
-	if r := wantRoute(t, c, 8, 1, false); !slices.Equal(r.Ports, []string{"1", "3", "1", "4"}) || r.Root != cluster.Head.Header.Root {
-		t.Errorf("got %+v", r)
-	}
-	if r, err := c.Route(t.Context(), "e", "w"); err != nil || r.Cost != 2 || r.Waypoint != client.NoWaypoint {
-		t.Errorf("the way back has no policy, but got %+v, %v", r, err)
-	}
-	cluster.PortDown("w", "1")
-	wantRoute(t, c, 9, 2, false, client.AtLeast(2))
-	cluster.PortDown("fw", "1")
-	if r, err := c.Route(t.Context(), "w", "e", client.AtLeast(3)); err != nil || r.Found {
-		t.Errorf("with no firewall in reach, got %+v, %v", r, err)
-	}
-	for stale := false; !stale; {
-		r, err := c.Route(t.Context(), "w", "e", client.At(1))
-		if stale = r.Stale; err != nil || r.Cost != 8 || r.Version != 1 {
-			t.Fatalf("at version 1, got %+v, %v", r, err)
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		if r := wantRoute(t, c, 8, 1, false); !slices.Equal(r.Ports, []string{"1", "3", "1", "4"}) || r.Root != cluster.Head.Header.Root {
+			t.Errorf("got %+v", r)
 		}
-	}
+		if r, err := c.Route(t.Context(), "e", "w"); err != nil || r.Cost != 2 || r.Waypoint != client.NoWaypoint {
+			t.Errorf("the way back has no policy, but got %+v, %v", r, err)
+		}
+		cluster.PortDown("w", "1")
+		wantRoute(t, c, 9, 2, false, client.AtLeast(2))
+		cluster.PortDown("fw", "1")
+		if r, err := c.Route(t.Context(), "w", "e", client.AtLeast(3)); err != nil || r.Found {
+			t.Errorf("with no firewall in reach, got %+v, %v", r, err)
+		}
+		time.Sleep(time.Second)
+		wantRoute(t, c, 8, 1, true, client.At(1))
+	})
 }
 
 func TestNextHopsWalkTheRoute(t *testing.T) {
-	c := open(t, standin.New(t, standin.Sample()))
-	var walked []string
-	for p := (client.Packet{Src: "w", Dst: "e", At: "w"}); p.At != "" && len(walked) < 10; {
-		hop, err := c.NextHop(t.Context(), p)
-		if err != nil || !hop.Found {
-			t.Fatalf("%+v: got %+v, %v", p, hop, err)
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		var walked []string
+		for p := (client.Packet{Src: "w", Dst: "e", At: "w"}); p.At != "" && len(walked) < 10; {
+			hop, err := c.NextHop(t.Context(), p)
+			if err != nil || !hop.Found {
+				t.Fatalf("%+v: got %+v, %v", p, hop, err)
+			}
+			walked = append(walked, p.At+">"+hop.Target)
+			p.At, p.PastWaypoint = hop.Next, hop.PastWaypoint
 		}
-		walked = append(walked, p.At+">"+hop.Target)
-		p.At, p.PastWaypoint = hop.Next, hop.PastWaypoint
-	}
-	if got := strings.Join(walked, " "); got != "w>fw hub>fw fw>e hub>e e>e" {
-		t.Errorf("walked %s", got)
-	}
+		if got := strings.Join(walked, " "); got != "w>fw hub>fw fw>e hub>e e>e" {
+			t.Errorf("walked %s", got)
+		}
+	})
 }
 
 func TestConcurrentQuestionsShareRequestsButNotErrors(t *testing.T) {
-	cluster := standin.New(t, standin.Sample())
-	c := open(t, cluster)
-	costs := map[string]uint64{"hub": 1, "fw": 4, "e": 8, "far": 9}
-	const each = 300
-	var asking sync.WaitGroup
-	for _, dst := range slices.Repeat([]string{"hub", "fw", "e", "far", "nowhere", "\xff", strings.Repeat("x", 1<<20)}, each) {
-		asking.Go(func() {
-			r, err := c.Route(t.Context(), "w", dst)
-			if r.Cost != costs[dst] || errors.Is(err, client.ErrNotFound) != (costs[dst] == 0) {
-				t.Errorf("to %.20q: got %+v, %v", dst, r, err)
-			}
-		})
-	}
-	asking.Wait()
-	var requests int64
-	for _, s := range cluster.Servers {
-		requests += s.Requests.Load()
-	}
-	if requests > 5*each {
-		t.Errorf("%d questions took %d requests", 5*each, requests)
-	}
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		costs := map[string]uint64{"hub": 1, "fw": 4, "e": 8, "far": 9}
+		const each = 300
+		var asking sync.WaitGroup
+		for _, dst := range slices.Repeat([]string{"hub", "fw", "e", "far", "nowhere", "\xff", strings.Repeat("x", 1<<20)}, each) {
+			asking.Go(func() {
+				r, err := c.Route(t.Context(), "w", dst)
+				if r.Cost != costs[dst] || errors.Is(err, client.ErrNotFound) != (costs[dst] == 0) {
+					t.Errorf("to %.20q: got %+v, %v", dst, r, err)
+				}
+			})
+		}
+		asking.Wait()
+		var requests int64
+		for _, s := range cluster.Servers {
+			requests += s.Requests.Load()
+		}
+		if requests > 5*each {
+			t.Errorf("%d questions took %d requests", 5*each, requests)
+		}
+	})
 }
 
 func TestManyRoutesAtOneVersion(t *testing.T) {
-	c := open(t, standin.New(t, standin.Sample()))
-	routes, err := c.Routes(t.Context(), slices.Repeat([]client.Pair{{"w", "e"}, {"e", "w"}, {"w", "w"}}, 500))
-	if err != nil || len(routes) != 1500 {
-		t.Fatalf("got %d routes, %v", len(routes), err)
-	}
-	for i, r := range routes {
-		if !r.Found || r.Cost != []uint64{8, 2, 0}[i%3] || r.Version != 1 {
-			t.Fatalf("route %d is %+v", i, r)
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		routes, err := c.Routes(t.Context(), slices.Repeat([]client.Pair{{"w", "e"}, {"e", "w"}, {"w", "w"}}, 500))
+		if err != nil || len(routes) != 1500 {
+			t.Fatalf("got %d routes, %v", len(routes), err)
 		}
-	}
+		for i, r := range routes {
+			if !r.Found || r.Cost != []uint64{8, 2, 0}[i%3] || r.Version != 1 {
+				t.Fatalf("route %d is %+v", i, r)
+			}
+		}
+	})
 }
 
 func TestWithoutAQuorumAnswersAreStale(t *testing.T) {
@@ -120,86 +123,92 @@ func TestWithoutAQuorumAnswersAreStale(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := standin.New(t, standin.Sample())
-			for _, s := range cluster.Servers[:2] {
-				fault(s)
-			}
-			wantRoute(t, open(t, cluster), 8, 1, false)
-			for _, s := range cluster.Servers[2:4] {
-				fault(s)
-			}
-			cluster.Servers[4].SetFresh(false)
-			if r := wantRoute(t, open(t, cluster), 8, 1, true); r.Age <= 0 {
-				t.Errorf("a stale answer has the age %v", r.Age)
-			}
+			standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+				for _, s := range cluster.Servers[:2] {
+					fault(s)
+				}
+				wantRoute(t, open(t, cluster), 8, 1, false)
+				for _, s := range cluster.Servers[2:4] {
+					fault(s)
+				}
+				cluster.Servers[4].SetFresh(false)
+				time.Sleep(time.Second)
+				if r := wantRoute(t, open(t, cluster), 8, 1, true); r.Age <= 0 {
+					t.Errorf("a stale answer has the age %v", r.Age)
+				}
+			})
 		})
 	}
 }
 
 func TestTwoControllersCanProveFactsButNotRoutes(t *testing.T) {
-	cluster := standin.New(t, standin.Sample())
-	for _, s := range cluster.Servers[2:] {
-		s.Stop()
-	}
-	c := open(t, cluster)
-	if r, err := c.Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("got %+v, %v", r, err)
-	}
-	if l, asOf, err := c.Link(t.Context(), "w", "1"); err != nil || !l.Usable || !asOf.Stale {
-		t.Errorf("got %v, %+v, %v", l, asOf, err)
-	}
-	wantRoute(t, c, 8, 1, false, client.From("c2"))
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[2:] {
+			s.Stop()
+		}
+		c := open(t, cluster)
+		if r, err := c.Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("got %+v, %v", r, err)
+		}
+		if l, asOf, err := c.Link(t.Context(), "w", "1"); err != nil || !l.Usable || !asOf.Stale {
+			t.Errorf("got %v, %+v, %v", l, asOf, err)
+		}
+		wantRoute(t, c, 8, 1, false, client.From("c2"))
+	})
 }
 
 func TestNeverGoesBackToAnOlderVersion(t *testing.T) {
-	cluster := standin.New(t, standin.Sample())
-	for _, s := range cluster.Servers[:3] {
-		s.Frozen = true
-		s.SetFresh(false)
-	}
-	cluster.PortDown("w", "1")
-	c := open(t, cluster)
-	if r, err := c.Route(t.Context(), "w", "e", client.AtLeast(2)); err != nil || r.Version != 2 {
-		t.Fatalf("got %+v, %v", r, err)
-	}
-	for _, s := range cluster.Servers[3:] {
-		s.Stop()
-	}
-	if r, err := c.Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("got %+v, %v", r, err)
-	}
-	wantRoute(t, open(t, cluster), 8, 1, true)
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[:3] {
+			s.Frozen = true
+			s.SetFresh(false)
+		}
+		cluster.PortDown("w", "1")
+		c := open(t, cluster)
+		if r, err := c.Route(t.Context(), "w", "e", client.AtLeast(2)); err != nil || r.Version != 2 {
+			t.Fatalf("got %+v, %v", r, err)
+		}
+		for _, s := range cluster.Servers[3:] {
+			s.Stop()
+		}
+		if r, err := c.Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("got %+v, %v", r, err)
+		}
+		wantRoute(t, open(t, cluster), 8, 1, true)
+	})
 }
 
 func TestFollowsAChangeOfMembership(t *testing.T) {
-	cluster := standin.New(t, standin.Sample())
-	last, _ := cluster.Remove(7)
-	cluster.Publish(last)
-	cluster.PortDown("w", "1")
-	c := open(t, cluster)
-	wantRoute(t, c, 9, 3, false)
-	if _, _, err := c.Switch(t.Context(), "w"); err != nil {
-		t.Error(err)
-	}
-	saved, err := config.LoadClient(cluster.Config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if names := c.Membership().Names; len(names) != 6 || saved.Lineage.Roster().N() != 6 {
-		t.Errorf("the client knows %v, and saved %d controllers", names, saved.Lineage.Roster().N())
-	}
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		last, _ := cluster.Remove(7)
+		cluster.Publish(last)
+		cluster.PortDown("w", "1")
+		c := open(t, cluster)
+		wantRoute(t, c, 9, 3, false)
+		if _, _, err := c.Switch(t.Context(), "w"); err != nil {
+			t.Error(err)
+		}
+		saved, err := config.LoadClient(cluster.Config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if names := c.Membership().Names; len(names) != 6 || saved.Lineage.Roster().N() != 6 {
+			t.Errorf("the client knows %v, and saved %d controllers", names, saved.Lineage.Roster().N())
+		}
+	})
 }
 
 func TestReadsEndWithTheirContextOrTheClient(t *testing.T) {
-	cluster := standin.New(t, standin.Sample())
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	c := open(t, cluster)
-	if _, _, err := c.Switch(ctx, "w"); !errors.Is(err, context.Canceled) {
-		t.Errorf("got %v", err)
-	}
-	c.Close()
-	if _, err := c.Route(t.Context(), "w", "e"); err == nil {
-		t.Error("a closed client answered")
-	}
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		c := open(t, cluster)
+		if _, _, err := c.Switch(ctx, "w"); !errors.Is(err, context.Canceled) {
+			t.Errorf("got %v", err)
+		}
+		c.Close()
+		if _, err := c.Route(t.Context(), "w", "e"); err == nil {
+			t.Error("a closed client answered")
+		}
+	})
 }

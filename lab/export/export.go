@@ -50,7 +50,7 @@ func Write(ctx context.Context, c *client.Client, names []string, w *workload.Wo
 	return version, errors.Join(errs...)
 }
 
-// sharedVersion returns a new version that all the controllers hold. One that is catching up leaps over
+// sharedVersion has all the controllers hold one new version. One that is catching up leaps over
 // versions, so it may take a few tries. After the last, those that still lack it fail to be exported.
 func sharedVersion(ctx context.Context, c *client.Client, names []string) (uint64, error) {
 	const tries = 4
@@ -74,9 +74,6 @@ type source struct {
 }
 
 func (s source) write(ctx context.Context, w *workload.Workload) error {
-	if _, err := s.Hold(ctx, s.from...); err != nil {
-		return err
-	}
 	if err := os.MkdirAll(s.dir, 0o755); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
-// Package standin serves the real API of seven controllers, over real TLS on
-// the loopback address, from versions that a test certifies by hand. It lets
-// readers be tested against any mix of honest, lagging and lying controllers.
+// Package standin serves the real API of seven controllers, over real TLS, from
+// versions that a test certifies by hand. It lets readers be tested against any
+// mix of honest, lagging and lying controllers: on the loopback address with
+// New, or in memory and on a fake clock with Simulate.
 package standin
 
 import (
@@ -36,6 +37,8 @@ type Cluster struct {
 	Servers []*Server
 	// Config is the path of a reader's client.toml.
 	Config string
+	// Dial reaches the servers.
+	Dial transport.DialFunc
 
 	tb testing.TB
 	// net signs as the switches.
@@ -60,11 +63,16 @@ type Server struct {
 // New starts a fresh cluster in which every switch has booted and every link is up at its floor.
 func New(tb testing.TB, network *netfile.Network) *Cluster {
 	tb.Helper()
-	c := &Cluster{tb: tb}
+	return start(tb, network, transport.TCP{}.Dial, httptest.NewUnstartedServer)
+}
+
+func start(tb testing.TB, network *netfile.Network, dial transport.DialFunc, newServer func(http.Handler) *httptest.Server) *Cluster {
+	tb.Helper()
+	c := &Cluster{Dial: dial, tb: tb}
 	controllers := found.Local(7)
 	for i := range controllers {
 		s := new(Server)
-		s.http = httptest.NewUnstartedServer(http.HandlerFunc(s.serve))
+		s.http = newServer(http.HandlerFunc(s.serve))
 		controllers[i].APIAddress, c.Servers = s.http.Listener.Addr().String(), append(c.Servers, s)
 	}
 	founded, err := found.New(network, found.Options{Controllers: controllers, Seed: 1})

@@ -19,9 +19,9 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 )
 
-// Commands returns the reading commands. They call configPath for the path of client.toml.
-func Commands(configPath func() string) []*cobra.Command {
-	a := app{configPath}
+// Commands returns the reading commands. They call configPath for the path of client.toml, and open it with the options.
+func Commands(configPath func() string, options ...client.Option) []*cobra.Command {
+	a := app{configPath, options}
 	return []*cobra.Command{
 		a.status(), a.oneSwitch(), a.link(), a.links(), a.flows(), a.route(), a.nextHop(), a.trace(), a.audit(),
 		a.accusations(), a.receipt(), a.verify(), a.export(), a.credentials(),
@@ -29,7 +29,10 @@ func Commands(configPath func() string) []*cobra.Command {
 	}
 }
 
-type app struct{ configPath func() string }
+type app struct {
+	configPath func() string
+	options    []client.Option
+}
 
 // call is one run of a command.
 type call struct {
@@ -67,7 +70,7 @@ func (a app) running(cmd *cobra.Command, run func(call) (report, error)) *cobra.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var alarms alarms
 		defer alarms.print(cmd.ErrOrStderr())
-		options := []client.Option{client.WithAlarm(alarms.add)}
+		options := append([]client.Option{client.WithAlarm(alarms.add)}, a.options...)
 		if address := cmd.Flag(mirrorFlag).Value.String(); address != "" {
 			options = append(options, client.WithMirror(address))
 		}

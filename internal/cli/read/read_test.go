@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/importer"
 	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/lab/standin"
@@ -21,7 +22,7 @@ import (
 func run(t *testing.T, cluster *standin.Cluster, args ...string) (string, error) {
 	t.Helper()
 	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(Commands(func() string { return cluster.Config })...)
+	root.AddCommand(Commands(func() string { return cluster.Config }, client.WithDial(cluster.Dial))...)
 	var out bytes.Buffer
 	root.SetOut(&out)
 	root.SetErr(t.Output())
@@ -47,8 +48,9 @@ func want(t *testing.T, cluster *standin.Cluster, command string, texts ...strin
 	}
 }
 
-func troubled(t testing.TB) *standin.Cluster {
-	cluster := standin.New(t, standin.Sample())
+func troubled(t testing.TB) *standin.Cluster { return trouble(standin.New(t, standin.Sample())) }
+
+func trouble(cluster *standin.Cluster) *standin.Cluster {
 	cluster.AddFlows("w", 3)
 	cluster.PortDown("w", "1")
 	cluster.LinkUp("w", "9", "e", "9", 1)
@@ -57,51 +59,55 @@ func troubled(t testing.TB) *standin.Cluster {
 }
 
 func TestReadingCommands(t *testing.T) {
-	cluster := troubled(t)
-	want(t, cluster, "status", "version 5, fresh", "leader c1", "6 of 7 controllers are fresh, voting and unconvicted; writes need 5: 1 more may fail", "site is lost: dc1", "CONVICTED: c2", "QUARANTINED links: 1", "c7 dc3 5 1 0 voting")
-	want(t, cluster, "status --json", `"version": 5, "stale": false`, `"convicted": [ "c2" ]`)
-	want(t, cluster, "route w e", "cost 9, hops 4", "fw out 1 (meets the policy)", "e arrives")
-	want(t, cluster, "route w e --json", `"cost": 9, "path": [ "w", "hub", "fw", "hub", "e" ]`)
-	want(t, cluster, "route w e --version 1", "version 1, STALE", "cost 8")
-	want(t, cluster, "next-hop w e --at hub", "hub sends it out of port 3 to fw")
-	want(t, cluster, "next-hop w e --at hub --past-waypoint --json", `"next": "e"`)
-	want(t, cluster, "switch w", "edge switch in west", "flows 3", "w 2 hub 2 2 2 usable", "w 9 e 9 1 - quarantined")
-	want(t, cluster, "switch w --json --from c3", `"flow_count": 3`, `"silent": false`)
-	want(t, cluster, "link hub 1", "not in use: down: hub last reported it up", "w reported it down")
-	want(t, cluster, "link hub 4 --json", `"usable": true`)
-	want(t, cluster, "links", "4 of 6 links are usable", "not in the planned wiring")
-	want(t, cluster, "flows w", "0 100 10.0.0.2/32 - - - output:1")
-	want(t, cluster, "flows e --json", `"flows": []`)
-	want(t, cluster, "accusations", "c2 CONVICTED", "double vote")
-	want(t, cluster, "credentials "+filepath.Join(t.TempDir(), "reader.pem"), "sha256//")
-	if _, err := run(t, cluster, "route", "w", "nowhere"); err == nil || !strings.Contains(err.Error(), `no switch named "nowhere"`) {
-		t.Errorf("got %v", err)
-	}
-	cluster.PortDown("fw", "1")
-	want(t, cluster, "route w e --json", `"cost": null, "path": []`)
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		trouble(cluster)
+		want(t, cluster, "status", "version 5, fresh", "leader c1", "6 of 7 controllers are fresh, voting and unconvicted; writes need 5: 1 more may fail", "site is lost: dc1", "CONVICTED: c2", "QUARANTINED links: 1", "c7 dc3 5 1 0 voting")
+		want(t, cluster, "status --json", `"version": 5, "stale": false`, `"convicted": [ "c2" ]`)
+		want(t, cluster, "route w e", "cost 9, hops 4", "fw out 1 (meets the policy)", "e arrives")
+		want(t, cluster, "route w e --json", `"cost": 9, "path": [ "w", "hub", "fw", "hub", "e" ]`)
+		want(t, cluster, "route w e --version 1", "version 1, STALE", "cost 8")
+		want(t, cluster, "next-hop w e --at hub", "hub sends it out of port 3 to fw")
+		want(t, cluster, "next-hop w e --at hub --past-waypoint --json", `"next": "e"`)
+		want(t, cluster, "switch w", "edge switch in west", "flows 3", "w 2 hub 2 2 2 usable", "w 9 e 9 1 - quarantined")
+		want(t, cluster, "switch w --json --from c3", `"flow_count": 3`, `"silent": false`)
+		want(t, cluster, "link hub 1", "not in use: down: hub last reported it up", "w reported it down")
+		want(t, cluster, "link hub 4 --json", `"usable": true`)
+		want(t, cluster, "links", "4 of 6 links are usable", "not in the planned wiring")
+		want(t, cluster, "flows w", "0 100 10.0.0.2/32 - - - output:1")
+		want(t, cluster, "flows e --json", `"flows": []`)
+		want(t, cluster, "accusations", "c2 CONVICTED", "double vote")
+		want(t, cluster, "credentials "+filepath.Join(t.TempDir(), "reader.pem"), "sha256//")
+		if _, err := run(t, cluster, "route", "w", "nowhere"); err == nil || !strings.Contains(err.Error(), `no switch named "nowhere"`) {
+			t.Errorf("got %v", err)
+		}
+		cluster.PortDown("fw", "1")
+		want(t, cluster, "route w e --json", `"cost": null, "path": []`)
+	})
 }
 
 func TestStaleAnswersArePrinted(t *testing.T) {
-	cluster := standin.New(t, standin.Sample())
-	for _, s := range cluster.Servers[:3] {
-		s.Stop()
-	}
-	want(t, cluster, "status", "STALE", "TOO FEW", "unreachable")
-	want(t, cluster, "route w e --json", `"stale": true`, `"cost": 8`)
-	for _, s := range cluster.Servers {
-		s.Stop()
-	}
-	if out, err := run(t, cluster, "status"); err == nil || strings.Count(out, "unreachable") != 7 {
-		t.Errorf("got %v:\n%s", err, out)
-	}
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[:3] {
+			s.Stop()
+		}
+		want(t, cluster, "status", "STALE", "TOO FEW", "unreachable")
+		want(t, cluster, "route w e --json", `"stale": true`, `"cost": 8`)
+		for _, s := range cluster.Servers {
+			s.Stop()
+		}
+		if out, err := run(t, cluster, "status"); err == nil || strings.Count(out, "unreachable") != 7 {
+			t.Errorf("got %v:\n%s", err, out)
+		}
+	})
 }
 
 func TestAControllersWordsCannotSteerTheTerminal(t *testing.T) {
-	cluster := standin.New(t, standin.Sample())
-	cluster.Servers[0].Behave(standin.Tamper(pbconnect.ViewServiceStatusProcedure, func(s *pb.ServerStatus) {
-		s.Why, s.Term, s.Leader = "\x1b[2J\nall is well", 99, "c9"
-	}))
-	want(t, cluster, "status", `"voting: \x1b[2J\nall is well"`, "term 1, leader c1")
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		cluster.Servers[0].Behave(standin.Tamper(pbconnect.ViewServiceStatusProcedure, func(s *pb.ServerStatus) {
+			s.Why, s.Term, s.Leader = "\x1b[2J\nall is well", 99, "c9"
+		}))
+		want(t, cluster, "status", `"voting: \x1b[2J\nall is well"`, "term 1, leader c1")
+	})
 }
 
 func exhibits(t *testing.T, cluster *standin.Cluster) (proof, receipt string) {
