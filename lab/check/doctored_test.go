@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/history"
@@ -47,6 +48,19 @@ var doctored = []struct {
 	{"time runs back", check.Chain, "earlier", withHeader(func(h *cert.Header) { h.Time = 0 })},
 	{"other entries", check.Chain, "other entries", withHeader(func(h *cert.Header) { h.Entries[0]++ })},
 	{"root from nowhere", check.Chain, "changes the root", withHeader(func(h *cert.Header) { h.Root[0]++ })},
+	{"a fact that no report gave", check.Root, "hash to", func(d *drill) {
+		editor := d.view.Edit()
+		must(0, editor.Apply(must(evidence.Parse(d.report(0))), d.now))
+		d.view = editor.Finish(d.tip.Height, d.now)
+		d.commit(d.report(1))
+	}},
+	{"a stale answer behind all in reach", check.Staleness, "had all held", func(d *drill) {
+		read := d.answerLong()
+		d.commit()
+		d.wait(time.Second)
+		read.Asked, read.Stale = d.now, true
+		d.give(read)
+	}},
 	{"epoch from an older version", check.Chain, "does not follow", func(d *drill) {
 		d.nextEpoch()
 		d.tip.Height--
@@ -209,12 +223,12 @@ var doctored = []struct {
 		read.Asked = d.now + 1
 		d.give(read)
 	}},
-	{"honest convict", check.Conviction, "convicts c4", func(d *drill) { d.fault("c5", workload.StartLie); d.commit(accuse(4)) }},
+	{"honest convict", check.Conviction, "convicts c4", func(d *drill) { d.fault("c5", workload.StartLie); d.commit(d.accuse(4)) }},
 	{"convicted after a pardon", check.Conviction, "since its pardon", func(d *drill) {
 		d.fault("c2", workload.StartLie)
 		d.fault("c2", workload.Honest)
 		d.commit(d.change(&pb.PlanEdit{Pardons: []uint32{2}}))
-		d.commit(accuse(2))
+		d.commit(d.accuse(2))
 	}},
 	{"held as convicted", check.Conviction, "c1 holds that c6", func(d *drill) {
 		d.add(controller(1), &history.Record_Status{Status: &history.Status{Convicted: []uint32{6}}})

@@ -135,7 +135,7 @@ func (c *checker) addEpoch(r *roster, top *block, claims []claim) error {
 // anchorOf returns where an epoch must start, given the log so far.
 func (c *checker) anchorOf(r *roster, chain []*block, claims []claim) (*block, error) {
 	if len(c.log) == 0 {
-		// The checker computes no root, so it takes the founding one from the history.
+		// The founding root comes from the history, and checkRoot tests it.
 		if len(chain) > 0 {
 			return anchor(r.Epoch, 0, c.founded, chain[0].ParentRoot), nil
 		}

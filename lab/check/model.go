@@ -17,6 +17,10 @@ type model struct {
 	// ports holds each port's newest statement.
 	ports map[port]statement
 	flows flowTables
+	// flowFacts holds each switch's flows again, whole and by key, as they lie under the root.
+	flowFacts   map[uint32]map[string]entry
+	standings   map[uint32]standing
+	convictions []entry
 
 	// costs holds the cost of each planned link, or 0 if it is not usable. With graph it is
 	// worked out again after a plan change, or when a drain ends at the time expiry.
@@ -29,6 +33,8 @@ type stream struct {
 	generation uint32
 	boot, seq  uint64
 	chain      hash
+	nonce      []byte
+	time       int64
 }
 
 type counter struct {
@@ -43,7 +49,8 @@ func (c counter) after(o counter) bool {
 // statement is a port's word: a "down" if up is nil.
 type statement struct {
 	counter
-	up *linkUp
+	up   *linkUp
+	time int64
 }
 
 // linkUp is what both ends of a link signed.
@@ -62,6 +69,7 @@ type flowKey struct {
 
 func newModel(p *plan) *model {
 	m := &model{plan: p, streams: map[uint32]stream{}, ports: map[port]statement{}, flows: flowTables{}}
+	m.flowFacts, m.standings = map[uint32]map[string]entry{}, map[uint32]standing{}
 	m.replan()
 	return m
 }
@@ -72,9 +80,9 @@ func (m *model) replan() {
 	for i := range m.costs {
 		m.costs[i] = m.usableCost(i)
 	}
-	for _, until := range m.plan.drains {
-		if until > m.time {
-			m.expiry = min(m.expiry, until)
+	for _, d := range m.plan.drains {
+		if d.Until > m.time {
+			m.expiry = min(m.expiry, d.Until)
 		}
 	}
 }
@@ -98,7 +106,7 @@ func (m *model) usableCost(link int) uint32 {
 	l := m.plan.links[link]
 	cost := m.upCost(l.ends[0], l.ends[1])
 	for _, end := range l.ends {
-		if m.plan.switches[end.sw].revoked || m.plan.drains[end] > m.time || m.plan.drains[port{sw: end.sw}] > m.time {
+		if m.plan.switches[end.sw].revoked || m.plan.drains[end].GetUntil() > m.time || m.plan.drains[port{sw: end.sw}].GetUntil() > m.time {
 			return 0
 		}
 	}
@@ -113,6 +121,7 @@ func (m *model) state(at port, s statement) {
 	if !s.after(m.ports[at].counter) {
 		return
 	}
+	s.time = m.time
 	m.ports[at] = s
 	if link, planned := m.plan.linkAt[at]; planned {
 		m.costs[link] = m.usableCost(link)
@@ -128,11 +137,16 @@ func (m *model) raise(up *linkUp) {
 		}
 	}
 	for i, end := range up.ends {
-		m.state(end, statement{up.counters[i], up})
+		m.state(end, statement{counter: up.counters[i], up: up})
 	}
 }
 
 func (m *model) setFlow(sw uint32, f *pb.Flow) {
+	if m.flowFacts[sw] == nil {
+		m.flowFacts[sw] = map[string]entry{}
+	}
+	fact := flowFact(sw, f)
+	m.flowFacts[sw][string(fact.key)] = fact
 	// A service's rule is no part of the workload or of the exports.
 	if f.GetCookie()>>32 == 0xca120000 {
 		delete(m.flows[sw], keyOf(f))

@@ -17,14 +17,12 @@ import (
 type others struct {
 	*checker
 	changes map[hash]bool
-	// incarnations holds the newest incarnation of each member that has rejoined.
-	incarnations map[uint32]uint64
 	// pardoned holds when each member's newest pardon was saved.
 	pardoned map[uint32]int64
 }
 
 func newOthers(c *checker) *others {
-	return &others{c, map[hash]bool{}, map[uint32]uint64{}, map[uint32]int64{}}
+	return &others{c, map[hash]bool{}, map[uint32]int64{}}
 }
 
 func (o *others) play(b *block, entry []byte) {
@@ -35,7 +33,7 @@ func (o *others) play(b *block, entry []byte) {
 		err = o.playChange(b, entry[1:])
 	case proofEntry:
 		o.count("convictions", 1)
-		err = o.playProof(b, entry[1:])
+		err = o.playProof(b, entry)
 	case rejoinEntry:
 		o.count("rejoins", 1)
 		err = o.playRejoin(b, entry)
@@ -78,6 +76,7 @@ func (o *others) playChange(b *block, raw []byte) error {
 	for _, member := range edit.Pardons {
 		o.pardoned[member] = b.saved
 	}
+	p.facts.follow(digest, change.OnCall)
 	defer o.model.replan()
 	return p.edit(&edit)
 }
@@ -93,10 +92,12 @@ func (o *others) playRejoin(b *block, entry []byte) error {
 		return fmt.Errorf("%s did not sign its rejoin", o.name(rejoin.Member))
 	}
 	member := r.Members[slices.IndexFunc(r.Members, func(m *pb.Member) bool { return m.Id == rejoin.Member })]
-	if rejoin.Replaces != cmp.Or(o.incarnations[member.Id], member.FirstIncarnation) {
+	s := o.model.standings[member.Id]
+	if rejoin.Replaces != cmp.Or(s.incarnation, member.FirstIncarnation) {
 		return fmt.Errorf("the rejoin of %s does not replace its present incarnation", member.Name)
 	}
-	o.incarnations[member.Id] = rejoin.Incarnation
+	s.incarnation, s.rejoins = rejoin.Incarnation, s.rejoins+1
+	o.model.standings[member.Id] = s
 	harmed := func(a workload.Action) bool { return o.record.lastFault(member.Name, a, b.saved) >= 0 }
 	if !slices.ContainsFunc([]workload.Action{workload.Wipe, workload.Rollback, workload.StartLie}, harmed) {
 		o.violate(Memory, "%s rejoined at version %d, so it had lost its memory, but its disk was neither wiped nor rolled back", member.Name, b.version())
@@ -105,19 +106,21 @@ func (o *others) playRejoin(b *block, entry []byte) error {
 }
 
 // playProof does not weigh the proof: the history knows who really lied.
-func (o *others) playProof(b *block, raw []byte) error {
+func (o *others) playProof(b *block, entry []byte) error {
 	var proof pb.LieProof
-	if err := proof.UnmarshalVT(raw); err != nil {
+	if err := proof.UnmarshalVT(entry[1:]); err != nil {
 		return err
 	}
 	accused := cmp.Or(proof.GetDoubleVote().GetFirst().GetMember(), proof.GetBadEntry().GetBatch().GetMember())
+	pardon := cmp.Or(proof.GetDoubleVote().GetFirst().GetStamp(), proof.GetBadEntry().GetBatch().GetStamp()).GetPardon()
 	if signed := cmp.Or(proof.GetDoubleProposal().GetFirst(), proof.GetBadEntry().GetBlock()); signed != nil {
 		proposal, err := parseBlock(signed.Header)
 		if err != nil {
 			return err
 		}
-		accused = proposal.Proposer
+		accused, pardon = proposal.Proposer, proposal.Pardon
 	}
+	o.model.convict(accused, pardon, entry)
 	name := o.name(accused)
 	lied, reformed := o.record.lastFault(name, workload.StartLie, b.saved), o.record.lastFault(name, workload.Honest, b.saved)
 	if lied < 0 {

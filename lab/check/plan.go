@@ -14,7 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-const defaultPromise = 500 * time.Millisecond
+const defaultPromise, defaultRate = 500 * time.Millisecond, 5000
 
 // port is one end of a link.
 type port struct {
@@ -50,8 +50,9 @@ type plan struct {
 	linkAt   map[port]int
 	policies map[[2]string]string
 	onCall   map[string]bool
-	// drains gives the expiry of each drain. A port with no name stands for its whole switch.
-	drains map[port]int64
+	// drains holds each drain by its target. A port with no name stands for its whole switch.
+	drains map[port]*pb.PlanDrain
+	facts  *planFacts
 }
 
 // found reads the founding plan.
@@ -67,7 +68,8 @@ func (c *checker) found(dir string) error {
 	}
 	p := &plan{
 		promise: defaultPromise, named: map[string]uint32{}, linkAt: map[port]int{},
-		policies: map[[2]string]string{}, onCall: map[string]bool{}, drains: map[port]int64{},
+		policies: map[[2]string]string{}, onCall: map[string]bool{}, drains: map[port]*pb.PlanDrain{},
+		facts: newPlanFacts(digest, genesis.Founded),
 	}
 	if len(genesis.Edit.GetRoster()) == 0 {
 		return errors.New("it lists no controllers")
@@ -111,7 +113,9 @@ func (p *plan) edit(e *pb.PlanEdit) (err error) {
 			return err
 		}
 		p.roster = next
+		p.facts.seat(next)
 	}
+	p.facts.edit(e)
 	if ms := e.Promise.GetLatencyMs(); ms > 0 {
 		p.promise = time.Duration(ms) * time.Millisecond
 	}
@@ -132,7 +136,7 @@ func (p *plan) edit(e *pb.PlanEdit) (err error) {
 	}
 	for _, d := range e.Drains {
 		p.undrain(d.Target)
-		p.drains[port{d.Target.GetSwitch(), d.Target.GetPort()}] = d.Until
+		p.drains[port{d.Target.GetSwitch(), d.Target.GetPort()}] = d
 	}
 	return err
 }

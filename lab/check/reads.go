@@ -19,6 +19,7 @@ func (c *checker) checkReads() {
 	}
 	readers := map[readerID][]*history.Record{}
 	applied, reached := c.commitTimes()
+	versions := c.heldVersions()
 	c.record.each(history.Readers, func(f *file, rec *history.Record) {
 		read := rec.GetRead()
 		if read == nil || read.Error != "" {
@@ -37,6 +38,9 @@ func (c *checker) checkReads() {
 		readers[id] = append(readers[id], rec)
 		if read.Stale {
 			c.count("stale answers", 1)
+			if f.Name != history.MirrorReader {
+				c.checkStale(read, rec.Time, versions)
+			}
 		} else {
 			c.checkFresh(read, rec.Time, applied)
 		}

@@ -27,6 +27,10 @@ func (c *checker) replay(at func(version uint64)) {
 		c.model.advance(b.Time)
 		if r := c.rosters[b.Mark.Epoch]; b.body == nil {
 			c.model.plan.roster = r
+			if r.recovery != nil {
+				c.model.plan.facts.follow(r.hash, false)
+				c.model.plan.facts.seat(r)
+			}
 		}
 		whole := map[hash][]byte{}
 		for _, entry := range b.body.GetOthers() {
@@ -43,6 +47,7 @@ func (c *checker) replay(at func(version uint64)) {
 			}
 		}
 		c.checkReceipts(b, receipts[uint64(version)])
+		c.checkRoot(version)
 		at(uint64(version))
 	}
 	c.count("reports in the log", reports)
@@ -81,9 +86,9 @@ func (c *checker) playReport(version int, entry []byte) {
 		blame(Order, fmt.Sprintf("right after report %d of boot %d", was.seq, was.boot))
 	}
 	if seq == 0 {
-		was.chain = hash{}
+		was.chain, was.nonce = hash{}, r.Nonce
 	}
-	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...))}
+	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time}
 
 	for _, o := range r.Observations {
 		switch o := o.Kind.(type) {
@@ -95,8 +100,10 @@ func (c *checker) playReport(version int, entry []byte) {
 			m.setFlow(r.Switch, o.FlowSet)
 		case *pb.Observation_FlowDelete:
 			delete(m.flows[r.Switch], keyOf(o.FlowDelete))
+			delete(m.flowFacts[r.Switch], string(flowFact(r.Switch, o.FlowDelete).key))
 		case *pb.Observation_FlowsClear:
 			delete(m.flows, r.Switch)
+			delete(m.flowFacts, r.Switch)
 		default:
 			blame(Evidence, "with an observation of no known kind")
 		}

@@ -23,6 +23,7 @@ var votePurposes = map[pb.VoteKind]string{prepareVote: "prepare", commitVote: "c
 // roster is the controllers and operators of an epoch.
 type roster struct {
 	*pb.Roster
+	raw  []byte
 	hash hash
 	keys map[uint32]key
 	// recovery is the operators' order that began the epoch, if one did.
@@ -45,7 +46,7 @@ func idOf(v *pb.Vote) voteID {
 }
 
 func parseRoster(raw []byte) (*roster, error) {
-	r := &roster{Roster: new(pb.Roster), hash: sha256.Sum256(raw), keys: map[uint32]key{}}
+	r := &roster{Roster: new(pb.Roster), raw: raw, hash: sha256.Sum256(raw), keys: map[uint32]key{}}
 	if err := r.UnmarshalVT(raw); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/accuse"
+	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/lab/history"
@@ -154,9 +156,11 @@ func (d *drill) reports(e workload.Event) (entries [][]byte) {
 	return entries
 }
 
-// accuse returns a proof entry against a member. The checker does not weigh proofs.
-func accuse(member ident.Member) []byte {
-	vote := &pb.Vote{Member: uint32(member)}
-	proof := &pb.LieProof{Kind: &pb.LieProof_DoubleVote{DoubleVote: &pb.DoubleVoteProof{First: vote, Second: vote}}}
-	return evidence.Wrap(evidence.KindProof, must(proof.MarshalVT()))
+// accuse returns a true proof against a member, of two votes that the history does not show.
+func (d *drill) accuse(member ident.Member) []byte {
+	vote := func(block ident.Hash) *pb.Vote {
+		stamp := &pb.Stamp{Incarnation: d.Plan.Roster().Member(member).FirstIncarnation, Pardon: d.view.Standing(member).Pardon}
+		return d.Signer(member).SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: d.epoch, Term: d.term, Height: 1, Block: block[:], Stamp: stamp})
+	}
+	return accuse.DoubleVote(vote(ident.Hash{1}), vote(ident.Hash{2})).Raw
 }

@@ -1,0 +1,105 @@
+package check
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// The first byte of a key under the root, and the byte after a switch's number.
+const (
+	formatArea, planArea, controllerArea, convictionArea, switchArea = 0, 1, 2, 3, 0x80
+	streamPart, portPart, flowPart                                   = 0, 0x80, 0xc0
+)
+
+// standing is what the log has said of a controller.
+type standing struct{ incarnation, rejoins, convictions, convictedUnder uint64 }
+
+func numbers(list ...uint64) (b []byte) {
+	for _, n := range list {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func text(s string) []byte { return append(numbers(uint64(len(s))), s...) }
+
+func fourBytes(n uint32) []byte { return binary.BigEndian.AppendUint32(nil, n) }
+
+func numberedKey(area byte, n uint32, rest ...byte) []byte {
+	return slices.Concat([]byte{area}, fourBytes(n), rest)
+}
+
+// entries returns all that lies under the root, in format 1 and in no order.
+func (m *model) entries() []entry {
+	entries := slices.Concat([]entry{{[]byte{formatArea}, []byte{1}}}, m.plan.entries(), m.convictions)
+	for member, s := range m.standings {
+		entries = append(entries, entry{numberedKey(controllerArea, member), numbers(s.incarnation, s.rejoins, s.convictions, s.convictedUnder)})
+	}
+	for sw, s := range m.streams {
+		var room int
+		var scratch []byte
+		for _, flow := range m.flowFacts[sw] {
+			entries, scratch = append(entries, flow), flow.appendTo(scratch[:0])
+			room += len(scratch)
+		}
+		counts := numbers(s.boot, s.seq, uint64(s.generation), uint64(s.time), uint64(len(m.flowFacts[sw])), uint64(room))
+		entries = append(entries, entry{numberedKey(switchArea, sw, streamPart), slices.Concat(counts, s.nonce, s.chain[:])})
+	}
+	for at, s := range m.ports {
+		entries = append(entries, entry{append(numberedKey(switchArea, at.sw, portPart), at.name...), s.value(at)})
+	}
+	return entries
+}
+
+func (s statement) value(at port) []byte {
+	own := numbers(uint64(s.generation), s.boot, s.n, uint64(s.time))
+	if s.up == nil {
+		return append(own, 0)
+	}
+	far := 1 - slices.Index(s.up.ends[:], at)
+	end, said := s.up.ends[far], s.up.counters[far]
+	return slices.Concat(own, numbers(uint64(s.up.cost), uint64(end.sw), uint64(said.generation), said.boot, said.n), text(end.name))
+}
+
+// flowFact returns the entry of a flow.
+func flowFact(sw uint32, f *pb.Flow) (e entry) {
+	match := f.GetMatch()
+	e.key = slices.Concat(numberedKey(switchArea, sw, flowPart, byte(f.GetTable())), fourBytes(f.GetPriority()), text(string(match.GetPrefix())))
+	if match.GetLabel() != 0 || match.GetInPort()+match.GetOther() != "" {
+		e.value = slices.Concat(numbers(match.Label), text(match.InPort), text(match.Other))
+		sum := sha256.Sum256(e.value)
+		e.key = append(e.key, sum[:]...)
+	}
+	e.value = binary.AppendUvarint(e.value, f.GetCookie())
+	for _, action := range f.GetActions() {
+		var b []byte
+		switch a := action.Kind.(type) {
+		case *pb.Action_Output:
+			b = append(numbers(1), text(a.Output)...)
+		case *pb.Action_PushLabel:
+			b = numbers(2, a.PushLabel)
+		case *pb.Action_PopLabel:
+			b = numbers(3)
+		case *pb.Action_SetLabel:
+			b = numbers(4, a.SetLabel)
+		case *pb.Action_GotoTable:
+			b = numbers(5, uint64(a.GotoTable))
+		case *pb.Action_Other:
+			b = append(numbers(6), text(a.Other)...)
+		}
+		e.value = append(e.value, b...)
+	}
+	return e
+}
+
+// convict keeps a proof against a member, whose messages in it carry a pardon's nonce.
+func (m *model) convict(member uint32, pardon uint64, proof []byte) {
+	s := m.standings[member]
+	s.convictions, s.convictedUnder = s.convictions+1, pardon
+	m.standings[member] = s
+	key := numberedKey(convictionArea, member, fourBytes(uint32(s.convictions))...)
+	m.convictions = append(m.convictions, entry{key, slices.Concat(numbers(uint64(m.time), pardon), proof)})
+}

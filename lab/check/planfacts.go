@@ -1,0 +1,132 @@
+package check
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// planFacts is what a plan has under the root besides its wiring and drains. It follows the plan's edits.
+type planFacts struct {
+	head *pb.PlanHead
+	// records holds the other records by key. A key starts with a letter for its kind.
+	records  map[string][]byte
+	pardons  map[uint32]uint64
+	services map[string]uint32
+	// enrolled holds each switch's record, by name.
+	enrolled map[string]*pb.PlanSwitch
+}
+
+func newPlanFacts(cluster hash, founded int64) *planFacts {
+	start := &pb.PlanMark{Hash: cluster[:]}
+	return &planFacts{
+		head: &pb.PlanHead{
+			Format: 1, Cluster: cluster[:], Founded: founded, Latest: start, Base: start,
+			Promise: &pb.PlanPromise{LatencyMs: uint32(defaultPromise.Milliseconds()), Rate: defaultRate},
+		},
+		records: map[string][]byte{}, pardons: map[uint32]uint64{}, services: map[string]uint32{}, enrolled: map[string]*pb.PlanSwitch{},
+	}
+}
+
+func encoded(m interface{ MarshalVT() ([]byte, error) }) []byte {
+	b, _ := m.MarshalVT() // It cannot fail.
+	return b
+}
+
+// follow moves the plan's marks past a change or a recovery.
+func (f *planFacts) follow(digest hash, onCall bool) {
+	latest := sha256.Sum256(slices.Concat(f.head.Latest.Hash, digest[:]))
+	f.head.Latest = &pb.PlanMark{Serial: f.head.Latest.Serial + 1, Hash: latest[:]}
+	if !onCall {
+		f.head.Base = &pb.PlanMark{Serial: f.head.Base.Serial + 1, Hash: digest[:]}
+	}
+}
+
+func (f *planFacts) seat(r *roster) {
+	f.head.Roster = r.raw
+	for _, m := range r.Members {
+		f.records["c"+string(fourBytes(m.Id))] = encoded(&pb.PlanController{Name: m.Name, Key: m.Key})
+	}
+}
+
+func (f *planFacts) set(key string, present bool, value []byte) {
+	if delete(f.records, key); present {
+		f.records[key] = value
+	}
+}
+
+func (f *planFacts) edit(e *pb.PlanEdit) {
+	f.head.Promise = cmp.Or(e.Promise, f.head.Promise)
+	for _, member := range e.Pardons {
+		f.pardons[member] = binary.BigEndian.Uint64(f.head.Base.Hash) | 1
+	}
+	for _, s := range e.Switches {
+		was := f.enrolled[s.Name]
+		f.enrolled[s.Name] = &pb.PlanSwitch{
+			Name: s.Name, Region: s.Region, Role: s.Role, Position: s.Position,
+			Keys: slices.Concat(was.GetKeys(), s.Key), Revoked: s.Revoke || was.GetRevoked() && len(s.Key) == 0,
+		}
+	}
+	for _, p := range e.Policies {
+		f.set("p"+p.FromRegion+"\x00"+p.ToRegion, p.ViaRole != "", encoded(p))
+	}
+	for _, a := range e.Access {
+		f.set("a"+string(a.Key), a.Role != 0, encoded(a))
+	}
+	for _, s := range e.Services {
+		if f.records["s"+s.Name] == nil {
+			f.head.LastService++
+			f.services[s.Name] = f.head.LastService
+		}
+		f.set("s"+s.Name, len(s.Prefix) > 0, encoded(&pb.PlanService{Id: f.services[s.Name], Name: s.Name, Prefix: s.Prefix, From: s.From, To: s.To}))
+	}
+}
+
+// entries returns the plan's share of the tree.
+func (p *plan) entries() (entries []entry) {
+	add := func(key string, value []byte) {
+		entries = append(entries, entry{append([]byte{planArea}, key...), value})
+	}
+	add("h", p.headRecord())
+	for key, value := range p.facts.records {
+		add(key, value)
+	}
+	for name, sw := range p.named {
+		add("n"+name, fourBytes(sw))
+		add("e"+string(fourBytes(sw)), encoded(p.facts.enrolled[name]))
+	}
+	wiring := map[uint32][]byte{}
+	for _, at := range slices.SortedFunc(maps.Keys(p.linkAt), port.compare) {
+		l := p.links[p.linkAt[at]]
+		far := l.ends[1-slices.Index(l.ends[:], at)]
+		wiring[at.sw] = append(wiring[at.sw], slices.Concat(text(at.name), text(far.name), fourBytes(far.sw), fourBytes(l.floor))...)
+	}
+	for sw, wires := range wiring {
+		add("w"+string(fourBytes(sw)), wires)
+	}
+	return entries
+}
+
+func (p *plan) headRecord() []byte {
+	head := p.facts.head
+	head.Pardons, head.Drains = nil, nil
+	for _, member := range slices.Sorted(maps.Keys(p.facts.pardons)) {
+		head.Pardons = append(head.Pardons, &pb.PlanPardon{Member: member, Nonce: p.facts.pardons[member]})
+	}
+	// A link's drain stands under its lower end.
+	drains := map[port]*pb.PlanDrain{}
+	for at, d := range p.drains {
+		if i, wired := p.linkAt[at]; wired {
+			at = slices.MinFunc(p.links[i].ends[:], port.compare)
+		}
+		drains[at] = &pb.PlanDrain{Target: &pb.PlanPort{Switch: at.sw, Port: at.name}, Until: d.Until, Reason: d.Reason}
+	}
+	for _, at := range slices.SortedFunc(maps.Keys(drains), port.compare) {
+		head.Drains = append(head.Drains, drains[at])
+	}
+	return encoded(head)
+}

@@ -1,0 +1,60 @@
+package check
+
+import (
+	"math"
+	"sort"
+
+	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/workload"
+)
+
+// held is a version that a controller held as final, and since when.
+type held struct {
+	since   int64
+	version uint64
+}
+
+// heldVersions returns each controller's versions, in order of time.
+func (c *checker) heldVersions() map[string][]held {
+	all := map[string][]held{}
+	c.record.each(history.Controller, func(f *file, rec *history.Record) {
+		if commit := rec.GetCommit(); commit != nil {
+			if b, err := parseBlock(commit.Header); err == nil {
+				all[f.Name] = append(all[f.Name], held{rec.Time, b.version()})
+			}
+		}
+	})
+	return all
+}
+
+// checkStale checks that a stale answer is no older than what each controller in reach held the
+// promise before the question, if there were enough of those to sign an answer.
+func (c *checker) checkStale(read *history.Read, returned int64, versions map[string][]held) {
+	from := read.Asked - c.model.plan.promise.Microseconds()
+	inReach, least := 0, uint64(math.MaxUint64)
+	for name, list := range versions {
+		i := sort.Search(len(list), func(i int) bool { return list[i].since > from })
+		if i > 0 && c.record.sound(name, from, returned) && list[i-1].since > c.record.lastFault(name, workload.Restart, from) {
+			inReach, least = inReach+1, min(least, list[i-1].version)
+		}
+	}
+	if inReach <= (len(c.model.plan.roster.Members)-1)/3 {
+		return
+	}
+	if c.count("stale answers with a known best", 1); read.Version < least {
+		c.violate(Staleness, "%s is stale, but the %d honest controllers in reach had all held version %d since before it was asked", describe(read), inReach, least)
+	}
+}
+
+// sound reports whether a controller was under no fault from one time to another.
+func (r *record) sound(name string, from, to int64) bool {
+	var condition workload.Condition
+	for _, rec := range r.faults[name] {
+		if rec.Time > from && rec.Time <= to {
+			return false
+		} else if rec.Time <= from {
+			condition.Apply(workload.Action(rec.GetFault().Action))
+		}
+	}
+	return condition == workload.Condition{}
+}
