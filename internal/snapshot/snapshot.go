@@ -5,7 +5,8 @@
 //
 // Integers are little-endian, and each checksum is the CRC-32 of the part before
 // it. The manifest is a pb.SnapshotManifest. The view is a stored Merkle tree,
-// every byte of which is checked against the root in the manifest.
+// every byte of which is checked against the root in the manifest. Bytes after it
+// mean nothing: a folder's snapshot is written over an older one.
 package snapshot
 
 import (

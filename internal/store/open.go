@@ -163,9 +163,9 @@ func (f folder) removeUnfinished() error {
 	names, err := f.disk.List(f.dir)
 	for _, name := range names {
 		final, unfinished := strings.CutSuffix(name, vfs.TempSuffix)
-		if _, segment := wal.ParseName(final); err == nil && unfinished && (segment || final == snapshotFile) {
+		if _, segment := wal.ParseName(final); err == nil && unfinished && segment {
 			err = f.disk.Remove(f.path(name))
 		}
 	}
-	return err
+	return errors.Join(err, vfs.RemoveSpare(f.disk, f.path(snapshotFile)))
 }

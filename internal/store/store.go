@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/snapshot"
+	"github.com/cairn-sdn/cairn/internal/vfs"
 	"github.com/cairn-sdn/cairn/internal/wal"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -94,10 +95,11 @@ func (s *Store) Checkpoint(state durable.State) (write func() error, err error) 
 	snap := snapshot.Snapshot{State: state, Segment: first, Member: s.owner.Member}
 	return func() error {
 		defer s.checkpointing.Store(false)
-		if err := snap.Save(s.disk, s.path(snapshotFile)); err != nil {
+		if err := vfs.RewriteFile(s.disk, s.path(snapshotFile), snap.Write); err != nil {
 			return s.explain(fmt.Errorf("cannot write a snapshot: %w", err))
 		}
-		return s.explain(s.log.Trim(first))
+		// The first segment is never kept, so that a folder that loses its snapshot is seen to be damaged.
+		return s.explain(errors.Join(s.log.Trim(firstSegment+1), s.log.Retire(first)))
 	}, nil
 }
 
@@ -114,11 +116,11 @@ func (s *Store) Upkeep() func() error {
 	}
 }
 
-// Close syncs the log and unlocks the folder.
+// Close syncs the log, deletes the spare files, and unlocks the folder.
 func (s *Store) Close() error {
 	var err error
 	if s.log != nil {
-		err = s.log.Close()
+		err = errors.Join(s.log.Close(), vfs.RemoveSpare(s.disk, s.path(snapshotFile)))
 	}
 	return s.explain(errors.Join(err, s.lock.Close()))
 }

@@ -304,6 +304,62 @@ func TestDiskStaysBoundedBesideBackgroundWork(t *testing.T) {
 	}
 }
 
+func TestCheckpointsReuseTheirFiles(t *testing.T) {
+	s := newScript(40)
+	for _, links := range []bool{true, false} {
+		disk := s.create()
+		st, _, err := s.open(disk)
+		must.Pass(t, err)
+		made := 0
+		disk.SetFault(func(op memfs.Op, _ string) error {
+			if op == memfs.OpCreate || op == memfs.OpRemove {
+				made++
+			}
+			return map[bool]error{true: syscall.EPERM}[op == memfs.OpLink && !links]
+		})
+		for i := range s.records {
+			if i == len(s.records)/4 {
+				made = 0
+			}
+			if job := st.Upkeep(); job != nil {
+				must.Pass(t, job())
+			}
+			must.Pass(t, errors.Join(st.Append(s.records[i:i+1]), st.Sync()))
+			if i%4 == 3 {
+				must.Pass(t, must.Get(st.Checkpoint(s.states[i+1]))())
+			}
+			cut := disk.Clone()
+			cut.Crash(uint64(i))
+			if _, state, err := s.open(cut); err != nil || !same(state, s.states[i+1]) {
+				t.Fatalf("after record %d: memory %v, %v", i, state.Memory, err)
+			}
+		}
+		if (made == 0) != links {
+			t.Errorf("with links %v, %d files were made or deleted", links, made)
+		}
+	}
+}
+
+// A reused segment is full of frames that were valid once. None may pass for a record, or for a sign of damage.
+func TestPowerCutAtEveryWriteToReusedFiles(t *testing.T) {
+	s := newScript(24)
+	for cut, finished := 0, false; !finished; cut++ {
+		disk := s.create()
+		st, _, err := s.open(disk)
+		must.Pass(t, err)
+		disk.SetFault(memfs.FailAfter(cut, memfs.ErrPowerCut))
+		synced, appended, err := s.play(st, rand.New(rand.NewPCG(1, 0)), 0)
+		finished = err == nil
+		for seed := range uint64(3) {
+			left := disk.Clone()
+			left.Crash(3*uint64(cut) + seed)
+			if _, state, err := s.open(left); err != nil || !same(state, s.states[synced]) && !same(state, s.states[appended]) {
+				t.Fatalf("cut %d, seed %d: memory %v, %v", cut, seed, state.Memory, err)
+			}
+		}
+	}
+}
+
 func FuzzOwner(f *testing.F) {
 	f.Add("cairn data folder, format 1, member 1 of cluster " + ident.Cluster{7}.String())
 	f.Fuzz(func(t *testing.T, line string) {

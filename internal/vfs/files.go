@@ -4,12 +4,16 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"io/fs"
 	"path/filepath"
 )
 
 // TempSuffix ends the name of a file that [WriteFile] has not finished. One
 // left by a crash can be deleted.
 const TempSuffix = ".tmp"
+
+// keptSuffix ends the second name that a file has while [RewriteFile] replaces it.
+const keptSuffix = ".old" + TempSuffix
 
 // syncEvery is the most that WriteFile leaves unsynced. A sync of the log
 // waits for whatever the disk was given before it, so a large file must reach
@@ -19,23 +23,69 @@ const syncEvery = 256 << 10
 // WriteFile durably creates or replaces a file with what fill writes. After a
 // crash the path holds the whole old file or the whole new one.
 func WriteFile(disk FS, path string, fill func(io.Writer) error) error {
-	temp := path + TempSuffix
-	f, err := disk.Create(temp)
+	f, err := disk.Create(path + TempSuffix)
 	if err != nil {
 		return err
 	}
+	if err := fillTemp(disk, path, f, fill); err != nil {
+		return err
+	}
+	return RenameDurably(disk, path+TempSuffix, path)
+}
+
+// RewriteFile is [WriteFile] for a large file that is often replaced, and whose content shows where it
+// ends. It keeps the replaced file as a spare, and writes over that the next time, so older bytes may
+// follow the new ones. Freeing a file's blocks can hold up every sync on the disk.
+//
+// Call [RemoveSpare] before the first RewriteFile of a path, and after the last.
+func RewriteFile(disk FS, path string, fill func(io.Writer) error) error {
+	temp, kept := path+TempSuffix, path+keptSuffix
+	f, err := disk.Edit(temp)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = disk.Create(temp)
+	}
+	if err != nil {
+		return err
+	}
+	if err := fillTemp(disk, path, f, fill); err != nil {
+		return err
+	}
+	linked := disk.Link(path, kept) == nil // Otherwise the next time starts afresh.
+	if err := RenameDurably(disk, temp, path); err != nil || !linked {
+		return err
+	}
+	return disk.Rename(kept, temp)
+}
+
+// RemoveSpare deletes whatever writing a path has left beside it.
+func RemoveSpare(disk FS, path string) error {
+	for _, suffix := range []string{TempSuffix, keptSuffix} {
+		if err := disk.Remove(path + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// fillTemp writes, syncs and closes f, the temporary file of path.
+func fillTemp(disk FS, path string, f File, fill func(io.Writer) error) error {
 	w := bufio.NewWriterSize(&syncingWriter{file: f}, syncEvery)
-	if err = fill(w); err == nil {
+	err := fill(w)
+	if err == nil {
 		err = w.Flush()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
-		_ = disk.Remove(temp) // Frees the space if it can; err is the cause to report.
+		_ = disk.Remove(path + TempSuffix) // Frees the space if it can; err is the cause to report.
+	}
+	return err
+}
+
+// RenameDurably renames a file, and syncs its folder.
+func RenameDurably(disk FS, from, to string) error {
+	if err := disk.Rename(from, to); err != nil {
 		return err
 	}
-	if err := disk.Rename(temp, path); err != nil {
-		return err
-	}
-	return disk.SyncDir(filepath.Dir(path))
+	return disk.SyncDir(filepath.Dir(to))
 }
 
 // WriteBytes is [WriteFile] for content that is already in memory.

@@ -28,6 +28,9 @@ func (OS) Edit(path string) (File, error) { return openFile(path, os.O_RDWR) }
 // Rename implements [FS].
 func (OS) Rename(from, to string) error { return os.Rename(from, to) }
 
+// Link implements [FS].
+func (OS) Link(from, to string) error { return os.Link(from, to) }
+
 // Remove implements [FS].
 func (OS) Remove(path string) error { return os.Remove(path) }
 

@@ -24,6 +24,8 @@ type FS interface {
 	Edit(path string) (File, error)
 	// Rename moves a file within its folder, replacing any at the new path.
 	Rename(from, to string) error
+	// Link gives a file a second name in its folder. Some file systems cannot.
+	Link(from, to string) error
 	// Remove deletes a file. Those who have it open can go on reading it.
 	Remove(path string) error
 	// List returns the names in a folder, sorted.

@@ -10,8 +10,9 @@
 //	frame:   salt:8 offset:8 length:4 last:4 body-checksum:4 checksum:4, body
 //	body:    (length:uvarint record)...
 //
-// A segment is filled with zeros before it is used, so that a sync changes no
-// file system metadata. One [Log.Sync] writes one frame, which a crash keeps
+// A segment is filled with zeros before it is used, or is an old one under a new
+// salt, so that a sync changes no file system metadata.
+// One [Log.Sync] writes one frame, which a crash keeps
 // whole or not at all. A frame marked last sends the reader on to the next
 // segment, which was durable before that frame was written.
 //

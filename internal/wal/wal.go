@@ -35,6 +35,9 @@ type Log struct {
 	preparing sync.Mutex // held while next is made or taken
 	number    atomic.Uint64
 	next      atomic.Pointer[segment]
+
+	sparing sync.Mutex // held while old segments are listed, deleted or renamed
+	spares  []Segment
 }
 
 // Create starts an empty log whose first segment has the given number. The
@@ -155,6 +158,9 @@ func (l *Log) Close() error {
 	err := l.Sync()
 	if err == nil {
 		err = l.current.file.Sync()
+	}
+	if n := len(l.spares); err == nil && n > 0 {
+		err = l.Trim(l.spares[n-1] + 1)
 	}
 	l.fail(fs.ErrClosed)
 	return errors.Join(err, l.closeFiles())

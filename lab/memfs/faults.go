@@ -19,6 +19,7 @@ const (
 	OpWrite   Op = "write"
 	OpSync    Op = "sync"
 	OpRename  Op = "rename"
+	OpLink    Op = "link"
 	OpRemove  Op = "remove"
 	OpSyncDir Op = "sync folder"
 )

@@ -95,6 +95,24 @@ func (d *FS) Rename(from, to string) error {
 	return d.unlink(OpRename, filepath.Clean(from), filepath.Clean(to))
 }
 
+// Link implements [vfs.FS].
+func (d *FS) Link(from, to string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	from, to = filepath.Clean(from), filepath.Clean(to)
+	switch {
+	case d.names[from] == nil:
+		return missing("link", from)
+	case d.names[to] != nil:
+		return &fs.PathError{Op: "link", Path: to, Err: fs.ErrExist}
+	}
+	if err := d.inject(OpLink, from); err != nil {
+		return err
+	}
+	d.change(change{link: to, file: d.names[from]})
+	return nil
+}
+
 // Remove implements [vfs.FS].
 func (d *FS) Remove(path string) error { return d.unlink(OpRemove, filepath.Clean(path), "") }
 
