@@ -108,13 +108,15 @@ func (d *drill) leader(f fault) string {
 	if words := f.target + f.arg; !strings.Contains(words, "leader") && !strings.Contains(words, "next") {
 		return ""
 	}
-	asking, cancel := context.WithTimeout(context.Background(), ahead/2)
-	defer cancel()
 	var newest *pb.ServerStatus
-	for _, c := range d.client.Controllers(asking) {
-		if c.Status.GetLeader() != "" && c.Status.GetTerm() >= newest.GetTerm() {
-			newest = c.Status
+	for wait := ahead / 2; newest == nil && wait < time.Second; wait *= 2 {
+		asking, cancel := context.WithTimeout(context.Background(), wait)
+		for _, c := range d.client.Controllers(asking) {
+			if c.Status.GetLeader() != "" && c.Status.GetTerm() >= newest.GetTerm() {
+				newest = c.Status
+			}
 		}
+		cancel()
 	}
 	return newest.GetLeader()
 }
