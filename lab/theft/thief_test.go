@@ -171,8 +171,13 @@ type plot struct {
 }
 
 func (s *scene) impersonate(id ident.Member, p *plot) {
+	s.serve(id, impostor{signer: s.Signer(id), plot: p})
+}
+
+// serve answers readers at a stolen controller's address, and with its key.
+func (s *scene) serve(id ident.Member, service pbconnect.ViewServiceHandler) {
 	signer := s.Signer(id)
-	_, handler := pbconnect.NewViewServiceHandler(impostor{signer: signer, plot: p})
+	_, handler := pbconnect.NewViewServiceHandler(service)
 	server := &http.Server{Handler: handler, TLSConfig: transport.NewIdentity(signer.Key).Server(func(transport.Key) error { return nil })}
 	l, err := net.Listen("tcp", s.Plan.Roster().Member(id).APIAddress)
 	s.must(err)
