@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/internal/api"
@@ -123,7 +122,6 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	}
 	files := shareFiles(limit)
 	files.check(state.Head.View.Plan(), log)
-	sockets.api = netutil.LimitListener(sockets.api, files.readers)
 
 	log.Info("started", "cluster", conf.Lineage.Cluster(), "epoch", state.Lineage.Roster().Epoch,
 		"version", state.Head.Header.Version(), "took", time.Since(began).Round(time.Millisecond))
@@ -131,7 +129,7 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		log.Warn("this controller must rejoin before it votes", "why", lost)
 	}
 	signer := cert.Signer{Cluster: conf.Lineage.Cluster(), ID: self.ID, Key: conf.Key}
-	return assemble(conf, parts, log, signer, disk, state, files).serve(ctx, parts, sockets)
+	return assemble(conf, parts, log, signer, disk, state, files).serve(ctx, parts, sockets, files)
 }
 
 func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cert.Signer, disk *store.Store, state durable.State, files fileBudget) *controller {
@@ -159,7 +157,7 @@ func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cer
 	return c
 }
 
-func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners) error {
+func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners, files fileBudget) error {
 	defer c.pool.close()
 	defer c.mesh.Close()
 	c.mesh.Serve(sockets.peers)
@@ -172,7 +170,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners)
 	group.Go(func() error { return c.writer.run(running, group) })
 	group.Go(func() error { return c.rules.Run(running) })
 	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
-	group.Go(func() error { return c.serveAPI(running, sockets.api, handler) })
+	group.Go(func() error { return c.serveAPI(running, sockets.api, files.readers, handler) })
 	if sockets.monitoring != nil {
 		group.Go(func() error { return c.serveMonitoring(running, sockets.monitoring) })
 	}

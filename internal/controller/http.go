@@ -22,8 +22,9 @@ const stuckAfter = 10 * maxSleep
 var errNotReader = errors.New("the plan does not let this key read")
 
 // serveAPI serves HTTP/2 and HTTP/1.1 to the plan's readers and controllers.
-func (c *controller) serveAPI(ctx context.Context, l net.Listener, handler http.Handler) error {
+func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
 	server := web.NewServer(handler, c.log)
+	web.Ration(server, connections)
 	server.TLSConfig = c.identity.Server(func(key transport.Key) error {
 		if !c.ring.Plan().MayRead(key) && c.ring.Lineage().Roster().WithKey(key) == nil {
 			c.tally.record("stranger at the API", errNotReader)

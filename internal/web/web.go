@@ -12,6 +12,8 @@ import (
 const (
 	headerLimit = 5 * time.Second // It also bounds the TLS handshake.
 	idleLimit   = 2 * time.Minute
+	// maxFrame is the least that HTTP/2 allows. By default each connection could be made to keep a mebibyte.
+	maxFrame = 16 << 10
 )
 
 // NewServer returns a server that drops idle and dead connections.
@@ -21,7 +23,7 @@ func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
 		ReadHeaderTimeout: headerLimit,
 		IdleTimeout:       idleLimit,
 		MaxHeaderBytes:    16 << 10,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second},
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrame, SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second},
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }
