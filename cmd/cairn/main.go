@@ -15,6 +15,7 @@ func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "cairn",
 		Short:         "Run a server of a Cairn cluster",
+		Version:       program.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -1,7 +1,6 @@
 package netfile
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 )
@@ -30,7 +29,7 @@ func Read(dir string) (*Network, error) {
 		{PoliciesFile, n.readPolicies},
 		{ServicesFile, n.readServices},
 	} {
-		if err := cmp.Or(refuseMisnamed(dir, file.name), file.read(filepath.Join(dir, file.name))); err != nil {
+		if err := file.read(filepath.Join(dir, file.name)); err != nil {
 			return nil, err
 		}
 	}

@@ -138,19 +138,26 @@ func (r *Row) Float(column int, least, most float64) float64 {
 
 // Prefix returns a cell that must be an IPv4 or IPv6 prefix, or one address.
 func (r *Row) Prefix(column int) netip.Prefix {
-	text := r.Text(column)
-	prefix, err := netip.ParsePrefix(text)
+	prefix, err := ParsePrefix(r.Text(column))
 	if err != nil {
-		addr, err := netip.ParseAddr(text)
-		if err != nil || addr.Zone() != "" {
-			r.reject(column, "is not a prefix such as 10.1.0.0/16 or 2001:db8::/32")
-		}
-		return netip.PrefixFrom(addr, addr.BitLen())
-	}
-	if prefix != prefix.Masked() {
-		r.reject(column, fmt.Sprintf("has bits set beyond its length; did you mean %s?", prefix.Masked()))
+		r.reject(column, err.Error())
 	}
 	return prefix
+}
+
+// ParsePrefix reads an IPv4 or IPv6 prefix, or one address. An error reads on from the text's quotation.
+func ParsePrefix(text string) (netip.Prefix, error) {
+	prefix, err := netip.ParsePrefix(text)
+	if err != nil {
+		if addr, err := netip.ParseAddr(text); err == nil && addr.Zone() == "" {
+			return netip.PrefixFrom(addr, addr.BitLen()), nil
+		}
+		return prefix, errors.New("is not a prefix such as 10.1.0.0/16 or 2001:db8::/32")
+	}
+	if prefix != prefix.Masked() {
+		return prefix, fmt.Errorf("has bits set beyond its length; did you mean %s?", prefix.Masked())
+	}
+	return prefix, nil
 }
 
 func (r *Row) reject(column int, why string) {

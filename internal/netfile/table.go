@@ -3,6 +3,7 @@ package netfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -55,7 +56,9 @@ func (e *Error) Unwrap() error { return e.Err }
 // first row that fails. The Row is valid only during the call.
 func ReadTable(path string, schema Schema, visit func(*Row)) error {
 	f, err := os.Open(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(refuseMisnamed(path), err)
+	} else if err != nil {
 		return err
 	}
 	defer func() { _ = f.Close() }()
@@ -65,7 +68,7 @@ func ReadTable(path string, schema Schema, visit func(*Row)) error {
 // ReadOptionalTable is [ReadTable] for a file that need not exist.
 func ReadOptionalTable(path string, schema Schema, visit func(*Row)) error {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return refuseMisnamed(path)
 	}
 	return ReadTable(path, schema, visit)
 }

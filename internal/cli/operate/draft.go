@@ -3,7 +3,6 @@ package operate
 import (
 	"encoding/csv"
 	"fmt"
-	"net/netip"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -67,9 +66,9 @@ var wishes = []wish{
 		return nil
 	}},
 	{"service", "NAME,PREFIX,FROM,TO", "add or replace a service", func(d *change.Draft, c []string) error {
-		prefix, err := netip.ParsePrefix(c[1])
-		if err != nil || prefix != prefix.Masked() {
-			return fmt.Errorf("%q is not a prefix such as 10.1.0.0/16", c[1])
+		prefix, err := netfile.ParsePrefix(c[1])
+		if err != nil {
+			return fmt.Errorf("%q %w", c[1], err)
 		}
 		d.SetService(netfile.Service{Name: c[0], Prefix: prefix, From: c[2], To: c[3]})
 		return nil

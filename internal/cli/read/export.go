@@ -89,7 +89,7 @@ func exportTargets(format, path string) ([]string, error) {
 func replaceFile(path string, write func(io.Writer) error) error {
 	f, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o644))
 	if err != nil {
-		return err
+		return fmt.Errorf("cannot write %s: %w", path, err)
 	}
 	defer func() { _ = f.Cleanup() }()
 	buffered := bufio.NewWriter(f)

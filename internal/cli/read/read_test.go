@@ -149,6 +149,17 @@ func TestVerifyOffline(t *testing.T) {
 	}
 }
 
+func TestAReceiptReplacesOnlyItsLike(t *testing.T) {
+	cluster := troubled(t)
+	_, receipt := exhibits(t, cluster)
+	want(t, cluster, "receipt hub "+receipt, "wrote the receipt of hub")
+	key := filepath.Join(filepath.Dir(cluster.Config), "key")
+	before := read(t, key)
+	if _, err := run(t, cluster, "receipt", "w", key); err == nil || !bytes.Equal(read(t, key), before) {
+		t.Errorf("a receipt written over a key gave %v", err)
+	}
+}
+
 func read(t *testing.T, path string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(path)

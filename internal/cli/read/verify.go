@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -21,13 +22,34 @@ import (
 
 const maxExhibit = 2 << 20
 
+// writeExhibit replaces an earlier exhibit at path, but nothing else that has content.
 func writeExhibit(path string, e *pb.Exhibit) error {
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		old, _ := config.ReadFile(path, maxExhibit) // What cannot be read is no exhibit.
+		if _, err := parseExhibit(old); err != nil {
+			return fmt.Errorf("%s exists, and is no earlier proof or receipt; choose another name", path)
+		}
+	}
 	e.Format = accuse.ExhibitFormat
 	text, err := protojson.MarshalOptions{Multiline: true}.Marshal(e)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(text, '\n'), 0o644)
+	return replaceFile(path, func(w io.Writer) error {
+		_, err := fmt.Fprintf(w, "%s\n", text)
+		return err
+	})
+}
+
+func parseExhibit(text []byte) (*pb.Exhibit, error) {
+	e := new(pb.Exhibit)
+	if err := protojson.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), e); err != nil {
+		return nil, fmt.Errorf("it is no exported proof or receipt: %w", err)
+	}
+	if e.Format != accuse.ExhibitFormat {
+		return nil, fmt.Errorf("it has format %d, and this release reads format %d", e.Format, accuse.ExhibitFormat)
+	}
+	return e, nil
 }
 
 // writtenReport says where a command put what it read.
@@ -88,12 +110,9 @@ trust file. It asks no controller, and fails unless the file is valid.`,
 }
 
 func checkExhibit(lineage *cert.Lineage, text []byte) (report, error) {
-	var e pb.Exhibit
-	if err := protojson.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &e); err != nil {
-		return nil, fmt.Errorf("it is no exported proof or receipt: %w", err)
-	}
-	if e.Format != accuse.ExhibitFormat {
-		return nil, fmt.Errorf("it has format %d, and this release reads format %d", e.Format, accuse.ExhibitFormat)
+	e, err := parseExhibit(text)
+	if err != nil {
+		return nil, err
 	}
 	switch content := e.Content.(type) {
 	case *pb.Exhibit_Accusation:

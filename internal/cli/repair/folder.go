@@ -44,6 +44,9 @@ func locate(path string) (controller, error) {
 	if isFolder(path) {
 		path = filepath.Join(path, config.ControllerFile)
 	}
+	if _, err := os.Stat(path); err != nil {
+		return controller{}, fmt.Errorf("%w\n%s", err, controllerHelp)
+	}
 	c, err := config.LoadController(path)
 	if err != nil {
 		return controller{}, err
