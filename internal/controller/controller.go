@@ -48,6 +48,7 @@ type Gateway interface {
 	Committed(*versions.Version, []ident.Switch)
 	Refuse(ident.Switch, evidence.Position, error)
 	Decide(ident.Switch, func() *pb.Decision)
+	Silent([]ident.Member)
 	Connections() int
 }
 

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -25,6 +26,9 @@ func (c *controller) setStatus(now time.Time, s replica.Status) {
 	old := c.status.Swap(next)
 	if s.Phase != old.Phase {
 		c.log.Info("changed phase", "phase", s.Phase, "why", s.Why)
+	}
+	if !slices.Equal(s.Silent, old.Silent) {
+		c.gateway.Silent(s.Silent)
 	}
 	if s.Term != old.Term {
 		c.metrics.terms.Inc()

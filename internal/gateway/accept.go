@@ -41,6 +41,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() { g.sweepUntil(ctx) })
+	running.Go(func() { g.raiseAlarms(ctx) })
 	watches := make([]*watch, g.crew.size)
 	for i := range watches {
 		p, err := newPoller()

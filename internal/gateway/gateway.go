@@ -62,8 +62,11 @@ type Gateway struct {
 	// proved is the latest version, with what all its records share.
 	proved  atomic.Pointer[provedVersion]
 	crowded atomic.Bool
-	gate    gate
-	crew    crew
+	// silent is the peers that the controller does not hear from, and alarm says that it has changed.
+	silent atomic.Pointer[[]uint32]
+	alarm  chan struct{}
+	gate   gate
+	crew   crew
 
 	mu       sync.Mutex
 	switches map[ident.Switch]*client
@@ -114,7 +117,8 @@ func New(config Config) *Gateway {
 		parked: map[*session]struct{}{}, refused: map[*session]struct{}{},
 		untold: round{pace: rate.NewLimiter(newsRate, newsBurst)}, unwarned: round{pace: rate.NewLimiter(crowdNewsRate, crowdNewsBurst)},
 	}
-	g.crew.prepare = g.warm
+	g.crew.prepare, g.alarm = g.warm, make(chan struct{}, 1)
+	g.silent.Store(new([]uint32))
 	return g
 }
 

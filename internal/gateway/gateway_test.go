@@ -301,6 +301,41 @@ func TestSwitchesHearWhenTheClusterIsCrowdedAndWhenNoLonger(t *testing.T) {
 	}
 }
 
+func TestOnlySwitchesThatMindAPeerHearOfItsSilence(t *testing.T) {
+	homes := serve(t)
+	g, minds, other := homes.Gateways[0], call(t, homes, 0), call(t, homes, 1)
+	mind := func(c *caller, peer uint32) {
+		c.send(transport.AppendMessage(nil, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Mind{Mind: peer}}))
+	}
+	expectSilent := func(c *caller, want ...uint32) {
+		t.Helper()
+		if got := c.next(); got.GetSilent() == nil || !slices.Equal(got.GetSilent().Members, want) {
+			t.Fatalf("got %v, not the silence of %v", got, want)
+		}
+	}
+	mind(minds, 4)
+	mind(other, 5)
+	minds.report(0)
+	minds.expectReceipt(0)
+	g.Silent([]ident.Member{4, 6})
+	expectSilent(minds, 4, 6)
+	other.report(0)
+	other.expectReceipt(0)
+	mind(other, 6)
+	expectSilent(other, 4, 6)
+
+	// The end of a silence waits for the next receipt, however often the peer comes and goes.
+	for range 100 {
+		g.Silent(nil)
+		runtime.Gosched()
+		g.Silent([]ident.Member{4, 6})
+	}
+	g.Silent(nil)
+	minds.report(1)
+	expectSilent(minds)
+	minds.expectReceipt(1)
+}
+
 func TestIdleSwitchesTakeNoGoroutines(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has a poller")

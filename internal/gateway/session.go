@@ -58,6 +58,9 @@ type session struct {
 	decision func() *pb.Decision
 	// newsDue says that it is the session's turn to be told what is new.
 	newsDue bool
+	// minds is the peer whose silence the switch wants to hear of, and toldSilent what it last heard.
+	minds      uint32
+	toldSilent []uint32
 	// writing says that the session has, or waits for, a writer, and again that it needs another turn.
 	writing, again bool
 
@@ -136,6 +139,8 @@ func (s *session) receive(frame []byte) (evidence.Work, error) {
 		return s.report(kind.Report)
 	case *pb.SwitchMessage_Query:
 		return s.query(kind.Query)
+	case *pb.SwitchMessage_Mind:
+		s.mind(kind.Mind)
 	}
 	return evidence.Work(len(frame) / 256), nil // A later release may have more to say.
 }

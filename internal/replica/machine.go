@@ -160,6 +160,8 @@ type Status struct {
 	Leader  ident.Member
 	// Doubt says why the controller is complaining about the term, if it is.
 	Doubt pace.Doubt
+	// Silent lists the peers that have said nothing for too long, unless they are more than f.
+	Silent []ident.Member
 	// FreshUntil is when answers turn stale, unless a later status moves it.
 	FreshUntil time.Time
 	// Votes counts the prepare and commit votes sent since the start.

@@ -3,6 +3,9 @@ package replica
 import (
 	"fmt"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/intake"
 )
 
 // describe brings the status up to date.
@@ -44,6 +47,19 @@ func (r *Replica) phase() (Phase, string) {
 		return Voting, fmt.Sprintf("its clock is over %v behind the certified blocks, and it prepares none from that far ahead", maxSkew)
 	}
 	return Voting, ""
+}
+
+// silentPeers names none if they are more than f: the fault may then be this controller's own.
+func (r *Replica) silentPeers(review *intake.Review) (silent []ident.Member) {
+	for _, id := range r.core.Others() {
+		if r.silent(r.peer(id), review) {
+			silent = append(silent, id)
+		}
+	}
+	if len(silent) > r.roster().F() {
+		return nil
+	}
+	return silent
 }
 
 func (r *Replica) describePeers() []Peer {

@@ -66,7 +66,7 @@ func (r *Replica) review() {
 	}
 	r.sendEntries(r.core.Others(), review.Escalate, true)
 	r.sendEntries(r.toLeader(), review.Urge, true)
-	r.status.Doubt = r.doubts(&review)
+	r.status.Doubt, r.status.Silent = r.doubts(&review), r.silentPeers(&review)
 	if r.status.Doubt != "" && (!w.complained || w.repeat) {
 		w.complained = true
 		r.core.Complain(r.passesNext(&review))

@@ -29,6 +29,8 @@ type conn struct {
 	epoch           uint64
 	plan            string
 	awaited         []*evidence.Report
+	minds           ident.Member
+	messages        int
 }
 
 func (c *conn) isRefused() bool { return c.refused }
@@ -41,7 +43,10 @@ func (c *conn) close() {
 
 func (c *conn) receive(message *pb.SwitchMessage) {
 	w := c.node.world
+	c.messages++
 	switch kind := message.Kind.(type) {
+	case *pb.SwitchMessage_Mind:
+		c.minds = ident.Member(kind.Mind)
 	case *pb.SwitchMessage_Hello:
 		c.epoch = kind.Hello.Epoch
 		c.prove(&pb.RecordScope{Standings: true, Enrolments: []uint32{uint32(c.node.id)}})
@@ -67,6 +72,14 @@ func (c *conn) receive(message *pb.SwitchMessage) {
 			}
 		}
 	}
+}
+
+func (c *conn) saySilent(peers ...ident.Member) {
+	silent := new(pb.SilentPeers)
+	for _, id := range peers {
+		silent.Members = append(silent.Members, uint32(id))
+	}
+	c.send(&pb.HomeMessage{Kind: &pb.HomeMessage_Silent{Silent: silent}})
 }
 
 func (c *conn) committed() {

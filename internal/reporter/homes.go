@@ -25,18 +25,16 @@ const (
 // homeSet is the switch's connections.
 type homeSet struct {
 	// all holds the connected controllers, in the order that they connected.
-	all       []*home
-	convicted []ident.Member
-	// standingsAt is the version that convicted is from.
+	all    []*home
+	choice Chooser
+	// standingsAt is the version that the chooser's list of the convicted is from.
 	standingsAt stamp
 	// lonelySince is zero while some controller is connected. scouts counts the others tried since,
 	// and scout is the last one's index in the roster.
 	lonelySince   time.Time
 	scouts, scout int
-	// favourite is the home that a report goes to first. hedgeAt is when to tell the others.
-	favourite ident.Member
-	hedgeAt   time.Time
-	patience  Patience
+	// hedgeAt is when more homes get the window.
+	hedgeAt time.Time
 	// joinedAt is when the newest connection was made.
 	joinedAt time.Time
 	// turn rotates the queries that one home is enough for.
@@ -46,14 +44,10 @@ type homeSet struct {
 // home is one connection.
 type home struct {
 	id ident.Member
-	// distance is the shortest round trip to it, or 0 if that is unknown.
-	distance time.Duration
 	// sent is how many reports of the window it has been sent, and limit how many it may be.
 	sent, limit int
 	pausedUntil time.Time
 	stale       bool
-	// crowded is its last word on the cluster's load.
-	crowded bool
 	// busy counts its recent refusals for lack of room.
 	busy int
 	// strainedAt is when it last refused a report as busy or stale.
@@ -99,9 +93,10 @@ func (hs *homeSet) confirmed(n int) {
 func (m *Machine) Connected(now time.Time, id ident.Member) {
 	m.Disconnected(now, id)
 	m.homes.all = append(m.homes.all, &home{id: id, limit: evidence.Window})
+	m.homes.choice.Connected(id)
 	m.homes.lonelySince, m.homes.joinedAt = time.Time{}, now
 	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Installs: m.config.Installs}
-	for _, id := range m.homes.convicted {
+	for _, id := range m.homes.choice.convicted {
 		hello.Convicted = append(hello.Convicted, uint32(id))
 	}
 	m.out.Send = append(m.out.Send, Envelope{id, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Hello{Hello: hello}}})
@@ -113,15 +108,21 @@ func (m *Machine) Disconnected(now time.Time, id ident.Member) {
 	m.now = now
 	hs := &m.homes
 	hs.all = slices.DeleteFunc(hs.all, func(h *home) bool { return h.id == id })
-	m.countCrowded()
+	hs.choice.Disconnected(id)
 	m.out.Send = slices.DeleteFunc(m.out.Send, func(e Envelope) bool { return e.To == id })
 	if len(hs.all) == 0 && hs.lonelySince.IsZero() {
 		hs.lonelySince = now
 	}
 }
 
+// Measured gives the shortest round trip that the connection to a controller has shown.
+func (m *Machine) Measured(id ident.Member, roundTrip time.Duration) {
+	m.homes.choice.Measured(id, roundTrip)
+}
+
 func (m *Machine) chooseHomes() {
-	m.out.Homes = Homes(m.lineage.Roster(), m.config.Key.Public(), m.homes.convicted)
+	m.homes.choice.SetFaults(m.lineage.Roster().F())
+	m.out.Homes = Homes(m.lineage.Roster(), m.config.Key.Public(), m.homes.choice.convicted)
 }
 
 func (m *Machine) tickHomes() {
@@ -174,7 +175,39 @@ func (m *Machine) starvedAt() time.Time {
 	if len(window) == 0 || len(hs.all) == 0 || len(hs.all) > m.lineage.Roster().F() {
 		return time.Time{}
 	}
-	return slices.MaxFunc([]time.Time{window[0].signedAt, hs.joinedAt}, time.Time.Compare).Add(starvedAfter)
+	return slices.MaxFunc([]time.Time{window[0].SignedAt, hs.joinedAt}, time.Time.Compare).Add(starvedAfter)
+}
+
+func (m *Machine) sendReports() {
+	window, hs := m.stream.window, &m.homes
+	hs.choice.AskToMind(func(e Envelope) { m.out.Send = append(m.out.Send, e) })
+	for _, h := range hs.all {
+		h.stale = h.stale && m.now.Before(h.pausedUntil)
+	}
+	if hs.hedgeAt = (time.Time{}); len(window) > 0 {
+		hs.hedgeAt = hs.choice.Pick(m.now, &window[0].Offer, m.roomAt, m.sendWindow)
+	}
+}
+
+func (m *Machine) roomAt(id ident.Member) Room {
+	switch h := m.homes.find(id); {
+	case m.now.Before(h.pausedUntil):
+		return NoRoom
+	case len(m.stream.window) > h.limit:
+		return RoomForSome
+	}
+	return RoomForAll
+}
+
+// sendWindow sends a home the reports that it lacks and would take.
+func (m *Machine) sendWindow(id ident.Member) {
+	h, window := m.homes.find(id), m.stream.window
+	for ; !m.now.Before(h.pausedUntil) && h.sent < min(len(window), h.limit); h.sent++ {
+		r := window[h.sent]
+		r.Sent(m.now, id)
+		m.out.Send = append(m.out.Send, Envelope{id, r.message})
+		m.observer.Sent(id, r.at)
+	}
 }
 
 // resend sends the oldest report again, as the others may only be queued behind it, and asks

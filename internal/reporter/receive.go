@@ -27,9 +27,8 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		m.refused(h, kind.Refusal)
 	case *pb.HomeMessage_Resume:
 		h.resume()
-	case *pb.HomeMessage_Crowded:
-		h.crowded = kind.Crowded
-		m.countCrowded()
+	case *pb.HomeMessage_Crowded, *pb.HomeMessage_Silent:
+		m.homes.choice.Hear(from, message)
 	case *pb.HomeMessage_EpochChange:
 		return m.follow(kind.EpochChange)
 	}
@@ -132,10 +131,8 @@ func (m *Machine) standingsSeen(at stamp, convicted []ident.Member) {
 		return
 	}
 	hs.standingsAt = at
-	if !slices.Equal(convicted, hs.convicted) {
-		if hs.convicted = convicted; slices.Contains(convicted, hs.favourite) {
-			hs.favourite = 0
-		}
+	if !slices.Equal(convicted, hs.choice.convicted) {
+		hs.choice.setConvicted(convicted)
 		m.chooseHomes()
 	}
 }

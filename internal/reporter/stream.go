@@ -73,10 +73,7 @@ type link struct {
 // report is a signed report, and what waits for its receipt.
 type report struct {
 	link
-	signedAt time.Time
-	// sentTo lists the homes that it has gone to, the last time at sentAt.
-	sentTo  []ident.Member
-	sentAt  time.Time
+	Offer
 	message *pb.SwitchMessage
 	ports   []statement
 	flows   int
@@ -112,7 +109,7 @@ func (m *Machine) streamWake() time.Time {
 // late reports whether a receipt is overdue, as it is when the cluster has more work than it can do.
 func (m *Machine) late() bool {
 	window := m.stream.window
-	return len(window) > 0 && m.now.Sub(window[0].signedAt) > lateAfter
+	return len(window) > 0 && m.now.Sub(window[0].SignedAt) > lateAfter
 }
 
 // signReports signs the waiting changes, for as long as some home would take them. What must wait
@@ -141,7 +138,8 @@ func (m *Machine) sign(body *pb.Report, r *report) {
 	body.Switch, body.Generation, body.Boot, body.Seq = uint32(s.id), s.generation, s.last.at.Boot, s.last.at.Seq
 	entry := evidence.SignReport(m.lineage.Cluster(), m.config.Key, body)
 	s.last.hash = evidence.Chain(s.last.hash, ident.Sum(entry[len(entry)-body.SizeVT():]))
-	r.link, r.signedAt, r.message = s.last, m.now, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Report{Report: entry}}
+	r.link, r.Offer = s.last, Offer{Seq: s.last.at.Seq, SignedAt: m.now}
+	r.message = &pb.SwitchMessage{Kind: &pb.SwitchMessage_Report{Report: entry}}
 	if s.window = append(s.window, r); len(s.window) == 1 {
 		m.streamMoved()
 	}
@@ -167,7 +165,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	switch {
 	case i >= 0:
 		m.observer.Saved(proof)
-		m.won(m.homes.find(proof.Home), s.window[0])
+		m.homes.choice.Won(m.now, proof.Home, &s.window[0].Offer)
 		m.confirm(i + 1)
 	case !s.booted:
 		// An earlier run of the agent, or a thief, has taken the boot number.

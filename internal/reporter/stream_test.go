@@ -225,6 +225,60 @@ func TestReportGoesToTheNearestHomeWhichWinsItsPlaceBack(t *testing.T) {
 	}
 }
 
+// nearestOf makes a switch's homes 10, 20 and 30 ms away, and the first its favourite.
+func nearestOf(n *node) *conn {
+	for i, home := range n.homes {
+		n.do(func(m *reporter.Machine) { m.Measured(home.ID, time.Duration(10+10*i)*time.Millisecond) })
+	}
+	w, nearest := n.world, n.conn(n.homes[0].ID)
+	w.lies[nearest.home] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{honest} }
+	w.timeTo(n.setFlow(1, "east"))
+	delete(w.lies, nearest.home)
+	w.run(time.Second)
+	return nearest
+}
+
+func TestWordOfASilentHomeSavesTheWait(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	nearest := nearestOf(n)
+	w.lies[nearest.home], n.sent = silence, 0
+	tag := n.setFlow(1, "west")
+	for _, c := range w.conns {
+		if c != nearest && c.minds != nearest.home {
+			t.Fatalf("home %d was asked to mind %d, not %d", c.home, c.minds, nearest.home)
+		} else if c != nearest {
+			c.saySilent(nearest.home)
+		}
+	}
+	if took := w.timeTo(tag); took > hop+toReceipt || n.sent != 3 {
+		t.Fatalf("a report under way took %v and %d sends", took, n.sent)
+	}
+	n.sent = 0
+	if took := w.timeTo(n.setFlow(1, "east")); took > toReceipt || n.sent != 2 {
+		t.Fatalf("the next took %v and %d sends", took, n.sent)
+	}
+}
+
+func TestAFalseWordOfSilenceLoadsOnlyTheLiar(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	nearest, honest, liar := nearestOf(n), n.conn(n.homes[1].ID), n.conn(n.homes[2].ID)
+	// It drops every report, and is first with every receipt.
+	w.lies[liar.home] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{honest} }
+	honest.messages, nearest.messages = 0, 0
+	const reports = 20
+	for i := range reports {
+		liar.saySilent([]ident.Member{nearest.home, honest.home}[:i%3]...)
+		if took := w.timeTo(n.setFlow(i, "east")); took > toReceipt {
+			t.Fatalf("report %d took %v", i, took)
+		}
+	}
+	if honest.messages != 0 || nearest.messages != reports {
+		t.Errorf("the nearest home got %d messages, and the other honest one %d", nearest.messages, honest.messages)
+	}
+}
+
 func TestOnlyAllThreeHomesCanAskForPatience(t *testing.T) {
 	w := started(t, 1, 1)
 	n := w.nodes[0]

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 
-	"github.com/cairn-sdn/cairn/internal/reporter"
 	"github.com/cairn-sdn/cairn/lab/peers/cairn"
 	"github.com/cairn-sdn/cairn/lab/peers/comet"
 	"github.com/cairn-sdn/cairn/lab/peers/etcd"
@@ -18,7 +17,7 @@ type system struct {
 }
 
 var systems = map[string]system{
-	"cairn":           {cairn.Run, load.Style{Checker: cairn.Checker, Patience: func() load.Patience { return new(reporter.Patience) }}},
+	"cairn":           {cairn.Run, load.Style{Checker: cairn.Checker, Chooser: load.AsTheAgent}},
 	"cometbft":        {comet.Run, load.Style{Checker: comet.Checker}},
 	"cometbft-shared": {comet.Run, load.Style{Checker: comet.Checker, Shared: true}},
 	"etcd":            {etcd.Run, load.Style{Checker: etcd.Checker}},
@@ -27,8 +26,12 @@ var systems = map[string]system{
 // styleFor gives a peer what suits the trial: every home at once for latency, and one home for the
 // highest rate. Cairn's switches always do as its agent does.
 func (s system) styleFor(climbs bool) load.Style {
-	if climbs && s.style.Patience == nil {
-		s.style.Patience = func() load.Patience { return load.Fixed(promise) }
+	switch {
+	case s.style.Chooser != nil:
+	case climbs:
+		s.style.Chooser = load.Fixed(promise)
+	default:
+		s.style.Chooser = load.Fixed(0)
 	}
 	return s.style
 }

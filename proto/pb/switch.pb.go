@@ -85,6 +85,7 @@ type SwitchMessage struct {
 	//	*SwitchMessage_Hello
 	//	*SwitchMessage_Report
 	//	*SwitchMessage_Query
+	//	*SwitchMessage_Mind
 	Kind          isSwitchMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -154,6 +155,15 @@ func (x *SwitchMessage) GetQuery() *RecordQuery {
 	return nil
 }
 
+func (x *SwitchMessage) GetMind() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*SwitchMessage_Mind); ok {
+			return x.Mind
+		}
+	}
+	return 0
+}
+
 type isSwitchMessage_Kind interface {
 	isSwitchMessage_Kind()
 }
@@ -172,11 +182,19 @@ type SwitchMessage_Query struct {
 	Query *RecordQuery `protobuf:"bytes,3,opt,name=query,proto3,oneof"`
 }
 
+type SwitchMessage_Mind struct {
+	// The controller that the switch's reports go to first. The home is to say
+	// if that one falls silent.
+	Mind uint32 `protobuf:"varint,4,opt,name=mind,proto3,oneof"`
+}
+
 func (*SwitchMessage_Hello) isSwitchMessage_Kind() {}
 
 func (*SwitchMessage_Report) isSwitchMessage_Kind() {}
 
 func (*SwitchMessage_Query) isSwitchMessage_Kind() {}
+
+func (*SwitchMessage_Mind) isSwitchMessage_Kind() {}
 
 // SwitchHello opens a connection.
 type SwitchHello struct {
@@ -505,6 +523,7 @@ type HomeMessage struct {
 	//	*HomeMessage_EpochChange
 	//	*HomeMessage_Decision
 	//	*HomeMessage_Crowded
+	//	*HomeMessage_Silent
 	Kind          isHomeMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -601,6 +620,15 @@ func (x *HomeMessage) GetCrowded() bool {
 	return false
 }
 
+func (x *HomeMessage) GetSilent() *SilentPeers {
+	if x != nil {
+		if x, ok := x.Kind.(*HomeMessage_Silent); ok {
+			return x.Silent
+		}
+	}
+	return nil
+}
+
 type isHomeMessage_Kind interface {
 	isHomeMessage_Kind()
 }
@@ -634,6 +662,10 @@ type HomeMessage_Crowded struct {
 	Crowded bool `protobuf:"varint,6,opt,name=crowded,proto3,oneof"`
 }
 
+type HomeMessage_Silent struct {
+	Silent *SilentPeers `protobuf:"bytes,7,opt,name=silent,proto3,oneof"`
+}
+
 func (*HomeMessage_Record) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Refusal) isHomeMessage_Kind() {}
@@ -645,6 +677,56 @@ func (*HomeMessage_EpochChange) isHomeMessage_Kind() {}
 func (*HomeMessage_Decision) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Crowded) isHomeMessage_Kind() {}
+
+func (*HomeMessage_Silent) isHomeMessage_Kind() {}
+
+// SilentPeers asks for a copy of every report that goes to one of these
+// controllers, which the home does not hear from. It lists at most f, and is
+// empty unless one of them is the controller that the home was asked to mind.
+// It holds until the next; at first it is empty.
+type SilentPeers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []uint32               `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SilentPeers) Reset() {
+	*x = SilentPeers{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SilentPeers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SilentPeers) ProtoMessage() {}
+
+func (x *SilentPeers) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SilentPeers.ProtoReflect.Descriptor instead.
+func (*SilentPeers) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SilentPeers) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
 
 // SwitchRecord proves facts about a switch at one version. Every record proves
 // the stream, and so is a receipt. A home sends one:
@@ -666,7 +748,7 @@ type SwitchRecord struct {
 
 func (x *SwitchRecord) Reset() {
 	*x = SwitchRecord{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[7]
+	mi := &file_cairn_v1_switch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +760,7 @@ func (x *SwitchRecord) String() string {
 func (*SwitchRecord) ProtoMessage() {}
 
 func (x *SwitchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[7]
+	mi := &file_cairn_v1_switch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +773,7 @@ func (x *SwitchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRecord.ProtoReflect.Descriptor instead.
 func (*SwitchRecord) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SwitchRecord) GetCertificate() []byte {
@@ -735,7 +817,7 @@ type ReportRefusal struct {
 
 func (x *ReportRefusal) Reset() {
 	*x = ReportRefusal{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[8]
+	mi := &file_cairn_v1_switch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +829,7 @@ func (x *ReportRefusal) String() string {
 func (*ReportRefusal) ProtoMessage() {}
 
 func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[8]
+	mi := &file_cairn_v1_switch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +842,7 @@ func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
 func (*ReportRefusal) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportRefusal) GetReason() RefusalReason {
@@ -806,7 +888,7 @@ type LinkFrame struct {
 
 func (x *LinkFrame) Reset() {
 	*x = LinkFrame{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[9]
+	mi := &file_cairn_v1_switch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +900,7 @@ func (x *LinkFrame) String() string {
 func (*LinkFrame) ProtoMessage() {}
 
 func (x *LinkFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[9]
+	mi := &file_cairn_v1_switch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +913,7 @@ func (x *LinkFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkFrame.ProtoReflect.Descriptor instead.
 func (*LinkFrame) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkFrame) GetKind() isLinkFrame_Kind {
@@ -902,7 +984,7 @@ type SignedLinkOffer struct {
 
 func (x *SignedLinkOffer) Reset() {
 	*x = SignedLinkOffer{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[10]
+	mi := &file_cairn_v1_switch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +996,7 @@ func (x *SignedLinkOffer) String() string {
 func (*SignedLinkOffer) ProtoMessage() {}
 
 func (x *SignedLinkOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[10]
+	mi := &file_cairn_v1_switch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1009,7 @@ func (x *SignedLinkOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedLinkOffer.ProtoReflect.Descriptor instead.
 func (*SignedLinkOffer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SignedLinkOffer) GetOffer() []byte {
@@ -958,7 +1040,7 @@ type LinkOffer struct {
 
 func (x *LinkOffer) Reset() {
 	*x = LinkOffer{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[11]
+	mi := &file_cairn_v1_switch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1052,7 @@ func (x *LinkOffer) String() string {
 func (*LinkOffer) ProtoMessage() {}
 
 func (x *LinkOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[11]
+	mi := &file_cairn_v1_switch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1065,7 @@ func (x *LinkOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkOffer.ProtoReflect.Descriptor instead.
 func (*LinkOffer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkOffer) GetFrom() *End {
@@ -1022,7 +1104,7 @@ type LinkKeepAlive struct {
 
 func (x *LinkKeepAlive) Reset() {
 	*x = LinkKeepAlive{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[12]
+	mi := &file_cairn_v1_switch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1116,7 @@ func (x *LinkKeepAlive) String() string {
 func (*LinkKeepAlive) ProtoMessage() {}
 
 func (x *LinkKeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[12]
+	mi := &file_cairn_v1_switch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1129,7 @@ func (x *LinkKeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkKeepAlive.ProtoReflect.Descriptor instead.
 func (*LinkKeepAlive) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkKeepAlive) GetNonce() uint64 {
@@ -1075,11 +1157,12 @@ var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\x8f\x01\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xa5\x01\n" +
 	"\rSwitchMessage\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.cairn.v1.SwitchHelloH\x00R\x05hello\x12\x18\n" +
 	"\x06report\x18\x02 \x01(\fH\x00R\x06report\x12-\n" +
-	"\x05query\x18\x03 \x01(\v2\x15.cairn.v1.RecordQueryH\x00R\x05queryB\x06\n" +
+	"\x05query\x18\x03 \x01(\v2\x15.cairn.v1.RecordQueryH\x00R\x05query\x12\x14\n" +
+	"\x04mind\x18\x04 \x01(\rH\x00R\x04mindB\x06\n" +
 	"\x04kind\"]\n" +
 	"\vSwitchHello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1105,15 +1188,18 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xa0\x02\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xd1\x02\n" +
 	"\vHomeMessage\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.cairn.v1.SwitchRecordH\x00R\x06record\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.cairn.v1.ReportRefusalH\x00R\arefusal\x12\x18\n" +
 	"\x06resume\x18\x03 \x01(\bH\x00R\x06resume\x12:\n" +
 	"\fepoch_change\x18\x04 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\vepochChange\x120\n" +
 	"\bdecision\x18\x05 \x01(\v2\x12.cairn.v1.DecisionH\x00R\bdecision\x12\x1a\n" +
-	"\acrowded\x18\x06 \x01(\bH\x00R\acrowdedB\x06\n" +
-	"\x04kind\"\x8b\x01\n" +
+	"\acrowded\x18\x06 \x01(\bH\x00R\acrowded\x12/\n" +
+	"\x06silent\x18\a \x01(\v2\x15.cairn.v1.SilentPeersH\x00R\x06silentB\x06\n" +
+	"\x04kind\"'\n" +
+	"\vSilentPeers\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\"\x8b\x01\n" +
 	"\fSwitchRecord\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\rR\x06switch\x12+\n" +
@@ -1160,7 +1246,7 @@ func file_cairn_v1_switch_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_switch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cairn_v1_switch_proto_goTypes = []any{
 	(RefusalReason)(0),      // 0: cairn.v1.RefusalReason
 	(*SwitchMessage)(nil),   // 1: cairn.v1.SwitchMessage
@@ -1170,16 +1256,17 @@ var file_cairn_v1_switch_proto_goTypes = []any{
 	(*FlowSpan)(nil),        // 5: cairn.v1.FlowSpan
 	(*PortSpan)(nil),        // 6: cairn.v1.PortSpan
 	(*HomeMessage)(nil),     // 7: cairn.v1.HomeMessage
-	(*SwitchRecord)(nil),    // 8: cairn.v1.SwitchRecord
-	(*ReportRefusal)(nil),   // 9: cairn.v1.ReportRefusal
-	(*LinkFrame)(nil),       // 10: cairn.v1.LinkFrame
-	(*SignedLinkOffer)(nil), // 11: cairn.v1.SignedLinkOffer
-	(*LinkOffer)(nil),       // 12: cairn.v1.LinkOffer
-	(*LinkKeepAlive)(nil),   // 13: cairn.v1.LinkKeepAlive
-	(*EpochChange)(nil),     // 14: cairn.v1.EpochChange
-	(*Decision)(nil),        // 15: cairn.v1.Decision
-	(*LinkUp)(nil),          // 16: cairn.v1.LinkUp
-	(*End)(nil),             // 17: cairn.v1.End
+	(*SilentPeers)(nil),     // 8: cairn.v1.SilentPeers
+	(*SwitchRecord)(nil),    // 9: cairn.v1.SwitchRecord
+	(*ReportRefusal)(nil),   // 10: cairn.v1.ReportRefusal
+	(*LinkFrame)(nil),       // 11: cairn.v1.LinkFrame
+	(*SignedLinkOffer)(nil), // 12: cairn.v1.SignedLinkOffer
+	(*LinkOffer)(nil),       // 13: cairn.v1.LinkOffer
+	(*LinkKeepAlive)(nil),   // 14: cairn.v1.LinkKeepAlive
+	(*EpochChange)(nil),     // 15: cairn.v1.EpochChange
+	(*Decision)(nil),        // 16: cairn.v1.Decision
+	(*LinkUp)(nil),          // 17: cairn.v1.LinkUp
+	(*End)(nil),             // 18: cairn.v1.End
 }
 var file_cairn_v1_switch_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.SwitchMessage.hello:type_name -> cairn.v1.SwitchHello
@@ -1187,21 +1274,22 @@ var file_cairn_v1_switch_proto_depIdxs = []int32{
 	4,  // 2: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
 	6,  // 3: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
 	5,  // 4: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
-	8,  // 5: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
-	9,  // 6: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	14, // 7: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
-	15, // 8: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
-	4,  // 9: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
-	0,  // 10: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
-	11, // 11: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
-	16, // 12: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
-	13, // 13: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
-	17, // 14: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 5: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
+	10, // 6: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
+	15, // 7: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
+	16, // 8: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
+	8,  // 9: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
+	4,  // 10: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
+	0,  // 11: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
+	12, // 12: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
+	17, // 13: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
+	14, // 14: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
+	18, // 15: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_switch_proto_init() }
@@ -1216,6 +1304,7 @@ func file_cairn_v1_switch_proto_init() {
 		(*SwitchMessage_Hello)(nil),
 		(*SwitchMessage_Report)(nil),
 		(*SwitchMessage_Query)(nil),
+		(*SwitchMessage_Mind)(nil),
 	}
 	file_cairn_v1_switch_proto_msgTypes[6].OneofWrappers = []any{
 		(*HomeMessage_Record)(nil),
@@ -1224,8 +1313,9 @@ func file_cairn_v1_switch_proto_init() {
 		(*HomeMessage_EpochChange)(nil),
 		(*HomeMessage_Decision)(nil),
 		(*HomeMessage_Crowded)(nil),
+		(*HomeMessage_Silent)(nil),
 	}
-	file_cairn_v1_switch_proto_msgTypes[9].OneofWrappers = []any{
+	file_cairn_v1_switch_proto_msgTypes[10].OneofWrappers = []any{
 		(*LinkFrame_Offer)(nil),
 		(*LinkFrame_Accept)(nil),
 		(*LinkFrame_KeepAlive)(nil),
@@ -1236,7 +1326,7 @@ func file_cairn_v1_switch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_switch_proto_rawDesc), len(file_cairn_v1_switch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,15 +1,15 @@
 package load
 
 import (
-	"cmp"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/receipt"
+	"github.com/cairn-sdn/cairn/internal/reporter"
 	"github.com/cairn-sdn/cairn/internal/transport"
-	"github.com/cairn-sdn/cairn/lab/peers/front"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -34,7 +34,7 @@ func Proved(root ident.Hash, r *pb.SwitchRecord) (Answer, error) {
 }
 
 // listen reads until the connection ends or an answer is wrong. Sw is the switch that made it.
-func (f *Fleet) listen(sw ident.Switch, conn net.Conn, home *front.Pipe) error {
+func (f *Fleet) listen(sw ident.Switch, conn net.Conn, home ident.Member) error {
 	for {
 		frame, err := transport.ReadFrame(conn, receipt.MaxHomeMessage)
 		if err != nil {
@@ -49,8 +49,8 @@ func (f *Fleet) listen(sw ident.Switch, conn net.Conn, home *front.Pipe) error {
 			err = f.record(kind.Record, home)
 		case *pb.HomeMessage_Refusal:
 			err = f.refusal(kind.Refusal)
-		case *pb.HomeMessage_Crowded:
-			f.crowded(sw, kind.Crowded)
+		default:
+			f.hear(sw, home, &m)
 		}
 		if err != nil {
 			return err
@@ -58,23 +58,18 @@ func (f *Fleet) listen(sw ident.Switch, conn net.Conn, home *front.Pipe) error {
 	}
 }
 
-// crowded takes a home's change of mind about the load.
-func (f *Fleet) crowded(sw ident.Switch, crowded bool) {
+// hear takes a home's word on the load, or on its peers.
+func (f *Fleet) hear(sw ident.Switch, home ident.Member, m *pb.HomeMessage) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	state := &f.states[sw]
-	if crowded {
-		state.crowded++
-	} else {
-		state.crowded--
-	}
-	state.patience.SetCrowded(state.crowded == len(f.homes[sw]))
+	f.states[sw].chooser.Hear(home, m)
+	f.send(sw, time.Now())
 }
 
 // record checks a record, unless its switch waits for none: another home was quicker.
-func (f *Fleet) record(r *pb.SwitchRecord, home *front.Pipe) error {
+func (f *Fleet) record(r *pb.SwitchRecord, home ident.Member) error {
 	f.mu.Lock()
-	needed := int(r.Switch) < len(f.states) && f.states[r.Switch].waiting > 0
+	needed := int(r.Switch) < len(f.states) && len(f.states[r.Switch].waiting) > 0
 	f.mu.Unlock()
 	if !needed {
 		return nil
@@ -86,7 +81,7 @@ func (f *Fleet) record(r *pb.SwitchRecord, home *front.Pipe) error {
 	return f.settle(ident.Switch(r.Switch), a, home, time.Now())
 }
 
-func (f *Fleet) settle(sw ident.Switch, a Answer, home *front.Pipe, now time.Time) error {
+func (f *Fleet) settle(sw ident.Switch, a Answer, home ident.Member, now time.Time) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	stream := f.tape.streams[sw]
@@ -101,18 +96,19 @@ func (f *Fleet) settle(sw ident.Switch, a Answer, home *front.Pipe, now time.Tim
 		return fmt.Errorf("the answer to report %d of switch %d is not about what was sent", a.Seq, sw)
 	}
 	f.term = max(f.term, a.Term)
-	for i := len(saved) - 1; i >= 0 && !f.fates[saved[i]].answered; i-- {
-		fate := &f.fates[saved[i]]
-		fate.answered, fate.wait = true, now.Sub(fate.due)
-		state := &f.states[sw]
-		state.waiting, state.favourite = state.waiting-1, home
-		if fate.tries > 1 {
-			state.overdue--
+	state, won := &f.states[sw], false
+	state.waiting = slices.DeleteFunc(state.waiting, func(i int) bool {
+		if i < saved[0] || i > saved[len(saved)-1] {
+			return false
 		}
-		if state.patience != nil {
-			state.patience.Answered(now, fate.wait, now.Sub(cmp.Or(fate.shared, now)))
+		fate := &f.fates[i]
+		if fate.answered, fate.wait = true, now.Sub(fate.due); !won {
+			state.chooser.Won(now, home, &fate.offer)
 		}
-	}
+		won, fate.offer = true, reporter.Offer{}
+		return true
+	})
+	f.send(sw, now)
 	return nil
 }
 

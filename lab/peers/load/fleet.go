@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,31 +34,11 @@ const patience = time.Minute
 type Style struct {
 	// Checker makes the check of one cluster's answers.
 	Checker func(*cert.Lineage) Checker
-	// Patience, if set, makes a switch's rule for how long a report is left with the home in its own
-	// site. Then it goes to the others, as do the reports behind it. Without one it goes to all at once.
-	Patience func() Patience
+	// Chooser makes a switch's rule for which homes get its reports, and when.
+	Chooser func(*cert.Roster) Chooser
 	// Shared has all of a site's switches share one connection to each node.
 	Shared bool
 }
-
-// Patience is as reporter.Patience.
-type Patience interface {
-	Wait(signed time.Time) time.Duration
-	Answered(now time.Time, took, shared time.Duration)
-	SetCrowded(bool)
-}
-
-// Fixed is a Patience that never changes.
-type Fixed time.Duration
-
-// Wait implements Patience.
-func (f Fixed) Wait(time.Time) time.Duration { return time.Duration(f) }
-
-// Answered implements Patience.
-func (Fixed) Answered(time.Time, time.Duration, time.Duration) {}
-
-// SetCrowded implements Patience.
-func (Fixed) SetCrowded(bool) {}
 
 // Fleet is one site's switches.
 type Fleet struct {
@@ -75,7 +56,6 @@ type session struct {
 	ctx   context.Context
 	stop  context.CancelCauseFunc
 	busy  sync.WaitGroup
-	homes [][]*front.Pipe // by switch
 
 	mu sync.Mutex
 	// fates has one item for each report sent, in the tape's order. All before oldest are answered.
@@ -86,13 +66,32 @@ type session struct {
 	term            uint64
 }
 
-// state counts a switch's unanswered reports, and those of them that are overdue.
+// state is one switch.
 type state struct {
-	waiting, overdue int
-	// crowded counts the homes that say so.
-	crowded   int
-	favourite *front.Pipe
-	patience  Patience
+	chooser Chooser
+	homes   []home
+	// waiting holds the places in the tape of its unanswered reports, oldest first. They are looked at
+	// again at retry, and then sent afresh if shared, which says that every home has had them.
+	waiting []int
+	retry   time.Time
+	shared  bool
+}
+
+// home is a switch's connection. Next is the first place in the tape that it has not been sent.
+type home struct {
+	id   ident.Member
+	pipe *front.Pipe
+	next int
+}
+
+func (s *state) home(id ident.Member) *home {
+	return &s.homes[slices.IndexFunc(s.homes, func(h home) bool { return h.id == id })]
+}
+
+// line is a connection, and the round trip that it has shown.
+type line struct {
+	pipe     *front.Pipe
+	distance time.Duration
 }
 
 // NewFleet reads the switches' keys, and takes a third of the switches.
@@ -118,35 +117,35 @@ func NewFleet(s stage.Stage) (*Fleet, error) {
 func (f *Fleet) Connect(ctx context.Context, style Style) error {
 	f.Disconnect()
 	n := len(f.tape.keys)
-	s := &session{style: style, check: style.Checker(f.lineage), homes: make([][]*front.Pipe, n), states: make([]state, n)}
+	s := &session{style: style, check: style.Checker(f.lineage), states: make([]state, n)}
 	s.ctx, s.stop = context.WithCancelCause(ctx)
 	f.session = s
 	f.tape.extend(len(f.tape.switches))
 
 	var dials errgroup.Group
 	dials.SetLimit(256)
-	shared := map[ident.Member]func() (*front.Pipe, error){}
+	shared := map[ident.Member]func() (line, error){}
 	for _, sw := range f.tape.switches {
 		id := sync.OnceValue(func() *transport.Identity { return transport.NewIdentity(f.tape.keys[sw]) })
-		homes := reporter.Homes(f.lineage.Roster(), f.tape.keys[sw].Public(), nil)
-		s.homes[sw] = make([]*front.Pipe, len(homes))
-		if style.Patience != nil {
-			s.states[sw].patience = style.Patience()
-		}
-		for i, home := range homes {
-			if !style.Shared || shared[home.ID] == nil {
-				shared[home.ID] = sync.OnceValues(func() (*front.Pipe, error) { return f.dial(sw, id(), home) })
+		state := &s.states[sw]
+		state.chooser = style.Chooser(f.lineage.Roster())
+		for _, member := range reporter.Homes(f.lineage.Roster(), f.tape.keys[sw].Public(), nil) {
+			if !style.Shared || shared[member.ID] == nil {
+				shared[member.ID] = sync.OnceValues(func() (line, error) { return f.dial(sw, id(), member) })
 			}
-			open := shared[home.ID]
-			dials.Go(func() (err error) {
-				if s.homes[sw][i], err = open(); err != nil {
+			open := shared[member.ID]
+			dials.Go(func() error {
+				l, err := open()
+				if err != nil {
 					s.stop(err)
-				} else if home.Site == f.site {
-					s.mu.Lock()
-					defer s.mu.Unlock()
-					s.states[sw].favourite = s.homes[sw][i]
+					return err
 				}
-				return err
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				state.homes = append(state.homes, home{id: member.ID, pipe: l.pipe})
+				state.chooser.Connected(member.ID)
+				state.chooser.Measured(member.ID, l.distance)
+				return nil
 			})
 		}
 	}
@@ -161,16 +160,16 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 }
 
 // dial tries until the node listens.
-func (f *Fleet) dial(sw ident.Switch, id *transport.Identity, home *cert.Member) (*front.Pipe, error) {
+func (f *Fleet) dial(sw ident.Switch, id *transport.Identity, home *cert.Member) (line, error) {
 	ctx, cancel := context.WithTimeout(f.ctx, patience)
 	defer cancel()
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		conn, err := id.Dial(ctx, f.sites.Dialer(f.site), home.SwitchAddress, transport.Key(home.Key.Public().Bytes()))
 		if err == nil {
-			return f.greet(sw, conn, conn.NetConn(), home), nil
+			return line{f.greet(sw, conn, conn.NetConn(), home), transport.RoundTrip(conn.NetConn())}, nil
 		}
 		if ctx.Err() != nil {
-			return nil, fmt.Errorf("connecting to %s: %w", home.Name, err)
+			return line{}, fmt.Errorf("connecting to %s: %w", home.Name, err)
 		}
 	}
 }
@@ -178,7 +177,7 @@ func (f *Fleet) dial(sw ident.Switch, id *transport.Identity, home *cert.Member)
 func (f *Fleet) greet(sw ident.Switch, conn, raw net.Conn, home *cert.Member) *front.Pipe {
 	context.AfterFunc(f.ctx, func() { _ = raw.Close() })
 	pipe := front.NewPipe(conn)
-	f.busy.Go(func() { f.stop(fmt.Errorf("reading from %s: %w", home.Name, f.listen(sw, conn, pipe))) })
+	f.busy.Go(func() { f.stop(fmt.Errorf("reading from %s: %w", home.Name, f.listen(sw, conn, home.ID))) })
 	pipe.Send(&pb.SwitchMessage{Kind: &pb.SwitchMessage_Hello{Hello: &pb.SwitchHello{Epoch: f.lineage.Roster().Epoch}}})
 	return pipe
 }

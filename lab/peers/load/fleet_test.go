@@ -23,7 +23,7 @@ func played(t *testing.T) (*Fleet, *viewtest.Net) {
 		}
 		n.Commit(n.Entry(r.raw))
 		f.fates = append(f.fates, fate{due: time.Now()})
-		f.states[r.sw].waiting++
+		f.states[r.sw].waiting, f.states[r.sw].chooser = append(f.states[r.sw].waiting, i), AsTheAgent(n.Plan.Roster())
 	}
 	f.check = func(r *pb.SwitchRecord) (Answer, error) { return Proved(n.View.Root(), r) }
 	return f, n
@@ -31,7 +31,7 @@ func played(t *testing.T) (*Fleet, *viewtest.Net) {
 
 func TestAReceiptAnswersItsWholeStream(t *testing.T) {
 	f, n := played(t)
-	if err := f.record(&pb.SwitchRecord{Switch: 1, Proof: n.View.ProveStream(1)}, nil); err != nil {
+	if err := f.record(&pb.SwitchRecord{Switch: 1, Proof: n.View.ProveStream(1)}, 1); err != nil {
 		t.Fatal(err)
 	}
 	for i, fate := range f.fates {
@@ -43,14 +43,14 @@ func TestAReceiptAnswersItsWholeStream(t *testing.T) {
 
 func TestWrongAnswersStopNoClock(t *testing.T) {
 	f, n := played(t)
-	waiting, proof := f.states[1].waiting, n.View.ProveStream(1)
+	waiting, proof := len(f.states[1].waiting), n.View.ProveStream(1)
 	proof[len(proof)/2]++
 	for name, err := range map[string]error{
-		"damaged proof": f.record(&pb.SwitchRecord{Switch: 1, Proof: proof}, nil),
-		"other reports": f.settle(1, Answer{Seq: 2, Hash: evidence.Chain(ident.Hash{}, ident.Hash{})}, nil, time.Now()),
-		"never sent":    f.settle(1, Answer{Seq: 1000, Hash: ident.Hash{1}}, nil, time.Now()),
+		"damaged proof": f.record(&pb.SwitchRecord{Switch: 1, Proof: proof}, 1),
+		"other reports": f.settle(1, Answer{Seq: 2, Hash: evidence.Chain(ident.Hash{}, ident.Hash{})}, 1, time.Now()),
+		"never sent":    f.settle(1, Answer{Seq: 1000, Hash: ident.Hash{1}}, 1, time.Now()),
 	} {
-		if err == nil || f.states[1].waiting != waiting {
+		if err == nil || len(f.states[1].waiting) != waiting {
 			t.Errorf("%s: accepted", name)
 		}
 	}

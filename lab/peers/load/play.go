@@ -5,7 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/peers/front"
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/reporter"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -37,13 +38,12 @@ type Outcome struct {
 }
 
 type fate struct {
-	due, retry time.Time
-	wait       time.Duration
-	tries      int
-	answered   bool
-	// alone is the home that has it, if only one does, and shared is when all were first sent it.
-	shared time.Time
-	alone  *front.Pipe
+	due      time.Time
+	wait     time.Duration
+	answered bool
+	offer    reporter.Offer
+	// sentAt is when it was last sent to any home.
+	sentAt time.Time
 }
 
 // Play sends a storm that has been prepared, and waits for every answer.
@@ -59,9 +59,10 @@ func (f *Fleet) Play(s Storm) (o Outcome, err error) {
 		now := time.Now()
 		o.Lag = max(o.Lag, now.Sub(due))
 		f.mu.Lock()
-		f.fates = append(f.fates, fate{due: due})
-		f.states[f.tape.reports[first+i].sw].waiting++
-		f.send(first+i, now)
+		r := &f.tape.reports[first+i]
+		f.fates = append(f.fates, fate{due: due, offer: reporter.Offer{Seq: r.seq, SignedAt: now}})
+		f.states[r.sw].waiting = append(f.states[r.sw].waiting, first+i)
+		f.send(r.sw, now)
 		for ; s.GiveUp > 0 && judged <= first+i && now.Sub(f.fates[judged].due) > s.GiveUp; judged++ {
 			if fate := f.fates[judged]; !fate.answered || fate.wait > s.GiveUp {
 				late++
@@ -93,27 +94,34 @@ func (f *Fleet) drain() error {
 	return ErrStuck
 }
 
-// send is called with the lock held.
-func (f *Fleet) send(i int, now time.Time) {
-	r, fate := &f.tape.reports[i], &f.fates[i]
-	state, m := &f.states[r.sw], &pb.SwitchMessage{Kind: &pb.SwitchMessage_Report{Report: r.raw}}
-	if fate.tries++; fate.tries == 2 {
-		state.overdue++
-	}
-	if state.patience != nil && state.overdue == 0 && state.favourite != nil {
-		fate.retry, fate.alone = now.Add(state.patience.Wait(now)), state.favourite
-		state.favourite.Send(m)
+// send gives a switch's homes what its Chooser says they should have by now. It is called with the lock held.
+func (f *Fleet) send(sw ident.Switch, now time.Time) {
+	state := &f.states[sw]
+	state.chooser.AskToMind(func(e reporter.Envelope) { state.home(e.To).pipe.Send(e.Message) })
+	if len(state.waiting) == 0 {
 		return
 	}
-	for _, home := range f.homes[r.sw] {
-		if home != fate.alone {
-			home.Send(m)
+	oldest := &f.fates[state.waiting[0]]
+	state.retry = state.chooser.Pick(now, &oldest.offer, func(ident.Member) reporter.Room { return reporter.RoomForAll }, func(id ident.Member) {
+		for _, i := range state.waiting {
+			if h := state.home(id); i >= h.next {
+				h.next = i + 1
+				h.pipe.Send(&pb.SwitchMessage{Kind: &pb.SwitchMessage_Report{Report: f.tape.reports[i].raw}})
+				f.noteSent(&f.fates[i], id, now)
+			}
 		}
+	})
+	if state.shared = state.retry.IsZero(); state.shared {
+		state.retry = oldest.sentAt.Add(retryAfter)
 	}
-	if fate.shared.IsZero() {
-		fate.shared = now
+}
+
+func (f *Fleet) noteSent(fate *fate, to ident.Member, now time.Time) {
+	if !fate.sentAt.IsZero() && now.After(fate.sentAt) {
+		f.resent++
 	}
-	fate.retry, fate.alone = now.Add(retryAfter), nil
+	fate.sentAt = now
+	fate.offer.Sent(now, to)
 }
 
 // resend sends overdue reports again, until the session ends.
@@ -124,9 +132,12 @@ func (f *Fleet) resend() {
 			f.oldest++
 		}
 		for i, now := f.oldest, time.Now(); i < len(f.fates); i++ {
-			if fate := &f.fates[i]; !fate.answered && now.After(fate.retry) {
-				f.send(i, now)
-				f.resent++
+			sw := f.tape.reports[i].sw
+			if state := &f.states[sw]; !f.fates[i].answered && now.After(state.retry) {
+				for h := 0; state.shared && h < len(state.homes); h++ {
+					state.homes[h].next = 0
+				}
+				f.send(sw, now)
 			}
 		}
 		f.mu.Unlock()
