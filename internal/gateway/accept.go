@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/cores"
+	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/transport"
 )
 
@@ -26,7 +27,10 @@ const (
 	// cores help only up to handshakeRate, or the rate that lets all switches in within a few seconds.
 	// The rest wait in the listener's backlog.
 	handshakesPerCore, handshakeRate = 300, 1200
-	handshakeTimeout                 = 10 * time.Second
+	// After a power cut every switch waits for its first home. So until a controller has firstShare of an
+	// equal share of the switches it lets them in firstSpeed times as fast, which takes half of its cores.
+	firstShare, firstSpeed = 1.5, 3
+	handshakeTimeout       = 10 * time.Second
 	// maxStrangers bounds the connections that have yet to show a key.
 	maxStrangers = 4096
 )
@@ -59,8 +63,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		}
 		return nil
 	})
-	perSecond := min(handshakesPerCore*cores.Count(), max(handshakeRate, g.config.Ring.Plan().NumSwitches()/10))
-	pace, warn := rate.NewLimiter(rate.Limit(perSecond), perSecond/100), rate.Sometimes{Interval: time.Minute}
+	pace, warn := rate.NewLimiter(0, 1), rate.Sometimes{Interval: time.Minute}
 	lobby := lobby{seats: int(max(min(maxStrangers, maxOpen/2), 1))}
 	var open atomic.Int64
 	transport.Accept(ctx, l, func(raw net.Conn) {
@@ -90,9 +93,21 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 				s.close()
 			}
 		})
+		perSecond := acceptRate(g.config.Ring.Plan(), int(open.Load()))
+		pace.SetLimit(rate.Limit(perSecond))
+		pace.SetBurst(perSecond / 100)
 		_ = pace.Wait(ctx) // It fails only when ctx has ended, and Accept sees that too.
 	})
 	return nil
+}
+
+// acceptRate returns how many connections a second to accept, while that many are open.
+func acceptRate(p *plan.Plan, open int) int {
+	perSecond := min(handshakesPerCore*cores.Count(), max(handshakeRate, p.NumSwitches()/10))
+	if float64(open*p.Roster().N()) < firstShare*float64(p.NumSwitches()) {
+		return firstSpeed * perSecond
+	}
+	return perSecond
 }
 
 func (g *Gateway) sweepUntil(ctx context.Context) {
