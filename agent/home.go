@@ -72,10 +72,9 @@ func (h *home) serve(ctx context.Context) error {
 	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	c, err := hs.connect(dialCtx, h.member)
 	cancel()
-	if hs.redials.dialled(err == nil); err != nil {
+	if err != nil {
 		return err
 	}
-	defer hs.redials.closed()
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 	a.post(false, func(m *reporter.Machine, now time.Time) { hs.attach(m, now, h, c) })

@@ -21,27 +21,18 @@ type homes struct {
 	identity *transport.Identity
 	all      []*home
 	redials  redials
-	// need is what redials was last told.
-	need    need
-	running sync.WaitGroup
+	running  sync.WaitGroup
 }
 
 func newHomes(r *runner) *homes {
-	return &homes{agent: r.agent, runner: r, identity: transport.NewIdentity(r.agent.config.Key)}
-}
-
-func (hs *homes) setNeed(n need) {
-	if n != hs.need {
-		hs.need = n
-		hs.redials.setNeed(n)
-	}
+	return &homes{agent: r.agent, runner: r, identity: transport.NewIdentity(r.agent.config.Key), redials: redials{longest: redialUrgent}}
 }
 
 // choose connects to the controllers that are new, and retires those that are left out.
 func (hs *homes) choose(ctx context.Context, members []*cert.Member) {
 	var spread time.Duration
 	if hs.connected() {
-		spread = needOf(hs.agent.Status()).spread
+		spread = spreadOf(hs.agent.Status())
 	}
 	for _, h := range hs.all {
 		h.retired = !slices.ContainsFunc(members, h.is)

@@ -1,65 +1,50 @@
 package agent
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-// lostAll has three homes wait to dial again, and returns when each may.
-func lostAll(t *testing.T) (*redials, <-chan time.Duration) {
-	r, turns, start := new(redials), make(chan time.Duration, 3), time.Now()
-	r.setNeed(needOf(Status{Switch: 12_000}))
-	for range 3 {
+// lastDial has many homes wait for up to redialLimit, calls meanwhile, and returns when the last may dial.
+func lastDial(t *testing.T, s Status, meanwhile func(*redials)) (last time.Duration) {
+	const homes = 200
+	r, turns, start := new(redials), make(chan time.Duration, homes), time.Now()
+	r.setLongest(longestPause(s))
+	for range homes {
 		go func() {
 			r.wait(t.Context(), redialLimit)
 			turns <- time.Since(start)
 		}()
 	}
-	return r, turns
+	meanwhile(r)
+	for range homes {
+		last = max(last, <-turns)
+	}
+	return last
 }
 
-func TestASwitchThatLostAllHomesHurriesForOneOnly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, turns := lostAll(t)
-		first := <-turns
-		time.Sleep(oneAtATime / 2)
-		r.dialled(true)
-		r.setNeed(needOf(Status{Switch: 12_000, Connected: 1}))
-		if second, third := <-turns, <-turns; first > redialUrgent || second < maxSpread/4 || third > first+time.Second+maxSpread {
-			t.Errorf("dialled after %v, %v and %v", first, second, third)
-		}
-	})
-}
-
-func TestTwoSilentHomesHoldBackTheThirdOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, turns := lostAll(t)
-		if first, _, third := <-turns, <-turns, <-turns; third-first > oneAtATime {
-			t.Errorf("the first dial came after %v, and the third after %v", first, third)
-		}
-	})
-}
-
-func TestAHomeThatFailsDoesNotHoldBackTheOthers(t *testing.T) {
-	for name, test := range map[string]struct {
-		fail  func(*redials)
-		limit time.Duration
-	}{
-		"refuses":   {func(r *redials) { r.dialled(false) }, redialUrgent},
-		"is silent": {func(*redials) {}, oneAtATime},
-		"does not answer reports": {func(r *redials) {
-			r.dialled(true)
-			r.setNeed(needOf(Status{Switch: 12_000, Connected: 1, Starved: true}))
-		}, redialUrgent},
+func TestDialsAreSpreadAsFarAsTheSwitchCanWait(t *testing.T) {
+	for want, s := range map[time.Duration]Status{
+		redialLimit: {Connected: 1}, redialAlone: {Settled: true}, redialUrgent: {},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			r, turns := lostAll(t)
-			times := []time.Duration{<-turns}
-			test.fail(r)
-			if times = append(times, <-turns); !slices.IsSorted(times) || times[1]-times[0] > test.limit {
-				t.Errorf("the first home %s, and the dials came after %v", name, times)
+			if last := lastDial(t, s, func(*redials) {}); last > want || last < want/2 {
+				t.Errorf("%+v: the last dial came after %v, not within %v", s, last, want)
+			}
+		})
+	}
+}
+
+func TestASwitchThatLosesTwoHomesDialsItsThirdAtOnce(t *testing.T) {
+	for name, s := range map[string]Status{"they end": {}, "they fall silent": {Connected: 2, Starved: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			last := lastDial(t, Status{Connected: 2}, func(r *redials) {
+				time.Sleep(time.Second)
+				r.setLongest(longestPause(s))
+			})
+			if last != time.Second {
+				t.Errorf("%s after a second, and the last dial came after %v", name, last)
 			}
 		})
 	}

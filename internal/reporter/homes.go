@@ -15,8 +15,9 @@ const (
 	busyPause, busyLimit = 40 * time.Millisecond, 2 * time.Second
 	// stalePause is how long a stale home is left alone if it never says that it is fresh again.
 	stalePause = 20 * time.Second
-	// starvedAfter is how long a report waits for too few homes before the others are dialled in a hurry.
-	starvedAfter = 400 * time.Millisecond
+	// starvedAfter is how long a report waits for too few homes before the others are dialled in a hurry:
+	// the favourite's head start, and time for the rest to answer.
+	starvedAfter = HedgeAfter + 80 * time.Millisecond
 	// lonelyAfter is how long no home may be in reach before another controller is tried as well.
 	// The switch may have slept through the replacement of all its homes.
 	lonelyAfter = 5 * time.Second
