@@ -1,31 +1,35 @@
 # Prometheus alert rules for controllers that are scraped under the job name "cairn".
-# A controller may lie in its own metrics, so the alerts about the whole cluster take the median.
+# A controller may lie in its own metrics, so the alerts about the whole cluster take the median, or
+# count the controllers. It may also invent series, so each is first cut down to one value for each instance.
+# A counter with labels appears at its first count, which increase() does not see; "unless ... offset" does.
 groups:
   - name: cairn
     rules:
       - alert: CairnNoQuorum
-        expr: sum(cairn_fresh{job="cairn"}) < count(up{job="cairn"}) / 2 or absent(cairn_fresh{job="cairn"})
+        expr: (count(group by (instance) (cairn_fresh{job="cairn"} == 1)) or vector(0)) < count(up{job="cairn"}) / 2 or absent(up{job="cairn"})
         for: 10s
         labels: {severity: page}
         annotations:
           summary: Most controllers refuse writes and tag reads stale.
           description: Run `cairnctl status` to see which controllers are missing, and why.
       - alert: CairnNoSpareController
-        expr: quantile(0.5, cairn_spare_controllers{job="cairn"}) <= 0
+        expr: quantile(0.5, max by (instance) (cairn_spare_controllers{job="cairn"})) <= 0
         for: 1m
         labels: {severity: page}
         annotations:
           summary: One more failure would stop writes.
       - alert: CairnControllerConvicted
-        expr: quantile by (controller) (0.5, cairn_convicted{job="cairn"}) == 1
+        expr: >
+          count by (controller) (group by (controller, instance) (cairn_convicted{job="cairn"} == 1))
+          > scalar(count(up{job="cairn"}) - 1) / 3
         labels: {severity: page}
         annotations:
           summary: The log holds a proof that {{ $labels.controller }} lied.
           description: Read the proof with `cairnctl accusations`, and evict the controller.
       - alert: CairnSlowCommits
         expr: >
-          quantile(0.5, histogram_quantile(0.99, rate(cairn_commit_seconds_bucket{job="cairn"}[2m])) >= 0)
-          > quantile(0.5, cairn_promise_seconds{job="cairn"})
+          quantile(0.5, max by (instance) (histogram_quantile(0.99, rate(cairn_commit_seconds_bucket{job="cairn"}[2m])) >= 0))
+          > quantile(0.5, max by (instance) (cairn_promise_seconds{job="cairn"}))
         for: 1m
         labels: {severity: page}
         annotations:
@@ -45,18 +49,22 @@ groups:
           summary: "{{ $labels.instance }} does not vote, or is stale."
           description: Its /readyz says why.
       - alert: CairnLeaderChurn
-        expr: quantile(0.5, increase(cairn_term_changes_total{job="cairn"}[10m])) > 10
+        expr: quantile(0.5, max by (instance) (increase(cairn_term_changes_total{job="cairn"}[10m]))) > 10
         labels: {severity: ticket}
         annotations:
           summary: Leaders are often replaced.
           description: Look for slow disks, starved processors and packet loss between sites.
       - alert: CairnBadInputFromController
-        expr: count by (from) (increase(cairn_offences_total{job="cairn", from!="other"}[5m]) > 0) > scalar(count(up{job="cairn"}) - 1) / 3
+        expr: >
+          count by (from) (group by (from, instance) (
+            increase(cairn_offences_total{job="cairn", from!="other"}[5m]) > 0
+            or cairn_offences_total{job="cairn", from!="other"} unless cairn_offences_total{job="cairn"} offset 5m
+          )) > scalar(count(up{job="cairn"}) - 1) / 3
         labels: {severity: ticket}
         annotations:
           summary: More controllers than may lie have refused bad input from {{ $labels.from }}.
       - alert: CairnQuarantinedLinks
-        expr: quantile(0.5, cairn_quarantined_links{job="cairn"}) > 0
+        expr: quantile(0.5, max by (instance) (cairn_quarantined_links{job="cairn"})) > 0
         for: 1m
         labels: {severity: ticket}
         annotations:
@@ -86,7 +94,7 @@ groups:
         annotations:
           summary: The mirror {{ $labels.instance }} tags its answers stale. Its /readyz says why.
       - alert: CairnLiedToMirror
-        expr: increase(cairn_mirror_offences_total[10m]) > 0
+        expr: increase(cairn_mirror_offences_total[10m]) > 0 or cairn_mirror_offences_total unless cairn_mirror_offences_total offset 10m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.from }} gave the mirror {{ $labels.instance }} a false answer."

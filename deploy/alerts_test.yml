@@ -1,0 +1,67 @@
+# promtool test rules deploy/alerts_test.yml. The cluster has four controllers, so one may lie.
+rule_files: [alerts.yml]
+tests:
+  - name: a liar that invents series raises no alarm about the cluster
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c1"}', values: 1x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c4", copy="a"}', values: 0x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c4", copy="b"}', values: 0x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c4", copy="c"}', values: 0x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c4", copy="d"}', values: 0x20}
+      - {series: 'cairn_convicted{job="cairn", instance="c4", controller="c9"}', values: 1x20}
+      - {series: 'cairn_offences_total{job="cairn", instance="c4", from="c1", copy="a"}', values: 0+1x20}
+      - {series: 'cairn_offences_total{job="cairn", instance="c4", from="c1", copy="b"}', values: 0+1x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: CairnNoSpareController}
+      - {eval_time: 10m, alertname: CairnControllerConvicted}
+      - {eval_time: 10m, alertname: CairnBadInputFromController}
+
+  - name: nor does it hide a lost quorum or its own conviction
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x20}
+      - {series: 'cairn_fresh{job="cairn", instance="c1"}', values: 0x20}
+      - {series: 'cairn_fresh{job="cairn", instance="c2"}', values: 0x20}
+      - {series: 'cairn_fresh{job="cairn", instance="c3"}', values: 0x20}
+      - {series: 'cairn_fresh{job="cairn", instance="c4"}', values: 100x20}
+      - {series: 'cairn_convicted{job="cairn", instance="c1", controller="c4"}', values: 1x20}
+      - {series: 'cairn_convicted{job="cairn", instance="c2", controller="c4"}', values: 1x20}
+      - {series: 'cairn_convicted{job="cairn", instance="c3", controller="c4"}', values: 1x20}
+      - {series: 'cairn_convicted{job="cairn", instance="c4", controller="c4", copy="a"}', values: 0x20}
+      - {series: 'cairn_convicted{job="cairn", instance="c4", controller="c4", copy="b"}', values: 0x20}
+      - {series: 'cairn_convicted{job="cairn", instance="c4", controller="c4", copy="c"}', values: 0x20}
+      - {series: 'cairn_convicted{job="cairn", instance="c4", controller="c4", copy="d"}', values: 0x20}
+    promql_expr_test:
+      - expr: group by (alertname, controller) (ALERTS{severity="page", alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="CairnNoQuorum"}', value: 1}
+          - {labels: '{alertname="CairnControllerConvicted", controller="c4"}', value: 1}
+
+  - name: a first offence is noticed, and in time forgotten
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x20}
+      - {series: 'cairn_offences_total{job="cairn", instance="c1", from="c4"}', values: _x5 1x15}
+      - {series: 'cairn_offences_total{job="cairn", instance="c2", from="c4"}', values: _x5 1x15}
+      - {series: 'cairn_mirror_offences_total{instance="m", from="c4"}', values: _x5 1x15}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{from="c4"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="CairnBadInputFromController"}', value: 1}
+          - {labels: '{alertname="CairnLiedToMirror"}', value: 1}
+      - {expr: 'ALERTS{from="c4"}', eval_time: 18m}
