@@ -135,7 +135,9 @@ func (f *Follower) build(now time.Time, have durable.Head) {
 	f.out.Jobs = append(f.out.Jobs, func() Result {
 		tree, _ := t.assembler.Tree() // Every want has been met.
 		var err error
-		head.View, err = view.FromTree(tree, head.Header.Version(), head.Header.Time, have.View)
+		if head.View, err = view.FromTree(tree, head.Header.Version(), head.Header.Time, have.View); err == nil {
+			head.View.DeriveLinks()
+		}
 		return Result{func(f *Follower, now time.Time) {
 			t.building = false
 			switch {

@@ -116,6 +116,7 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		return err
 	}
 	defer func() { err = cmp.Or(err, disk.Close()) }()
+	go state.Head.View.DeriveLinks() // Meanwhile the peers connect.
 	sockets, err := listen(parts.Network, conf, cmp.Or(state.Lineage.Roster().Member(self.ID), self))
 	defer sockets.close()
 	if err != nil {

@@ -11,6 +11,10 @@ import (
 	"time"
 )
 
+// startGrace keeps huge pages until a server has loaded its view and its switches have connected. Moving to
+// them takes a third as much CPU as the loading, and holds up the threads that it allocates on.
+const startGrace = 5 * time.Second
+
 // Tune looks after the heap until ctx ends. GOGC leaves its size and its collections to the runtime, and
 // GOMEMLIMIT still applies.
 func Tune(ctx context.Context) {
@@ -22,6 +26,7 @@ func Tune(ctx context.Context) {
 		timer   collectionTimer
 		current size
 		mapped  uint64
+		began   = time.Now()
 	)
 	for {
 		h := readHeap()
@@ -33,7 +38,7 @@ func Tune(ctx context.Context) {
 		} else if steering && timer.due(h) {
 			runtime.GC()
 		}
-		if h.mapped != mapped {
+		if h.mapped != mapped && time.Since(began) > startGrace {
 			mapped = h.mapped
 			pages.cover()
 		}

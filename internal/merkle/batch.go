@@ -11,17 +11,23 @@ import (
 // editsPerWorker is the fewest edits whose hashing repays waking another core.
 const editsPerWorker = 128
 
-// Batch edits a private copy of a Tree, and hashes nothing until Commit.
+// Batch edits a private copy of a Tree, and has no root until Commit.
 // Dropping it undoes the edits. It is for one goroutine.
 type Batch struct {
 	root  *node
 	edits int
+	// hashLast keeps EditGroups from hashing.
+	hashLast bool
 	// Scratch.
 	entry, overfull page
 }
 
 // Edit starts a batch of changes on top of t, which stays as it is.
 func (t Tree) Edit() *Batch { return &Batch{root: t.root} }
+
+// HashLast leaves all hashing to Commit. That pays if many calls of EditGroups come first, since they
+// then change the same nodes in place.
+func (b *Batch) HashLast() { b.hashLast = true }
 
 // Get is Tree.Get with the edits so far. The value is good until the next edit.
 func (b *Batch) Get(key []byte) (value []byte, ok bool) { return Tree{b.root}.Get(key) }

@@ -44,7 +44,10 @@ func (b *Batch) EditGroups(groups Groups, workers int) {
 		return
 	}
 	runs := whole.cut(nil, groups, limit)
-	editRuns(groups, runs, workers)
+	editRuns(groups, runs, workers, !b.hashLast)
+	if b.hashLast {
+		b.edits += groups.Len()
+	}
 	b.root = whole.rebuild(groups, func(r run) (*node, bool) {
 		if r.root != runs[0].root {
 			return nil, false
@@ -55,16 +58,18 @@ func (b *Batch) EditGroups(groups Groups, workers int) {
 	})
 }
 
-// editRuns edits the runs, and hashes each while it is at hand. Each worker takes the next that is
+// editRuns edits the runs, and may hash each while it is at hand. Each worker takes the next that is
 // left, so one that gets its core late holds nothing up.
-func editRuns(groups Groups, runs []run, workers int) {
+func editRuns(groups Groups, runs []run, workers int, hash bool) {
 	var taken atomic.Int64
 	var left sync.WaitGroup
 	left.Add(len(runs))
 	work := func() {
 		var b Batch
 		for i := taken.Add(1) - 1; i < int64(len(runs)); i = taken.Add(1) - 1 {
-			runs[i].edited = sealAll(b.editRun(groups, runs[i]), 0)
+			if runs[i].edited = b.editRun(groups, runs[i]); hash {
+				runs[i].edited = sealAll(runs[i].edited, 0)
+			}
 			left.Done()
 		}
 	}

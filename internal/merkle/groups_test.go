@@ -100,6 +100,9 @@ func TestRunsEqualTheReferenceWhileOldVersionsAreRead(t *testing.T) {
 			readers.Go(runtime.GC)
 			readers.Go(func() { checkEqual(t, old, oldModel) })
 			b := tree.Edit()
+			if tree.Len()%2 == 1 {
+				b.HashLast()
+			}
 			for range 1 + rng.IntN(3) { // The later calls meet both dirty and sealed nodes.
 				var groups listedGroups
 				deleting := rng.IntN(4)

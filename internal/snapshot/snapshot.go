@@ -74,6 +74,11 @@ func (s *Snapshot) Save(disk vfs.FS, path string) error { return vfs.WriteFile(d
 
 // Load reads a file that Save wrote. See Read.
 func Load(disk vfs.FS, path string) (Snapshot, error) {
+	return LoadEarly(disk, path, func(wal.Segment) {})
+}
+
+// LoadEarly is Load, and tells early where the log carries on before it reads the view.
+func LoadEarly(disk vfs.FS, path string, early func(wal.Segment)) (Snapshot, error) {
 	f, err := disk.Open(path)
 	if err != nil {
 		return Snapshot{}, err
@@ -83,7 +88,7 @@ func Load(disk vfs.FS, path string) (Snapshot, error) {
 	if err != nil {
 		return Snapshot{}, err
 	}
-	s, err := Read(bufio.NewReader(io.NewSectionReader(f, 0, size)))
+	s, err := read(bufio.NewReader(io.NewSectionReader(f, 0, size)), early)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
@@ -92,7 +97,9 @@ func Load(disk vfs.FS, path string) (Snapshot, error) {
 
 // Read reads what Write wrote. It does not check the certificates. If only the
 // view is damaged, it returns the Lineage, Segment and Member with the error.
-func Read(r io.Reader) (Snapshot, error) {
+func Read(r io.Reader) (Snapshot, error) { return read(r, func(wal.Segment) {}) }
+
+func read(r io.Reader, early func(wal.Segment)) (Snapshot, error) {
 	m, err := readManifest(r)
 	if err != nil {
 		return Snapshot{}, err
@@ -105,6 +112,7 @@ func Read(r io.Reader) (Snapshot, error) {
 	if err != nil {
 		return Snapshot{}, err
 	}
+	early(s.Segment)
 	tree, err := merkle.Read(r, h.Root)
 	if err != nil {
 		return s, classify(err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/durable"
@@ -29,43 +30,77 @@ func (f folder) path(name string) string { return filepath.Join(f.dir, name) }
 
 // contents is what is still good in a folder.
 type contents struct {
-	durable.State
+	// base is the state that the log follows on from.
+	base durable.State
 	// first is the oldest segment that is needed.
-	first  wal.Segment
-	growth growth
+	first wal.Segment
+	log   logContents
 	// damage says what is missing or damaged, if anything is.
 	damage string
 }
 
-// load reads a folder, and its log by way of read, which it calls only if the
-// log can follow on from the rest.
-func (f folder) load(genesis Genesis, read func(wal.Segment, wal.Visitor) error) (contents, error) {
-	c, err := f.loadBase(genesis)
+// logContents is a log up to its end, or to the error.
+type logContents struct {
+	records []*pb.Record
+	growth  growth
+	tail    wal.Tail
+	err     error
+}
+
+// read reads a folder, its snapshot and its log at once, and changes nothing.
+func (f folder) read(genesis Genesis) (contents, error) {
+	var (
+		reading sync.WaitGroup
+		log     logContents
+		began   wal.Segment
+	)
+	c, err := f.readBase(genesis, func(from wal.Segment) {
+		began = from
+		reading.Go(func() { log = f.readLog(from) })
+	})
+	reading.Wait()
 	if err != nil || c.damage != "" {
 		return c, err
 	}
-	var records []*pb.Record
-	err = read(c.first, func(_ wal.Segment, raw []byte) error {
-		r := new(pb.Record)
-		records = append(records, r)
-		err := r.UnmarshalVT(raw)
-		c.growth.add(r, len(raw))
-		return err
-	})
-	if errors.Is(err, wal.ErrDamaged) {
-		c.damage = err.Error()
-	} else if err != nil {
-		return c, err
+	if c.log = log; c.first != began || began == 0 {
+		c.log = f.readLog(c.first)
 	}
-	c.State, err = durable.Fold(c.State, records)
-	return c, err
+	if errors.Is(c.log.err, wal.ErrDamaged) {
+		c.damage = c.log.err.Error()
+		return c, nil
+	}
+	return c, c.log.err
 }
 
-func (f folder) loadBase(genesis Genesis) (c contents, err error) {
+func (f folder) readLog(from wal.Segment) (log logContents) {
+	log.tail, log.err = wal.Read(f.disk, f.dir, from, func(_ wal.Segment, raw []byte) error {
+		r := new(pb.Record)
+		err := r.UnmarshalVTUnsafe(raw)
+		if err == nil && r.GetBlock() == nil { // It may be kept for long, and must not hold its segment in memory.
+			r.Reset()
+			err = r.UnmarshalVT(raw)
+		}
+		log.records = append(log.records, r)
+		log.growth.add(r, len(raw))
+		return err
+	})
+	return log
+}
+
+// state replays the log. It has lost its memory if anything is damaged.
+func (c *contents) state() (durable.State, error) {
+	state, err := durable.Fold(c.base, c.log.records)
+	if c.damage != "" {
+		state.Forget(c.damage)
+	}
+	return state, err
+}
+
+func (f folder) readBase(genesis Genesis, early func(wal.Segment)) (c contents, err error) {
 	if c.damage, err = f.checkOwner(); err != nil {
 		return c, err
 	}
-	snap, err := snapshot.Load(f.disk, f.path(snapshotFile))
+	snap, err := snapshot.LoadEarly(f.disk, f.path(snapshotFile), early)
 	if snap.Lineage != nil {
 		if err := f.owner.admit(Owner{snap.Lineage.Cluster(), snap.Member}); err != nil {
 			return c, err
@@ -73,9 +108,9 @@ func (f folder) loadBase(genesis Genesis) (c contents, err error) {
 	}
 	switch {
 	case err == nil && c.damage == "":
-		return contents{State: snap.State, first: snap.Segment}, nil
+		return contents{base: snap.State, first: snap.Segment}, nil
 	case err == nil: // The view is certified, but nothing says whose the log is.
-		c.Head, c.Lineage = snap.Head, snap.Lineage
+		c.base.Head, c.base.Lineage = snap.Head, snap.Lineage
 		return c, nil
 	case errors.Is(err, snapshot.ErrDamaged):
 		c.damage = err.Error()
@@ -83,14 +118,14 @@ func (f folder) loadBase(genesis Genesis) (c contents, err error) {
 		return c, err
 	}
 	c.first = firstSegment
-	if c.Head, c.Lineage, err = genesis(); err != nil {
+	if c.base.Head, c.base.Lineage, err = genesis(); err != nil {
 		return c, err
 	}
-	if c.Lineage.Cluster() != f.owner.Cluster {
-		return c, fmt.Errorf("the founding plan is of cluster %.12s, not %.12s", c.Lineage.Cluster(), f.owner.Cluster)
+	if c.base.Lineage.Cluster() != f.owner.Cluster {
+		return c, fmt.Errorf("the founding plan is of cluster %.12s, not %.12s", c.base.Lineage.Cluster(), f.owner.Cluster)
 	}
 	if snap.Lineage != nil {
-		c.Lineage = snap.Lineage
+		c.base.Lineage = snap.Lineage
 	}
 	return c, nil
 }
@@ -126,15 +161,12 @@ func (f folder) inspect(genesis Genesis) (durable.State, error) {
 	const attempts = 5
 	var last string
 	for range attempts {
-		c, err := f.load(genesis, func(from wal.Segment, visit wal.Visitor) error { return wal.Read(f.disk, f.dir, from, visit) })
-		switch {
-		case err != nil:
+		c, err := f.read(genesis)
+		if err != nil {
 			return durable.State{}, err
-		case c.damage == "":
-			return c.State, nil
-		case c.damage == last:
-			c.Forget(c.damage)
-			return c.State, nil
+		}
+		if c.damage == "" || c.damage == last {
+			return c.state()
 		}
 		last = c.damage
 	}

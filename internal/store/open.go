@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/snapshot"
 	"github.com/cairn-sdn/cairn/internal/vfs"
@@ -87,27 +89,36 @@ func (f folder) openIf(allowed func() error, genesis Genesis, segmentSize int64)
 	return s, state, nil
 }
 
-func (s *Store) recover(genesis Genesis, segmentSize int64) (durable.State, error) {
-	openLog := func(from wal.Segment, visit wal.Visitor) (err error) {
-		s.log, err = wal.Open(s.disk, s.dir, from, segmentSize, visit)
-		return err
-	}
-	c, err := s.load(genesis, openLog)
+func (s *Store) recover(genesis Genesis, segmentSize int64) (state durable.State, err error) {
+	c, err := s.read(genesis)
 	if err != nil {
-		return c.State, err
+		return state, err
 	}
-	if c.damage != "" {
-		c.Forget(c.damage)
-		if c.first, err = s.rewrite(c.State); err != nil {
-			return c.State, err
+	resume := func() (err error) {
+		if s.log, err = c.log.tail.Open(segmentSize); err != nil {
+			return err
 		}
-		c.growth = growth{}
-		if err := openLog(c.first, func(wal.Segment, []byte) error { return nil }); err != nil {
-			return c.State, err
-		}
+		return errors.Join(s.log.Trim(c.first), s.removeUnfinished())
 	}
-	s.growth, s.viewSize = c.growth, c.Head.View.Tree().Size()
-	return c.State, errors.Join(s.log.Trim(c.first), s.removeUnfinished())
+	if c.damage == "" {
+		var resuming errgroup.Group // The disk works during the replay.
+		resuming.Go(resume)
+		state, err = c.state()
+		err = errors.Join(err, resuming.Wait())
+	} else if state, err = c.state(); err == nil {
+		if c.first, err = s.rewrite(state); err != nil {
+			return state, err
+		}
+		if c.log = s.readLog(c.first); c.log.err != nil {
+			return state, c.log.err
+		}
+		err = resume()
+	}
+	if err != nil {
+		return state, err
+	}
+	s.growth, s.viewSize = c.log.growth, state.Head.View.Tree().Size()
+	return state, nil
 }
 
 // rewrite replaces whatever the folder holds with a snapshot of state and an

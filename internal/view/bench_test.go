@@ -110,9 +110,11 @@ func BenchmarkFullNetwork(b *testing.B) {
 	for name, near := range map[string]*view.View{"FromTree": nil, "FromTreeSamePlan": full} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				if _, err := view.FromTree(full.Tree(), 1, full.Time(), near); err != nil {
+				v, err := view.FromTree(full.Tree(), 1, full.Time(), near)
+				if err != nil {
 					b.Fatal(err)
 				}
+				v.DeriveLinks()
 			}
 			b.ReportMetric(float64(full.Tree().Size())/1e6, "tree-MB")
 			b.ReportMetric(float64(mem.HeapAlloc>>20), "heap-MiB")

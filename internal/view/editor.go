@@ -14,7 +14,8 @@ import (
 type Editor struct {
 	// The state's time stays that of the view until Finish, which settles the drains that expired.
 	state
-	batch      *merkle.Batch
+	batch *merkle.Batch
+	// Both are nil in a replay that leaves the links to be derived afterwards.
 	costs      *costs.Editor
 	quarantine *merkle.Batch
 	// finished is the progress table of the newest View, which must not change.
@@ -27,9 +28,17 @@ type Editor struct {
 }
 
 // Edit starts the next version.
-func (v *View) Edit() *Editor {
-	return &Editor{state: v.state, finished: v.progress, batch: v.tree.Edit(), costs: v.costs.Edit(), quarantine: v.quarantine.Edit()}
+func (v *View) Edit() *Editor { return v.edit(v.linked()) }
+
+func (v *View) edit(l *links) *Editor {
+	ed := &Editor{state: v.state, finished: v.progress, batch: v.tree.Edit()}
+	if l != nil {
+		ed.costs, ed.quarantine = l.costs.Edit(), l.quarantine.Edit()
+	}
+	return ed
 }
+
+func (ed *Editor) keepsLinks() bool { return ed.costs != nil }
 
 // Apply makes every check but those of Verify, and applies e as part of a block
 // of that time. After an error nothing has changed, and the editor may go on.
@@ -78,7 +87,11 @@ func (ed *Editor) Finish(version uint64, time int64) *View {
 	ed.flush()
 	ed.retime(time)
 	ed.tree, ed.finished = ed.batch.Commit(), ed.progress
-	return &View{state: ed.state, version: version, costs: ed.costs.Table(), quarantine: ed.quarantine.Commit()}
+	v := &View{state: ed.state, version: version}
+	if ed.keepsLinks() {
+		v.links.Store(&links{ed.costs.Table(), ed.quarantine.Commit()})
+	}
+	return v
 }
 
 // put stores the scratch key and value.

@@ -2,22 +2,15 @@ package view
 
 import (
 	"bytes"
-	"slices"
-	"sync"
 
-	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/costs"
 	"github.com/cairn-sdn/cairn/internal/fact"
 	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/merkle"
 	"github.com/cairn-sdn/cairn/internal/plan"
 )
 
 // This file keeps the costs and the quarantine equal to what fact.Link.Status
 // says of each pair of ports.
-
-// switchesPerWorker is the fewest switches whose links repay another core.
-const switchesPerWorker = 256
 
 // wire is the planned link at a port, if there is one.
 type wire struct {
@@ -114,50 +107,8 @@ func (ed *Editor) retime(time int64) {
 	before := ed.time
 	ed.time = time
 	for _, d := range ed.plan.Drains() {
-		if d.Holds(before) != d.Holds(time) {
+		if d.Holds(before) != d.Holds(time) && ed.keepsLinks() {
 			ed.reassessDrain(d)
 		}
 	}
-}
-
-// deriveLinks works out the costs and the quarantine from the tree alone.
-func (v *View) deriveLinks() (costs.Table, merkle.Tree) {
-	switches := v.plan.NumSwitches()
-	workers := min(cores.Count(), 1+switches/switchesPerWorker)
-	usable := make([]uint32, v.plan.NumLinks())
-	quarantined := make([][]fact.Link, workers)
-	var wg sync.WaitGroup
-	for w := range workers {
-		wg.Go(func() {
-			for sw := w; sw < switches; sw += workers {
-				quarantined[w] = v.judgeSwitch(ident.Switch(sw), usable, quarantined[w])
-			}
-		})
-	}
-	wg.Wait()
-
-	table, list := costs.New(len(usable)).Edit(), merkle.Tree{}.Edit()
-	for id, cost := range usable {
-		table.Set(uint32(id), cost)
-	}
-	for _, l := range slices.Concat(quarantined...) {
-		list.Put(portKey(l.A.End), portKey(l.B.End))
-	}
-	return table.Table(), list.Commit()
-}
-
-// judgeSwitch sorts the links whose lower end is at sw into usable and quarantined.
-func (v *View) judgeSwitch(sw ident.Switch, usable []uint32, quarantined []fact.Link) []fact.Link {
-	for p := range v.Ports(sw) {
-		if !p.SaysUp() || p.Peer.Switch < sw {
-			continue
-		}
-		switch l, w := v.judgeUp(&p); {
-		case l.Status() == fact.Usable:
-			usable[w.id] = l.Cost()
-		case l.Status().Quarantined():
-			quarantined = append(quarantined, l)
-		}
-	}
-	return quarantined
 }

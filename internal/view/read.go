@@ -84,7 +84,7 @@ func (v *View) Link(id uint32) fact.Link {
 // Quarantined yields the links that are up against the plan, in order of their lower ends.
 func (v *View) Quarantined() iter.Seq[fact.Link] {
 	return func(yield func(fact.Link) bool) {
-		for key := range v.quarantine.Scan(merkle.Range{}) {
+		for key := range v.linked().quarantine.Scan(merkle.Range{}) {
 			a := v.portAt(key)
 			if l, _ := v.judgeUp(&a); !yield(l) {
 				return
@@ -94,7 +94,7 @@ func (v *View) Quarantined() iter.Seq[fact.Link] {
 }
 
 // NumQuarantined counts the links that Quarantined yields.
-func (v *View) NumQuarantined() int { return v.quarantine.Len() }
+func (v *View) NumQuarantined() int { return v.linked().quarantine.Len() }
 
 func (s *state) portAt(key []byte) fact.Port {
 	value, _ := s.tree.Get(key)

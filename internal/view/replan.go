@@ -36,6 +36,9 @@ func (ed *Editor) replan(next *plan.Plan) {
 	mount(ed.batch, plan.Diff(old, next))
 	ed.changed()
 	ed.deriveStandings()
+	if !ed.keepsLinks() {
+		return
+	}
 	if !old.SameWiring(next) {
 		ed.rewire(old)
 	}

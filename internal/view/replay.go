@@ -7,11 +7,12 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// parseAhead is how many blocks are decoded before their turn.
-const parseAhead = 8
+// parseAhead is how many blocks are decoded before their turn: in a storm, about one backlog.
+const parseAhead = 128
 
 // Replay applies a run of blocks that are known to be final, and so checks no
 // signature. It hashes once, and fails unless that gives the last block's root.
@@ -19,9 +20,10 @@ func Replay(v *View, blocks []*pb.Block) (*View, error) {
 	if len(blocks) == 0 {
 		return v, nil
 	}
-	ed := v.Edit()
+	ed := v.edit(v.links.Load())
+	ed.batch.HashLast()
 	var last cert.Header
-	for b := range parseBlocks(blocks) {
+	for b := range v.parseBlocks(blocks) {
 		if b.err != nil {
 			return nil, fmt.Errorf("replay block %d: %w", b.header.Height, b.err)
 		}
@@ -46,17 +48,22 @@ type parsedBlock struct {
 	err     error
 }
 
-func parseBlock(b *pb.Block) (p parsedBlock) {
+// parseBlock also unpacks the countersigners' keys, which applying would otherwise do on one core.
+func (v *View) parseBlock(b *pb.Block) (p parsedBlock) {
 	p.header, p.err = cert.ParseHeader(b.GetHeader())
 	p.entries = make([]*evidence.Entry, len(b.GetEntries()))
 	for i := 0; i < len(p.entries) && p.err == nil; i++ {
-		p.entries[i], p.err = evidence.Parse(b.Entries[i])
+		if p.entries[i], p.err = evidence.Parse(b.Entries[i]); p.err == nil && p.entries[i].Report != nil {
+			for _, l := range p.entries[i].Report.Links {
+				v.plan.SwitchKey(ident.Switch(l.Peer.Switch), l.Peer.Generation)
+			}
+		}
 	}
 	return p
 }
 
 // parseBlocks yields the blocks in order. It decodes a long run on other cores.
-func parseBlocks(blocks []*pb.Block) iter.Seq[parsedBlock] {
+func (v *View) parseBlocks(blocks []*pb.Block) iter.Seq[parsedBlock] {
 	return func(yield func(parsedBlock) bool) {
 		var ahead []chan parsedBlock
 		for i, b := range blocks {
@@ -64,12 +71,12 @@ func parseBlocks(blocks []*pb.Block) iter.Seq[parsedBlock] {
 			if len(ahead) > 0 {
 				p, ahead = <-ahead[0], ahead[1:]
 			} else {
-				p = parseBlock(b)
+				p = v.parseBlock(b)
 			}
 			for next := i + 1 + len(ahead); next < len(blocks) && len(ahead) < parseAhead; next++ {
 				done := make(chan parsedBlock, 1)
 				ahead = append(ahead, done)
-				go func() { done <- parseBlock(blocks[next]) }()
+				go func() { done <- v.parseBlock(blocks[next]) }()
 			}
 			if !yield(p) {
 				return

@@ -90,7 +90,7 @@ func (ed *Editor) flush() {
 	b.sort()
 	ed.batch.EditGroups(b, b.workers())
 	ed.changed()
-	for rest := b.statements; len(rest) > 0; {
+	for rest := b.statements; len(rest) > 0 && ed.keepsLinks(); {
 		found := ed.findWires(rest)
 		for some := rest[:found]; len(some) > 0; some = some[some[0].span():] {
 			ed.settle(some[:some[0].span()])

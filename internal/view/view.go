@@ -14,6 +14,8 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/costs"
 	"github.com/cairn-sdn/cairn/internal/evidence"
@@ -30,7 +32,14 @@ type Standing = fact.Standing
 type View struct {
 	state
 	version uint64
-	costs   costs.Table
+	// links is nil until it is first needed, in a view that came from a tree. Read it through linked.
+	links    atomic.Pointer[links]
+	deriving sync.Once
+}
+
+// links is what a view derives from its ports and its plan.
+type links struct {
+	costs costs.Table
 	// quarantine maps the lower port's key to the higher's, for each quarantined link.
 	quarantine merkle.Tree
 }
@@ -49,7 +58,8 @@ func Genesis(p *plan.Plan) *View {
 	b := merkle.Tree{}.Edit()
 	b.Put(fact.FormatKey(), []byte{fact.Format})
 	mount(b, p.Records())
-	v := &View{state: state{tree: b.Commit(), plan: p, time: p.Founded()}, costs: costs.New(p.NumLinks())}
+	v := &View{state: state{tree: b.Commit(), plan: p, time: p.Founded()}}
+	v.links.Store(&links{costs: costs.New(p.NumLinks())})
 	v.deriveStandings()
 	return v
 }
@@ -67,6 +77,7 @@ func mount(b *merkle.Batch, records iter.Seq2[[]byte, []byte]) {
 
 // FromTree returns the view of a tree that has been checked against a certified
 // root. If near, which may be nil, has the same plan, that is not decoded again.
+// The links are left for [View.DeriveLinks], so that a replay need not keep them in step.
 func FromTree(t merkle.Tree, version uint64, time int64, near *View) (*View, error) {
 	if format, _ := t.Get(fact.FormatKey()); !bytes.Equal(format, []byte{fact.Format}) {
 		return nil, fmt.Errorf("the view has format %v; this release reads format %d", format, fact.Format)
@@ -78,7 +89,6 @@ func FromTree(t merkle.Tree, version uint64, time int64, near *View) (*View, err
 	v := &View{state: state{tree: t, plan: p, time: time}, version: version}
 	v.deriveStandings()
 	v.deriveProgress()
-	v.costs, v.quarantine = v.deriveLinks()
 	return v, nil
 }
 
@@ -135,7 +145,7 @@ func (v *View) Time() int64 { return v.time }
 func (v *View) Tree() merkle.Tree { return v.tree }
 
 // Costs returns the cost of each usable link by its id in the plan, and 0 for the others.
-func (v *View) Costs() costs.Table { return v.costs }
+func (v *View) Costs() costs.Table { return v.linked().costs }
 
 // Plan returns the plan in force.
 func (s *state) Plan() *plan.Plan { return s.plan }

@@ -145,18 +145,21 @@ func TestIncrementalViewEqualsRebuildProofsAndReplay(t *testing.T) {
 				t.Fatalf("seed %d: %d flows, counted as %d", seed, len(got), v.Stream(1).Flows)
 			}
 		}
-		replayed := view.Genesis(h.Plan)
+		// A view from the disk derives its links only after the replay.
+		replayed, restarted := view.Genesis(h.Plan), checkpoint(t, view.Genesis(h.Plan))
 		for run := range slices.Chunk(h.Blocks, 1+int(seed)*3) {
-			var err error
-			if replayed, err = view.Replay(replayed, run); err != nil {
-				t.Fatalf("seed %d: %v", seed, err)
+			for _, v := range []**view.View{&replayed, &restarted} {
+				var err error
+				if *v, err = view.Replay(*v, run); err != nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
 			}
 		}
 		rebuilt := merkle.Tree{}.Edit()
 		for key, value := range h.View.Tree().Scan(merkle.Range{}) {
 			rebuilt.Put(key, value)
 		}
-		if derived(replayed) != derived(h.View) || rebuilt.Commit().Root() != h.View.Root() {
+		if derived(replayed) != derived(h.View) || derived(restarted) != derived(h.View) || rebuilt.Commit().Root() != h.View.Root() {
 			t.Fatalf("seed %d: a replay or a rebuild gives another view", seed)
 		}
 	}

@@ -16,13 +16,6 @@ var ErrDamaged = errors.New("the log is damaged")
 // record that it keeps holds its whole segment in memory.
 type Visitor func(in Segment, record []byte) error
 
-// Read visits every record from the start of a segment on, and changes nothing.
-// On [ErrDamaged] it has visited the records before the damage.
-func Read(disk vfs.FS, dir string, from Segment, visit Visitor) error {
-	_, err := replay(disk, dir, from, visit)
-	return err
-}
-
 // Segments returns the numbers of the segment files in a folder, in order.
 func Segments(disk vfs.FS, dir string) ([]Segment, error) {
 	names, err := disk.List(dir)
@@ -35,8 +28,10 @@ func Segments(disk vfs.FS, dir string) ([]Segment, error) {
 	return found, err
 }
 
-// tail is where the log ends.
-type tail struct {
+// Tail is where a log ends.
+type Tail struct {
+	disk vfs.FS
+	dir  string
 	header
 	offset int
 	next   *header // the segment after it, if that is prepared
@@ -50,22 +45,24 @@ type extent struct {
 	bytes  []byte
 }
 
-func replay(disk vfs.FS, dir string, from Segment, visit Visitor) (tail, error) {
+// Read visits every record from the start of a segment on, and changes nothing.
+// On [ErrDamaged] it has visited the records before the damage.
+func Read(disk vfs.FS, dir string, from Segment, visit Visitor) (Tail, error) {
 	var newest extent
 	for s := from; ; s++ {
 		h, file, err := readSegment(disk, dir, s)
 		if errors.Is(err, fs.ErrNotExist) {
-			return tail{}, fmt.Errorf("%w: %s is missing", ErrDamaged, s.path(dir))
+			return Tail{}, fmt.Errorf("%w: %s is missing", ErrDamaged, s.path(dir))
 		}
 		if err != nil {
-			return tail{}, err
+			return Tail{}, err
 		}
 		offset, last, err := visitFrames(h, file, visit, &newest)
 		if err != nil {
-			return tail{}, fmt.Errorf("%s, byte %d: %w", s.path(dir), offset, err)
+			return Tail{}, fmt.Errorf("%s, byte %d: %w", s.path(dir), offset, err)
 		}
 		if !last {
-			return checkTail(disk, dir, tail{header: h, offset: offset, newest: newest}, file)
+			return checkTail(disk, dir, Tail{disk: disk, dir: dir, header: h, offset: offset, newest: newest}, file)
 		}
 	}
 }
@@ -113,7 +110,7 @@ func visitFrames(h header, file []byte, visit Visitor, newest *extent) (offset i
 }
 
 // checkTail makes sure that nothing was written after the first bad frame.
-func checkTail(disk vfs.FS, dir string, t tail, file []byte) (tail, error) {
+func checkTail(disk vfs.FS, dir string, t Tail, file []byte) (Tail, error) {
 	damaged := fmt.Errorf("%w: %s has a bad frame at byte %d that had been synced", ErrDamaged, t.number.path(dir), t.offset)
 	if frameFrom(file, t.salt, t.offset+1) {
 		return t, damaged

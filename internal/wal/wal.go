@@ -52,15 +52,11 @@ func Create(disk vfs.FS, dir string, first Segment, segmentSize int64) (*Log, er
 	return l, nil
 }
 
-// Open visits every record from the start of a segment on, drops a torn tail,
-// and returns the log ready for appending. All that it visited is then durable.
-func Open(disk vfs.FS, dir string, from Segment, segmentSize int64, visit Visitor) (*Log, error) {
-	t, err := replay(disk, dir, from, visit)
-	if err != nil {
-		return nil, err
-	}
-	l := &Log{disk: disk, dir: dir, segmentSize: segmentSize}
-	if err := errors.Join(disk.SyncDir(dir), l.writeAgain(t.newest)); err != nil {
+// Open drops a torn tail, and returns the log ready for appending. All that Read
+// visited is then durable. The log must not have changed since.
+func (t Tail) Open(segmentSize int64) (*Log, error) {
+	l := &Log{disk: t.disk, dir: t.dir, segmentSize: segmentSize}
+	if err := errors.Join(t.disk.SyncDir(t.dir), l.writeAgain(t.newest)); err != nil {
 		return nil, err
 	}
 	s, err := l.openSegment(t.header, int64(t.offset))

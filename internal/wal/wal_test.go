@@ -20,10 +20,14 @@ const testSize = 2048
 
 func reopen(disk vfs.FS, dir string, from Segment) (*Log, []string, error) {
 	var got []string
-	l, err := Open(disk, dir, from, testSize, func(_ Segment, r []byte) error {
+	tail, err := Read(disk, dir, from, func(_ Segment, r []byte) error {
 		got = append(got, string(r))
 		return nil
 	})
+	if err != nil {
+		return nil, got, err
+	}
+	l, err := tail.Open(testSize)
 	return l, got, err
 }
 
@@ -129,7 +133,7 @@ func TestNoDamagedByteLosesRecordsSilently(t *testing.T) {
 
 func TestLostSegmentIsDamage(t *testing.T) {
 	disk, _ := written(t)
-	last := must.Get(replay(disk, ".", 1, func(Segment, []byte) error { return nil })).number
+	last := must.Get(Read(disk, ".", 1, func(Segment, []byte) error { return nil })).number
 	if last < 3 {
 		t.Fatalf("only %d segments", last)
 	}
