@@ -105,7 +105,10 @@ func ReadTrust(path string) (*cert.Lineage, error) {
 		return nil, err
 	}
 	lineage, err := cert.ParseLineage(b)
-	return lineage, in(path, err)
+	if err != nil {
+		return nil, fmt.Errorf("%s is no trust file, or is damaged: %w", path, err)
+	}
+	return lineage, nil
 }
 
 // ReadTrustOr reads the trust file at path or, if path is empty, that of a reader's configuration.

@@ -152,3 +152,24 @@ func FuzzParseLie(f *testing.F) {
 		}
 	})
 }
+
+// FuzzRead holds that whatever workload can be read is the same once it has been written.
+func FuzzRead(f *testing.F) {
+	files := []string{QueriesFile, EventsFile, FaultsFile}
+	f.Add(uint8(0), "src,dst\na,c\n")
+	f.Add(uint8(1), "at_ms,event,switch,port,cost,priority,prefix\n1.5,link-up,c,2,9,,\n2,flow-add,a,host,,7,10.0.0.0/8\n3,switch-down,b,,,,\n")
+	f.Add(uint8(2), "at_ms,action,target,arg\n9,rollback,dc2,1500\n2,lie,leader,slow:2.5\n")
+	f.Fuzz(func(t *testing.T, file uint8, text string) {
+		w, err := readWith(t, files[int(file)%len(files)], text)
+		if err != nil {
+			return
+		}
+		dir := t.TempDir()
+		if err := Write(dir, w); err != nil {
+			t.Fatal(err)
+		}
+		if back, err := Read(dir); err != nil || !reflect.DeepEqual(back, w) {
+			t.Errorf("%+v reads back as %+v, %v", w, back, err)
+		}
+	})
+}
