@@ -63,7 +63,7 @@ type Config struct {
 	Past func(ctx context.Context, version uint64) (*versions.Version, error)
 	// Anonymous lets anyone read who can connect, and tells readers apart by
 	// address. Otherwise a request must come over TLS from a key that the plan
-	// lists, as a reader's or a controller's.
+	// lists as a reader's. A controller's is refused: it has no need, and may be a liar's.
 	Anonymous bool
 }
 
@@ -139,7 +139,7 @@ func (s *service) identify(r *http.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if p := s.Ring.Plan(); !p.MayRead(key) && p.Roster().WithKey(key) == nil {
+	if !s.Ring.Plan().MayRead(key) {
 		return "", errors.New("the plan does not list this key as a reader's")
 	}
 	return string(key[:]), nil
@@ -160,8 +160,8 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 
 func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadResponse, error) {
 	if req.Certificate && s.Feed != nil {
-		if err := s.Feed.polls.Wait(ctx); err != nil {
-			return nil, connect.NewError(connect.CodeResourceExhausted, err)
+		if err := s.Feed.polls.pass(ctx, readerOf(ctx), pollCost); err != nil {
+			return nil, err
 		}
 	}
 	until := s.Ring.FreshUntil()

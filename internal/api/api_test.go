@@ -8,7 +8,9 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,7 +23,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
-func web(t *testing.T, s *standin.Server, key keys.Private[keys.Reader]) *http.Client {
+func web[R keys.Role](t *testing.T, s *standin.Server, key keys.Private[R]) *http.Client {
 	tr := &http.Transport{TLSClientConfig: transport.NewIdentity(key).Client(s.Signer.Key.Public().Array()), ForceAttemptHTTP2: true}
 	t.Cleanup(tr.CloseIdleConnections)
 	return &http.Client{Transport: tr}
@@ -104,6 +106,9 @@ func TestOnlyListedKeysMayRead(t *testing.T) {
 	if err := status(web(t, s, keys.Generate[keys.Reader]())); connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("a stranger got %v", err)
 	}
+	if err := status(web(t, s, cluster.Servers[1].Signer.Key)); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("a controller got %v", err)
+	}
 	listed := web(t, s, cluster.Reader)
 	if err := status(listed); err != nil {
 		t.Fatal(err)
@@ -115,6 +120,32 @@ func TestOnlyListedKeysMayRead(t *testing.T) {
 	if err := status(listed); connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("a removed reader got %v on its open connection", err)
 	}
+}
+
+func TestOneKeysPollsKeepNoMirrorWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := anonymous(t)
+		poll := func(from string) int {
+			request := httptest.NewRequest(http.MethodPost, pbconnect.ViewServiceHeadProcedure, strings.NewReader(`{"certificate":true}`))
+			request.Header.Set("Content-Type", "application/json")
+			reply := httptest.NewRecorder()
+			request.RemoteAddr = from + ":1"
+			handler.ServeHTTP(reply, request)
+			return reply.Code
+		}
+		start := time.Now()
+		var flood sync.WaitGroup
+		for range 256 {
+			flood.Go(func() { poll("greedy") })
+		}
+		synctest.Wait()
+		if code := poll("mirror"); code != http.StatusOK || time.Since(start) > 5*time.Millisecond {
+			t.Errorf("a mirror's poll gave %d after %v", code, time.Since(start))
+		}
+		if flood.Wait(); time.Since(start) < 300*time.Millisecond {
+			t.Errorf("257 polls took only %v", time.Since(start))
+		}
+	})
 }
 
 // FuzzRequests holds that no request panics the service, or makes it fail on its own account.

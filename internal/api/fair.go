@@ -92,16 +92,10 @@ func (s *scheduler) admit(ctx context.Context, identity string, weight int) (*re
 }
 
 func (r *reader) passDoor(ctx context.Context) error {
-	if err := r.door.acquire(ctx, r); err != nil {
-		return err
-	}
-	defer r.door.release()
 	if r.givingWay() {
-		r.door.rest(pressedCharge * requestCost)
-	} else {
-		r.door.rest(requestCost)
+		return r.door.pass(ctx, r, pressedCharge*requestCost)
 	}
-	return nil
+	return r.door.pass(ctx, r, requestCost)
 }
 
 // enter adds to the weight of the reader's requests in progress. It needs the scheduler's lock.

@@ -20,9 +20,9 @@ const (
 	// A storm is about a megabyte a second for each.
 	feedRate = 64 << 20
 	minReply = 16 << 10
-	// All mirrors together may poll this often a second. Each fetches only what a poll has shown it,
-	// so more mirrors make fewer and larger requests each.
-	pollRate, pollBurst = 640, 64
+	// All mirrors together may poll 640 times a second, key by key in rotation. Each fetches only what a
+	// poll has shown it, so more mirrors make fewer and larger requests each.
+	pollCost, pollBurst = time.Second / 640, 64
 	// A reader is charged one request for so many bytes, which holds it to half of feedRate.
 	feedBytesPerRequest = feedRate / 2 / requestRate
 
@@ -37,7 +37,8 @@ var errFeedBusy = errors.New("this controller is serving as many mirrors as it c
 // Feed keeps recent blocks and views for mirrors. It is apart from what the controller keeps for its
 // peers, so that mirrors take nothing from them.
 type Feed struct {
-	pace, polls *rate.Limiter
+	pace  *rate.Limiter
+	polls *lane
 
 	// A commit waits only for arriving, which nobody holds for more than a moment.
 	arriving sync.Mutex
@@ -57,7 +58,7 @@ type arrival struct {
 // NewFeed returns an empty feed.
 func NewFeed() *Feed {
 	return &Feed{
-		pace: rate.NewLimiter(feedRate, catchup.MaxReply), polls: rate.NewLimiter(pollRate, pollBurst), server: catchup.NewServer(),
+		pace: rate.NewLimiter(feedRate, catchup.MaxReply), polls: newLane(1, 1, pollBurst*pollCost), server: catchup.NewServer(),
 		runs: seats{first: pieceSeats, list: make([]seat, runSeats)}, pieces: seats{list: make([]seat, pieceSeats)},
 	}
 }

@@ -77,3 +77,13 @@ func (l *lane) rest(work time.Duration) {
 	now := time.Now()
 	time.Sleep(l.allowance.ReserveN(now, min(int(work), l.allowance.Burst())).DelayFrom(now))
 }
+
+// pass takes a turn only to pay for work that is done outside it.
+func (l *lane) pass(ctx context.Context, r *reader, work time.Duration) error {
+	if err := l.acquire(ctx, r); err != nil {
+		return err
+	}
+	defer l.release()
+	l.rest(work)
+	return nil
+}

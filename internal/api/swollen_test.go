@@ -22,13 +22,18 @@ import (
 // emptyQuestions is the largest request. It takes some 12 MiB, and 10 ms, to decode.
 var emptyQuestions = bytes.Repeat([]byte{2<<3 | 2, 0}, 128<<10-1)
 
-func asker(t *testing.T) func(body io.Reader) int {
+// anonymous returns an API with no version, which tells readers apart by address.
+func anonymous(t *testing.T) http.Handler {
 	cluster, err := found.New(standin.Sample(), found.Options{N: 4, Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	_, lineage := durable.Founding(cluster.Plan)
-	handler := api.New(api.Config{Ring: versions.NewRing(cluster.Plan, lineage), Anonymous: true})
+	return api.New(api.Config{Ring: versions.NewRing(cluster.Plan, lineage), Feed: api.NewFeed(), Anonymous: true})
+}
+
+func asker(t *testing.T) func(body io.Reader) int {
+	handler := anonymous(t)
 	return func(body io.Reader) int {
 		request, reply := httptest.NewRequest(http.MethodPost, pbconnect.ViewServiceAskProcedure, body), httptest.NewRecorder()
 		request.Header.Set("Content-Type", "application/proto")

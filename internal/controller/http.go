@@ -26,7 +26,7 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections i
 	server := web.NewServer(handler, c.log)
 	web.Ration(server, connections)
 	server.TLSConfig = c.identity.Server(func(key transport.Key) error {
-		if !c.ring.Plan().MayRead(key) && c.ring.Lineage().Roster().WithKey(key) == nil {
+		if !c.ring.Plan().MayRead(key) {
 			c.tally.record("stranger at the API", errNotReader)
 			return errNotReader
 		}
