@@ -19,18 +19,19 @@ type connection struct {
 	finishing bool
 }
 
-func (hs *homes) connect(ctx context.Context, member *cert.Member) (c *connection, err error) {
+func (hs *homes) connect(ctx context.Context, member *cert.Member) (*connection, error) {
 	c, dial := new(connection), hs.agent.config.Dial
 	if dial == nil {
 		dial = transport.TCP{}.Dial
 	}
-	c.conn, err = hs.identity.Dial(ctx, func(ctx context.Context, address string) (_ net.Conn, err error) {
+	conn, err := hs.identity.Dial(ctx, func(ctx context.Context, address string) (_ net.Conn, err error) {
 		c.eager.Conn, err = dial(ctx, address)
 		return &c.eager, err
 	}, member.SwitchAddress, member.Key.Public().Array())
 	if err != nil {
 		return nil, err
 	}
+	c.conn = conn
 	c.eager.Hurry()
 	return c, nil
 }

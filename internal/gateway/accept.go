@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -73,32 +72,36 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 			return
 		}
 		open.Add(1)
-		leave := lobby.seat(raw)
-		in := &inlet{Eager: transport.Eager{Conn: raw}}
-		s := &session{gateway: g, conn: tls.Server(in, config), in: in, watch: watches[rand.N(len(watches))]}
-		s.ctx, s.cancel = context.WithCancel(ctx)
-		running.Add(1)
-		context.AfterFunc(s.ctx, func() {
-			defer running.Done()
-			defer open.Add(-1)
-			_ = raw.Close()
-			s.watch.drop(s)
-			g.remove(s)
-		})
-		running.Go(func() {
-			ok := s.handshake()
-			if leave(); ok && g.add(s) {
-				s.read()
-			} else {
-				s.close()
-			}
-		})
+		g.begin(ctx, raw, config, watches[rand.N(len(watches))], lobby.seat(raw), func() { open.Add(-1) })
 		perSecond := acceptRate(g.config.Ring.Plan(), int(open.Load()))
 		pace.SetLimit(rate.Limit(perSecond))
 		pace.SetBurst(perSecond / 100)
 		_ = pace.Wait(ctx) // It fails only when ctx has ended, and Accept sees that too.
 	})
 	return nil
+}
+
+// begin starts a connection's session. It calls shaken when the handshake is over, and ended when the session is.
+func (g *Gateway) begin(ctx context.Context, raw net.Conn, config *tls.Config, w *watch, shaken, ended func()) {
+	in := &inlet{Eager: transport.Eager{Conn: raw}}
+	s := &session{gateway: g, conn: tls.Server(in, config), in: in, watch: w}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	w.running.Add(1)
+	context.AfterFunc(s.ctx, func() {
+		defer w.running.Done()
+		defer ended()
+		_ = raw.Close()
+		w.drop(s)
+		g.remove(s)
+	})
+	w.running.Go(func() {
+		ok := s.handshake()
+		if shaken(); ok && g.add(s) {
+			s.read()
+		} else {
+			s.close()
+		}
+	})
 }
 
 // acceptRate returns how many connections a second to accept, while that many are open.
@@ -137,27 +140,4 @@ func (s *session) handshake() bool {
 	s.sw, s.name, s.key = sw, p.Switch(sw).Name, key
 	s.in.open(s)
 	return true
-}
-
-// lobby holds the connections that have yet to show a key. When it is full a newcomer displaces the
-// oldest, so strangers that say nothing can neither use up the files nor keep a switch out.
-type lobby struct {
-	seats int
-
-	mu      sync.Mutex
-	waiting list.List
-}
-
-func (l *lobby) seat(conn net.Conn) (leave func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.waiting.Len() >= l.seats {
-		_ = l.waiting.Remove(l.waiting.Front()).(net.Conn).Close()
-	}
-	seat := l.waiting.PushBack(conn)
-	return func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.waiting.Remove(seat)
-	}
 }

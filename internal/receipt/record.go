@@ -81,13 +81,8 @@ func CheckScope(scope *pb.RecordScope) error {
 	return nil
 }
 
-// Prove returns the proof of a scope that has passed CheckScope. It first sets the size of the
+// AppendProof appends the proof of a scope that has passed CheckScope. It first sets the size of the
 // scope's page of flows, and drops the enrolments that would not fit in a message.
-func Prove(tree merkle.Tree, sw ident.Switch, scope *pb.RecordScope) []byte {
-	return AppendProof(nil, tree, sw, scope)
-}
-
-// AppendProof is Prove into a buffer.
 func AppendProof(dst []byte, tree merkle.Tree, sw ident.Switch, scope *pb.RecordScope) []byte {
 	if flows := scope.GetFlows(); flows != nil {
 		keys := merkle.Prefix(fact.AppendFlowPrefix(nil, sw))

@@ -148,7 +148,7 @@ func (c *conn) send(honest *pb.HomeMessage) {
 
 func record(v *versions.Version, sw ident.Switch, scope *pb.RecordScope) *pb.HomeMessage {
 	return &pb.HomeMessage{Kind: &pb.HomeMessage_Record{Record: &pb.SwitchRecord{
-		Certificate: must.Get(v.Proof.Certificate.MarshalVT()), Switch: uint32(sw), Scope: scope, Proof: receipt.Prove(v.View.Tree(), sw, scope),
+		Certificate: must.Get(v.Proof.Certificate.MarshalVT()), Switch: uint32(sw), Scope: scope, Proof: receipt.AppendProof(nil, v.View.Tree(), sw, scope),
 	}}}
 }
 

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"net"
+	"syscall"
+
+	"github.com/cairn-sdn/cairn/internal/transport"
+)
+
+// Shell is a connection around a socket, which at times does nothing to what is read. A session on
+// any other kind of connection but a socket keeps a goroutine of its own.
+type Shell interface {
+	// Inner returns the socket.
+	Inner() net.Conn
+	// Transparent reports whether Read would now give just what the socket does.
+	Transparent() bool
+}
+
+// errIdle says that a session has been read for now. crypto/tls lets reading go on after a temporary
+// error. It does not promise to, and TestIdleSwitchesTakeNoGoroutines would fail if it stopped.
+var errIdle net.Error = idleError{}
+
+type idleError struct{}
+
+func (idleError) Error() string   { return "nothing to read" }
+func (idleError) Timeout() bool   { return true }
+func (idleError) Temporary() bool { return true }
+
+// inlet is the connection under a session's TLS. Its fields belong to whoever reads the session.
+type inlet struct {
+	transport.Eager
+	session *session
+	// socket is nil if the connection cannot be watched, and shell if it is the socket itself.
+	socket syscall.RawConn
+	shell  Shell
+	// relieve is set while the reader is a watch's goroutine.
+	relieve func(*session)
+	// between says that no byte of the next frame has been read, and spent that this turn has had its
+	// one read of the socket, which is what keeps a watch fair.
+	between, spent bool
+}
+
+// open ends the handshake, until which the inlet is a plain connection.
+func (in *inlet) open(s *session) {
+	in.Hurry()
+	conn := in.Conn
+	if in.shell, _ = conn.(Shell); in.shell != nil {
+		conn = in.shell.Inner()
+	}
+	if c, ok := conn.(syscall.Conn); ok {
+		in.socket, _ = c.SyscallConn() // If it is closed, the first read says so.
+	}
+	in.session = s
+}
+
+func (in *inlet) Read(p []byte) (int, error) {
+	switch {
+	case in.socket == nil || in.shell != nil && !in.shell.Transparent():
+	case !in.spent:
+		in.spent = true
+		if n := tryRead(in.socket, p); n > 0 {
+			return n, nil
+		}
+		if in.between && in.relieve == nil {
+			return 0, errIdle
+		}
+	case in.between:
+		return 0, errIdle
+	}
+	in.beforeWaiting()
+	return in.Conn.Read(p)
+}
+
+// beforeWaiting makes the reader's goroutine the session's own.
+func (in *inlet) beforeWaiting() {
+	if relieve := in.relieve; relieve != nil {
+		in.relieve = nil
+		relieve(in.session)
+	}
+}
