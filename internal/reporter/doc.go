@@ -3,9 +3,10 @@
 //
 // # Stream
 //
-// The machine learns its number and last boot from a home's proof, signs the next boot with a random
-// nonce, and signs nothing else until a receipt shows that nonce. Then each change is signed as soon
-// as the window has room and some home will take it. Until then changes wait, the newer replacing
+// The machine learns its number and last boot from a home's proof, and claims the next boot: it signs a
+// report with a random nonce, and one with the links on which it has shaken hands meanwhile. It signs no
+// more until a receipt shows both. Then each change is signed as soon as the window has room and some
+// home will take it. Until then changes wait, the newer replacing
 // the older, and ports go before flows. A receipt must show the running hash of what was signed.
 //
 // # Homes

@@ -37,7 +37,7 @@ func (m *Machine) handleFrame(p *port, data []byte) {
 	case err != nil:
 	case frame.GetKeepAlive() != nil:
 		m.keepAliveSeen(p, frame.GetKeepAlive())
-	case !m.stream.booted || m.health(p) != working:
+	case !m.stream.shakesHands() || m.health(p) != working:
 	case frame.GetOffer() != nil:
 		err = m.offerSeen(p, frame.GetOffer(), data)
 	case frame.GetAccept() != nil:
@@ -48,8 +48,13 @@ func (m *Machine) handleFrame(p *port, data []byte) {
 	}
 }
 
-// offer starts a handshake.
+// offer starts a handshake, or leaves that to the boot if the claim has no counter left.
 func (m *Machine) offer(p *port) {
+	if !m.stream.booted && p.n >= claimCounters {
+		m.enter(p, undecided)
+		p.n, p.up, p.frame = p.n+1, false, nil
+		return
+	}
 	m.prepareOffer(p)
 	m.repeatFrame(p)
 	m.retryPort(p, offerAgain)
@@ -65,8 +70,9 @@ func (m *Machine) offerOnRequest(p *port) {
 
 func (m *Machine) prepareOffer(p *port) {
 	m.enter(p, offering)
-	p.n, p.up = p.n+1, false
-	offer, _ := (&pb.LinkOffer{From: wireEnd(m.end(p)), Cost: p.price.cost, CostSet: p.price.set}).MarshalVT() // It never fails.
+	m.raise(p)
+	p.up = false
+	offer, _ := (&pb.LinkOffer{From: wireEnd(m.end(p)), Cost: p.price.cost, CostSet: p.price.set, Booting: !m.stream.booted}).MarshalVT() // It never fails.
 	signed := &pb.SignedLinkOffer{Offer: offer, Signature: m.config.Key.Sign(keys.LinkFrame, m.lineage.Cluster(), ident.Sum(offer))}
 	p.frame = encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Offer{Offer: signed}})
 }
@@ -93,7 +99,13 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	switch {
 	case from.Switch == m.stream.id, p.outdates(from):
 		return nil
-	case p.up && from == p.peer, p.phase == offering && (order < 0 || order == 0 && m.stream.id < from.Switch):
+	case !m.stream.booted && order <= 0:
+		// This end's offer stands. The repeat is paced, since a neighbour of the first release answers it with its own.
+		if m.atMostEvery(offerAgain/2, &p.provokedAt) {
+			m.repeatFrame(p)
+		}
+		return nil
+	case p.up && from == p.peer, p.phase == offering && (order < 0 || order == 0 && m.stream.id < from.Switch && !offer.Booting):
 		// The other end has missed this end's acceptance, or its offer, which is the one that stands.
 		m.repeatFrame(p)
 		return nil
@@ -109,8 +121,9 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 		m.offerOnRequest(p)
 		return nil
 	}
-	p.price = theirs
-	if cost, ok := m.costOf(p, data); ok {
+	if p.price = theirs; !m.stream.booted {
+		m.offer(p) // It may not countersign yet, so it offers the other end's cost.
+	} else if cost, ok := m.costOf(p, data); ok {
 		m.accept(p, from, cost)
 	}
 	return nil
@@ -126,7 +139,8 @@ func (p *port) outdates(e fact.End) bool {
 
 func (m *Machine) accept(p *port, from fact.End, cost uint32) {
 	m.enter(p, checking)
-	p.n, p.peer, p.up, p.seq = p.n+1, from, true, 0
+	m.raise(p)
+	p.peer, p.up, p.seq = from, true, 0
 	s := &pb.LinkStatement{Low: wireEnd(m.end(p)), High: wireEnd(from), Cost: cost}
 	if s.Low.Switch > s.High.Switch {
 		s.Low, s.High = s.High, s.Low

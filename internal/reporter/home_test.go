@@ -53,6 +53,8 @@ func (c *conn) receive(message *pb.SwitchMessage) {
 	case *pb.SwitchMessage_Query:
 		if !kind.Query.Neighbours {
 			c.prove(proto.CloneOf(kind.Query.Scope))
+		} else if w.tellsNeighbours {
+			c.prove(&pb.RecordScope{Enrolments: []uint32{uint32(c.node.id - 1), uint32(c.node.id + 1)}})
 		}
 	case *pb.SwitchMessage_Report:
 		r := must.Get(evidence.Parse(kind.Report)).Report

@@ -17,7 +17,7 @@ const (
 	stalePause = 20 * time.Second
 	// starvedAfter is how long a report waits for too few homes before the others are dialled in a hurry:
 	// the favourite's head start, and time for the rest to answer.
-	starvedAfter = HedgeAfter + 80 * time.Millisecond
+	starvedAfter = HedgeAfter + 80*time.Millisecond
 	// lonelyAfter is how long no home may be in reach before another controller is tried as well.
 	// The switch may have slept through the replacement of all its homes.
 	lonelyAfter = 5 * time.Second

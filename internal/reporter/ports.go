@@ -155,14 +155,18 @@ func (m *Machine) update(p *port, light, repriced bool) {
 
 // restate starts a new statement about a port, in place of any that is under way.
 func (m *Machine) restate(p *port) {
-	if !m.stream.booted {
+	if !m.stream.shakesHands() {
 		return
 	}
 	switch m.health(p) {
 	case working:
 		m.offer(p)
 	case broken:
-		p.n, p.up, p.frame = p.n+1, false, nil
+		if !m.stream.booted && p.n == 0 {
+			return // The survey will tell whether it needs a statement.
+		}
+		m.raise(p)
+		p.up, p.frame = false, nil
 		m.enqueue(p, &pb.Observation{Kind: &pb.Observation_PortDown{PortDown: &pb.PortDown{Port: p.name, N: p.n}}})
 	case unknown: // The first keep-alives, or their absence, will tell.
 	}
@@ -232,16 +236,6 @@ func (m *Machine) portReported(s statement) {
 		m.enter(p, settled)
 	case !s.up:
 		m.release(p, s.n)
-	}
-}
-
-// bootPorts shakes hands on every working link. The view keeps the old statements meanwhile, so no
-// link drops. Dark ports are left to the survey, as most are down in the view already.
-func (m *Machine) bootPorts() {
-	for _, p := range m.ports.all {
-		if m.health(p) == working {
-			m.offer(p)
-		}
 	}
 }
 

@@ -40,7 +40,9 @@ type stream struct {
 	id         ident.Switch
 	generation uint32
 
+	// booted says that the claim to a boot number is saved.
 	booted bool
+	claim  claim
 	nonce  [evidence.NonceSize]byte
 	// saved is the stream at the newest version seen.
 	saved  fact.Stream
@@ -82,11 +84,7 @@ type report struct {
 
 func (m *Machine) tickStream() {
 	s := &m.stream
-	if s.enrolled && !s.booted && len(s.window) == 0 && !m.now.Before(s.bootAt) {
-		_, _ = m.entropy.Read(s.nonce[:]) // It never fails.
-		s.last = link{at: evidence.Position{Boot: s.saved.Boot + 1}}
-		m.sign(&pb.Report{Nonce: s.nonce[:]}, new(report))
-	}
+	m.tickBoot()
 	if m.due(s.resendAt) {
 		s.resends++
 		s.resendAt = m.after(doubled(resendAfter, s.resends, resendLimit))
@@ -97,7 +95,7 @@ func (m *Machine) tickStream() {
 func (m *Machine) streamWake() time.Time {
 	switch s := &m.stream; {
 	case len(s.window) > 0:
-		return s.resendAt
+		return earliest(s.resendAt, s.claim.gatherUntil)
 	case s.booted && s.heartbeatAt.After(m.now):
 		return s.heartbeatAt
 	case !s.booted && s.bootAt.After(m.now):
@@ -126,10 +124,14 @@ func (m *Machine) signReports() {
 		if len(d.observations) == 0 && (len(s.window) > 0 || !m.due(s.heartbeatAt)) {
 			return
 		}
-		s.last.at.Seq++
-		r := d.report
-		m.sign(&pb.Report{Observations: d.observations}, &r)
+		m.signDraft(&d)
 	}
+}
+
+func (m *Machine) signDraft(d *draft) {
+	m.stream.last.at.Seq++
+	r := d.report
+	m.sign(&pb.Report{Observations: d.observations}, &r)
 }
 
 // sign completes a report for the position s.last.at, and adds it to the window.
@@ -168,10 +170,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 		m.homes.choice.Won(m.now, proof.Home, &s.window[0].Offer)
 		m.confirm(i + 1)
 	case !s.booted:
-		// An earlier run of the agent, or a thief, has taken the boot number.
-		if len(s.window) > 0 && seen.Boot+1 != s.last.at.Boot {
-			m.dropWindow()
-		}
+		m.claimPassed(before)
 	case seen.Compare(before.Position) < 0:
 		m.reboot(errRolledBack)
 	case seen.Position != before.Position || seen.Hash != before.Hash:
@@ -198,9 +197,7 @@ func (m *Machine) confirm(n int) {
 	m.streamMoved()
 	m.homes.confirmed(n)
 	if !s.booted {
-		s.booted, s.bootedAt = true, m.now
-		m.bootPorts()
-		m.surveyAfterBoot()
+		m.claimSaved()
 	}
 }
 

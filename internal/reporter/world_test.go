@@ -44,6 +44,10 @@ type world struct {
 	// down homes take no connection. While stale there are no blocks, and while busy no room.
 	down        map[ident.Member]bool
 	stale, busy bool
+	// While halted, reports are taken and no block is made.
+	halted bool
+	// tellsNeighbours has the homes answer the query that saves a switch asking for each key.
+	tellsNeighbours bool
 	// discard says which reports the homes take and then lose.
 	discard   func(*evidence.Report) bool
 	keepAlive time.Duration
@@ -65,6 +69,8 @@ type fibre struct {
 	port [2]string
 	cost uint32
 	cut  bool
+	// A short fibre takes a fifth of a hop.
+	short bool
 	// deaf[i] loses all that is sent to end i. loss and copies are chances, and jitter an extra delay.
 	deaf         [2]bool
 	loss, copies float64
@@ -134,7 +140,7 @@ func (w *world) run(d time.Duration) {
 
 // blocks commits every 10 ms if there is work, and otherwise once a second.
 func (w *world) blocks(beat int) {
-	if !w.stale && (w.Pending() > 0 || beat%100 == 0 || slices.ContainsFunc(w.conns, (*conn).isRefused)) {
+	if !w.stale && !w.halted && (w.Pending() > 0 || beat%100 == 0 || slices.ContainsFunc(w.conns, (*conn).isRefused)) {
 		w.commit()
 	}
 	w.after(10*time.Millisecond, func() { w.blocks(beat + 1) })
@@ -233,10 +239,13 @@ func (f *fibre) setCut(cut bool) (low, high reporter.Tag) {
 }
 
 func (f *fibre) carry(to int, frame []byte) {
-	n, w := f.ends[to], f.ends[to].world
+	n, w, delay := f.ends[to], f.ends[to].world, hop
+	if f.short {
+		delay /= 5
+	}
 	for again := f.lit() && !f.deaf[to]; again; again = w.random.Float64() < f.copies {
 		if w.random.Float64() >= f.loss {
-			w.after(hop+time.Duration(w.random.Int64N(int64(f.jitter)+1)), func() {
+			w.after(delay+time.Duration(w.random.Int64N(int64(f.jitter)+1)), func() {
 				n.do(func(m *reporter.Machine) { m.Deliver(w.now, f.port[to], frame) })
 			})
 		}

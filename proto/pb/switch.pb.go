@@ -1033,7 +1033,10 @@ type LinkOffer struct {
 	// 0 if the sender knows of no cost.
 	Cost uint32 `protobuf:"varint,2,opt,name=cost,proto3" json:"cost,omitempty"`
 	// When the cost was chosen, in microseconds since 1970, or 0.
-	CostSet       int64 `protobuf:"varint,3,opt,name=cost_set,json=costSet,proto3" json:"cost_set,omitempty"`
+	CostSet int64 `protobuf:"varint,3,opt,name=cost_set,json=costSet,proto3" json:"cost_set,omitempty"`
+	// The sender's boot is not saved yet, so it cannot countersign. Its offer
+	// stands if it crosses one with the same cost and time.
+	Booting       bool `protobuf:"varint,4,opt,name=booting,proto3" json:"booting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1090,13 @@ func (x *LinkOffer) GetCostSet() int64 {
 		return x.CostSet
 	}
 	return 0
+}
+
+func (x *LinkOffer) GetBooting() bool {
+	if x != nil {
+		return x.Booting
+	}
+	return false
 }
 
 // LinkKeepAlive shows that a link works in both directions.
@@ -1218,11 +1228,12 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04kind\"E\n" +
 	"\x0fSignedLinkOffer\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\fR\x05offer\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"]\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"w\n" +
 	"\tLinkOffer\x12!\n" +
 	"\x04from\x18\x01 \x01(\v2\r.cairn.v1.EndR\x04from\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x19\n" +
-	"\bcost_set\x18\x03 \x01(\x03R\acostSet\"T\n" +
+	"\bcost_set\x18\x03 \x01(\x03R\acostSet\x12\x18\n" +
+	"\abooting\x18\x04 \x01(\bR\abooting\"T\n" +
 	"\rLinkKeepAlive\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x06R\x05heard\x12\x17\n" +
