@@ -118,3 +118,32 @@ voters lag on purpose, as by holding reports and then proposing them in a lump.
 To test the rolling upgrade, the runbooks ran with a wrapper that picks `88fc030`'s program or the present one at random at
 each start, so clusters were mixed and folders passed both ways. All seven passed three times with old agents and clients,
 and three times with new ones, at `201020a`. It is not in `.ci/run`, which would need the old commit in every clone.
+
+## A third reading: the API's doors, the alerts, and the manual
+
+This one began as a new operator would, with a fresh clone and the manual, and then read all of the product that had changed
+since `88fc030`. The earlier readings had asked what a liar can send. The faults left were in what a liar can *occupy*.
+
+| Relied on | The mismatch | Fix | Shown by |
+|---|---|---|---|
+| `netutil.LimitListener` | At its limit it stops accepting. One key, or strangers that say nothing, could hold all 4,096 of a controller's readers' sockets. | A newcomer displaces the oldest connection of whoever has the most. | reading; the test is of the fix |
+| HTTP/2's defaults | A server takes frames of 1 MiB, and each connection keeps its buffer: 4 GiB for one key. | 16 KiB. | reading |
+| The plan's list of readers | The API also admitted controllers' keys, which nothing uses. Two liars could take all four seats for a mirror's first fetch, and all eight held versions. | They are refused. | reading |
+| `rate.Limiter` | It serves in order of arrival. One key's 256 polls would keep a mirror's waiting 400 ms, of a lease of 500. | Polls rotate among keys, like all other work. | reading |
+| PromQL's `quantile` and `count` | They work on series, and a liar exports as many as it likes. It could page for a conviction of `c9`, or hide its own and a lost quorum. | One value for each instance first. | `promtool`: all five checks failed on the old rules |
+| PromQL's `increase` | A counter with labels is born at 1, so a first offence was no increase. | A series that is new counts too. | the same |
+
+Following the manual found one way to lose data: `cairnctl receipt SWITCH FILE` replaced any file, a key included. The rest
+was small: `cairn --version` failed, the mirror's example named switches that its network lacks, `Faults.csv` was passed over in
+silence, and `--service` had a second, stricter parser of prefixes.
+
+405 resaved forms of the network files, a card, a configuration and the four import formats gave no crash. The one silent
+change is known and documented: a tool that writes port `1` as `1.0` has named another port, whose link is then quarantined.
+`systemd-analyze verify` is still silent, and `security` gives the same scores. The fuzz tests' seeds were run with coverage to
+find parsers that none reaches; the workload files and `--at` had none, and now do.
+
+With `GOMAXPROCS=1` in the environment, one drill each of `small`, `demo` and `tenth` (5,000 updates a second for 12 s) had no
+change of leader; `tenth`'s p99 was 68 ms. The churn seen earlier is gone.
+
+**A tidying that lost.** The route search warms the cache by summing what it will read, where the view calls `prefetch`. Calling
+`prefetch` there too was slower in seven of eight pairs of runs, by about 7%, on a busy machine. The sum stays.

@@ -124,3 +124,27 @@ ones: the same bytes, but for white space in the JSON.
 | `export rfc8345` | 3.5, 401 | 1.0, 174 | The document was built whole, and then indented. |
 | `export graphml` | 2.7, 199 | 1.2, 155 | The XML encoder's reflection. |
 | `import` | 4.2, 430 | 3.9, 364 | Reading edges from tokens gained less than hoped: the tokenizer itself is half of the time. |
+
+## Taking turns to lead
+
+With the nearest controller always naming the version, a liar that was nearest could keep every read at the last poll's, up to
+300 ms old. In a site of two, both may lie.
+
+| Option | Result |
+|---|---|
+| The other signers say how far they have come, and a lead that lags is barred | Not built. It changes the schema, needs a threshold, and lets a lying signer bar honest leads. |
+| Compare the answer's block time with the reader's clock | Not built. If only liars have led, there is nothing honest to compare with. |
+| The f+1 nearest take turns | Kept. One of them is honest, and a client never goes back, so liars hold the version for f batches in a row at most. |
+
+A read takes the lead's round trip and then the farthest other signer's, and the same three sign either way. So turns should cost
+nothing while two of the three are local. One 10 s drill each on the `demo` network, with `--rtt 10,20,25` and 1,000 reads a
+second, gave a read's p50 and p99 as 19.1 and 37.7 ms before, and 18.2 and 34.6 after. A client that asks less often than every
+100 ms gains nothing.
+
+## A stale tag on a starved machine
+
+`TestTwoLiarsChangeNoAnswer` once got a stale answer at a load average of 165. A poll gives the rest 150 ms and a few round trips
+after the third reply, and then says that no quorum answered. That is the likely path, and there the client is right: stale means
+"not known to be current". The test was wrong to need seven servers to run within that time. The readers' tests now use pipes and
+a fake clock (`standin.Simulate`), with the same TLS and HTTP. Two that could only loop until something happened now say exactly
+when it must.
