@@ -55,6 +55,8 @@ func drills() map[string]drill {
 		"forge":      lying(3000, "forge"),
 		"replay":     lying(3000, "replay"),
 		"flood":      lying(3000, "flood"),
+		"hoard":      lying(3000, "hoard", "echo"),
+		"tease":      lying(3000, "tease", "echo"),
 		"quiet-lies": lying(3000, "dark", "accuse", "bad-route", "stale-read"),
 	}
 	for _, n := range []int{4, 13, 31} {

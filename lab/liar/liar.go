@@ -52,8 +52,9 @@ func (deaf) hear(_ *scene, e replica.Event) replica.Event { return e }
 // order is that in which lies get their turn: first those that make up messages, then those that
 // alter them, and last those that withhold them.
 var order = []workload.LieKind{
-	workload.Censor, workload.Accuse, workload.Forge, workload.Replay, workload.BadSnapshot, workload.Equivocate,
-	workload.Mute, workload.Dark, workload.Creep, workload.Slow, workload.Flood, workload.BadRoute, workload.StaleRead,
+	workload.Censor, workload.Hoard, workload.Echo, workload.Accuse, workload.Forge, workload.Replay, workload.BadSnapshot,
+	workload.Equivocate, workload.Mute, workload.Dark, workload.Tease, workload.Creep, workload.Slow,
+	workload.Flood, workload.BadRoute, workload.StaleRead,
 }
 
 func newActor(lie workload.Lie) actor {
@@ -82,6 +83,12 @@ func newActor(lie workload.Lie) actor {
 		return new(falseReceipts)
 	case workload.Accuse:
 		return new(accuser)
+	case workload.Hoard:
+		return new(hoard)
+	case workload.Tease:
+		return new(tease)
+	case workload.Echo:
+		return new(echo)
 	}
 	return new(staleRead)
 }
@@ -164,8 +171,18 @@ func (l *Liar) hear(now time.Time, event replica.Event) replica.Event {
 	return event
 }
 
+func (l *Liar) takeBelated() (events []replica.Event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	events, l.scene.belated = l.scene.belated, nil
+	return events
+}
+
 // Flush implements replica.Machine.
 func (l *Liar) Flush(now time.Time) replica.Effects {
+	for _, event := range l.takeBelated() {
+		l.honest.Step(now, event)
+	}
 	effects := l.honest.Flush(now)
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -32,6 +32,8 @@ type scene struct {
 	keepsake *pb.Block
 	// complaints counts those that have been heard about liars.
 	complaints uint64
+	// belated holds events that were kept from the replica, and that it gets before its next Flush.
+	belated []replica.Event
 }
 
 func (s *scene) observe(now time.Time, e replica.Effects) {

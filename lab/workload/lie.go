@@ -26,10 +26,13 @@ const (
 	StaleRead   LieKind = "stale-read"   // serves old versions as fresh
 	Flood       LieKind = "flood"        // sends costly junk
 	Accuse      LieKind = "accuse"       // complains about honest leaders and submits false proofs
+	Hoard       LieKind = "hoard"        // as leader, sits on reports and then proposes them as a burst
+	Tease       LieKind = "tease"        // as leader, shows its blocks in time to only f honest peers
+	Echo        LieKind = "echo"         // forwards committed reports over and over, to keep its peers behind
 )
 
 // LieKinds lists every kind of lie.
-var LieKinds = []LieKind{Slow, Creep, Censor, Equivocate, Forge, Replay, Dark, Mute, BadSnapshot, BadRoute, StaleRead, Flood, Accuse}
+var LieKinds = []LieKind{Slow, Creep, Censor, Equivocate, Forge, Replay, Dark, Mute, BadSnapshot, BadRoute, StaleRead, Flood, Accuse, Hoard, Tease, Echo}
 
 // Lie is the arg of a "lie" fault.
 type Lie struct {
