@@ -14,6 +14,9 @@ import (
 // rare and unrelated doubts would add up over hours and depose a good leader.
 const complaintLife = 20
 
+// complaintEcho is how many retries a complaint may age while its sender still repeats it.
+const complaintEcho = 2
+
 // turnover holds what it takes to end a term and start the next.
 type turnover struct {
 	// complaints are about the present term and the next, and older ones until they lapse.
@@ -68,6 +71,17 @@ func (c *Core[S]) complainAbout(term uint64) {
 // Resigned reports whether the leader has complained about its own term.
 func (c *Core[S]) Resigned() bool {
 	return c.turnover.complaints[grievance{c.Leader(), c.term}] != nil
+}
+
+// Seconded reports whether f+1 other members, so at least one honest one, are complaining about the term just now.
+func (c *Core[S]) Seconded() bool {
+	count := 0
+	for g, held := range c.turnover.complaints {
+		if g.term == c.term && g.member != c.signer.ID && held.age <= complaintEcho {
+			count++
+		}
+	}
+	return count > c.roster.F()
 }
 
 func (c *Core[S]) onComplaint(from ident.Member, v *pb.Vote) error {

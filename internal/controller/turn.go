@@ -80,6 +80,10 @@ func (c *controller) gather(now time.Time) int {
 		c.machine.Step(now, event)
 	}
 	messages := c.mesh.Drain(func(from ident.Member, message *pb.PeerMessage) {
+		if message == nil {
+			c.machine.Step(now, replica.HungUp{From: from})
+			return
+		}
 		if share := message.GetDecisionSeal(); share != nil {
 			c.rules.Receive(from, share)
 			return

@@ -21,18 +21,18 @@ type load struct {
 	deadline time.Duration
 	// recent holds the blocks of the last two deadlines. Total is their credit, work all of their work,
 	// and spread that part of it which is no switch's outsize share.
-	recent              []credit
+	recent              []proposal
 	total, work, spread evidence.Work
 	// flying holds the present term's blocks of reports that are not final, and proposed is when the
 	// newest came.
-	flying   []credit
+	flying   []proposal
 	proposed time.Duration
 	// added holds what each switch has added to the load, and since when.
 	added []share
 }
 
-// credit is a block's part of the load.
-type credit struct {
+// proposal is a block's part of the load.
+type proposal struct {
 	at                   time.Duration
 	credit, work, spread evidence.Work
 	last                 *Item
@@ -50,7 +50,7 @@ func (l *load) over(d time.Duration) evidence.Work {
 
 // proposed counts a block towards the load.
 func (p *Pool) proposed(now time.Duration, block []*Item) {
-	l, c := &p.load, credit{at: now}
+	l, c := &p.load, proposal{at: now}
 	if more := p.view.Plan().NumSwitches() - len(l.added); more > 0 {
 		l.added = append(l.added, make([]share, more)...)
 	}
@@ -104,16 +104,15 @@ func (l *load) full() bool {
 // broad reports whether the load comes from more than a few switches.
 func (l *load) broad() bool { return 2*l.spread >= l.work }
 
-// level is 1 at one and a half times the promised rate, which a steady storm stays under.
-func (l *load) level() float64 {
+// Load returns how much the leader has lately proposed. It is 1 at one and a half times the promised
+// rate, which a steady storm stays under.
+func (p *Pool) Load() float64 {
+	l := &p.load
 	if l.deadline == 0 {
 		return 0 // There has been no review yet.
 	}
 	return float64(l.total) / float64(l.over(l.deadline*3/2))
 }
-
-// Load returns how much the leader has lately proposed.
-func (p *Pool) Load() float64 { return p.load.level() }
 
 // Busy reports whether that is well over the promised rate. The leader and the voters judge it alike.
 func (p *Pool) Busy() bool { return p.Load() >= 1 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/pace"
 )
 
 // How much is escalated and timed.
@@ -15,7 +16,8 @@ import (
 //
 // A leader could serve the sample and throttle the rest. So when reports stay late with no such reason,
 // a home escalates at twice the promised rate, which comes to K of work in a deadline. Clocks start at
-// that rate too. What the leader has lately put in blocks counts towards K, down to a floor.
+// that rate too. What the leader has lately put in blocks counts towards K, down to a floor. The home's
+// own lag only puts that off, since liars may be its cause.
 const (
 	// A sample, and the floor of what is timed, are these fractions of K.
 	samplesInK, floorsInK = 96, 16
@@ -30,6 +32,8 @@ const (
 	strainedShare, strainDeadlines = 0.25, 5
 	// calmShare is the most that it lags while all is calm.
 	calmShare = 0.02
+	// A strained home bears with late reports this many times as long before it escalates them all.
+	strainedPatience = 3
 )
 
 // Review is the result of looking over the pending entries.
@@ -38,13 +42,9 @@ type Review struct {
 	Escalate, Urge []*Item
 	// Late lists the entries that have missed the deadline.
 	Late []*Item
-	// Busy is set if the leader is proposing well over the promised rate, Strained if this controller has
-	// lagged much of late, Calm if hardly at all, and Backlog if more is overdue than may be timed.
-	Busy, Strained, Calm, Backlog bool
-	// InFlight is set if the leader has proposed reports that are not final. If it has not, Idle is how
-	// long ago it last did. Ignored is how long a timed report has waited for a block.
-	InFlight      bool
-	Idle, Ignored time.Duration
+	// Lingering is set if a timed entry would be late but for this controller's lag, or for being in a block.
+	Lingering bool
+	pace.Service
 	// Delays says how long each timed entry took that has become final since the last review.
 	Delays []time.Duration
 }
@@ -88,13 +88,16 @@ func (a *allowance) add(it *Item) {
 func (p *Pool) Review(now, patience, deadline time.Duration) Review {
 	w, l := &p.watcher, &p.load
 	l.advance(now, deadline)
-	judged := w.judged(now)
-	passed := max(judged-w.reviewed, 0)
-	w.strain.add(now, w.lagged, strainDeadlines*deadline)
-	r := Review{
-		Delays: w.delays, Strained: w.strain.share >= strainedShare, Calm: w.strain.share <= calmShare,
-		Busy: p.Busy(), InFlight: len(l.flying) > 0,
+	at, slack := w.at(now), !l.full()
+	passed := max(at.judged-w.reviewed, 0)
+	whole := passed + excusable(w.lagged)
+	if slack {
+		w.slack += (passed + whole) / 2
 	}
+	w.strain.add(now, w.lagged, strainDeadlines*deadline)
+	r := Review{Delays: w.delays, Service: pace.Service{
+		Strained: w.strain.share >= strainedShare, Calm: w.strain.share <= calmShare, Busy: p.Busy(), InFlight: len(l.flying) > 0,
+	}}
 
 	full := allowance{held: l.over(deadline) - l.total/2, more: l.over(passed), floor: l.over(deadline / floorsInK)}
 	own := allowance{floor: l.over(deadline / samplesInK)}
@@ -102,15 +105,17 @@ func (p *Pool) Review(now, patience, deadline time.Duration) Review {
 		own.held, own.more = full.held, full.more
 	}
 	p.resend(now, full.more)
-	change := -passed - w.lagged
-	if p.escalate(&r, judged, patience, deadline, own.among(p.view.Plan().Roster().N())) && !l.full() && !r.Strained {
-		change = passed - w.lagged
+	change := -whole
+	if p.escalate(&r, at, patience, deadline, own.among(p.view.Plan().Roster().N())) && slack {
+		if change = whole / strainedPatience; !r.Strained {
+			change = max(change, passed-w.lagged)
+		}
 	}
 	w.pressure = min(max(w.pressure+change, 0), deadline)
-	w.delays, w.reviewed, w.lagged = nil, judged, 0
+	w.delays, w.reviewed, w.lagged = nil, at.judged, 0
 
-	p.startClocks(&r, judged, deadline, full)
-	w.readClocks(&r, judged, deadline)
+	p.startClocks(&r, at, deadline, full)
+	w.readClocks(&r, at, deadline)
 	if !r.InFlight {
 		r.Idle = now - l.proposed
 	}
@@ -118,7 +123,7 @@ func (p *Pool) Review(now, patience, deadline time.Duration) Review {
 }
 
 // escalate reports whether more reports are late than a sample.
-func (p *Pool) escalate(r *Review, now, patience, deadline time.Duration, left allowance) (late bool) {
+func (p *Pool) escalate(r *Review, now moment, patience, deadline time.Duration, left allowance) (late bool) {
 	w := &p.watcher
 	w.escalated = slices.DeleteFunc(w.escalated, isGone)
 	for _, it := range w.escalated {
@@ -134,9 +139,9 @@ func (p *Pool) escalate(r *Review, now, patience, deadline time.Duration, left a
 		p.press(it, 0)
 	}
 	after := func(wait time.Duration, it *Item) turn {
-		switch {
+		switch waited, whole := now.since(it.forwarded); {
 		case it.escalated:
-		case now-it.forwarded < wait:
+		case waited < wait && whole < wait+deadline/2:
 			return held
 		case !p.ready(it):
 			return blocked
@@ -165,7 +170,7 @@ func (p *Pool) escalate(r *Review, now, patience, deadline time.Duration, left a
 	return late
 }
 
-func (p *Pool) startClocks(r *Review, now, deadline time.Duration, left allowance) {
+func (p *Pool) startClocks(r *Review, now moment, deadline time.Duration, left allowance) {
 	w := &p.watcher
 	w.timed = slices.DeleteFunc(w.timed, isGone)
 	for _, it := range w.timed {
@@ -174,7 +179,8 @@ func (p *Pool) startClocks(r *Review, now, deadline time.Duration, left allowanc
 	start := func(it *Item) {
 		left.add(it)
 		// A new leader must first collect the handovers and be sent what is pending.
-		it.timed, it.clock, it.excused = true, max(now, w.began+deadline/2), w.excused
+		grace := max(w.began+deadline/2-now.judged, 0)
+		it.timed, it.clock, it.slack = true, moment{now.judged + grace, now.excused}, w.slack+grace
 		w.timed = append(w.timed, it)
 		if !it.included && !it.escalated {
 			r.Urge = append(r.Urge, it)
@@ -198,20 +204,24 @@ func (p *Pool) startClocks(r *Review, now, deadline time.Duration, left allowanc
 	})
 }
 
-func (w *watcher) readClocks(r *Review, now, deadline time.Duration) {
+func (w *watcher) readClocks(r *Review, now moment, deadline time.Duration) {
 	for _, it := range w.timed {
 		it.crowded = it.crowded || r.Busy || r.Strained
-		took, allowed := now-it.clock, deadline
+		allowed, unexcused := deadline, deadline
 		if it.crowded {
-			allowed *= busyDeadlines
+			allowed, unexcused = busyDeadlines*deadline, shownDeadlines*deadline
 		} else if it.included {
 			allowed *= shownDeadlines
 		}
-		if took > allowed || !it.included && took+w.excused-it.excused > busyDeadlines*deadline {
-			r.Late = append(r.Late, it)
-		}
+		took, whole := now.since(it.clock)
+		late := took > allowed || !it.included && whole > busyDeadlines*deadline
 		if !it.included && it.Report != nil {
-			r.Ignored = max(r.Ignored, took)
+			neglected := w.slack - it.slack
+			r.Ignored, r.Neglected = max(r.Ignored, took), max(r.Neglected, neglected)
+			late = late || !r.Strained && neglected > deadline*3/2
+		}
+		if r.Lingering = r.Lingering || whole > unexcused; late {
+			r.Late = append(r.Late, it)
 		}
 	}
 }

@@ -60,21 +60,24 @@ func TestExcusesAreBoundedAndNeedManySwitches(t *testing.T) {
 		switches int
 		lagging  bool
 		late     time.Duration
+		// sampled is how long only a sample is escalated, at the least.
+		sampled time.Duration
 	}{
-		"a busy leader":                      {300, false, busyDeadlines * deadline},
-		"a busy leader and a lagging home":   {300, true, busyDeadlines * deadline},
-		"a lagging home":                     {0, true, busyDeadlines * deadline},
-		"two stolen keys":                    {2, false, deadline},
-		"two stolen keys and a lagging home": {2, true, deadline},
+		"a busy leader":                      {300, false, busyDeadlines * deadline, busyDeadlines * deadline},
+		"a busy leader and a lagging home":   {300, true, busyDeadlines * deadline, busyDeadlines * deadline},
+		"a lagging home":                     {0, true, busyDeadlines * deadline, deadline * 2 / 3},
+		"two stolen keys":                    {2, false, deadline, 0},
+		"two stolen keys and a lagging home": {2, true, deadline, 0},
 	} {
 		f := lateReports(t, c.switches)
 		f.watcher.began = -deadline
-		escalated, late := f.watch(c.late+10*ms, c.lagging)
-		if late <= c.late-5*ms {
-			t.Errorf("%s: late after %v", name, late)
+		sample, early := f.watch(c.sampled, c.lagging)
+		more, late := f.watch(c.late+10*ms-c.sampled, c.lagging)
+		if early != 0 || late == 0 || late+c.sampled <= c.late-5*ms {
+			t.Errorf("%s: late after %v, or %v more", name, early, late)
 		}
-		if excused := c.late > deadline; escalated == 0 || (escalated <= 4) != excused {
-			t.Errorf("%s: escalated %d", name, escalated)
+		if opens := c.sampled < c.late; sample > 4 || sample+more == 0 || (sample+more > 4) != opens {
+			t.Errorf("%s: escalated %d, and then %d", name, sample, more)
 		}
 	}
 }

@@ -17,12 +17,21 @@ type watch struct {
 	// timed is set once the leader's time has begun, and crowded if the leader has been busy since,
 	// or the controller strained.
 	timed, crowded bool
-	// forwarded is when a home sent the entry to the leader.
-	forwarded time.Duration
-	// clock is when the leader's time began, and excused is what the watcher had excused by then.
-	clock, excused time.Duration
+	// forwarded is when a home sent the entry to the leader, and clock when the leader's time began.
+	forwarded, clock moment
+	// slack is the watcher's at that time.
+	slack time.Duration
 	// urgedBy marks, at the leader, the peers whose queues hold the entry.
 	urgedBy uint64
+}
+
+// moment is a time on the leader's clock, and what had been excused by then.
+type moment struct{ judged, excused time.Duration }
+
+// since returns the time from an earlier moment, on the leader's clock and in all.
+func (m moment) since(earlier moment) (judged, whole time.Duration) {
+	judged = m.judged - earlier.judged
+	return judged, judged + m.excused - earlier.excused
 }
 
 // watcher keeps a leader from sitting on entries. A home forwards each entry to the leader, and
@@ -39,6 +48,8 @@ type watcher struct {
 	strain strain
 	// pressure grows while reports are late and nothing explains it.
 	pressure time.Duration
+	// slack adds up the time in which the leader had room for more in flight. Half of any lag counts.
+	slack time.Duration
 
 	// forward goes to the leader at once, and inherited, which was pending when the term began, by and by.
 	forward, inherited []*Item
@@ -92,6 +103,8 @@ func isGone(it *Item) bool { return it.gone }
 // judged returns the time on the leader's clock.
 func (w *watcher) judged(now time.Duration) time.Duration { return now - w.excused }
 
+func (w *watcher) at(now time.Duration) moment { return moment{w.judged(now), w.excused} }
+
 func (w *watcher) restartClocks() {
 	for _, it := range w.timed {
 		it.timed, it.crowded = false, false
@@ -100,21 +113,23 @@ func (w *watcher) restartClocks() {
 	w.timed = nil
 }
 
-// Lagged says that the controller has been behind with its own work, or slow to hear from a quorum, for that long, and returns how much
-// of it does not count against the leader. That is seven eighths, or nothing if a few switches are the
-// cause: else a leader with a stolen key could keep the voters busy and take its time.
+// Lagged says that the controller has lagged for that long, and returns how much of it does not count
+// against the leader. That is nothing if a few switches are the cause: else a leader with a stolen key
+// could keep the voters busy and take its time.
 func (p *Pool) Lagged(d time.Duration) (excused time.Duration) {
 	if w := &p.watcher; p.load.broad() {
-		excused = d * 7 / 8
+		excused = excusable(d)
 		w.lagged, w.excused = w.lagged+d, w.excused+excused
 	}
 	return excused
 }
 
+func excusable(lag time.Duration) time.Duration { return lag * 7 / 8 }
+
 // adopt starts a home's care of a placed entry.
 func (p *Pool) adopt(now time.Duration, it *Item) {
 	w := &p.watcher
-	it.forwarded = w.judged(now)
+	it.forwarded = w.at(now)
 	if it.Report == nil || p.filler.leading {
 		return
 	}
@@ -141,7 +156,7 @@ func (p *Pool) press(it *Item, by ident.Member) {
 // finish drops an entry whose place is final.
 func (p *Pool) finish(now time.Duration, it *Item) {
 	if w := &p.watcher; !it.gone && it.timed {
-		w.delays = append(w.delays, w.judged(now)-it.clock)
+		w.delays = append(w.delays, w.judged(now)-it.clock.judged)
 	}
 	p.drop(it)
 }

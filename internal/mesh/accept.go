@@ -7,8 +7,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/transport"
@@ -79,6 +81,9 @@ func (m *Mesh) admit(handshake context.Context, conn *tls.Conn) {
 	if err := m.read(ctx, conn, p, lane); errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize) || errors.Is(err, errFlood) {
 		p.ban.impose(time.Now())
 		m.config.Offence(p.name, err)
+	} else if lane == Normal && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)) {
+		p.in[lane].hangUp()
+		m.config.Arrived()
 	}
 }
 

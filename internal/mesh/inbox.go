@@ -105,6 +105,14 @@ func (in *inbox) put(ctx context.Context, frame []byte) error {
 	return err
 }
 
+// hangUp queues the nil message that marks the end of a connection, if there is room.
+func (in *inbox) hangUp() {
+	select {
+	case in.queue <- received{}:
+	default:
+	}
+}
+
 // drain takes one turn's worth of messages, and returns how many.
 func (in *inbox) drain(receive func(*pb.PeerMessage)) (n int) {
 	weight := 0

@@ -172,7 +172,7 @@ func (m *Mesh) Waiting() bool {
 }
 
 // Drain passes on a bounded share of each peer's waiting messages, and returns how many it passed.
-// One goroutine at a time may call it.
+// A nil message says that the peer has closed its connection. One goroutine at a time may call it.
 func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) int {
 	total := 0
 	for lane := range lanes {

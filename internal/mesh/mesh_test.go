@@ -78,7 +78,7 @@ func (n *node) await(t *testing.T, done func(ident.Member, *pb.PeerMessage) bool
 	for finished := false; !finished; {
 		select {
 		case <-n.ready:
-			n.Drain(func(from ident.Member, m *pb.PeerMessage) { finished = done(from, m) || finished })
+			n.Drain(func(from ident.Member, m *pb.PeerMessage) { finished = m != nil && done(from, m) || finished })
 			if n.Waiting() {
 				signal(n.ready)
 			}
@@ -129,6 +129,22 @@ func TestMessagesArriveInOrderUnderTheirSendersName(t *testing.T) {
 	nodes[0].await(t, func(_ ident.Member, m *pb.PeerMessage) bool {
 		return bytes.Equal(m.GetBlock().Entries[0], large.Entries[0])
 	})
+}
+
+func TestAPeersEndFollowsItsLastMessage(t *testing.T) {
+	_, nodes, _ := start(t, 2)
+	until(t, func() bool { return nodes[0].Links()[0].Connected })
+	nodes[0].send(2, Normal, ping(1))
+	until(t, nodes[1].Waiting)
+	nodes[0].Close()
+	var got []*pb.PeerMessage
+	until(t, func() bool {
+		nodes[1].Drain(func(_ ident.Member, m *pb.PeerMessage) { got = append(got, m) })
+		return len(got) >= 2
+	})
+	if len(got) != 2 || got[0].GetPing() == nil || got[1] != nil {
+		t.Errorf("got %v", got)
+	}
 }
 
 func TestA5AFloodFillsOnlyItsOwnQueue(t *testing.T) {

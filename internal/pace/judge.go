@@ -43,12 +43,14 @@ type Judge struct {
 	slowSlots  uint32
 	slotBegins time.Duration
 	debt       int
+
+	hiccups hiccups
 }
 
 // slot counts the overdue entries that were certified in one short span.
 type slot struct {
-	timed, slow int
-	backlog     bool
+	timed, slow      int
+	backlog, neglect bool
 }
 
 // NewJudge returns a judge for n controllers, f of which may be faulty.
@@ -132,24 +134,34 @@ func (j *Judge) Timed(delay time.Duration) {
 	}
 }
 
-// Evidence is what the controller knows against the present leader.
-type Evidence struct {
-	// Self is set if the controller is the leader.
-	Self                        bool
-	Convicted, Silent, Resigned bool
-	// Overdue is set if an entry has missed the deadline, and Backlog if more are overdue than are timed.
-	Overdue, Backlog bool
+// Service is how the leader is serving the pending entries, and in what conditions.
+type Service struct {
 	// Busy is set while the leader proposes well over the promised rate, and InFlight while it has
 	// proposed reports that are not final. With both, its blocks queue at the voters.
 	Busy, InFlight bool
 	// Strained is set while the controller has lagged much of late, as any leader then will, and Calm
 	// while it has hardly lagged at all.
 	Strained, Calm bool
-	// Empty is set while no entry is pending.
-	Empty bool
-	// Idle is how long the leader has proposed no report, with none in flight, or has said nothing at all.
-	// Ignored is how long it has known of an overdue one that is in no block.
-	Idle, Ignored time.Duration
+	// Backlog is set if more entries are overdue than are timed.
+	Backlog bool
+	// Idle is how long the leader has proposed no report, with none in flight.
+	Idle time.Duration
+	// Ignored is how long a timed report has waited for a block, and Neglected how long it has while
+	// the leader had room for it, which no burst explains.
+	Ignored, Neglected time.Duration
+}
+
+// Evidence is what the controller knows against the present leader.
+type Evidence struct {
+	Service
+	// Self is set if the controller is the leader.
+	Self                        bool
+	Convicted, Silent, Resigned bool
+	// Overdue is set if an entry has missed the deadline, and Empty while none is pending.
+	Overdue, Empty bool
+	// Gone is set if the leader has hung up. Mute is how long it has said nothing, with work in hand.
+	Gone bool
+	Mute time.Duration
 }
 
 // Doubt is a reason to complain about a term. The empty Doubt is none.
@@ -160,9 +172,11 @@ const (
 	Resigned Doubt = "the leader has resigned"
 	Lied     Doubt = "the leader has lied"
 	Silent   Doubt = "the leader is silent"
+	Gone     Doubt = "the leader has hung up"
 	Deposed  Doubt = "the leader was deposed recently"
 	Stalled  Doubt = "no block was certified in time"
 	Idle     Doubt = "the leader has stopped proposing"
+	Mute     Doubt = "the leader has fallen silent"
 	Overdue  Doubt = "an overdue entry was not certified in time"
 	Dawdling Doubt = "overdue entries keep taking longer than the round trips explain"
 )
@@ -190,6 +204,8 @@ func (j *Judge) skips(e Evidence) Doubt {
 	case j.barren > j.n:
 	case e.Convicted:
 		return Lied
+	case e.Gone:
+		return Gone
 	case j.certified:
 	case e.Silent:
 		return Silent
@@ -205,7 +221,7 @@ func (j *Judge) Passes(next ident.Member, unfit bool) bool {
 }
 
 func (j *Judge) late(now time.Duration, e Evidence) Doubt {
-	allowed, creeping := j.Deadline()+j.timing.Heartbeat()/2, j.creeping(now, e.Backlog || e.Busy || e.Strained)
+	allowed, creeping := j.Deadline()+j.timing.Heartbeat()/2, j.creeping(now, e)
 	// While nothing waits, patience costs nothing, so long as answers stay fresh. A second bad leader in a
 	// row would be too much for that.
 	if e.Busy && e.InFlight || e.Strained || e.Empty && now-j.began >= 10*j.Deadline() {
@@ -221,6 +237,8 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 	case e.Self:
 	case e.Overdue:
 		return Overdue
+	case j.certified && !e.Strained && e.Mute >= j.Hush(now):
+		return Mute
 	case j.idle(e):
 		return Idle
 	case creeping:
@@ -237,12 +255,13 @@ func (j *Judge) idle(e Evidence) bool {
 
 // creeping is the slower test. A slot is slow if the 95th percentile of its delays is more than the
 // round trips explain, with no backlog to blame. A burst spoils a slot or two; half of them is a habit,
-// and so are spells that keep coming back.
-func (j *Judge) creeping(now time.Duration, backlog bool) bool {
-	j.slot.backlog = j.slot.backlog || backlog
+// and so are spells that keep coming back. No backlog excuses neglect, as a leader can make one by hoarding.
+func (j *Judge) creeping(now time.Duration, e Evidence) bool {
+	j.slot.backlog = j.slot.backlog || e.Backlog || e.Busy || e.Strained
+	j.slot.neglect = j.slot.neglect || e.Neglected > j.Deadline()*7/10
 	if now-j.slotBegins >= j.timing.Promise/5 {
 		j.slowSlots = j.slowSlots << 1 & (1<<slots - 1)
-		if !j.slot.backlog && 20*j.slot.slow > j.slot.timed {
+		if j.slot.neglect || !j.slot.backlog && 20*j.slot.slow > j.slot.timed {
 			j.slowSlots, j.debt = j.slowSlots|1, min(j.debt+spellCost, maxDebt+slots)
 		} else {
 			j.debt = max(j.debt-1, 0)

@@ -90,7 +90,7 @@ func TestSlowerTestTellsAHabitFromABurst(t *testing.T) {
 			if j.Timed(35 * ms); now < c.slowUntil {
 				j.Timed(90 * ms)
 			}
-			doubt = j.Doubts(now, Evidence{Backlog: c.backlog}) == Dawdling || doubt
+			doubt = j.Doubts(now, Evidence{Service: Service{Backlog: c.backlog}}) == Dawdling || doubt
 		}
 		if doubt != c.doubt {
 			t.Errorf("%s: doubt is %t", name, doubt)
@@ -136,13 +136,13 @@ func TestOnlyUnusualRoundTripsAreCongestion(t *testing.T) {
 }
 
 func TestIdleLeaderIsGivenUpEarlyOnlyWhileAllIsCalm(t *testing.T) {
-	j, idle := NewJudge(timing, 7, 2), Evidence{Calm: true, Idle: 75 * ms, Ignored: 35 * ms}
+	j, idle := NewJudge(timing, 7, 2), Evidence{Service: Service{Calm: true, Idle: 75 * ms, Ignored: 35 * ms}}
 	j.Begin(0, 1)
 	j.Certified(0)
-	if j.Doubts(50*ms, Evidence{Calm: true, Idle: time.Hour}) != "" {
+	if j.Doubts(50*ms, Evidence{Service: Service{Calm: true, Idle: time.Hour}}) != "" {
 		t.Error("it has nothing to propose")
 	}
-	if j.Doubts(60*ms, Evidence{Idle: time.Hour, Ignored: 35 * ms}) != "" {
+	if j.Doubts(60*ms, Evidence{Service: Service{Idle: time.Hour, Ignored: 35 * ms}}) != "" {
 		t.Error("the controller has just lagged itself")
 	}
 	if j.Certified(140 * ms); j.Doubts(150*ms, idle) != Idle {

@@ -38,8 +38,8 @@ func (r *Replica) track(priority Priority, work func() finished) func() finished
 	}
 }
 
-// excuseLag takes off the leader's clock what this controller's jobs, disk, loop or pings have lagged since the
-// last review. Work that takes under a tenth of the deadline is part of every round, and is no lag.
+// excuseLag takes off the leader's clock what this controller's jobs, disk, loop or pings have lagged
+// since the last review. Work that takes under a tenth of the deadline is part of every round, and is no lag.
 func (r *Replica) excuseLag() {
 	b, w := &r.backlog, &r.watch
 	if d := &r.disk; d.done >= b.sync {

@@ -48,15 +48,22 @@ func (c *charges) remember(now time.Time, v *view.View) {
 	c.views = append(c.views, datedView{View: v})
 }
 
-// named returns the view that a batch names, or nil.
-func (c *charges) named(offer intake.Offer) *view.View {
-	i, found := slices.BinarySearchFunc(c.views, offer.Batch.Version, func(v datedView, version uint64) int {
-		return cmp.Compare(v.Version(), version)
-	})
-	if root, err := ident.HashOf(offer.Batch.Root); !found || err != nil || c.views[i].Root() != root {
+// view returns the view of a version, or nil.
+func (c *charges) view(version uint64) *view.View {
+	i, found := slices.BinarySearchFunc(c.views, version, func(v datedView, version uint64) int { return cmp.Compare(v.Version(), version) })
+	if !found {
 		return nil
 	}
 	return c.views[i].View
+}
+
+// named returns the view that a batch names, or nil.
+func (c *charges) named(offer intake.Offer) *view.View {
+	v := c.view(offer.Batch.Version)
+	if root, err := ident.HashOf(offer.Batch.Root); v == nil || err != nil || v.Root() != root {
+		return nil
+	}
+	return v
 }
 
 // chargeBatch looks at an entry of a peer's batch that was refused. Most are honest copies of a report
@@ -87,13 +94,27 @@ func refuses(v *view.View, offer intake.Offer) bool {
 	return err != nil || v.Screen(e) != nil
 }
 
-// doubt records an entry that was refused under a root that is old or unknown, once a heartbeat.
+// doubt records an entry that was refused under a root that is old or unknown, once a heartbeat,
+// unless its sender may just be late.
 func (r *Replica) doubt(offer intake.Offer, err error) {
-	if p := r.peer(offer.From); !p.doubted {
+	if p := r.peer(offer.From); !p.doubted && !r.mayBeLate(p, offer.Batch.Version) {
 		p.doubted = true
 		err = fmt.Errorf("it forwarded an entry under an old or unknown root: %w", err)
 		r.out.Offences = append(r.out.Offences, Offence{Member: offer.From, Err: err, Doubtful: true})
 	}
+}
+
+// mayBeLate reports whether lateness explains a batch whose root this controller does not know. It does
+// not if the version is one that it holds under another root, or one that has not come though it is
+// fresh, or one that the sender's own earlier vote had left far behind.
+func (r *Replica) mayBeLate(p *peer, version uint64) bool {
+	switch {
+	case version > r.head.View.Version():
+		return !r.now.Before(r.status.FreshUntil)
+	case r.charges.view(version) != nil:
+		return false
+	}
+	return p.newest.GetEpoch() != r.roster().Epoch || p.newest.GetHeight() <= version+2*consensus.Reach
 }
 
 // retryCharges takes up the suspicions whose versions have arrived, or never will.
@@ -146,12 +167,16 @@ func (r *Replica) prove(proof *evidence.Entry, err error) {
 }
 
 // offence records something that no honest peer does, and stops listening to that peer for a while.
-// So a liar can make a controller do costly work in vain only about once a second.
+// So a liar can make a controller do costly work in vain only about once a second. Unless the peer is
+// convicted, its connection is read for a little longer, in case it also sends what can be proved.
 func (r *Replica) offence(member ident.Member, err error) {
-	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err})
-	if p := r.peer(member); !r.shuns(p) || !p.shunned.wholly {
-		r.shun(p, true)
+	p := r.peer(member)
+	if !r.shuns(p) || !p.shunned.wholly {
+		if r.shun(p, true); !r.convicted(p) {
+			p.shunned.grounds, p.shunned.hearingEnds = err, r.awake+r.timing.Promise/2
+		}
 	}
+	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err, Contained: p.shunned.grounds != nil})
 }
 
 // contain is offence for an invalid entry. It goes on counting the peer's votes, which cost little to

@@ -35,13 +35,16 @@ func (r *Replica) onBatch(from ident.Member, p *peer, b *pb.Batch) error {
 		return nil
 	}
 	for i := range b.Entries {
-		if p.entries--; p.entries < 0 || r.shuns(p) {
+		if p.entries--; p.entries < 0 || p.copies < 0 || r.shuns(p) {
 			break
 		}
-		offer := intake.Offer{From: from, Batch: b, Index: i}
+		offer, held := intake.Offer{From: from, Batch: b, Index: i}, r.pool.Len()
 		if err := r.pool.Receive(r.awake, offer); err != nil && !errors.Is(err, intake.ErrFull) {
 			p.entries -= refusedEntryCost
 			r.chargeBatch(offer, err, false)
+		}
+		if r.pool.Len() <= held {
+			p.copies -= copyCost(b.Entries[i])
 		}
 	}
 	return nil

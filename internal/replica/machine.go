@@ -38,6 +38,9 @@ type Received struct {
 	Message *pb.PeerMessage
 }
 
+// HungUp says that a peer has closed the connection that its messages came by, after the last of them.
+type HungUp struct{ From ident.Member }
+
 // Submitted is a report from the switch that it names, or a plan change from an operator.
 type Submitted struct{ Entry *evidence.Entry }
 
@@ -51,6 +54,7 @@ type CheckpointDue struct{}
 type Checkpointed struct{ Version uint64 }
 
 func (Received) event()      {}
+func (HungUp) event()        {}
 func (Submitted) event()     {}
 func (Synced) event()        {}
 func (CheckpointDue) event() {}

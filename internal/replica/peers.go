@@ -17,6 +17,8 @@ const (
 	requestAllowance = 128
 	fetchAllowance   = 8 << 20
 	entryAllowance   = 32 << 10
+	// sampleAllowance is how many of a shunned peer's batches are looked into for a proof.
+	sampleAllowance = 4
 	// refusedEntryCost counts an entry that had to be parsed and looked up in vain as this many more.
 	refusedEntryCost = 4
 )
@@ -35,22 +37,26 @@ type peer struct {
 	heard      time.Time
 	heardAwake time.Duration
 	voting     bool
-	shunned    shunning
-	doubted    bool
-	// requests, fetched and entries are what is left of its allowances.
-	requests, fetched, entries int
+	// gone is set from when it closes its connection until it is heard again.
+	gone    bool
+	shunned shunning
+	// doubted is set once a doubt has been recorded in this heartbeat, and sampling while a batch is looked into.
+	doubted, sampling bool
+	// What is left of its allowances.
+	requests, fetched, entries, copies, samples int
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 }
 
 func (p *peer) refill() {
 	p.requests, p.fetched, p.entries, p.doubted = requestAllowance, fetchAllowance, entryAllowance, false
+	p.samples = sampleAllowance
 }
 
 func (r *Replica) peer(id ident.Member) *peer {
 	p := r.peers.known[id]
 	if p == nil {
-		p = &peer{id: id, heardAwake: r.awake}
+		p = &peer{id: id, heardAwake: r.awake, copies: copiesHeld}
 		p.refill()
 		r.peers.known[id] = p
 	}
@@ -63,12 +69,26 @@ func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
 	}
 	p := r.peer(from)
 	if r.ignores(p, m) {
+		r.sample(p, m.GetBatch())
+		r.endHearing(p)
 		return
 	}
-	p.heard, p.heardAwake = r.now, r.awake
+	if from == r.core.Leader() {
+		r.watch.judge.Hiccup(r.awake, r.mute())
+	}
+	p.heard, p.heardAwake, p.gone = r.now, r.awake, false
 	if err := r.dispatch(from, p, m); err != nil {
 		r.offence(from, err)
 	}
+}
+
+// hungUp notes that a peer's process has most likely ended. If it leads, there is nothing to wait for.
+func (r *Replica) hungUp(from ident.Member) {
+	if r.roster().Member(from) == nil {
+		return
+	}
+	// The next leader may now be one to complain about as well.
+	r.peer(from).gone, r.watch.next, r.watch.repeat = true, time.Time{}, true
 }
 
 // dispatch handles the messages that come with every block, and rations the others.
@@ -142,6 +162,7 @@ func (r *Replica) ping() {
 	for _, p := range r.peers.known {
 		p.refill()
 	}
+	r.allowCopies(copiesPerBeat)
 	_, target := r.core.Target()
 	_, lock := r.core.Lock()
 	r.peers.settled, r.peers.settling = r.peers.settling, target

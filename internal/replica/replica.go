@@ -84,6 +84,8 @@ func (r *Replica) Step(now time.Time, event Event) {
 	switch e := event.(type) {
 	case Received:
 		r.receive(e.From, e.Message)
+	case HungUp:
+		r.hungUp(e.From)
 	case Submitted:
 		r.submit(e.Entry)
 	case Synced:

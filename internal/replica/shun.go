@@ -3,7 +3,10 @@ package replica
 import (
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/accuse"
 	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/intake"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -12,8 +15,11 @@ type shunning struct {
 	until time.Duration
 	// pardon is the peer's at the time. A new one ends the shunning.
 	pardon uint64
-	// wholly is set if nothing that it sends is looked at.
+	// wholly is set if nothing that it sends is acted on.
 	wholly bool
+	// grounds, unless nil, is the offence for which its connection is to be left unread from hearingEnds.
+	hearingEnds time.Duration
+	grounds     error
 }
 
 func (r *Replica) shun(p *peer, wholly bool) {
@@ -46,3 +52,34 @@ func (r *Replica) ignores(p *peer, m *pb.PeerMessage) bool {
 	}
 	return p.shunned.wholly || m.GetBatch() != nil || m.GetBlock() != nil
 }
+
+// sample looks into a shunned peer's batch for a proof, so that a lesser offence is no shelter from
+// conviction. It takes one entry at random, off the loop, and only a few times between heartbeats.
+func (r *Replica) sample(p *peer, b *pb.Batch) {
+	if n := len(b.GetEntries()); n == 0 || n > evidence.MaxBlockEntries || p.samples == 0 || p.sampling || r.convicted(p) {
+		return
+	}
+	named := r.charges.named(intake.Offer{Batch: b})
+	if named == nil {
+		return
+	}
+	index := r.random.Uint64() % uint64(len(b.Entries))
+	p.samples, p.sampling = p.samples-1, true
+	r.start(Normal, func() finished {
+		proof, err := accuse.BadBatch(named, b, int(index)) //nolint:gosec // It is less than a length.
+		return func(r *Replica) {
+			p.sampling = false
+			r.prove(proof, err)
+		}
+	})
+}
+
+// endHearing has the driver stop reading a peer that is still sending when its hearing is over.
+func (r *Replica) endHearing(p *peer) {
+	if s := &p.shunned; s.grounds != nil && (r.awake >= s.hearingEnds || r.convicted(p)) {
+		r.out.Offences = append(r.out.Offences, Offence{Member: p.id, Err: s.grounds})
+		s.grounds = nil
+	}
+}
+
+func (r *Replica) convicted(p *peer) bool { return r.head.View.Standing(p.id).Convicted }

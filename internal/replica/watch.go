@@ -23,6 +23,8 @@ type watch struct {
 	// complained is set once the controller has complained about this term, and repeat at each
 	// heartbeat, when it may say again what it has said.
 	complained, repeat bool
+	// owed is set while the leader has reports in flight, or knows of overdue ones.
+	owed bool
 }
 
 // followTerm starts over if the core has entered a new term.
@@ -35,8 +37,9 @@ func (r *Replica) followTerm() {
 func (r *Replica) beginTerm() {
 	w, leader := &r.watch, r.core.Leader()
 	w.term, w.complained, w.next, w.toLeader = r.core.Term(), false, time.Time{}, r.peers.trips.To(leader)
-	w.began = r.awake
+	w.began, w.owed = r.awake, false
 	w.judge.Begin(r.awake, leader)
+	r.allowCopies(copiesHeld) // Homes send a new leader all that they hold.
 	r.pool.BeginTerm(r.awake, w.term, leader == r.self.ID)
 	r.office = office{window: newWindow()}
 	r.wakeAt(r.now)
@@ -50,17 +53,24 @@ func (r *Replica) review() {
 		return
 	}
 	r.excuseLag()
+	if !w.next.IsZero() {
+		w.judge.Hiccup(r.awake, r.now.Sub(w.next))
+	}
 	period := r.timing.Heartbeat() / 10
 	if r.pool.Len() == 0 {
 		period *= 3
 	}
+	if left := w.judge.Hush(r.awake) - r.mute(); left > 0 {
+		period = min(period, left)
+	}
 	w.next, w.reviewed, w.period = r.now.Add(period), r.awake, period
 	r.wakeAt(w.next)
 
-	review := r.pool.Review(r.awake, w.judge.Patience(w.toLeader), w.judge.Deadline())
+	review := r.pool.Review(r.awake, r.patience(), w.judge.Deadline())
 	for _, delay := range review.Delays {
 		w.judge.Timed(delay)
 	}
+	w.owed = !r.leads() && (review.InFlight || review.Ignored > w.toLeader)
 	if w.repeat {
 		review.Escalate = append(review.Escalate, review.Late...)
 	}
@@ -73,6 +83,23 @@ func (r *Replica) review() {
 	}
 	w.repeat = false
 	r.drain()
+}
+
+// patience returns how long a home waits to see a report in a block. The judge's allows for the time
+// between blocks in a cluster of seven, and a larger one cuts them less often.
+func (r *Replica) patience() time.Duration {
+	const usualMembers = 7
+	return r.watch.judge.Patience(r.watch.toLeader) + time.Duration(max(r.roster().N()-usualMembers, 0))*intervalPerMember*3/2
+}
+
+func (r *Replica) leads() bool { return r.core.Leader() == r.self.ID }
+
+// mute returns how long the leader has said nothing, if it has work in hand.
+func (r *Replica) mute() time.Duration {
+	if !r.watch.owed || r.core.Leader() == 0 {
+		return 0
+	}
+	return r.awake - r.peer(r.core.Leader()).heardAwake
 }
 
 // leaderless is the reason to end an epoch's term 0.
@@ -91,23 +118,22 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 	case leader == 0:
 		return leaderless
 	}
-	e := pace.Evidence{
-		Self: leader == r.self.ID, Resigned: r.core.Resigned(), Overdue: len(review.Late) > 0, Backlog: review.Backlog,
-		Busy: review.Busy, Strained: review.Strained, Calm: review.Calm, Empty: r.pool.Len() == 0,
-		InFlight: review.InFlight, Idle: review.Idle, Ignored: review.Ignored - r.watch.toLeader,
-	}
+	// A leader may show its blocks only to the f whose complaints it fears, and keep them lagging. The f+1 others then complain.
+	overdue := len(review.Late) > 0 || review.Lingering && r.core.Seconded()
+	e := pace.Evidence{Service: review.Service, Self: r.leads(), Overdue: overdue, Empty: r.pool.Len() == 0, Mute: r.mute()}
+	e.Ignored -= r.watch.toLeader
 	if !e.Self {
 		p := r.peer(leader)
+		e.Resigned, e.Convicted, e.Gone = r.core.Resigned(), r.lied(p), p.gone
 		// One that stopped while it sent a block leaves that in flight for good.
-		e.Convicted, e.Idle = r.lied(p), max(e.Idle, r.awake-p.heardAwake)
+		e.Idle = max(e.Idle, r.awake-p.heardAwake)
 		// One that falls silent only in office may just be hard at work on its backlog.
 		e.Silent = r.silent(p, review) && r.watch.began-p.heardAwake > r.timing.Heartbeat()
 	}
-	e.Resigned = e.Resigned && !e.Self
 	return judge.Doubts(r.awake, e)
 }
 
-func (r *Replica) lied(p *peer) bool { return r.head.View.Standing(p.id).Convicted || r.shuns(p) }
+func (r *Replica) lied(p *peer) bool { return r.convicted(p) || r.shuns(p) }
 
 func (r *Replica) silent(p *peer, review *intake.Review) bool {
 	limit := r.watch.judge.Silence()
@@ -124,7 +150,9 @@ func (r *Replica) passesNext(review *intake.Review) bool {
 		return false
 	}
 	p := r.peer(next)
-	return judge.Passes(next, r.lied(p) || r.silent(p, review))
+	// It may have stopped with the leader, and been heard a little later. One that runs pings at every heartbeat.
+	stopped := r.status.Doubt == pace.Mute && r.awake-p.heardAwake > judge.Hush(r.awake)-judge.Deadline()/10
+	return judge.Passes(next, r.lied(p) || p.gone || stopped || r.silent(p, review))
 }
 
 // assembled reports whether to open an epoch's first term. Controllers that have just started give

@@ -178,16 +178,26 @@ func TestProvableLiesConvictFollowers(t *testing.T) {
 	}
 }
 
+func TestAForgerThatFloodsIsConvicted(t *testing.T) {
+	c := newCluster(t)
+	line := c.inLine()
+	c.order(wire.Lie, "flood", line[6])
+	c.order(wire.Lie, "forge", line[6])
+	c.await("its conviction", func() bool { return slices.Equal(c.convicted(), line[6:]) })
+	c.checkPromises(line[:6])
+}
+
 func TestTwoBadLeadersInARow(t *testing.T) {
 	for lie, act := range map[string]string{
 		"forge": "forge/block", "replay": "replay/block", "equivocate": "equivocate/block",
 		"slow:2000": "slow", "creep": "creep", "censor": "censor", "censor:one": "censor", "dark": "dark", "mute": "mute",
+		"tease": "tease", "hoard": "hoard", "echo": "echo",
 	} {
 		t.Run(lie, func(t *testing.T) {
 			c := newCluster(t)
 			liars, honest := c.lieAsLeaders(lie, act)
 			switch lie {
-			case "dark", "mute": // They need not cost a leader its term.
+			case "dark", "mute", "hoard", "echo": // They need not cost a leader its term.
 			case "creep": // The second one learns from the first how to keep its term.
 				c.AwaitStatus(honest[0], func(s *pb.ServerStatus) bool { return s.Leader != liars[0] })
 			default:

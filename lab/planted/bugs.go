@@ -27,7 +27,7 @@ var bugs = []bug{
 	{"a block's root left unchecked", "internal/intake/check.go", "next.Root() != h.Root || ", ""},
 	{"a proof left unchecked", "internal/view/check.go", "_, err := accuse.Verify(v.plan, e)", "var err error"},
 	{"freshness without locks", "internal/pace/fresh.go", "a.counts && !a.lock.After(applied)", "a.counts"},
-	{"no deadline for overdue entries", "internal/intake/review.go", "w.readClocks(&r, judged, deadline)", ""},
+	{"no deadline for overdue entries", "internal/intake/review.go", "w.readClocks(&r, at, deadline)", ""},
 	{"a leader that keeps a runaway's blocks in place", "internal/consensus/lead.go", "n.Header.Height > locked.Header.Height+Window || ", ""},
 	{"closing blocks judged by the next roster", "internal/consensus/block.go", "n.judge = n.parent.judge", ""},
 }

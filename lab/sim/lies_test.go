@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -151,4 +152,37 @@ func TestPardonedControllerLeadsAgainUntilItLiesAgain(t *testing.T) {
 	s.run(400 * time.Millisecond)
 	s.wantConvicted(liar)
 	s.wantTerm(3)
+}
+
+func TestFloodingIsNoShelterForAForger(t *testing.T) {
+	t.Parallel()
+	s, gang := attack(t, 3, 100*time.Millisecond, lieOf(workload.Flood))
+	s.wantConvicted()
+	gang.Lie(s.Nodes[3], lieOf(workload.Forge))
+	s.run(400 * time.Millisecond)
+	s.wantConvicted(s.Nodes[3])
+}
+
+func TestALateForwarderIsNoOffenderButAVoterThatReplaysIs(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	s.Load(300)
+	leader, late := s.Nodes[0], s.Nodes[3]
+	var old *pb.PeerMessage
+	s.sent(Batches, func(m *pb.PeerMessage) bool {
+		if ident.Member(m.GetBatch().Member) == late.Signer.ID {
+			old = m
+		}
+		return true
+	})
+	s.run(100 * time.Millisecond)
+	count, replayed := offences(leader), replica.Received{From: late.Signer.ID, Message: old}
+	s.Network.Impose(Rule{Kinds: ^Kinds(0), From: []*Node{late}, To: []*Node{leader}, For: 2 * time.Second, Hold: true})
+	if s.run(2500 * time.Millisecond); *count > 0 {
+		t.Errorf("%d offences are held against a peer whose messages were held up", *count)
+	}
+	leader.Deliver(replayed)
+	if s.run(time.Millisecond); *count != 1 {
+		t.Errorf("%d offences are held against a peer that has voted since", *count)
+	}
 }

@@ -110,6 +110,15 @@ func (nw *Network) send(from *Node, e replica.Envelope) {
 	}
 }
 
+// hangUp tells the nodes in a node's reach that it has closed its connections.
+func (nw *Network) hangUp(from *Node) {
+	for _, to := range nw.world.Nodes {
+		if to.Signer.ID != from.Signer.ID && !nw.cut[[2]*Node{from, to}] {
+			nw.world.After(oneWay[nw.site(from)][nw.site(to)]+time.Microsecond, func() { to.Deliver(replica.HungUp{From: from.Signer.ID}) })
+		}
+	}
+}
+
 func (nw *Network) carry(from, to *Node, m *pb.PeerMessage) {
 	w := nw.world
 	if nw.Filter != nil {

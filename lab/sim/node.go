@@ -124,6 +124,12 @@ func (n *Node) Kill() {
 	n.Disk.Kill()
 }
 
+// Crash is Kill on a machine that stays in reach, and so closes the process's connections.
+func (n *Node) Crash() {
+	n.Kill()
+	n.world.Network.hangUp(n)
+}
+
 // CutPower ends the process, and loses some of what it had not synced.
 func (n *Node) CutPower() {
 	n.Kill()

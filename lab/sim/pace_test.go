@@ -122,3 +122,14 @@ func TestALeaderThatCreepsInSpellsIsDeposedInTheEnd(t *testing.T) {
 	s.await("an honest controller leads", 30*time.Second, func() bool { return s.Oracle.Top.Header.Term > 2 })
 	t.Log(s.Now())
 }
+
+func TestALargeHealthyClusterEscalatesNothing(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Controllers: 31}).boot()
+	s.Load(300)
+	s.run(100 * time.Millisecond)
+	copies := s.escalations()
+	if s.run(300 * time.Millisecond); *copies > 0 {
+		t.Errorf("%d copies of reports were escalated", *copies)
+	}
+}

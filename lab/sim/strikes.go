@@ -23,6 +23,8 @@ var twinSplit = strike{"split twins", (*chaos).splitTwins}
 
 var strikes = []strike{
 	{"kill", always(func(c *chaos, n *Node) { n.Kill(); c.later(n.Start) })},
+	{"crash", always(func(c *chaos, n *Node) { n.Crash(); c.later(n.Start) })},
+	{"broken connections", always(func(c *chaos, n *Node) { c.Network.hangUp(n) })},
 	{"power cut", always(func(c *chaos, n *Node) { n.CutPower(); c.soon(n.Start) })},
 	{"blackout", always((*chaos).blackout)},
 	{"pause", always(func(c *chaos, n *Node) { n.Pause(); c.later(n.Resume) })},

@@ -24,6 +24,8 @@ type Config struct {
 	Seed uint64
 	// Controllers is 7 unless set, and Switches 6.
 	Controllers, Switches int
+	// Rate, if set, is the promised rate, so that a small load can pass for a storm.
+	Rate int
 	// Transcript, if set, gets a line for each fault, message and change of state.
 	Transcript io.Writer
 }
@@ -57,7 +59,7 @@ func New(config Config) (*World, error) {
 	if config.Switches == 0 {
 		config.Switches = 6
 	}
-	cluster, err := found.New(viewtest.Ring(config.Switches, 1), found.Options{N: config.Controllers, Seed: config.Seed%16 + 1})
+	cluster, err := found.New(viewtest.Ring(config.Switches, 1), found.Options{N: config.Controllers, Rate: config.Rate, Seed: config.Seed%16 + 1})
 	if err != nil {
 		return nil, err
 	}

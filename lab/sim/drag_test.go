@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/lab/workload"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// storm returns a cluster at a little over its promised rate. The leader and the last controller tell that lie, if any.
+func storm(t *testing.T, lies ...workload.LieKind) scene {
+	t.Helper()
+	s := stage(t, Config{Seed: 1, Switches: 200, Rate: 1000})
+	liars := []*Node{s.Nodes[0], s.Nodes[6]}
+	gang := NewGang(liars...)
+	s.boot().Load(1300)
+	s.run(200 * time.Millisecond)
+	for _, kind := range lies {
+		gang.Lie(liars[0], lieOf(kind))
+		gang.Lie(liars[1], lieOf(kind))
+	}
+	return s
+}
+
+// starve has nodes stand still for 20 ms in about every 23, as if liars could keep them lagging for nothing.
+func (s scene) starve(nodes []*Node) {
+	for _, n := range nodes {
+		var stall func()
+		stall = func() {
+			n.Pause()
+			s.After(20*time.Millisecond, func() {
+				n.Resume()
+				s.After(time.Millisecond+s.Within(4*time.Millisecond), stall)
+			})
+		}
+		stall()
+	}
+}
+
+func (s scene) burst() {
+	for i := range 4 * len(s.Switches) {
+		s.Switches[i%len(s.Switches)].Report()
+	}
+}
+
+func (s scene) awaitTerm(term uint64, limit time.Duration) {
+	s.t.Helper()
+	s.await("the leader is replaced", limit, func() bool { return s.Oracle.Top.Header.Term >= term })
+}
+
+func (s scene) wantNoWaitOver(limit time.Duration) {
+	s.t.Helper()
+	if s.run(200 * time.Millisecond); s.slowest() > limit {
+		s.t.Errorf("a report waited for %v", s.slowest())
+	}
+	s.t.Log(s.slowest())
+}
+
+func TestShowingBlocksToOnlyFDoesNotKeepATerm(t *testing.T) {
+	t.Parallel()
+	s := storm(t, workload.Tease)
+	s.awaitTerm(2, time.Second)
+	s.wantNoWaitOver(200 * time.Millisecond)
+}
+
+func TestHoardsDoNotPassForBursts(t *testing.T) {
+	t.Parallel()
+	s := storm(t, workload.Hoard)
+	s.starve(s.Nodes[1:6])
+	s.run(300 * time.Millisecond)
+	s.burst()
+	s.awaitTerm(2, 3*time.Second)
+	s.wantNoWaitOver(400 * time.Millisecond)
+}
+
+func TestLaggingHomesCannotBeThrottled(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.starve(s.Nodes[1:6])
+	s.Network.Filter = func(_, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
+		if b := m.GetBatch(); b != nil && !b.Overdue && to == s.Nodes[0] {
+			return nil
+		}
+		return m
+	}
+	s.run(1500 * time.Millisecond)
+	s.wantNoWaitOver(300 * time.Millisecond)
+}
+
+func TestStarvedClusterKeepsAnHonestLeaderThroughABurst(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.starve(s.Nodes)
+	s.run(time.Second)
+	s.burst()
+	s.run(time.Second)
+	s.wantTerm(1)
+}
+
+func TestCopiesWithoutEndAreLeftUnread(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	liar, victim, sw := s.Nodes[6], s.Nodes[0], s.Switches[0]
+	batch := func(entry []byte, count int) {
+		root := victim.Head.View.Root()
+		b := &pb.Batch{Member: uint32(liar.Signer.ID), Version: victim.Head.View.Version(), Root: root[:]}
+		for range count {
+			b.Entries = append(b.Entries, entry)
+		}
+		victim.Deliver(replica.Received{From: liar.Signer.ID, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_Batch{Batch: b}}})
+	}
+	at := sw.signed
+	at.Seq += 5 // It stays pending.
+	copied := sw.sign(flowReport(0, 1), at).Raw
+	for range 10 {
+		batch(copied, 2000)
+	}
+	at.Seq++
+	fresh, held := sw.sign(flowReport(0, 1), at).Raw, 1
+	batch(fresh, 1)
+	if s.run(time.Millisecond); victim.Status.Pending != held {
+		t.Errorf("%d entries are held from a peer that has used up its copies", victim.Status.Pending)
+	}
+	s.run(100 * time.Millisecond)
+	batch(fresh, 1)
+	if s.run(time.Millisecond); victim.Status.Pending != held+1 {
+		t.Error("the allowance does not come back")
+	}
+}
