@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"net/http"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/lab/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
@@ -44,4 +46,13 @@ func TestALiarCannotFillAReadersMemory(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHugeStatusIsRefused(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		cluster.Servers[0].Behave(standin.Tamper(pbconnect.ViewServiceStatusProcedure, func(s *pb.ServerStatus) { s.Why = strings.Repeat("x", 2<<20) }))
+		if all := open(t, cluster).Controllers(t.Context()); all[0].Err == nil || all[1].Err != nil {
+			t.Errorf("the liar's status gave %v, and an honest one %v", all[0].Err, all[1].Err)
+		}
+	})
 }

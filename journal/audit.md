@@ -130,6 +130,7 @@ since `88fc030`. The earlier readings had asked what a liar can send. The faults
 | HTTP/2's defaults | A server takes frames of 1 MiB, and each connection keeps its buffer: 4 GiB for one key. | 16 KiB. | reading |
 | The plan's list of readers | The API also admitted controllers' keys, which nothing uses. Two liars could take all four seats for a mirror's first fetch, and all eight held versions. | They are refused. | reading |
 | `rate.Limiter` | It serves in order of arrival. One key's 256 polls would keep a mirror's waiting 400 ms, of a lease of 500. | Polls rotate among keys, like all other work. | reading |
+| Connect's limit on a reply | A liar's status could be 32 MiB, and a mirror keeps a dozen from each controller while a console is open. | 1 MiB. | reading |
 | PromQL's `quantile` and `count` | They work on series, and a liar exports as many as it likes. It could page for a conviction of `c9`, or hide its own and a lost quorum. | One value for each instance first. | `promtool`: all five checks failed on the old rules |
 | PromQL's `increase` | A counter with labels is born at 1, so a first offence was no increase. | A series that is new counts too. | the same |
 

@@ -14,11 +14,13 @@ const (
 	maxError = 16 << 10
 	// maxHead leaves room for hundreds of changes of membership. Many polls are open at once.
 	maxHead = 4 << 20
+	// maxStatus is several times a full list of offenders. A console keeps a dozen from each controller.
+	maxStatus = 1 << 20
 	// maxPartsWeight is the memory that a decoded answer may take beyond its own bytes.
 	maxPartsWeight = 8 << 20
 )
 
-// bounded cuts short the bodies of polls, and of errors, which Connect's own limit does not cover.
+// bounded cuts short the bodies of polls and statuses, and of errors, which Connect's own limit does not cover.
 type bounded struct{ http.RoundTripper }
 
 func (b bounded) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -29,6 +31,8 @@ func (b bounded) RoundTrip(request *http.Request) (*http.Response, error) {
 		response.Body = http.MaxBytesReader(nil, response.Body, maxError)
 	case request.URL.Path == pbconnect.ViewServiceHeadProcedure:
 		response.Body = http.MaxBytesReader(nil, response.Body, maxHead)
+	case request.URL.Path == pbconnect.ViewServiceStatusProcedure:
+		response.Body = http.MaxBytesReader(nil, response.Body, maxStatus)
 	}
 	return response, err
 }
