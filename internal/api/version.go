@@ -25,29 +25,42 @@ const (
 	holdIdle, holdAtMost        = time.Minute, 10 * time.Minute
 )
 
-// version returns the version with that number, or the newest for 0.
-func (s *service) version(ctx context.Context, number uint64) (*versions.Version, error) {
+// Version returns the version with that number, or the newest for 0. It waits so long for one that
+// has yet to come. Its errors are fit to give a caller.
+func (c Config) Version(ctx context.Context, number uint64, patience time.Duration) (*versions.Version, error) {
 	if number == 0 {
-		if v := s.Ring.Latest(); v != nil {
+		if v := c.Ring.Latest(); v != nil {
 			return v, nil
 		}
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this server holds no certified version yet"))
 	}
-	if v := s.held.use(number); v != nil {
-		return v, nil
-	}
-	waiting, cancel := context.WithTimeout(ctx, awaitVersion)
+	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	v, err := s.Ring.Await(waiting, number)
+	v, err := c.Ring.Await(waiting, number)
 	switch {
-	case errors.Is(err, versions.ErrGone) && s.Past != nil:
-		return s.Past(ctx, number)
+	case errors.Is(err, versions.ErrGone) && c.Past != nil:
+		return c.Past(ctx, number)
 	case errors.Is(err, versions.ErrGone):
 		return nil, connect.NewError(connect.CodeOutOfRange, err)
 	case err != nil:
-		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("version %d has not been reached", number))
+		return nil, NotReached(number)
 	}
 	return v, nil
+}
+
+// NotReached is the error for a version that has yet to come.
+func NotReached(version uint64) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("version %d has not been reached", version))
+}
+
+// version is Version, with the versions that readers hold.
+func (s *service) version(ctx context.Context, number uint64) (*versions.Version, error) {
+	if number != 0 {
+		if v := s.held.use(number); v != nil {
+			return v, nil
+		}
+	}
+	return s.Version(ctx, number, awaitVersion)
 }
 
 // tagged is version, with the tag that a plain answer carries.

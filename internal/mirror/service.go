@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/cairn-sdn/cairn/internal/api"
 	"github.com/cairn-sdn/cairn/internal/archive"
 	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/versions"
@@ -72,26 +73,7 @@ func (m *Mirror) past(_ context.Context, number uint64) (*versions.Version, erro
 
 // version returns any version that the mirror has, or the newest for 0.
 func (m *Mirror) version(ctx context.Context, number uint64) (*versions.Version, error) {
-	if number == 0 {
-		if v := m.ring.Latest(); v != nil {
-			return v, nil
-		}
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this mirror holds no certified version yet"))
-	}
-	waiting, cancel := context.WithTimeout(ctx, awaitVersion)
-	defer cancel()
-	v, err := m.ring.Await(waiting, number)
-	switch {
-	case errors.Is(err, versions.ErrGone):
-		return m.past(ctx, number)
-	case err != nil:
-		return nil, notReached(number)
-	}
-	return v, nil
-}
-
-func notReached(version uint64) error {
-	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("this mirror has not reached version %d", version))
+	return api.Config{Ring: m.ring, Past: m.past}.Version(ctx, number, awaitVersion)
 }
 
 func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, stream *connect.ServerStream[pb.WatchResponse]) error {
@@ -139,7 +121,7 @@ func (s *service) ahead(version uint64) error {
 	if fresh, _ := s.ring.Fresh(); fresh {
 		return connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the cluster has not reached version %d", version))
 	}
-	return notReached(version)
+	return api.NotReached(version)
 }
 
 type watcher struct {
