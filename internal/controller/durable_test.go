@@ -167,7 +167,9 @@ func TestNothingLeavesBeforeItIsDurable(t *testing.T) {
 				}
 			}}
 		}
-		c.Go(func(ctx context.Context) error { return controller.Run(ctx, conf, parts, slog.New(slog.DiscardHandler)) })
+		c.Go(func(ctx context.Context) error {
+			return controller.Run(ctx, conf, parts, slog.New(slog.DiscardHandler))
+		})
 	}
 	c.StartSwitches()
 	c.Until(func() error {

@@ -77,8 +77,8 @@ func (e *Editor) Set(link, cost uint32) {
 	(*p)[link%pageSize] = cost
 }
 
-// Prefetch asks for the memory that setting a link's cost will read.
-func (e *Editor) Prefetch(link uint32) { prefetch.Value(e.next.page(link)) }
+// Prefetch reads a link's cost ahead of setting it.
+func (e *Editor) Prefetch(link uint32) { prefetch.Value(&e.next.page(link)[link%pageSize]) }
 
 // Table returns the table with the changes so far. Later changes do not show in it.
 func (e *Editor) Table() Table {

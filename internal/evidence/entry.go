@@ -9,11 +9,9 @@ package evidence
 import (
 	"errors"
 	"fmt"
-	"unsafe"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
-	"github.com/cairn-sdn/cairn/internal/prefetch"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -59,9 +57,6 @@ type wholeEntry struct {
 	statement   [1]Statement
 	observation [1][]byte
 }
-
-// Prefetch asks for the entry's memory, but not for what Raw and Report.Links point to.
-func (e *Entry) Prefetch() { prefetch.Bytes(e, unsafe.Sizeof(wholeEntry{})) }
 
 // Parse decodes an entry. The result refers to raw, which must not change afterwards.
 func Parse(raw []byte) (*Entry, error) {

@@ -67,7 +67,7 @@ func (w *Want) held() map[fingerprint]*node {
 	nodes := []*node{w.base}
 	for i := 0; i < len(nodes) && len(nodes)+2 <= maxHeld; i++ {
 		if nodes[i].kind == kindBranch {
-			nodes = append(nodes, nodes[i].children()[:]...)
+			nodes = append(nodes, nodes[i].child[:]...)
 		}
 	}
 	held := make(map[fingerprint]*node, len(nodes))
@@ -98,7 +98,7 @@ func (a *Assembler) Add(w *Want, piece []byte) error {
 	var wants []*Want
 	gained := n.size
 	for _, s := range holes {
-		stub, into := s.node(), &s.parent.children()[s.side]
+		stub, into := s.node(), &s.parent.child[s.side]
 		if have := held[stub.fingerprint()]; have != nil && have.hash == stub.hash {
 			*into = have
 			continue
@@ -146,8 +146,8 @@ func (a *Assembler) Tree() (t Tree, complete bool) {
 // recount fills in the counts that were unknown while a branch had stubs below it.
 func recount(n *node) {
 	if n.count == 0 {
-		recount(n.children()[0])
-		recount(n.children()[1])
+		recount(n.child[0])
+		recount(n.child[1])
 		n.total()
 	}
 }

@@ -92,7 +92,7 @@ func (b *Batch) edit(n *node, key []byte, entry page) *node {
 		pair[bitAt(key, pos)] = newPage(1, 0, entry)
 		return branchAt(key, pos, pair[0], pair[1])
 	}
-	pair, side := *n.children(), bitAt(key, int(n.bit))
+	pair, side := n.child, bitAt(key, int(n.bit))
 	pair[side] = b.edit(pair[side], key, entry)
 	return rejoin(n, pair[0], pair[1])
 }
@@ -103,7 +103,7 @@ func prune(n *node, prefix []byte) *node {
 		if int(n.bit) >= len(prefix)*bitsPerByte {
 			return nil
 		}
-		pair, side := *n.children(), bitAt(prefix, int(n.bit))
+		pair, side := n.child, bitAt(prefix, int(n.bit))
 		pair[side] = prune(pair[side], prefix)
 		return rejoin(n, pair[0], pair[1])
 	}
@@ -184,10 +184,10 @@ func sealAll(n *node, workers int) *node {
 		return n
 	}
 	if n.kind == kindPage {
-		if n.spare() > int(n.size)/8+16 { // room to grow is of no more use
+		if n.roomy() { // room to grow is of no more use
 			n = newPage(int(n.count), 0, n.page())
 		}
-	} else if c := n.children(); workers > 1 && c[0].dirty && c[1].dirty {
+	} else if c := &n.child; workers > 1 && c[0].dirty && c[1].dirty {
 		share := int((int64(workers)*c[0].size + n.size/2) / n.size)
 		var wg sync.WaitGroup
 		wg.Go(func() { c[0] = sealAll(c[0], share) })

@@ -66,7 +66,7 @@ func (c *cursor) open() {
 	}
 	for side := 1; side >= 0; side-- {
 		if c.keys.enters(n, side) {
-			c.stack = append(c.stack, n.children()[side])
+			c.stack = append(c.stack, n.child[side])
 		}
 	}
 }

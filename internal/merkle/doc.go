@@ -3,8 +3,8 @@
 // # Shape
 //
 // The shape of a tree, and so its root, depends only on its entries. A set of
-// entries that fits in 512 bytes, or a single entry, is one page: a flat,
-// pointer-free run of sorted entries. A larger set is a branch that splits at
+// entries that fits in 512 bytes, or a single entry, is one page: a flat
+// run of sorted entries. A larger set is a branch that splits at
 // the first bit in which its keys differ. A branch keeps its pivot, the least
 // key that could lie to its right, so the tree is a radix tree to those who
 // edit it and a search tree to those who scan it. Keys with a common prefix
@@ -22,8 +22,9 @@
 // # Use
 //
 // A [Tree] is immutable and safe for any number of readers. A [Batch] makes the
-// next one. [Tree.Warm] overlaps the cache misses of many keys. [Tree.AppendProof] and [Tree.AppendRangeProof] give proofs that [Verify]
-// and [VerifyRange] check with nothing but the root. [Tree.Piece] and [Assembler]
+// next one. [Tree.Warm] overlaps the cache misses of many keys.
+// [Tree.AppendProof] and [Tree.AppendRangeProof] give proofs that [Verify] and
+// [VerifyRange] check with nothing but the root. [Tree.Piece] and [Assembler]
 // move a tree between peers that do not trust each other, and [Tree.WriteTo]
 // and [Read] put the same pieces on a disk.
 package merkle

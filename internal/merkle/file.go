@@ -35,7 +35,7 @@ func (t Tree) WriteTo(w io.Writer) (written int64, err error) {
 		buf = appendPartial(append(buf, 0, 0, 0, 0), queue[0], func(parent *node, side int) bool {
 			shown := open(parent, side)
 			if !shown {
-				queue = append(queue, parent.children()[side])
+				queue = append(queue, parent.child[side])
 			}
 			return shown
 		})
@@ -133,9 +133,9 @@ func fill(n *node, pieces map[Hash]*node) bool {
 	if n.count > 0 {
 		return true
 	}
-	for side, c := range n.children() {
+	for side, c := range n.child {
 		if c.kind == kindStub {
-			if n.children()[side] = link(c.hash, pieces); n.children()[side] == nil {
+			if n.child[side] = link(c.hash, pieces); n.child[side] == nil {
 				return false
 			}
 		} else if !fill(c, pieces) {

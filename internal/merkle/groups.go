@@ -103,7 +103,6 @@ func (r run) cut(runs []run, groups Groups, limit int) []run {
 	case r.hi-r.lo <= limit || !r.divisible(groups):
 		return append(runs, r)
 	}
-	r.root.prefetchChildren()
 	left, right := r.halves(groups)
 	return right.cut(left.cut(runs, groups, limit), groups, limit)
 }
@@ -128,7 +127,7 @@ func (r run) divisible(groups Groups) bool {
 func (r run) halves(groups Groups) (left, right run) {
 	bit := int(r.root.bit)
 	mid := r.lo + sort.Search(r.hi-r.lo, func(i int) bool { return bitAt(groups.Prefix(r.lo+i), bit) == 1 })
-	return run{lo: r.lo, hi: mid, root: r.root.children()[0]}, run{lo: mid, hi: r.hi, root: r.root.children()[1]}
+	return run{lo: r.lo, hi: mid, root: r.root.child[0]}, run{lo: mid, hi: r.hi, root: r.root.child[1]}
 }
 
 // parts reports whether all keys with a prefix belong to the same side of n.

@@ -1,62 +1,74 @@
 package merkle
 
 import (
-	"unsafe"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/prefetch"
 )
 
-// Each page or branch is one object that starts with its node. A page then holds no pointer, so the
-// collector never reads it, and neither kind costs a second cache miss. Only this file knows that:
-// nodes are made here, their kind never changes, and each accessor checks it.
-
-const (
-	nodeSize   = unsafe.Sizeof(node{})
-	branchSize = unsafe.Sizeof(branch{})
-	shortPivot = 16
-)
-
-// A branch fills the 80-byte size class. A longer pivot runs on into the tail of a longBranch.
-type branch struct {
+// whole is a node and its data in one object, so that they cost one cache miss and one mark.
+type whole[Room any] struct {
 	node
-	child [2]*node
-	pivot [shortPivot]byte
+	room Room
 }
 
-type longBranch[Tail any] struct {
-	branch
-	_ Tail
+func withRoom[Room any](bytes func(*Room) []byte) *node {
+	w := new(whole[Room])
+	w.data = bytes(&w.room)[:0]
+	return &w.node
 }
 
-func pivotSize(bit int) int { return bit/bitsPerByte + 1 }
-
-// allocBranch returns a dirty branch with no children, and room for the pivot of that position.
-func allocBranch(bit int) *node {
-	var n *node
-	switch size := pivotSize(bit); {
-	case size <= shortPivot:
-		n = &new(branch).node
-	case size <= 2*shortPivot:
-		n = &new(longBranch[[shortPivot]byte]).node
-	case size <= MaxKey+1:
-		n = &new(longBranch[[MaxKey + 1 - shortPivot]byte]).node
-	default:
-		panic("merkle: a pivot is longer than any key")
+// alloc returns a node with room for size bytes of data. Each case fills one of Go's size classes.
+func alloc(size int) *node {
+	switch {
+	case size <= 8:
+		return withRoom(func(r *[8]byte) []byte { return r[:] })
+	case size <= 24:
+		return withRoom(func(r *[24]byte) []byte { return r[:] })
+	case size <= 40:
+		return withRoom(func(r *[40]byte) []byte { return r[:] })
+	case size <= 72:
+		return withRoom(func(r *[72]byte) []byte { return r[:] })
+	case size <= 104:
+		return withRoom(func(r *[104]byte) []byte { return r[:] })
+	case size <= 136:
+		return withRoom(func(r *[136]byte) []byte { return r[:] })
+	case size <= 168:
+		return withRoom(func(r *[168]byte) []byte { return r[:] })
+	case size <= 200:
+		return withRoom(func(r *[200]byte) []byte { return r[:] })
+	case size <= 232:
+		return withRoom(func(r *[232]byte) []byte { return r[:] })
+	case size <= 264:
+		return withRoom(func(r *[264]byte) []byte { return r[:] })
+	case size <= 296:
+		return withRoom(func(r *[296]byte) []byte { return r[:] })
+	case size <= 328:
+		return withRoom(func(r *[328]byte) []byte { return r[:] })
+	case size <= 360:
+		return withRoom(func(r *[360]byte) []byte { return r[:] })
+	case size <= 392:
+		return withRoom(func(r *[392]byte) []byte { return r[:] })
+	case size <= 424:
+		return withRoom(func(r *[424]byte) []byte { return r[:] })
+	case size <= 480:
+		return withRoom(func(r *[480]byte) []byte { return r[:] })
+	case size <= 544:
+		return withRoom(func(r *[544]byte) []byte { return r[:] })
 	}
-	n.kind, n.bit, n.dirty = kindBranch, uint16(bit), true
+	return &node{data: make([]byte, 0, size)}
+}
+
+// allocBranch returns a dirty branch with no children.
+func allocBranch(pivot []byte, bit int) *node {
+	n := alloc(len(pivot))
+	n.data, n.kind, n.bit, n.dirty = append(n.data, pivot...), kindBranch, uint16(bit), true
 	return n
 }
 
-func (n *node) branch() *branch {
-	if n.kind != kindBranch {
-		panic("merkle: not a branch")
-	}
-	return (*branch)(unsafe.Pointer(n))
-}
+func (n *node) pivot() []byte { return n.data }
 
-func (n *node) children() *[2]*node { return &n.branch().child }
-
-func (n *node) pivot() []byte { return unsafe.Slice(&n.branch().pivot[0], pivotSize(int(n.bit))) }
+func (n *node) page() page { return n.data }
 
 // newPage returns a dirty page that holds a copy of the parts, and can grow to room bytes in place.
 // They hold count entries, at least one.
@@ -65,38 +77,29 @@ func newPage(count, room int, parts ...page) *node {
 	for _, part := range parts {
 		size += len(part)
 	}
-	words := make([]uint64, (int(nodeSize)+max(size, min(room, pageBytes))+7)/8)
-	n := (*node)(unsafe.Pointer(&words[0]))
-	n.size, n.count, n.kind, n.dirty = int64(size), uint32(count), kindPage, true
-	n.bit = uint16(8*len(words) - int(nodeSize) - size)
-	rest := n.page()
+	n := alloc(max(size, room))
 	for _, part := range parts {
-		rest = rest[copy(rest, part):]
+		n.data = append(n.data, part...)
 	}
+	n.size, n.count, n.kind, n.dirty = int64(size), uint32(count), kindPage, true
 	return n
 }
 
-func (n *node) page() page {
-	if n.kind != kindPage {
-		panic("merkle: not a page")
-	}
-	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(n), nodeSize)), n.size)
-}
-
-// spare returns the bytes by which a page could grow in place.
-func (n *node) spare() int { return int(n.bit) }
+// roomy reports whether a copy of a page would take much less memory.
+func (n *node) roomy() bool { return cap(n.data)-len(n.data) > len(n.data)/8+32 }
 
 // splice replaces a part of a dirty page in place, and reports whether there was room.
 func (n *node) splice(start, end int, entry page) bool {
-	old, growth := n.page(), len(entry)-(end-start)
-	if growth > n.spare() || n.spare()-growth > pageBytes {
+	size := len(n.data) + len(entry) - (end - start)
+	if size > cap(n.data) {
 		return false
 	}
-	n.size, n.bit = n.size+int64(growth), uint16(n.spare()-growth)
-	copy(n.page()[start+len(entry):], old[end:])
-	copy(n.page()[start:], entry)
+	n.size, n.data = int64(size), slices.Replace(n.data, start, end, entry...)
 	return true
 }
 
-// prefetch asks for a whole branch, or the start of a page.
-func (n *node) prefetch() { prefetch.Bytes(n, branchSize) }
+// prefetch reads both ends of a node.
+func (n *node) prefetch() {
+	prefetch.Value(&n.child[0])
+	prefetch.Value(&n.hash[len(n.hash)-1])
+}

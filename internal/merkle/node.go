@@ -17,21 +17,22 @@ const (
 	kindStub // a subtree known by hash and size alone; never part of a Tree
 )
 
-// A node is the head of a page, a branch or a stub; layout.go has what follows it in memory. Only a
-// dirty node may change, and only the Batch that made it can reach one.
+// A node is a page, a branch or a stub. Only a dirty node may change, and only the Batch that made it
+// can reach one.
 type node struct {
+	child [2]*node
 	size  int64  // bytes of all pages below
 	count uint32 // entries below; 0 in and above a stub
-	bit   uint16 // where a branch splits; in a page, the bytes of room past its end
+	bit   uint16 // where a branch splits
 	kind  kind
 	dirty bool
+	data  []byte // a page's entries, or a branch's pivot
 	hash  Hash
 }
 
 func newBranch(pivot []byte, left, right *node) *node {
-	n := allocBranch(pivotBit(pivot))
-	copy(n.pivot(), pivot)
-	*n.children() = [2]*node{left, right}
+	n := allocBranch(pivot, pivotBit(pivot))
+	n.child = [2]*node{left, right}
 	n.total()
 	return n
 }
@@ -43,22 +44,20 @@ func branchAt(key []byte, pos int, left, right *node) *node {
 }
 
 // toward returns the child of a branch below which key belongs.
-func (n *node) toward(key []byte) *node { return n.children()[bitAt(key, int(n.bit))] }
+func (n *node) toward(key []byte) *node { return n.child[bitAt(key, int(n.bit))] }
 
 // with returns a dirty branch that stands for n with other children.
 func (n *node) with(left, right *node) *node {
 	if !n.dirty {
-		old := n
-		n = allocBranch(int(old.bit))
-		copy(n.pivot(), old.pivot())
+		n = allocBranch(n.pivot(), int(n.bit))
 	}
-	*n.children() = [2]*node{left, right}
+	n.child = [2]*node{left, right}
 	n.total()
 	return n
 }
 
 func (n *node) total() {
-	l, r := n.children()[0], n.children()[1]
+	l, r := n.child[0], n.child[1]
 	n.size, n.count = l.size+r.size, l.count+r.count
 	if l.count == 0 || r.count == 0 {
 		n.count = 0
@@ -70,7 +69,7 @@ func (n *node) seal() {
 	if n.kind == kindPage {
 		n.hash = sha256.Sum256(n.page())
 	} else {
-		l, r := n.children()[0], n.children()[1]
+		l, r := n.child[0], n.child[1]
 		n.hash = branchHash(&l.hash, &r.hash, l.size, r.size, n.pivot())
 	}
 	n.dirty = false

@@ -15,7 +15,7 @@ func appendPartial(dst []byte, n *node, open opener) []byte {
 		return appendSized(dst, n.page())
 	}
 	dst = appendSized(dst, n.pivot())
-	for side, c := range n.children() {
+	for side, c := range n.child {
 		if open(n, side) {
 			dst = appendPartial(dst, c, open)
 		} else {
@@ -82,7 +82,7 @@ type slot struct {
 	side   int
 }
 
-func (s slot) node() *node { return s.parent.children()[s.side] }
+func (s slot) node() *node { return s.parent.child[s.side] }
 
 // stubs appends the slots below n that hold stubs, and reports whether n shows
 // exactly what open asks for.
@@ -90,7 +90,7 @@ func stubs(dst []slot, n *node, open opener) (_ []slot, exact bool) {
 	if n.kind != kindBranch {
 		return dst, true
 	}
-	for side, c := range n.children() {
+	for side, c := range n.child {
 		if open(n, side) == (c.kind == kindStub) {
 			return dst, false
 		}

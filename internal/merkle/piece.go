@@ -36,7 +36,7 @@ func locate(n *node, p place) *node {
 		n = n.toward(p.pivot)
 	}
 	if n.kind == kindBranch && int(n.bit) == pos {
-		return n.children()[p.side]
+		return n.child[p.side]
 	}
 	return n
 }
@@ -54,13 +54,13 @@ func (n *node) fingerprint() fingerprint {
 func pieceOpener(n *node, held map[fingerprint]*node) opener {
 	if n.size <= pieceBytes {
 		return func(parent *node, side int) bool {
-			_, ok := held[parent.children()[side].fingerprint()]
+			_, ok := held[parent.child[side].fingerprint()]
 			return !ok
 		}
 	}
 	room := outlineBranches
 	return func(parent *node, side int) bool {
-		if room == 0 || parent.children()[side].size <= pieceBytes {
+		if room == 0 || parent.child[side].size <= pieceBytes {
 			return false
 		}
 		room--

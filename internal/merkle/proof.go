@@ -15,14 +15,14 @@ func (t Tree) AppendProof(proof, key []byte) []byte {
 	path := make([]*node, 0, 48)
 	for n.kind == kindBranch {
 		path = append(path, n)
-		n.children()[1-bitAt(key, int(n.bit))].prefetch()
+		n.child[1-bitAt(key, int(n.bit))].prefetch()
 		n = n.toward(key)
 	}
 	proof = appendSized(proof, n.page())
 	for i := len(path) - 1; i >= 0; i-- {
 		b := path[i]
 		proof = binary.AppendUvarint(proof, uint64(b.bit))
-		proof = appendSummary(proof, b.children()[1-bitAt(key, int(b.bit))])
+		proof = appendSummary(proof, b.child[1-bitAt(key, int(b.bit))])
 	}
 	return proof
 }

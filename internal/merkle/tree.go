@@ -63,10 +63,10 @@ func (t Tree) rank(key []byte) int {
 	}
 	for n.kind == kindBranch {
 		if bytes.Compare(key, n.pivot()) < 0 {
-			n = n.children()[0]
+			n = n.child[0]
 		} else {
-			before += int(n.children()[0].count)
-			n = n.children()[1]
+			before += int(n.child[0].count)
+			n = n.child[1]
 		}
 	}
 	start, _, _ := n.page().find(key)
@@ -96,7 +96,7 @@ func scan(n *node, r Range, yield func(key, value []byte) bool) scanEnd {
 	case kindStub:
 		return scanBlocked
 	case kindBranch:
-		for side, c := range n.children() {
+		for side, c := range n.child {
 			if r.enters(n, side) {
 				if end := scan(c, r, yield); end != scanFinished {
 					return end

@@ -7,10 +7,10 @@ import (
 	"encoding/hex"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
-	"unsafe"
 )
 
 // model is the plain map that a tree must equal.
@@ -182,7 +182,12 @@ func TestRootIsStable(t *testing.T) {
 }
 
 func TestNodeFitsItsSizeClass(t *testing.T) {
-	if size := unsafe.Sizeof(branch{}); size > 80 {
-		t.Errorf("a branch has %d bytes", size)
+	if size := reflect.TypeFor[node]().Size(); size > 88 {
+		t.Errorf("a node has %d bytes, so alloc's cases no longer fill their size classes", size)
+	}
+	for size := range 2 * pageBytes {
+		if n := alloc(size); len(n.data) != 0 || cap(n.data) < size || cap(n.data)-size > size/8+32 {
+			t.Fatalf("asked for %d bytes, a node has room for %d", size, cap(n.data))
+		}
 	}
 }

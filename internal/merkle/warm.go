@@ -13,6 +13,7 @@ const maxHints = 256
 type Hints struct {
 	keys  []byte
 	walks []walk
+	pages []*node // where walks have ended
 }
 
 // A walk is a key on its way down.
@@ -47,27 +48,31 @@ func (t Tree) Warm(list func(*Hints)) {
 	for walks := h.walks; len(walks) > 0; {
 		walks = h.step(walks)
 	}
+	for _, n := range h.pages {
+		n.prefetchPage()
+	}
 	clear(h.walks)
-	h.keys, h.walks = h.keys[:0], h.walks[:0]
+	clear(h.pages)
+	h.keys, h.walks, h.pages = h.keys[:0], h.walks[:0], h.pages[:0]
 	spareHints.Put(h)
 }
 
 // step takes each walk one level down, and returns those that go on.
 func (h *Hints) step(walks []walk) []walk {
-	var last *node
 	going := walks[:0]
 	for _, w := range walks {
-		n := w.at
-		if n.kind == kindPage {
-			n.prefetchPage()
-			continue
+		if w.at.kind == kindPage {
+			h.pages = append(h.pages, w.at)
+		} else {
+			going = append(going, w)
 		}
-		if n != last { // Neighbours share most of their way.
-			last = n
-			n.prefetchChildren()
-		}
-		w.at = n.toward(h.keys[w.start:w.end])
-		going = append(going, w)
+	}
+	for i := range going { // The shorter this loop, the more of its misses overlap.
+		going[i].at.prefetchChildren()
+	}
+	for i := range going {
+		w := &going[i]
+		w.at = w.at.toward(h.keys[w.start:w.end])
 	}
 	return going
 }
@@ -84,7 +89,7 @@ func warmPiece(n *node, nodes []*node) []*node {
 			n.prefetchPage()
 		} else {
 			n.prefetchChildren()
-			nodes = append(nodes, n.children()[:]...)
+			nodes = append(nodes, n.child[:]...)
 		}
 	}
 	return nodes
@@ -105,8 +110,8 @@ func warmDiff(before, after *node, r Range) {
 			x.prefetchPage()
 			y.prefetchPage()
 		case x.kind == kindBranch && y.kind == kindBranch && x.bit == y.bit:
-			for side, c := range x.children() {
-				if d := y.children()[side]; c != d && r.enters(x, side) {
+			for side, c := range x.child {
+				if d := y.child[side]; c != d && r.enters(x, side) {
 					c.prefetch()
 					d.prefetch()
 					pairs[tail%len(pairs)], tail = [2]*node{c, d}, tail+1
@@ -117,8 +122,8 @@ func warmDiff(before, after *node, r Range) {
 }
 
 func (n *node) prefetchChildren() {
-	n.children()[0].prefetch()
-	n.children()[1].prefetch()
+	n.child[0].prefetch()
+	n.child[1].prefetch()
 }
 
-func (n *node) prefetchPage() { prefetch.Slice(n.page()[:min(n.size, pageBytes)]) }
+func (n *node) prefetchPage() { prefetch.Bytes(n.page()[:min(n.size, pageBytes)]) }

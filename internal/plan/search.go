@@ -24,7 +24,7 @@ func (p *Plan) FindLinks(searches []LinkSearch) {
 	for i := range searches {
 		s := &searches[i]
 		s.ID, s.Found, s.candidates = 0, false, w.of(s.Switch)
-		prefetch.Slice(s.candidates[:min(len(s.candidates), 64)])
+		prefetch.First(s.candidates[len(s.candidates)/2:])
 	}
 	for open := true; open; {
 		open = false

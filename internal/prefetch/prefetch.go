@@ -1,22 +1,34 @@
-// Package prefetch asks the processor to fetch memory that will soon be read.
+// Package prefetch reads memory ahead of its use.
 //
-// A read that misses every cache waits for hundreds of nanoseconds, but a core can have dozens under
-// way. So code that follows many chains of pointers gains most by taking them in step: ask for the
-// next link of each, and only then read the first. A request changes nothing, never faults, and does
-// nothing on processors other than amd64 and arm64.
+// A read that misses every cache waits for hundreds of nanoseconds, but a core goes on past it, and can
+// have dozens under way. So code that follows many chains of pointers gains by taking them in step: a
+// short loop reads the next link of each, and only then does the work begin.
+//
+// These are ordinary reads, so nobody may be writing what they read.
 package prefetch
 
-import "unsafe"
+import "runtime"
 
-// Value asks for what p points to. p may be nil.
-func Value[T any](p *T) { span(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+const cacheLine = 64
 
-// Slice asks for the elements of s.
-func Slice[T any](s []T) {
-	if len(s) > 0 {
-		span(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
+// Value reads what p points to. p may be nil.
+func Value[T any](p *T) {
+	if p != nil {
+		runtime.KeepAlive(*p) // This keeps the compiler from dropping the read.
 	}
 }
 
-// Bytes asks for size bytes from p on, whether or not they belong to the same object.
-func Bytes[T any](p *T, size uintptr) { span(unsafe.Pointer(p), size) }
+// First reads the first element of s, if it has one.
+func First[T any](s []T) {
+	if len(s) > 0 {
+		Value(&s[0])
+	}
+}
+
+// Bytes reads a byte in each cache line of b.
+func Bytes(b []byte) {
+	for i := len(b) - 1; i > 0; i -= cacheLine {
+		Value(&b[i])
+	}
+	First(b)
+}

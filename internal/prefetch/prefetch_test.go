@@ -2,14 +2,14 @@ package prefetch
 
 import "testing"
 
-func TestRequestsNeitherFaultNorAllocate(t *testing.T) {
+func TestReadsNeitherFaultNorAllocate(t *testing.T) {
 	allocations := testing.AllocsPerRun(10, func() {
-		var local [100]uint64
+		var local [100]byte
 		Value(&local)
 		Value((*[300]byte)(nil))
-		Slice(local[:])
-		Slice([]byte(nil))
-		Bytes(&local[99], 1<<20)
+		First([]int(nil))
+		Bytes(local[:])
+		Bytes(nil)
 	})
 	if allocations != 0 {
 		t.Errorf("%v allocations", allocations)

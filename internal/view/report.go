@@ -7,7 +7,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/fact"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/plan"
-	"github.com/cairn-sdn/cairn/internal/prefetch"
 )
 
 // A report is applied in three steps. It is judged in its turn, from the progress table alone, and
@@ -109,7 +108,6 @@ func (ed *Editor) findWires(statements []statement) int {
 	if len(statements) > len(room) {
 		statements = statements[:len(room)+1-statements[len(room)-1].span()] // A pair stays together.
 	}
-	prefetch.Slice(statements)
 	searches := room[:len(statements)]
 	for i := range statements {
 		searches[i].Switch, searches[i].Port = statements[i].port.Switch, statements[i].port.Name

@@ -27,47 +27,39 @@ const (
 // Expect makes the Apply of these entries faster, if it comes soon. It ranges over them several times.
 func (ed *Editor) Expect(entries iter.Seq[*evidence.Entry]) {
 	for e := range entries {
-		e.Prefetch()
+		prefetch.Value(&e.Report)
 	}
 	for e := range entries {
 		if r := e.Report; r != nil {
-			prefetch.Slice(r.Links[:min(len(r.Links), 1)])
-			prefetch.Value(ed.progress.sheet(r.Switch))
-			prefetch.Value(ed.plan.Switch(r.Switch))
+			prefetch.First(r.Links)
+			ed.warmSwitch(r.Switch)
 		}
 	}
 	for e := range entries {
-		if r := e.Report; r != nil {
-			prefetch.Value(ed.progress.row(r.Switch))
-			if len(r.Links) > 0 {
-				peer := ident.Switch(r.Links[0].Peer.Switch)
-				prefetch.Value(ed.progress.row(peer))
-				prefetch.Value(ed.plan.Switch(peer))
-			}
+		if r := e.Report; r != nil && len(r.Links) > 0 {
+			ed.warmSwitch(ident.Switch(r.Links[0].Peer.Switch))
 		}
 	}
 }
 
-// warmKeys fetches the reports' signatures and their signers' keys.
+func (s *state) warmSwitch(sw ident.Switch) {
+	if enrolled := s.plan.Switch(sw); enrolled != nil {
+		prefetch.Value(&enrolled.Generation)
+	}
+	if row := s.progress.row(sw); row != nil {
+		prefetch.Value(&row[sw%rowSize])
+	}
+}
+
+// warmKeys fetches the reports' signatures, and finds their signers' keys.
 func (v *View) warmKeys(entries []*evidence.Entry) {
 	for _, e := range entries {
-		e.Prefetch()
+		prefetch.First(e.Signature)
 	}
 	for _, e := range entries {
 		if r := e.Report; r != nil {
-			prefetch.Slice(e.Signature)
-			prefetch.Slice(r.Links[:min(len(r.Links), 1)])
-			prefetch.Value(v.plan.Switch(r.Switch))
-		}
-	}
-	for _, e := range entries {
-		if r := e.Report; r != nil {
-			prefetch.Value(v.plan.SwitchKey(r.Switch, r.Generation))
-			if len(r.Links) > 0 {
-				l := &r.Links[0]
-				prefetch.Slice(l.Countersignature)
-				prefetch.Value(v.plan.SwitchKey(ident.Switch(l.Peer.Switch), l.Peer.Generation))
-			}
+			v.plan.SwitchKey(r.Switch, r.Generation)
+			prefetch.First(r.Links)
 		}
 	}
 }
@@ -99,15 +91,8 @@ func (b *backlog) Foresee(lo, hi int, hints *merkle.Hints) {
 	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) { prefetch.Value(t) })
 	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) {
 		if t.entry != nil {
-			t.entry.Prefetch()
-		}
-		if t.statement < len(b.statements) {
-			prefetch.Value(&b.statements[t.statement])
-		}
-	})
-	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) {
-		if t.entry != nil {
-			prefetch.Slice(t.entry.Body[:min(len(t.entry.Body), hintedBytes)])
+			prefetch.Value(&t.entry.Report.Statements)
+			prefetch.Bytes(t.entry.Body[:min(len(t.entry.Body), hintedBytes)])
 		}
 	})
 	var key [keyRoom]byte
