@@ -162,6 +162,8 @@ type Evidence struct {
 	// Gone is set if the leader has hung up. Mute is how long it has said nothing, with work in hand.
 	Gone bool
 	Mute time.Duration
+	// Unheard is, for the leader itself, how long it has heard from no more than f peers.
+	Unheard time.Duration
 }
 
 // Doubt is a reason to complain about a term. The empty Doubt is none.
@@ -177,6 +179,7 @@ const (
 	Stalled  Doubt = "no block was certified in time"
 	Idle     Doubt = "the leader has stopped proposing"
 	Mute     Doubt = "the leader has fallen silent"
+	Deaf     Doubt = "it leads, and hears too few peers"
 	Overdue  Doubt = "an overdue entry was not certified in time"
 	Dawdling Doubt = "overdue entries keep taking longer than the round trips explain"
 )
@@ -234,6 +237,9 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 	switch {
 	case now-j.progress > allowed:
 		return Stalled
+	case e.Self && j.certified && e.InFlight && !e.Strained && e.Unheard > j.Hush(now)+j.Deadline()/5:
+		// The others may still hear it, and would wait for its blocks.
+		return Deaf
 	case e.Self:
 	case e.Overdue:
 		return Overdue

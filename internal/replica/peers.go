@@ -33,10 +33,11 @@ type peers struct {
 }
 
 type peer struct {
-	id         ident.Member
-	heard      time.Time
-	heardAwake time.Duration
-	voting     bool
+	id    ident.Member
+	heard time.Time
+	// heardAwake is when it last said anything, and answered when it last answered a ping.
+	heardAwake, answered time.Duration
+	voting               bool
 	// gone is set from when it closes its connection until it is heard again.
 	gone    bool
 	shunned shunning
@@ -56,7 +57,7 @@ func (p *peer) refill() {
 func (r *Replica) peer(id ident.Member) *peer {
 	p := r.peers.known[id]
 	if p == nil {
-		p = &peer{id: id, heardAwake: r.awake, copies: copiesHeld}
+		p = &peer{id: id, heardAwake: r.awake, answered: r.awake, copies: copiesHeld}
 		p.refill()
 		r.peers.known[id] = p
 	}
@@ -189,7 +190,7 @@ func (r *Replica) onPing(from ident.Member, p *peer, ping *pb.Ping) {
 func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {
 	if trip, ok := r.peers.freshness.Answer(r.now, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
 		r.peers.trips.Add(from, trip)
-		p.voting = pong.GetVoting()
+		p.voting, p.answered = pong.GetVoting(), r.awake
 	}
 }
 

@@ -122,25 +122,47 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 	overdue := len(review.Late) > 0 || review.Lingering && r.core.Seconded()
 	e := pace.Evidence{Service: review.Service, Self: r.leads(), Overdue: overdue, Empty: r.pool.Len() == 0, Mute: r.mute()}
 	e.Ignored -= r.watch.toLeader
-	if !e.Self {
+	if e.Self {
+		e.Unheard = r.unheard()
+	} else {
 		p := r.peer(leader)
 		e.Resigned, e.Convicted, e.Gone = r.core.Resigned(), r.lied(p), p.gone
 		// One that stopped while it sent a block leaves that in flight for good.
 		e.Idle = max(e.Idle, r.awake-p.heardAwake)
 		// One that falls silent only in office may just be hard at work on its backlog.
-		e.Silent = r.silent(p, review) && r.watch.began-p.heardAwake > r.timing.Heartbeat()
+		beat := r.timing.Heartbeat()
+		e.Silent = r.silent(p, review) && r.watch.began-p.heardAwake > beat || r.deaf(p, review) && r.watch.began-p.answered > beat*3/2
 	}
 	return judge.Doubts(r.awake, e)
 }
 
 func (r *Replica) lied(p *peer) bool { return r.convicted(p) || r.shuns(p) }
 
-func (r *Replica) silent(p *peer, review *intake.Review) bool {
-	limit := r.watch.judge.Silence()
+// silence returns how long a peer may say nothing.
+func (r *Replica) silence(review *intake.Review) time.Duration {
 	if review.Strained {
-		limit *= 3
+		return 3 * r.watch.judge.Silence()
 	}
-	return r.awake-p.heardAwake > limit
+	return r.watch.judge.Silence()
+}
+
+func (r *Replica) silent(p *peer, review *intake.Review) bool {
+	return p.gone || r.awake-p.heardAwake > r.silence(review)
+}
+
+// deaf reports whether a peer has stopped answering, though it may still be heard.
+func (r *Replica) deaf(p *peer, review *intake.Review) bool {
+	return r.awake-p.answered > r.timing.Heartbeat()+r.silence(review)
+}
+
+// unheard returns how long it is since the controller heard from more than f peers.
+func (r *Replica) unheard() time.Duration {
+	var times []time.Duration
+	for _, id := range r.core.Others() {
+		times = append(times, r.awake-r.peer(id).heardAwake)
+	}
+	slices.Sort(times)
+	return times[r.roster().F()]
 }
 
 // passesNext reports whether to complain about the next term along with this one.
@@ -152,7 +174,7 @@ func (r *Replica) passesNext(review *intake.Review) bool {
 	p := r.peer(next)
 	// It may have stopped with the leader, and been heard a little later. One that runs pings at every heartbeat.
 	stopped := r.status.Doubt == pace.Mute && r.awake-p.heardAwake > judge.Hush(r.awake)-judge.Deadline()/10
-	return judge.Passes(next, r.lied(p) || p.gone || stopped || r.silent(p, review))
+	return judge.Passes(next, r.lied(p) || stopped || r.silent(p, review) || r.deaf(p, review))
 }
 
 // assembled reports whether to open an epoch's first term. Controllers that have just started give

@@ -48,3 +48,13 @@ func TestHiccupsEarnALeaderPatience(t *testing.T) {
 	}
 	s.wantTerm(1)
 }
+
+func TestLeadersThatAreHeardButHearNothingGiveWay(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.Network.Impose(Rule{Kinds: ^Kinds(0), From: s.Nodes[2:], To: s.Nodes[:2], For: time.Hour})
+	s.run(10 * time.Millisecond)
+	s.burst()
+	s.awaitTerm(3, 200*time.Millisecond)
+	s.wantNoWaitOver(220 * time.Millisecond)
+}
