@@ -31,3 +31,15 @@ var bugs = []bug{
 	{"a leader that keeps a runaway's blocks in place", "internal/consensus/lead.go", "n.Header.Height > locked.Header.Height+Window || ", ""},
 	{"closing blocks judged by the next roster", "internal/consensus/block.go", "n.judge = n.parent.judge", ""},
 }
+
+// delays are bugs that only cost time. A schedule allows too much of that to show them, so the scenarios must.
+var delays = []bug{
+	{"no complaint about overdue entries", "internal/pace/judge.go", "case e.Overdue:", "case false:"},
+	{"no heed of f+1 complaints", "internal/replica/watch.go", " || review.Lingering && r.core.Seconded()", ""},
+	{"a hoard that passes for a burst", "internal/pace/judge.go", "j.slot.neglect || !j.slot.backlog", "!j.slot.backlog"},
+	{"a lagging home that escalates only samples", "internal/intake/review.go", "change = whole / strainedPatience;", "change = -whole;"},
+	{"copies without limit", "internal/replica/entries.go", " || p.copies < 0", ""},
+	{"a flooder whose batches are never looked at", "internal/replica/peers.go", "r.sample(p, m.GetBatch())", ""},
+	{"a busy leader's time for a silent one", "internal/pace/judge.go", "e.Mute >= j.Hush(now)", "false"},
+	{"no patience after hiccups", "internal/pace/hiccup.go", "j.hiccups = hiccups{delay, now}", ""},
+}

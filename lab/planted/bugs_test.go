@@ -1,9 +1,12 @@
 package main
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestEveryBugStillApplies(t *testing.T) {
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, delays) {
 		if _, err := b.plant("../.."); err != nil {
 			t.Errorf("%s: %v", b.name, err)
 		}

@@ -1,5 +1,5 @@
 // Command planted tests the simulator. It builds cairn-lab once for each of a table of bugs, with the
-// bug laid over the source, and fails unless a schedule catches it. No bug is ever written to the tree.
+// bug laid over the source, and fails unless a schedule or a scenario catches it. No bug is ever written to the tree.
 //
 // Run it from the root of the repository. Arguments, if any, pick the bugs whose names contain them.
 package main
@@ -38,16 +38,15 @@ func run(ctx context.Context, seeds uint64, names []string) error {
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	tried, missed := 0, 0
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, delays) {
 		if ctx.Err() != nil || len(names) > 0 && !slices.ContainsFunc(names, func(s string) bool { return strings.Contains(b.name, s) }) {
 			continue
 		}
 		tried++
-		if failure, err := b.hunt(ctx, dir, seeds); err != nil {
+		if how, err := b.catch(ctx, dir, seeds); err != nil {
 			missed++
 			fmt.Printf("MISSED %s: %v\n", b.name, err)
 		} else {
-			how, _, _ := strings.Cut(failure.Error, "\n")
 			fmt.Printf("caught %s: %s\n", b.name, how)
 		}
 	}
@@ -72,27 +71,56 @@ func (b bug) plant(root string) ([]byte, error) {
 	return []byte(strings.Replace(string(source), b.right, b.wrong, 1)), nil
 }
 
-// build returns the path of a cairn-lab that has the bug.
-func (b bug) build(ctx context.Context, dir string) (string, error) {
+// overlay returns the path of a file that has the go command build with the bug.
+func (b bug) overlay(dir string) (string, error) {
 	source, err := b.plant(".")
 	if err != nil {
 		return "", err
 	}
-	planted, overlay, program := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "cairn-lab")
+	planted, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
 	table, err := json.Marshal(map[string]map[string]string{"Replace": {b.file: planted}})
-	if err := errors.Join(err, os.WriteFile(planted, source, 0o600), os.WriteFile(overlay, table, 0o600)); err != nil {
+	return overlay, errors.Join(err, os.WriteFile(planted, source, 0o600), os.WriteFile(overlay, table, 0o600))
+}
+
+// catch says how the bug showed.
+func (b bug) catch(ctx context.Context, dir string, seeds uint64) (string, error) {
+	overlay, err := b.overlay(dir)
+	if err != nil {
 		return "", err
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-ldflags=-w", "-o", program, "./cmd/cairn-lab") //nolint:gosec // The paths are this program's own.
-	if out, err := build.CombinedOutput(); err != nil {
+	if slices.Contains(delays, b) {
+		return failingScenario(ctx, overlay)
+	}
+	failure, err := hunt(ctx, overlay, seeds)
+	how, _, _ := strings.Cut(failure.Error, "\n")
+	return how, err
+}
+
+// failingScenario returns the name of a test of the simulator that fails under an overlay.
+func failingScenario(ctx context.Context, overlay string) (string, error) {
+	// Its exit status is 1 for a failed build too, so only its output tells.
+	out, _ := exec.CommandContext(ctx, "go", "test", "-vet=off", "-failfast", "-skip=Chaos|Seeds", "-overlay", overlay, "./lab/sim").CombinedOutput() //nolint:gosec // The path is this program's own.
+	_, failure, found := strings.Cut(string(out), "--- FAIL: ")
+	if !found {
+		return "", fmt.Errorf("no scenario fails: %s", out)
+	}
+	name, _, _ := strings.Cut(failure, " ")
+	return name, nil
+}
+
+// build returns the path of a cairn-lab that is built under an overlay.
+func build(ctx context.Context, overlay string) (string, error) {
+	program := filepath.Join(filepath.Dir(overlay), "cairn-lab")
+	command := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-ldflags=-w", "-o", program, "./cmd/cairn-lab") //nolint:gosec // The paths are this program's own.
+	if out, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("it does not build: %w\n%s", err, out)
 	}
 	return program, nil
 }
 
 // hunt returns a schedule that fails with the bug, and passes without it.
-func (b bug) hunt(ctx context.Context, dir string, seeds uint64) (sim.Failure, error) {
-	program, err := b.build(ctx, dir)
+func hunt(ctx context.Context, overlay string, seeds uint64) (sim.Failure, error) {
+	program, err := build(ctx, overlay)
 	if err != nil {
 		return sim.Failure{}, err
 	}
