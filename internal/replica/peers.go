@@ -47,6 +47,8 @@ type peer struct {
 	requests, fetched, entries, copies, samples int
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
+	// reached is the height of its newest vote since it last started, or 0.
+	reached uint64
 }
 
 func (p *peer) refill() {
@@ -88,8 +90,7 @@ func (r *Replica) hungUp(from ident.Member) {
 	if r.roster().Member(from) == nil {
 		return
 	}
-	// The next leader may now be one to complain about as well.
-	r.peer(from).gone, r.watch.next, r.watch.repeat = true, time.Time{}, true
+	r.peer(from).gone, r.watch.next = true, time.Time{}
 }
 
 // dispatch handles the messages that come with every block, and rations the others.
@@ -155,7 +156,7 @@ func (r *Replica) dispatchRationed(from ident.Member, p *peer, m *pb.PeerMessage
 func (p *peer) hold(v *pb.Vote) {
 	old, stamp := p.newest.GetStamp(), v.GetStamp()
 	if cert.CheckVote(v) == nil && (stamp.GetIncarnation() != old.GetIncarnation() || stamp.GetCounter() > old.GetCounter()) {
-		p.newest = v
+		p.newest, p.reached = v, v.Height
 	}
 }
 

@@ -20,9 +20,9 @@ type watch struct {
 	next time.Time
 	// reviewed is when it last looked, and period how much later it meant to look again.
 	reviewed, period time.Duration
-	// complained is set once the controller has complained about this term, and repeat at each
-	// heartbeat, when it may say again what it has said.
-	complained, repeat bool
+	// complained is set once the controller has complained about this term, and passed if that took in
+	// the next. repeat is set at each heartbeat, when it may say again what it has said.
+	complained, passed, repeat bool
 	// owed is set while the leader has reports in flight, or knows of overdue ones.
 	owed bool
 }
@@ -77,9 +77,11 @@ func (r *Replica) review() {
 	r.sendEntries(r.core.Others(), review.Escalate, true)
 	r.sendEntries(r.toLeader(), review.Urge, true)
 	r.status.Doubt, r.status.Silent = r.doubts(&review), r.silentPeers(&review)
-	if r.status.Doubt != "" && (!w.complained || w.repeat) {
-		w.complained = true
-		r.core.Complain(r.passesNext(&review))
+	if r.status.Doubt != "" {
+		if passes := r.passesNext(&review); !w.complained || w.repeat || passes && !w.passed {
+			w.complained, w.passed = true, passes
+			r.core.Complain(passes)
+		}
 	}
 	w.repeat = false
 	r.drain()

@@ -185,4 +185,10 @@ func TestALateForwarderIsNoOffenderButAVoterThatReplaysIs(t *testing.T) {
 	if s.run(time.Millisecond); *count != 1 {
 		t.Errorf("%d offences are held against a peer that has voted since", *count)
 	}
+	s.run(100 * time.Millisecond)
+	leader.Deliver(replica.Received{From: late.Signer.ID, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_Probe{Probe: &pb.Probe{}}}})
+	leader.Deliver(replayed)
+	if s.run(time.Millisecond); *count != 1 {
+		t.Error("a peer that has just restarted may have an older disk")
+	}
 }
