@@ -11,10 +11,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -111,15 +111,23 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	if err != nil {
 		return err
 	}
+	c := newController(conf, parts, log, self.ID)
+	defer c.mesh.Close()
+	sockets := new(listeners)
+	defer sockets.close()
+	// The peers connect while the folder is read. A failure here is met again below, after the folder's own.
+	_ = c.meetPeers(parts.Network, sockets, conf.Lineage.Roster(), self)
 	disk, state, err := open(parts.Disk, conf, self.ID)
 	if err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(err, disk.Close()) }()
-	go state.Head.View.DeriveLinks() // Meanwhile the peers connect.
-	sockets, err := listen(parts.Network, conf, cmp.Or(state.Lineage.Roster().Member(self.ID), self))
-	defer sockets.close()
-	if err != nil {
+	go state.Head.View.DeriveLinks() // Meanwhile the peers answer the probe.
+	self = cmp.Or(state.Lineage.Roster().Member(self.ID), self)
+	if err := c.meetPeers(parts.Network, sockets, state.Lineage.Roster(), self); err != nil {
+		return err
+	}
+	if err := sockets.listen(parts.Network, conf, self); err != nil {
 		return err
 	}
 	files := shareFiles(limit)
@@ -130,39 +138,45 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	if lost := state.Memory.GetLost(); lost != "" {
 		log.Warn("this controller must rejoin before it votes", "why", lost)
 	}
-	signer := cert.Signer{Cluster: conf.Lineage.Cluster(), ID: self.ID, Key: conf.Key}
-	return assemble(conf, parts, log, signer, disk, state, files).serve(ctx, parts, sockets, files)
+	c.assemble(parts, disk, state, files)
+	return c.serve(ctx, parts, sockets, files)
 }
 
-func assemble(conf *config.Controller, parts Parts, log *slog.Logger, signer cert.Signer, disk *store.Store, state durable.State, files fileBudget) *controller {
+// newController makes the parts that need nothing from the data folder.
+func newController(conf *config.Controller, parts Parts, log *slog.Logger, self ident.Member) *controller {
 	c := &controller{
-		config: conf, log: log, signer: signer, identity: transport.NewIdentity(conf.Key), metrics: newMetrics(),
-		submitted: make(chan replica.Submitted, maxSubmitted),
-		ring:      versions.NewRing(state.Head.View.Plan(), state.Lineage), feed: api.NewFeed(),
+		config: conf, log: log, identity: transport.NewIdentity(conf.Key), metrics: newMetrics(),
+		signer:    cert.Signer{Cluster: conf.Lineage.Cluster(), ID: self, Key: conf.Key},
+		submitted: make(chan replica.Submitted, maxSubmitted), feed: api.NewFeed(),
 	}
 	c.loop = newLoop(c.turn)
-	c.writer = newWriter(disk, c.post, c.bring, c.metrics, log)
+	c.tally = newTally(func(who string) bool {
+		return slices.ContainsFunc(c.mesh.Links(), func(l mesh.Link) bool { return l.Name == who })
+	}, c.metrics.offences, log)
+	c.mesh = mesh.New(mesh.Config{
+		Self: self, Identity: c.identity, Dial: parts.Network.Dial, Offence: c.tally.record, Arrived: c.loop.help, Log: log,
+	}, new(cert.Roster))
+	return c
+}
+
+func (c *controller) assemble(parts Parts, disk *store.Store, state durable.State, files fileBudget) {
+	c.ring = versions.NewRing(state.Head.View.Plan(), state.Lineage)
+	c.writer = newWriter(disk, c.post, c.bring, c.metrics, c.log)
 	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
-	c.tally = newTally(func(who string) bool { return c.ring.Lineage().Roster().Named(who) != nil }, c.metrics.offences, log)
-	c.gateway = parts.Gateway(gateway.Config{Key: conf.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record, Connections: files.switches})
+	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record, Connections: files.switches})
 
-	settings := replica.Config{Signer: signer, Workers: min(cores.Count(), maxWorkers)}
+	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers)}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post)
-	c.mesh = mesh.New(mesh.Config{
-		Self: signer.ID, Identity: c.identity, Dial: parts.Network.Dial, Offence: c.tally.record, Arrived: c.loop.help, Log: log,
-	}, state.Lineage.Roster())
 	c.rules = c.newDispatcher()
 	c.metrics.registry.MustRegister(collector{c})
-	return c
 }
 
 func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners, files fileBudget) error {
 	defer c.pool.close()
-	defer c.mesh.Close()
-	c.mesh.Serve(sockets.peers)
+	defer c.mesh.Close() // The peers hear of the end before the disk is closed.
 	handler := parts.API(api.Config{
 		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Pressed: c.pressed,
 	})
@@ -180,34 +194,4 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 		return err
 	}
 	return nil
-}
-
-type listeners struct{ peers, switches, api, monitoring net.Listener }
-
-func listen(network transport.Network, conf *config.Controller, self *cert.Member) (l *listeners, err error) {
-	l = new(listeners)
-	if l.peers, err = network.Listen(cmp.Or(conf.Listen.Peer, self.PeerAddress)); err != nil {
-		return l, fmt.Errorf("cannot listen for peers: %w", err)
-	}
-	if l.switches, err = network.Listen(cmp.Or(conf.Listen.Switch, self.SwitchAddress)); err != nil {
-		return l, fmt.Errorf("cannot listen for switches: %w", err)
-	}
-	if l.api, err = network.Listen(cmp.Or(conf.Listen.API, self.APIAddress)); err != nil {
-		return l, fmt.Errorf("cannot listen for readers: %w", err)
-	}
-	if conf.Metrics == "" {
-		return l, nil
-	}
-	if l.monitoring, err = (transport.TCP{}).Listen(conf.Metrics); err != nil {
-		return l, fmt.Errorf("cannot serve metrics: %w", err)
-	}
-	return l, nil
-}
-
-func (l *listeners) close() {
-	for _, listener := range []net.Listener{l.peers, l.switches, l.api, l.monitoring} {
-		if listener != nil {
-			_ = listener.Close()
-		}
-	}
 }

@@ -20,7 +20,7 @@ func (r *Reader) Head() *plan.Head {
 }
 
 // lastHead spares unpacking the roster's keys again, which costs ten times a proof. After a conviction
-// every switch is sent a proof that reads the head.
+// every switch is sent a proof that reads the head. It is keyed by the record's content, so it changes no result.
 var lastHead atomic.Pointer[decodedHead]
 
 type decodedHead struct {

@@ -1,0 +1,58 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+
+	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/config"
+	"github.com/cairn-sdn/cairn/internal/transport"
+)
+
+type listeners struct {
+	peers, switches, api, monitoring net.Listener
+	peerAddress                      string
+}
+
+// meetPeers has the mesh serve and dial a roster. It dials only once it holds the controller's address, so
+// that a second process does not take the place of the first at the peers.
+func (c *controller) meetPeers(network transport.Network, l *listeners, roster *cert.Roster, self *cert.Member) error {
+	address := cmp.Or(c.config.Listen.Peer, self.PeerAddress)
+	if l.peers == nil || address != l.peerAddress {
+		l.close()
+		peers, err := network.Listen(address)
+		if err != nil {
+			return fmt.Errorf("cannot listen for peers: %w", err)
+		}
+		l.peers, l.peerAddress = peers, address
+		defer c.mesh.Serve(peers)
+	}
+	c.mesh.SetRoster(roster)
+	return nil
+}
+
+// listen opens all but the peers' socket.
+func (l *listeners) listen(network transport.Network, conf *config.Controller, self *cert.Member) (err error) {
+	if l.switches, err = network.Listen(cmp.Or(conf.Listen.Switch, self.SwitchAddress)); err != nil {
+		return fmt.Errorf("cannot listen for switches: %w", err)
+	}
+	if l.api, err = network.Listen(cmp.Or(conf.Listen.API, self.APIAddress)); err != nil {
+		return fmt.Errorf("cannot listen for readers: %w", err)
+	}
+	if conf.Metrics == "" {
+		return nil
+	}
+	if l.monitoring, err = (transport.TCP{}).Listen(conf.Metrics); err != nil {
+		return fmt.Errorf("cannot serve metrics: %w", err)
+	}
+	return nil
+}
+
+func (l *listeners) close() {
+	for _, listener := range []net.Listener{l.peers, l.switches, l.api, l.monitoring} {
+		if listener != nil {
+			_ = listener.Close()
+		}
+	}
+}
