@@ -25,6 +25,8 @@ const (
 	// Once f+1 controllers have replied, the rest get a few times as long again and
 	// this much more before the cluster is called stale; less if f+1 say that it is.
 	headGrace, staleGrace = 150 * time.Millisecond, 20 * time.Millisecond
+	// While liars could have pulled the version back, a poll waits until it is this old.
+	doubtGrace = time.Second
 	// Replies that come this long after a poll is decided still show who is alive.
 	headLinger = 250 * time.Millisecond
 )
@@ -147,7 +149,8 @@ func (c *Client) poll(m *members, f, quorum int) (head, error) {
 	}
 	var replies []*pb.HeadResponse
 	var failures []error
-	giveUp := time.NewTimer(2 * headTimeout)
+	patience := 2 * headTimeout // from when the poll began
+	giveUp := time.NewTimer(patience)
 	defer giveUp.Stop()
 	for waiting := true; waiting && h.stale && len(replies)+len(failures) < len(m.peers); {
 		select {
@@ -161,9 +164,14 @@ func (c *Client) poll(m *members, f, quorum int) (head, error) {
 			replies, h.took = append(replies, r.HeadResponse), time.Since(h.began)
 			h.judge(replies, f, quorum)
 			if r.Stale && count(replies, (*pb.HeadResponse).GetStale) == f+1 {
-				giveUp.Reset(staleGrace + h.took)
+				patience = staleGrace + 2*h.took
 			} else if len(replies) == f+1 {
-				giveUp.Reset(headGrace + 4*h.took)
+				patience = headGrace + 5*h.took
+			}
+			if h.doubtful(replies, f) {
+				giveUp.Reset(max(patience, doubtGrace) - h.took)
+			} else {
+				giveUp.Reset(patience - h.took)
 			}
 		}
 	}
@@ -217,6 +225,11 @@ func (h *head) judge(replies []*pb.HeadResponse, f, quorum int) {
 	}
 	slices.Sort(leases)
 	h.lease = leases[len(leases)-1-f]
+}
+
+// doubtful reports whether the version may be older than that of every honest controller that has replied.
+func (h *head) doubtful(replies []*pb.HeadResponse, f int) bool {
+	return len(replies) <= 2*f && slices.ContainsFunc(replies, func(r *pb.HeadResponse) bool { return r.Version > h.version })
 }
 
 func count[T any](list []T, counts func(T) bool) (n int) {

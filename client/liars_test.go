@@ -5,7 +5,9 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cert"
@@ -147,6 +149,39 @@ func TestTwoLiarsAndOneHonestControllerGiveNoRoute(t *testing.T) {
 		}
 		if r, err := open(t, cluster).Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) {
 			t.Errorf("got %+v, %v", r, err)
+		}
+	})
+}
+
+// One honest controller is stale too, so the first three replies all say so.
+func TestLiarsCannotHurryAPollBackToAnOldVersion(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[:2] {
+			s.Frozen = true
+		}
+		cluster.PortDown("w", "1")
+		for _, s := range cluster.Servers[:3] {
+			s.SetFresh(false)
+		}
+		for _, s := range cluster.Servers[3:] {
+			s.Behave(slowPolls(400*time.Millisecond, new(atomic.Int64)))
+		}
+		if r, err := open(t, cluster).Route(t.Context(), "w", "e"); err != nil || r.Version != 2 {
+			t.Errorf("got %+v, %v", r, err)
+		}
+	})
+}
+
+func TestAStaleAnswerIsQuickWhenThoseInReachAgree(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for i, s := range cluster.Servers {
+			if s.SetFresh(false); i >= 4 {
+				s.Behave(standin.Hang(""))
+			}
+		}
+		start := time.Now()
+		if wantRoute(t, open(t, cluster), 8, 1, true); time.Since(start) > 50*time.Millisecond {
+			t.Errorf("it took %v", time.Since(start))
 		}
 	})
 }

@@ -148,3 +148,14 @@ after the third reply, and then says that no quorum answered. That is the likely
 "not known to be current". The test was wrong to need seven servers to run within that time. The readers' tests now use pipes and
 a fake clock (`standin.Simulate`), with the same TLS and HTTP. Two that could only loop until something happened now say exactly
 when it must.
+
+## Two could hurry a poll back in time
+
+The checker's rule for stale answers failed a drill on two starved cores: a reader got version 175 while five sound controllers
+had held 206 for half a second. One controller had just been paused and another wiped. The record was not kept, but the client
+had a path that fits. A poll gave the rest only 20 ms more once three replies said "stale", and the third highest of three or
+four replies can be a laggard's, or a liar's. A test with two liars and one stale honest controller got version 1 that way.
+
+Always waiting for five replies would slow every read of an outage, when only four may be in reach. But those four then hold one
+version. So the poll waits longer, a second, only if it has fewer than five replies and some are ahead of its choice. A liar can
+bring that about during an outage, and it then costs each stale read that second.
