@@ -28,8 +28,9 @@ const (
 	handshakesPerCore, handshakeRate = 300, 1200
 	// After a power cut every switch waits for its first home. So until a controller has firstShare of an
 	// equal share of the switches it lets them in firstSpeed times as fast, which takes half of its cores.
-	firstShare, firstSpeed = 1.5, 3
-	handshakeTimeout       = 10 * time.Second
+	// It stops if handshakes take longer than promptHandshake, as they do when cores are short.
+	firstShare, firstSpeed, promptHandshake = 1.5, 3, 100 * time.Millisecond
+	handshakeTimeout                        = 10 * time.Second
 	// maxStrangers bounds the connections that have yet to show a key.
 	maxStrangers = 4096
 )
@@ -73,7 +74,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		}
 		open.Add(1)
 		g.begin(ctx, raw, config, watches[rand.N(len(watches))], lobby.seat(raw), func() { open.Add(-1) })
-		perSecond := acceptRate(g.config.Ring.Plan(), int(open.Load()))
+		perSecond := acceptRate(g.config.Ring.Plan(), int(open.Load()), lobby.seated())
 		pace.SetLimit(rate.Limit(perSecond))
 		pace.SetBurst(perSecond / 100)
 		_ = pace.Wait(ctx) // It fails only when ctx has ended, and Accept sees that too.
@@ -104,11 +105,13 @@ func (g *Gateway) begin(ctx context.Context, raw net.Conn, config *tls.Config, w
 	})
 }
 
-// acceptRate returns how many connections a second to accept, while that many are open.
-func acceptRate(p *plan.Plan, open int) int {
+// acceptRate returns how many connections a second to accept, while that many are open, and that many
+// of those are still shaking hands.
+func acceptRate(p *plan.Plan, open, shaking int) int {
 	perSecond := min(handshakesPerCore*cores.Count(), max(handshakeRate, p.NumSwitches()/10))
-	if float64(open*p.Roster().N()) < firstShare*float64(p.NumSwitches()) {
-		return firstSpeed * perSecond
+	fast := firstSpeed * perSecond
+	if float64(open*p.Roster().N()) < firstShare*float64(p.NumSwitches()) && float64(shaking) < float64(fast)*promptHandshake.Seconds() {
+		return fast
 	}
 	return perSecond
 }
