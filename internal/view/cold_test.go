@@ -1,6 +1,7 @@
 package view_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/merkle"
 	"github.com/cairn-sdn/cairn/internal/view"
 	vt "github.com/cairn-sdn/cairn/internal/view/viewtest"
+	"github.com/cairn-sdn/cairn/lab/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -79,6 +81,20 @@ func (n *unevenNet) storm(reports int) (entries []*evidence.Entry) {
 		entries = append(entries, s.Report(o))
 	}
 	return entries
+}
+
+// stormBlocks applies blocks of a storm, and returns them.
+func (n *unevenNet) stormBlocks(b *testing.B, blocks, size int) (run []*pb.Block) {
+	for range blocks {
+		block := n.storm(size)
+		after := applyAll(b, n.View, block)
+		var raw [][]byte
+		for _, e := range block {
+			raw = append(raw, e.Raw)
+		}
+		run, n.View = append(run, n.Propose(1, after.Root(), raw...)), after
+	}
+	return run
 }
 
 var ballast = make([]byte, 64<<20)
@@ -178,23 +194,25 @@ func BenchmarkCold(b *testing.B) {
 	})
 	b.Run("Replay", func(b *testing.B) {
 		const blocks, size = 2000, 25
-		before := n.View
-		var run []*pb.Block
-		for range blocks {
-			block := n.storm(size)
-			after := applyAll(b, n.View, block)
-			var raw [][]byte
-			for _, e := range block {
-				raw = append(raw, e.Raw)
-			}
-			run, n.View = append(run, n.Propose(1, after.Root(), raw...)), after
-		}
+		before, run := n.View, n.stormBlocks(b, blocks, size)
 		for b.Loop() {
 			if _, err := view.Replay(before, run); err != nil {
 				b.Fatal(err)
 			}
 		}
 		b.ReportMetric(float64(b.Elapsed())/float64(b.N*blocks*size), "ns/op")
+	})
+	// The slowest start: a snapshot, and a log with the next checkpoint due.
+	b.Run("Start", func(b *testing.B) {
+		const size, reportBytes = 25, 150
+		saved, file := n.View, new(bytes.Buffer)
+		_, _ = saved.Tree().WriteTo(file)
+		run := n.stormBlocks(b, int(max(16<<20, saved.Tree().Size()/6)/reportBytes/size), size)
+		for b.Loop() {
+			tree := must.Get(merkle.Read(bytes.NewReader(file.Bytes()), saved.Root()))
+			must.Get(view.Replay(must.Get(view.FromTree(tree, saved.Version(), saved.Time(), nil)), run)).DeriveLinks()
+		}
+		b.ReportMetric(float64(len(run)*size), "reports")
 	})
 	b.Run("Snapshot", func(b *testing.B) {
 		for b.Loop() {
