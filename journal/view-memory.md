@@ -61,6 +61,44 @@ whole pages and everything outside the tree too, and its requests do not block.
 **A misleading benchmark.** `ReadMemStats` empties the allocator's caches, and was at first called before each timed block.
 Garbage is now counted in runs that are not timed.
 
+## Back to plain Go
+
+The prefetch instruction was our own assembly, and the one-object page needed `unsafe` casts. Neither had been measured against
+the best that plain Go can do. A core goes on past a read that misses, so a short loop of ordinary reads overlaps its misses too.
+And a generic struct of a node and an array is one object, whose slice points into itself.
+
+`BenchmarkCold` on one core each, side by side at a load of about 110. Each figure is the second best of twelve runs, in µs a report:
+
+| | Blocks of 25 | 250 | 2,000 | Encoding a snapshot, ms |
+|---|---|---|---|---|
+| Assembly and casts | 8.8 | 6.2 | 4.4 | 17 |
+| Casts; the walks kept, with no prefetch | 13.0 | 8.9 | 6.0 | 35 |
+| Casts; plain reads | 9.8 | 7.0 | 5.1 | 26 |
+| Assembly; a page is two objects | 10.3 | 6.3 | 4.2 | 21 |
+| Plain reads; a page is two objects | 10.1 | 7.9 | 5.4 | 38 |
+| Plain reads; one generic object | 9.9 | 6.9 | 5.8 | 31 |
+
+A first try, with one median for each, ranked them almost at random. The finished code against the old, twice each:
+
+| | Assembly and casts | Plain Go |
+|---|---|---|
+| Blocks of 25 / 250 / 2,000 | 8.1-8.5 / 5.5 / 4.0-4.3 | 9.8 / 6.3-6.7 / 4.8-5.0 |
+| A receipt's proof, warmed | 1.9 | 1.7-1.8 |
+| One collection, ms | 65-69 | 96-98 |
+| Encoding a snapshot, ms | 13-17 | 26-27 |
+| Live heap, MiB; garbage a report, KB (from the prototype) | 126; 2.1 | 139; 2.4 |
+
+So the two bought a sixth of applying and a third of marking the view. In profiles of the old code, applying was about 6% of a
+controller in a storm and 12 to 19% at a high rate, and all marking 4% and 2%. By that arithmetic they bought about 2% of its CPU in a storm
+and 3% at a high rate, and under a millisecond each time that a burst is applied on four cores. Runs of one drill differ by more, and no
+drill compared them. Both are gone; fd54d71 removed them.
+
+Plain reads have one catch that prefetches had not: they can race. So nothing reads ahead in a statement or a key that another
+core may be writing.
+
+The profile of a block of 250 is now flat: a quarter hashing, a fifth fetching paths, a seventh allocating, and no other part over
+a tenth. Receipts' proofs were 0.5 to 0.6% of a controller in both profiles, and snapshots with the log's zeros under 1%.
+
 ## Huge pages
 
 Go never asks for them, so under the kernel's `madvise` mode it gets none. The benchmark could not tell them from small

@@ -23,7 +23,7 @@ every 2 ms, for 1.5 s. Two rounds, on a shared 32-core machine. Times in ms.
 
 Zeros won. Direct I/O saves another 0.06 ms, which is not worth aligned buffers and a second code path. I expected
 `fdatasync` to beat `fsync`, and on this disk it does not; it stays because it never asks for more. Recycling old segments
-was not built: it would save only the background writing of zeros.
+was not built at first: I thought that it would save only the background writing of zeros. [That was wrong](#deleting-files-stalls-the-log).
 
 With two 100 MB files being written beside those writers:
 
@@ -73,3 +73,51 @@ a backup is the same format. The price is that a damaged snapshot always loses t
 With 12,000 switches and 2M flows (a 48 MB view, 4 cores) a checkpoint took 140 ms. The slowest restart, with 89,000
 one-flow reports to replay, took 540 ms, five sixths of it in the replay. The limit counts bytes of reports, so a log of
 densely packed flows will replay more slowly; that was not measured.
+
+[restart.md](restart.md) has what was done about that later.
+
+## Deleting files stalls the log
+
+High rates were being lost to stalls with no known cause. At 40,000 reports a second a checkpoint is due about every 2.5 s, at
+all seven at once, and each wrote about 100 MB (a snapshot and two segments of zeros) and deleted as much. I suspected the
+writing. A throw-away program had seven writers sync 20 KB every 2 ms, while seven other threads each dealt with a file of
+96 MB. The disk was ext4 with `discard` and no journal. Two rounds, in ms:
+
+| The other threads | Log p50 | Log's worst | They took |
+|---|---|---|---|
+| rest | 0.3 | 0.8, 1.3 | |
+| create the files, syncing every 256 KiB | 0.6-0.7 | 1.5, 3.2 | 430-440 |
+| write over them likewise | 0.7 | 1.5, 8.3 | 270-330 |
+| delete them | 0.4 | **44, 68** | 101-102 |
+
+So it was the deleting, most likely because the freed blocks are discarded at once and the syncs queue behind that. This is
+a tenth of the 600 ms that was being looked for, and no drill has shown that the two are the same thing.
+
+| Option | Verdict |
+|---|---|
+| Truncate the old files a little at a time | A backup that has the snapshot open would read it cut short, and the zeros would still be written. Not built. |
+| Two snapshot names, used in turn | An older release could not open the folder. Not built. |
+| Exchange two names in one call | Not every system or file system has it. Not built. |
+| Give the old snapshot a second name, rename the new one over it, and write over the old one next time | **Chosen.** Without hard links it is deleted as before. |
+| Give an old segment a new salt, then its new name | **Chosen.** The salt already voids stale frames, so the format is the same, and 16 MiB of zeros become one sector. |
+
+A start deletes the spares and does not adopt them. On a file system with no journal a power cut in a rename may leave both
+names on one file, and writing over the "spare" would then destroy the live one. The first segment is never kept: with it, a
+folder that had lost its snapshot would replay from the founding plan and notice nothing.
+
+## A second reading of the path from sync to vote
+
+The loop and the log writer were rewritten for speed after the last real power cuts, and the simulator has a driver of its
+own, so no test held the real one to the rule. I read the log, the store, the writer and the replica's held messages for:
+a sync before each rename and a folder sync after it; a snapshot durable before its log is trimmed, also when a killed
+process left the rename unsynced; a failed sync that leaves pages clean; a sync number reported before its records are
+written; a checkpoint between an append and its sync. I found no fault.
+
+Two assumptions remain. A frame shares its first sector with the frame before, so a disk must write a sector whole or not at
+all. And a process killed between making the data folder and syncing its parent leaves that name unsynced; losing the
+folder is seen as lost memory, which is safe.
+
+`TestNothingLeavesBeforeItIsDurable` now runs the real loop on disks with slow syncs. As a vote, a handover or a receipt is
+about to leave, it copies the disks, cuts their power and reads what is left. It samples a dozen of each kind of vote and of
+receipts. Three planted faults each failed it at the first try: the writer reporting a sync before making it, the replica waiting
+for the sync before the right one, and the log not syncing.

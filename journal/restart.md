@@ -1,0 +1,75 @@
+# Restarting quickly
+
+## The problem
+
+After all seven controllers were killed in a storm, commits resumed in 1.2 to 1.6 s, against a target of 1 s. In one such
+drill two controllers' logs gave 1.0 and 1.2 s for reading the folder.
+
+The folder that I measured with is from the end of that drill: a snapshot of 70 MB, and 3,600 blocks to replay, which is
+close to the longest log. All figures are from a 32-core virtual machine that other work kept at a load of 100 or more. CPU
+times are fairly steady there, and wall times are not.
+
+Opening it took about 1.9 s of CPU, in steps that followed one another:
+
+| Share | Work |
+|---|---|
+| 28% | editing and hashing the tree in the replay |
+| 14% | deriving the links' costs from the snapshot, before the replay changed them |
+| 14% | moving the heap to huge pages |
+| 13% | decoding and hashing the snapshot |
+| 8% | parsing reports |
+
+I had expected the snapshot's hashing to lead. It was already on all cores, and an eighth of the work.
+
+## Kept
+
+- **Huge pages wait 5 s.** Collapsing a heap that is growing fast took about 0.4 s of the kernel's time.
+- **A replay hashes once.** Its comment had said so, but every 8,192 tasks it hashed what it had changed, and the next batch then
+  had to copy the same nodes again.
+- **Links are derived after the replay**, while the peers answer the probe, and with their far ends fetched in step. The replay no
+  longer keeps them up to date, which was serial work. A view derives them on first use, so no caller can forget to.
+- **The log is read while the snapshot is.** Reading and opening the log are now two calls, so nothing is written until the
+  snapshot is known to be sound and this controller's. Blocks point into the segment's bytes and are not copied.
+- **Keys are unpacked by the threads that parse.** Checking that a countersigner's key exists unpacked it, 12,000 times on one core.
+- **Spare files are deleted during the replay.**
+- **Peers connect while the folder is read.** My first version dialled before it had the folder's lock. A second process started by
+  mistake would then have displaced the running one at its peers, which take a hang-up for a dead leader. It now dials only
+  once it holds the controller's address.
+
+Opening that folder on four cores, alternately, four runs each:
+
+| | Before | After |
+|---|---|---|
+| Until the folder is open, ms | 824-1,213 | 479-586 |
+| And the links derived | the same | 563-676 |
+| CPU, s | 1.95-2.66 | 1.44-1.55 |
+| Allocated, MiB | 392 | 322 |
+
+From the fifth controller's start to the fifth's leave to vote, on a tenth of the network with round trips of 10, 20 and 25 ms
+and starved cores, four runs each: 194 to 453 ms with the peers dialled after the folder, and 66 to 125 ms during it. At full
+size one run of each could not tell them apart (171 and 182 ms), since three controllers also had blocks to fetch.
+
+At full size and a load of 90 to 120, commits resumed after 955 and 987 ms without that last change, and 1,143 ms with it,
+one run each. Reading the folder took 0.5 to 0.85 s in those runs. The drill before any change gave 1,223 ms at a load of 60.
+So the target was not shown to be met with slack there.
+
+`BenchmarkCold/Start` reads a snapshot from memory and replays the longest log, on four cores: 0.30 s for the reference
+network (112,000 reports), and 3.6 s for ten times it (717,000). A founding controller listened after 0.012 s with 48 switches,
+0.12 to 0.17 s with 12,000, and 1.8 to 2.1 s with 120,000.
+
+## Tried and dropped
+
+| Idea | Result |
+|---|---|
+| Ask for 420 MiB of huge pages before loading | Page faults fell from 106,000 to 4,000, and the start took 1.2 to 1.5 s against 0.86 to 0.90. The host supplies each huge page slowly. |
+
+## Thought through and not built
+
+- **A snapshot every 6 MiB of reports when they come slowly.** It would take about a third off the slowest start, and nearly
+  triple what a normal day writes to the disk.
+- **Keeping the derived links in the snapshot.** They are not under the root, so nothing would check them.
+
+## What is left
+
+About a sixth of the CPU is page faults, for 320 MiB of new heap. Decoding the plan takes about 65 ms on one core, and nothing
+can be replayed before it. The rest is spread over four cores.
