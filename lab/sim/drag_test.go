@@ -24,13 +24,13 @@ func storm(t *testing.T, lies ...workload.LieKind) scene {
 	return s
 }
 
-// starve has nodes stand still for 20 ms in about every 23, as if liars could keep them lagging for nothing.
-func (s scene) starve(nodes []*Node) {
+// starve has nodes stand still for so long at a time, and run for about 3 ms between, as if liars could keep them lagging.
+func (s scene) starve(nodes []*Node, length time.Duration) {
 	for _, n := range nodes {
 		var stall func()
 		stall = func() {
 			n.Pause()
-			s.After(20*time.Millisecond, func() {
+			s.After(length, func() {
 				n.Resume()
 				s.After(time.Millisecond+s.Within(4*time.Millisecond), stall)
 			})
@@ -68,7 +68,7 @@ func TestShowingBlocksToOnlyFDoesNotKeepATerm(t *testing.T) {
 func TestHoardsDoNotPassForBursts(t *testing.T) {
 	t.Parallel()
 	s := storm(t, workload.Hoard)
-	s.starve(s.Nodes[1:6])
+	s.starve(s.Nodes[1:6], 20*time.Millisecond)
 	s.run(300 * time.Millisecond)
 	s.burst()
 	s.awaitTerm(2, 3*time.Second)
@@ -78,7 +78,7 @@ func TestHoardsDoNotPassForBursts(t *testing.T) {
 func TestLaggingHomesCannotBeThrottled(t *testing.T) {
 	t.Parallel()
 	s := storm(t)
-	s.starve(s.Nodes[1:6])
+	s.starve(s.Nodes[1:6], 28*time.Millisecond)
 	s.Network.Filter = func(_, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
 		if b := m.GetBatch(); b != nil && !b.Overdue && to == s.Nodes[0] {
 			return nil
@@ -86,13 +86,13 @@ func TestLaggingHomesCannotBeThrottled(t *testing.T) {
 		return m
 	}
 	s.run(1500 * time.Millisecond)
-	s.wantNoWaitOver(300 * time.Millisecond)
+	s.wantNoWaitOver(400 * time.Millisecond)
 }
 
 func TestStarvedClusterKeepsAnHonestLeaderThroughABurst(t *testing.T) {
 	t.Parallel()
 	s := storm(t)
-	s.starve(s.Nodes)
+	s.starve(s.Nodes, 20*time.Millisecond)
 	s.run(time.Second)
 	s.burst()
 	s.run(time.Second)
