@@ -42,8 +42,6 @@ type Review struct {
 	Escalate, Urge []*Item
 	// Late lists the entries that have missed the deadline.
 	Late []*Item
-	// Lingering is set if a timed entry would be late but for this controller's lag, or for being in a block.
-	Lingering bool
 	pace.Service
 	// Delays says how long each timed entry took that has become final since the last review.
 	Delays []time.Duration
@@ -214,14 +212,12 @@ func (w *watcher) readClocks(r *Review, now moment, deadline time.Duration) {
 			allowed *= shownDeadlines
 		}
 		took, whole := now.since(it.clock)
-		late := took > allowed || !it.included && whole > busyDeadlines*deadline
-		if !it.included && it.Report != nil {
-			neglected := w.slack - it.slack
-			r.Ignored, r.Neglected = max(r.Ignored, took), max(r.Neglected, neglected)
-			late = late || !r.Strained && neglected > deadline*3/2
-		}
-		if r.Lingering = r.Lingering || whole > unexcused; late {
+		if took > allowed || !it.included && whole > busyDeadlines*deadline {
 			r.Late = append(r.Late, it)
 		}
+		if !it.included && it.Report != nil {
+			r.Ignored, r.Neglected = max(r.Ignored, took), max(r.Neglected, w.slack-it.slack)
+		}
+		r.Lingering = r.Lingering || whole > unexcused
 	}
 }

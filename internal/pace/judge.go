@@ -144,6 +144,8 @@ type Service struct {
 	Strained, Calm bool
 	// Backlog is set if more entries are overdue than are timed.
 	Backlog bool
+	// Lingering is set if a timed entry would be late but for this controller's lag, or for being in a block.
+	Lingering bool
 	// Idle is how long the leader has proposed no report, with none in flight.
 	Idle time.Duration
 	// Ignored is how long a timed report has waited for a block, and Neglected how long it has while
@@ -159,6 +161,8 @@ type Evidence struct {
 	Convicted, Silent, Resigned bool
 	// Overdue is set if an entry has missed the deadline, and Empty while none is pending.
 	Overdue, Empty bool
+	// Seconded is set while f+1 others complain.
+	Seconded bool
 	// Gone is set if the leader has hung up. Mute is how long it has said nothing, with work in hand.
 	Gone bool
 	Mute time.Duration
@@ -181,6 +185,8 @@ const (
 	Mute     Doubt = "the leader has fallen silent"
 	Deaf     Doubt = "it leads, and hears too few peers"
 	Overdue  Doubt = "an overdue entry was not certified in time"
+	Seconded Doubt = "others complain, and an overdue entry is not certified"
+	Neglect  Doubt = "the leader had room for an overdue entry, and left it out"
 	Dawdling Doubt = "overdue entries keep taking longer than the round trips explain"
 )
 
@@ -243,6 +249,11 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 	case e.Self:
 	case e.Overdue:
 		return Overdue
+	case e.Lingering && e.Seconded:
+		// A leader may show its blocks only to the f whose complaints it fears, and keep them lagging.
+		return Seconded
+	case !e.Strained && e.Neglected > j.Deadline()*3/2:
+		return Neglect
 	case j.certified && !e.Strained && e.Mute >= j.Hush(now):
 		return Mute
 	case j.idle(e):

@@ -120,9 +120,10 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 	case leader == 0:
 		return leaderless
 	}
-	// A leader may show its blocks only to the f whose complaints it fears, and keep them lagging. The f+1 others then complain.
-	overdue := len(review.Late) > 0 || review.Lingering && r.core.Seconded()
-	e := pace.Evidence{Service: review.Service, Self: r.leads(), Overdue: overdue, Empty: r.pool.Len() == 0, Mute: r.mute()}
+	e := pace.Evidence{
+		Service: review.Service, Self: r.leads(), Overdue: len(review.Late) > 0, Empty: r.pool.Len() == 0,
+		Seconded: r.core.Seconded(), Mute: r.mute(),
+	}
 	e.Ignored -= r.watch.toLeader
 	if e.Self {
 		e.Unheard = r.unheard()

@@ -35,7 +35,7 @@ var bugs = []bug{
 // delays are bugs that only cost time. A schedule allows too much of that to show them, so the scenarios must.
 var delays = []bug{
 	{"no complaint about overdue entries", "internal/pace/judge.go", "case e.Overdue:", "case false:"},
-	{"no heed of f+1 complaints", "internal/replica/watch.go", " || review.Lingering && r.core.Seconded()", ""},
+	{"no heed of f+1 complaints", "internal/pace/judge.go", "e.Lingering && e.Seconded", "false"},
 	{"a hoard that passes for a burst", "internal/pace/judge.go", "j.slot.neglect || !j.slot.backlog", "!j.slot.backlog"},
 	{"a lagging home that escalates only samples", "internal/intake/review.go", "change = whole / strainedPatience;", "change = -whole;"},
 	{"copies without limit", "internal/replica/entries.go", " || p.copies < 0", ""},
