@@ -68,6 +68,16 @@ func (p *Pool) Examine(now time.Duration, term uint64, entries [][]byte, ids []i
 	return c, nil
 }
 
+// Certified says that the block is final, so that honest voters have verified its reports. Those that still
+// wait are spared it: a controller that has fallen behind would otherwise never gain on the others.
+func (c *Content) Certified() {
+	for _, it := range c.Items {
+		if it.Report != nil && it.stage == waiting {
+			it.stage = verified
+		}
+	}
+}
+
 // Verified reports whether every entry has a verdict.
 func (c *Content) Verified() bool {
 	for i := len(c.Items) - 1; i >= 0; i-- {

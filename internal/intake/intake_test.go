@@ -107,6 +107,24 @@ func TestEachSignatureIsVerifiedOnce(t *testing.T) {
 	}
 }
 
+func TestACertifiedBlocksReportsAreNotVerified(t *testing.T) {
+	f := newFixture(t, 4, 5000, false)
+	var blocks []*Content
+	for sw := range 2 {
+		e := f.report(sw, 1)
+		content, err := f.Examine(f.now, 1, [][]byte{e.Raw}, []ident.Hash{e.ID}, false)
+		if blocks = append(blocks, content); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if blocks[0].Certified(); blocks[1].Verified() {
+		t.Error("one block's certificate verified another's report")
+	}
+	if f.verify(); f.checked != 1 || !blocks[1].Verified() {
+		t.Errorf("verified %d reports; want the uncertified one alone", f.checked)
+	}
+}
+
 func TestA7CopiesDuringAndAfterTheCommitStartNoClock(t *testing.T) {
 	f := newFixture(t, 4, 5000, true)
 	e := f.report(0, 1)

@@ -43,8 +43,9 @@ type chain struct {
 
 // check is a block that is being checked.
 type check struct {
-	content  *intake.Content
-	applying bool
+	content *intake.Content
+	// final is set once the content has been told of the block's certificate.
+	final, applying bool
 }
 
 func (c *chain) working() bool {
@@ -75,6 +76,10 @@ func (r *Replica) checkBlocks() {
 
 func (r *Replica) examine(n *node) *check {
 	if c := r.chain.checks[n.Hash]; c != nil {
+		if !c.final && n.Certified() {
+			c.final = true
+			c.content.Certified()
+		}
 		return c
 	}
 	content, err := r.pool.Examine(r.awake, n.Header.Term, n.Block.Entries, n.IDs, n.Certified())
