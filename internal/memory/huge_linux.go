@@ -3,6 +3,7 @@ package memory
 import (
 	"os"
 	"strings"
+	"time"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
@@ -20,8 +21,9 @@ const fringe = 64 << 20
 type hugePages struct {
 	// inHeap is any object in the heap, or nil if there is nothing to ask.
 	inHeap *[1 << 10]byte
-	// covered is where the part of the heap that has been asked for ends.
-	covered uintptr
+	// covered is where the part of the heap that has been asked for ends, and moved how far into it
+	// the small pages have been replaced.
+	covered, moved uintptr
 }
 
 // newHugePages is not inlined, so that what it makes is in the heap.
@@ -46,16 +48,22 @@ func (h *hugePages) cover() {
 	}
 	maps, _ := self.ProcMaps()
 	start, end := adjoining(maps, uintptr(unsafe.Pointer(h.inHeap)))
+	h.moved = max(h.moved, start)
 	if start = max(start, h.covered); start+2*fringe > end {
 		return
 	}
-	end -= fringe
-	h.covered = end
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE)
-	// What is already in use would wait minutes for the kernel's own thread.
+	h.covered = end - fringe
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, h.covered-start, unix.MADV_HUGEPAGE)
+}
+
+// move replaces some small pages that are already in use, which would wait minutes for the kernel's own
+// thread. It stops after about that long, as each move holds up the threads that touch those pages.
+func (h *hugePages) move(limit time.Duration) {
 	const hugePage = 2 << 20
-	for ; start < end; start += hugePage {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, min(hugePage, end-start), unix.MADV_COLLAPSE)
+	for began := time.Now(); h.moved < h.covered && time.Since(began) < limit; {
+		size := min(hugePage, h.covered-h.moved)
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, h.moved, size, unix.MADV_COLLAPSE)
+		h.moved += size
 	}
 }
 

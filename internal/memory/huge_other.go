@@ -2,8 +2,12 @@
 
 package memory
 
+import "time"
+
 type hugePages struct{}
 
 func newHugePages() *hugePages { return nil }
 
 func (*hugePages) cover() {}
+
+func (*hugePages) move(time.Duration) {}

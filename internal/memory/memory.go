@@ -11,15 +11,17 @@ import (
 	"time"
 )
 
-// startGrace keeps huge pages until a server has loaded its view and its switches have connected. Moving to
-// them takes a third as much CPU as the loading, and holds up the threads that it allocates on.
-const startGrace = 5 * time.Second
+const (
+	period = 100 * time.Millisecond
+	// startGrace puts off huge pages until a server has loaded its view, which moving to them would slow.
+	startGrace = 2 * time.Second
+)
 
 // Tune looks after the heap until ctx ends. GOGC leaves its size and its collections to the runtime, and
 // GOMEMLIMIT still applies.
 func Tune(ctx context.Context) {
 	steering, ownLimit := os.Getenv("GOGC") == "", debug.SetMemoryLimit(-1)
-	tick := time.NewTicker(100 * time.Millisecond)
+	tick := time.NewTicker(period)
 	defer tick.Stop()
 	var (
 		pages   = newHugePages()
@@ -42,6 +44,7 @@ func Tune(ctx context.Context) {
 			mapped = h.mapped
 			pages.cover()
 		}
+		pages.move(period / 5)
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
@@ -63,28 +66,29 @@ type heap struct {
 }
 
 func readHeap() (h heap) {
-	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"},
-		{Name: "/gc/heap/goal:bytes"},
-		{Name: "/gc/heap/allocs:bytes"},
-		{Name: "/gc/cycles/total:gc-cycles"},
-		{Name: "/memory/classes/total:bytes"},
-		{Name: "/sched/pauses/total/gc:seconds"},
-		{Name: "/memory/classes/heap/objects:bytes"},
-		{Name: "/memory/classes/heap/unused:bytes"},
-		{Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/memory/classes/heap/released:bytes"},
+	var unused, free, released uint64
+	fields := map[string]*uint64{
+		"/gc/heap/live:bytes":                 &h.live,
+		"/gc/heap/goal:bytes":                 &h.goal,
+		"/gc/heap/allocs:bytes":               &h.allocated,
+		"/gc/cycles/total:gc-cycles":          &h.collections,
+		"/memory/classes/total:bytes":         &h.mapped,
+		"/memory/classes/heap/objects:bytes":  &h.objects,
+		"/memory/classes/heap/unused:bytes":   &unused,
+		"/memory/classes/heap/free:bytes":     &free,
+		"/memory/classes/heap/released:bytes": &released,
+	}
+	samples := []metrics.Sample{{Name: "/sched/pauses/total/gc:seconds"}}
+	for name := range fields {
+		samples = append(samples, metrics.Sample{Name: name})
 	}
 	metrics.Read(samples)
-	for i, field := range []*uint64{&h.live, &h.goal, &h.allocated, &h.collections, &h.mapped} {
-		*field = samples[i].Value.Uint64()
-	}
-	for _, count := range samples[5].Value.Float64Histogram().Counts {
+	for _, count := range samples[0].Value.Float64Histogram().Counts {
 		h.pauses += count
 	}
-	h.objects, h.overhead = samples[6].Value.Uint64(), h.mapped
-	for _, s := range samples[6:] {
-		h.overhead -= s.Value.Uint64()
+	for _, s := range samples[1:] {
+		*fields[s.Name] = s.Value.Uint64()
 	}
+	h.overhead = h.mapped - h.objects - unused - free - released
 	return h
 }
