@@ -47,6 +47,8 @@ the far end too would take about 1.3 KB a link, and the far end answers for its 
   boot number, and the true end would be ignored for good. An old boot's offer leads to a statement
   that the view sets aside, and the rule above mends it.
 
+A switch that is still booting may offer but not countersign: see [boot.md](boot.md).
+
 Keep-alives are not signed. Whoever can forge them on the wire can as well relay true ones and drop
 the traffic. Unsigned, they also run before the boot commits, which a restart without loss needs.
 
