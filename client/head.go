@@ -145,7 +145,14 @@ func (c *Client) poll(m *members, f, quorum int) (head, error) {
 	h := head{members: m, need: f + 1, stale: true, began: time.Now()}
 	incoming := make(chan headReply, len(m.peers))
 	for _, p := range m.peers {
-		go func() { incoming <- c.askHead(ctx, m, p, 0) }()
+		go func() {
+			r := c.askHead(ctx, m, p, 0)
+			// After a partition it is often the old connection that has failed, and a new one works at once.
+			if r.err != nil && connect.CodeOf(r.err) == connect.CodeUnavailable {
+				r = c.askHead(ctx, m, p, 0)
+			}
+			incoming <- r
+		}()
 	}
 	var replies []*pb.HeadResponse
 	var failures []error

@@ -3,10 +3,13 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -211,4 +214,43 @@ func TestReadsEndWithTheirContextOrTheClient(t *testing.T) {
 			t.Error("a closed client answered")
 		}
 	})
+}
+
+func TestAPollOutlivesItsConnections(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		var conns []*cuttable
+		var mu sync.Mutex
+		c, err := client.Open(cluster.Config, client.WithDial(func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := cluster.Dial(ctx, addr)
+			mu.Lock()
+			defer mu.Unlock()
+			conns = append(conns, &cuttable{Conn: conn})
+			return conns[len(conns)-1], err
+		}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		wantRoute(t, c, 8, 1, false)
+		synctest.Wait()
+		for _, conn := range conns[:3] {
+			conn.cut.Store(true)
+		}
+		// Those connections are given up after 3 s, in the middle of this read's poll.
+		time.Sleep(2900 * time.Millisecond)
+		wantRoute(t, c, 8, 1, false)
+	})
+}
+
+// cuttable loses all that is written to it once it is cut.
+type cuttable struct {
+	net.Conn
+	cut atomic.Bool
+}
+
+func (c *cuttable) Write(p []byte) (int, error) {
+	if c.cut.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
 }

@@ -149,13 +149,20 @@ after the third reply, and then says that no quorum answered. That is the likely
 a fake clock (`standin.Simulate`), with the same TLS and HTTP. Two that could only loop until something happened now say exactly
 when it must.
 
-## Two could hurry a poll back in time
+## Stale answers that were older than they had to be
 
 The checker's rule for stale answers failed a drill on two starved cores: a reader got version 175 while five sound controllers
-had held 206 for half a second. One controller had just been paused and another wiped. The record was not kept, but the client
-had a path that fits. A poll gave the rest only 20 ms more once three replies said "stale", and the third highest of three or
-four replies can be a laggard's, or a liar's. A test with two liars and one stale honest controller got version 1 that way.
+had held 206 for half a second. A site had been healed a second before, one controller paused and another wiped.
 
-Always waiting for five replies would slow every read of an outage, when only four may be in reach. But those four then hold one
-version. So the poll waits longer, a second, only if it has fewer than five replies and some are ahead of its choice. A liar can
-bring that about during an outage, and it then costs each stale read that second.
+**The first guess** was a real fault, but not the whole cause. A poll gave the rest only 20 ms more once three replies said
+"stale", and the third highest of three or four replies can be a laggard's, or a liar's. A test with two liars and one stale honest
+controller got version 1 that way. Always waiting for five replies would slow every read of an outage, when only four may be in
+reach. But those four then hold one version. So the poll waits longer, a second, only if it has fewer than five replies and some
+are ahead of its choice. A liar can bring that about during an outage, and it then costs each stale read that second. With this
+fix the drill still failed, in 3 runs of 12 against 1 of 12.
+
+**The cause** showed once every stale poll was logged: replies such as 288, 288 and 216, and "connection lost" from all three
+controllers of the healed site. TCP backs off, so after a cut of 1.5 s a reader's old connections stay silent for 1.5 s more, until
+their pings time out. The poll then counted three failures and ended, though a new connection would have worked at once. It now
+asks such a controller once more, and the drill passed 24 runs of 24 on the same cores. Shorter pings were not tried: they would close a starved controller's connections in the middle
+of an export. So a reader can still be deaf to a healed site for about 1.6 s, and tags its answers stale meanwhile.
