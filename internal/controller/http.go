@@ -21,7 +21,7 @@ const stuckAfter = 10 * maxSleep
 
 var errNotReader = errors.New("the plan does not let this key read")
 
-// serveAPI serves HTTP/2 and HTTP/1.1 to the plan's readers and controllers.
+// serveAPI serves HTTP/2 and HTTP/1.1 to the plan's readers.
 func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
 	server := web.NewServer(handler, c.log)
 	web.Ration(server, connections)
