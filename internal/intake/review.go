@@ -207,7 +207,7 @@ func (w *watcher) readClocks(r *Review, now moment, deadline time.Duration) {
 		it.crowded = it.crowded || r.Busy || r.Strained
 		allowed, unexcused := deadline, deadline
 		if it.crowded {
-			allowed, unexcused = busyDeadlines*deadline, shownDeadlines*deadline
+			allowed, unexcused = busyDeadlines*deadline, busyDeadlines*deadline
 		} else if it.included {
 			allowed *= shownDeadlines
 		}

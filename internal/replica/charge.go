@@ -114,7 +114,7 @@ func (r *Replica) mayBeLate(p *peer, version uint64) bool {
 	case r.charges.view(version) != nil:
 		return false
 	}
-	return p.newest.GetEpoch() != r.roster().Epoch || p.reached <= version+2*consensus.Reach
+	return p.newest.GetEpoch() != r.roster().Epoch || p.reached[len(p.reached)-1] <= version+2*consensus.Reach
 }
 
 // retryCharges takes up the suspicions whose versions have arrived, or never will.

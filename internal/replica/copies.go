@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/cairn-sdn/cairn/proto/pb"
+import (
+	"errors"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
 
 // A peer's batch may hold copies: entries that are already pending or final. An honest peer sends each
 // entry two or three times at most, so its copies are in proportion to what commits. A liar could send
@@ -13,6 +17,8 @@ const (
 	copiesPerCommit = 2
 	// copyOverhead is the cost of looking up an entry, whatever its size.
 	copyOverhead = 128
+	// maxExcess is more than an honest peer sends when a cut ends: its backlog, forwarded and escalated.
+	maxExcess = 4 * copiesHeld
 )
 
 func copyCost(entry []byte) int { return len(entry) + copyOverhead }
@@ -20,8 +26,21 @@ func copyCost(entry []byte) int { return len(entry) + copyOverhead }
 // allowCopies adds to every peer's allowance.
 func (r *Replica) allowCopies(size int) {
 	for _, p := range r.peers.known {
-		p.copies = min(p.copies+size, copiesHeld)
+		if p.copies = min(p.copies+size, copiesHeld); p.copies > copiesHeld/2 {
+			p.excess = 0
+		}
 	}
+}
+
+// overdraw counts a batch that is dropped for want of allowance. Even that takes reading it.
+func (p *peer) overdraw(b *pb.Batch) error {
+	for _, entry := range b.GetEntries() {
+		p.excess += copyCost(entry)
+	}
+	if p.excess > maxExcess {
+		return errors.New("it sends more copies of reports than an honest controller could")
+	}
+	return nil
 }
 
 func (r *Replica) allowCopiesOf(blocks []*pb.Block) {

@@ -45,10 +45,13 @@ type peer struct {
 	doubted, sampling bool
 	// What is left of its allowances.
 	requests, fetched, entries, copies, samples int
+	// excess is what it has sent past its allowance of copies.
+	excess int
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
-	// reached is the height of its newest vote since it last started, or 0.
-	reached uint64
+	// reached holds the height of its newest vote since it last started, and what that was at the last few
+	// heartbeats, oldest last. After a reconnection the old connection's messages may still come for so long.
+	reached [8]uint64
 }
 
 func (p *peer) refill() {
@@ -101,6 +104,9 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	case *pb.PeerMessage_Block:
 		return r.core.Receive(from, m)
 	case *pb.PeerMessage_Batch:
+		if p.copies < 0 {
+			return p.overdraw(k.Batch)
+		}
 		return r.onBatch(from, p, k.Batch)
 	case *pb.PeerMessage_CatchupReply:
 		r.recovery.follower.Receive(r.now, from, k.CatchupReply)
@@ -156,13 +162,14 @@ func (r *Replica) dispatchRationed(from ident.Member, p *peer, m *pb.PeerMessage
 func (p *peer) hold(v *pb.Vote) {
 	old, stamp := p.newest.GetStamp(), v.GetStamp()
 	if cert.CheckVote(v) == nil && (stamp.GetIncarnation() != old.GetIncarnation() || stamp.GetCounter() > old.GetCounter()) {
-		p.newest, p.reached = v, v.Height
+		p.newest, p.reached[0] = v, v.Height
 	}
 }
 
 func (r *Replica) ping() {
 	for _, p := range r.peers.known {
 		p.refill()
+		copy(p.reached[1:], p.reached[:])
 	}
 	r.allowCopies(copiesPerBeat)
 	_, target := r.core.Target()

@@ -50,7 +50,8 @@ func (r *Replica) onProbe(from ident.Member, p *peer, probe *pb.Probe) {
 	reply := &pb.ProbeReply{Nonce: probe.GetNonce(), Epoch: r.roster().Epoch, Remembers: r.restart.lost == "", TermEnd: r.core.TermEnd()}
 	reply.Lock, _ = r.core.Lock()
 	reply.Commit, _ = r.core.Target()
-	reply.Yours, p.reached = p.newest, 0
+	reply.Yours = p.newest
+	clear(p.reached[:])
 	r.sendTo(from, &pb.PeerMessage{Kind: &pb.PeerMessage_ProbeReply{ProbeReply: reply}})
 }
 

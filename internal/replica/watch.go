@@ -9,6 +9,10 @@ import (
 	"github.com/cairn-sdn/cairn/internal/pace"
 )
 
+// maxRepeated is how many late entries are sent again at a heartbeat, in case they were lost. One is enough to
+// end a term. More would pile up for as long as the controller is cut off, and swamp its peers when that ends.
+const maxRepeated = 16
+
 // watch is a controller's eye on the leader.
 type watch struct {
 	judge *pace.Judge
@@ -72,7 +76,7 @@ func (r *Replica) review() {
 	}
 	w.owed = !r.leads() && (review.InFlight || review.Ignored > w.toLeader)
 	if w.repeat {
-		review.Escalate = append(review.Escalate, review.Late...)
+		review.Escalate = append(review.Escalate, review.Late[:min(len(review.Late), maxRepeated)]...)
 	}
 	r.sendEntries(r.core.Others(), review.Escalate, true)
 	r.sendEntries(r.toLeader(), review.Urge, true)

@@ -16,7 +16,7 @@ const (
 )
 
 // echo forwards reports that have just committed, again and again, under a root from before they did.
-// An honest peer that is a little late does the same once, so it is no offence. The aim is to keep the
+// An honest peer that is a little late does the same once, so it proves nothing. The aim is to keep the
 // receivers behind with their work, which they do not hold against a slow leader.
 type echo struct {
 	deaf

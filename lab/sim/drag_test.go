@@ -103,6 +103,7 @@ func TestCopiesWithoutEndAreLeftUnread(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1}).boot()
 	liar, victim, sw := s.Nodes[6], s.Nodes[0], s.Switches[0]
+	liar.Faulty = true
 	batch := func(entry []byte, count int) {
 		root := victim.Head.View.Root()
 		b := &pb.Batch{Member: uint32(liar.Signer.ID), Version: victim.Head.View.Version(), Root: root[:]}
@@ -127,5 +128,23 @@ func TestCopiesWithoutEndAreLeftUnread(t *testing.T) {
 	batch(fresh, 1)
 	if s.run(time.Millisecond); victim.Status.Pending != held+1 {
 		t.Error("the allowance does not come back")
+	}
+	count := offences(victim)
+	for range 50 {
+		batch(copied, 2000)
+	}
+	if s.run(time.Millisecond); *count == 0 {
+		t.Error("it may go on for ever")
+	}
+}
+
+func TestAControllerThatIsCutOffPilesUpFewCopies(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.Network.Impose(Rule{Kinds: ^Kinds(0), To: s.Nodes[3:4], For: time.Hour})
+	s.run(700 * time.Millisecond)
+	copies := s.escalations()
+	if s.run(500 * time.Millisecond); *copies > 6*10*20 {
+		t.Errorf("%d copies were sent in ten heartbeats", *copies)
 	}
 }
