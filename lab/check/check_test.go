@@ -84,6 +84,24 @@ func TestHonestHistoryPasses(t *testing.T) {
 	}
 }
 
+func TestAStaleAnswerMayLagControllersJustOutOfACut(t *testing.T) {
+	for wait, violations := range map[time.Duration]int{time.Second: 0, 3 * time.Second: 1} {
+		d := smallDrill(t, 1, 1)
+		read := d.answerLong()
+		d.commit()
+		for _, name := range []string{"c1", "c2", "c3", "c4", "c5"} {
+			d.fault(name, workload.Isolate)
+			d.fault(name, workload.Heal)
+		}
+		d.wait(wait)
+		read.Asked, read.Stale = d.now, true
+		d.give(read)
+		if report := d.checkIn(d.write()); len(report.Violations) != violations {
+			t.Errorf("%v after the cut's end: %q", wait, report.Violations)
+		}
+	}
+}
+
 // A vote is recorded before its sync, so a kill may lose it, and the next life may sign the same one.
 func TestAVoteLostInAKillMayBeSignedAgain(t *testing.T) {
 	d := smallDrill(t, 1, 1)

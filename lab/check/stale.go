@@ -3,10 +3,14 @@ package check
 import (
 	"math"
 	"sort"
+	"time"
 
 	"github.com/cairn-sdn/cairn/lab/history"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
+
+// backoff is how long after a cut's end TCP may still keep a reader from a controller.
+const backoff = 2 * time.Second
 
 // held is a version that a controller held as final, and since when.
 type held struct {
@@ -46,8 +50,11 @@ func (c *checker) checkStale(read *history.Read, returned int64, versions map[st
 	}
 }
 
-// sound reports whether a controller was under no fault from one time to another.
+// sound reports whether a controller was under no fault from one time to another, nor just out of a cut.
 func (r *record) sound(name string, from, to int64) bool {
+	if healed := r.lastFault(name, workload.Heal, to); healed >= 0 && from-healed < backoff.Microseconds() {
+		return false
+	}
 	var condition workload.Condition
 	for _, rec := range r.faults[name] {
 		if rec.Time > from && rec.Time <= to {
