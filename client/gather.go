@@ -14,7 +14,7 @@ const (
 	batchGap = 12 * time.Millisecond
 	// Callers who ask again this soon after their answers were waiting for them.
 	comeBack = time.Millisecond
-	// maxBatches bounds the requests under way. Beyond it, batches grow instead.
+	// maxBatches bounds the requests under way. Beyond it, batches wait.
 	maxBatches = 32
 )
 
@@ -38,11 +38,14 @@ func (g *gatherer) allBack(b *batch) bool {
 
 type batch struct {
 	questions []*pb.RouteQuestion
-	due       chan struct{}
-	done      chan struct{}
-	answers   []*pb.RouteAnswer
-	asOf      AsOf
-	err       error
+	// limit is how many questions it may take, and waiting how many callers have not given up.
+	limit, waiting int
+	abandon        context.CancelFunc
+	due            chan struct{}
+	done           chan struct{}
+	answers        []*pb.RouteAnswer
+	asOf           AsOf
+	err            error
 }
 
 // askTogether answers q at the newest version, in a request shared with other callers.
@@ -50,11 +53,13 @@ func (c *Client) askTogether(ctx context.Context, q *pb.RouteQuestion) (*pb.Rout
 	g := &c.routes
 	g.mu.Lock()
 	if g.open == nil {
-		g.open = &batch{due: make(chan struct{}), done: make(chan struct{})}
-		go c.send(g.open, g.sent)
+		wanted, abandon := context.WithCancel(c.ctx)
+		g.open = &batch{limit: maxQuestions, abandon: abandon, due: make(chan struct{}), done: make(chan struct{})}
+		go c.send(wanted, g.open, g.sent)
 	}
 	b, i := g.open, len(g.open.questions)
-	if b.questions = append(b.questions, q); len(b.questions) == maxQuestions || g.allBack(b) {
+	b.questions, b.waiting = append(b.questions, q), b.waiting+1
+	if len(b.questions) >= b.limit || g.allBack(b) {
 		g.open = nil
 		close(b.due)
 	}
@@ -62,6 +67,7 @@ func (c *Client) askTogether(ctx context.Context, q *pb.RouteQuestion) (*pb.Rout
 
 	select {
 	case <-ctx.Done():
+		g.leave(b)
 		return nil, AsOf{}, ctx.Err()
 	case <-b.done:
 	}
@@ -71,21 +77,52 @@ func (c *Client) askTogether(ctx context.Context, q *pb.RouteQuestion) (*pb.Rout
 	return b.answers[i], b.asOf, nil
 }
 
-func (c *Client) send(b *batch, previous time.Time) {
+// leave abandons a batch once nobody waits for it, so that it keeps no newer one from a slot.
+func (g *gatherer) leave(b *batch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if b.waiting--; b.waiting == 0 {
+		g.shut(b)
+		b.abandon()
+	}
+}
+
+// shut lets no more questions join a batch. It needs the lock.
+func (g *gatherer) shut(b *batch) {
+	if g.open == b {
+		g.open = nil
+	}
+}
+
+// keepSmall stops a batch that is due from growing into bulk work while it waits for a slot. Reads
+// back up when the controllers are pressed, and those then all but stop doing bulk work.
+func (g *gatherer) keepSmall(b *batch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if b.limit = nearbyQuestions; len(b.questions) >= b.limit {
+		g.shut(b)
+	}
+}
+
+func (c *Client) send(ctx context.Context, b *batch, previous time.Time) {
 	defer close(b.done)
+	defer b.abandon()
 	g := &c.routes
 	select {
 	case <-b.due:
 	case <-time.After(time.Until(previous.Add(batchGap))):
 	}
+	g.keepSmall(b)
 	g.slots <- struct{}{}
 	defer func() { <-g.slots }()
 	g.mu.Lock()
-	if g.sent = time.Now(); g.open == b {
-		g.open = nil
-	}
+	g.shut(b)
+	g.sent = time.Now()
 	g.mu.Unlock()
-	b.answers, b.asOf, b.err = c.askAll(c.ctx, b.questions, readOptions{})
+	if b.err = ctx.Err(); b.err != nil {
+		return
+	}
+	b.answers, b.asOf, b.err = c.askAll(ctx, b.questions, readOptions{})
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.answered, g.callers = time.Now(), len(b.questions)

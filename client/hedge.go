@@ -57,7 +57,7 @@ func (r race[T]) run(ctx context.Context) error {
 	defer late.Stop()
 	var failures []error
 	for missing := r.first - r.held; missing > 0; {
-		if askMore(missing - len(waiting)); len(waiting) == 0 {
+		if askMore(missing - len(waiting)); len(waiting) < missing {
 			return r.failure(missing, failures)
 		}
 		select {

@@ -185,3 +185,18 @@ func TestAStaleAnswerIsQuickWhenThoseInReachAgree(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoSilentLiarsDoNotProlongALostRead(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[:2] {
+			s.Behave(standin.Hang(pbconnect.ViewServiceAskProcedure))
+		}
+		for _, s := range cluster.Servers[2:] {
+			s.Stop()
+		}
+		start := time.Now()
+		if _, err := open(t, cluster).Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) || time.Since(start) > time.Second {
+			t.Errorf("got %v after %v", err, time.Since(start))
+		}
+	})
+}
