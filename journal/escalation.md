@@ -157,3 +157,81 @@ the cost of reports landed in between, so the gain is not all from this page. Th
 
 A run with 31 controllers said little: the load average reached 196, p99 was 3.6 s, and two exports lost their
 connections. It had one change of leader, but up to 10,000 escalations a second while the leader alone was starved.
+
+## Attacking the excuses
+
+Every excuse above was added to save an honest leader, and no liar had tried to claim one. Reading them as a liar would gave
+four attacks. Each was built before its remedy, and played in the simulator: seven controllers, a leader and one accomplice,
+1,300 reports a second against a promised 1,000, for 6 s. Computing is free there, so the liars were given lag for nothing: all five
+honest controllers stand still for 20 or 28 ms at a time, and run for 3. The figures are the slowest report in ms, and when
+the leader was deposed.
+
+| Attack | Stall | Before | After |
+|---|---|---|---|
+| none | 0 / 20 / 28 | 25 / 103 / 141 | the same |
+| Show blocks to only f (`tease`) | 0 | **641**, at 2.3 s | 175, at 0.5 s |
+| | 20 / 28 | 798 / 892, at 2.4 / 3.4 s | 668 / 862, at 2.0 / 2.9 s |
+| Pass hoards off as bursts (`hoard`) | 0 | 298, at 0.7 s | 231, at 0.6 s |
+| | 20 / 28 | 361 / 429, **never** | 358 / 421, at 1.9 / 2.5 s |
+| Serve only what is escalated | 20 / 28 | **615 / 4,008**, never | 231 / 339, never |
+| `censor` | 0 / 20 / 28 | 175 / 394 / 519 | 175 / 415 / 518 |
+| `creep` | 0 | 159, not in 6 s | 162, at 1.2 s |
+
+So the doubt was right, and the worst attack needed no lag at all. My first stand-in for lag, slow jobs, was useless: it made a
+true overload, with 757 ms and no liar.
+
+- **Showing blocks to only f.** A term needs all five honest complaints, and an entry in a block gets 2T or 3T. Two voters' prepares
+  are too few to make the rest fetch the block. But then f+1 honest controllers have not seen it, and complain. So a controller
+  that hears f+1 complaints drops its excuses. Joining unconditionally, as in PBFT, would let two liars and one unlucky voter
+  depose anyone. A strained voter first joined at 2T, as in the table. In a load on a starved host it then gave two of the five complaints
+  against honest leaders, so it now waits 3T.
+- **Hoarding.** "Busy" is a rate over 2T, and a leader can make that rate from its own backlog. What it cannot fake is having
+  no room: blocks in flight get certified. So time with little in flight is counted by itself, busy or not.
+- **Throttling.** A strained home never escalated more than a sample. It now waits three times as long, and then does.
+- **The lag itself.** Copies of reports that have just committed, under a root from before, prove nothing and were limited only to 130,000 a second.
+  They now have an allowance in proportion to what commits. That was not enough: with real processes, decoding and dropping
+  them took a controller from 1.2 to between 1.5 and 1.7 cores. So going far past the allowance is an offence.
+
+The allowance showed that honest controllers were not modest either. One that was cut off sent every late entry again at each
+heartbeat: 13,650 copies in half a second in the simulator. They waited in its sockets and arrived when the cut ended. It now repeats 16.
+
+Still open: with free lag a teasing leader passes 500 ms before it goes, because T is then 150 ms and it gets three. A lower
+cap would depose honest leaders on busy hosts, and was not tried. Fetches of blocks, at 160 MB a second for each peer, are another way to take a
+loop's time, and no liar tries them alone.
+
+## Leaders that stop
+
+The mix of crashes had a p99 of 293 ms. One burst is 1.3% of that run, and four bursts meet a fault, so they alone set the p99.
+
+| Fault | New term after, ms | Why |
+|---|---|---|
+| Leader killed, paused or cut off while all is calm (six times) | 81–87, and once 115 | 70 of silence, and the complaints' way |
+| Leader rolled back | 120 | two voters were not calm |
+| Leader paused in a burst | 196 | a busy leader had twice the time |
+
+The first block came 12 to 26 ms into the term and was certified 14 to 62 ms later, which is what the round trips and the backlog allow. Sending the
+backlog again took 15 to 20 ms. Returning controllers cost nothing. So only the noticing was changed.
+
+- **Silence is not slowness.** A busy leader still votes and answers. In a minute of storm, at a load average of 30 to 40, it stored no block or vote for over 25 ms
+  just once, for 53 ms. In the load it did so for up to 187 ms. So the limit is 60 ms, and grows with the hiccups that a controller has seen.
+  I did not go to 50 because of that one gap.
+- **A closed connection** ends the wait at once. I expected that to make a kill nearly free, and in the simulator it does: 72 ms for the slowest report with two
+  killed. With real processes the first peers heard of it after 24 to 55 ms, and others not before their 60 ms were up. The kernel
+  has a gigabyte and thousands of sockets to free, which is the likely cause.
+- **A deaf leader** is heard, and so passed both tests; a burst waited 470 to 544 ms. It now resigns when it hears at most f peers, and a successor that
+  does not answer pings is skipped. In the simulator the slowest report takes 196 ms. A strained leader does not resign, and its deafness
+  soon strains it, so on a busy host this can miss.
+
+## Thirty-one controllers escalated all the time
+
+I had listed pings, complaints and forwarded copies as suspects. Counting one voter's messages in the simulator, at 1,500 reports a second and no fault, showed something else:
+
+| Messages a second | Votes | Blocks | Escalations | The same, at the leader | Pings and pongs |
+|---|---|---|---|---|---|
+| 7 controllers | 2,448 | 204 | 0 | 0 | 240 |
+| 31, before | 5,286 | 88 | 1,249 | 3,194 | 1,200 |
+| 31, after | 2,827 | 47 | 0 | 0 | 1,200 |
+
+A home's patience was a round trip and 15 ms, but 31 controllers cut a block every 22 ms. So healthy reports were late, and
+the leader, hurrying them, cut twice the blocks. Patience now grows with the interval. Fewer pings would save at most a seventh of what is left, and
+make a starved controller turn stale sooner, so they stay.

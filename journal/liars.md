@@ -25,3 +25,14 @@ failed now and then. The first guess, that the test's switches wrote in step and
 simpler actor but not to a passing test: 3 runs in 10 still failed. The liar that the test watched was simply not a home of
 any of the four switches in those runs, as far as we can tell; with two liars that between them are a home of every switch,
 10 runs in 10 passed.
+
+**A forger that also floods** was banned for the flood before its forgery was read. Two remedies were considered. Proving forgery
+under any root, since keys are never withdrawn, would convict the flood's own junk. But it changes which blocks are valid, so old and
+new controllers would blame each other during an upgrade. Instead the ban waits 250 ms, and a shunned peer's batches are sampled off the loop.
+A liar that forges only while it is banned, or never signs, still goes unconvicted. It has then got nothing read, or is recorded by its TLS identity.
+
+**Honest late forwarders** were recorded 50 times in one run of crashes. A batch under an old root is now excused unless its sender's own
+earlier vote was far past it. The first try still recorded a rolled-back controller, which is behind its own votes, and one whose
+old connection delivered after its new one. A liar that never votes can now replay under old roots unrecorded. Nothing tells it from a laggard, and the copies are limited.
+
+**The first hoarder was deposed in 150 ms**, since its first hoard had no burst before it to make it busy. It now waits for a true burst.

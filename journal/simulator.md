@@ -99,3 +99,16 @@ that held nothing yet, so the refusal was right. It is now reported as a loss, w
 
 The remaining kind is open. A member that sleeps through the replacement of all its peers refuses their successors' keys, so
 nobody can tell it of the new roster. Letting a stranger present epoch changes, which prove themselves, would mend it.
+
+## A second reading of four changed tests
+
+| Change | Verdict |
+|---|---|
+| Twins are split in every schedule that has any; a refused recovery fails unless the members changed | Stricter. |
+| The rig reads before it asks for a newcomer's status | As strict: the status must still be as wanted. |
+| A mirror's test opens a new client after a restart | As strict for the archive. Two other restarts in that file still keep the old client. |
+| The planted "no deadline for overdue entries" removes all reading of clocks, not only the complaint | **Weaker.** The original survived 492 schedules, where the new one falls at seed 150. Three scenarios catch it. It is back, in a table of bugs that a scenario must catch. |
+
+That table at once showed that a new test of throttling passed without the rule that it was written for.
+
+The seeds that once found bugs are kept as a test, but any change in timing or in the list of faults gives a seed another schedule. They are now just four more seeds.
