@@ -49,6 +49,7 @@ func (c *Core[S]) onBlock(from ident.Member, b *pb.Block) error {
 	}
 	n.from = from
 	c.tree.add(n)
+	c.admitted++
 	c.fetcher.arrived(n.Hash, h)
 	return nil
 }

@@ -88,6 +88,8 @@ type Core[S State] struct {
 	// spared is the newest term whose first block was let into a full tree, and learned the newest
 	// whose opening's lock was looked at.
 	spared, learned uint64
+	// admitted counts the blocks from peers that were let into the tree.
+	admitted uint64
 	// ripe is set when a checked block may have a quorum of votes that have not been counted.
 	ripe bool
 	// moved is set when the base moves, and cleared by Retry.
@@ -220,6 +222,9 @@ func (c *Core[S]) Target() (*pb.Certificate, cert.Mark) { return c.target.cert, 
 
 // TermEnd returns the complaints that ended the latest term known to have ended so, or nil.
 func (c *Core[S]) TermEnd() *pb.TermEnd { return c.termEnd }
+
+// Admitted returns how many of the blocks that peers sent were wanted and new.
+func (c *Core[S]) Admitted() uint64 { return c.admitted }
 
 // Counter returns the counter of the controller's newest vote or handover.
 func (c *Core[S]) Counter() uint64 { return c.counter }

@@ -21,5 +21,8 @@ func (j *Judge) Hiccup(now, delay time.Duration) {
 // Hush returns how long a leader with work in hand may say nothing at all, busy or not. Being busy
 // delays its blocks, but not its votes and answers. A leader that fakes hiccups gains only the other deadlines.
 func (j *Judge) Hush(now time.Duration) time.Duration {
+	if now < 3*j.timing.Promise {
+		return j.timing.Promise // The controller has just started, and knows nothing of the host yet.
+	}
 	return max(j.Deadline()*6/10, 5*j.hiccups.recalled(now, j.timing.quiet())/2)
 }

@@ -165,7 +165,7 @@ func (r *Replica) finalize(blocks []*node) {
 func (r *Replica) publish(c Commit) {
 	r.head = c.Head
 	r.recovery.server.Add(r.now, c.Blocks, c.Head)
-	r.allowCopiesOf(c.Blocks)
+	r.allowFor(c.Blocks)
 	r.charges.remember(r.now, c.Head.View)
 	if !c.CaughtUp || c.Head.Certificate != nil {
 		r.out.Commits = append(r.out.Commits, c)

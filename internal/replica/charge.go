@@ -171,7 +171,7 @@ func (r *Replica) prove(proof *evidence.Entry, err error) {
 // convicted, its connection is read for a little longer, in case it also sends what can be proved.
 func (r *Replica) offence(member ident.Member, err error) {
 	p := r.peer(member)
-	if !r.shuns(p) || !p.shunned.wholly {
+	if !r.shunsWholly(p) {
 		if r.shun(p, true); !r.convicted(p) {
 			p.shunned.grounds, p.shunned.hearingEnds = err, r.awake+r.timing.Promise/2
 		}

@@ -39,12 +39,13 @@ func (r *Replica) onBatch(from ident.Member, p *peer, b *pb.Batch) error {
 			break
 		}
 		offer, held := intake.Offer{From: from, Batch: b, Index: i}, r.pool.Len()
-		if err := r.pool.Receive(r.awake, offer); err != nil && !errors.Is(err, intake.ErrFull) {
+		err := r.pool.Receive(r.awake, offer)
+		if err != nil && !errors.Is(err, intake.ErrFull) {
 			p.entries -= refusedEntryCost
 			r.chargeBatch(offer, err, false)
 		}
 		if r.pool.Len() <= held {
-			p.copies -= copyCost(b.Entries[i])
+			r.countCopy(p, offer, err != nil)
 		}
 	}
 	return nil

@@ -17,7 +17,7 @@ const (
 	requestAllowance = 128
 	fetchAllowance   = 8 << 20
 	entryAllowance   = 32 << 10
-	// sampleAllowance is how many of a shunned peer's batches are looked into for a proof.
+	// sampleAllowance is how many entries are verified that would otherwise be dropped unchecked.
 	sampleAllowance = 4
 	// refusedEntryCost counts an entry that had to be parsed and looked up in vain as this many more.
 	refusedEntryCost = 4
@@ -44,9 +44,8 @@ type peer struct {
 	// doubted is set once a doubt has been recorded in this heartbeat, and sampling while a batch is looked into.
 	doubted, sampling bool
 	// What is left of its allowances.
-	requests, fetched, entries, copies, samples int
-	// excess is what it has sent past its allowance of copies.
-	excess int
+	requests, fetched, entries, samples int
+	allowance
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 	// reached holds the height of its newest vote since it last started, and what that was at the last few
@@ -62,7 +61,7 @@ func (p *peer) refill() {
 func (r *Replica) peer(id ident.Member) *peer {
 	p := r.peers.known[id]
 	if p == nil {
-		p = &peer{id: id, heardAwake: r.awake, answered: r.awake, copies: copiesHeld}
+		p = &peer{id: id, heardAwake: r.awake, answered: r.awake, allowance: newAllowance()}
 		p.refill()
 		r.peers.known[id] = p
 	}
@@ -75,16 +74,19 @@ func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
 	}
 	p := r.peer(from)
 	if r.ignores(p, m) {
-		r.sample(p, m.GetBatch())
-		r.endHearing(p)
+		r.countTraffic(p, m, m.SizeVT())
+		r.hear(p, m.GetBatch())
 		return
 	}
 	if from == r.core.Leader() {
 		r.watch.judge.Hiccup(r.awake, r.mute())
 	}
 	p.heard, p.heardAwake, p.gone = r.now, r.awake, false
+	admitted := r.core.Admitted()
 	if err := r.dispatch(from, p, m); err != nil {
 		r.offence(from, err)
+	} else if r.core.Admitted() == admitted {
+		r.countTraffic(p, m, max(m.SizeVT()-cost(m.GetBatch().GetEntries()), 0))
 	}
 }
 
@@ -171,7 +173,7 @@ func (r *Replica) ping() {
 		p.refill()
 		copy(p.reached[1:], p.reached[:])
 	}
-	r.allowCopies(copiesPerBeat)
+	r.allow(allowancePerBeat)
 	_, target := r.core.Target()
 	_, lock := r.core.Lock()
 	r.peers.settled, r.peers.settling = r.peers.settling, target

@@ -184,6 +184,7 @@ func (r *Replica) roster() *cert.Roster { return r.lineage.Roster() }
 func (r *Replica) member() bool { return r.roster().Member(r.self.ID) != nil }
 
 func (r *Replica) send(to []ident.Member, m *pb.PeerMessage) {
+	r.invite(to, m)
 	r.out.Send = append(r.out.Send, Envelope{To: to, Message: m})
 }
 

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/accuse"
@@ -30,6 +33,8 @@ func (r *Replica) shun(p *peer, wholly bool) {
 // shuns reports whether the controller refuses a peer's entries and blocks, at the least.
 func (r *Replica) shuns(p *peer) bool { return r.shunsWithin(p, 0) }
 
+func (r *Replica) shunsWholly(p *peer) bool { return r.shuns(p) && p.shunned.wholly }
+
 // shunsWithin reports whether it does, or did less than so long ago.
 func (r *Replica) shunsWithin(p *peer, d time.Duration) bool {
 	s := &p.shunned
@@ -53,29 +58,37 @@ func (r *Replica) ignores(p *peer, m *pb.PeerMessage) bool {
 	return p.shunned.wholly || m.GetBatch() != nil || m.GetBlock() != nil
 }
 
-// sample looks into a shunned peer's batch for a proof, so that a lesser offence is no shelter from
-// conviction. It takes one entry at random, off the loop, and only a few times between heartbeats.
-func (r *Replica) sample(p *peer, b *pb.Batch) {
-	if n := len(b.GetEntries()); n == 0 || n > evidence.MaxBlockEntries || p.samples == 0 || p.sampling || r.convicted(p) {
-		return
-	}
+// sample verifies one entry of a batch off the loop, a few times between heartbeats at most, and
+// proves what it can against the sender.
+func (r *Replica) sample(p *peer, b *pb.Batch, index int) {
 	named := r.charges.named(intake.Offer{Batch: b})
-	if named == nil {
+	if named == nil || p.samples == 0 || p.sampling {
 		return
 	}
-	index := r.random.Uint64() % uint64(len(b.Entries))
 	p.samples, p.sampling = p.samples-1, true
 	r.start(Normal, func() finished {
-		proof, err := accuse.BadBatch(named, b, int(index)) //nolint:gosec // It is less than a length.
+		e, flaw := evidence.Parse(b.Entries[index])
+		if flaw == nil && e.Report != nil {
+			flaw = cmp.Or(named.Screen(e), named.Verify([]*evidence.Entry{e})[0])
+		}
+		if flaw == nil {
+			return func(*Replica) { p.sampling = false }
+		}
+		proof, err := accuse.BadBatch(named, b, index)
 		return func(r *Replica) {
 			p.sampling = false
 			r.prove(proof, err)
+			r.contain(p.id, fmt.Errorf("it forwarded an invalid entry: %w", flaw))
 		}
 	})
 }
 
-// endHearing has the driver stop reading a peer that is still sending when its hearing is over.
-func (r *Replica) endHearing(p *peer) {
+// hear looks into a shunned peer's batch, if it is one, so that a lesser offence is no shelter from
+// conviction. If the peer's hearing is over, it has the driver stop reading that peer.
+func (r *Replica) hear(p *peer, b *pb.Batch) {
+	if n := len(b.GetEntries()); n > 0 && n <= evidence.MaxBlockEntries && !r.convicted(p) {
+		r.sample(p, b, rand.New(r.random).IntN(n)) //nolint:gosec // Its source is ChaCha8, with a secret seed.
+	}
 	if s := &p.shunned; s.grounds != nil && (r.awake >= s.hearingEnds || r.convicted(p)) {
 		r.out.Offences = append(r.out.Offences, Offence{Member: p.id, Err: s.grounds})
 		s.grounds = nil

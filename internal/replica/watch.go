@@ -43,7 +43,7 @@ func (r *Replica) beginTerm() {
 	w.term, w.complained, w.next, w.toLeader = r.core.Term(), false, time.Time{}, r.peers.trips.To(leader)
 	w.began, w.owed = r.awake, false
 	w.judge.Begin(r.awake, leader)
-	r.allowCopies(copiesHeld) // Homes send a new leader all that they hold.
+	r.allow(copiesHeld) // Homes send a new leader all that they hold.
 	r.pool.BeginTerm(r.awake, w.term, leader == r.self.ID)
 	r.office = office{window: newWindow()}
 	r.wakeAt(r.now)

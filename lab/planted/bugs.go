@@ -38,8 +38,8 @@ var delays = []bug{
 	{"no heed of f+1 complaints", "internal/pace/judge.go", "e.Lingering && e.Seconded", "false"},
 	{"a hoard that passes for a burst", "internal/pace/judge.go", "j.slot.neglect || !j.slot.backlog", "!j.slot.backlog"},
 	{"a lagging home that escalates only samples", "internal/intake/review.go", "change = whole / strainedPatience;", "change = -whole;"},
-	{"copies without limit", "internal/replica/entries.go", "p.copies -= copyCost(b.Entries[i])", ""},
-	{"a flooder whose batches are never looked at", "internal/replica/peers.go", "r.sample(p, m.GetBatch())", ""},
+	{"copies without limit", "internal/replica/allowance.go", "p.copies -= copyCost(entry)", ""},
+	{"a flooder whose batches are never looked at", "internal/replica/peers.go", "r.hear(p, m.GetBatch())", "r.hear(p, nil)"},
 	{"a busy leader's time for a silent one", "internal/pace/judge.go", "e.Mute >= j.Hush(now)", "false"},
 	{"no patience after hiccups", "internal/pace/hiccup.go", "j.hiccups = hiccups{delay, now}", ""},
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -15,7 +14,8 @@ func storm(t *testing.T, lies ...workload.LieKind) scene {
 	s := stage(t, Config{Seed: 1, Switches: 200, Rate: 1000})
 	liars := []*Node{s.Nodes[0], s.Nodes[6]}
 	gang := NewGang(liars...)
-	s.boot().Load(1300)
+	s.boot().run(1300 * time.Millisecond)
+	s.Load(1300)
 	s.run(200 * time.Millisecond)
 	for _, kind := range lies {
 		gang.Lie(liars[0], lieOf(kind))
@@ -97,45 +97,6 @@ func TestStarvedClusterKeepsAnHonestLeaderThroughABurst(t *testing.T) {
 	s.burst()
 	s.run(time.Second)
 	s.wantTerm(1)
-}
-
-func TestCopiesWithoutEndAreLeftUnread(t *testing.T) {
-	t.Parallel()
-	s := stage(t, Config{Seed: 1}).boot()
-	liar, victim, sw := s.Nodes[6], s.Nodes[0], s.Switches[0]
-	liar.Faulty = true
-	batch := func(entry []byte, count int) {
-		root := victim.Head.View.Root()
-		b := &pb.Batch{Member: uint32(liar.Signer.ID), Version: victim.Head.View.Version(), Root: root[:]}
-		for range count {
-			b.Entries = append(b.Entries, entry)
-		}
-		victim.Deliver(replica.Received{From: liar.Signer.ID, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_Batch{Batch: b}}})
-	}
-	at := sw.signed
-	at.Seq += 5 // It stays pending.
-	copied := sw.sign(flowReport(0, 1), at).Raw
-	for range 10 {
-		batch(copied, 2000)
-	}
-	at.Seq++
-	fresh, held := sw.sign(flowReport(0, 1), at).Raw, 1
-	batch(fresh, 1)
-	if s.run(time.Millisecond); victim.Status.Pending != held {
-		t.Errorf("%d entries are held from a peer that has used up its copies", victim.Status.Pending)
-	}
-	s.run(100 * time.Millisecond)
-	batch(fresh, 1)
-	if s.run(time.Millisecond); victim.Status.Pending != held+1 {
-		t.Error("the allowance does not come back")
-	}
-	count := offences(victim)
-	for range 50 {
-		batch(copied, 2000)
-	}
-	if s.run(time.Millisecond); *count == 0 {
-		t.Error("it may go on for ever")
-	}
 }
 
 func TestAControllerThatIsCutOffPilesUpFewCopies(t *testing.T) {

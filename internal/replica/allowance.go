@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/intake"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// A liar can send what proves nothing and changes nothing, and so keep the controller lagging to cover for
+// a slow leader. What an honest peer sends is in proportion to what commits. So each peer has two
+// allowances, in bytes, that grow with commits.
+//
+// One is for copies: entries that are already pending or final. Its batches are dropped while that is used
+// up. The first copy of an entry is free, or a stolen switch key could use up an honest home's allowance,
+// by having it forward reports that are overtaken on the way. The other is for all that is neither an entry nor a new block.
+const (
+	// copiesHeld is about a home's whole backlog, and trafficHeld more than a peer's queue and socket hold.
+	copiesHeld, trafficHeld = 4 << 20, 32 << 20
+	// Both grow by allowancePerBeat at each heartbeat, and by allowancePerCommit for each byte that commits.
+	allowancePerBeat, allowancePerCommit = 64 << 10, 2
+	// copyOverhead is the cost of looking up an entry, whatever its size.
+	copyOverhead = 128
+	// maxExcess is more copies than an honest peer sends when a cut ends: its backlog, forwarded and escalated.
+	maxExcess = 4 * copiesHeld
+	// maxFree bounds the free copies, which are remembered for as long as the views that they name.
+	maxFree = 32 << 10
+	// sampledCopies is how many free copies that were refused there are to each that is verified.
+	sampledCopies = 256
+	// answerTime is how long after a request for blocks or pieces a peer may send any amount of them.
+	answerTime = 2 * time.Second
+)
+
+// allowance is what a peer may still send.
+type allowance struct {
+	copies, traffic int
+	// excess is the size of the batches that were dropped.
+	excess int
+	// free holds the entries that it has sent a copy of since freeSince.
+	free      map[uint64]bool
+	freeSince time.Duration
+	// askedUntil is when its time to answer the newest request ends.
+	askedUntil time.Duration
+}
+
+func newAllowance() allowance {
+	return allowance{copies: copiesHeld, traffic: trafficHeld, free: map[uint64]bool{}}
+}
+
+func copyCost(entry []byte) int { return len(entry) + copyOverhead }
+
+func cost(entries [][]byte) (size int) {
+	for _, entry := range entries {
+		size += copyCost(entry)
+	}
+	return size
+}
+
+// allow adds to every peer's allowances.
+func (r *Replica) allow(size int) {
+	for _, p := range r.peers.known {
+		if p.copies, p.traffic = min(p.copies+size, copiesHeld), min(p.traffic+size, trafficHeld); p.copies > copiesHeld/2 {
+			p.excess = 0
+		}
+	}
+}
+
+func (r *Replica) allowFor(blocks []*pb.Block) {
+	for _, b := range blocks {
+		r.allow(allowancePerCommit * cost(b.Entries))
+	}
+}
+
+// countCopy takes note of an entry that added nothing to the pool. A refused one has not been verified,
+// and a liar could make up any number of them, so its batch is sampled.
+func (r *Replica) countCopy(p *peer, offer intake.Offer, refused bool) {
+	if r.awake-p.freeSince > viewLife {
+		p.freeSince = r.awake
+		clear(p.free)
+	}
+	entry := offer.Batch.Entries[offer.Index]
+	id := ident.Sum(entry)
+	key := binary.LittleEndian.Uint64(id[:])
+	if p.free[key] || len(p.free) == maxFree || refused && r.charges.named(offer) == nil {
+		p.copies -= copyCost(entry)
+		return
+	}
+	if p.free[key] = true; refused && r.random.Uint64()%sampledCopies == 0 {
+		r.sample(p, offer.Batch, offer.Index)
+	}
+}
+
+// overdraw counts a batch that is dropped for want of allowance. Even that takes reading it.
+func (a *allowance) overdraw(b *pb.Batch) error {
+	if a.excess += cost(b.GetEntries()); a.excess > maxExcess {
+		return errors.New("it sends more copies of reports than an honest controller could")
+	}
+	return nil
+}
+
+// countTraffic counts that much of a message. A controller that is not keeping up commits less than it
+// is sent, and cannot judge.
+func (r *Replica) countTraffic(p *peer, m *pb.PeerMessage, size int) {
+	answer := (m.GetBlock() != nil || m.GetCatchupReply() != nil) && r.awake < p.askedUntil
+	if answer || r.behind() || !r.now.Before(r.status.FreshUntil) || r.shunsWholly(p) {
+		return
+	}
+	if p.traffic -= size; p.traffic < 0 {
+		p.traffic = 0
+		r.offence(p.id, errors.New("it sends more than an honest controller could, for what commits"))
+	}
+}
+
+// invite notes whether a message asks its receivers for blocks or pieces.
+func (r *Replica) invite(to []ident.Member, m *pb.PeerMessage) {
+	if m.GetFetch() != nil || m.GetCatchupRequest() != nil {
+		for _, id := range to {
+			r.peer(id).askedUntil = r.awake + answerTime
+		}
+	}
+}
