@@ -47,7 +47,7 @@ Opening that folder on four cores, alternately, four runs each:
 
 From the fifth controller's start to the fifth's leave to vote, on a tenth of the network with round trips of 10, 20 and 25 ms
 and starved cores, four runs each: 194 to 453 ms with the peers dialled after the folder, and 66 to 125 ms during it. At full
-size one run of each could not tell them apart (171 and 182 ms), since three controllers also had blocks to fetch.
+size one run of each could not tell them apart (171 and 182 ms), since four controllers also had blocks to fetch.
 
 At full size and a load of 90 to 120, commits resumed after 955 and 987 ms without that last change, and 1,143 ms with it,
 one run each. Reading the folder took 0.5 to 0.85 s in those runs. The drill before any change gave 1,223 ms at a load of 60.
