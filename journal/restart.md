@@ -23,7 +23,7 @@ I had expected the snapshot's hashing to lead. It was already on all cores, and 
 
 ## Kept
 
-- **Huge pages wait 5 s.** Collapsing a heap that is growing fast took about 0.4 s of the kernel's time.
+- **Huge pages wait until the start is over.** Collapsing a heap that is growing fast took about 0.4 s of the kernel's time.
 - **A replay hashes once.** Its comment had said so, but every 8,192 tasks it hashed what it had changed, and the next batch then
   had to copy the same nodes again.
 - **Links are derived after the replay**, while the peers answer the probe, and with their far ends fetched in step. The replay no
@@ -35,6 +35,10 @@ I had expected the snapshot's hashing to lead. It was already on all cores, and 
 - **Peers connect while the folder is read.** My first version dialled before it had the folder's lock. A second process started by
   mistake would then have displaced the running one at its peers, which take a hang-up for a dead leader. It now dials only
   once it holds the controller's address.
+- **A snapshot after half as many reports, unless they came in under 1,000 blocks.** Replay was over half of the slowest start. At
+  first I rejected this for doubling what a normal day's snapshots write, but that is 1 MB a second, and the log's syncs write
+  more. By the benchmark's costs it adds about 0.4% of a core to a storm, and nothing at the highest rates. No drill has measured
+  it: the log was shorter than either limit at the moment of the kill.
 
 Opening that folder on four cores, alternately, four runs each:
 
@@ -51,7 +55,11 @@ size one run of each could not tell them apart (171 and 182 ms), since four cont
 
 At full size and a load of 90 to 120, commits resumed after 955 and 987 ms without that last change, and 1,143 ms with it,
 one run each. Reading the folder took 0.5 to 0.85 s in those runs. The drill before any change gave 1,223 ms at a load of 60.
-So the target was not shown to be met with slack there.
+Four later runs, at loads of 35 to 80 and with later changes to the agents, gave 1,255 to 1,624 ms. **So the target is missed on one
+machine.** A profile of the whole drill over the 0.8 s after the restart says why. The machine was nine tenths busy. The simulated
+switches used 7.6 s of CPU, mostly in dialling ports that were still closed, beside the controllers' 10.5 s. Decoding the snapshot
+then cost each controller 0.55 s of CPU, against 0.22 alone, and a quarter of their time was page faults. With no switches, seven
+copies of the longest log, on four threads each, opened in 0.47 to 0.73 s; one that shared its threads with builds took 0.9 to 1.4.
 
 `BenchmarkCold/Start` reads a snapshot from memory and replays the longest log, on four cores: 0.30 s for the reference
 network (112,000 reports), and 3.6 s for ten times it (717,000). A founding controller listened after 0.012 s with 48 switches,
@@ -61,12 +69,11 @@ network (112,000 reports), and 3.6 s for ten times it (717,000). A founding cont
 
 | Idea | Result |
 |---|---|
+| No collection during the start | About 4% less CPU, within the noise of four pairs of runs. |
 | Ask for 420 MiB of huge pages before loading | Page faults fell from 106,000 to 4,000, and the start took 1.2 to 1.5 s against 0.86 to 0.90. The host supplies each huge page slowly. |
 
 ## Thought through and not built
 
-- **A snapshot every 6 MiB of reports when they come slowly.** It would take about a third off the slowest start, and nearly
-  triple what a normal day writes to the disk.
 - **Keeping the derived links in the snapshot.** They are not under the root, so nothing would check them.
 
 ## What is left

@@ -33,10 +33,13 @@ type Store struct {
 }
 
 // growth measures the log since the last checkpoint.
-type growth struct{ bytes, entryBytes int64 }
+type growth struct{ bytes, entryBytes, blocks int64 }
 
 func (g *growth) add(r *pb.Record, size int) {
 	g.bytes += int64(size)
+	if r.GetBlock() != nil {
+		g.blocks++
+	}
 	for _, e := range r.GetBlock().GetEntries() {
 		g.entryBytes += int64(len(e))
 	}
@@ -50,6 +53,9 @@ const (
 	minLogBytes   = 64 << 20
 	entryShare    = 6
 	logShare      = 2
+	// Half the entries are enough after calmBlocks, which take 5 s or more. So a start replays half as much,
+	// except after the highest rates, when no CPU can be spared for snapshots.
+	calmBlocks = 1000
 )
 
 // Append adds records to the log. They are durable after Sync.
@@ -74,8 +80,11 @@ func (s *Store) Sync() error { return s.explain(s.log.Sync()) }
 
 // Due reports whether the log has grown enough for a checkpoint to pay.
 func (s *Store) Due() bool {
-	grown := s.growth.entryBytes >= max(minEntryBytes, s.viewSize/entryShare) ||
-		s.growth.bytes >= max(minLogBytes, s.viewSize/logShare)
+	entryLimit := max(minEntryBytes, s.viewSize/entryShare)
+	if s.growth.blocks >= calmBlocks {
+		entryLimit /= 2
+	}
+	grown := s.growth.entryBytes >= entryLimit || s.growth.bytes >= max(minLogBytes, s.viewSize/logShare)
 	return grown && !s.checkpointing.Load() && !s.preparing.Load()
 }
 

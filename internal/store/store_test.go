@@ -304,6 +304,22 @@ func TestDiskStaysBoundedBesideBackgroundWork(t *testing.T) {
 	}
 }
 
+func TestCheckpointsComeSoonerAtLowerRates(t *testing.T) {
+	s := newScript(0)
+	for blockBytes, want := range map[int]int{4 << 10: minEntryBytes / 2, 64 << 10: minEntryBytes} {
+		st, _, err := s.open(s.create())
+		must.Pass(t, err)
+		block := []*pb.Record{{Kind: &pb.Record_Block{Block: &pb.Block{Entries: [][]byte{make([]byte, blockBytes)}}}}}
+		logged := 0
+		for ; !st.Due(); logged += blockBytes {
+			must.Pass(t, st.Append(block))
+		}
+		if logged != want {
+			t.Errorf("with blocks of %d bytes a checkpoint is due after %d, not %d", blockBytes, logged, want)
+		}
+	}
+}
+
 func TestCheckpointsReuseTheirFiles(t *testing.T) {
 	s := newScript(40)
 	for _, links := range []bool{true, false} {

@@ -202,7 +202,7 @@ func BenchmarkCold(b *testing.B) {
 		}
 		b.ReportMetric(float64(b.Elapsed())/float64(b.N*blocks*size), "ns/op")
 	})
-	// The slowest start: a snapshot, and a log with the next checkpoint due.
+	// The slowest start: a snapshot, and the longest log of the highest rates. A storm's is half as long.
 	b.Run("Start", func(b *testing.B) {
 		const size, reportBytes = 25, 150
 		saved, file := n.View, new(bytes.Buffer)
