@@ -23,28 +23,38 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-func TestUrgentJobsNeverWaitForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		done, release := new(mailbox[replica.Event]), make(chan struct{})
-		p := newPool(3, done.post)
-		defer p.close()
-		slow := replica.Job{Run: func() replica.Event {
-			<-release
-			return replica.CheckpointDue{}
-		}}
-		p.add(slices.Repeat([]replica.Job{slow}, 10))
-		synctest.Wait()
-		p.add([]replica.Job{{Priority: replica.Urgent, Run: func() replica.Event { return replica.Synced{} }}})
-		synctest.Wait()
-		if got := done.take(); len(got) != 1 {
-			t.Errorf("while the slow jobs ran, it finished %v", got)
-		}
-		close(release)
-		synctest.Wait()
-		if got := done.take(); len(got) != 10 {
-			t.Errorf("%d of 10 slow jobs ran", len(got))
-		}
-	})
+func TestNoKindOfJobWaitsForAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow  []replica.Priority
+		quick replica.Priority
+	}{
+		"urgent": {[]replica.Priority{replica.Normal}, replica.Urgent},
+		"normal": {[]replica.Priority{replica.Urgent}, replica.Normal},
+		"serial": {[]replica.Priority{replica.Normal, replica.Urgent}, replica.Serial},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			done, release := new(mailbox[replica.Event]), make(chan struct{})
+			p := newPool(3, done.post)
+			defer p.close()
+			for _, priority := range c.slow {
+				p.add(slices.Repeat([]replica.Job{{Priority: priority, Run: func() replica.Event {
+					<-release
+					return replica.CheckpointDue{}
+				}}}, 10))
+			}
+			synctest.Wait()
+			p.add([]replica.Job{{Priority: c.quick, Run: func() replica.Event { return replica.Synced{} }}})
+			synctest.Wait()
+			if got := done.take(); len(got) != 1 {
+				t.Errorf("%s: while the slow jobs ran, it finished %v", name, got)
+			}
+			close(release)
+			synctest.Wait()
+			if got := done.take(); len(got) != 10*len(c.slow) {
+				t.Errorf("%s: %d of %d slow jobs ran", name, len(got), 10*len(c.slow))
+			}
+		})
+	}
 }
 
 func TestEveryVersionsProofLeadsToIt(t *testing.T) {

@@ -1,31 +1,30 @@
 package controller
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
 )
 
-// pool runs the replica's jobs, urgent ones first. Other jobs never take the last worker, so an
-// urgent one need not wait for them.
+// pool runs the replica's jobs, the highest priority first. Urgent jobs and normal ones each leave a
+// worker for the other kind, so that neither starves, and together they leave one for applying blocks.
 type pool struct {
 	done    func(replica.Event)
+	width   int
 	workers sync.WaitGroup
 
-	mu             sync.Mutex
-	work           sync.Cond
-	urgent, normal []func() replica.Event
-	// room is how many more normal jobs may run.
-	room   int
-	closed bool
+	mu      sync.Mutex
+	work    sync.Cond
+	queues  [replica.Serial + 1][]func() replica.Event
+	running [replica.Serial + 1]int
+	closed  bool
 }
 
-// newPool returns a pool that runs that many jobs at once, and an urgent one besides.
-func newPool(workers int, done func(replica.Event)) *pool {
-	p := &pool{done: done, room: workers}
+// newPool returns a pool that runs that many jobs of one priority at once.
+func newPool(width int, done func(replica.Event)) *pool {
+	p := &pool{done: done, width: width}
 	p.work.L = &p.mu
-	for range workers + 1 {
+	for range width + 2 {
 		p.workers.Go(p.run)
 	}
 	return p
@@ -38,14 +37,25 @@ func (p *pool) add(jobs []replica.Job) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, job := range jobs {
-		switch job.Priority {
-		case replica.Serial:
-			p.urgent = slices.Insert(p.urgent, 0, job.Run)
-		case replica.Urgent:
-			p.urgent = append(p.urgent, job.Run)
-		case replica.Normal:
-			p.normal = append(p.normal, job.Run)
+		p.queues[job.Priority] = append(p.queues[job.Priority], job.Run)
+	}
+	p.call()
+}
+
+// next returns the priority of a job that may start now, if there is one.
+func (p *pool) next() (replica.Priority, bool) {
+	full := p.running[replica.Urgent]+p.running[replica.Normal] > p.width
+	for priority := replica.Serial; priority >= replica.Normal; priority-- {
+		if len(p.queues[priority]) > 0 && (priority == replica.Serial || !full && p.running[priority] < p.width) {
+			return priority, true
 		}
+	}
+	return 0, false
+}
+
+// call wakes a worker if there is a job for it. That worker calls the next.
+func (p *pool) call() {
+	if _, ok := p.next(); ok {
 		p.work.Signal()
 	}
 }
@@ -54,29 +64,21 @@ func (p *pool) run() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for !p.closed {
-		switch {
-		case len(p.urgent) > 0:
-			p.runFirst(&p.urgent)
-		case len(p.normal) > 0 && p.room > 0:
-			p.room--
-			p.runFirst(&p.normal)
-			p.room++
-			if len(p.urgent) > 0 {
-				p.work.Signal() // This worker takes the urgent job; another may use the room.
-			}
-		default:
+		priority, ok := p.next()
+		if !ok {
 			p.work.Wait()
+			continue
 		}
+		queue := p.queues[priority]
+		job := queue[0]
+		queue[0], p.queues[priority] = nil, queue[1:]
+		p.running[priority]++
+		p.call()
+		p.mu.Unlock()
+		p.done(job())
+		p.mu.Lock()
+		p.running[priority]--
 	}
-}
-
-func (p *pool) runFirst(queue *[]func() replica.Event) {
-	job := (*queue)[0]
-	(*queue)[0] = nil
-	*queue = (*queue)[1:]
-	p.mu.Unlock()
-	defer p.mu.Lock()
-	p.done(job())
 }
 
 // close waits for the running jobs, and drops the rest.

@@ -125,6 +125,20 @@ func TestACertifiedBlocksReportsAreNotVerified(t *testing.T) {
 	}
 }
 
+func TestABacklogKeepsAJobInReserveForEachWorker(t *testing.T) {
+	const switches = 64
+	for reports, want := range map[int]int{1: 1, 4 * largeJob: 2, 16 * largeJob: 4} {
+		f := newFixture(t, switches, 5000, false)
+		for i := range reports {
+			f.submit(f.report(i%switches, 0))
+		}
+		jobs, _ := f.Jobs(gather, gather)
+		if more, _ := f.Jobs(2*gather, gather); len(jobs) != want || len(more) > 0 {
+			t.Errorf("%d reports make %d jobs for two workers, and then %d; want %d", reports, len(jobs), len(more), want)
+		}
+	}
+}
+
 func TestA7CopiesDuringAndAfterTheCommitStartNoClock(t *testing.T) {
 	f := newFixture(t, 4, 5000, true)
 	e := f.report(0, 1)

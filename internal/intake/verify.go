@@ -13,6 +13,8 @@ const (
 	// A job is worth a core of its own at about 48 signatures, and gains little past 512.
 	minJob = 48 * evidence.SignatureWork
 	maxJob = 512 * evidence.SignatureWork
+	// largeJob is a number of reports that gain little by waiting for more.
+	largeJob = int(maxJob / 2 / evidence.ReportWork)
 )
 
 type stage uint8
@@ -106,9 +108,9 @@ func (p *Pool) Jobs(now, gather time.Duration) (jobs []*Job, wait time.Duration)
 		}
 		return len(j.items) > 0
 	}
-	for len(v.urgent) > 0 && v.runningUrgent < v.workers {
+	for v.nextJob(len(v.urgent), v.runningUrgent) > 0 {
 		j := &Job{Urgent: true}
-		if v.urgent = j.take(v.urgent, jobWork(len(v.urgent), v.workers-v.runningUrgent)); start(j) {
+		if v.urgent = j.take(v.urgent, v.nextJob(len(v.urgent), v.runningUrgent)); start(j) {
 			v.runningUrgent++
 		}
 	}
@@ -117,11 +119,11 @@ func (p *Pool) Jobs(now, gather time.Duration) (jobs []*Job, wait time.Duration)
 		v.apart = j.take(v.apart, minJob)
 		v.runningApart = start(j)
 	}
-	if due := v.started + gather; v.queued() > 0 && now < due && v.queued() < int(maxJob/2/evidence.ReportWork) {
+	if due := v.started + gather; v.queued() > 0 && now < due && v.queued() < largeJob {
 		return jobs, due - now
 	}
-	for v.queued() > 0 && v.running < v.workers {
-		if start(v.gather(jobWork(v.queued(), v.workers-v.running))) {
+	for v.nextJob(v.queued(), v.running) > 0 {
+		if start(v.gather(v.nextJob(v.queued(), v.running))) {
 			v.running, v.started = v.running+1, now
 		}
 	}
@@ -131,9 +133,16 @@ func (p *Pool) Jobs(now, gather time.Duration) (jobs []*Job, wait time.Duration)
 // Verifying reports whether a job is running whose entries are for the leader's next block.
 func (p *Pool) Verifying() bool { return p.verifier.running > 0 }
 
-// jobWork returns the work for a job that spreads that many entries over the idle workers.
-func jobWork(entries, idle int) evidence.Work {
-	return min(max(evidence.Work(entries/idle+1)*evidence.ReportWork, minJob), maxJob)
+// nextJob returns the work for one more job, or 0 if there should be none. Waiting entries are spread over
+// the idle workers. In a backlog each worker also has a job in reserve, or it would idle until the next turn.
+func (v *verifier) nextJob(waiting, running int) evidence.Work {
+	switch idle := v.workers - running; {
+	case waiting > 0 && idle > 0:
+		return min(max(evidence.Work(waiting/idle+1)*evidence.ReportWork, minJob), maxJob)
+	case waiting >= largeJob && running < 2*v.workers:
+		return maxJob
+	}
+	return 0
 }
 
 func (v *verifier) queued() int {
