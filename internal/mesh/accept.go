@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -121,20 +120,10 @@ func (m *Mesh) read(ctx context.Context, conn *tls.Conn, p *peer, lane Lane) err
 			return err
 		}
 		// Messages that came together share a turn.
-		if !holdsFrame(frames) || len(in.queue) >= turnMessages {
+		if !transport.HoldsFrame(frames) || len(in.queue) >= turnMessages {
 			m.config.Arrived()
 		}
 	}
-}
-
-// holdsFrame reports whether a whole frame can be read without waiting.
-func holdsFrame(r *bufio.Reader) bool {
-	rest := r.Buffered() - transport.FrameHeaderSize
-	if rest < 0 {
-		return false
-	}
-	header, _ := r.Peek(transport.FrameHeaderSize)
-	return uint64(binary.BigEndian.Uint32(header)) <= uint64(rest)
 }
 
 // beat shows the caller that the connection works. It is all that travels in this direction. All

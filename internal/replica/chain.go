@@ -154,7 +154,7 @@ func (r *Replica) finalize(blocks []*node) {
 				c.Switches = append(c.Switches, it.Report.Switch)
 			}
 		}
-		r.office.window.certified(r.now, n.State, r.watch.judge.Deadline())
+		r.office.window.certified(r.now, n.State, r.pool.Busy(), r.watch.judge.Deadline())
 		r.pool.Commit(r.awake, c.Head.View, items)
 		r.publish(c)
 	}

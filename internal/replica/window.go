@@ -29,7 +29,6 @@ const (
 // as a smaller window does not shorten that delay.
 type window struct {
 	size evidence.Work
-	busy bool
 	// cut is when the window was last made smaller, and filled is set once it has held work back.
 	cut    time.Time
 	filled bool
@@ -43,7 +42,7 @@ func newWindow() window { return window{size: firstWindow} }
 // the voters count as busy has longer, so it need not hold back a burst that finds them quick.
 func (w *window) room(inFlight evidence.Work, busy bool, deadline time.Duration) evidence.Work {
 	size := w.size
-	if w.busy = busy; busy && w.round < deadline {
+	if busy && w.round < deadline {
 		size = max(size, burstWindow)
 	}
 	block := min(size/blocksPerWindow, blockWork)
@@ -54,13 +53,13 @@ func (w *window) room(inFlight evidence.Work, busy bool, deadline time.Duration)
 }
 
 // certified takes note of how long a block took, if it is the leader's own.
-func (w *window) certified(now time.Time, block applied, deadline time.Duration) {
+func (w *window) certified(now time.Time, block applied, busy bool, deadline time.Duration) {
 	if block.proposed.IsZero() {
 		return
 	}
 	took := now.Sub(block.proposed)
 	w.round += (took - w.round) / 8
-	if w.busy {
+	if busy {
 		deadline += deadline / 2 // The voters allow three, as an overdue entry may wait two rounds.
 	}
 	switch {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -54,4 +55,14 @@ func ReadFrame(r io.Reader, limit int) ([]byte, error) {
 		return nil, err
 	}
 	return payload, nil
+}
+
+// HoldsFrame reports whether a whole frame can be read without waiting.
+func HoldsFrame(r *bufio.Reader) bool {
+	rest := r.Buffered() - FrameHeaderSize
+	if rest < 0 {
+		return false
+	}
+	header, _ := r.Peek(FrameHeaderSize)
+	return uint64(binary.BigEndian.Uint32(header)) <= uint64(rest)
 }
