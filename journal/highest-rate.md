@@ -80,8 +80,51 @@ from about 35,000 to 48,000 a second in single trials of 3 s. In the full compar
 signatures, parsing and applying take about 30 before a socket is read. Shared checks are the only design that Cairn can use and CometBFT cannot, and
 their ceiling is a fifth. A faster library would help both alike.
 
-## Still open
+## The stalls
 
-In the full comparison Cairn lost rates with a median of 65, 147 and 198 ms and a p99 near 600, the first at only 20,000 a second. So what ends a trial
-now is a stall, not a lack of cores. The candidates are the copies made before the homes say that they are crowded, the first touch of a growing heap, and
-the host. None has been tested.
+In the first full comparison Cairn lost rates with a median under 200 ms and a p99 near 600, once at only 20,000 a second. I had three
+suspects: copies, the first touch of a growing heap, and the host. I printed the slowest report of each quarter second, and the leader's
+queues five times a second. All figures below are from `lab/peers` on a 32-core machine that ran nothing else, with 3 cores a node: two trials of
+4 to 6 s on each new cluster, three clusters for each variant. The first trial is the one in which the heap grows.
+
+**Moving to huge pages** was 9% of all CPU in a first trial: over a second on each node, in moves that stop whoever touches the page. I had
+taken it for a cost of start-up only. But a heap grows again whenever the rate steps up.
+
+| p99 of the first trial, ms | 48,000/s | 44,000/s, with a hedge of 1 s |
+|---|---|---|
+| Moved at once | 5,387; 6,005; 3,038 | 1,026; 625; 499 |
+| No huge pages | 2,675; 2,729; 3,827 | |
+| Moved for a fifth of the time (kept) | | 410; 433; 466 |
+
+I wanted to delete the whole thing. But without huge pages the reference storm took 1.44 to 1.46 cores, against 1.27 to 1.38.
+
+**A voter that fell behind stayed behind.** Only five votes are needed, so nothing slows the leader for the slowest two, and their switches'
+receipts are a seventh of the total. A block that arrived with its certificate was spared its signatures, but one whose certificate came a moment
+later was verified to the end, even after it had been applied. Now the certificate clears the queue. At 46,000 a second, of twelve trials each, the
+p99 was within 500 ms in 7 before and 8 after, and the worst went from 3,609 to 1,007. That is little evidence; the reasoning is better than the figures.
+
+**Idle cores beside a queue.** At 50,000 a second the leader had 10,000 to 25,000 reports waiting for their signatures, and used 2.6 of its 3
+cores. A worker that finished a batch waited for the loop, which was itself waiting for a core. Each now has one batch in reserve. The median
+of the twelve trials' p99 went from 741 to 638 ms, and the queue was mostly gone. The nodes' mean CPU hardly moved, which I had not expected.
+
+| Tried, and not kept | Result |
+|---|---|
+| A hedge of 1 s, not 400 ms, while the homes say that they are crowded | It ends the collapse past the highest rate: p99 near 1 s, not 2 to 4. At 46,000/s it held 4 trials of 6, the same as 400 ms did. The notice lasts for up to 2 s after an overload, and a lying home could break the promise in that time. |
+| A lower priority for the workers' threads, again | 1,514 and 627, 1,720 and 648 ms, against 3,140 and 1,360, 1,107 and 547. No gain. |
+| A window that aims at two deadlines | 1,205 and 572, 2,334 and 921. No gain. |
+| Larger batches of signatures | Not built. By the count of point additions the library costs 66 to 78 a signature from 48 signatures to 512. |
+
+What is left comes in waves of 200 to 400 ms, about as often as the collector runs, which is every 2 to 3 s at these rates.
+
+## Letting voters verify beside the leader
+
+In a burst a report is verified by its home, then by the leader, and only then by the voters. So I had homes send any batch of 16 or more to
+everyone, and expected about 12 ms off a burst. To beat the machines' drift, one run on seven separate 4-core machines had a burst every 3 s, and
+took the variants in turn. Each cell is the median wait in one burst, in ms.
+
+| To the leader alone (kept) | To everyone | To everyone, and a home's own reports first |
+|---|---|---|
+| 114, 102, 167, 132, 120, 107 | 143, 178, 105, 147, 104, 103 | 140, 142, 126, 114, 101, 110 |
+
+There is no difference. The voters were not idle while the leader worked, as I had assumed: they were reading their own switches' sockets. A burst is
+bound by each machine's total CPU, and the order of the work does not change that. At 44,000 a second it was no better either.
