@@ -29,6 +29,7 @@ type load struct {
 	proposed time.Duration
 	// added holds what each switch has added to the load, and since when.
 	added []share
+	surge surge
 }
 
 // proposal is a block's part of the load.

@@ -27,6 +27,8 @@ const (
 	// shownDeadlines is the time for an entry that is in a block. The rest is up to the voters, unless the
 	// leader keeps its blocks from some of them, and as a habit that is dawdling.
 	shownDeadlines = 2
+	// surgeDeadlines is the time to propose an entry while a burst reaches the homes.
+	surgeDeadlines = 2
 	// A controller is strained once it has lagged for this share of the last few deadlines. Its peers then
 	// lag too, at other moments, so a round takes longer than its own lag explains.
 	strainedShare, strainDeadlines = 0.25, 5
@@ -95,6 +97,7 @@ func (p *Pool) Review(now, patience, deadline time.Duration) Review {
 	w.strain.add(now, w.lagged, strainDeadlines*deadline)
 	r := Review{Delays: w.delays, Service: pace.Service{
 		Strained: w.strain.share >= strainedShare, Calm: w.strain.share <= calmShare, Busy: p.Busy(), InFlight: len(l.flying) > 0,
+		Surge: now < l.surge.until,
 	}}
 
 	full := allowance{held: l.over(deadline) - l.total/2, more: l.over(passed), floor: l.over(deadline / floorsInK)}
@@ -204,11 +207,14 @@ func (p *Pool) startClocks(r *Review, now moment, deadline time.Duration, left a
 
 func (w *watcher) readClocks(r *Review, now moment, deadline time.Duration) {
 	for _, it := range w.timed {
-		it.crowded = it.crowded || r.Busy || r.Strained
+		it.crowded, it.surged = it.crowded || r.Busy || r.Strained, it.surged || r.Surge
 		allowed, unexcused := deadline, deadline
-		if it.crowded {
+		switch {
+		case it.crowded || it.surged && it.included:
 			allowed, unexcused = busyDeadlines*deadline, busyDeadlines*deadline
-		} else if it.included {
+		case it.surged:
+			allowed, unexcused = surgeDeadlines*deadline, surgeDeadlines*deadline
+		case it.included:
 			allowed *= shownDeadlines
 		}
 		took, whole := now.since(it.clock)
@@ -216,7 +222,11 @@ func (w *watcher) readClocks(r *Review, now moment, deadline time.Duration) {
 			r.Late = append(r.Late, it)
 		}
 		if !it.included && it.Report != nil {
-			r.Ignored, r.Neglected = max(r.Ignored, took), max(r.Neglected, w.slack-it.slack)
+			neglected := w.slack - it.slack
+			if it.surged {
+				neglected -= (surgeDeadlines - 1) * deadline
+			}
+			r.Ignored, r.Neglected = max(r.Ignored, took), max(r.Neglected, neglected)
 		}
 		r.Lingering = r.Lingering || whole > unexcused
 	}

@@ -16,6 +16,7 @@ func lateReports(t *testing.T, switches int) *fixture {
 		f.submit(f.report(300+sw, 1))
 	}
 	f.verify()
+	f.load.surge = surge{} // They stand for reports that came one by one.
 	f.now += patience + 5*ms
 	if switches == 0 {
 		return f

@@ -15,8 +15,8 @@ type watch struct {
 	// escalated is set once a home has told everyone, and overdue once anyone has.
 	escalated, overdue bool
 	// timed is set once the leader's time has begun, and crowded if the leader has been busy since,
-	// or the controller strained.
-	timed, crowded bool
+	// or the controller strained. surged is set if the home has had a surge since.
+	timed, crowded, surged bool
 	// forwarded is when a home sent the entry to the leader, and clock when the leader's time began.
 	forwarded, clock moment
 	// slack is the watcher's at that time.
@@ -107,7 +107,7 @@ func (w *watcher) at(now time.Duration) moment { return moment{w.judged(now), w.
 
 func (w *watcher) restartClocks() {
 	for _, it := range w.timed {
-		it.timed, it.crowded = false, false
+		it.timed, it.crowded, it.surged = false, false, false
 	}
 	w.untimed.blocked = append(slices.DeleteFunc(w.timed, func(it *Item) bool { return it.Report == nil }), w.untimed.blocked...)
 	w.timed = nil
@@ -133,6 +133,7 @@ func (p *Pool) adopt(now time.Duration, it *Item) {
 	if it.Report == nil || p.filler.leading {
 		return
 	}
+	p.arrived(now)
 	w.unseen.add(it)
 	if !it.included {
 		w.forward = append(w.forward, it)

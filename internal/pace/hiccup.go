@@ -24,5 +24,9 @@ func (j *Judge) Hush(now time.Duration) time.Duration {
 	if now < 3*j.timing.Promise {
 		return j.timing.Promise // The controller has just started, and knows nothing of the host yet.
 	}
-	return max(j.Deadline()*6/10, 5*j.hiccups.recalled(now, j.timing.quiet())/2)
+	return max(j.leastHush(), 5*j.hiccups.recalled(now, j.timing.quiet())/2)
 }
+
+// leastHush is that time on a quiet host. It is enough for anyone once f+1 others complain: with two
+// controllers stopped, the term ends only when the most patient of the rest does.
+func (j *Judge) leastHush() time.Duration { return j.Deadline() * 6 / 10 }

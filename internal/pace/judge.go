@@ -139,6 +139,8 @@ type Service struct {
 	// Busy is set while the leader proposes well over the promised rate, and InFlight while it has
 	// proposed reports that are not final. With both, its blocks queue at the voters.
 	Busy, InFlight bool
+	// Surge is set while a burst has lately reached this home, or been passed on to a new leader.
+	Surge bool
 	// Strained is set while the controller has lagged much of late, as any leader then will, and Calm
 	// while it has hardly lagged at all.
 	Strained, Calm bool
@@ -166,7 +168,7 @@ type Evidence struct {
 	// Gone is set if the leader has hung up. Mute is how long it has said nothing, with work in hand.
 	Gone bool
 	Mute time.Duration
-	// Unheard is, for the leader itself, how long it has heard from no more than f peers.
+	// Unheard is how long the leader has said nothing, or, for itself, has heard from no more than f peers.
 	Unheard time.Duration
 }
 
@@ -233,7 +235,7 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 	allowed, creeping := j.Deadline()+j.timing.Heartbeat()/2, j.creeping(now, e)
 	// While nothing waits, patience costs nothing, so long as answers stay fresh. A second bad leader in a
 	// row would be too much for that.
-	if e.Busy && e.InFlight || e.Strained || e.Empty && now-j.began >= 10*j.Deadline() {
+	if (e.Busy || e.Surge) && e.InFlight || e.Strained || e.Empty && now-j.began >= 10*j.Deadline() {
 		allowed *= 2
 	}
 	if e.Self {
@@ -254,7 +256,7 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 		return Seconded
 	case !e.Strained && e.Neglected > j.Deadline()*3/2:
 		return Neglect
-	case j.certified && !e.Strained && e.Mute >= j.Hush(now):
+	case j.certified && (!e.Strained && e.Mute >= j.Hush(now) || e.Seconded && e.Unheard >= j.leastHush()):
 		return Mute
 	case j.idle(e):
 		return Idle
@@ -265,9 +267,11 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 }
 
 // idle is the quick test. A leader that has work, and nothing in flight to wait for, needs no time for
-// votes. It holds only while all is calm, as a burst can keep a leader from its work for longer.
+// votes. A burst can keep a leader from its work for longer. So can whatever makes this controller lag,
+// unless f+1 others see the same.
 func (j *Judge) idle(e Evidence) bool {
-	return j.certified && e.Calm && !e.Busy && e.Idle > j.Silence() && e.Ignored > j.Deadline()*3/10
+	sure := e.Calm && e.Ignored > j.Deadline()*3/10 || e.Seconded && e.Ignored > 0
+	return j.certified && sure && !e.Busy && !e.Surge && e.Idle > j.Silence()
 }
 
 // creeping is the slower test. A slot is slow if the 95th percentile of its delays is more than the

@@ -93,8 +93,11 @@ func (r *Replica) countCopy(p *peer, offer intake.Offer, refused bool) {
 	}
 }
 
-// overdraw counts a batch that is dropped for want of allowance. Even that takes reading it.
+// overdraw counts a batch that has left no allowance, and so was dropped or cut short. Even that takes reading it.
 func (a *allowance) overdraw(b *pb.Batch) error {
+	if a.copies >= 0 {
+		return nil
+	}
 	if a.excess += cost(b.GetEntries()); a.excess > maxExcess {
 		return errors.New("it sends more copies of reports than an honest controller could")
 	}

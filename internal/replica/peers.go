@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -106,10 +107,7 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	case *pb.PeerMessage_Block:
 		return r.core.Receive(from, m)
 	case *pb.PeerMessage_Batch:
-		if p.copies < 0 {
-			return p.overdraw(k.Batch)
-		}
-		return r.onBatch(from, p, k.Batch)
+		return cmp.Or(r.onBatch(from, p, k.Batch), p.overdraw(k.Batch))
 	case *pb.PeerMessage_CatchupReply:
 		r.recovery.follower.Receive(r.now, from, k.CatchupReply)
 		return nil

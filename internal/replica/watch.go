@@ -135,7 +135,8 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 		p := r.peer(leader)
 		e.Resigned, e.Convicted, e.Gone = r.core.Resigned(), r.lied(p), p.gone
 		// One that stopped while it sent a block leaves that in flight for good.
-		e.Idle = max(e.Idle, r.awake-p.heardAwake)
+		e.Unheard = r.awake - p.heardAwake
+		e.Idle = max(e.Idle, e.Unheard)
 		// One that falls silent only in office may just be hard at work on its backlog.
 		beat := r.timing.Heartbeat()
 		e.Silent = r.silent(p, review) && r.watch.began-p.heardAwake > beat || r.deaf(p, review) && r.watch.began-p.answered > beat*3/2
@@ -180,7 +181,7 @@ func (r *Replica) passesNext(review *intake.Review) bool {
 	}
 	p := r.peer(next)
 	// It may have stopped with the leader, and been heard a little later. One that runs pings at every heartbeat.
-	stopped := r.status.Doubt == pace.Mute && r.awake-p.heardAwake > judge.Hush(r.awake)-judge.Deadline()/10
+	stopped := r.status.Doubt == pace.Mute && r.awake-p.heardAwake > r.timing.Heartbeat()
 	return judge.Passes(next, r.lied(p) || stopped || r.silent(p, review) || r.deaf(p, review))
 }
 

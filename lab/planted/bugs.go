@@ -41,5 +41,7 @@ var delays = []bug{
 	{"copies without limit", "internal/replica/allowance.go", "p.copies -= copyCost(entry)", ""},
 	{"a flooder whose batches are never looked at", "internal/replica/peers.go", "r.hear(p, m.GetBatch())", "r.hear(p, nil)"},
 	{"a busy leader's time for a silent one", "internal/pace/judge.go", "e.Mute >= j.Hush(now)", "false"},
+	{"no time for a surge", "internal/intake/review.go", "now < l.surge.until", "false"},
+	{"a patient voter that holds out alone", "internal/pace/judge.go", " || e.Seconded && e.Unheard >= j.leastHush()", ""},
 	{"no patience after hiccups", "internal/pace/hiccup.go", "j.hiccups = hiccups{delay, now}", ""},
 }

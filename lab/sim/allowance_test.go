@@ -43,7 +43,13 @@ func TestCopiesWithoutEndAreLeftUnread(t *testing.T) {
 	if echo(0); victim.Status.Pending != 2 || *count > 0 {
 		t.Error("the allowance does not come back")
 	}
-	if echo(50); *count == 0 {
+	// The allowance grows a little between any two of these.
+	for range 60 {
+		echo(1)
+		s.Switches[1].Report()
+		s.run(10 * time.Millisecond)
+	}
+	if *count == 0 {
 		t.Error("it may go on for ever")
 	}
 }

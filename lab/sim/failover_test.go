@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -57,4 +58,34 @@ func TestLeadersThatAreHeardButHearNothingGiveWay(t *testing.T) {
 	s.burst()
 	s.awaitTerm(3, 200*time.Millisecond)
 	s.wantNoWaitOver(220 * time.Millisecond)
+}
+
+func TestTheMostPatientVoterJoinsTheOthersAgainstAStoppedLeader(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.Nodes[3].Pause()
+	s.run(120 * time.Millisecond)
+	s.Nodes[3].Resume()
+	s.run(200 * time.Millisecond)
+	s.Nodes[0].Pause()
+	s.Nodes[1].Pause()
+	s.run(20 * time.Millisecond)
+	s.burst()
+	s.awaitTerm(3, 130*time.Millisecond)
+}
+
+// The leader reads its peers' batches up to 180 ms late, as if a burst had taken its cores and nobody else's.
+func TestALeaderThatAloneIsSlowWithABurstKeepsItsTerm(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.Network.Impose(Rule{Kinds: Batches, To: s.Nodes[:1], For: 180 * time.Millisecond, Hold: true})
+	complaints := s.sent(Complaints, nil)
+	for i := range 400 {
+		if sw := s.Switches[i%len(s.Switches)]; !slices.Contains(sw.Homes(), s.Nodes[0]) {
+			sw.Report()
+		}
+	}
+	if s.run(500 * time.Millisecond); *complaints > 0 {
+		t.Errorf("%d complaints", *complaints)
+	}
 }
