@@ -166,3 +166,26 @@ controllers of the healed site. TCP backs off, so after a cut of 1.5 s a reader'
 their pings time out. The poll then counted three failures and ended, though a new connection would have worked at once. It now
 asks such a controller once more, and the drill passed 24 runs of 24 on the same cores. Shorter pings were not tried: they would close a starved controller's connections in the middle
 of an export. So a reader can still be deaf to a healed site for about 1.6 s, and tags its answers stale meanwhile.
+
+## Reads after a power cut
+
+In the drill that cuts the power of all five honest controllers for a second, reads asked from then until about 2 s after commits
+resumed ran into their 5 s deadline. Three faults of the client were found by reading, and each was shown on the fake clock:
+
+- A batch that waited for one of the 32 slots grew to 256 questions. That is bulk work, which a controller with a backlog all but
+  stops. Such a batch now stops at 64.
+- A batch went on for up to three tries after its callers had left, and kept its slot. It now ends with its last caller.
+- A read that could no longer get three signatures still waited 3 s for two silent liars.
+
+I took the first for the cause. It is at most a part. One run each on the reference network, with five controllers off from 3 to
+4 s and two lying to readers:
+
+| | Machine's load | Commits resumed after, s | Reads that timed out | The slowest reads returned at, s |
+|---|---|---|---|---|
+| Before | 74 | 1.2 | 1,907 | 9 |
+| After | 45 | 0.7 | 1,009 | 9 |
+
+The loads differ, so this shows no gain. In the second run the reads of the first half second came back 3.6 s later on average, and
+all that had queued behind them came back together about 2 s after that. That fits connections that die silently and are given up
+only after 3 s, followed by a backlog of 6,000 questions on controllers that have no hub labels yet and give way to commits. It
+was not traced. The next things to try are the mesh's way with silent connections, and serving the newest batch first.
