@@ -17,7 +17,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/cores"
-	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/transport"
 )
 
@@ -26,11 +25,7 @@ const (
 	// cores help only up to handshakeRate, or the rate that lets all switches in within a few seconds.
 	// The rest wait in the listener's backlog.
 	handshakesPerCore, handshakeRate = 300, 1200
-	// After a power cut every switch waits for its first home. So until a controller has firstShare of an
-	// equal share of the switches it lets them in firstSpeed times as fast, which takes half of its cores.
-	// It stops if handshakes take longer than promptHandshake, as they do when cores are short.
-	firstShare, firstSpeed, promptHandshake = 1.5, 3, 100 * time.Millisecond
-	handshakeTimeout                        = 10 * time.Second
+	handshakeTimeout                 = 10 * time.Second
 	// maxStrangers bounds the connections that have yet to show a key.
 	maxStrangers = 4096
 )
@@ -63,7 +58,8 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		}
 		return nil
 	})
-	pace, warn := rate.NewLimiter(0, 1), rate.Sometimes{Interval: time.Minute}
+	perSecond := min(handshakesPerCore*cores.Count(), max(handshakeRate, g.config.Ring.Plan().NumSwitches()/10))
+	pace, warn := rate.NewLimiter(rate.Limit(perSecond), perSecond/100), rate.Sometimes{Interval: time.Minute}
 	lobby := lobby{seats: int(max(min(maxStrangers, maxOpen/2), 1))}
 	var open atomic.Int64
 	transport.Accept(ctx, l, func(raw net.Conn) {
@@ -74,9 +70,6 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		}
 		open.Add(1)
 		g.begin(ctx, raw, config, watches[rand.N(len(watches))], lobby.seat(raw), func() { open.Add(-1) })
-		perSecond := acceptRate(g.config.Ring.Plan(), int(open.Load()), lobby.seated())
-		pace.SetLimit(rate.Limit(perSecond))
-		pace.SetBurst(perSecond / 100)
 		_ = pace.Wait(ctx) // It fails only when ctx has ended, and Accept sees that too.
 	})
 	return nil
@@ -103,17 +96,6 @@ func (g *Gateway) begin(ctx context.Context, raw net.Conn, config *tls.Config, w
 			s.close()
 		}
 	})
-}
-
-// acceptRate returns how many connections a second to accept, while that many are open, and that many
-// of those are still shaking hands.
-func acceptRate(p *plan.Plan, open, shaking int) int {
-	perSecond := min(handshakesPerCore*cores.Count(), max(handshakeRate, p.NumSwitches()/10))
-	fast := firstSpeed * perSecond
-	if float64(open*p.Roster().N()) < firstShare*float64(p.NumSwitches()) && float64(shaking) < float64(fast)*promptHandshake.Seconds() {
-		return fast
-	}
-	return perSecond
 }
 
 func (g *Gateway) sweepUntil(ctx context.Context) {

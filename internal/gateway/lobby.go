@@ -28,9 +28,3 @@ func (l *lobby) seat(conn net.Conn) (leave func()) {
 		l.waiting.Remove(seat)
 	}
 }
-
-func (l *lobby) seated() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.waiting.Len()
-}
