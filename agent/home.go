@@ -42,12 +42,19 @@ func (h *home) is(m *cert.Member) bool {
 }
 
 func (h *home) run(ctx context.Context, spread time.Duration) {
-	for reported := ""; ; {
-		if !h.homes.redials.wait(ctx, spread) {
+	for reported, rest := "", time.Duration(0); ; {
+		if !h.homes.redials.wait(ctx, rest, spread) {
 			return
 		}
 		began := time.Now()
-		err := h.serve(ctx)
+		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+		c, err := h.homes.connect(dialCtx, h.member)
+		cancel()
+		if rest = 0; err == nil {
+			err = h.serve(ctx, c)
+		} else if h.homes.agent.Status().Connected == 0 {
+			rest = redialRest
+		}
 		if time.Since(began) > steady {
 			spread, reported = 0, ""
 		}
@@ -66,15 +73,9 @@ func (h *home) complain(err error) {
 	})
 }
 
-// serve makes one connection, and returns why it ended.
-func (h *home) serve(ctx context.Context) error {
+// serve reads a connection, and returns why it ended.
+func (h *home) serve(ctx context.Context, c *connection) error {
 	hs, a := h.homes, h.homes.agent
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-	c, err := hs.connect(dialCtx, h.member)
-	cancel()
-	if err != nil {
-		return err
-	}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 	a.post(false, func(m *reporter.Machine, now time.Time) { hs.attach(m, now, h, c) })

@@ -12,6 +12,9 @@ const (
 	// redialLimit. A switch with no home at all is in more of a hurry, and more so with changes to report.
 	redialFirst, redialLimit  = 250 * time.Millisecond, 6 * time.Second
 	redialAlone, redialUrgent = 2 * time.Second, 500 * time.Millisecond
+	// redialRest is added after a dial that fails while the switch has no home. Then more than f controllers
+	// are down, and all the switches' dials would take cores from their start.
+	redialRest = 400 * time.Millisecond
 
 	// After a conviction or a change of roster nearly every switch needs new connections, and their
 	// handshakes all at once would stall commits. So a switch that has a home dials the others at
@@ -62,9 +65,10 @@ func (r *redials) watch() (time.Duration, <-chan struct{}) {
 	return r.longest, r.changed
 }
 
-// wait waits for a random time up to bound, or less as the switch's need says. It returns false if ctx ends.
-func (r *redials) wait(ctx context.Context, bound time.Duration) bool {
-	for began, share := time.Now(), rand.Float64(); bound > 0 && ctx.Err() == nil; {
+// wait waits for rest, and then a random time up to bound, or less as the switch's need says. It returns
+// false if ctx ends.
+func (r *redials) wait(ctx context.Context, rest, bound time.Duration) bool {
+	for began, share := time.Now().Add(rest), rand.Float64(); bound > 0 && ctx.Err() == nil; {
 		longest, changed := r.watch()
 		select {
 		case <-time.After(time.Duration(share*float64(min(bound, longest))) - time.Since(began)):

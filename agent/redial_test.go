@@ -13,7 +13,7 @@ func lastDial(t *testing.T, s Status, meanwhile func(*redials)) (last time.Durat
 	r.setLongest(longestPause(s))
 	for range homes {
 		go func() {
-			r.wait(t.Context(), redialLimit)
+			r.wait(t.Context(), 0, redialLimit)
 			turns <- time.Since(start)
 		}()
 	}
@@ -48,4 +48,14 @@ func TestASwitchThatLosesTwoHomesDialsItsThirdAtOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoHurryCutsARestShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, start := new(redials), time.Now()
+		r.setLongest(longestPause(Status{}))
+		if r.wait(t.Context(), redialRest, redialLimit); time.Since(start) < redialRest || time.Since(start) > redialRest+redialUrgent {
+			t.Errorf("the dial came after %v", time.Since(start))
+		}
+	})
 }

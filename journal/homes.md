@@ -114,7 +114,7 @@ for machines that are slow within the promised rate, and for when a home is down
 
 The price shows under faults. Beside the peers, with two controllers paused, p99 was 180 ms with a wait of 120 and 113 with 45: each switch
 whose nearest home is paused pays the wait once. Live homes could tell their switches that a peer is silent, which needs no trust
-since it only causes a copy. That is not built.
+since it only causes a copy. That came later, and is below.
 
 All homes against the nearest with a hedge, at 552f538, one run each, on a machine with a load average of 90 to 140. The attack is
 c1 censoring and mute, and c4 paused:
@@ -153,7 +153,7 @@ average was 100 to 200 and whose controllers kept turning stale. A run on a tent
 back the next dial for 2 s. The hold is now 1 s, and once only. On a quiet machine the drain then took 4.0 s, and 5.5 to 6.8 s with
 two liars and services, so there is still no sign of a gain. And in a long schedule of crashes one report waited 1.1 s to reach its third home after
 losing the other two, which fits a leisurely redial being hurried only after 400 ms. This change may be a loser. It was kept only because the case
-that it is for, handshakes on small machines, could not be measured.
+that it is for, handshakes on small machines, could not be measured. It was removed later: see [the second look](#the-second-look-at-a-power-cut).
 
 ## News of a conviction
 
@@ -161,3 +161,71 @@ Homes told 500 switches a second, but any receipt brought the news too, unpaced.
 was half of all proving at the homes in a drill with two forgers, so a burst soon after a conviction paid for it 4,000 times. It now comes only in
 its turn, at 200 a second. Nothing waits for it, since a convicted home that drops reports loses its place like any other. Switches that
 waited to dial also polled four times a second, and now sleep until their need changes.
+
+## Word of a silent home
+
+With the leader and its successor paused, p99 beside the peers was 183 ms, and the target about 100. Two switches in nine have one of those two as their nearest home.
+Most report less than once a second, so for seconds a fifth of all reports paid the 120 ms.
+
+| Design | Why not |
+|---|---|
+| A shorter wait | 45 ms gave 113, and copies every burst |
+| The switch notices: TCP's acknowledgements | A paused process's kernel still sends them |
+| The switch notices: an "I hold it" from the home | A packet more for each report of a burst, and each switch still waits once |
+| The news rides on receipts | A switch whose nearest is silent gets no receipt until it has paid |
+| Homes tell all their switches | Three times the messages of the next, in the middle of a change of leader |
+| **Homes tell those that asked** | Chosen (ebbc882). Only this and the first were built. |
+
+A switch names its nearest to its other two homes, once. A home tells it when that peer has been silent for as long as a leader may be. Each of four homes then has about 1,300 switches to tell, 64 at a
+time, which is the most that a receipt waits behind. Two rules take the place of trust:
+
+- The copy goes to the home that spoke, and to no other. So a liar can load only itself, and the nearest home still gets every report at once.
+- The end of a silence has no packet of its own, and goes with the next receipt. So a peer that comes and goes cannot make an honest home send more than one notice for each copy that it gets.
+
+The comparison's load generator had its own copy of the choice of homes, which made the winner of any hedge the favourite and never went back. It now drives the agent's `Chooser`.
+`go run . --systems cairn --steps 0 --runs 1` in `lab/peers`, on a machine with a load average over 170:
+
+| | Healthy p99 | Two paused: p50 / p99 / max |
+|---|---|---|
+| 66f5eca | 53.5 | 51.7 / 184.8 / 212 |
+| With the word | 51.7 | 51.3 / 119.2 / 201 |
+| b0e27b5, which also replaces a silent leader sooner; two runs | 45.7, 47.4 | 48.5 / 113.3 / 194 and 48.3 / 90.3 / 172 |
+
+The worst hundredth of that trial is 80 ms of reports, and p99 is now the maximum less 80. So what is left is the one stall for the change of leader.
+
+In the schedule of crashes the same change does little for p99. Four bursts meet a fault there, and each is 1.3% of the run. In a run at 2272094, on a starved machine, they were 56% of the reports over 170 ms. Their median report was
+at a live home at once, waited 215 to 290 ms for its commit, and 14 to 27 for its receipt. The hedge fires for all of them meanwhile, and only adds work. I found no safe way for a switch to tell a stalled cluster from a lying home in less time than the hedge takes.
+
+## The second look at a power cut
+
+A handshake costs a controller about 0.5 ms, and the switch as much. In a profile, half is public-key work inside `crypto/tls`: X25519 26%, the switch's signature 18%, its own 8%. The exchange was already plain X25519,
+and reading certificates did not show. Resuming sessions would need ticket keys that outlive a power cut, and would skip the proof of the switch's key. So I left the cost, and looked at the wait.
+
+The 1,200 a second was not a limit of the cores, but the gateway's own pace. I could not get a quiet machine, so I first compared the policies in a model of the queues alone: the storm's own changes, refused dials, paced accepts and no limit on CPU. It gives
+the time from the controllers' listening until the last switch with a backlog has a home, with commits taking 600 ms:
+
+| Dialling | At 1,200 a second | Three times that for a controller's first 2,571 |
+|---|---|---|
+| One home first | 2.0 s | 0.7 s |
+| All homes independently | 2.6 s | 1.1 s |
+| The nearest often, the others seldom | 3.3 s | 2.1 s |
+
+In the model the pace matters more than the order, and the order that I had expected to win, the last, loses. One home first is a little quicker in the model, but leaves switches with one home for up to 30 s. That was the report that took 1.1 s to reach its third home.
+It is removed in 2272094. A report that has too few homes now hurries the others after 200 ms, not 400. In the schedule of crashes the slowest report then took 528 ms, and the slowest update 720. With real power cuts on the small network, where one had taken 1.2 s, it took 366.
+
+The faster pace (6e52daf, and dc69604, which gave it up when handshakes lagged) did not survive the drills. These are 12 s of `meridian` with all seven killed at 6 s, in the order played, on a
+machine with a load average of 45 to 80. The simulated switches ran up to 430 ms late.
+
+| Dialling | Pace | Commits resume, s | Drained, s |
+|---|---|---|---|
+| Independently | faster | 1.66, 1.08, 0.97, 1.68 | 7.1, 4.6, 3.5, 4.7 |
+| One home first | faster | 1.37 | 6.5 |
+| One home first | 1,200 | 1.32, 1.06 | 6.1, 4.6 |
+
+They rank nothing: the drain follows the machine's other work. But the histories show that the wait had only moved. Most reports now reached a home soon after it listened, and then waited about a second for their commits, for three
+seconds on end. And on separate 4-core machines the faster pace deposed one to four honest leaders in the first second of a load. So I removed it.
+
+The drain is short of CPU, and I had been wrong to blame the pace alone. In the run that drained in 3.5 s the restarted controllers used 93 s of it. Handshakes were 19%, and verifying reports 8%. Route searches were 28%, against 6% for all reads in a storm:
+the readers' backlog is answered before the hub labels are built, on up to eight threads a controller on this machine. Having those searches take turns drained in 6.1 and 3.9 s, with no gain for the routes, and was not kept.
+
+The switches' refused dials took nine cores while the controllers read their disks. That is the lab's cost more than a network's, but it slows the start that it measures. A dial that fails while a switch has no home now adds 400 ms to the next pause.
