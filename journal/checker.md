@@ -81,3 +81,46 @@ and showed no race or crash. Their latencies say little, at that load.
 also changed, one record at a time: a bit of a committed header, a signed report left out, a hop left out, a certificate cut to four
 votes, a receipt one report ahead, a stale tag removed. Each gave its rule's violation, but the last did not at first. The first stale
 answer of an outage comes before the 500 ms are up, so it may rightly be called fresh. The hundredth was caught, at 509 ms.
+
+## Power cuts, roots and stale answers
+
+The code had changed a great deal since it last met a real power cut, and at first no separate machines could be had.
+
+**Hosts on one machine.** `lab/hosts` gives each controller a network namespace and an ext4 image on a loop device. The first design
+tried worked, so FUSE and a guest machine were not built. The kernel had no netem, so delays stay the lab's. Cuts are
+`blackhole` rules in a router's namespace, which drop in silence and in one direction. The order at a power cut matters: stop the
+processes, shut the file system down with no flush, delete the link, and only then kill. In any other order the controller sees an
+I/O error, or its peers see connections close. A sync through the loop device took 0.83 ms at the median, against 0.51 ms without.
+
+The controls were expected to break the rule `saved`. They did not: with no syncs the controllers found their logs damaged, and
+waited for ever to rejoin. The run fails by lost updates and a wrong final state. The same build passes when it is only killed,
+which is all that the loopback drills had done.
+
+At ordinary sizes a minute holds few snapshots, so few power cuts would meet one. The random schedules therefore ran on a build with
+a snapshot every 256 KiB and segments of 1 MiB. One such run saved 151 snapshots among 137 starts.
+
+Latency on that machine said little, at a load of 40 to 170. Its failures did point at real causes, which separate machines confirmed.
+
+| Found | Where | Outcome |
+|---|---|---|
+| A leader that can send but not hear took 420 ms to replace, with its successor. | `cuts`, one machine | A leader that hears nobody resigns. |
+| The end of a one-way cut cost more than the cut: 540 to 700 ms, and two honest leaders deposed. | both | Not seen after repeats of late entries were limited. One run does not prove that cause. |
+| Two controllers took 5.5 s to vote after a cold start, so the next kill was a third fault. | `power`, one machine | The start was made faster. On separate machines it takes 1.1 to 4.3 s after a power cut. |
+| Two followers that echo committed reports took p99 to 571 ms, and 2,769 reads failed. | separate machines | 489 ms and no failed read, with limits on useless traffic. |
+| After all seven lost power, reads asked up to 3.5 s after commits resumed ran into their 5 s deadline. | both | Partly mended. Failed reads fell from 29,897 to 19,406, in outages about as long; those asked in the outage still time out. |
+| A leader and its successor, paused 50 ms before a burst, took 400 ms to replace, and p99 was 577 ms. | separate machines | Open. Three complained at once, and the other two 260 ms later. The two other runs gave 487 and 406 ms. |
+
+My first guess at the reads was a queue served oldest first. The record showed new batches answered while old ones stayed stuck.
+
+**The root.** The checker now builds the tree from nothing out of its own model, which meant writing every record's encoding a second
+time. Taking the plan's half of the tree on trust would have been shorter, but a false policy lies in that half. It matched the controller's
+at once, but for a test whose made-up proof of a lie the view had refused. On the reference network only the first and last versions
+are built, of 2.4 million facts at the end.
+
+**Stale answers.** The exact promise is the (f+1)-th highest of the replies, and the record does not say who replied. The rule takes
+the lowest version among controllers under no fault. Within the hour it caught a client that settled for three stale replies, and one
+that waited on dead connections after a cut. It was also too strict: TCP may keep a reader from a healed site for about 2 s, so a
+controller now counts only after that.
+
+**A script's own fault.** The first runs on separate machines left 14 s for the exports. That cut some short, and `merge` passed them
+all the same, since it checks the exports that it finds. `lab/hosts` requires all seven.
