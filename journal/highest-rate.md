@@ -109,7 +109,7 @@ of the twelve trials' p99 went from 741 to 638 ms, and the queue was mostly gone
 
 | Tried, and not kept | Result |
 |---|---|
-| A hedge of 1 s, not 400 ms, while the homes say that they are crowded | It ends the collapse past the highest rate: p99 near 1 s, not 2 to 4. At 46,000/s it held 4 trials of 6, the same as 400 ms did. The notice lasts for up to 2 s after an overload, and a lying home could break the promise in that time. |
+| A hedge of 1 s, not 400 ms, while the homes say that they are crowded | It softens the collapse past the highest rate: six first trials at 50,000/s had 576 to 1,418 ms, against 1,165 to 4,249. At 46,000/s it held 4 trials of 6, the same as 400 ms did. The notice lasts for up to 2 s after an overload, and a lying home could break the promise in that time. |
 | A lower priority for the workers' threads, again | 1,514 and 627, 1,720 and 648 ms, against 3,140 and 1,360, 1,107 and 547. No gain. |
 | A window that aims at two deadlines | 1,205 and 572, 2,334 and 921. No gain. |
 | Larger batches of signatures | Not built. By the count of point additions the library costs 66 to 78 a signature from 48 signatures to 512. |
