@@ -108,7 +108,7 @@ Latency on that machine said little, at a load of 40 to 170. Its failures did po
 | Two controllers took 5.5 s to vote after a cold start, so the next kill was a third fault. | `power`, one machine | The start was made faster. On separate machines it takes 1.1 to 4.3 s after a power cut. |
 | Two followers that echo committed reports took p99 to 571 ms, and 2,769 reads failed. | separate machines | 489 ms and no failed read, with limits on useless traffic. |
 | After all seven lost power, reads asked up to 3.5 s after commits resumed ran into their 5 s deadline. | both | Partly mended. Failed reads fell from 29,897 to 19,406, in outages about as long; those asked in the outage still time out. |
-| A leader and its successor, paused 50 ms before a burst, took 400 ms to replace, and p99 was 577 ms. | separate machines | Open. Three complained at once, and the other two 260 ms later. The two other runs gave 487 and 406 ms. |
+| A leader and its successor, paused 50 ms before a burst, took 400 ms to replace, and p99 was 577 ms. | separate machines | Three complained at once, and the other two 260 ms later. Two other runs gave 487 and 406 ms. Controllers now join complaints of a stopped leader; that came after these runs. |
 
 My first guess at the reads was a queue served oldest first. The record showed new batches answered while old ones stayed stuck.
 
