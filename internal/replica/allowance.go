@@ -25,7 +25,10 @@ const (
 	// copyOverhead is the cost of looking up an entry, whatever its size.
 	copyOverhead = 128
 	// maxExcess is more copies than an honest peer sends when a cut ends: its backlog, forwarded and escalated.
-	maxExcess = 4 * copiesHeld
+	maxExcess = 2 * copiesHeld
+	// A peer that has gone past an allowance can save up only a sixteenth as much, until it has kept within
+	// both for probation. Otherwise it would come back from each ban with a second's worth of junk.
+	probationShare, probation = 16, time.Minute
 	// maxFree bounds the free copies, which are remembered for as long as the views that they name.
 	maxFree = 32 << 10
 	// sampledCopies is how many free copies that were refused there are to each that is verified.
@@ -39,6 +42,8 @@ type allowance struct {
 	copies, traffic int
 	// excess is the size of the batches that were dropped.
 	excess int
+	// probationEnds is when it may save up in full again.
+	probationEnds time.Duration
 	// free holds the entries that it has sent a copy of since freeSince.
 	free      map[uint64]bool
 	freeSince time.Duration
@@ -62,10 +67,22 @@ func cost(entries [][]byte) (size int) {
 // allow adds to every peer's allowances.
 func (r *Replica) allow(size int) {
 	for _, p := range r.peers.known {
-		if p.copies, p.traffic = min(p.copies+size, copiesHeld), min(p.traffic+size, trafficHeld); p.copies > copiesHeld/2 {
+		share := 1
+		if r.awake < p.probationEnds {
+			share = probationShare
+		}
+		p.copies, p.traffic = min(p.copies+size, copiesHeld/share), min(p.traffic+size, trafficHeld/share)
+		if p.copies > copiesHeld/2 {
 			p.excess = 0
 		}
 	}
+}
+
+// overspent has a peer left unread at once. It needs no hearing, as its batches have been read until now.
+func (r *Replica) overspent(p *peer, err error) {
+	p.probationEnds = r.awake + probation
+	r.shun(p, true)
+	r.offence(p.id, err)
 }
 
 func (r *Replica) allowFor(blocks []*pb.Block) {
@@ -94,14 +111,15 @@ func (r *Replica) countCopy(p *peer, offer intake.Offer, refused bool) {
 }
 
 // overdraw counts a batch that has left no allowance, and so was dropped or cut short. Even that takes reading it.
-func (a *allowance) overdraw(b *pb.Batch) error {
-	if a.copies >= 0 {
-		return nil
+func (r *Replica) overdraw(p *peer, b *pb.Batch) {
+	if p.copies >= 0 {
+		return
 	}
-	if a.excess += cost(b.GetEntries()); a.excess > maxExcess {
-		return errors.New("it sends more copies of reports than an honest controller could")
+	if p.excess += cost(b.GetEntries()); p.excess > maxExcess {
+		// What is left lets an honest peer, should this ever strike one, go a little past its allowance again.
+		p.excess = maxExcess - copiesHeld/4
+		r.overspent(p, errors.New("it sends more copies of reports than an honest controller could"))
 	}
-	return nil
 }
 
 // countTraffic counts that much of a message. A controller that is not keeping up commits less than it
@@ -113,7 +131,7 @@ func (r *Replica) countTraffic(p *peer, m *pb.PeerMessage, size int) {
 	}
 	if p.traffic -= size; p.traffic < 0 {
 		p.traffic = 0
-		r.offence(p.id, errors.New("it sends more than an honest controller could, for what commits"))
+		r.overspent(p, errors.New("it sends more than an honest controller could, for what commits"))
 	}
 }
 

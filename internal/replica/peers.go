@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -107,7 +106,8 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	case *pb.PeerMessage_Block:
 		return r.core.Receive(from, m)
 	case *pb.PeerMessage_Batch:
-		return cmp.Or(r.onBatch(from, p, k.Batch), p.overdraw(k.Batch))
+		defer r.overdraw(p, k.Batch)
+		return r.onBatch(from, p, k.Batch)
 	case *pb.PeerMessage_CatchupReply:
 		r.recovery.follower.Receive(r.now, from, k.CatchupReply)
 		return nil

@@ -50,7 +50,12 @@ func TestCopiesWithoutEndAreLeftUnread(t *testing.T) {
 		s.run(10 * time.Millisecond)
 	}
 	if *count == 0 {
-		t.Error("it may go on for ever")
+		t.Fatal("it may go on for ever")
+	}
+	s.run(8 * time.Second)
+	*count = 0
+	if echo(4); *count == 0 {
+		t.Error("it may save up for as much again")
 	}
 }
 
