@@ -27,6 +27,8 @@ type load struct {
 	// newest came.
 	flying   []proposal
 	proposed time.Duration
+	// shown is when the newest block of any kind came.
+	shown time.Duration
 	// added holds what each switch has added to the load, and since when.
 	added []share
 	surge surge
@@ -73,7 +75,7 @@ func (p *Pool) proposed(now time.Duration, block []*Item) {
 	if c.last != nil {
 		l.flying, l.proposed = append(l.flying, c), now
 	}
-	c.last = nil
+	c.last, l.shown = nil, now
 	l.recent, l.total, l.work, l.spread = append(l.recent, c), l.total+c.credit, l.work+c.work, l.spread+c.spread
 }
 

@@ -97,7 +97,7 @@ func (p *Pool) Review(now, patience, deadline time.Duration) Review {
 	w.strain.add(now, w.lagged, strainDeadlines*deadline)
 	r := Review{Delays: w.delays, Service: pace.Service{
 		Strained: w.strain.share >= strainedShare, Calm: w.strain.share <= calmShare, Busy: p.Busy(), InFlight: len(l.flying) > 0,
-		Surge: now < l.surge.until,
+		Surge: now < l.surge.until, Blockless: now - l.shown,
 	}}
 
 	full := allowance{held: l.over(deadline) - l.total/2, more: l.over(passed), floor: l.over(deadline / floorsInK)}

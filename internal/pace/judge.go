@@ -148,8 +148,9 @@ type Service struct {
 	Backlog bool
 	// Lingering is set if a timed entry would be late but for this controller's lag, or for being in a block.
 	Lingering bool
-	// Idle is how long the leader has proposed no report, with none in flight.
-	Idle time.Duration
+	// Idle is how long the leader has proposed no report, with none in flight, and Blockless how long
+	// it has proposed not even an empty block.
+	Idle, Blockless time.Duration
 	// Ignored is how long a timed report has waited for a block, and Neglected how long it has while
 	// the leader had room for it, which no burst explains.
 	Ignored, Neglected time.Duration
@@ -258,7 +259,7 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 		return Neglect
 	case j.certified && (!e.Strained && e.Mute >= j.Hush(now) || e.Seconded && e.Unheard >= j.leastHush()):
 		return Mute
-	case j.idle(e):
+	case j.idle(e) || j.blockless(now, e):
 		return Idle
 	case creeping:
 		return Dawdling
@@ -272,6 +273,13 @@ func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 func (j *Judge) idle(e Evidence) bool {
 	sure := e.Calm && e.Ignored > j.Deadline()*3/10 || e.Seconded && e.Ignored > 0
 	return j.certified && sure && !e.Busy && !e.Surge && e.Idle > j.Silence()
+}
+
+// blockless is the quick test in a burst. However far behind it is with the reports, a leader with
+// none in flight proposes an empty block at each heartbeat.
+func (j *Judge) blockless(now time.Duration, e Evidence) bool {
+	sure := !e.Strained && !e.InFlight && e.Ignored > 0 && e.Blockless > j.Hush(now)
+	return j.certified && (sure || e.Seconded) && e.Blockless > j.Deadline()
 }
 
 // creeping is the slower test. A slot is slow if the 95th percentile of its delays is more than the

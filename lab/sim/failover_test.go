@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
 func TestLeadersThatHangUpAreReplacedAtOnce(t *testing.T) {
@@ -88,4 +90,19 @@ func TestALeaderThatAloneIsSlowWithABurstKeepsItsTerm(t *testing.T) {
 	if s.run(500 * time.Millisecond); *complaints > 0 {
 		t.Errorf("%d complaints", *complaints)
 	}
+}
+
+func TestABurstGivesTwoSlowLeadersLittleMoreTime(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Switches: 200, Rate: 1000})
+	gang := NewGang(s.Nodes[:2]...)
+	s.boot().run(1500 * time.Millisecond)
+	s.Load(1000)
+	s.run(200 * time.Millisecond)
+	gang.Lie(s.Nodes[0], lieOf(workload.Slow))
+	gang.Lie(s.Nodes[1], lieOf(workload.Slow))
+	s.run(20 * time.Millisecond)
+	s.burst()
+	s.awaitTerm(3, 400*time.Millisecond)
+	s.wantNoWaitOver(210 * time.Millisecond)
 }
