@@ -187,6 +187,13 @@ func TestPartsSurviveTheLossOfASupervisor(t *testing.T) {
 	if r := b.passed("c1", "c2", "c3"); !bytes.Contains(b.read("out/report.html"), []byte("kill c4 power cut")) || len(r.Outages) > 0 {
 		t.Errorf("the loss of c4 is misreported:\n%s", r.Headline())
 	}
+
+	if err := os.RemoveAll(filepath.Join(b.dir, "out", "export")); err != nil {
+		t.Fatal(err)
+	}
+	if out, err := b.command("merge", "net", "--run", "run", "--out", "out").CombinedOutput(); err == nil || !bytes.Contains(out, []byte("export did not finish")) {
+		t.Errorf("a merge without the export ends with %v:\n%s", err, out)
+	}
 }
 
 func (b bench) pid(name string) (pid int) {

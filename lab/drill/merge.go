@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"slices"
 
@@ -38,8 +37,6 @@ func merge(o out, run runfolder.Dir, w *workload.Workload, trouble []string) (*r
 		options := []check.Option{check.WithWorkload(w)}
 		if _, err := os.Stat(o.export()); err == nil {
 			options = append(options, check.WithExports(o.export()))
-		} else {
-			slog.Warn("there are no exports, so the controllers' final views are not checked", "error", err)
 		}
 		verdict, err = check.Run(o.history(), options...)
 		return err

@@ -21,6 +21,9 @@ func (o out) profiles() string { return filepath.Join(string(o), "profiles") }
 func (o out) result() string   { return filepath.Join(string(o), "result.json") }
 func (o out) report() string   { return filepath.Join(string(o), "report.html") }
 
+// exportedVersion is written last by the export command, so it also shows that the export is whole.
+func (o out) exportedVersion() string { return filepath.Join(o.export(), "version") }
+
 func (o out) run() runfolder.Dir { return runfolder.Dir(filepath.Join(string(o), "run")) }
 
 // folders says where a rig writes. History and profiles may be empty.
@@ -40,8 +43,8 @@ func (o out) folders(run runfolder.Dir, profile bool) folders {
 // clear removes what an earlier drill left, and nothing else.
 func (o out) clear() error {
 	for _, pattern := range []string{
-		"result.json", "report.html", "history/*.rec", "export/c[0-9]*/*.csv", "export/c[0-9]*", "profiles/*.pprof",
-		"logs/c[0-9]*.log", "logs/switches-*.log", "logs/readers.log", "logs/mirror.log",
+		"result.json", "report.html", "history/*.rec", "export/c[0-9]*/*.csv", "export/c[0-9]*", "export/version",
+		"profiles/*.pprof", "logs/c[0-9]*.log", "logs/switches-*.log", "logs/readers.log", "logs/mirror.log",
 	} {
 		names, _ := fs.Glob(os.DirFS(string(o)), pattern) // the patterns are well formed
 		for _, name := range names {

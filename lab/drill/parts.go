@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -250,17 +251,22 @@ func exportCommand() *cobra.Command {
 				}
 			}
 			version, err := export.Write(cmd.Context(), c, names, w, o.export())
-			if err == nil {
-				_, err = fmt.Fprintf(cmd.OutOrStdout(), "exported version %d from %v\n", version, names)
+			if err != nil {
+				return err
 			}
-			return err
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "exported version %d from %v\n", version, names)
+			return errors.Join(err, os.WriteFile(o.exportedVersion(), fmt.Appendln(nil, version), 0o644))
 		})
 }
 
 func mergeCommand() *cobra.Command {
 	return afterwards("merge", "Check the parts' records, gathered in OUT/history, and write the result and the report",
 		func(cmd *cobra.Command, w *workload.Workload, folder *runfolder.Folder, o out) error {
-			r, err := merge(o, folder.Dir, w, nil)
+			var trouble []string
+			if _, err := os.Stat(o.exportedVersion()); err != nil {
+				trouble = append(trouble, fmt.Sprint("the export did not finish, so the controllers' final views are not all checked: ", err))
+			}
+			r, err := merge(o, folder.Dir, w, trouble)
 			if err != nil {
 				return err
 			}
