@@ -12,8 +12,8 @@ const (
 	// redialLimit. A switch with no home at all is in more of a hurry, and more so with changes to report.
 	redialFirst, redialLimit  = 250 * time.Millisecond, 6 * time.Second
 	redialAlone, redialUrgent = 2 * time.Second, 500 * time.Millisecond
-	// redialRest is added after a dial that fails while the switch has no home. Then more than f controllers
-	// are down, and all the switches' dials would take cores from their start.
+	// redialRest is added after a dial that fails while the switch has no home. If all the controllers
+	// are down, all the switches' dials would take cores from their start.
 	redialRest = 400 * time.Millisecond
 
 	// After a conviction or a change of roster nearly every switch needs new connections, and their
