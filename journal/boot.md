@@ -67,7 +67,10 @@ One run each of 12 s of `normal`, `--rtt 10,20,25`, on a machine shared with oth
 | Two commits (66f5eca) | 28.7 | 59.6 | 78.2 | 33 to 81 |
 | A claim of two reports | 28.0 | 40.5 | 43.1 | 27 to 47 |
 
-Report 1 was signed 2 to 3.5 ms after report 0, with all of the switch's links. It waits 15 ms at most, which is what a silent neighbour adds to the other links and to flows.
+Three later runs at 2744f28, with load averages of 50 to 160, gave p99s of 79, 212 and 52. Their slowest reports were mostly ordinary ones, bunched in a few slow spells of up to 400 ms. In the
+last the rebooted switches' links were saved 25 to 52 ms after power-on. In the first, one switch missed the 15 ms with 8 of its 20 links, and one of those took 165 ms, I think for a repeated offer.
+
+In the run of the table, report 1 was signed 2 to 3.5 ms after report 0, with all of the switch's links. It waits 15 ms at most, which is what a silent neighbour adds to the other links and to flows.
 Links past the first 64, or with a round trip over 15 ms, still take two commits. So does the clearing of the old flows, which is one update a reboot.
 
 I looked for fixed waits in the agent and the gateway as well, and found none on a report's path: it is signed, written, read and answered with no timer.

@@ -228,4 +228,5 @@ seconds on end. And on separate 4-core machines the faster pace deposed one to f
 The drain is short of CPU, and I had been wrong to blame the pace alone. In the run that drained in 3.5 s the restarted controllers used 93 s of it. Handshakes were 19%, and verifying reports 8%. Route searches were 28%, against 6% for all reads in a storm:
 the readers' backlog is answered before the hub labels are built, on up to eight threads a controller on this machine. Having those searches take turns drained in 6.1 and 3.9 s, with no gain for the routes, and was not kept.
 
-The switches' refused dials took nine cores while the controllers read their disks. That is the lab's cost more than a network's, but it slows the start that it measures. A dial that fails while a switch has no home now adds 400 ms to the next pause.
+The switches' refused dials took nine cores while the controllers read their disks. That is the lab's cost more than a network's, but it slows the start that it measures. A dial that fails while a switch has no home now adds 400 ms to the next pause. The one run of that,
+with independent dials at 1,200 a second (2744f28), resumed in 1.00 s and drained in 5.1 s, under a load average of 160 to 200. So the drain is not shown to be shorter than it was.
