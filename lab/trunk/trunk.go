@@ -83,6 +83,9 @@ func (s socket) open(ctx context.Context) (net.Conn, error) {
 		}
 	}
 	defer s.unaccepted.Release(1)
+	if err := ctx.Err(); err != nil { // Its place may be that of another dial that has just given up.
+		return nil, err
+	}
 	stream, err := s.OpenStream()
 	if err != nil {
 		return nil, err
