@@ -148,3 +148,9 @@ change of leader; `tenth`'s p99 was 68 ms. The churn seen earlier is gone.
 
 **A tidying that lost.** The route search warms the cache by summing what it will read, where the view calls `prefetch`. Calling
 `prefetch` there too was slower in seven of eight pairs of runs, by about 7%, on a busy machine. The sum stays.
+
+**Tests on starved cores.** The whole suite ran twice with the race detector and three times on two cores, the later runs on a busy
+machine. No race showed. Three tests failed, once each. The drill through faults had found [a fault of the client's](verified-reads.md#stale-answers-that-were-older-than-they-had-to-be).
+In the lab's shared sockets, a dial that had already given up could still take the place of another and open a stream. And the test of
+durability had a minute for all of its 37 or more cuts of power, which take half that under the detector; it now has a minute for each.
+Each of the 48 fuzz tests then in the tree ran for 20 s, and none failed.

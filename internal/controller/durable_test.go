@@ -172,12 +172,17 @@ func TestNothingLeavesBeforeItIsDurable(t *testing.T) {
 		})
 	}
 	c.StartSwitches()
-	c.Until(func() error {
-		mu.Lock()
-		defer mu.Unlock()
-		if min(checked[cert.Prepare.String()], checked[cert.Commit.String()], checked["receipt"]) < each || checked[cert.Handover.String()] == 0 {
-			return fmt.Errorf("too few were checked: %v", checked)
-		}
-		return nil
-	})
+	// Each cut copies whole disks, which can be slow, so only a lack of progress counts as a hang.
+	for done, enough := uint64(0), false; !enough; {
+		c.Until(func() error {
+			mu.Lock()
+			defer mu.Unlock()
+			enough = min(checked[cert.Prepare.String()], checked[cert.Commit.String()], checked["receipt"]) == each && checked[cert.Handover.String()] > 0
+			if !enough && seed == done {
+				return fmt.Errorf("too few were checked: %v", checked)
+			}
+			done = seed
+			return nil
+		})
+	}
 }
