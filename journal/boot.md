@@ -58,6 +58,11 @@ It passed 500 seeds, as did `TestRandomHistories`. With the agent changed to own
 I also ran both with a throwaway switch that made a run act as the first release. With releases mixed at random, `TestRandomHistories` passed 400 seeds.
 The rival test passed 1,500 seeds of upgrades, and with changes in both directions failed at seed 319, which is the case above.
 
+Later the first release's real package ran beside this one in the same tests. `TestRandomHistories` passed 1,000 seeds each with old neighbours and with upgrades,
+and the rival test 300. With changes in both directions 5 of 1,000 histories never settled, so going back has a second hazard, which needs no liar. A new run offers counter 2
+and dies before its claim is saved. The old run then owns that boot and offers counter 1, which the neighbour that countersigned takes for a late copy. If the old run's
+price is the later one it never accepts the neighbour's offer either. Starting the old agent once more settled all five.
+
 ## Result
 
 One run each of 12 s of `normal`, `--rtt 10,20,25`, on a machine shared with other work:
