@@ -11,7 +11,8 @@ import (
 
 // maxRepeated is how many late entries are sent again at a heartbeat, in case they were lost. One is enough to
 // end a term. More would pile up for as long as the controller is cut off, and swamp its peers when that ends.
-const maxRepeated = 16
+// In bytes they stay within repeatedPerBeat on average, since the peers allow no more while nothing commits.
+const maxRepeated, repeatedPerBeat = 16, allowancePerBeat / 2
 
 // watch is a controller's eye on the leader.
 type watch struct {
@@ -29,6 +30,18 @@ type watch struct {
 	complained, passed, repeat bool
 	// owed is set while the leader has reports in flight, or knows of overdue ones.
 	owed bool
+	// overspent is the size of the entries sent again that later heartbeats have yet to pay for.
+	overspent int
+}
+
+// again returns the late entries to send again at this heartbeat.
+func (w *watch) again(late []*intake.Item) []*intake.Item {
+	w.overspent = max(w.overspent-repeatedPerBeat, 0)
+	n := 0
+	for ; n < min(len(late), maxRepeated) && w.overspent < repeatedPerBeat; n++ {
+		w.overspent += copyCost(late[n].Raw)
+	}
+	return late[:n]
 }
 
 // followTerm starts over if the core has entered a new term.
@@ -76,7 +89,7 @@ func (r *Replica) review() {
 	}
 	w.owed = !r.leads() && (review.InFlight || review.Ignored > w.toLeader)
 	if w.repeat {
-		review.Escalate = append(review.Escalate, review.Late[:min(len(review.Late), maxRepeated)]...)
+		review.Escalate = append(review.Escalate, w.again(review.Late)...)
 	}
 	r.sendEntries(r.core.Others(), review.Escalate, true)
 	r.sendEntries(r.toLeader(), review.Urge, true)

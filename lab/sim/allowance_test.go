@@ -119,3 +119,21 @@ func TestUnwantedTrafficIsAnOffence(t *testing.T) {
 		t.Error("it may go on for ever")
 	}
 }
+
+// Without a quorum nothing commits, so the allowances grow only with the heartbeats.
+func TestRepeatingLargeReportsThroughAnOutageIsNoOffence(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	s.run(200 * time.Millisecond)
+	for _, n := range s.Nodes[4:] {
+		n.Kill()
+	}
+	for _, sw := range s.Switches {
+		for i := range uint32(4) {
+			sw.ReportFlows(512*i, 512)
+		}
+	}
+	s.run(20 * time.Second)
+	s.Nodes[4].Start()
+	s.await("all is saved", 3*time.Second, s.Saved)
+}
