@@ -192,8 +192,18 @@ true overload, with 757 ms and no liar.
   They now have an allowance in proportion to what commits. That was not enough: with real processes, decoding and dropping
   them took a controller from 1.2 to between 1.5 and 1.7 cores. So going far past the allowance is an offence.
 
+It took four more tries to get that right.
+
+| Flaw | Found by | Mend |
+|---|---|---|
+| A stolen switch key could use up an honest home's allowance, with reports that are overtaken on the way | Reading | An entry's first copy is free, and one in 256 of those is verified |
+| Any other ignored message cost as much | Reading | A second allowance. It first counted new blocks too, and stopped the runaway leader's test before its attack |
+| Any commit between two batches hid the overdraft, so the ban seldom came | A drill, p99 571 ms | A batch that is cut short counts |
+| An echo came back from each ban with a full allowance | Two echoing followers on 4-core machines, p99 391 ms | A minute on a sixteenth of it, and no hearing: 210 ms |
+
 The allowance showed that honest controllers were not modest either. One that was cut off sent every late entry again at each
-heartbeat: 13,650 copies in half a second in the simulator. They waited in its sockets and arrived when the cut ended. It now repeats 16.
+heartbeat: 13,650 copies in half a second in the simulator. They waited in its sockets and arrived when the cut ended. It now repeats 16, and
+32 KiB on average: with no bound on the bytes, honest controllers banned each other 6.6 s into an outage, which a second reader found.
 
 Still open: with free lag a teasing leader passes 500 ms before it goes, because T is then 150 ms and it gets three. A lower
 cap would depose honest leaders on busy hosts, and was not tried. Fetches of blocks, at 160 MB a second for each peer, are another way to take a
@@ -235,3 +245,36 @@ I had listed pings, complaints and forwarded copies as suspects. Counting one vo
 A home's patience was a round trip and 15 ms, but 31 controllers cut a block every 22 ms. So healthy reports were late, and
 the leader, hurrying them, cut twice the blocks. Patience now grows with the interval. Fewer pings would save at most a seventh of what is left, and
 make a starved controller turn stale sooner, so they stay.
+
+With real processes the gain could not be measured. One pair of runs on `tenth` gave a p99 of 1,482 ms before and 1,031 after, but other work left the
+controllers 0.54 and 0.67 of a core each. Reports' signatures were 25% of the second run, system calls 21% and votes' signatures 5%, and each report was sent to 2.7 homes.
+
+## Bursts on 4-core machines
+
+Separate machines showed what one had not. With two accusers three honest complaints end a term. The leader was slower than its
+voters in a burst, so it did not look busy yet, and went after 207 ms. Its successor inherited the burst and went too: p99 523 ms. In another run two were stopped, and
+one voter that had seen hiccups held the term open for 260 ms more.
+
+- **A home now sees a burst in its own arrivals**, which no leader can fake, and gives T more. The first threshold was what a home gets when every switch tries three homes. A slow
+  leader causes just that, and the tests of `tease` and `hoard` failed.
+- **That helped slow liars**: two in a row, at a burst, gave 548 ms. But they propose nothing at all, and a leader that is only behind still proposes empty blocks. With a limit of T
+  on that, two runs gave 454 and 416.
+- **The most patient voter joins f+1 complaints** about a leader that has stopped. The price is more changes of leader in the first seconds of a load, when
+  handshakes starve the leader. Loads took as long as before.
+
+Single 20 s storms, seven 4-core machines in three sites; times in ms. The healthy storm had a p99 of 170 and kept its leader. Rows marked * are from before the limit on empty blocks.
+
+| Drill | p99 before this section | p99 / worst 5 s |
+|---|---|---|
+| `quiet-lies` | 523 | 189* / 225, 246* / 275, 192 / 218 |
+| `creep` | 222 | 170* / 202 |
+| `equivocate` | 282 | 229* / 264 |
+| `isolate` | | 209* / 430 |
+| `slow` | 314 | 333* / 386 |
+| `hoard`, with `echo` | | 245* / 284 |
+| `tease`, with `echo` | | 256* / 374 |
+| The first 20 s of the crashes, less the cut | | 431* / 442, 322 / 345 |
+
+So the promise holds and most targets do not. A fault at a burst costs about 70 ms to notice and 30 to open the term, and then the whole burst has to go through five
+controllers. On one machine, at a load average of 30 to 40, the mix of crashes went only from 293 to 278 ms for that reason, though every new term but one began within 72 ms. Voters stand idle
+during the change, and could verify the backlog then if homes sent it to all. That was not built.
