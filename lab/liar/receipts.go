@@ -11,30 +11,39 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// falseEvery spaces the false versions, so that most of the wrong routes name a true root.
-const falseEvery = 100 * time.Millisecond
+const (
+	// falseEvery spaces the false versions, so that most of the wrong routes name a true root.
+	falseEvery = 100 * time.Millisecond
+	remembered = 64
+)
 
 // falseReceipts is the part of bad-route that is told to switches. It passes its driver the newest
-// version again, with a report saved in it that has only just arrived. The gateway then gives a
+// version again, with a report saved in it that is still under way. The gateway then gives a
 // receipt whose Merkle proof is right, under signatures that were made for the true root.
 type falseReceipts struct {
-	arrived *evidence.Entry
+	// arrived holds the newest reports. A switch may have several under way, and only its oldest can be saved next.
+	arrived []*evidence.Entry
 	next    time.Time
 }
 
 func (a *falseReceipts) hear(_ *scene, e replica.Event) replica.Event {
 	if s, ok := e.(replica.Submitted); ok && s.Entry.Report != nil {
-		a.arrived = s.Entry
+		a.arrived = append(a.arrived[max(len(a.arrived)-remembered, 0):], s.Entry)
 	}
 	return e
 }
 
 func (a *falseReceipts) speak(s *scene) {
-	e, head := a.arrived, s.certified
-	if a.arrived = nil; e == nil || head.Certificate == nil || s.now.Before(a.next) {
+	head := s.certified
+	if head.Certificate == nil || s.now.Before(a.next) {
 		return
 	}
-	editor := head.View.Edit()
+	i := slices.IndexFunc(a.arrived, func(e *evidence.Entry) bool { return e.Report.Follows(head.View.Position(e.Report.Switch)) })
+	if i < 0 {
+		return
+	}
+	e, editor := a.arrived[i], head.View.Edit()
+	a.arrived = slices.Delete(a.arrived, i, i+1)
 	if editor.Apply(e, head.Header.Time) != nil {
 		return
 	}
