@@ -31,8 +31,9 @@ under any root, since keys are never withdrawn, would convict the flood's own ju
 new controllers would blame each other during an upgrade. Instead the ban waits 250 ms, and a shunned peer's batches are sampled off the loop.
 A liar that forges only while it is banned, or never signs, still goes unconvicted. It has then got nothing read, or is recorded by its TLS identity.
 
-**Honest late forwarders** were recorded 50 times in one run of crashes. A batch under an old root is now excused unless its sender's own
+**Honest late forwarders** were recorded 50 times in one run of crashes. From bafcebc a batch under an old root was excused unless its sender's own
 earlier vote was far past it. The first try still recorded a rolled-back controller, which is behind its own votes, and one whose
-old connection delivered after its new one. A liar that never votes can now replay under old roots unrecorded. Nothing tells it from a laggard, and the copies are limited.
+old connection delivered after its new one. The records fell to 0, but a liar that never voted could then replay under old roots unrecorded, as nothing tells it from a
+laggard. Promise 2 says that replays are attributed, and a doubtful record raises no alert and costs an honest peer nothing. So the excuse was removed.
 
 **The first hoarder was deposed in 150 ms**, since its first hoard had no burst before it to make it busy. It now waits for a true burst.

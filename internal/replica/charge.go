@@ -48,22 +48,15 @@ func (c *charges) remember(now time.Time, v *view.View) {
 	c.views = append(c.views, datedView{View: v})
 }
 
-// view returns the view of a version, or nil.
-func (c *charges) view(version uint64) *view.View {
-	i, found := slices.BinarySearchFunc(c.views, version, func(v datedView, version uint64) int { return cmp.Compare(v.Version(), version) })
-	if !found {
+// named returns the view that a batch names, or nil.
+func (c *charges) named(offer intake.Offer) *view.View {
+	i, found := slices.BinarySearchFunc(c.views, offer.Batch.Version, func(v datedView, version uint64) int {
+		return cmp.Compare(v.Version(), version)
+	})
+	if root, err := ident.HashOf(offer.Batch.Root); !found || err != nil || c.views[i].Root() != root {
 		return nil
 	}
 	return c.views[i].View
-}
-
-// named returns the view that a batch names, or nil.
-func (c *charges) named(offer intake.Offer) *view.View {
-	v := c.view(offer.Batch.Version)
-	if root, err := ident.HashOf(offer.Batch.Root); v == nil || err != nil || v.Root() != root {
-		return nil
-	}
-	return v
 }
 
 // chargeBatch looks at an entry of a peer's batch that was refused. Most are honest copies of a report
@@ -94,27 +87,14 @@ func refuses(v *view.View, offer intake.Offer) bool {
 	return err != nil || v.Screen(e) != nil
 }
 
-// doubt records an entry that was refused under a root that is old or unknown, once a heartbeat,
-// unless its sender may just be late.
+// doubt records an entry that was refused under a root that is old or unknown, once a heartbeat.
+// Its sender may just be late, but nothing tells that from a replay.
 func (r *Replica) doubt(offer intake.Offer, err error) {
-	if p := r.peer(offer.From); !p.doubted && !r.mayBeLate(p, offer.Batch.Version) {
+	if p := r.peer(offer.From); !p.doubted {
 		p.doubted = true
 		err = fmt.Errorf("it forwarded an entry under an old or unknown root: %w", err)
 		r.out.Offences = append(r.out.Offences, Offence{Member: offer.From, Err: err, Doubtful: true})
 	}
-}
-
-// mayBeLate reports whether lateness explains a batch whose root this controller does not know. It does
-// not if the version is one that it holds under another root, or one that has not come though it is
-// fresh, or one that the sender's own earlier vote had left far behind.
-func (r *Replica) mayBeLate(p *peer, version uint64) bool {
-	switch {
-	case version > r.head.View.Version():
-		return !r.now.Before(r.status.FreshUntil)
-	case r.charges.view(version) != nil:
-		return false
-	}
-	return p.newest.GetEpoch() != r.roster().Epoch || p.reached[len(p.reached)-1] <= version+2*consensus.Reach
 }
 
 // retryCharges takes up the suspicions whose versions have arrived, or never will.

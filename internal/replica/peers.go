@@ -48,9 +48,6 @@ type peer struct {
 	allowance
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
-	// reached holds the height of its newest vote since it last started, and what that was at the last few
-	// heartbeats, oldest last. After a reconnection the old connection's messages may still come for so long.
-	reached [8]uint64
 }
 
 func (p *peer) refill() {
@@ -162,14 +159,13 @@ func (r *Replica) dispatchRationed(from ident.Member, p *peer, m *pb.PeerMessage
 func (p *peer) hold(v *pb.Vote) {
 	old, stamp := p.newest.GetStamp(), v.GetStamp()
 	if cert.CheckVote(v) == nil && (stamp.GetIncarnation() != old.GetIncarnation() || stamp.GetCounter() > old.GetCounter()) {
-		p.newest, p.reached[0] = v, v.Height
+		p.newest = v
 	}
 }
 
 func (r *Replica) ping() {
 	for _, p := range r.peers.known {
 		p.refill()
-		copy(p.reached[1:], p.reached[:])
 	}
 	r.allow(allowancePerBeat)
 	_, target := r.core.Target()

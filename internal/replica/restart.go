@@ -51,7 +51,6 @@ func (r *Replica) onProbe(from ident.Member, p *peer, probe *pb.Probe) {
 	reply.Lock, _ = r.core.Lock()
 	reply.Commit, _ = r.core.Target()
 	reply.Yours = p.newest
-	clear(p.reached[:])
 	r.sendTo(from, &pb.PeerMessage{Kind: &pb.PeerMessage_ProbeReply{ProbeReply: reply}})
 }
 

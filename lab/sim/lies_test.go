@@ -163,7 +163,7 @@ func TestFloodingIsNoShelterForAForger(t *testing.T) {
 	s.wantConvicted(s.Nodes[3])
 }
 
-func TestALateForwarderIsNoOffenderButAVoterThatReplaysIs(t *testing.T) {
+func TestAReplayUnderAnOldRootIsRecordedThoughItsSenderNeverVotes(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1}).boot()
 	s.Load(300)
@@ -176,19 +176,14 @@ func TestALateForwarderIsNoOffenderButAVoterThatReplaysIs(t *testing.T) {
 		return true
 	})
 	s.run(100 * time.Millisecond)
-	count, replayed := offences(leader), replica.Received{From: late.Signer.ID, Message: old}
-	s.Network.Impose(Rule{Kinds: ^Kinds(0), From: []*Node{late}, To: []*Node{leader}, For: 2 * time.Second, Hold: true})
-	if s.run(2500 * time.Millisecond); *count > 0 {
-		t.Errorf("%d offences are held against a peer whose messages were held up", *count)
-	}
+	replayed := replica.Received{From: late.Signer.ID, Message: old}
+	s.Network.Impose(Rule{Kinds: ^Kinds(0), From: []*Node{late}, To: []*Node{leader}, For: time.Minute})
+	s.run(2500 * time.Millisecond)
+	// The oracle fails the run if the record is more than doubtful, as the sender is honest.
+	count := offences(leader)
 	leader.Deliver(replayed)
 	if s.run(time.Millisecond); *count != 1 {
-		t.Errorf("%d offences are held against a peer that has voted since", *count)
+		t.Errorf("it is recorded %d times", *count)
 	}
-	s.run(100 * time.Millisecond)
-	leader.Deliver(replica.Received{From: late.Signer.ID, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_Probe{Probe: &pb.Probe{}}}})
-	leader.Deliver(replayed)
-	if s.run(time.Millisecond); *count != 1 {
-		t.Error("a peer that has just restarted may have an older disk")
-	}
+	s.wantConvicted()
 }
