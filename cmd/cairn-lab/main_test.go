@@ -188,11 +188,13 @@ func TestPartsSurviveTheLossOfASupervisor(t *testing.T) {
 		t.Errorf("the loss of c4 is misreported:\n%s", r.Headline())
 	}
 
-	if err := os.RemoveAll(filepath.Join(b.dir, "out", "export")); err != nil {
-		t.Fatal(err)
-	}
-	if out, err := b.command("merge", "net", "--run", "run", "--out", "out").CombinedOutput(); err == nil || !bytes.Contains(out, []byte("export did not finish")) {
-		t.Errorf("a merge without the export ends with %v:\n%s", err, out)
+	for _, c := range []struct{ missing, want string }{{"c2/links.csv", "export: c2"}, {"version", "export did not finish"}} {
+		if err := os.Remove(filepath.Join(b.dir, "out", "export", c.missing)); err != nil {
+			t.Fatal(err)
+		}
+		if out, err := b.command("merge", "net", "--run", "run", "--out", "out").CombinedOutput(); err == nil || !bytes.Contains(out, []byte(c.want)) {
+			t.Errorf("a merge without %s ends with %v:\n%s", c.missing, err, out)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"fmt"
 	"errors"
 	"io/fs"
 	"os"
@@ -21,8 +22,18 @@ func (o out) profiles() string { return filepath.Join(string(o), "profiles") }
 func (o out) result() string   { return filepath.Join(string(o), "result.json") }
 func (o out) report() string   { return filepath.Join(string(o), "report.html") }
 
-// exportedVersion is written last by the export command, so it also shows that the export is whole.
 func (o out) exportedVersion() string { return filepath.Join(o.export(), "version") }
+
+// sealExport shows that the export has ended, and whom it asked. One that failed gets an empty folder,
+// which the checker holds against an honest controller, and not against a liar.
+func (o out) sealExport(version uint64, asked []string) error {
+	for _, name := range asked {
+		if err := os.MkdirAll(filepath.Join(o.export(), name), 0o755); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(o.exportedVersion(), fmt.Appendln(nil, version), 0o644)
+}
 
 func (o out) run() runfolder.Dir { return runfolder.Dir(filepath.Join(string(o), "run")) }
 

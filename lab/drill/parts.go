@@ -251,11 +251,13 @@ func exportCommand() *cobra.Command {
 				}
 			}
 			version, err := export.Write(cmd.Context(), c, names, w, o.export())
-			if err != nil {
-				return err
+			if version != 0 {
+				err = errors.Join(err, o.sealExport(version, names))
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "exported version %d from %v\n", version, names)
-			return errors.Join(err, os.WriteFile(o.exportedVersion(), fmt.Appendln(nil, version), 0o644))
+			if err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "exported version %d from %v\n", version, names)
+			}
+			return err
 		})
 }
 
