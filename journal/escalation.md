@@ -278,3 +278,12 @@ Single 20 s storms, seven 4-core machines in three sites; times in ms. The healt
 So the promise holds and most targets do not. A fault at a burst costs about 70 ms to notice and 30 to open the term, and then the whole burst has to go through five
 controllers. On one machine, at a load average of 30 to 40, the mix of crashes went only from 293 to 278 ms for that reason, though every new term but one began within 72 ms. Voters stand idle
 during the change, and could verify the backlog then if homes sent it to all. That was not built.
+
+## The leader after two bad ones
+
+The repeated check then missed the promise, with 578 ms, when a slow leader and a mute successor met a burst. The logs showed a third change: the honest
+leader after them, in the farthest site, entered its term 27 ms after the others, and was deposed at 125 ms for want of a first certificate. A burst doubled that
+time only with reports in flight, and a term's first block is empty.
+
+Doubling it for every new leader in a burst would hand the second liar 125 ms more. So only the leader that follows f deposed in a row gets it: if they were the
+liars, it is honest, and if not, the promise is already lost. [promises.md](../docs/promises.md) has the runs since.

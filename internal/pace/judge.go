@@ -35,6 +35,8 @@ type Judge struct {
 	// calm is when the term began, or the deadline was last halved.
 	began, calm, progress time.Duration
 	certified, skipped    bool
+	// lastResort is set if the leader follows f that were deposed one after another. If they lied, it does not.
+	lastResort bool
 	// doubt is why the controller complains, and doubtEnds when it stops unless it finds a reason again.
 	doubt     Doubt
 	doubtEnds time.Duration
@@ -89,8 +91,10 @@ func (j *Judge) Silence() time.Duration { return j.Deadline() * 7 / 10 }
 
 // Begin starts a term.
 func (j *Judge) Begin(now time.Duration, leader ident.Member) {
+	j.lastResort = false
 	if j.leader != 0 && !j.skipped {
 		j.depose(now)
+		j.lastResort = j.shortTerms+1 >= j.f
 	}
 	j.barren++
 	j.leader, j.began, j.calm, j.progress = leader, now, now, now
@@ -234,9 +238,11 @@ func (j *Judge) Passes(next ident.Member, unfit bool) bool {
 
 func (j *Judge) late(now time.Duration, e Evidence) Doubt {
 	allowed, creeping := j.Deadline()+j.timing.Heartbeat()/2, j.creeping(now, e)
+	// A leader that inherits a burst is slow to open its term, and one of last resort is worth waiting for.
+	opening := j.lastResort && !j.certified && e.Surge
 	// While nothing waits, patience costs nothing, so long as answers stay fresh. A second bad leader in a
 	// row would be too much for that.
-	if (e.Busy || e.Surge) && e.InFlight || e.Strained || e.Empty && now-j.began >= 10*j.Deadline() {
+	if opening || (e.Busy || e.Surge) && e.InFlight || e.Strained || e.Empty && now-j.began >= 10*j.Deadline() {
 		allowed *= 2
 	}
 	if e.Self {

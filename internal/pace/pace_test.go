@@ -49,6 +49,28 @@ func TestDeadlineDoublesOnlyAfterAnHonestLeaderFailed(t *testing.T) {
 	}
 }
 
+func TestOnlyTheLeaderAfterFDeposedOnesHasLongerToOpenInABurst(t *testing.T) {
+	for _, c := range []struct {
+		deposed int
+		surge   bool
+		want    Doubt
+	}{{1, true, Stalled}, {2, false, Stalled}, {2, true, ""}} {
+		j, now := NewJudge(Timing{Promise: 500 * time.Millisecond}, 7, 2), time.Minute
+		j.Begin(0, 1)
+		for i := range c.deposed {
+			now += j.Deadline()
+			j.Begin(now, ident.Member(i+2))
+		}
+		e := Evidence{Service: Service{Surge: c.surge}}
+		if got := j.Doubts(now+2*j.Deadline(), e); got != c.want {
+			t.Errorf("%+v: %q", c, got)
+		}
+		if got := j.Doubts(now+3*j.Deadline(), e); got != Stalled {
+			t.Errorf("%+v, after three deadlines: %q", c, got)
+		}
+	}
+}
+
 func TestSkippedTermsLeaveNoMark(t *testing.T) {
 	j := NewJudge(timing, 7, 2)
 	j.Begin(0, 1)
