@@ -55,7 +55,7 @@ func TestOnlyTheLeaderAfterFDeposedOnesHasLongerToOpenInABurst(t *testing.T) {
 		surge   bool
 		want    Doubt
 	}{{1, true, Stalled}, {2, false, Stalled}, {2, true, ""}} {
-		j, now := NewJudge(Timing{Promise: 500 * time.Millisecond}, 7, 2), time.Minute
+		j, now := NewJudge(timing, 7, 2), time.Minute
 		j.Begin(0, 1)
 		for i := range c.deposed {
 			now += j.Deadline()
