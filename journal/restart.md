@@ -80,3 +80,12 @@ network (112,000 reports), and 3.6 s for ten times it (717,000). A founding cont
 
 About a sixth of the CPU is page faults, for 320 MiB of new heap. Decoding the plan takes about 65 ms on one core, and nothing
 can be replayed before it. The rest is spread over four cores.
+
+## The first seconds after a start
+
+The repeated check missed promise 4 three times in the schedule of crashes, on 4-core machines: 611, 1,194 and 588 ms. The worst burst of each came two seconds
+after a restart, as two other controllers were paused, so the restarted one's votes were needed. In the two runs whose logs I read it was writing a snapshot just then, which
+took 1.6 and 2.0 s against the usual 0.3 to 0.5. The halved limit had made one due almost at once. Moves to huge pages had also been brought forward, to 2 s after a start.
+
+Both now wait: the first snapshot after a start has the full limit, and the moves begin at 5 s. It still takes 1,200 handshakes a second meanwhile, and having
+those give way to a backlog is the next thing to try. [promises.md](../docs/promises.md) has the runs since.

@@ -13,8 +13,8 @@ import (
 
 const (
 	period = 100 * time.Millisecond
-	// startGrace puts off huge pages until a server has loaded its view, which moving to them would slow.
-	startGrace = 2 * time.Second
+	// startGrace puts off huge pages until a server has loaded its view and its switches have connected.
+	startGrace = 5 * time.Second
 )
 
 // Tune looks after the heap until ctx ends. GOGC leaves its size and its collections to the runtime, and

@@ -28,6 +28,8 @@ type Store struct {
 
 	growth   growth
 	viewSize int64 // at the last checkpoint
+	// warm is set by the first checkpoint since the folder was opened.
+	warm bool
 
 	checkpointing, preparing atomic.Bool
 }
@@ -54,7 +56,7 @@ const (
 	entryShare    = 6
 	logShare      = 2
 	// Half the entries are enough after calmBlocks, which take 5 s or more. So a start replays half as much,
-	// except after the highest rates, when no CPU can be spared for snapshots.
+	// except when no CPU can be spared for a snapshot: at the highest rates, and just after a start.
 	calmBlocks = 1000
 )
 
@@ -81,7 +83,7 @@ func (s *Store) Sync() error { return s.explain(s.log.Sync()) }
 // Due reports whether the log has grown enough for a checkpoint to pay.
 func (s *Store) Due() bool {
 	entryLimit := max(minEntryBytes, s.viewSize/entryShare)
-	if s.growth.blocks >= calmBlocks {
+	if s.warm && s.growth.blocks >= calmBlocks {
 		entryLimit /= 2
 	}
 	grown := s.growth.entryBytes >= entryLimit || s.growth.bytes >= max(minLogBytes, s.viewSize/logShare)
@@ -100,7 +102,7 @@ func (s *Store) Checkpoint(state durable.State) (write func() error, err error) 
 	if err != nil {
 		return nil, s.explain(err)
 	}
-	s.growth, s.viewSize = growth{}, state.Head.View.Tree().Size()
+	s.growth, s.viewSize, s.warm = growth{}, state.Head.View.Tree().Size(), true
 	snap := snapshot.Snapshot{State: state, Segment: first, Member: s.owner.Member}
 	return func() error {
 		defer s.checkpointing.Store(false)

@@ -304,18 +304,21 @@ func TestDiskStaysBoundedBesideBackgroundWork(t *testing.T) {
 	}
 }
 
-func TestCheckpointsComeSoonerAtLowerRates(t *testing.T) {
+func TestCheckpointsComeSoonerAtLowerRatesButNotAfterAStart(t *testing.T) {
 	s := newScript(0)
-	for blockBytes, want := range map[int]int{4 << 10: minEntryBytes / 2, 64 << 10: minEntryBytes} {
-		st, _, err := s.open(s.create())
+	for blockBytes, wants := range map[int][]int{4 << 10: {minEntryBytes, minEntryBytes / 2}, 64 << 10: {minEntryBytes, minEntryBytes}} {
+		st, state, err := s.open(s.create())
 		must.Pass(t, err)
 		block := []*pb.Record{{Kind: &pb.Record_Block{Block: &pb.Block{Entries: [][]byte{make([]byte, blockBytes)}}}}}
-		logged := 0
-		for ; !st.Due(); logged += blockBytes {
-			must.Pass(t, st.Append(block))
-		}
-		if logged != want {
-			t.Errorf("with blocks of %d bytes a checkpoint is due after %d, not %d", blockBytes, logged, want)
+		for i, want := range wants {
+			logged := 0
+			for ; !st.Due(); logged += blockBytes {
+				must.Pass(t, st.Append(block))
+			}
+			if logged != want {
+				t.Errorf("with blocks of %d bytes checkpoint %d is due after %d, not %d", blockBytes, i+1, logged, want)
+			}
+			must.Pass(t, must.Get(st.Checkpoint(state))())
 		}
 	}
 }
