@@ -124,3 +124,61 @@ controller now counts only after that.
 
 **A script's own fault.** The first runs on separate machines left 14 s for the exports. That cut some short, and `merge` passed them
 all the same, since it checks the exports that it finds. `lab/hosts` requires all seven.
+
+Those controls, on the `small` network with all seven stopped once: the released build passed a power cut. With the log's sync doing
+nothing, 512 of 2,000 updates were lost, and with no sync at all 488. The seven random schedules, from `bafcebc` to `c7bfd1e`, held 171 cuts, 91
+of them of all seven, and lost nothing.
+
+## The check, repeated on the finished system
+
+The plan was one pass over a frozen commit. It missed promise 4, fixes landed between runs, and so the pass spans four builds.
+No seed was played twice. No run had a violation or lost an update. These are all the runs of the three schedules that were
+played again, on separate 4-core machines, with the earlier pass for comparison. Times are in ms.
+
+| Commit | What was new | `crashes`, p99 | `lies` | `subtle` |
+|---|---|---|---|---|
+| `49c7520` to `5b9e53f` | the earlier pass | 487, **577**, 406 | 340, 323 | **571**, 489 |
+| `b8f934a` | | **611** (seed 94001) | **578** (94003) | 250 (94002) |
+| `bc4ce38` | every replay is recorded | **1,194** (94007), **588** (94008) | | |
+| `3880b19` | the leader after two bad ones has longer to open its term | 402 (94017) | 306 (94010) | 409 (94009) |
+| `c613143` | no snapshot or huge pages just after a start | 418 (94018), 490 (94019) | 385 (94020) | |
+
+**A p99 here is one burst.** A burst is 1.3% of a run's updates, so the run's p99 is at least about the worst burst's lower quartile. One
+bad half second decides it, and one run says little. `crashes` passed at `3880b19`, before the fix that was aimed at it, so these
+runs cannot say which fix helped, or by how much.
+
+**Honest leaders paid for the bad ones.** In 94003 a slow leader and a mute successor met a burst, and the honest third was deposed
+as well. In 94007 the leader and its successor were paused, and the next two, both honest, were deposed in turn. Commits
+stopped for 376 and then 674 ms, and all five turned stale. Two of the five were writing snapshots, and one of those had been
+voting for less than a second. See [escalation.md](escalation.md#the-leader-after-two-bad-ones) and [restart.md](restart.md#the-first-seconds-after-a-start).
+
+**Reads stall, and no rule sees it.** In 94001 the two controllers of a site were killed at 54 s and restarted at 56, and 3,806 reads
+asked from 55 to 58 s timed out, while commits ran normally. In 94007 the reads of all three sites waited up to 4.3 s, from a
+second after a cut healed. In `siege` the reads came back only as the backlog of writes drained. Reads give way to commits by design, which
+fits the last case. The first two were not traced, and the record of 94001 was gone by the time I looked.
+
+**I spoilt one run.** `eviction` at `b8f934a` (94011) had a p99 of 5,812 ms. I was compiling tests on eight of its cores, the load reached 105, and a new
+controller took 7.9 s to catch up. With a new seed at `3880b19`, and a load of about 20 at its start and end, it had 193. `hosts/blackouts` also ran at
+`bc4ce38` (94015), with a p99 of 8,521.
+
+**Do the named tests bite?** One fault was planted for each promise, through a build overlay.
+
+| Planted | Failed |
+|---|---|
+| A quorum one short | `TestChaos` |
+| Every signature verifies | `lab/theft` |
+| The log's sync does nothing | `TestD4EveryControllerLosesPowerAtOnce` |
+| Fresh for twice the promise | `TestN1SplitsChangeNoLink`, `TestD8` |
+
+The page had cited `lab/node`'s `TestN1` for refused writes and stale reads. That test waits for controllers to turn stale, with no bound of
+500 ms, and neither sends a write nor reads a tag meanwhile. The page now names tests that do.
+
+**Three changed tests, read a second time.**
+
+- `staleness` excuses a healed controller. Its 2 s are counted to 500 ms before the question, so it is 2.5 s, against the "about 2 s" of the API's page.
+  Only controllers that were cut off are excused, and `freshness` excuses nobody. On the record of `outages` the rule judged 16,280 stale answers
+  with or without the excuse, and passed both ways.
+- A lagging home must escalate more than a sample. The old test demanded that it never did, so the new one is stricter where it matters. It fails if the home
+  never opens up, or opens at once. It does not pin the time: a wait four times as long passes. Nor does `TestLaggingHomesCannotBeThrottled`, which
+  passes even if a strained home never opens up.
+- A replay under an old root is recorded though its sender never votes. The test fails on the code before the fix, and fails if the record is more than doubtful.
