@@ -88,4 +88,5 @@ after a restart, as two other controllers were paused, so the restarted one's vo
 took 1.6 and 2.0 s against the usual 0.3 to 0.5. The halved limit had made one due almost at once. Moves to huge pages had also been brought forward, to 2 s after a start.
 
 Both now wait: the first snapshot after a start has the full limit, and the moves begin at 5 s. It still takes 1,200 handshakes a second meanwhile, and having
-those give way to a backlog is the next thing to try. [promises.md](../docs/promises.md) has the runs since.
+those give way to a backlog is the next thing to try. The two runs since gave 418 and 490 ms, but one just before it gave 402, so
+the gain is not shown.

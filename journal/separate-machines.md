@@ -1,7 +1,32 @@
-# The first release on separate machines
+# Separate machines
 
-These figures are of commits up to 88fc030, and most are single runs. They are kept because they are the only ones from separate
-machines: when the code was next made about three times faster, no such machines could be had.
+## What they showed of the third release
+
+The second release was tuned on one machine, since no others could be had. When they could, its storm's p99 was 134 to 208 ms on them, against the first
+release's 256 to 455. [performance.md](../docs/performance.md) has today's figures. These are the things that one machine had hidden.
+
+- **A burst is bound by CPU.** On one machine a controller borrows idle cores for those 100 ms. On four cores, of which the tunnel takes one, the order of the work
+  does not matter: [highest-rate.md](highest-rate.md) has the experiment.
+- **Honest leaders are deposed in a burst**, when one machine is slower than its voters, and the change makes the burst worse. [escalation.md](escalation.md) has three mends.
+- **A controller that has just restarted sets the pace** when two others are down: [restart.md](restart.md).
+- **Accepting switches three times as fast** looked harmless on one machine. Here it deposed up to four leaders in the first seconds of a load, and left the storm to
+  a leader in a small site. It was removed.
+- **Thirty-one controllers are no trouble.** One machine had given 427 to 948 ms; with about four cores each they give 190 to 243.
+- **Ten times the network is.** One machine had given 119 ms, and these give 333 to 1,649, with three to six changes of leader in 20 s. I did not trace it. Snapshots take 4 to
+  11 s there, and the collector walks 5 GiB. Booting all 120,000 switches at once had not finished after 315 s.
+
+**The machines drift more than most changes are worth.** The first storm gave 36 / 114 ms. The same build gave 40 / 138
+two minutes later, and later ones 41 to 49 / 151 to 226. I first took that for a regression. Two clusters, each alternating the second release and 374bcc4, gave a p99 of 163, 134, 208 and 180
+for the old, and 177, 204, 179 and 161 for the new. The new changed leader once in two of its four runs, and the old never did, which may be the price of the quicker tests of a leader.
+To compare two settings I now switch between them every 3 s within one run.
+
+**Three of my own errors.** The first storms' exports were cut off, because the controllers stopped 14 s after the storm and seven exports take that long on one 8-core machine; `merge` passed
+them all the same. I made it fail then, and it next failed every run in which a liar's export was rightly refused. And the check of a tenfold run was killed for lack of
+memory beside the next run's switches, so those were checked on other machines; copying the first one's record may have overlapped the end of the second's storm, which gave the 1,649.
+
+## The first release
+
+These figures are of commits up to 88fc030, and most are single runs.
 
 Seven 4-core AMD EPYC virtual machines held the controllers, in three sites with real delays, and others held the switches and readers.
 Their virtual network took about 40% of each one's CPU, they were saturated in bursts, and their speed drifted by up to a half within an hour.
@@ -9,7 +34,7 @@ Their virtual network took about 40% of each one's CPU, they were saturated in b
 With no bursts, in 30 s runs at 4906b3f, p50 / p99 were 42 / 94 ms at 800 updates a second, 50 / 129 at 5,000, 267 / 1,075 at 10,000,
 and 1,908 / 3,400 at 15,000.
 
-## Faults and lies
+### Faults and lies
 
 Unless a row says otherwise, the leader and its successor are both at fault. Each cell gives p99, the worst 5 s
 window's p99, and the longest gap between commits. Bold breaks the promise.
@@ -44,7 +69,7 @@ With two controllers out, the slowest of the other five sets the pace, and they 
 bold runs came before the last two changes to the leader's deadlines, and were not repeated on those machines;
 [promises.md](../docs/promises.md) has later runs there. The `replay` run there had no exports to check.
 
-## Restarts
+### Restarts
 
 On separate machines, in the storm. Every receipt held.
 
@@ -57,14 +82,14 @@ On separate machines, in the storm. Every receipt held.
 | All seven killed at once, twenty times | commits resumed 0.9 to 1.5 s after each restart, and the backlog drained in 4 to 13 s |
 | dc1 cut off for 4 s | stale in 487 ms, commits 184 ms after the heal, and the backlog drained in 1.6 s |
 
-### Thirty minutes
+#### Thirty minutes
 
 On separate machines at 1ae4722: six storms of 30 s, with about 680 updates a second between them, and 500 reads a
 second. That made 2M updates, with p99 284 and 17 leader changes. Each controller's highest memory in each five
 minutes stayed between 876 and 908 MiB, and its data folder under 220 MiB. The processes' peaks, the load and the final export included,
 reached 1,073 MiB. The exports were not checked.
 
-## More controllers
+### More controllers
 
 The reference network.
 
@@ -80,7 +105,7 @@ and peers. The run with 31 lasted 20 s and had no exports to check. Its controll
 of an 8-core machine, and another started only just before the storm. The other runs are from before large clusters
 [spread their hedges](../docs/switches.md#homes), which also affects 13.
 
-## A larger network
+### A larger network
 
 Seven controllers. A switch has 15 links and 167 flows on average.
 
@@ -98,7 +123,7 @@ CPU that it does on the reference network, against a target of 1.5; one run cann
 With each of 12,000 switches in a process of its own (`--switches-per-process 1`, 28 machines, one run at 86ab108), the load
 took 37 s, p50 was 77 ms and p99 509 ms. The harness played events up to 482 ms late, which counts as latency.
 
-## Reads and commands
+### Reads and commands
 
 At 120,000 switches, one pass on the separate machines at 88fc030 or before gave 10,800 bulk and 16,800 verified routes a second.
 `Network` took 5.6 s, `AllFlows` 20 s, and `inspect`, `backup` and `restore` 8, 13 and 10 s. No other call took over 101 ms.
