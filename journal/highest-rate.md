@@ -116,6 +116,10 @@ of the twelve trials' p99 went from 741 to 638 ms, and the queue was mostly gone
 
 What is left comes in waves of 200 to 400 ms, about as often as the collector runs, which is every 2 to 3 s at these rates.
 
+**And the rate fell.** Timed alternately, with the full search, the second release held 45,000, 45,000 and 50,000 a second, and b8f934a, with all three mends, 37,500,
+42,500 and 42,500. So the mends help a rate that comes as a step, and something else cost a tenth. The likeliest is the [plain view](view-memory.md): in a storm's
+profile collecting went from 3% to 5% and applying rose by a sixth, and those waves are what end a trial. The peers' allowances are new too. I did not get to time either apart.
+
 ## Letting voters verify beside the leader
 
 In a burst a report is verified by its home, then by the leader, and only then by the voters. So I had homes send any batch of 16 or more to
