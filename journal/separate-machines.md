@@ -1,6 +1,6 @@
 # Separate machines
 
-## What they showed of the third release
+## What they showed after the second release
 
 The second release was tuned on one machine, since no others could be had. When they could, its storm's p99 was 134 to 208 ms on them, against the first
 release's 256 to 455. [performance.md](../docs/performance.md) has today's figures. These are the things that one machine had hidden.
