@@ -182,3 +182,31 @@ The page had cited `lab/node`'s `TestN1` for refused writes and stale reads. Tha
   never opens up, or opens at once. It does not pin the time: a wait four times as long passes. Nor does `TestLaggingHomesCannotBeThrottled`, which
   passes even if a strained home never opens up.
 - A replay under an old root is recorded though its sender never votes. The test fails on the code before the fix, and fails if the record is more than doubtful.
+
+## The other four schedules, on the last commit
+
+Only `crashes` and `lies` had run on separate machines at `c613143`, so the other four were played there, once each, with new seeds.
+None had a violation or lost an update, and each exported all seven controllers. The first row of each pair is the one that it replaced
+on the page. Times are in ms.
+
+| Schedule | Commit | Seed | p50 | p99 | Worst 5 s | Longest gap | Failed reads |
+|---|---|---|---|---|---|---|---|
+| `subtle` | `3880b19` | 94009 | 58 | 409 | 1,008 | 155 | 0 |
+| | `c613143` | 95003 | 60 | 306 | 348 | 247 | 0 |
+| `power` | `b8f934a` | 94004 | 57 | 287 | 536 | 151 | 0 |
+| | `c613143` | 95001 | 57 | 257 | 328 | 140 | 0 |
+| `cuts` | `bc4ce38` | 94005 | 52 | 318 | 347 | 182 | 0 |
+| | `c613143` | 95002 | 49 | 355 | 418 | 161 | 0 |
+| `siege` | `bc4ce38` | 94006 | 154 | 11,247 | 12,904 | 7,583 | 38,305 |
+| | `c613143` | 95004 | 98 | 10,226 | 12,246 | 7,597 | 25,781 |
+
+Before the last two fixes `crashes` missed the 500 ms in three runs of three, with 588, 611 and 1,194 ms, and `lies` missed it with 578.
+At `c613143` the six runs that keep a quorum have 257 to 490. `power` and `cuts` passed before as well, so they say nothing of the fixes.
+
+- In 94009 the simulated switches once ran 1.5 s late, which counted as latency. In 95003 they were at most 20 ms late.
+- At `bc4ce38` reads waited up to 4.3 s in `crashes` and `cuts`. In the six runs the slowest took 1.1 s, in `subtle`, as two followers stopped echoing
+  and a forger began to flood. No fix was aimed at the stalls, so the page keeps its warning.
+- In 94006 commits resumed 0.9 and 1.4 s after the restarts, and reads timed out for up to 7 s more. In 95004 it was 1.0 and 1.2 s, and
+  up to 4 s. The outages differ in length from run to run, so the fall in failed reads proves no gain.
+- The storm of 95002 began 2 s late, behind the check of the run before. Its cuts would have healed as the bursts began, which is an easier schedule.
+  I timed them again from the storm's real start, before the first one fell. Five took hold 0.4 s before their bursts, and the third up to 0.6 s after its burst began.
