@@ -120,6 +120,9 @@ What is left comes in waves of 200 to 400 ms, about as often as the collector ru
 42,500 and 42,500. So the mends help a rate that comes as a step, and something else cost a tenth. The likeliest is the [plain view](view-memory.md): in a storm's
 profile collecting went from 3% to 5% and applying rose by a sixth, and those waves are what end a trial. The peers' allowances are new too. I did not get to time either apart.
 
+At full size the loss may be larger. On one machine whose host had slowed, `rate-25k` at c613143 gave a p99 of 2,694, 1,901, 1,529 and 1,518 ms, and the second release,
+run once between the last two, gave 548. fd54d71 reverts cleanly, so timing that revert is the first thing to do.
+
 ## Letting voters verify beside the leader
 
 In a burst a report is verified by its home, then by the leader, and only then by the voters. So I had homes send any batch of 16 or more to
