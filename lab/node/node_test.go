@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/config"
 	switchside "github.com/cairn-sdn/cairn/internal/reporter"
 	"github.com/cairn-sdn/cairn/lab/node/wire"
@@ -238,9 +239,14 @@ func TestLiesToReadersAreToldAndNotBelieved(t *testing.T) {
 		route, err := c.Client.Route(t.Context(), "w1", "e1", client.From(liars[0]))
 		return err == nil && slices.Equal(route.Path, []string{"w1", "w2", "e1"})
 	})
+	// A liar can forge a receipt only for a report that it was sent, and a switch may never leave a quick, honest home.
+	c.stop(homes[2].Name)
 	c.await("a forged receipt to be refused", func() bool {
-		return (c.children[liars[0]].acted("bad-route/receipt") || c.children[liars[1]].acted("bad-route/receipt")) && c.Problems() > 0
+		return slices.ContainsFunc(homes[:2], func(liar *cert.Member) bool {
+			return c.children[liar.Name].acted("bad-route/receipt") && c.Troubled(liar.ID)
+		})
 	})
+	c.start(homes[2].Name)
 	c.checkPromises(honest)
 
 	c.order(wire.Honest, "", liars...)

@@ -27,10 +27,12 @@ type writer struct {
 	ports []agent.Port
 	wires map[string]func(frame []byte)
 	// saved counts the flows that it holds receipts for, and highest is the last of them.
-	saved, highest, problems atomic.Int64
+	saved, highest atomic.Int64
 
 	mu    sync.Mutex
 	flows []*pb.Flow
+	// troubled lists the controllers that it has had a problem with.
+	troubled []agent.Controller
 }
 
 func (w *writer) Ports() []agent.Port            { return w.ports }
@@ -47,7 +49,13 @@ func (w *writer) Certified(tag agent.Tag, _ uint64) {
 	w.highest.Store(max(w.highest.Load(), int64(tag)))
 }
 
-func (w *writer) Problem(agent.Controller, error) { w.problems.Add(1) }
+func (w *writer) Problem(with agent.Controller, _ error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !slices.Contains(w.troubled, with) {
+		w.troubled = append(w.troubled, with)
+	}
+}
 
 func (w *writer) written() int64 {
 	w.mu.Lock()
@@ -113,12 +121,13 @@ func (r *Rig) AwaitSaved() {
 	}
 }
 
-// Problems counts the troubles that the agents have worked around, such as forged receipts.
-func (r *Rig) Problems() (n int64) {
-	for _, w := range r.writers {
-		n += w.problems.Load()
-	}
-	return n
+// Troubled reports whether an agent has had to work around that controller, as for a forged receipt.
+func (r *Rig) Troubled(by agent.Controller) bool {
+	return slices.ContainsFunc(r.writers, func(w *writer) bool {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return slices.Contains(w.troubled, by)
+	})
 }
 
 // CheckSaved waits until each of the controllers shows every flow that has a receipt, and gives the
