@@ -146,23 +146,37 @@ func TestNothingLeavesBeforeItIsDurable(t *testing.T) {
 	running := c.without("c1")
 	c.useFakeDisks(running...)
 	var (
-		mu      sync.Mutex // One cut at a time leaves the others free to commit.
-		checked = map[string]int{}
-		seed    uint64
+		cutting, mu sync.Mutex
+		checked     = map[string]int{}
+		seed        uint64
 	)
+	// rarest picks the claim of the kind that has been checked least, unless that is enough.
+	rarest := func(claims []claim) (claim, uint64, bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		cl := slices.MinFunc(claims, func(a, b claim) int { return checked[a.kind] - checked[b.kind] })
+		if checked[cl.kind] == each {
+			return cl, 0, false
+		}
+		checked[cl.kind]++
+		seed++
+		return cl, seed, true
+	}
 	for _, name := range running {
 		conf, parts := c.config(name), controller.Standard()
 		parts.Disk = slowDisk{c.disks[name]}
 		parts.Machine = func(now time.Time, config replica.Config, s durable.State) replica.Machine {
 			return &watched{Machine: replica.New(now, config, s), see: func(e *replica.Effects) {
 				claims := c.claimsOf(name, e)
-				if len(claims) == 0 || !mu.TryLock() {
+				// One cut at a time leaves the others free to commit. But handovers are too few to pass any over.
+				if handovers := slices.DeleteFunc(slices.Clone(claims), func(cl claim) bool { return cl.kind != cert.Handover.String() }); len(handovers) > 0 {
+					claims = handovers
+				} else if len(claims) > 0 && cutting.TryLock() {
+					defer cutting.Unlock()
+				} else {
 					return
 				}
-				defer mu.Unlock()
-				if cl := slices.MinFunc(claims, func(a, b claim) int { return checked[a.kind] - checked[b.kind] }); checked[cl.kind] < each {
-					checked[cl.kind]++
-					seed++
+				if cl, seed, ok := rarest(claims); ok {
 					c.cutPower(cl, seed)
 				}
 			}}
