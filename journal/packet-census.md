@@ -10,7 +10,7 @@ the kernel's time, and the packet's first 64 bytes are its identity.
 The namespaces have no names. Only a file descriptor and the bridge's processes hold one, and those die with the lab. After
 Ctrl-C at 0.3, 1.2 and 6 s no process or folder was left; after `kill -9`, only folders.
 
-## Three ways in which the count was wrong
+## Four ways in which the count was wrong
 
 1. **It missed loops.** A test put an operator's loop on the bridges, with `dec_ttl`. The census saw 1.8 million packets and no
    loop, since the TTL and checksum were part of the identity. The drill had already reported "0 looped" with that flaw. Cairn's
@@ -23,6 +23,11 @@ Ctrl-C at 0.3, 1.2 and 6 s no process or folder was left; after `kill -9`, only 
    the cable's other end. No two deliveries can share one visit to the firewall.
 3. **It was read too early.** One test counted while the taps still ran, and a host's tap was ahead of the firewall's. Final counts
    are now taken after the taps stop, and a live path counts only if its chain is whole.
+4. **It mixed up copies at the bridge next to the firewall.** A drill again reported 1 bypass and 1 loop, in 81,433 packets. A path such
+   as `w1 wa fw wa m1` comes to `wa` twice. With one reset back from the firewall and its copy on the way there, the oldest journey
+   took the copy's trip, and read `wa fw wa fw wa`, while the copy read `w1 wa m1`. Closing 450 busy connections gave 30 and 14
+   such bypasses in two runs, and all that we printed were TCP. Now a sighting prefers a journey that has not crossed its cable yet, and the same
+   load gives none.
 
 ## Timing an outage
 

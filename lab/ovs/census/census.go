@@ -105,10 +105,15 @@ func (c *Census) see(frame []byte, s sighting) {
 // journeys chains the sightings of a packet and its exact copies, such as a burst of TCP resets. Each
 // continues the oldest journey that is at the cable's other end, so no two deliveries share a visit to
 // a bridge. One that continues nothing starts a journey, with no credit for where it may have been.
+// A path comes to a bridge both before and after the firewall, so a copy that is new to the cable goes first.
 func journeys(id identity, sightings []sighting) (all []Journey) {
 	slices.SortStableFunc(sightings, func(a, b sighting) int { return a.at.Compare(b.at) })
 	for _, s := range sightings {
-		i := slices.IndexFunc(all, func(j Journey) bool { return !j.Arrived() && j.place() == s.from })
+		waits := func(j Journey) bool { return !j.Arrived() && j.place() == s.from }
+		i := slices.IndexFunc(all, func(j Journey) bool { return waits(j) && !j.crossed(s.from, s.to) })
+		if i < 0 {
+			i = slices.IndexFunc(all, waits)
+		}
 		if i < 0 {
 			i, all = len(all), append(all, Journey{To: id.to(), TCP: id.tcp(), Sent: s.at})
 		}
@@ -127,6 +132,15 @@ func (j Journey) place() string {
 		return host
 	}
 	return j.Path[len(j.Path)-1]
+}
+
+func (j Journey) crossed(from, to string) bool {
+	for i := 1; i < len(j.Path); i++ {
+		if j.Path[i-1] == from && j.Path[i] == to {
+			return true
+		}
+	}
+	return false
 }
 
 // Latest returns the newest whole journey of a UDP packet that reached a host, or the zero Journey.

@@ -39,6 +39,12 @@ func TestExactCopies(t *testing.T) {
 		">host host>a >host host>a a>fw a>b fw>b b>host b>host": {Sent: 2, Delivered: 2, Bypassed: 1},
 		// A bridge sends the packet both ways.
 		">host host>a a>fw a>b fw>b b>host b>host": {Sent: 2, Delivered: 2, Bypassed: 1},
+		// One is back from the firewall while the other is on its way there.
+		">host host>a a>fw fw>a >host host>a a>fw a>b b>host fw>a a>b b>host": {Sent: 2, Delivered: 2},
+		// The same, but the second turns off before the firewall.
+		">host host>a a>fw fw>a >host host>a a>b a>b b>host b>host": {Sent: 2, Delivered: 2, Bypassed: 1},
+		// It goes to the firewall twice.
+		">host host>a a>fw fw>a a>fw fw>a a>b b>host": {Sent: 1, Delivered: 1, Looped: 1},
 		// It goes in a circle.
 		">host host>a a>c c>a a>fw fw>b b>host": {Sent: 1, Delivered: 1, Looped: 1},
 	} {
