@@ -35,6 +35,8 @@ const (
 	sampledCopies = 256
 	// answerTime is how long after a request for blocks or pieces a peer may send any amount of them.
 	answerTime = 2 * time.Second
+	// drainTime is how long after an outage its backlog may take to arrive and commit.
+	drainTime = 2 * time.Second
 )
 
 // allowance is what a peer may still send.
@@ -110,9 +112,15 @@ func (r *Replica) countCopy(p *peer, offer intake.Offer, refused bool) {
 	}
 }
 
+// keepsUp reports whether the controller can judge its peers by what it commits. One that is behind, or
+// has no quorum, commits less than honest peers send it.
+func (r *Replica) keepsUp() bool { return !r.behind() && r.now.Before(r.status.FreshUntil) }
+
 // overdraw counts a batch that has left no allowance, and so was dropped or cut short. Even that takes reading it.
+// A peer of an earlier release sends all its late entries again at each heartbeat of an outage, and
+// those that a cut held up arrive when it ends.
 func (r *Replica) overdraw(p *peer, b *pb.Batch) {
-	if p.copies >= 0 {
+	if p.copies >= 0 || !r.keepsUp() || r.awake < r.peers.drained {
 		return
 	}
 	if p.excess += cost(b.GetEntries()); p.excess > maxExcess {
@@ -122,11 +130,10 @@ func (r *Replica) overdraw(p *peer, b *pb.Batch) {
 	}
 }
 
-// countTraffic counts that much of a message. A controller that is not keeping up commits less than it
-// is sent, and cannot judge.
+// countTraffic counts that much of a message.
 func (r *Replica) countTraffic(p *peer, m *pb.PeerMessage, size int) {
 	answer := (m.GetBlock() != nil || m.GetCatchupReply() != nil) && r.awake < p.askedUntil
-	if answer || r.behind() || !r.now.Before(r.status.FreshUntil) || r.shunsWholly(p) {
+	if answer || !r.keepsUp() || r.shunsWholly(p) {
 		return
 	}
 	if p.traffic -= size; p.traffic < 0 {

@@ -30,6 +30,8 @@ type peers struct {
 	freshness pace.Freshness
 	// settled is a certificate that every peer in good touch has had time to apply, and settling the next.
 	settled, settling cert.Mark
+	// drained is when the backlog of the last outage is over.
+	drained time.Duration
 }
 
 type peer struct {
@@ -168,6 +170,9 @@ func (r *Replica) ping() {
 		p.refill()
 	}
 	r.allow(allowancePerBeat)
+	if until := r.status.FreshUntil; !until.IsZero() && r.now.After(until) {
+		r.peers.drained = r.awake + drainTime
+	}
 	_, target := r.core.Target()
 	_, lock := r.core.Lock()
 	r.peers.settled, r.peers.settling = r.peers.settling, target
