@@ -7,16 +7,21 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cert"
 )
 
-// lateReports returns a home that has forwarded 200 reports, and is then shown a block of 300 from so many
-// other switches. K is 100 reports.
-func lateReports(t *testing.T, switches int) *fixture {
-	f := newFixture(t, 500, 500, false)
-	f.Review(f.now, patience, deadline)
+// forwardReports has a home take on 200 reports.
+func (f *fixture) forwardReports() {
 	for sw := range 200 {
 		f.submit(f.report(300+sw, 1))
 	}
 	f.verify()
 	f.load.surge = surge{} // They stand for reports that came one by one.
+}
+
+// lateReports returns a home that has forwarded 200 reports, and is then shown a block of 300 from so many
+// other switches. K is 100 reports.
+func lateReports(t *testing.T, switches int) *fixture {
+	f := newFixture(t, 500, 500, false)
+	f.Review(f.now, patience, deadline)
+	f.forwardReports()
 	f.now += patience + 5*ms
 	if switches == 0 {
 		return f
@@ -53,6 +58,32 @@ func TestSampleComesFirstAndThenTwiceThePromisedRate(t *testing.T) {
 	}
 	if n, _ := f.watch(2*deadline, false); n < 100 || n > 160 {
 		t.Errorf("escalated %d in the end", n)
+	}
+}
+
+func TestAHomeOpensUpHalfADeadlineAfterItsSampleOrThriceThatIfStrained(t *testing.T) {
+	for name, c := range map[string]struct {
+		strained, lagging bool
+		sample, opens     time.Duration
+	}{
+		"calm":     {false, false, patience, deadline / 2},
+		"strained": {true, false, patience, 3 * deadline / 2},
+		"lagging":  {true, true, patience + deadline/2, 3 * deadline / 2},
+	} {
+		f := newFixture(t, 500, 500, false)
+		f.watch(5*deadline, c.strained)
+		f.forwardReports()
+		for i, want := range []time.Duration{c.sample, c.opens} {
+			// Each is timed from the one before, to within a review and the time taken to verify.
+			early, _ := f.watch(want-10*ms, c.lagging)
+			due := 0
+			for reviews := 0; due == 0 && reviews < 4; reviews++ {
+				due, _ = f.watch(5*ms, c.lagging)
+			}
+			if early > 0 || due == 0 || i == 0 && due > 4 {
+				t.Errorf("%s: escalated %d before %v, and %d then", name, early, want, due)
+			}
+		}
 	}
 }
 

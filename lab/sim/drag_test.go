@@ -79,6 +79,7 @@ func TestLaggingHomesCannotBeThrottled(t *testing.T) {
 	t.Parallel()
 	s := storm(t)
 	s.starve(s.Nodes[1:6], 28*time.Millisecond)
+	s.run(time.Second) // A home that is not yet strained opens up by another rule.
 	s.Network.Filter = func(_, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
 		if b := m.GetBatch(); b != nil && !b.Overdue && to == s.Nodes[0] {
 			return nil
