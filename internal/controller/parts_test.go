@@ -57,6 +57,29 @@ func TestNoKindOfJobWaitsForAnother(t *testing.T) {
 	}
 }
 
+func TestPoolRunsItsWidthAtOnceAndUrgentJobsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		started, release := new(mailbox[replica.Priority]), make(chan struct{})
+		p := newPool(3, func(replica.Event) {})
+		defer p.close()
+		defer close(release)
+		jobs := func(priority replica.Priority) []replica.Job {
+			return slices.Repeat([]replica.Job{{Priority: priority, Run: func() replica.Event {
+				started.post(priority)
+				<-release
+				return nil
+			}}}, 10)
+		}
+		synctest.Wait()
+		p.add(slices.Concat(jobs(replica.Normal), jobs(replica.Urgent)))
+		synctest.Wait()
+		want := []replica.Priority{replica.Normal, replica.Urgent, replica.Urgent, replica.Urgent}
+		if got := slices.Sorted(slices.Values(started.take())); !slices.Equal(got, want) {
+			t.Errorf("it started jobs of the priorities %v, not %v", got, want)
+		}
+	})
+}
+
 func TestEveryVersionsProofLeadsToIt(t *testing.T) {
 	var commits []replica.Commit
 	var h cert.Header

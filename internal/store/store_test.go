@@ -352,6 +352,13 @@ func TestCheckpointsReuseTheirFiles(t *testing.T) {
 			if _, state, err := s.open(cut); err != nil || !same(state, s.states[i+1]) {
 				t.Fatalf("after record %d: memory %v, %v", i, state.Memory, err)
 			}
+			if i%4 == 3 {
+				bare := disk.Clone()
+				must.Pass(t, bare.Remove(st.path(snapshotFile)))
+				if _, state, err := s.open(bare); err == nil && state.Memory.Lost == "" {
+					t.Fatalf("after record %d the spare segments hide the loss of the snapshot", i)
+				}
+			}
 		}
 		if (made == 0) != links {
 			t.Errorf("with links %v, %d files were made or deleted", links, made)

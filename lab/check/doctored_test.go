@@ -291,6 +291,18 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 	}
 }
 
+func TestOnlyALiarsExportMayFail(t *testing.T) {
+	d := smallDrill(t, 1, 1)
+	withoutC2 := func() *check.Report {
+		out := d.write()
+		must(0, os.Remove(filepath.Join(out, "export", "c2", "links.csv")))
+		return d.checkIn(out)
+	}
+	expectViolation(t, withoutC2(), check.Export, "c2")
+	d.fault("c2", workload.StartLie)
+	d.expectClean(withoutC2())
+}
+
 func TestDoctoredExportsAreCaught(t *testing.T) {
 	d := smallDrill(t, 1, 1)
 	dropRow := func(text string) string { return text[:strings.LastIndex(text[:len(text)-1], "\n")+1] }
