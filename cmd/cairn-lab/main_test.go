@@ -17,6 +17,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/lab/clock"
+	"github.com/cairn-sdn/cairn/lab/must"
 	"github.com/cairn-sdn/cairn/lab/result"
 )
 
@@ -34,11 +35,11 @@ func TestMain(m *testing.M) {
 // bench is a folder to run the lab in, with a small workload in net.
 type bench struct {
 	*testing.T
-	dir string
+	dir, program string
 }
 
 func newBench(t *testing.T, seconds int, faults ...string) bench {
-	b := bench{t, t.TempDir()}
+	b := bench{t, t.TempDir(), must.Get(os.Executable())}
 	b.run("gen", "small", "net", "--seconds", strconv.Itoa(seconds), "--rate", "100")
 	b.write("net/faults.csv", "at_ms,action,target,arg\n"+strings.Join(faults, "\n"))
 	return b
@@ -61,11 +62,7 @@ func (b bench) read(name string) []byte {
 }
 
 func (b bench) command(args ...string) *exec.Cmd {
-	self, err := os.Executable()
-	if err != nil {
-		b.Fatal(err)
-	}
-	cmd := exec.CommandContext(b.Context(), self, args...)
+	cmd := exec.CommandContext(b.Context(), b.program, args...)
 	cmd.Dir, cmd.Env = b.dir, append(os.Environ(), asLab+"=1")
 	return cmd
 }
@@ -75,6 +72,16 @@ func (b bench) run(args ...string) {
 	if out, err := b.command(args...).CombinedOutput(); err != nil {
 		b.Fatalf("cairn-lab %v: %v\n%s", args, err, out)
 	}
+}
+
+// refused runs the lab, which must fail with the given words, and returns its output.
+func (b bench) refused(why string, args ...string) string {
+	b.Helper()
+	out, err := b.command(args...).CombinedOutput()
+	if err == nil || !bytes.Contains(out, []byte(why)) {
+		b.Errorf("cairn-lab %v: want a refusal with %q, got %v\n%s", args, why, err, out)
+	}
+	return string(out)
 }
 
 // start starts the lab, and returns a function that waits for a line of its output.
@@ -95,6 +102,10 @@ func (b bench) start(args ...string) (cmd *exec.Cmd, await func(prefix string)) 
 		}
 		b.Fatalf("cairn-lab %v ended without a line that starts with %q", args, prefix)
 	}
+}
+
+func (b bench) part(zero time.Time, kind string, args ...string) (cmd *exec.Cmd, await func(prefix string)) {
+	return b.start(slices.Concat([]string{"part", kind, "run", "--out", "out", "--start", zero.Format(time.RFC3339Nano)}, args)...)
 }
 
 func (b bench) interrupt(cmd *exec.Cmd) {
@@ -163,23 +174,22 @@ func TestPartsSurviveTheLossOfASupervisor(t *testing.T) {
 	b := newBench(t, 3, "0,lie,c4,mute", "500,honest,c4")
 	b.run("prepare", "net", "--run", "run", "--controllers", "4")
 	zero := time.Now().Add(3 * time.Second)
-	part := func(args ...string) (*exec.Cmd, func(string)) {
-		return b.start(slices.Concat([]string{"part", args[0], "run", "--out", "out", "--start", zero.Format(time.RFC3339Nano)}, args[1:])...)
-	}
-	three, _ := part("controller", "c1", "c2", "c3")
-	fourth, awaitFourth := part("controller", "c4")
-	switches, awaitSwitches := part("switches", "dc1", "dc2", "dc3")
-	readers, _ := part("readers", "dc1", "dc2", "dc3")
+	three, _ := b.part(zero, "controller", "c1", "c2", "c3")
+	fourth, awaitFourth := b.part(zero, "controller", "c4")
+	switches, awaitSwitches := b.part(zero, "switches", "dc1", "dc2", "dc3")
+	readers, _ := b.part(zero, "readers", "dc1", "dc2", "dc3")
 
 	awaitFourth("the operators' order to pardon c4")
 	pid := b.pid("c4")
 	_ = fourth.Process.Kill()
 	b.awaitEnd(pid)
-	fourth, _ = part("controller", "c4")
+	fourth, _ = b.part(zero, "controller", "c4")
 
 	awaitSwitches("settled")
 	b.interrupt(switches)
 	b.interrupt(readers)
+	must.Pass(t, os.MkdirAll(b.path("flawed/export/c2/links.csv/in the way"), 0o755))
+	b.refused("c2 could not be exported", "export", "net", "--run", "run", "--out", "flawed")
 	b.run("export", "net", "--run", "run", "--out", "out")
 	b.interrupt(three)
 	b.interrupt(fourth)
@@ -188,13 +198,11 @@ func TestPartsSurviveTheLossOfASupervisor(t *testing.T) {
 		t.Errorf("the loss of c4 is misreported:\n%s", r.Headline())
 	}
 
-	for _, c := range []struct{ missing, want string }{{"c2/links.csv", "export: c2"}, {"version", "export did not finish"}} {
-		if err := os.Remove(filepath.Join(b.dir, "out", "export", c.missing)); err != nil {
-			t.Fatal(err)
-		}
-		if out, err := b.command("merge", "net", "--run", "run", "--out", "out").CombinedOutput(); err == nil || !bytes.Contains(out, []byte(c.want)) {
-			t.Errorf("a merge without %s ends with %v:\n%s", c.missing, err, out)
-		}
+	must.Pass(t, os.Remove(b.path("out/export/version")))
+	b.refused("export did not finish", "merge", "net", "--run", "run", "--out", "out")
+	must.Pass(t, os.Rename(b.path("out/history"), b.path("flawed/history")))
+	if out := b.refused("export: c2", "merge", "net", "--run", "run", "--out", "flawed"); strings.Contains(out, "export did not finish") {
+		t.Errorf("one controller's failure, which may be a liar's, passes for an unfinished export:\n%s", out)
 	}
 }
 
@@ -218,9 +226,7 @@ func TestUpServesUntilInterrupted(t *testing.T) {
 	b := newBench(t, 0)
 	up, await := b.start("up", "net", "--run", "run", "--controllers", "4")
 	await("ready")
-	if out, err := b.command("up", "net", "--run", "run").CombinedOutput(); err == nil || !bytes.Contains(out, []byte("in use")) {
-		t.Errorf("a second lab in the same folder gave %v: %s", err, out)
-	}
+	b.refused("in use", "up", "net", "--run", "run")
 	c, err := client.Open(b.path("run/client.toml"))
 	if err != nil {
 		t.Fatal(err)
@@ -239,8 +245,6 @@ func TestUpServesUntilInterrupted(t *testing.T) {
 
 func TestUpLeavesOtherFilesAlone(t *testing.T) {
 	b := newBench(t, 0)
-	if out, err := b.command("up", "net", "--run", "net").CombinedOutput(); err == nil || !bytes.Contains(out, []byte("not from an earlier run")) {
-		t.Errorf("up in a folder of the user's gave %v: %s", err, out)
-	}
+	b.refused("not from an earlier run", "up", "net", "--run", "net")
 	b.read("net/switches.csv")
 }

@@ -2,6 +2,7 @@ package runbook
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -107,10 +108,43 @@ func TestAFifthControllerIsAdded(t *testing.T) {
 func TestControllersAreRestartedInTurn(t *testing.T) {
 	s := startSite(t, 4)
 	for _, name := range s.Names {
-		s.stop(name)
-		s.AwaitSaved()
-		s.start(name)
-		s.AwaitReady(name)
+		s.restart(name)
+	}
+	s.CheckSaved(s.Names...)
+}
+
+func (s *site) restart(name string) {
+	s.stop(name)
+	s.AwaitSaved()
+	s.start(name)
+	s.AwaitReady(name)
+}
+
+func TestUpgradeFromAnEarlierReleaseAndBack(t *testing.T) {
+	earlier := os.Getenv("CAIRN_EARLIER")
+	if earlier == "" {
+		t.Skip("CAIRN_EARLIER names no folder with an earlier release's programs")
+	}
+	s := newSite(t, 7)
+	s.programs = earlier
+	s.start(s.Names...)
+	s.StartSwitches()
+	s.AwaitReady(s.Names...)
+	for _, release := range []string{programs, earlier} {
+		for _, name := range s.Names {
+			s.CheckSaved(s.Names...)
+			for _, s.programs = range []string{earlier, programs, release} {
+				s.run("cairnctl route w1 e1")
+			}
+			for _, peer := range s.Names {
+				for _, o := range s.AwaitStatus(peer, func(*pb.ServerStatus) bool { return true }).Offences {
+					if !strings.HasPrefix(o.Last, "perhaps only late") {
+						t.Fatalf("%s blames %v", peer, o)
+					}
+				}
+			}
+			s.restart(name)
+		}
 	}
 	s.CheckSaved(s.Names...)
 }

@@ -40,10 +40,12 @@ type site struct {
 	*rig.Rig
 	t       *testing.T
 	running map[string]*exec.Cmd
+	// programs is the folder that commands are taken from.
+	programs string
 }
 
 func newSite(t *testing.T, n int) *site {
-	s := &site{rig.New(t, n), t, map[string]*exec.Cmd{}}
+	s := &site{rig.New(t, n), t, map[string]*exec.Cmd{}, programs}
 	t.Cleanup(func() {
 		for name := range s.running {
 			s.kill(name)
@@ -70,7 +72,7 @@ func (s *site) must(err error) {
 
 func (s *site) command(line string) *exec.Cmd {
 	words := strings.Fields(line)
-	cmd := exec.Command(filepath.Join(programs, words[0]), words[1:]...)
+	cmd := exec.Command(filepath.Join(s.programs, words[0]), words[1:]...)
 	cmd.Dir = s.Dir
 	return cmd
 }
