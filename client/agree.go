@@ -29,8 +29,9 @@ func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskReq
 	if h.brisk {
 		api = p.api.Brisk
 	}
+	began := time.Now()
 	reply, err := api.Ask(ctx, request)
-	if err != nil {
+	if p.waited(request.Questions, time.Since(began), err == nil); err != nil {
 		return word{}, p.failed(err)
 	}
 	w := word{p, ident.Sum(reply.Answers), reply.Answers}
@@ -52,7 +53,7 @@ func (c *Client) agree(ctx context.Context, h head, order []*peer, questions []*
 		head:     h,
 		order:    order,
 		first:    h.need,
-		patience: h.roundTrips() + timeFor(questions),
+		patience: h.patience(questions),
 		ask:      func(ctx context.Context, p *peer) (word, error) { return c.wordOf(ctx, h, p, request) },
 		take: func(p *peer, w word) int {
 			if signers[w.digest] = append(signers[w.digest], p); len(signers[w.digest]) > len(signers[best.digest]) {

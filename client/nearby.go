@@ -24,7 +24,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 		return nil, AsOf{}, false
 	}
 	h.version, h.brisk = max(h.version, h.newest.Load(), atLeast), true
-	order := h.inOrder(timeFor(questions))
+	order := h.inOrder(quickLane, timeFor(questions))
 	lead := c.askLead(ctx, h, order, questions)
 	if version := lead.version(); lead != nil && version >= h.version {
 		h.version, order = version, slices.DeleteFunc(order, func(p *peer) bool { return p == lead.from })
@@ -34,7 +34,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 		return nil, AsOf{}, false
 	}
 	// There is time to ask others in place of those that are late, once.
-	limited, cancel := context.WithTimeout(ctx, 2*(h.roundTrips()+timeFor(questions)))
+	limited, cancel := context.WithTimeout(ctx, 2*h.patience(questions))
 	defer cancel()
 	agreed, err := c.agree(limited, h, order, questions, lead)
 	if err != nil {
@@ -53,7 +53,7 @@ func (c *Client) askLead(ctx context.Context, h head, order []*peer, questions [
 	if p == nil {
 		return nil
 	}
-	limited, cancel := context.WithTimeout(ctx, generous(p.distance())+timeFor(questions))
+	limited, cancel := context.WithTimeout(ctx, generous(p.distance())+timeFor(questions)+h.backlog(questions))
 	defer cancel()
 	w, err := c.wordOf(limited, h, p, &pb.AskRequest{Questions: questions})
 	if err != nil {

@@ -78,6 +78,8 @@ type peer struct {
 	// boastedTil is until when it may not choose the version of a read.
 	boastedTil time.Time
 	roundTrip  time.Duration
+	// queuedTil is when each of its lanes is expected to be free.
+	queuedTil [bulkLane + 1]time.Time
 }
 
 // measure takes in the time that a poll took. Delays pass, so the estimate rises slowly. It needs the lock.
@@ -171,32 +173,35 @@ func (e peerError) Error() string {
 
 func (e peerError) Unwrap() error { return e.err }
 
+// What a controller's rank rises by.
+const lateRank, unheardRank, liarRank = 1, 2, 4
+
 // rank orders the controllers by how likely they are to answer for a version soon, best first.
 func (p *peer) rank(since time.Time, version uint64) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	rank := 0
 	if shunned := time.Until(p.shunnedTil); shunned > shunLate {
-		rank += 4
+		rank += liarRank
 	} else if shunned > 0 {
-		rank++
+		rank += lateRank
 	}
 	if p.heard.Before(since.Add(-aliveWithin)) || p.head.GetStale() && p.head.GetVersion() < version {
-		rank += 2
+		rank += unheardRank
 	}
 	return rank
 }
 
-// inOrder returns h's peers best first, and those of one rank nearest first. Chance blurs the
-// distances by as long as the work will take, so that heavy reads are spread over all.
-func (h head) inOrder(work time.Duration) []*peer {
+// inOrder returns h's peers best first, and those of one rank by their distance and queue. Chance
+// blurs those by as long as the work will take, so that heavy reads are spread over all.
+func (h head) inOrder(in lane, work time.Duration) []*peer {
 	type standing struct {
 		rank     int
 		distance time.Duration
 	}
 	of := make(map[*peer]standing, len(h.peers))
 	for _, p := range h.peers {
-		of[p] = standing{p.rank(h.began, h.version), p.distance() + rand.N(equallyNear+work)}
+		of[p] = standing{p.rank(h.began, h.version), p.distance() + p.queue(in) + rand.N(equallyNear+work)}
 	}
 	return slices.SortedFunc(slices.Values(h.peers), func(a, b *peer) int {
 		return cmp.Or(cmp.Compare(of[a].rank, of[b].rank), cmp.Compare(of[a].distance, of[b].distance))

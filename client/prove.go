@@ -48,13 +48,13 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 	defer cancel()
 	request := &pb.ProveRequest{Version: h.version, Lookup: q.request.Lookup}
 	const timePerProof = 100 * time.Millisecond
-	var work time.Duration
+	in, work := quickLane, time.Duration(0)
 	if len(request.GetScan().GetRanges()) > 1 {
-		work = timePerProof
+		in, work = bulkLane, timePerProof
 	}
 	err = race[proved[T]]{
 		head:     h,
-		order:    h.inOrder(work),
+		order:    h.inOrder(in, work),
 		first:    1,
 		patience: h.roundTrips() + timePerProof,
 		ask: func(ctx context.Context, p *peer) (proved[T], error) {

@@ -167,7 +167,7 @@ func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o re
 		for from := 0; from < len(questions); from += maxQuestions {
 			group.Go(func() error {
 				some := questions[from:min(from+maxQuestions, len(questions))]
-				agreed, err := c.agree(ctx, h, h.inOrder(timeFor(some)), some, nil)
+				agreed, err := c.agree(ctx, h, h.inOrder(laneOf(some), timeFor(some)), some, nil)
 				copy(answers[from:], agreed.GetAnswers())
 				if from == 0 {
 					of = stampOf(agreed)

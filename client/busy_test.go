@@ -1,0 +1,111 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
+	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
+)
+
+// crew is controllers that have little time for routes, as when their commits are pressed.
+type crew struct {
+	perRoute time.Duration
+	// routes counts those that they have worked out.
+	routes atomic.Int64
+}
+
+// member takes turns of 16 routes, one at a time, and none while its lane is held.
+func (c *crew) member(lane chan struct{}, distance time.Duration) standin.Behaviour {
+	return func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(distance)
+			if r.URL.Path == pbconnect.ViewServiceAskProcedure {
+				var ask pb.AskRequest
+				body, _ := io.ReadAll(r.Body)
+				_ = ask.UnmarshalVT(body)
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				for some := range slices.Chunk(ask.Questions, 16) {
+					if lane <- struct{}{}; r.Context().Err() == nil {
+						c.routes.Add(int64(len(some)))
+						time.Sleep(c.perRoute * time.Duration(len(some)))
+					}
+					<-lane
+				}
+			}
+			honest.ServeHTTP(w, r)
+		})
+	}
+}
+
+// Five controllers can just carry the questions if three answer each. After a stall they are all late,
+// and a client that then asked them all would keep them so.
+func TestReadersDoNotSwampBusyControllers(t *testing.T) {
+	const readers, every, lasting, stall = 3, 3 * time.Millisecond, 5 * time.Second, 400 * time.Millisecond
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		busy := &crew{perRoute: 1300 * time.Microsecond}
+		var asking sync.WaitGroup
+		for i, s := range cluster.Servers {
+			if i >= 5 {
+				s.Stop()
+				continue
+			}
+			lane := make(chan struct{}, 1)
+			s.Behave(busy.member(lane, time.Duration(i/3)*20*time.Millisecond))
+			asking.Go(func() {
+				time.Sleep(time.Second)
+				lane <- struct{}{}
+				time.Sleep(stall)
+				<-lane
+			})
+		}
+		var answered atomic.Int64
+		for range readers {
+			c := open(t, cluster)
+			asking.Go(func() {
+				for range lasting / every {
+					time.Sleep(every)
+					asking.Go(func() {
+						ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+						defer cancel()
+						if r, err := c.Route(ctx, "w", "e"); err == nil && r.Cost == 8 {
+							answered.Add(1)
+						}
+					})
+				}
+			})
+		}
+		asking.Wait()
+		asked := int64(readers * (lasting / every))
+		if work := busy.routes.Load(); answered.Load() != asked || work > asked*7/2 {
+			t.Errorf("%d of %d questions were answered in time, and cost %d routes", answered.Load(), asked, work)
+		}
+	})
+}
+
+// The two nearest take questions, and never answer.
+func TestSlowLiarsCannotStretchAReadersPatience(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for i, s := range cluster.Servers {
+			if s.Behave(slowPolls(10*time.Millisecond, new(atomic.Int64))); i < 2 {
+				s.Behave(standin.Hang(pbconnect.ViewServiceAskProcedure))
+			}
+		}
+		c := open(t, cluster)
+		for range 200 {
+			began := time.Now()
+			if wantRoute(t, c, 8, 1, false); time.Since(began) > 150*time.Millisecond {
+				t.Fatalf("a read took %v", time.Since(began))
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+}
