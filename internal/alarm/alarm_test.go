@@ -12,8 +12,8 @@ import (
 
 // spare gives the process that many threads to spare.
 func spare(t *testing.T, n int) {
-	before := runtime.GOMAXPROCS(cores.Count() + n)
-	t.Cleanup(func() { runtime.GOMAXPROCS(before) })
+	cores.SetSpare(n)
+	t.Cleanup(func() { cores.SetSpare(0) })
 }
 
 // eachKind runs a test with one of Go's timers, and with the kernel's.

@@ -2,7 +2,6 @@ package alarm
 
 import (
 	"math"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +21,7 @@ var sleepers atomic.Int32
 // newTimer uses the kernel's timer if the process has a thread to spare for it. Without one, its
 // waiter would keep other goroutines from running.
 func newTimer() timer {
-	if int(sleepers.Add(1)) <= runtime.GOMAXPROCS(0)-cores.Count() {
+	if int(sleepers.Add(1)) <= cores.Spare() {
 		if t, err := newKernelTimer(); err == nil {
 			return counted{t}
 		}

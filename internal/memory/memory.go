@@ -9,6 +9,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/cores"
 )
 
 const (
@@ -38,7 +40,7 @@ func Tune(ctx context.Context) {
 			debug.SetGCPercent(current.percent)
 			debug.SetMemoryLimit(min(current.limit, ownLimit))
 		} else if steering && timer.due(h) {
-			runtime.GC()
+			cores.WithoutSpares(runtime.GC)
 		}
 		if h.mapped != mapped && time.Since(began) > startGrace {
 			mapped = h.mapped
