@@ -189,3 +189,27 @@ The loads differ, so this shows no gain. In the second run the reads of the firs
 all that had queued behind them came back together about 2 s after that. That fits connections that die silently and are given up
 only after 3 s, followed by a backlog of 6,000 questions on controllers that have no hub labels yet and give way to commits. It
 was not traced. The next things to try are the mesh's way with silent connections, and serving the newest batch first.
+
+## Readers that swamp busy controllers
+
+With only two controllers down, reads on 4-core machines sometimes stalled for seconds and ran into their deadline, and nobody knew why. I made it
+repeatable: two controllers killed for the whole run, and a burst every 3 s. Then 2,152 reads failed and their p99 was 4,126 ms. With no bursts it was still 2,809.
+
+The client was the cause. It asks three controllers, and more when one is late. A controller with a backlog gives reads less of its time, so all were late
+at once, and the client asked all five for everything. That is two thirds more work just when there is least room, and it keeps them late after the backlog has gone.
+
+The fake clock shows the same, with controllers that can just carry three answers for each question (`TestReadersDoNotSwampBusyControllers`):
+
+| | Answered, of 7,998 | Median wait | Routes computed for a question |
+|---|---|---|---|
+| Before | 7,691–7,854 | 1.1 s | 4.7–4.8 |
+| After | all | 84–93 ms | 3.11 |
+
+| Design | Verdict |
+|---|---|
+| A longer fixed wait | Not built. Every silent liar would get it, on a healthy cluster too. |
+| A wait that follows each controller's own answers | Not built. A slow liar would stretch it. |
+| **A wait that follows the third shortest queue** | Kept. A late answer marks a queue at that controller. While three have none, the wait is as before, so two liars cannot lengthen it. |
+
+A queue also counts as distance when the client chooses whom to ask, which moves work off a controller that has just restarted. Small and bulk requests
+wait in different lanes at a controller, so each lane has its own mark. The extra wait is at most 1 s.
