@@ -32,7 +32,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/mesh"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/routers"
-	"github.com/cairn-sdn/cairn/internal/rush"
 	"github.com/cairn-sdn/cairn/internal/store"
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/internal/versions"
@@ -96,7 +95,6 @@ type controller struct {
 	feed      *api.Feed
 	rules     *dispatch.Dispatcher
 	status    atomic.Pointer[status]
-	rush      rush.Gate
 	tally     *tally
 	metrics   *metrics
 }
@@ -163,13 +161,10 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 
 func (c *controller) assemble(parts Parts, disk *store.Store, state durable.State, files fileBudget) {
 	c.ring = versions.NewRing(state.Head.View.Plan(), state.Lineage)
-	disk.GiveWay(func() { c.rush.Wait(context.Background()) })
 	c.writer = newWriter(disk, c.post, c.bring, c.metrics, c.log)
 	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
-	c.gateway = parts.Gateway(gateway.Config{
-		Key: c.config.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record, Connections: files.switches, Rush: &c.rush,
-	})
+	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record, Connections: files.switches})
 
 	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers)}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.

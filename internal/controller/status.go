@@ -24,7 +24,6 @@ func (s *status) fresh() bool { return s.at.Before(s.FreshUntil) }
 func (c *controller) setStatus(now time.Time, s replica.Status) {
 	next := &status{s, now}
 	old := c.status.Swap(next)
-	c.rush.Set(now, s.Pending > rushAt && next.fresh())
 	if s.Phase != old.Phase {
 		c.log.Info("changed phase", "phase", s.Phase, "why", s.Why)
 	}
@@ -75,9 +74,8 @@ func (c *controller) serverStatus() *pb.ServerStatus {
 	return out
 }
 
-// Reads slow down beyond pressedAt pending entries, which is twice what a steady 5,000 a second leave.
-// Chores stop beyond rushAt, which is more than those leave when two controllers have failed.
-const pressedAt, rushAt = 500, 1000
+// pressedAt is the pending entries that show a burst. A steady 5,000 a second leave about half as many.
+const pressedAt = 500
 
 // pressed reports whether the controller has a backlog that more CPU would help to commit.
 func (c *controller) pressed() bool {

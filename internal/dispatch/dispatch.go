@@ -14,7 +14,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/forwarding"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/routers"
-	"github.com/cairn-sdn/cairn/internal/rush"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -27,8 +26,6 @@ type Config struct {
 	Ring    *versions.Ring
 	Routers *routers.Cache
 	Signer  cert.Signer
-	// Rush holds up the rounds during a burst. The round after it then mends all that the burst broke.
-	Rush *rush.Gate
 	// Share sends this controller's signature to the others, and Decide a decision to a switch.
 	// Neither may block.
 	Share  func(*pb.DecisionSeal)
@@ -63,7 +60,6 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 
 	var deriver forwarding.Deriver
 	for done := uint64(0); ctx.Err() == nil; {
-		d.config.Rush.Wait(ctx)
 		changed := d.config.Ring.Changed()
 		r, seen, ok := d.next(done)
 		if done = seen; ok {

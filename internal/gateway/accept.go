@@ -70,7 +70,6 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		}
 		open.Add(1)
 		g.begin(ctx, raw, config, watches[rand.N(len(watches))], lobby.seat(raw), func() { open.Add(-1) })
-		g.config.Rush.Wait(ctx)
 		_ = pace.Wait(ctx) // It fails only when ctx has ended, and Accept sees that too.
 	})
 	return nil

@@ -21,7 +21,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/plan"
-	"github.com/cairn-sdn/cairn/internal/rush"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/internal/view"
 )
@@ -52,8 +51,6 @@ type Config struct {
 	Offence func(who string, err error)
 	// Connections bounds the open connections. 0 means no bound.
 	Connections int
-	// Rush holds up new connections during a burst.
-	Rush *rush.Gate
 }
 
 // newsRate is how many switches a second are told of a conviction or a new roster.

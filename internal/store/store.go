@@ -30,8 +30,6 @@ type Store struct {
 	viewSize int64 // at the last checkpoint
 	// warm is set by the first checkpoint since the folder was opened.
 	warm bool
-	// giveWay, unless nil, is called between the pieces of a snapshot.
-	giveWay func()
 
 	checkpointing, preparing atomic.Bool
 }
@@ -92,21 +90,6 @@ func (s *Store) Due() bool {
 	return grown && !s.checkpointing.Load() && !s.preparing.Load()
 }
 
-// GiveWay has later checkpoints call wait between the pieces that they write.
-func (s *Store) GiveWay(wait func()) { s.giveWay = wait }
-
-type yielding struct {
-	io.Writer
-	wait func()
-}
-
-func (y yielding) Write(piece []byte) (int, error) {
-	if y.wait != nil {
-		y.wait()
-	}
-	return y.Writer.Write(piece)
-}
-
 // Checkpoint syncs the log and starts a checkpoint of state, which must sum up
 // every record appended so far. The function that it returns saves the snapshot
 // and trims the log. That may run beside Append and Sync, and must have
@@ -121,10 +104,9 @@ func (s *Store) Checkpoint(state durable.State) (write func() error, err error) 
 	}
 	s.growth, s.viewSize, s.warm = growth{}, state.Head.View.Tree().Size(), true
 	snap := snapshot.Snapshot{State: state, Segment: first, Member: s.owner.Member}
-	fill := func(w io.Writer) error { return snap.Write(yielding{w, s.giveWay}) }
 	return func() error {
 		defer s.checkpointing.Store(false)
-		if err := vfs.RewriteFile(s.disk, s.path(snapshotFile), fill); err != nil {
+		if err := vfs.RewriteFile(s.disk, s.path(snapshotFile), snap.Write); err != nil {
 			return s.explain(fmt.Errorf("cannot write a snapshot: %w", err))
 		}
 		// The first segment is never kept, so that a folder that loses its snapshot is seen to be damaged.
