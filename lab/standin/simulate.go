@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -38,13 +39,34 @@ func (p pipes) add(handler http.Handler) *httptest.Server {
 }
 
 func (p pipes) dial(_ context.Context, addr string) (net.Conn, error) {
-	near, far := net.Pipe()
+	near, nearInside := net.Pipe()
+	far, farInside := net.Pipe()
 	select {
 	case p[addr].incoming <- far:
+		go relay(farInside, nearInside)
+		go relay(nearInside, farInside)
 		return near, nil
 	case <-p[addr].closed:
 		return nil, net.ErrClosed
 	}
+}
+
+// relay gives pipes a socket's buffer. Without one, net/http can wait under a lock for a sleeping peer to
+// read the end of a connection. The clock stands still while another waits for that lock, so nobody wakes.
+func relay(to, from net.Conn) {
+	const writes, longest = 256, 32 << 10
+	held := make(chan []byte, writes)
+	go func() {
+		defer close(held)
+		buffer := make([]byte, longest)
+		for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
+			held <- bytes.Clone(buffer[:n])
+		}
+	}()
+	for written := range held {
+		_, _ = to.Write(written)
+	}
+	_ = to.Close()
 }
 
 type pipeListener struct {
