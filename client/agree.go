@@ -31,7 +31,10 @@ func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskReq
 	}
 	began := time.Now()
 	reply, err := api.Ask(ctx, request)
-	if p.waited(request.Questions, time.Since(began), err == nil); err != nil {
+	if err == nil || !h.hearsay {
+		p.waited(request.Questions, time.Since(began), err == nil)
+	}
+	if err != nil {
 		return word{}, p.failed(err)
 	}
 	w := word{p, ident.Sum(reply.Answers), reply.Answers}

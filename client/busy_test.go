@@ -28,18 +28,12 @@ func (c *crew) member(lane chan struct{}, distance time.Duration) standin.Behavi
 	return func(honest http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			time.Sleep(distance)
-			if r.URL.Path == pbconnect.ViewServiceAskProcedure {
-				var ask pb.AskRequest
-				body, _ := io.ReadAll(r.Body)
-				_ = ask.UnmarshalVT(body)
-				r.Body = io.NopCloser(bytes.NewReader(body))
-				for some := range slices.Chunk(ask.Questions, 16) {
-					if lane <- struct{}{}; r.Context().Err() == nil {
-						c.routes.Add(int64(len(some)))
-						time.Sleep(c.perRoute * time.Duration(len(some)))
-					}
-					<-lane
+			for some := range slices.Chunk(askOf(r).GetQuestions(), 16) {
+				if lane <- struct{}{}; r.Context().Err() == nil {
+					c.routes.Add(int64(len(some)))
+					time.Sleep(c.perRoute * time.Duration(len(some)))
 				}
+				<-lane
 			}
 			honest.ServeHTTP(w, r)
 		})
@@ -108,4 +102,62 @@ func TestSlowLiarsCannotStretchAReadersPatience(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	})
+}
+
+// The two nearest name a version that does not exist when they lead, and otherwise never answer. The
+// others then wait for that version, which must not pass for a queue.
+func TestBoastsCannotStretchAReadersPatience(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for i, s := range cluster.Servers {
+			if s.Behave(away(10 * time.Millisecond)); i < 2 {
+				s.Behave(onlyBoasts(s))
+			}
+		}
+		c := open(t, cluster)
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		for range 100 {
+			asking.Go(func() {
+				began := time.Now()
+				if r, err := c.Route(t.Context(), "w", "e"); err != nil || r.Cost != 8 || time.Since(began) > 200*time.Millisecond {
+					t.Errorf("a read gave cost %d and error %v in %v", r.Cost, err, time.Since(began))
+				}
+			})
+			time.Sleep(40 * time.Millisecond)
+		}
+	})
+}
+
+func away(distance time.Duration) standin.Behaviour {
+	return func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(distance)
+			honest.ServeHTTP(w, r)
+		})
+	}
+}
+
+func onlyBoasts(s *standin.Server) standin.Behaviour {
+	return func(honest http.Handler) http.Handler {
+		boasting := resign(s, func(a *pb.RouteAnswers) { a.Version += 1000 })(honest)
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if askOf(r).GetVersion() != 0 {
+				<-r.Context().Done()
+				return
+			}
+			boasting.ServeHTTP(w, r)
+		})
+	}
+}
+
+// askOf returns the request for routes that r holds, or nil, and leaves r to be read again.
+func askOf(r *http.Request) *pb.AskRequest {
+	if r.URL.Path != pbconnect.ViewServiceAskProcedure {
+		return nil
+	}
+	ask := new(pb.AskRequest)
+	body, _ := io.ReadAll(r.Body)
+	_ = ask.UnmarshalVT(body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return ask
 }

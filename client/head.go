@@ -46,6 +46,8 @@ type head struct {
 	took time.Duration
 	// brisk says that the read is one of a stream of small ones.
 	brisk bool
+	// hearsay says that only a lead has named the version, so others may be waiting for one that does not exist.
+	hearsay bool
 }
 
 // sharedHeads lets concurrent reads share polls.

@@ -27,6 +27,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	order := h.inOrder(quickLane, timeFor(questions))
 	lead := c.askLead(ctx, h, order, questions)
 	if version := lead.version(); lead != nil && version >= h.version {
+		h.hearsay = version > h.version
 		h.version, order = version, slices.DeleteFunc(order, func(p *peer) bool { return p == lead.from })
 	} else if lead != nil && version != 0 {
 		lead = nil // It is behind, and can be asked again for the version in hand.
