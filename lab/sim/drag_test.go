@@ -77,17 +77,23 @@ func TestHoardsDoNotPassForBursts(t *testing.T) {
 
 func TestLaggingHomesCannotBeThrottled(t *testing.T) {
 	t.Parallel()
-	s := storm(t)
-	s.starve(s.Nodes[1:6], 28*time.Millisecond)
-	s.run(time.Second) // A home that is not yet strained opens up by another rule.
-	s.Network.Filter = func(_, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
-		if b := m.GetBatch(); b != nil && !b.Overdue && to == s.Nodes[0] {
-			return nil
-		}
-		return m
+	// A home opens up by one rule until it is strained, and by another from then on.
+	for name, lagged := range map[string]time.Duration{"newly lagging": 0, "strained": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := storm(t)
+			s.starve(s.Nodes[1:6], 28*time.Millisecond)
+			s.run(lagged)
+			s.Network.Filter = func(_, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
+				if b := m.GetBatch(); b != nil && !b.Overdue && to == s.Nodes[0] {
+					return nil
+				}
+				return m
+			}
+			s.run(1500 * time.Millisecond)
+			s.wantNoWaitOver(400 * time.Millisecond)
+		})
 	}
-	s.run(1500 * time.Millisecond)
-	s.wantNoWaitOver(400 * time.Millisecond)
 }
 
 func TestStarvedClusterKeepsAnHonestLeaderThroughABurst(t *testing.T) {
