@@ -87,6 +87,22 @@ The repeated check missed promise 4 three times in the schedule of crashes, on 4
 after a restart, as two other controllers were paused, so the restarted one's votes were needed. In the two runs whose logs I read it was writing a snapshot just then, which
 took 1.6 and 2.0 s against the usual 0.3 to 0.5. The halved limit had made one due almost at once. Moves to huge pages had also been brought forward, to 2 s after a start.
 
-Both now wait: the first snapshot after a start has the full limit, and the moves begin at 5 s. It still takes 1,200 handshakes a second meanwhile, and having
-those give way to a backlog is the next thing to try. The two runs since gave 418 and 490 ms, but one just before it gave 402, so
+Both now wait: the first snapshot after a start has the full limit, and the moves begin at 5 s. It still takes 1,200 handshakes a second meanwhile. The two runs since gave 418 and 490 ms, but one just before it gave 402, so
 the gain is not shown.
+
+## Chores that wait for a burst
+
+So I built a gate (812dce4). While over 1,000 entries were pending, it held up new handshakes, the services' rounds and the writing of snapshots, for at most
+700 ms at once and a quarter of the time. One run on separate 4-core machines took the variants in turn, with two controllers down, 1,000 services,
+6,000 updates a second and a burst every 3 s. Each figure is the median wait in one burst, in ms.
+
+| Variant | Bursts |
+|---|---|
+| No gate | 215, 245, 245, 245, 249, 275, 283, 287 |
+| The gate | 201, 219, 222, 235, 244, 263, 279, 327 |
+| And the third home gets its copy at 240 ms, not 120 | 198, 216, 218, 221, 236, 240, 262, 413 |
+| And both get it at 400 ms | 183, 192, 201, 212, 224, 234, 248, 310 |
+
+That is about 3% for the gate. The later copies gain 8 to 12% in all, but hand a lying home 120 or 280 ms more, so they were never candidates; they show how little the copies cost.
+The schedule of crashes has the restarts that the gate was for. Played alternately on faster machines, without the checker, its p99 was 247 and 255 ms without the gate, and 240 and 265 with it.
+I removed it (3aed575). The chores were not the cause: the stalls that I had seen were [the collector's](collector-threads.md).
