@@ -20,7 +20,8 @@ const nearbyQuestions = 64
 // for that one. A lying lead can hold the version back to the last honest lead's, or waste one attempt.
 func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, atLeast uint64) ([]*pb.RouteAnswer, AsOf, bool) {
 	h, ok := c.leasedHead()
-	if !ok {
+	// With a lead, a read would stand in two queues in turn.
+	if !ok || h.backlog(questions) > 0 {
 		return nil, AsOf{}, false
 	}
 	h.version, h.brisk = max(h.version, h.newest.Load(), atLeast), true
@@ -54,7 +55,7 @@ func (c *Client) askLead(ctx context.Context, h head, order []*peer, questions [
 	if p == nil {
 		return nil
 	}
-	limited, cancel := context.WithTimeout(ctx, generous(p.distance())+timeFor(questions)+h.backlog(questions))
+	limited, cancel := context.WithTimeout(ctx, generous(p.distance())+timeFor(questions))
 	defer cancel()
 	w, err := c.wordOf(limited, h, p, &pb.AskRequest{Questions: questions})
 	if err != nil {
