@@ -29,7 +29,10 @@ const (
 	blockOverhead = 8
 
 	// A view stays long enough for its certificate to reach a follower, and the request to come back.
-	viewLife = 2 * time.Second
+	// It holds on to all that later blocks replace, which is over ten times their size. So it goes sooner
+	// once busyBytes have followed it, or a high rate would leave the heap no room between collections.
+	viewLife, busyViewLife = 2 * time.Second, time.Second
+	busyBytes              = 4 << 20
 	// A pin ends after pinIdle without a request, and at the latest after pinLife
 	// plus a second for each pinRate bytes of the view.
 	pinIdle = 5 * time.Second
@@ -71,8 +74,14 @@ type keptBlock struct {
 }
 
 type keptView struct {
-	tree merkle.Tree
-	seen time.Time
+	tree  merkle.Tree
+	seen  time.Time
+	total int64 // Server.total when it was added
+}
+
+func (v *keptView) expired(now time.Time, total int64) bool {
+	age := now.Sub(v.seen)
+	return age > viewLife || age > busyViewLife && total-v.total > busyBytes
 }
 
 type pin struct {
@@ -107,7 +116,7 @@ func (s *Server) Add(now time.Time, blocks []*pb.Block, head durable.Head) {
 			s.views = s.views[:n-1]
 		}
 	}
-	s.views = append(s.views, keptView{tree, now})
+	s.views = append(s.views, keptView{tree, now, s.total})
 	s.expire(now)
 }
 
@@ -121,7 +130,7 @@ func (s *Server) expire(now time.Time) {
 	for len(s.blocks) > keptBlocks || len(s.blocks) > 0 && s.total-s.blocks[0].offset > limit {
 		s.blocks[0], s.blocks = keptBlock{}, s.blocks[1:]
 	}
-	for len(s.views) > 1 && now.Sub(s.views[0].seen) > viewLife {
+	for len(s.views) > 1 && s.views[0].expired(now, s.total) {
 		s.views[0], s.views = keptView{}, s.views[1:]
 	}
 	for member, p := range s.pins {
