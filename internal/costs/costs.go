@@ -15,7 +15,7 @@ import (
 const Unusable uint32 = 0
 
 // A change copies a page, its book and, once for each version, the list of books.
-const pageSize, bookPages = 128, 16
+const pageSize, bookPages = 64, 32
 
 type (
 	page [pageSize]uint32

@@ -42,7 +42,10 @@ func (p Position) Follows(prev Position) bool {
 
 // Chain returns a stream's running hash after the report with that digest. Each boot report starts
 // again from the zero hash.
-func Chain(prev, digest ident.Hash) ident.Hash { return ident.Sum(append(prev[:], digest[:]...)) }
+func Chain(prev, digest ident.Hash) ident.Hash {
+	var both [2 * len(prev)]byte
+	return ident.Sum(append(append(both[:0], prev[:]...), digest[:]...))
+}
 
 // Report is a decoded report. Its flows have been checked, but stay encoded: decoded, they would take
 // twenty times the room for as long as the report waits.

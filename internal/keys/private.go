@@ -60,7 +60,10 @@ func (p Private[R]) Sign(purpose Purpose[R], cluster ident.Cluster, digest ident
 }
 
 func signedBytes[R Role](purpose Purpose[R], cluster ident.Cluster, digest ident.Hash) []byte {
-	b := make([]byte, 0, len(purpose)+1+len(cluster)+len(digest))
+	return appendSigned(make([]byte, 0, len(purpose)+1+len(cluster)+len(digest)), purpose, cluster, digest)
+}
+
+func appendSigned[R Role](b []byte, purpose Purpose[R], cluster ident.Cluster, digest ident.Hash) []byte {
 	b = append(append(b, purpose...), 0)
 	return append(append(b, cluster[:]...), digest[:]...)
 }

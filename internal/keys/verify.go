@@ -53,7 +53,16 @@ func (v *Verifier[R]) Verify(purpose Purpose[R], cluster ident.Cluster, digest i
 // Batch verifies many signatures for less than they cost one by one. One bad signature makes the
 // whole batch about 3.5 times dearer, so keep different senders' signatures apart.
 // The zero value is an empty batch.
-type Batch[R Role] struct{ claims []claim }
+type Batch[R Role] struct{ room *room }
+
+// room is a batch's memory. Using it again saves 600 bytes of garbage for each signature.
+type room struct {
+	claims   []claim
+	messages []byte
+	verifier *ed25519.BatchVerifier
+}
+
+var rooms = sync.Pool{New: func() any { return &room{verifier: ed25519.NewBatchVerifier()} }}
 
 type claim struct {
 	key          *ed25519.ExpandedPublicKey
@@ -62,29 +71,42 @@ type claim struct {
 
 // Add queues a signature.
 func (b *Batch[R]) Add(v *Verifier[R], purpose Purpose[R], cluster ident.Cluster, digest ident.Hash, sig []byte) {
-	b.claims = append(b.claims, claim{v.expand(), signedBytes(purpose, cluster, digest), sig})
+	if b.room == nil {
+		b.room = rooms.Get().(*room)
+	}
+	r, start := b.room, len(b.room.messages)
+	r.messages = appendSigned(r.messages, purpose, cluster, digest)
+	r.claims = append(r.claims, claim{v.expand(), r.messages[start:], sig})
 }
 
-// verifiers saves 400 bytes of garbage for each signature.
-var verifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
-
-// Verify returns each signature's verdict, in the order added.
+// Verify returns each signature's verdict, in the order added, and empties the batch.
 func (b *Batch[R]) Verify() []bool {
-	verdicts := make([]bool, len(b.claims))
-	if len(b.claims) == 1 {
-		c := b.claims[0]
+	r := b.room
+	if r == nil {
+		return nil
+	}
+	verdicts := r.verify()
+	clear(r.claims)
+	r.claims, r.messages, b.room = r.claims[:0], r.messages[:0], nil
+	rooms.Put(r)
+	return verdicts
+}
+
+func (r *room) verify() []bool {
+	verdicts := make([]bool, len(r.claims))
+	if len(r.claims) == 1 {
+		c := r.claims[0]
 		verdicts[0] = c.key != nil && ed25519.VerifyExpandedWithOptions(c.key, c.message, c.sig, zip215)
 		return verdicts
 	}
-	batch := verifiers.Get().(*ed25519.BatchVerifier).Reset()
-	defer verifiers.Put(batch)
-	for _, c := range b.claims {
+	batch := r.verifier.Reset()
+	for _, c := range r.claims {
 		if c.key != nil {
 			batch.AddExpandedWithOptions(c.key, c.message, c.sig, zip215)
 		}
 	}
 	_, valid := batch.Verify(nil)
-	for i, c := range b.claims {
+	for i, c := range r.claims {
 		if c.key != nil {
 			verdicts[i], valid = valid[0], valid[1:]
 		}
