@@ -24,6 +24,35 @@ To compare two settings I now switch between them every 3 s within one run.
 them all the same. I made it fail then, and it next failed every run in which a liar's export was rightly refused. And the check of a tenfold run was killed for lack of
 memory beside the next run's switches, so those were checked on other machines; copying the first one's record may have overlapped the end of the second's storm, which gave the 1,649.
 
+## Clocks that drift
+
+To see how much slack the promise has, I left each controller two cores and played the schedule of crashes. Four runs of seven had an outage of one or two seconds. The first two were both of the new
+build, so I took it for a regression, until the old one did the same. The timelines showed three controllers hit where the schedule names two, always when c3 led. Its machine's clock was 112 ms ahead: it paused itself
+early, the others replaced it, and then paused the new leader and its successor.
+
+The machines have no time service, and drift by up to 2 ms a minute. After 50 minutes they were spread over 125 ms, and the three that hold the switches over 48. That also pulls a burst apart, which flatters it:
+storms gave a p99 of 108 and 117 ms before I set the clocks, and 132 just after, though the hosts were slowing too. The clocks are now set before each run. **No earlier figure from separate machines had that**, and
+I do not know how far those clocks were apart. The product kept its safety throughout, as it should: it trusts no other machine's clock to within 10 s.
+
+## Where 50,000 a second goes
+
+At 35,000 a second the controllers' machines were half idle and the median was already 110 ms, so I looked for something serial. At 45,000 the leader's trace showed its window at a quarter of its limit, with 7,000 switches waiting
+for room, and a collection of 200 to 370 ms every 1.2 s. Each collection slowed a round, and each slow round cut the window. That looked like the whole story. These are single runs of 10 s at 50,000 a second, at 03b1cf4, without the checker:
+
+| Change | p50 / p99, ms |
+|---|---|
+| A window fixed near its limit | 679 / 1,254, and 693 / 1,507 |
+| A heap of up to 2.4 GiB | 589 / 1,257 |
+| Both | 562 / 1,202 |
+
+So it was not. With the window open, applying one block of 600 reports took 4 to 30 ms for about 3 ms of CPU, and the machines had 0.1 to 1.8 of their four cores idle, mostly under one. The kernel took a whole core, for the sockets and the tunnel. Once
+reports are late they are copied to three homes, which is why the idle time at 35,000 is gone at 50,000. It is short of CPU after all. At 35,000 a third of it is signatures, a fifth collecting, and a sixth applying.
+
+## A shorter interval on a normal day
+
+A normal day misses its p99 of 45 ms by a few. Cutting blocks twice as often at a low rate gave 51 ms against 52, for 0.88 cores against 0.66, one run each. It was not kept. The farthest site's median is 39 to 40 ms, of which
+30 is the wire, and rebooted switches, which must connect and shake hands first, were over half of the slowest hundredth in another run.
+
 ## The first release
 
 These figures are of commits up to 88fc030, and most are single runs.
