@@ -1,0 +1,71 @@
+# Flaky tests
+
+## The problem
+
+A release was rejected because one test failed by chance in CI, which runs `go test ./...` once in each module on 32 cores. The same commit had passed before.
+A single green run says little about a test that fails one time in eight.
+
+When a fault test fails, the system is mended. Its limits, timing, workload and seed stay. A test that is itself wrong is replaced by one as strict, and a second
+reader checks that by planting the bug that it should catch.
+
+## What failed, and why
+
+| Test | Rate | At fault | Cause | Mend |
+|---|---|---|---|---|
+| `TestLiesToReadersAreToldAndNotBelieved` | 2 of 16, then 0 of 48 | The test | A switch reports to its favourite home alone. If none favoured a liar, no receipt could be forged. | The honest home is stopped meanwhile, and the refusal must name a liar (dda5862). |
+| `TestNothingLeavesBeforeItIsDurable` | Not counted | The test | It passed over claims while it checked another. All of a run's few handovers come at its start, so on busy cores it could miss them. | Every handover is checked (8dbaa31). |
+| The drill on Open vSwitch | 1 packet in 81,433, in one drill | The census | Two identical TCP resets at one bridge, before and after the firewall, read as a loop and a bypass. | A sighting prefers a copy that is new to the cable (7f01af5, [packet-census.md](packet-census.md)). |
+| `TestReadersDoNotSwampBusyControllers` | 1 of 300, then 0 of 1,870 | The client | A read with a lead stands in two queues in turn, and in a third if it gives up. After a stall of 400 ms that could pass the deadline of 2 s. | No lead while the controllers are busy (aa19e8d). |
+| `TestBoastsCannotStretchAReadersPatience` | Hung in 6 of about 1,300, then 0 of 1,000 | The simulated network | See below. | Its connections have a buffer (68c60a0). |
+
+Failures of the busy controllers' test were too rare to steer by, so I recorded the slowest read of each run instead:
+
+| | Runs | Median | Ninth decile | Slowest |
+|---|---|---|---|---|
+| With a lead | 455 | 999 ms | 1,298 ms | 1,979 ms |
+| Without | 1,574 | 995 ms | 1,139 ms | 1,426 ms |
+
+### A fake clock that never moves
+
+`testing/synctest` moves its clock only when every goroutine is blocked, and a wait for a mutex does not count. To abandon a request, `net/http` writes TLS's
+closing alert under the connection's lock. On a `net.Pipe` that write waits for a reader, and the server was asleep on the fake clock. A second goroutine waited for
+the lock, so the clock stood still until `go test` gave up after ten minutes. A socket has a buffer, so the product cannot meet this. Every test under
+`standin.Simulate` ran on those pipes, though the others did not hang in 120 runs.
+
+## Are the new tests as strict?
+
+| Test | Planted bug | Old test | New test |
+|---|---|---|---|
+| Lies to readers | A switch does not verify a receipt's certificate | Fails 2 of 2 | Fails 2 of 2 |
+| Durability | A handover leaves before its sync | Fails 4 of 4 | Fails 4 of 4 |
+| | A vote leaves before its sync | Fails 4 of 4 | Fails 4 of 4 |
+| | A term's end is not stored | Fails 4 of 4 | Fails 4 of 4 |
+| The census's copies | The old rule for matching | | Fails |
+| | No journey crosses a cable twice, which hides loops | | Fails |
+| `TestLaggingHomesCannotBeThrottled` | A strained home waits without end | **Passes** | Fails |
+| | A home that is not strained never opens up | Fails | **Passes** |
+
+The last test was never flaky: it runs on the simulator from a fixed seed. 31ad45e had it strain the homes first, which gained one bug and lost another. It now runs both ways.
+
+## The search for more
+
+All of it ran on one shared 32-core machine, at load averages of up to 144, while the commits above were landing.
+
+| Run | Times | Failures |
+|---|---|---|
+| Every module, on 32 cores | 62 | 0 |
+| Every module, on 2 cores; three of them from an archive without `.git` | 10 | 0 |
+| Every module, under the race detector | 3 | 0 |
+| 29 packages alone, several copies at once | 9 to 300 each | 1, the busy controllers' test |
+| The two tests of an upgrade, on 2 and on 32 cores | 4 each | 0 |
+
+No failure in 62 runs still allows a rate of about 1 in 20, at 95% confidence. Neither of the last two flaws showed in any whole run. Repeating one package found them.
+
+## Wrong guesses
+
+- **That a test on a fake clock repeats itself.** Goroutines still race within one instant, and the client chooses controllers by chance. Both late finds were in such tests.
+- **That real time was the danger.** `lab/node`, `lab/ovs` and `lab/runbook` were the suspects, and did not fail once.
+- **That the liar's aim was the whole cause** in the first test. 51c503b mended that, and the test still failed.
+- **That the durability test only needed more time.** 7380fe6 let it run while it made progress, but a handover that was missed does not come again.
+- `TestALiarCannotFillAReadersMemory` had failed under the race detector, and I could not make it do so in 58 runs. It then allocates up to 37 MiB, against 20 without
+  and a limit of 64. It is unchanged.
