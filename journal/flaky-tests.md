@@ -2,7 +2,7 @@
 
 ## The problem
 
-A release was rejected because one test failed by chance in CI, which runs `go test ./...` once in each module on 32 cores. The same commit had passed before.
+A release was rejected because one test failed by chance in CI, which runs `go test ./...` once in each module on 32 cores.
 A single green run says little about a test that fails one time in eight.
 
 When a fault test fails, the system is mended. Its limits, timing, workload and seed stay. A test that is itself wrong is replaced by one as strict, and a second
@@ -53,13 +53,13 @@ All of it ran on one shared 32-core machine, at load averages of up to 144, whil
 
 | Run | Times | Failures |
 |---|---|---|
-| Every module, on 32 cores | 62 | 0 |
+| Every module, on 32 cores | 63 | 0 |
 | Every module, on 2 cores; three of them from an archive without `.git` | 10 | 0 |
 | Every module, under the race detector | 3 | 0 |
-| 29 packages alone, several copies at once | 9 to 300 each | 1, the busy controllers' test |
+| 30 packages alone, several copies at once | 9 to 300 each | 1, the busy controllers' test |
 | The two tests of an upgrade, on 2 and on 32 cores | 4 each | 0 |
 
-No failure in 62 runs still allows a rate of about 1 in 20, at 95% confidence. Neither of the last two flaws showed in any whole run. Repeating one package found them.
+No failure in 63 runs still allows a rate of about 1 in 20, at 95% confidence. Neither of the last two flaws showed in any whole run. Repeating one package found them.
 
 ## Wrong guesses
 
