@@ -50,7 +50,7 @@ func TestCollectionsStartEarlyAndNotInABurst(t *testing.T) {
 			}
 			return 4
 		}, 520},
-		"the rate is high": {func(*heap) uint64 { return 40 }, 0},
+		"the rate is high": {func(*heap) uint64 { return 40 }, 400},
 		"the runtime has begun": {func(h *heap) uint64 {
 			h.pauses = h.allocated / (450 * mib)
 			return 4

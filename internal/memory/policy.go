@@ -36,6 +36,9 @@ func (s size) differs(o size) bool {
 // reserveShare is the part of the room between collections that is kept for bursts.
 const reserveShare = 5
 
+// runtimePercent is the least of that room that is used before the runtime starts a collection.
+const runtimePercent = 70
+
 // collectionTimer starts collections a little early, in a quiet moment. The runtime would start one when
 // the room runs out, which a burst is the likeliest to bring about. And it leaves only the room that
 // the recent rate needs, so the burst would then have to wait for the collector.
@@ -58,10 +61,15 @@ func (t *collectionTimer) due(h heap) bool {
 	if h.pauses != t.collected.pauses || h.goal <= h.live { // One is under way.
 		return false
 	}
-	room := h.goal - h.live
+	room, used := h.goal-h.live, h.allocated-t.collected.allocated
 	reserve := room / reserveShare
+	// A steady high rate has no quiet moments, but the runtime must still not be first: it would collect
+	// with the spare threads, and take the cores from commits.
+	if 8*t.usual >= reserve {
+		return used+recent >= room*runtimePercent/100
+	}
 	// The objects include dead ones until those are swept, which is long before half the room is used.
-	full := h.objects >= h.goal-reserve && h.allocated-t.collected.allocated >= room/2
+	full := h.objects >= h.goal-reserve && used >= room/2
 	// At a rate that would use the reserve at once, collecting early is only collecting more often.
 	return full && quiet && 4*recent < reserve
 }
