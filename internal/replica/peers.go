@@ -170,7 +170,8 @@ func (r *Replica) ping() {
 		p.refill()
 	}
 	r.allow(allowancePerBeat)
-	if until := r.status.FreshUntil; !until.IsZero() && r.now.After(until) {
+	// A controller that has just started may be what ends an outage, unless the cluster is only being founded.
+	if r.now.After(r.status.FreshUntil) && r.head.View.Version() > 0 {
 		r.peers.drained = r.awake + drainTime
 	}
 	_, target := r.core.Target()

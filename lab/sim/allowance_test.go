@@ -141,29 +141,34 @@ func TestRepeatingLargeReportsThroughAnOutageIsNoOffence(t *testing.T) {
 // An earlier release sends all its late entries again at each heartbeat of an outage.
 func TestCopiesAreNoOffenceUntilAnOutageHasDrained(t *testing.T) {
 	t.Parallel()
-	s := stage(t, Config{Seed: 1}).boot()
-	earlier, peer := s.Nodes[1], s.Nodes[0]
-	for _, n := range s.Nodes[4:] {
-		n.Kill()
-	}
-	s.run(time.Second)
-	count, late := offences(peer), slices.Repeat([][]byte{s.Switches[0].stuck(0, 1)}, 2000)
-	repeat := func(every time.Duration) {
-		for range 60 {
-			forward(earlier, peer, peer.Head.View, late...)
-			s.run(every)
-		}
-	}
-	repeat(50 * time.Millisecond)
-	s.Nodes[4].Start()
-	s.await("the quorum is back", time.Second, peer.Fresh)
-	repeat(time.Millisecond)
-	if s.save(time.Second); *count > 0 {
-		t.Errorf("%d offences", *count)
-	}
-	s.run(2 * time.Second)
-	earlier.Faulty = true
-	if repeat(time.Millisecond); *count == 0 {
-		t.Error("it may go on for ever")
+	for name, receiver := range map[string]int{"a survivor": 0, "the one that returns": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := stage(t, Config{Seed: 1}).boot()
+			earlier, peer := s.Nodes[1], s.Nodes[receiver]
+			for _, n := range s.Nodes[4:] {
+				n.Kill()
+			}
+			s.run(time.Second)
+			count, late := offences(peer), slices.Repeat([][]byte{s.Switches[0].stuck(0, 1)}, 2000)
+			repeat := func(to *Node, every time.Duration) {
+				for range 60 {
+					forward(earlier, to, to.Head.View, late...)
+					s.run(every)
+				}
+			}
+			repeat(s.Nodes[0], 50*time.Millisecond)
+			s.Nodes[4].Start()
+			s.await("the quorum is back", time.Second, peer.Fresh)
+			repeat(peer, time.Millisecond)
+			if s.save(time.Second); *count > 0 {
+				t.Errorf("%d offences", *count)
+			}
+			s.run(2 * time.Second)
+			earlier.Faulty = true
+			if repeat(peer, time.Millisecond); *count == 0 {
+				t.Error("it may go on for ever")
+			}
+		})
 	}
 }
