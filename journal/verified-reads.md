@@ -213,3 +213,19 @@ The fake clock shows the same, with controllers that can just carry three answer
 
 A queue also counts as distance when the client chooses whom to ask, which moves work off a controller that has just restarted. Small and bulk requests
 wait in different lanes at a controller, so each lane has its own mark. The extra wait is at most 1 s.
+
+A second reader found two flaws in that.
+
+- **Liars could stretch the wait after all.** A lying lead names a version that does not exist, the honest controllers wait for it, and so pass for busy. The slowest read went
+  from 169 to 248 ms. A wait that is given up for a version that only a lead has named now marks no queue (2778686).
+- **A read with a lead stands in two queues in turn.** The test of busy controllers failed once in 300 runs, with a read of over 2 s. Busy reads now skip the lead (aa19e8d), and the slowest of 1,870 runs took 1.43 s.
+
+On real machines the gain is not shown. The hosts were faster on the day that I could try, and the collapse did not come back with either build. To bring it on I left each controller two cores, with two down, 6,000 updates a second
+and 1,000 services, and played 5145af1 and f713e01 alternately, without the checker:
+
+| | Reads' p99, ms | Failed reads | Commits' p99, ms |
+|---|---|---|---|
+| Before | 1,673, 2,021, 1,666 | 0 | 261, 293, 341 |
+| After | 1,657, 1,750, 1,403 | 0 | 381, 357, 241 |
+
+Those waits are probably the controllers' own giving way to commits, which no client can shorten. The same runs show no gain for [the collector's threads](collector-threads.md) either.
