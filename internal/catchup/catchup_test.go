@@ -315,3 +315,26 @@ func FuzzReply(f *testing.F) {
 		w.catchUp(time.Second)
 	})
 }
+
+func TestViewsGoSoonerOnlyAtAHighRate(t *testing.T) {
+	for _, c := range []struct {
+		age   time.Duration
+		bytes int
+		kept  bool
+	}{
+		{1500 * time.Millisecond, 1 << 20, true},
+		{1500 * time.Millisecond, 5 << 20, false},
+		{900 * time.Millisecond, 5 << 20, true},
+		{2100 * time.Millisecond, 0, false},
+	} {
+		history, server, now := chain.New(4, 2), NewServer(), time.Unix(1e9, 0)
+		root := history.Head.View.Root()
+		server.Add(now, nil, history.Head)
+		history.Next(5, 5)
+		server.Add(now, []*pb.Block{{Entries: [][]byte{make([]byte, c.bytes)}}}, history.Head)
+		server.expire(now.Add(c.age))
+		if _, kept := server.pin(now.Add(c.age), 2, root[:]); kept != c.kept {
+			t.Errorf("after %v and %d bytes, kept is %v", c.age, c.bytes, kept)
+		}
+	}
+}

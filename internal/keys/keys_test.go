@@ -125,3 +125,21 @@ func FuzzParsePublic(f *testing.F) {
 		}
 	})
 }
+
+func TestABatchStartsEmptyAfterItsVerdicts(t *testing.T) {
+	var b Batch[Switch]
+	key := FromSeed[Switch]([32]byte{1})
+	v, sig := NewVerifier(key.Public()), key.Sign(Report, cluster, digest)
+	for _, want := range [][]bool{{true, true, true}, {false}, nil, {true, false}} {
+		for _, good := range want {
+			claimed := digest
+			if !good {
+				claimed[0]++
+			}
+			b.Add(v, Report, cluster, claimed, sig)
+		}
+		if got := b.Verify(); !slices.Equal(got, want) {
+			t.Errorf("the verdicts are %v; want %v", got, want)
+		}
+	}
+}
