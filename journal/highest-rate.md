@@ -118,10 +118,49 @@ What is left comes in waves of 200 to 400 ms, about as often as the collector ru
 
 **And the rate fell.** Timed alternately, with the full search, the second release held 45,000, 45,000 and 50,000 a second, and b8f934a, with all three mends, 37,500,
 42,500 and 42,500. So the mends help a rate that comes as a step, and something else cost a tenth. The likeliest is the [plain view](view-memory.md): in a storm's
-profile collecting went from 3% to 5% and applying rose by a sixth, and those waves are what end a trial. The peers' allowances are new too. I did not get to time either apart.
+profile collecting went from 3% to 5% and applying rose by a sixth, and those waves are what end a trial. The peers' allowances are new too.
 
 At full size the loss may be larger. On one machine whose host had slowed, `rate-25k` at c613143 gave a p99 of 2,694, 1,901, 1,529 and 1,518 ms, and the second release,
-run once between the last two, gave 548. fd54d71 reverts cleanly, so timing that revert is the first thing to do.
+run once between the last two, gave 548.
+
+## Getting the rate back
+
+It was the collector. In a trace of the leader near its limit, the half second of a collection often commits a fifth less. The backlog passes the hedge, and
+switches then send every report three times. The plain view had raised both the cost of a collection and the live heap, which left less room between them.
+
+Three things were built. Views kept for followers go after 1 s, not 2, once 4 MiB of blocks have followed them. Batches of signatures, streams' hashes and the costs make less
+garbage. And at a steady high rate the controller starts collections itself, so that they run without the spare threads. The first two were not timed apart.
+
+`lab/peers` on a 32-core machine that ran nothing else: each cluster was offered 30,000, 42,000 and 48,000 a second for 5 s each. The variants took turns, five times.
+
+| p99, ms | 42,000/s | 48,000/s |
+|---|---|---|
+| The second release | 453, 245, 308, 241, 237 | 674, 390, 334, 368, 393 |
+| 03b1cf4 | 347, 393, 377, 370, 418 | 631, 623, 533, 546, 560 |
+| Shorter-lived views, and less garbage | 290, 258, 305, 292, 352 | 409, 416, 416, 415, 447 |
+| And our own collections (kept) | 271, 238, 281, 231, 288 | 318, 359, 387, 379, 322 |
+
+The full search was not run again. At full size, with 25,000 a second for 12 s, in turn:
+
+| | p99, ms | Collections in 7 s | CPU of each, ms | Live heap, MiB |
+|---|---|---|---|---|
+| The second release | 236, 317, 293 | 4.4-4.6 | 924-1,102 | 389-395 |
+| 03b1cf4 | 464, 195, 279 | 5.1-5.3 | 1,335-1,408 | 423-425 |
+| Shorter-lived views, and less garbage | 320, 260, 217 | 4.1-4.3 | 1,113-1,155 | 390-391 |
+
+**A wrong guess.** The fall from 548 to over 1,500 ms at full size did not come back on a quiet host. On a busy one the second release itself gave 2,031 ms at 30,000 a
+second, and 374 a few minutes later. The drill fills the machine, so one run says more of the host than of the code.
+
+| Tried, and not kept | Result |
+|---|---|
+| The view's casts again | 904 and 969 ms a collection, against 1,419 without them. At 30,000 a second on a busy host the p99 was 1,516 against 1,508. Plain Go regained the rate, so they stay out. |
+| A window of at least 6 or 12 of the largest blocks while busy | In an overload the leader has a backlog and idle cores, so the window looked guilty again. But rounds grew with it, from about 130 to 400 ms, and the rate did not. Both drills with 12 changed leader. |
+| Huge pages moved at once, or never; no notices of silence, batches in reserve or early snapshots | One or two runs each, on a busy host. None stood out. The peers' allowances were not timed apart; all work on peers' batches was 4.5% of an overloaded leader. |
+| Batches of at least 192 signatures while busy | See below. |
+
+On many cores a block is cut into batches of 48 signatures, and the library's tables for those are a quarter of all garbage. With at least 192 while busy, the p99 at 25,000 a second was 144
+and 174 ms, and 2,079 once while the host was busy. With the three changes as well, 30,000 a second gave 1,191, 262 and 369, against 1,529, 442 and 1,557 with none. But `TestHoardsDoNotPassForBursts`
+failed: a leader that hoards was not replaced in time. Longer jobs may count as a voter's own lag, which excuses the leader; that was not confirmed. It is the best lead left.
 
 ## Letting voters verify beside the leader
 

@@ -93,6 +93,9 @@ controller in a storm and 12 to 19% at a high rate, and all marking 4% and 2%. B
 and 3% at a high rate, and under a millisecond each time that a burst is applied on four cores. Runs of one drill differ by more, and no
 drill compared them. Both are gone; fd54d71 removed them.
 
+That arithmetic missed the tail. Dearer and more frequent collections are what end a trial at the highest rate, and
+[highest-rate.md](highest-rate.md#getting-the-rate-back) has how that was regained in plain Go.
+
 Plain reads have one catch that prefetches had not: they can race. So nothing reads ahead in a statement or a key that another
 core may be writing.
 
