@@ -148,6 +148,9 @@ The full search was not run again. At full size, with 25,000 a second for 12 s, 
 | 03b1cf4 | 464, 195, 279 | 5.1-5.3 | 1,335-1,408 | 423-425 |
 | Shorter-lived views, and less garbage | 320, 260, 217 | 4.1-4.3 | 1,113-1,155 | 390-391 |
 
+The reference storm, for 16 s and in turn, had a p99 of 119, 108 and 112 ms before all three changes, and 113, 102 and 171 after; the host was busiest in the last. Both took
+1.2 to 1.3 cores and at most 964 MiB.
+
 **A wrong guess.** The fall from 548 to over 1,500 ms at full size did not come back on a quiet host. On a busy one the second release itself gave 2,031 ms at 30,000 a
 second, and 374 a few minutes later. The drill fills the machine, so one run says more of the host than of the code.
 
