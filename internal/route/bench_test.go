@@ -73,6 +73,10 @@ func BenchmarkRoute(b *testing.B) {
 		{"half-dead", func(l route.Link) bool {
 			return l.A%2 == 0 && t.Switches[l.A].Role == 2 || l.B%2 == 0 && t.Switches[l.B].Role == 2
 		}},
+		{"trunks-cut", func(l route.Link) bool {
+			a, b := t.Switches[l.A].Region, t.Switches[l.B].Region
+			return a != b && (a+b)%4 == 0
+		}},
 		{"split", func(l route.Link) bool { return t.Switches[l.A].Region < 6 != (t.Switches[l.B].Region < 6) }},
 	}
 	for _, d := range damage {

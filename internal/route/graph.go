@@ -13,6 +13,7 @@
 // The search is A*, backwards from the target. Its lower bounds come from the
 // cost floors, which hold whatever fails, so they are computed once per plan:
 // first from landmarks, which is quick, and then as hub labels, which are exact.
+// A search that cut links between regions have misled starts again with better ones.
 // Bounds decide how long a search takes, never what it finds.
 //
 // A search looks up a link's cost only when it is about to take the link. So a
@@ -76,6 +77,7 @@ type Graph struct {
 
 	plain     func() *bounds
 	via       map[Role]func() *bounds
+	backbone  func() *backbone
 	preparing atomic.Bool
 	hubs      atomic.Pointer[hubs]
 	searches  sync.Pool
@@ -101,7 +103,7 @@ func New(t Topology) (*Graph, error) {
 	for v, sw := range t.Switches {
 		g.withRole[sw.Role] = append(g.withRole[sw.Role], uint32(v))
 	}
-	g.plain = sync.OnceValue(g.plainBounds)
+	g.plain, g.backbone = sync.OnceValue(g.plainBounds), sync.OnceValue(g.findBackbone)
 	for _, p := range t.Policies {
 		pair := regionPair{p.From, p.To}
 		if role, ok := g.policies[pair]; ok && role != p.Via {
@@ -167,6 +169,7 @@ func (g *Graph) Prepare(ctx context.Context) {
 		return
 	}
 	g.plain()
+	g.backbone()
 	for _, compute := range g.via {
 		compute()
 	}

@@ -81,15 +81,7 @@ func (g *Graph) plainBounds() *bounds {
 func (g *Graph) viaBounds(role Role) *bounds {
 	plain := g.plain()
 	// through returns the least cost to each switch from a waypoint w that starts at initial[w].
-	through := func(initial []int32) []int32 {
-		dist := slices.Clone(initial)
-		for v, sw := range g.switches {
-			if sw.Role != role {
-				dist[v] = far
-			}
-		}
-		return g.spread(dist)
-	}
+	through := func(initial []int32) []int32 { return g.spread(g.atWaypoints(initial, role), anyLink) }
 	after := through(make([]int32, len(g.switches)))
 	before := make([]int32, len(after))
 	for v, d := range after {
@@ -110,11 +102,23 @@ func (g *Graph) viaBounds(role Role) *bounds {
 func (g *Graph) distancesFrom(v uint32) []int32 {
 	dist := slices.Repeat([]int32{far}, len(g.switches))
 	dist[v] = 0
-	return g.spread(dist)
+	return g.spread(dist, anyLink)
 }
 
+// atWaypoints returns a copy of dist in which only the switches with that role are nearer than far.
+func (g *Graph) atWaypoints(dist []int32, role Role) []int32 {
+	kept := slices.Repeat([]int32{far}, len(dist))
+	for _, v := range g.withRole[role] {
+		kept[v] = dist[v]
+	}
+	return kept
+}
+
+func anyLink(_, _ uint32) bool { return true }
+
 // spread runs Dijkstra's algorithm over the floors, in place, from every switch nearer than far.
-func (g *Graph) spread(dist []int32) []int32 {
+// It takes only the links whose ends are accepted.
+func (g *Graph) spread(dist []int32, accepts func(from, to uint32) bool) []int32 {
 	var open queue
 	for v, d := range dist {
 		if d < far {
@@ -127,7 +131,7 @@ func (g *Graph) spread(dist []int32) []int32 {
 			continue
 		}
 		for _, a := range g.bundlesOf(next.node) {
-			if d := next.key + uint64(a.floor); d < uint64(dist[a.to]) {
+			if d := next.key + uint64(a.floor); d < uint64(dist[a.to]) && accepts(next.node, a.to) {
 				dist[a.to] = int32(d)
 				open.push(entry{key: d, node: a.to})
 			}

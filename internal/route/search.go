@@ -3,6 +3,7 @@ package route
 import (
 	"math"
 	"runtime"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/costs"
 )
@@ -42,10 +43,11 @@ type search struct {
 
 	byLandmarks landmarkEstimate
 	byHubs      *hubEstimate
+	byTrunks    trunkEstimate
 }
 
 // estimate gives a lower bound of the cost from a search's source to a node.
-// Along a link it changes by no more than the link's floor.
+// Along a link it changes by no more than the link's cost.
 type estimate interface{ to(node uint32) uint32 }
 
 const (
@@ -57,8 +59,8 @@ const (
 // run labels every node that lies on a cheapest path, and reports whether there is a path.
 func (s *search) run(r *Router, q question) bool {
 	g := r.graph
-	s.start(g, q)
-	s.reach(q.targetNode(g), 0, 0)
+	s.obstacles = s.obstacles[:0]
+	s.start(g, q, s.aim(g, q))
 	n := uint32(len(g.switches))
 	cheapest := uint64(unreached)
 	// Nodes that tie with the cheapest path are expanded too: one may offer a lower link.
@@ -79,6 +81,10 @@ func (s *search) run(r *Router, q question) bool {
 		if expanded++; expanded >= suspectAfter && r.hopeless(q, expanded) {
 			return false
 		}
+		if expanded == misledAfter && s.startWithTrunks(r, q) {
+			cheapest = unreached
+			continue
+		}
 		v, base := next.node, uint32(0)
 		if v >= n {
 			v, base = v-n, n
@@ -92,12 +98,29 @@ func (s *search) run(r *Router, q question) bool {
 	return cheapest != unreached
 }
 
-func (s *search) start(g *Graph, q question) {
+func (s *search) start(g *Graph, q question, by estimate) {
 	if s.round++; s.round == 0 {
 		clear(s.labels)
 		s.round = 1
 	}
-	s.open, s.obstacles, s.estimate = s.open[:0], s.obstacles[:0], s.aim(g, q)
+	s.open, s.estimate = s.open[:0], by
+	s.reach(q.targetNode(g), 0, 0)
+}
+
+// startWithTrunks starts again if some trunks are not at their floor. The new bounds rest on those, so they
+// are obstacles too.
+func (s *search) startWithTrunks(r *Router, q question) bool {
+	b, met := r.graph.backbone(), len(s.obstacles)
+	if b == nil {
+		return false
+	}
+	if s.obstacles = b.raised(s.obstacles, r.costs); len(s.obstacles) == met {
+		return false
+	}
+	s.obstacles = slices.Delete(s.obstacles, 0, met)
+	s.byTrunks.aim(r, q, s.estimate)
+	s.start(r.graph, q, &s.byTrunks)
+	return true
 }
 
 // aim returns the best estimate that the graph has so far.
