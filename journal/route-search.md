@@ -79,3 +79,48 @@ benchmark shows no gain beyond its noise.
 
 Two ideas were dropped on paper. A slack for each link, from the detour that it forces, prunes nothing here, as edge switches are
 meshed and most of their links lie on some cheapest path. A table of distances from each pod errs by as much as a detour costs.
+
+## Cut trunks
+
+### The problem
+
+Now and then reads stalled for seconds, up to their deadline, with only two faults. I had blamed the client, and [mended it](verified-reads.md#readers-that-swamp-busy-controllers). Then an independent check of that very build lost
+1,844 reads between 15 and 23 s of one run. Two things in its record did not fit an overload that feeds itself. It went on for five seconds after the faults had healed, and it ended in an instant.
+
+So I replayed that workload's cuts and questions against the router alone, which takes 14 s and needs no cluster. A question cost 5 µs at 10 s, and 260 to 750 µs from 15 to 21 s. A sixth of them took over 1 ms, and the worst 15. The storm had
+cut every trunk between some pairs of regions. The floors then promise a path 400 to 1,000 cheaper than any that exists, and A* expands all 1,000 to 4,000 switches that this promise covers. Such a route rests on too many links
+to be kept. At 2,000 questions a second that is most of the one core that small reads may have. The faults had little to do with it: it depends on the seed, which is why it came and went. And a cut trunk is the very thing that a fibre-cut storm is.
+
+The clue had been on this page all along, as "after a backbone cut, long searches". No benchmark cut a trunk without also splitting the network.
+
+### Options
+
+| Option | Mean µs a question in those seconds | Verdict |
+|---|---|---|
+| As it was | 450–750 | |
+| A long search queues no bundles, and labels islands later | 240–340 | Built, and dropped for the last row. On 4-core machines the reads' p99 fell from 3,086 to 824 ms, and failed reads from 991 to 0. |
+| That, and two cores for small reads | the same | 871 ms. One run, no gain, and it takes cores from commits. |
+| Search from the other end | not built | Counted: about half the expansions, if the better end were known beforehand. |
+| Keep routes with more obstacles | not built | Over 1,000 links a second are repaired, and any of them voids the route. |
+| Landmarks computed again without the cut trunks | not built | Each repair of a trunk voids them. |
+| **Bounds over the gates, with the trunks' true costs** | **7–20** | Kept. |
+
+I had given up on better bounds, and was measuring the second row, when I counted the links between regions: 116 of 180,000, at 24 switches. Distances within a region can be tabled once from those few, at the floors. A Dijkstra over the 24, with
+this version's trunks, then gives a bound that is exact but for damage inside regions. A search starts again with it after 32 expansions, so the usual search is as it was. The raised trunks join its obstacles, so its route is kept
+like any other. The slowest question of those seconds took 0.26 ms.
+
+`BenchmarkRoute`, with random questions, in µs. The builds took turns on a busy machine.
+
+| Damage | Before | After |
+|---|---|---|
+| Trunks cut | 312, 237, 210 | 48, 39, 38 |
+| None | 15, 25, 22 | 34, 24, 27 |
+| 30% of links down | 46, 37, 208 | 52, 43, 60 |
+| Half the edge switches dead | 46, 41, 48 | 58, 49, 54 |
+
+So a long search that the trunks did not cause may pay up to a fifth more, for the expansions that it throws away. The property test against Dijkstra passed 3,000 networks with the second start brought forward to 2 expansions, and catches
+both a missing obstacle and a missing waypoint between gates.
+
+### What is left
+
+A network with more than 16 gates in a region, or 1,024 in all, gets no such bounds. Nor does a cut backbone inside one region, or a plan with a single region. There a search can still take milliseconds.

@@ -195,7 +195,7 @@ was not traced. The next things to try are the mesh's way with silent connection
 With only two controllers down, reads on 4-core machines sometimes stalled for seconds and ran into their deadline, and nobody knew why. I made it
 repeatable: two controllers killed for the whole run, and a burst every 3 s. Then 2,152 reads failed and their p99 was 4,126 ms. With no bursts it was still 2,809.
 
-The client was the cause. It asks three controllers, and more when one is late. A controller with a backlog gives reads less of its time, so all were late
+I took the client for the cause. It was one, but the stalls that the checks had seen fit [cut trunks](route-search.md#cut-trunks) better. The client asks three controllers, and more when one is late. A controller with a backlog gives reads less of its time, so all were late
 at once, and the client asked all five for everything. That is two thirds more work just when there is least room, and it keeps them late after the backlog has gone.
 
 The fake clock shows the same, with controllers that can just carry three answers for each question (`TestReadersDoNotSwampBusyControllers`):
@@ -228,4 +228,4 @@ and 1,000 services, and played 5145af1 and f713e01 alternately, without the chec
 | Before | 1,673, 2,021, 1,666 | 0 | 261, 293, 341 |
 | After | 1,657, 1,750, 1,403 | 0 | 381, 357, 241 |
 
-Those waits are probably the controllers' own giving way to commits, which no client can shorten. The same runs show no gain for [the collector's threads](collector-threads.md) either.
+Those waits are the controllers' own, which no client can shorten: they give way to commits, and their searches were not yet mended. The same runs show no gain for [the collector's threads](collector-threads.md) either.
