@@ -210,3 +210,86 @@ At `c613143` the six runs that keep a quorum have 257 to 490. `power` and `cuts`
   up to 4 s. The outages differ in length from run to run, so the fall in failed reads proves no gain.
 - The storm of 95002 began 2 s late, behind the check of the run before. Its cuts would have healed as the bursts began, which is an easier schedule.
   I timed them again from the storm's real start, before the first one fell. Five took hold 0.4 s before their bursts, and the third up to 0.6 s after its burst began.
+
+## The page's tables at c613143
+
+No run had a violation or lost an update. The separate machines' clocks were not set before these runs, nor before any earlier than `0f33908`.
+Later, on a slow day, `crashes` with seed 94018 had a p99 of 640 ms at `5145af1`. Times are in ms.
+
+| On separate machines | Commit | Seed | p50 | p99 | Worst 5 s | Longest gap | Failed reads |
+|---|---|---|---|---|---|---|---|
+| `crashes` | `c613143` | 94018 | 62 | 418 | 524 | 217 | 0 |
+| `crashes` | `c613143` | 94019 | 57 | 490 | 609 | 326 | 0 |
+| `lies` | `c613143` | 94020 | 59 | 385 | 450 | 315 | 0 |
+| `subtle` | `c613143` | 95003 | 60 | 306 | 348 | 247 | 0 |
+| `power` | `c613143` | 95001 | 57 | 257 | 328 | 140 | 0 |
+| `cuts` | `c613143` | 95002 | 49 | 355 | 418 | 161 | 0 |
+| `siege` | `c613143` | 95004 | 98 | 10,226 | 12,246 | 7,597 | 25,781 |
+
+| On one machine | Commit | Seed | p99 | Failed reads |
+|---|---|---|---|---|
+| `hosts/power` | `bc4ce38` | 94014 | 302 | 0 |
+| `hosts/blackouts` | `c613143` | 94021 | 9,094 | 2,145 |
+| `eviction` | `3880b19` | 94016 | 193 | 0 |
+| `recovery` | `bc4ce38` | 94012 | 13,538 | 13,494 |
+| `outages` | `bc4ce38` | 94013 | 3,439 | 629 |
+
+## The check at 0f33908, and the stall that it found
+
+No run had a violation or lost an update. The named tests, `lab/theft` and both upgrade tests passed.
+
+| On separate machines | Seed | p50 | p99 | Worst 5 s | Longest gap | Reads' p99 | Failed reads |
+|---|---|---|---|---|---|---|---|
+| `crashes` | 97001 | 57 | 343 | 383 | 212 | 127 | 0 |
+| `crashes` | 97004 | 62 | 344 | 389 | 211 | 191 | 0 |
+| `crashes` | 97005 | 62 | 380 | 422 | 270 | 252 | 0 |
+| `lies` | 97002 | 52 | 306 | 366 | 241 | 122 | 0 |
+| `subtle` | 97003 | 59 | 397 | 441 | 169 | 152 | 0 |
+| `power`, with most cuts about 1 s after their bursts | 97006 | 58 | 263 | 333 | 198 | 110 | 0 |
+| `cuts` | 97007 | 58 | 319 | 365 | 174 | 4,060 | **1,844** |
+| `siege` | 97008 | 265 | 12,492 | 14,460 | 8,480 | 4,633 | 23,090 |
+
+A rehearsal on an earlier build (96901), which took all seven down, had a p99 of 2,133 ms and 838 failed reads.
+
+| On one machine | Seed | p99 | Failed reads |
+|---|---|---|---|
+| `eviction` | 97021 | 191 | 0 |
+| `recovery` | 97022 | 12,869 | 13,289 |
+| `outages` | 97023 | 3,662 | 242 |
+| `hosts/power` | 97024 | 295 | 0 |
+| `hosts/blackouts` | 97025 | 8,491 | 3,916 |
+| `hosts/cuts` | 97026 | 243 | 0 |
+| `hosts/siege` | 97027 | 4,348 | 1,825 |
+
+**The finding.** In `cuts`, reads stalled from 15 to 23 s, and 1,844 timed out. The workload had cut every trunk between some regions, and a route
+search then took up to 15 ms. [route-search.md](route-search.md#cut-trunks) has the cause and the fix, `e893127`.
+
+## The check at e893127
+
+[promises.md](../docs/promises.md) has all 15 runs. `hosts/cuts` was left out for lack of time.
+
+**The stall is gone.** Seed 97007 ran three times, twice under `cuts` and once under `crashes`. No read failed, and the slowest took 522 ms. The first plan
+of `cuts` was not kept, so it was rebuilt from its record, which does not say which pairs were deaf and which cut off. Hence two runs, with the kinds changed.
+Their cuts took hold 0.1 to 0.2 s sooner than at `0f33908`. The run of `crashes` missed the 500 ms, with 544. It was not played again, and which burst did it was not traced.
+
+**Are the routes still right?** New bounds can only go wrong by overestimating, which a walk does not show. So three things were done.
+
+| Check | Result |
+|---|---|
+| Reading `trunks.go` for a bound that is inconsistent at a region's edge or a waypoint, an overflow, or a remembered route that outlives a trunk's repair | Nothing found |
+| The checker with its sampling taken out | All 158,508 distinct answers of the first `cuts` were right, ties included. So were the 18,777 of `crashes` that were asked from 14 to 23 s. |
+| A throwaway test against the package's Dijkstra: parallel trunks, broken regions, regions of one switch, costs at the limit, and the second start after 1, 2, 5 or 32 expansions | 1,369,008 questions on 19,014 networks, of which 638,663 started again. None was wrong. |
+
+**`power` was played twice, as its first run was too easy.** One slow step put all later faults 1 to 2.5 s behind their bursts, and p99 was 277 ms. With
+the steps spaced out each fault fell within 0.2 s of its burst, and p99 was 479. So the 263 ms at `0f33908` flatters.
+
+**Two doubts about turning stale.**
+
+- At `0f33908`, `siege` gave "to stale: never" for its three partitions. The records show every honest controller turning stale in each. The heals had been noted when their
+  command returned, by which time controllers were fresh again. Noted when it is given, they give 890, 746 and 661 ms, which include the time that the cut takes to act.
+- `hosts/siege` gave 573 and 525 ms at `0f33908`. All five honest controllers were stale within 491 ms; the rest is the last untagged answer reaching its reader. At `e893127` it gave 677 and 581,
+  and the first is over the target of 600. In those two cuts the liars reach both sides, and the side of three goes on committing. In the first, the side of two still applied commits for about 140 ms,
+  and the last controller turned stale at 651 ms. Where commits do stop, in the third cut, it took 463 ms.
+
+**Not traced.** In `hosts/power`, c4 was rolled back and c7 lost power at 47 s. About 280 waits for a receipt then took over 0.7 s, and the longest 3.3 s. The three longest were of switches that sent only to
+c4 and c7, and not to their third home. One guess is that they had not yet dialled it again after its own power cut, as that pause grows to 6 s. With seed 97024 the slowest update took 383 ms.
