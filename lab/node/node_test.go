@@ -74,13 +74,13 @@ func newCluster(t *testing.T) *cluster {
 	return c
 }
 
-func (c *cluster) start(name string, orders ...wire.Order) {
+func (c *cluster) start(name string) {
 	in, out := io.Pipe()
 	c.t.Cleanup(func() { _ = out.Close() })
 	child := &child{orders: out}
 	o := Options{
 		Config: c.Config(name), RoundTrips: wan.RoundTrips{2 * time.Millisecond, 4 * time.Millisecond, 5 * time.Millisecond},
-		Orders: orders, In: in, Out: child, Log: c.t.Output(),
+		In: in, Out: child, Log: c.t.Output(),
 	}
 	child.stop, c.children[name] = c.Go(func(ctx context.Context) error { return Run(ctx, o) }), child
 }
