@@ -293,3 +293,5 @@ the steps spaced out each fault fell within 0.2 s of its burst, and p99 was 479.
 
 **Not traced.** In `hosts/power`, c4 was rolled back and c7 lost power at 47 s. About 280 waits for a receipt then took over 0.7 s, and the longest 3.3 s. The three longest were of switches that sent only to
 c4 and c7, and not to their third home. One guess is that they had not yet dialled it again after its own power cut, as that pause grows to 6 s. With seed 97024 the slowest update took 383 ms.
+Another guess fits the schedule better, and is the first to test. c3 lost power at 41.9 s, while thousands of switches stood in its queue of handshakes. A dial whose hello has been acknowledged sends nothing more, so it
+learns nothing when the machine returns, and waits out its 15 s. A waiting report hurries only dials that have not begun.
