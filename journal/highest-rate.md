@@ -140,7 +140,7 @@ garbage. And at a steady high rate the controller starts collections itself, so 
 | Shorter-lived views, and less garbage | 290, 258, 305, 292, 352 | 409, 416, 416, 415, 447 |
 | And our own collections (kept) | 271, 238, 281, 231, 288 | 318, 359, 387, 379, 322 |
 
-The full search was not run again. At full size, with 25,000 a second for 12 s, in turn:
+The full search, at e893127, then gave Cairn 50,000 a second (45,833 to 50,416), and CometBFT the same (50,000 to 55,000). At full size, with 25,000 a second for 12 s, in turn:
 
 | | p99, ms | Collections in 7 s | CPU of each, ms | Live heap, MiB |
 |---|---|---|---|---|

@@ -53,6 +53,17 @@ reports are late they are copied to three homes, which is why the idle time at 3
 A normal day misses its p99 of 45 ms by a few. Cutting blocks twice as often at a low rate gave 51 ms against 52, for 0.88 cores against 0.66, one run each. It was not kept. The farthest site's median is 39 to 40 ms, of which
 30 is the wire, and rebooted switches, which must connect and shake hands first, were over half of the slowest hundredth in another run.
 
+## Ten times the network again
+
+All four tries began their storm before the load had ended, because I allowed it too little time. So they are not quoted. One, of 60 s at 03b1cf4 on fast hosts and without the checker, had a p99 of 163 ms, and 136 to 176 in its
+bursts. Three of 20 s at e893127 had 275, 348 and 5,583, with 0, 781 and 192 failed reads, no loss and no violation. Their loads took over 225 s, where b8f934a's had taken 197 to 199, and they held about 6,200 MiB against 5,500. The hosts were slow by then, but
+collecting without the spare threads may also have slowed a load of that size. That was not tested.
+
+## The last change, and the drift
+
+The storm was played on the same three clusters at 0f33908 and, half an hour later, at e893127. Its median went from 39–45 ms to 47–49, and its p99 from 162–196 to 169–240. A normal day, which cuts few trunks, rose too, from 32–35 to 35–38,
+while `kill` fell from 337–432 to 168–207. On one machine the best medians were 35.8 and 35.6. So I put the rise down to the hosts, but the two were not timed alternately. [earlier-runs.csv](earlier-runs.csv) has the runs that the docs no longer quote.
+
 ## The first release
 
 These figures are of commits up to 88fc030, and most are single runs.
