@@ -26,8 +26,7 @@ type crew struct {
 // member takes turns of 16 routes, one at a time, and none while its lane is held.
 func (c *crew) member(lane chan struct{}, distance time.Duration) standin.Behaviour {
 	return func(honest http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			time.Sleep(distance)
+		return away(distance)(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			for some := range slices.Chunk(askOf(r).GetQuestions(), 16) {
 				if lane <- struct{}{}; r.Context().Err() == nil {
 					c.routes.Add(int64(len(some)))
@@ -36,7 +35,7 @@ func (c *crew) member(lane chan struct{}, distance time.Duration) standin.Behavi
 				<-lane
 			}
 			honest.ServeHTTP(w, r)
-		})
+		}))
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/standin"
-	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
@@ -85,12 +84,9 @@ func TestTheNearestCannotHoldReadsBack(t *testing.T) {
 func offersOnly(version uint64) standin.Behaviour {
 	return func(honest http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == pbconnect.ViewServiceAskProcedure {
-				var ask pb.AskRequest
-				body, _ := io.ReadAll(r.Body)
-				_ = ask.UnmarshalVT(body)
+			if ask := askOf(r); ask != nil {
 				ask.Version = cmp.Or(ask.Version, version)
-				body, _ = ask.MarshalVT()
+				body, _ := ask.MarshalVT()
 				r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 			}
 			honest.ServeHTTP(w, r)
