@@ -28,7 +28,7 @@ Having no spare threads at all was not tried again, as it costs rate. Go has no 
 
 ## What is left
 
-A collection that the runtime starts, in a burst or at a high rate, still has all nine threads. At ten times the network that is every one: the runtime begins at about
+At a steady high rate the controller now [starts them too](highest-rate.md#getting-the-rate-back). One that the runtime starts, as in a burst, still has all nine threads. In a storm at ten times the network, at 03b1cf4, that was every one that I looked at: the runtime begins at about
 78% of the room, just before the controller would at 80%. With two cores a controller, most were the runtime's too.
 
 Each alarm that sleeps in the kernel holds one of the threads. In a probe with four threads, two such alarms gave stalls of about 20 ms during a collection, three gave 60 to 69, and four or five starved it. A controller has two, and

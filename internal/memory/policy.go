@@ -70,6 +70,6 @@ func (t *collectionTimer) due(h heap) bool {
 	}
 	// The objects include dead ones until those are swept, which is long before half the room is used.
 	full := h.objects >= h.goal-reserve && used >= room/2
-	// At a rate that would use the reserve at once, collecting early is only collecting more often.
+	// A moment that would use the reserve at once is no quiet one, whatever is usual.
 	return full && quiet && 4*recent < reserve
 }
