@@ -4,6 +4,21 @@ import { button, byId, call, count, element, several, show } from "./dom.js";
 
 const maxSuggestions = 20;
 
+/**
+ * Finds the cause at the version that had no route. A packet that is past its waypoint is free of the
+ * policies, so they are to blame only if such a packet has a next hop.
+ * @param {string} src @param {string} dst @param {string} version
+ */
+async function whyNoRoute(src, dst, version) {
+  const [free, ...ends] = await Promise.all([
+    call("NextHop", { version, src, dst, pastWaypoint: true }), ...[src, dst].map((name) => call("Switch", { version, name })),
+  ]);
+  if (free.hop) return "There is no route that the plan's policies allow: no switch that they require is in reach.";
+  const causes = ends.map((/** @type {{switch: SwitchInfo}} */ { switch: { name, revoked, drained, links = [] } }) =>
+    revoked ? `${name} is revoked` : drained ? `${name} is drained` : !links.some((l) => l.usable) && `${name} has no usable link`);
+  return `There is no route: ${causes.filter(Boolean).join(", and ") || `no path of usable links joins ${src} and ${dst}`}.`;
+}
+
 export class Inspector {
   /** Counts the questions, so that a late answer to an old one is dropped. */
   #asked = 0;
@@ -55,13 +70,14 @@ export class Inspector {
     /** @param {string} method @param {object} request */
     const ask = (method, request) => call(method, request).catch((error) => ({ error: error.message }));
     const [routed, found] = await Promise.all([from && to && ask("Route", { src: from, dst: to }), name && ask("Switch", { name })]);
+    const why = routed && !routed.route && (routed.error ?? await whyNoRoute(from, to, routed.asOf.version).catch(() => "There is no route."));
     if (asked !== this.#asked) return;
     const { map } = this, path = routed?.route?.path.map((/** @type {string} */ hop) => map.ids.get(hop));
     map.route = path && !path.includes(undefined) ? { path, waypoint: routed.route.waypoint } : undefined;
     map.selected = map.ids.get(name);
     /** @param {string} text */
     const trouble = (text) => [element("p", "toned warn", text)];
-    show("route", ...!routed ? [] : routed.route ? this.#route(routed.route) : trouble(routed.error ?? "There is no route that the plan's policies allow."));
+    show("route", ...!routed ? [] : routed.route ? this.#route(routed.route) : trouble(why));
     show("switch", ...!found ? [] : found.switch ? this.#switch(found.switch) : trouble(found.error));
     byId("switch").hidden = !found;
     const shown = map.route?.path ?? (map.selected === undefined ? undefined : [map.selected]);
