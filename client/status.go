@@ -31,7 +31,7 @@ type Membership struct {
 	F, Quorum int
 	// Names lists the controllers.
 	Names []string
-	// FatalSites lists the sites whose loss would stop writes.
+	// FatalSites lists the sites whose loss would stop writes even if every other controller were well.
 	FatalSites []string
 }
 

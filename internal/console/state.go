@@ -10,7 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/health"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/lookup"
-	"github.com/cairn-sdn/cairn/internal/placement"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -44,7 +43,7 @@ type state struct {
 	Links links  `json:"links"`
 }
 
-// controller is a controller's own word, but for Convicted. Phase is empty if it gave none.
+// controller is a controller's own word, but for Convicted and votes that its peers miss. Phase is empty if it gave none.
 type controller struct {
 	Name      string `json:"name"`
 	Site      string `json:"site"`
@@ -90,7 +89,7 @@ func (c *console) state(ctx context.Context) state {
 	latest, roster, p := c.Ring.Latest(), c.Ring.Lineage().Roster(), c.Ring.Plan()
 	s := state{
 		Cluster: roster.Cluster.String(), Epoch: roster.Epoch, Stale: !fresh, Age: age.Milliseconds(), Now: said.at.UnixMilli(),
-		Quorum: roster.Quorum(), FatalSites: append([]string{}, placement.Of(roster).Fatal()...), Latency: latency,
+		Quorum: roster.Quorum(), Latency: latency,
 		Accusations: []accusation{}, Links: links{Quarantined: []quarantined{}, Cut: []byte{}, Held: []byte{}},
 	}
 	if s.Stale {
@@ -106,18 +105,17 @@ func (c *console) state(ctx context.Context) state {
 	for _, a := range proven {
 		s.Accusations = append(s.Accusations, accusation{ident.Sum(a.Proof).String(), a.Controller, a.What, a.Time.AsTime().UnixMilli(), a.Pardoned, len(a.Proof)})
 	}
-	var names []string
-	var statuses []*pb.ServerStatus
+	var members []health.Member
 	for _, m := range roster.Members {
-		names, statuses = append(names, m.Name), append(statuses, said.statuses[m.Name])
+		members = append(members, health.Member{Name: m.Name, Site: m.Site, Status: said.statuses[m.Name]})
 	}
-	sum := health.Sum(names, statuses, proven, roster.F())
-	s.Well, s.Leader, s.Term = sum.Well, sum.Leader, sum.Term
-	for i, m := range roster.Members {
-		status := statuses[i]
+	sum := health.Sum(members, proven, roster.F(), roster.Quorum())
+	s.Well, s.Leader, s.Term, s.FatalSites = sum.Well, sum.Leader, sum.Term, sum.FatalSites
+	for _, m := range members {
+		phase, why := sum.State(m)
 		s.Controllers = append(s.Controllers, controller{
-			m.Name, m.Site, fmt.Sprintf("%.24s", status.GetPhase()), fmt.Sprintf("%.200s", status.GetWhy()),
-			status.GetStale(), status.GetVersion(), slices.Contains(sum.Convicted, m.Name),
+			m.Name, m.Site, fmt.Sprintf("%.24s", phase), fmt.Sprintf("%.200s", why),
+			m.Status.GetStale(), m.Status.GetVersion(), slices.Contains(sum.Convicted, m.Name),
 		})
 	}
 	return s

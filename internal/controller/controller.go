@@ -28,6 +28,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/gateway"
+	"github.com/cairn-sdn/cairn/internal/health"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/mesh"
 	"github.com/cairn-sdn/cairn/internal/replica"
@@ -79,9 +80,10 @@ type controller struct {
 	identity *transport.Identity
 
 	// Only the loop touches these.
-	machine replica.Machine
-	latency latency
-	pacing  pacing
+	machine    replica.Machine
+	latency    latency
+	pacing     pacing
+	attendance health.Attendance
 
 	loop      *loop
 	events    mailbox[replica.Event]

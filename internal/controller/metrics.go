@@ -2,13 +2,13 @@ package controller
 
 import (
 	"math"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -93,20 +93,20 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("cairn_leader_deadline_seconds", "The time that the leader is given.", s.Deadline.Seconds())
 	gauge("cairn_promise_seconds", "The plan's promise for the 99th percentile of commits.", promise.Seconds())
 
-	spare := number(s.Phase == replica.Voting) - float64(roster.Quorum())
 	latest := c.ring.Latest()
+	convicted := func(id ident.Member) bool { return latest != nil && latest.View.Standing(id).Convicted }
+	spare := number(s.Phase == replica.Voting && !convicted(c.signer.ID)) - float64(roster.Quorum())
 	if latest != nil {
 		gauge("cairn_version", "The latest final version.", float64(latest.Header.Version()))
 		gauge("cairn_version_age_seconds", "The age of the latest final version.", age.Seconds())
 		gauge("cairn_quarantined_links", "Links that are up against the plan.", float64(latest.View.NumQuarantined()))
 		for _, m := range roster.Members {
 			emit(prometheus.GaugeValue, prometheus.Labels{"controller": m.Name}, "cairn_convicted",
-				"1 if the log holds a proof that the controller lied, and no pardon.", number(latest.View.Standing(m.ID).Convicted))
+				"1 if the log holds a proof that the controller lied, and no pardon.", number(convicted(m.ID)))
 		}
 	}
 	for _, p := range s.Peers {
-		convicted := latest != nil && latest.View.Standing(p.ID).Convicted
-		spare += number(p.Voting && time.Since(p.Heard) < time.Second && !convicted)
+		spare += number(p.Voting && !convicted(p.ID))
 		emit(prometheus.GaugeValue, prometheus.Labels{"peer": c.nameOf(p.ID)}, "cairn_peer_round_trip_seconds",
 			"The peer's recent time to answer a ping.", p.RoundTrip.Seconds())
 	}

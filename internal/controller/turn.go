@@ -88,6 +88,7 @@ func (c *controller) gather(now time.Time) int {
 			c.rules.Receive(from, share)
 			return
 		}
+		c.noteVote(from, message)
 		c.machine.Step(now, replica.Received{From: from, Message: message})
 	})
 	entries := min(len(c.submitted), turnSubmitted)
@@ -140,6 +141,6 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 		}
 		c.tally.record(c.nameOf(o.Member), o.Err)
 	}
-	c.setStatus(now, e.Status)
+	c.setStatus(now, c.attend(now, e))
 	return nil
 }

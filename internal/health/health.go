@@ -1,32 +1,48 @@
-// Package health sums up what the controllers say of themselves, so that f of them cannot sway the
-// leader, the term or the counts that it gives. A liar can still claim to be well.
+// Package health works out how many controllers really vote. Each controller keeps the Attendance of
+// its peers, and Sum combines what all of them say, so that f of them cannot sway the leader, the term
+// or the counts that it gives.
 package health
 
 import (
 	"slices"
+	"strings"
 
+	"github.com/cairn-sdn/cairn/internal/placement"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Voting is the phase of a controller that does its job.
 const Voting = "voting"
 
+// Stalled is the phase of a controller that ought to be voting, but whose votes do not arrive.
+const Stalled = "stalled"
+
+// Member is a controller and its account of itself, which is nil if it gave none.
+type Member struct {
+	Name, Site string
+	Status     *pb.ServerStatus
+}
+
 // Summary is the state of a cluster.
 type Summary struct {
 	// Leader and Term are what f+1 controllers agree on, if they do.
 	Leader string
 	Term   uint64
-	// Well counts the controllers that are fresh, voting and unconvicted.
-	Well        int
+	// Well counts the controllers that are fresh and unconvicted, and whose votes arrive.
+	Well int
+	// FatalSites lists the sites whose loss would leave fewer well controllers than a quorum.
+	FatalSites []string
+	// Unheard has the controllers that claim to vote, each with the more than f that miss its votes.
+	Unheard     map[string][]string
 	Convicted   []string
 	Quarantined uint32
 }
 
-// Sum takes the controllers' names and their statuses, with nil for one that gave none.
-func Sum(names []string, statuses []*pb.ServerStatus, accusations []*pb.AccusationInfo, f int) Summary {
-	sum := Summary{Convicted: []string{}}
+// Sum describes a cluster in which f controllers may lie, and a quorum must vote.
+func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summary {
+	sum := Summary{Convicted: []string{}, Unheard: map[string][]string{}}
 	for _, a := range accusations {
-		if !a.Pardoned && slices.Contains(names, a.Controller) {
+		if !a.Pardoned && slices.ContainsFunc(members, func(m Member) bool { return m.Name == a.Controller }) {
 			sum.Convicted = append(sum.Convicted, a.Controller)
 		}
 	}
@@ -34,15 +50,21 @@ func Sum(names []string, statuses []*pb.ServerStatus, accusations []*pb.Accusati
 		term   uint64
 		leader string
 	}
-	backers := map[office]int{}
+	backers, well := map[office]int{}, placement.Placement{}
 	var quarantined []uint32
-	for i, s := range statuses {
+	for _, m := range members {
+		s := m.Status
 		if s == nil {
 			continue
 		}
 		quarantined = append(quarantined, s.Quarantined)
-		if s.Phase == Voting && !s.Stale && !slices.Contains(sum.Convicted, names[i]) {
-			sum.Well++
+		if s.Phase == Voting && !s.Stale {
+			if missing := missedBy(members, m.Name); len(missing) > f {
+				sum.Unheard[m.Name] = missing
+			} else if !slices.Contains(sum.Convicted, m.Name) {
+				sum.Well++
+				well[m.Site]++
+			}
 		}
 		if o := (office{s.Term, s.Leader}); o.term >= sum.Term {
 			if backers[o]++; backers[o] > f {
@@ -53,5 +75,24 @@ func Sum(names []string, statuses []*pb.ServerStatus, accusations []*pb.Accusati
 	if slices.Sort(quarantined); len(quarantined) > 0 {
 		sum.Quarantined = quarantined[len(quarantined)/2]
 	}
+	sum.FatalSites = append([]string{}, well.FatalTo(quorum)...)
 	return sum
+}
+
+// missedBy lists the controllers that are in touch with a quorum, and yet do not get name's votes.
+func missedBy(members []Member, name string) (missing []string) {
+	for _, m := range members {
+		if !m.Status.GetStale() && slices.ContainsFunc(m.Status.GetPeers(), func(p *pb.PeerStatus) bool { return p.Name == name && !p.Voting }) {
+			missing = append(missing, m.Name)
+		}
+	}
+	return missing
+}
+
+// State returns a member's phase and the reason for it: its own word, unless its peers contradict it.
+func (s Summary) State(m Member) (phase, why string) {
+	if missing := s.Unheard[m.Name]; missing != nil {
+		return Stalled, "its votes do not reach " + strings.Join(missing, ", ")
+	}
+	return m.Status.GetPhase(), m.Status.GetWhy()
 }

@@ -96,6 +96,7 @@ func TestConsoleInABrowser(t *testing.T) {
 	b.sees("quarantine", "ports "+markup, "not in the planned wiring")
 	b.sees("margin", "no more failures")
 	b.sees("controllers", "convicted", "unreachable")
+	b.sees("fatal", "dc1 or dc2 or dc3")
 	b.sees("accusations", "c4 lied")
 	must.Pass(t, chromedp.Do(b.ctx, chromedp.Click("#zoom-all")))
 	b.awaitPixels("r > 170 && g < 115")
@@ -126,4 +127,21 @@ func TestConsoleInABrowser(t *testing.T) {
 	b.sees("banner", "Stale. This is version", "quorum")
 	m.stop()
 	b.sees("banner", "cannot reach its mirror")
+}
+
+func TestTheConsoleNamesWhyThereIsNoRoute(t *testing.T) {
+	cluster, b := sample(t), newBrowser(t)
+	m := follow(t, cluster, false)
+	must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("http://"+m.address+"/#from=w&to=e")))
+	b.sees("route", "Cost 8")
+	cluster.PortDown("fw", "1")
+	b.sees("route", "no route that the plan's policies allow")
+	cluster.PortDown("hub", "4")
+	b.await(`location.hash = "from=w&to=far"`)
+	b.sees("route", "no route: no path of usable links joins w and far")
+	cluster.PortDown("w", "1")
+	cluster.PortDown("w", "2")
+	b.sees("route", "no route: w has no usable link")
+	cluster.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{Switch: 0}, Until: cluster.Head.Header.Time + 1e9, Reason: "work"}}})
+	b.sees("route", "no route: w is drained")
 }

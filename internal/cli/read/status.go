@@ -10,7 +10,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/health"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 type statusReport struct {
@@ -29,7 +28,7 @@ type statusReport struct {
 	Controllers []controllerReport `json:"controllers"`
 }
 
-// controllerReport is a controller's own account.
+// controllerReport is a controller's own account, unless its peers miss its votes.
 type controllerReport struct {
 	Name    string `json:"name"`
 	Site    string `json:"site"`
@@ -50,7 +49,8 @@ func (a app) status() *cobra.Command {
 		Use:   "status",
 		Short: "Show the newest version, and how each controller is doing",
 		Long: `Status shows the newest certified version, whether it is fresh, who is convicted and how
-many more failures the cluster can take. Each row of the table is that controller's own word.`,
+many more failures the cluster can take. Each row of the table is that controller's own word,
+unless more than f of the others say that its votes do not reach them.`,
 		Args: cobra.NoArgs,
 	}, func(c call) (report, error) {
 		var controllers []client.Controller
@@ -63,25 +63,29 @@ many more failures the cluster can take. Each row of the table is that controlle
 		if m.Epoch != known {
 			controllers = c.Controllers(c.ctx)
 		}
-		r := statusReport{tag: tagOf(asOf), Cluster: m.Cluster, Epoch: m.Epoch, Quorum: m.Quorum, FatalSites: append([]string{}, m.FatalSites...)}
+		r := statusReport{tag: tagOf(asOf), Cluster: m.Cluster, Epoch: m.Epoch, Quorum: m.Quorum}
 		r.Stale = r.Stale || err != nil
-		var names []string
-		var statuses []*pb.ServerStatus
+		var members []health.Member
 		for _, c := range controllers {
-			names, statuses, r.Controllers = append(names, c.Name), append(statuses, c.Status), append(r.Controllers, describeController(c))
+			members = append(members, health.Member{Name: c.Name, Site: c.Site, Status: c.Status})
 		}
-		sum := health.Sum(names, statuses, accusations, m.F)
+		sum := health.Sum(members, accusations, m.F, m.Quorum)
+		for i, c := range controllers {
+			phase, why := sum.State(members[i])
+			r.Controllers = append(r.Controllers, describeController(c, phase, why))
+		}
+		r.FatalSites = sum.FatalSites
 		r.Leader, r.Term, r.Spare, r.Convicted, r.Quarantined = sum.Leader, sum.Term, sum.Well-m.Quorum, sum.Convicted, sum.Quarantined
 		return r, err
 	})
 }
 
-func describeController(c client.Controller) controllerReport {
+func describeController(c client.Controller, phase, why string) controllerReport {
 	s := c.Status
 	if s == nil {
 		return controllerReport{Name: c.Name, Site: c.Site, Address: c.Address, Phase: unreachable, Why: c.Err.Error(), Stale: true}
 	}
-	return controllerReport{c.Name, c.Site, c.Address, s.Phase, s.Why, s.Version, s.Stale, s.Term, s.Leader, s.Pending}
+	return controllerReport{c.Name, c.Site, c.Address, phase, why, s.Version, s.Stale, s.Term, s.Leader, s.Pending}
 }
 
 func (r statusReport) print(p *printer) {
@@ -94,7 +98,7 @@ func (r statusReport) print(p *printer) {
 		margin = "TOO FEW"
 	}
 	p.line("%d of %d controllers are fresh, voting and unconvicted; writes need %d: %s", r.Spare+r.Quorum, len(r.Controllers), r.Quorum, margin)
-	if len(r.FatalSites) > 0 {
+	if len(r.FatalSites) > 0 && r.Spare >= 0 {
 		p.line("writes stop if this site is lost: %s", strings.Join(r.FatalSites, " or "))
 	}
 	if len(r.Convicted) > 0 {

@@ -52,7 +52,7 @@ function showControllers({ controllers, well, quorum, leader, term, fatalSites }
   show("margin", element("p", `figure toned ${tone}`, margin),
     element("p", "dim", `${well} of ${controllers.length} are well, and writes need ${quorum}.`));
   show("term", leader ? `term ${count(term)}` : "no agreed leader");
-  show("fatal", fatalSites.length ? `Writes stop if site ${fatalSites.join(" or ")} is lost.` : "");
+  show("fatal", fatalSites.length && spare >= 0 ? `Writes stop if site ${fatalSites.join(" or ")} is lost.` : "");
   show("controllers", ...controllers.map((c) => {
     const tone = !c.phase || c.convicted ? "bad" : c.phase !== "voting" || c.stale ? "warn" : "good";
     const doing = [c.convicted && "convicted", c.phase || "unreachable", c.stale && "stale"].filter(Boolean).join(", ");

@@ -1,0 +1,124 @@
+package controller_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/cli"
+	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/durable"
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/vfs"
+)
+
+// freezer is the real disk, with syncs that neither fail nor return while it is locked.
+type freezer struct {
+	vfs.OS
+	frozen sync.RWMutex
+}
+
+type freezerFile struct {
+	vfs.File
+	disk *freezer
+}
+
+func (d *freezer) Edit(path string) (vfs.File, error) {
+	f, err := d.OS.Edit(path)
+	return freezerFile{f, d}, err
+}
+
+func (f freezerFile) Sync() error {
+	f.disk.frozen.RLock()
+	defer f.disk.frozen.RUnlock()
+	return f.File.Sync()
+}
+
+// freeze returns the function that thaws the disk.
+func (d *freezer) freeze() func() {
+	d.frozen.Lock()
+	return sync.OnceFunc(d.frozen.Unlock)
+}
+
+func (c *cluster) startWith(name string, change func(*controller.Parts)) {
+	conf, parts := c.config(name), controller.Standard()
+	change(&parts)
+	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("controller", name)
+	c.stops[name] = c.Go(func(ctx context.Context) error { return controller.Run(ctx, conf, parts, log) })
+}
+
+// awaitStatusText waits until cairnctl status prints each of the parts.
+func (c *cluster) awaitStatusText(parts ...string) {
+	c.t.Helper()
+	c.Until(func() error {
+		var out bytes.Buffer
+		cli.Run(c.t.Context(), []string{"status", "--config", filepath.Join(c.Dir, "client.toml")}, nil, &out, &out)
+		for _, part := range parts {
+			if !strings.Contains(out.String(), part) {
+				return fmt.Errorf("the status lacks %q:\n%s", part, &out)
+			}
+		}
+		return nil
+	})
+}
+
+func TestAControllerWhoseDiskHangsIsNotCountedWell(t *testing.T) {
+	c, disk := newCluster(t, 7), new(freezer)
+	c.monitored = "c7"
+	c.startWith("c7", func(p *controller.Parts) { p.Disk = disk })
+	c.start(c.without("c7")...)
+	c.awaitStatusText("2 more may fail", "is lost: dc1\n")
+
+	thaw := disk.freeze()
+	defer thaw()
+	c.awaitStatusText("1 more may fail", "is lost: dc1 or dc2\n", "stalled: its disk")
+	c.awaitPage("/readyz", " 503 stalled: its disk")
+	c.awaitPage("/metrics", "cairn_voting 0\n")
+	c.awaitPage("/metrics", "cairn_spare_controllers 1\n")
+
+	thaw()
+	c.awaitStatusText("2 more may fail", "is lost: dc1\n")
+	c.awaitPage("/readyz", " 200 ")
+}
+
+// abstainer says that it is well and answers pings, but while told to it sends its votes only to itself.
+type abstainer struct {
+	replica.Machine
+	abstains *atomic.Bool
+}
+
+func (a abstainer) Flush(now time.Time) replica.Effects {
+	effects := a.Machine.Flush(now)
+	effects.Send = slices.Clone(effects.Send)
+	for i, e := range effects.Send {
+		if e.Message.GetVote() != nil && a.abstains.Load() {
+			effects.Send[i].To = nil
+		}
+	}
+	return effects
+}
+
+func TestAControllerWhoseVotesDoNotArriveIsNotCountedWell(t *testing.T) {
+	c := newCluster(t, 4)
+	var abstains atomic.Bool
+	c.startWith("c4", func(p *controller.Parts) {
+		p.Machine = func(now time.Time, config replica.Config, state durable.State) replica.Machine {
+			return abstainer{replica.New(now, config, state), &abstains}
+		}
+	})
+	c.start(c.without("c4")...)
+	c.awaitStatusText("1 more may fail")
+	abstains.Store(true)
+	c.awaitStatusText("0 more may fail", "its votes do not reach c1, c2, c3")
+	c.awaitPage("/metrics", "cairn_spare_controllers 0\n")
+	abstains.Store(false)
+	c.awaitStatusText("1 more may fail")
+}

@@ -1,0 +1,58 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func seven() (members []Member) {
+	for i, site := range []string{"dc1", "dc1", "dc1", "dc2", "dc2", "dc3", "dc3"} {
+		members = append(members, Member{fmt.Sprint("c", i+1), site, &pb.ServerStatus{Phase: Voting}})
+	}
+	return members
+}
+
+func TestItTakesAnHonestWitnessToDiscountAController(t *testing.T) {
+	members := seven()
+	for witnesses, well := range []int{7, 7, 7, 6} {
+		if got := Sum(members, nil, 2, 5).Well; got != well {
+			t.Errorf("%d miss its votes, and %d are well; want %d", witnesses, got, well)
+		}
+		members[witnesses].Status.Peers = []*pb.PeerStatus{{Name: "c7"}, {Name: "c7"}}
+	}
+	members[0].Status.Stale, members[1].Status.Stale = true, true
+	if got := Sum(members, nil, 2, 5).Unheard; len(got) > 0 {
+		t.Errorf("on the word of two that are cut off: %v", got)
+	}
+}
+
+func TestEverySiteWhoseLossWouldStopWritesIsNamed(t *testing.T) {
+	for down, want := range map[int][]string{0: {"dc1", "dc2", "dc3"}, 3: {"dc1", "dc3"}, 6: {"dc1", "dc2"}} {
+		members := seven()
+		members[down].Status = nil
+		if got := Sum(members, nil, 2, 5).FatalSites; !slices.Equal(got, want) {
+			t.Errorf("with c%d down: %v, want %v", down+1, got, want)
+		}
+	}
+}
+
+func TestOnlyTimelyVotesCountAsAttendance(t *testing.T) {
+	const promise, prompt, far, late, mute = 500 * time.Millisecond, 1, 2, 3, 4
+	var a Attendance
+	now := time.Unix(0, 0)
+	for version := uint64(100); version < 200; version++ {
+		now = now.Add(promise / 10)
+		a.Voted(prompt, version)
+		a.Voted(far, version-5)
+		a.Voted(late, version-60)
+		a.Final(now, version, promise)
+	}
+	a.Final(now.Add(time.Hour), 200, promise) // An outage is nobody's absence.
+	if got := []bool{a.Absent(prompt), a.Absent(far), a.Absent(late), a.Absent(mute)}; !slices.Equal(got, []bool{false, false, true, true}) {
+		t.Errorf("absent: %v", got)
+	}
+}
