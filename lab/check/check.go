@@ -79,7 +79,7 @@ func (c *checker) run(dir string) (err error) {
 		routes.at(version)
 		if version == exports.version {
 			var both sync.WaitGroup
-			both.Go(c.checkWorkload)
+			both.Go(func() { c.checkWorkload(version) })
 			c.checkExports(exports, routes)
 			both.Wait()
 		}

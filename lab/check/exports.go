@@ -2,7 +2,6 @@ package check
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -40,10 +39,15 @@ func (c *checker) listExports() (*exports, error) {
 			e.controllers = append(e.controllers, entry.Name())
 		}
 	}
-	text, err := os.ReadFile(filepath.Join(c.exportDir, "version"))
-	if errors.Is(err, fs.ErrNotExist) {
+	// The version is named once for all of them, or else in each folder.
+	dir := os.DirFS(c.exportDir)
+	whole, _ := fs.Glob(dir, "version") // The patterns are well formed.
+	each, _ := fs.Glob(dir, "*/version")
+	names := slices.Concat(whole, each)
+	if len(names) == 0 {
 		return e, nil
 	}
+	text, err := fs.ReadFile(dir, names[0])
 	if err == nil {
 		e.version, err = strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
 	}

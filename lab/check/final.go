@@ -1,6 +1,9 @@
 package check
 
-import "github.com/cairn-sdn/cairn/lab/workload"
+import (
+	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/workload"
+)
 
 // flowTables holds each switch's flows, with their out ports.
 type flowTables map[uint32]map[flowKey]string
@@ -36,12 +39,35 @@ func (c *checker) compareFlows(rule Rule, source string, tables flowTables, excu
 	return n
 }
 
+// checkSettled checks that the switches had nothing left to certify at a version. Until then the
+// log lags the workload, and each difference would only repeat that one cause.
+func (c *checker) checkSettled(version uint64) bool {
+	unsettled, needed := map[*file]bool{}, uint64(0)
+	c.record.each(history.Switches, func(f *file, rec *history.Record) {
+		switch stage := rec.GetMilestone().GetStage(); {
+		case stage == history.Stage_STAGE_STARTED:
+			unsettled[f] = true
+		case stage == history.Stage_STAGE_SETTLED:
+			delete(unsettled, f)
+		case unsettled[f]:
+			needed = max(needed, rec.GetReceipt().GetVersion())
+		}
+	})
+	switch {
+	case len(unsettled) > 0:
+		c.violate(FinalState, "it is not checked, since %d of the switches' processes had not settled when the drill ended", len(unsettled))
+	case needed > version:
+		c.violate(FinalState, "it is not checked, since the export is of version %d, and the switches settled only at version %d", version, needed)
+	}
+	return len(unsettled) == 0 && needed <= version
+}
+
 // checkWorkload checks that the model is the network as the workload leaves it. A switch that ends
 // dead may have died with changes unreported, so its changed flows are excused, and so is a link
 // between two such switches.
-func (c *checker) checkWorkload() {
+func (c *checker) checkWorkload(version uint64) {
 	w, p := c.workload, c.model.plan
-	if w == nil {
+	if w == nil || !c.checkSettled(version) {
 		return
 	}
 	for _, s := range w.Network.Switches {

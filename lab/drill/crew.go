@@ -101,26 +101,33 @@ func (c *crew) total() fleet.Progress {
 	defer c.mu.Unlock()
 	total := fleet.Progress{Stage: history.Stage_STAGE_SETTLED}
 	for _, p := range c.progress {
-		total = fleet.Progress{Stage: min(total.Stage, p.Stage), Unsettled: total.Unsettled + p.Unsettled, Saved: total.Saved + p.Saved, Carried: total.Carried + p.Carried}
+		total = fleet.Progress{
+			Stage: min(total.Stage, p.Stage), Unsettled: total.Unsettled + p.Unsettled,
+			Saved: total.Saved + p.Saved, Headway: total.Headway + p.Headway, Carried: total.Carried + p.Carried,
+		}
 	}
 	return total
 }
 
-// await waits until every share has reached a stage. It gives up when the number of unsettled
-// switches has not fallen for as long as patience.
+// await waits until every share has reached a stage. It gives up when, for as long as patience, no
+// switch that it waits for has had a receipt or has settled.
 func (c *crew) await(ctx context.Context, stage history.Stage, patience time.Duration) error {
 	best, since := c.total(), time.Now()
 	clock.Poll(ctx, 20*time.Millisecond, func() bool {
 		now := c.total()
-		if now.Stage > best.Stage || now.Unsettled < best.Unsettled {
+		if now.Stage > best.Stage || now.Headway > best.Headway || now.Unsettled < best.Unsettled {
 			best, since = now, time.Now()
 		}
 		return now.Stage >= stage || time.Since(since) > patience
 	})
-	if now := c.total(); ctx.Err() == nil && now.Stage < stage {
-		return fmt.Errorf("%d switches still have reports to certify, and made no headway for %s; see %s", now.Unsettled, patience, c.logs)
+	switch now := c.total(); {
+	case ctx.Err() != nil || now.Stage >= stage:
+		return context.Cause(ctx)
+	case now.Unsettled == 0:
+		return fmt.Errorf("no switch is known to be waiting, but the switches' processes have made no headway for %s; see %s", patience, c.logs)
+	default:
+		return fmt.Errorf("%d switches still have reports to certify, and have had no receipt for %s; see %s", now.Unsettled, patience, c.logs)
 	}
-	return context.Cause(ctx)
 }
 
 // stop ends every process. It may be called again.

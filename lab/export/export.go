@@ -20,7 +20,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
-const routesFile = "routes.csv"
+const routesFile, versionFile = "routes.csv", "version"
 
 var (
 	linkColumns  = []string{"a", "a_port", "b", "b_port", "cost", "state"}
@@ -41,7 +41,7 @@ func Write(ctx context.Context, c *client.Client, names []string, w *workload.Wo
 	for i, name := range names {
 		reading.Go(func() {
 			s := source{c, []client.ReadOption{client.At(version), client.From(name)}, filepath.Join(dir, name)}
-			if err := s.write(ctx, w); err != nil {
+			if err := s.write(ctx, w, version); err != nil {
 				errs[i] = errors.Join(fmt.Errorf("%s could not be exported: %w", name, err), os.RemoveAll(s.dir))
 			}
 		})
@@ -73,8 +73,12 @@ type source struct {
 	dir  string
 }
 
-func (s source) write(ctx context.Context, w *workload.Workload) error {
+func (s source) write(ctx context.Context, w *workload.Workload, version uint64) error {
 	if err := os.MkdirAll(s.dir, 0o755); err != nil {
+		return err
+	}
+	// The log may go on after the export, which must not be judged by what came later.
+	if err := os.WriteFile(filepath.Join(s.dir, versionFile), fmt.Appendln(nil, version), 0o644); err != nil {
 		return err
 	}
 	if err := s.writeLinks(ctx, w.Network); err != nil {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
@@ -34,6 +35,8 @@ type device struct {
 	name  string
 	key   agent.Key
 	far   map[string]runfolder.End
+	// saved counts its reports that have receipts.
+	saved atomic.Uint64
 
 	mu    sync.Mutex
 	ports []agent.Port

@@ -35,6 +35,9 @@ type Progress struct {
 	Unsettled int
 	// Saved counts the reports that have receipts.
 	Saved uint64
+	// Headway counts those of them that brought the next stage nearer. A switch that has settled may
+	// go on reporting, and that must not hide another which is stuck.
+	Headway uint64
 	// Carried counts the services that start at these switches, and have been given a path.
 	Carried int
 }
@@ -54,7 +57,6 @@ type Fleet struct {
 	// recorded holds recent versions whose certificates are in the history.
 	recorded [1024]atomic.Uint64
 	problems rate.Sometimes
-	saved    atomic.Uint64
 	agents   sync.WaitGroup
 
 	playing sync.Mutex
@@ -168,6 +170,8 @@ func (f *Fleet) deliver(ctx context.Context, to runfolder.End, frame []byte) {
 func (f *Fleet) survey(ctx context.Context, played <-chan struct{}, tell func(Progress)) {
 	p := Progress{Stage: history.Stage_STAGE_STARTED}
 	var told time.Time
+	// counted holds each switch's receipts so far, and arrived whether it has settled on the way to the next stage.
+	counted, arrived := make([]uint64, len(f.devices)), make([]bool, len(f.devices))
 	clock.Poll(ctx, max(surveyEvery, time.Second/time.Duration(len(f.devices)+1)), func() bool {
 		next := p.Stage
 		select {
@@ -181,14 +185,21 @@ func (f *Fleet) survey(ctx context.Context, played <-chan struct{}, tell func(Pr
 		if next == p.Stage && time.Since(told) < time.Second {
 			return false
 		}
-		p.Unsettled, p.Saved, p.Carried = 0, f.saved.Load(), int(f.carried.Load())
-		for _, d := range f.devices {
-			if !d.settled() {
+		p.Unsettled, p.Carried = 0, int(f.carried.Load())
+		for i, d := range f.devices {
+			newly := d.saved.Load() - counted[i]
+			if counted[i], p.Saved = counted[i]+newly, p.Saved+newly; !arrived[i] {
+				p.Headway += newly
+			}
+			if d.settled() {
+				arrived[i] = next != p.Stage
+			} else {
 				p.Unsettled++
 			}
 		}
 		if p.Unsettled == 0 && next != p.Stage {
 			p.Stage, told = next, time.Time{}
+			clear(arrived)
 			f.record.Reach(time.Now(), next)
 		}
 		if time.Since(told) >= time.Second {

@@ -44,7 +44,7 @@ func (o *observer) Saved(r agent.Receipt) {
 	if r.Position.Boot == o.saved.Boot {
 		newly = r.Position.Seq - o.saved.Seq
 	}
-	f.saved.Add(newly)
+	o.device.saved.Add(newly)
 	o.saved = r.Position
 }
 
