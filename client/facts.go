@@ -17,6 +17,8 @@ type (
 	Switch = pb.SwitchInfo
 	// Link is a link that is planned or up, and why it is not in use if it is not.
 	Link = pb.LinkInfo
+	// Policy says that every route from one region to another must pass through a switch of some role.
+	Policy = pb.PolicyInfo
 	// Flow is an entry of a flow table.
 	Flow = pb.FlowInfo
 	// Accusation is a committed proof that a controller lied.

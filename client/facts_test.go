@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/change"
 	"github.com/cairn-sdn/cairn/lab/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -134,7 +135,7 @@ func TestPlanAndItsChanges(t *testing.T) {
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		cluster.Convict(2)
 		c := open(t, cluster)
-		p, _, err := c.Plan(t.Context())
+		p, _, err := change.Reader{Client: c}.Plan(t.Context())
 		if err != nil || p.Hash() != cluster.Plan.Hash() || p.NumLinks() != 5 {
 			t.Fatalf("got %v, %v", p, err)
 		}
@@ -158,7 +159,7 @@ func TestPlanAndItsChanges(t *testing.T) {
 				t.Errorf("version %d: got %v, %v", version, all, err)
 			}
 		}
-		if h, _, err := c.PlanHead(t.Context()); err != nil || h.Pardon(2) == 0 {
+		if h, _, err := (change.Reader{Client: c}).PlanHead(t.Context()); err != nil || h.Pardon(2) == 0 {
 			t.Errorf("got %v, %v", h, err)
 		}
 	})

@@ -26,7 +26,7 @@ var (
 	errNoMirror = errors.New("only a mirror serves this; make the client WithMirror")
 )
 
-// Difference is a link, a flow, the plan or a conviction that differs between two versions.
+// Difference is a link, a switch, a policy, a flow, the plan or a conviction that differs between two versions.
 type Difference = pb.Difference
 
 // LinkEvent is a change of a link, with the signed entries that caused it.

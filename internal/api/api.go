@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/routers"
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/internal/versions"
+	"github.com/cairn-sdn/cairn/internal/web"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
@@ -85,8 +86,7 @@ func New(config Config) http.Handler {
 	}
 	s := &service{Config: config, turns: newScheduler(max(1, slots))}
 	s.turns.pressed = config.Pressed
-	// Compression would cost more than the reads do, and let a small request swell.
-	_, handler := pbconnect.NewViewServiceHandler(s, connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxChangeRequest))
+	_, handler := pbconnect.NewViewServiceHandler(s, web.CallOptions(maxChangeRequest))
 	return s.guard(handler)
 }
 

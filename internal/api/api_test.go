@@ -23,7 +23,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
-func web[R keys.Role](t *testing.T, s *standin.Server, key keys.Private[R]) *http.Client {
+func browser[R keys.Role](t *testing.T, s *standin.Server, key keys.Private[R]) *http.Client {
 	tr := &http.Transport{TLSClientConfig: transport.NewIdentity(key).Client(s.Signer.Key.Public().Array()), ForceAttemptHTTP2: true}
 	t.Cleanup(tr.CloseIdleConnections)
 	return &http.Client{Transport: tr}
@@ -34,7 +34,7 @@ func TestJSONCalls(t *testing.T) {
 	cluster.AddFlows("w", 3)
 	cluster.PortDown("w", "1")
 	s := cluster.Servers[0]
-	c := web(t, s, cluster.Reader)
+	c := browser(t, s, cluster.Reader)
 	for _, tc := range []struct {
 		call, body string
 		status     int
@@ -51,6 +51,10 @@ func TestJSONCalls(t *testing.T) {
 		{"Accusations", `{}`, 200, `"asOf"`},
 		{"Route", `{"src":"w","dst":"nowhere"}`, 404, `noswitchnamed\"nowhere\"`},
 		{"Route", `{}`, 404, `noswitchnamed\"\"`},
+		{"Policies", `{}`, 200, `"policies":[{"fromRegion":"west","toRegion":"east","viaRole":"firewall"}]`},
+		{"Route", `{"src":"w","dst":"e","verison":1}`, 400, `\"verison\"`},
+		{"NextHop", `{"src":"w","dst":"e","at":"hub","pastWaypont":true}`, 400, `\"pastWaypont\"`},
+		{"Ask", `{"questions":[{"src":"w","dst":"e","ta":"hub"}]}`, 400, `\"ta\"`},
 		{"Route", `{"src":`, 400, `invalid_argument`},
 		{"Route", `{"src":"` + strings.Repeat("x", 1<<20) + `"}`, 429, `resource_exhausted`},
 		{"Ask", `{"questions":[{}` + strings.Repeat(",{}", 1024) + `]}`, 400, `atmost1024`},
@@ -75,7 +79,7 @@ func TestGRPCPagesAndStaleness(t *testing.T) {
 	cluster.AddFlows("w", 25)
 	s := cluster.Servers[0]
 	s.SetFresh(false)
-	c := pbconnect.NewViewServiceClient(web(t, s, cluster.Reader), s.URL(), connect.WithGRPC())
+	c := pbconnect.NewViewServiceClient(browser(t, s, cluster.Reader), s.URL(), connect.WithGRPC())
 	var sizes []int
 	for req := (&pb.FlowsRequest{Switch: "w", Limit: 10}); len(sizes) == 0 || len(req.Page) > 0; {
 		page, err := c.Flows(t.Context(), req)
@@ -103,13 +107,13 @@ func TestOnlyListedKeysMayRead(t *testing.T) {
 		_, err := pbconnect.NewViewServiceClient(c, s.URL()).Status(t.Context(), &pb.StatusRequest{})
 		return err
 	}
-	if err := status(web(t, s, keys.Generate[keys.Reader]())); connect.CodeOf(err) != connect.CodePermissionDenied {
+	if err := status(browser(t, s, keys.Generate[keys.Reader]())); connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("a stranger got %v", err)
 	}
-	if err := status(web(t, s, cluster.Servers[1].Signer.Key)); connect.CodeOf(err) != connect.CodePermissionDenied {
+	if err := status(browser(t, s, cluster.Servers[1].Signer.Key)); connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("a controller got %v", err)
 	}
-	listed := web(t, s, cluster.Reader)
+	listed := browser(t, s, cluster.Reader)
 	if err := status(listed); err != nil {
 		t.Fatal(err)
 	}

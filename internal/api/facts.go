@@ -68,6 +68,15 @@ func (s *service) Accusations(ctx context.Context, req *pb.AccusationsRequest) (
 	})
 }
 
+func (s *service) Policies(ctx context.Context, req *pb.PoliciesRequest) (*pb.PoliciesResponse, error) {
+	v, asOf, err := s.tagged(ctx, req.Version)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.PoliciesResponse{AsOf: asOf, Policies: lookup.Policies(v.View.Plan())}
+	return response, readerOf(ctx).charge(ctx, proto.Size(response)/bytesPerRequest)
+}
+
 func (s *service) Prove(ctx context.Context, req *pb.ProveRequest) (*pb.ProveResponse, error) {
 	prove, err := proverOf(req)
 	if err != nil {

@@ -65,9 +65,14 @@ func (s *service) version(ctx context.Context, number uint64) (*versions.Version
 
 // tagged is version, with the tag that a plain answer carries.
 func (s *service) tagged(ctx context.Context, number uint64) (*versions.Version, *pb.AsOf, error) {
-	fresh, age := s.Ring.Fresh()
-	newest := s.Ring.Latest()
-	v, err := s.version(ctx, number)
+	return Tagged(s.Ring, func() (*versions.Version, error) { return s.version(ctx, number) })
+}
+
+// Tagged returns the version that find does, and the tag of an answer about it.
+func Tagged(ring *versions.Ring, find func() (*versions.Version, error)) (*versions.Version, *pb.AsOf, error) {
+	fresh, age := ring.Fresh()
+	newest := ring.Latest()
+	v, err := find()
 	if err != nil {
 		return nil, nil, err
 	}

@@ -20,7 +20,7 @@ const (
 // sending it again is safe.
 var ErrUnknown = errors.New("the change is not known to have committed; applying it again is safe")
 
-// Cluster is what changing a plan needs of a *client.Client.
+// Cluster is what changing a plan needs of a Reader.
 type Cluster interface {
 	Plan(context.Context, ...client.ReadOption) (*plan.Plan, client.AsOf, error)
 	PlanHead(context.Context, ...client.ReadOption) (*plan.Head, client.AsOf, error)

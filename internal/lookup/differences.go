@@ -24,21 +24,28 @@ type Whole interface {
 	Ports(ident.Switch) iter.Seq[fact.Port]
 }
 
-// Differences yields what differs between two versions: the plan, new convictions, flows if asked
-// for, and links. Its cost follows the number of differences.
+// Differences yields what differs between two versions: the plan and its policies, new convictions, flows
+// if asked for, switches, and links. Its cost follows the number of differences.
 func Differences(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
 	return func(yield func(*pb.Difference) bool) {
 		if hash := after.Plan().Hash(); hash != before.Plan().Hash() && !yield(&pb.Difference{Kind: &pb.Difference_Plan{Plan: hash[:]}}) {
 			return
+		}
+		for _, policy := range policyDifferences(before.Plan(), after.Plan()) {
+			if !yield(&pb.Difference{Kind: &pb.Difference_Policy{Policy: policy}}) {
+				return
+			}
 		}
 		for _, conviction := range newConvictions(before, after) {
 			if !yield(&pb.Difference{Kind: &pb.Difference_Conviction{Conviction: conviction}}) {
 				return
 			}
 		}
-		touched := suspects{[2]Whole{before, after}, map[ends]bool{}}
+		touched := suspects{[2]Whole{before, after}, map[ends]bool{}, map[ident.Switch]bool{}}
 		for c := range merkle.Diff(before.Tree(), after.Tree(), merkle.Range{From: fact.AppendStreamKey(nil, 0)}) {
 			switch sw, part, _ := fact.Owner(c.Key); {
+			case part == fact.PartStream && wasSilent(c.Old, before.Time()):
+				touched.switches[sw] = true
 			case part == fact.PartPort:
 				touched.addPort(sw, string(c.Key[len(fact.AppendPortKey(nil, sw, "")):]))
 			case part == fact.PartFlow && flows:
@@ -50,6 +57,11 @@ func Differences(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
 			}
 		}
 		touched.addReplanned()
+		for _, id := range slices.Sorted(maps.Keys(touched.switches)) {
+			if sw := switchDifference(before, after, id); sw != nil && !yield(&pb.Difference{Kind: &pb.Difference_Switch{Switch: sw}}) {
+				return
+			}
+		}
 		for _, e := range slices.SortedFunc(maps.Keys(touched.links), ends.compare) {
 			link := &pb.LinkDifference{Before: e.describe(before), After: e.describe(after)}
 			if !proto.Equal(link.Before, link.After) && !yield(&pb.Difference{Kind: &pb.Difference_Link{Link: link}}) {
@@ -57,6 +69,36 @@ func Differences(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
 			}
 		}
 	}
+}
+
+// switchDifference returns nil if the switch differs by no more than the position of its stream.
+func switchDifference(before, after Whole, id ident.Switch) *pb.SwitchDifference {
+	d := &pb.SwitchDifference{Before: switchAt(before, id), After: switchAt(after, id)}
+	if d.Before == nil || d.After == nil {
+		return d
+	}
+	moved := proto.CloneOf(d.Before)
+	moved.Boot, moved.Seq, moved.LastReport, moved.FlowCount = d.After.Boot, d.After.Seq, d.After.LastReport, d.After.FlowCount
+	if proto.Equal(moved, d.After) {
+		return nil
+	}
+	return d
+}
+
+func wasSilent(stream []byte, now int64) bool {
+	s, _ := fact.DecodeStream(stream) // A switch with no record has never reported.
+	return silent(s, now)
+}
+
+func switchAt(v Whole, id ident.Switch) *pb.SwitchInfo {
+	if int(id) >= v.Plan().NumSwitches() {
+		return nil
+	}
+	return sourceOf(v).describeSwitch(id, fact.Read(v.Tree(), fact.StreamOf(id)))
+}
+
+func sourceOf(v Whole) source {
+	return source{enrolment: v.Plan().Switch, port: v.Port, drains: v.Plan().Drains(), now: v.Time()}
 }
 
 func flowAt(key, value []byte) *pb.FlowInfo {
@@ -100,17 +142,17 @@ func (e ends) describe(v Whole) *pb.LinkInfo {
 	if planned = planned && endsOf(p.Link(id)) == e; planned {
 		wire = p.Link(id).From(e.a)
 	}
-	s := source{enrolment: p.Switch, port: v.Port, drains: p.Drains(), now: v.Time()}
-	if info := s.wire(v.Port(e.a, e.aPort), wire); planned || info.Up {
+	if info := sourceOf(v).wire(v.Port(e.a, e.aPort), wire); planned || info.Up {
 		return info
 	}
 	return nil
 }
 
-// suspects gathers the links that may differ between two versions.
+// suspects gathers the links and switches that may differ between two versions.
 type suspects struct {
 	versions [2]Whole
 	links    map[ends]bool
+	switches map[ident.Switch]bool
 }
 
 // addPort adds what is planned at a port, and what the port says it is cabled to, at either version.
@@ -129,6 +171,7 @@ func (s suspects) addPort(sw ident.Switch, name string) {
 }
 
 func (s suspects) addSwitch(sw ident.Switch) {
+	s.switches[sw] = true
 	for _, v := range s.versions {
 		if int(sw) >= v.Plan().NumSwitches() {
 			continue
@@ -163,6 +206,8 @@ func (s suspects) addReplanned() {
 		a, b := p.Switch(sw), q.Switch(sw)
 		if a == nil || b == nil || a.Name != b.Name || a.Revoked != b.Revoked || !sameWiring && !slices.EqualFunc(p.LinksOf(sw), q.LinksOf(sw), sameLink) {
 			s.addSwitch(sw)
+		} else if a != b {
+			s.switches[sw] = true
 		}
 	}
 }

@@ -31,6 +31,19 @@ func NewNetwork(p *plan.Plan, now int64) *Network {
 	return n
 }
 
+// NetworkOf returns the network of a version that is held whole.
+func NetworkOf(v Whole) (*Network, error) {
+	n := NewNetwork(v.Plan(), v.Time())
+	for sw := range ident.Switch(len(n.streams)) {
+		for key, value := range v.Tree().Scan(StateRange(sw)) {
+			if err := n.Add(merkle.Entry{Key: key, Value: value}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return n, nil
+}
+
 // Add takes in a record from a StateRange of the same version as the plan. Records must come in order.
 func (n *Network) Add(e merkle.Entry) (err error) {
 	sw, part, ok := fact.Owner(e.Key)

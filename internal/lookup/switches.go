@@ -54,13 +54,17 @@ func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
 	})
 }
 
+func silent(stream fact.Stream, now int64) bool {
+	return stream.Boot == 0 || now-stream.Time > SilentAfter.Microseconds()
+}
+
 func (s source) describeSwitch(id ident.Switch, stream fact.Stream) *pb.SwitchInfo {
 	sw := s.enrolment(id)
 	info := &pb.SwitchInfo{
 		Name: sw.Name, Id: uint32(id), Region: sw.Region, Role: string(sw.Role),
 		KeyGeneration: sw.Generation, Revoked: sw.Revoked, Drained: s.drained(id),
 		Boot: stream.Boot, Seq: stream.Seq, FlowCount: uint32(stream.Flows),
-		Silent: !sw.Revoked && (stream.Boot == 0 || s.now-stream.Time > SilentAfter.Microseconds()),
+		Silent: !sw.Revoked && silent(stream, s.now),
 	}
 	if stream.Boot != 0 {
 		info.LastReport = timestamppb.New(time.UnixMicro(stream.Time))

@@ -121,12 +121,22 @@ func (m *running) awaitMetric(text string) {
 	})
 }
 
-// picture is what a watcher believes: links by their ends, and flows by switch, priority and prefix.
+// picture is what a watcher believes: switches, policies, links by their ends, and flows by switch, priority and prefix.
 type picture map[string]proto.Message
 
 func linkKey(l *pb.LinkInfo) string { return fmt.Sprintf("%q", []string{l.A, l.APort, l.B, l.BPort}) }
 
 func flowKey(sw string, f *pb.FlowInfo) string { return fmt.Sprint(sw, " ", f.Priority, " ", f.Prefix) }
+
+func policyKey(p *pb.PolicyInfo) string { return p.FromRegion + " to " + p.ToRegion }
+
+// enrolled returns a switch without the position of its stream, which a watch does not follow.
+func enrolled(sw *pb.SwitchInfo) *pb.SwitchInfo {
+	if sw = proto.CloneOf(sw); sw != nil {
+		sw.Boot, sw.Seq, sw.LastReport, sw.FlowCount = 0, 0, nil, 0
+	}
+	return sw
+}
 
 // read returns the picture that proved reads give of a version.
 func read(t testing.TB, c *client.Client, version uint64) picture {
@@ -137,7 +147,11 @@ func read(t testing.TB, c *client.Client, version uint64) picture {
 	for _, l := range network.Links {
 		p[linkKey(l)] = l
 	}
+	for _, policy := range network.Policies {
+		p[policyKey(policy)] = policy
+	}
 	for _, sw := range network.Switches {
+		p[sw.Name] = enrolled(sw)
 		flows, _, err := c.Flows(t.Context(), sw.Name, client.At(version))
 		must.Pass(t, err)
 		for _, f := range flows {
@@ -155,6 +169,10 @@ func (p picture) apply(t testing.TB, differences []*client.Difference) {
 			replace(t, p, linkKey, l.Before, l.After)
 		} else if f := d.GetFlow(); f != nil {
 			replace(t, p, func(info *pb.FlowInfo) string { return flowKey(f.Switch, info) }, f.Before, f.After)
+		} else if policy := d.GetPolicy(); policy != nil {
+			replace(t, p, policyKey, policy.Before, policy.After)
+		} else if sw := d.GetSwitch(); sw != nil {
+			replace(t, p, (*pb.SwitchInfo).GetName, enrolled(sw.Before), enrolled(sw.After))
 		}
 	}
 }

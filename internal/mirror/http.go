@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
 
@@ -47,8 +46,8 @@ func (m *Mirror) serve(ctx context.Context, l net.Listener, handler http.Handler
 func (m *Mirror) handler() http.Handler {
 	mux := m.monitor()
 	mux.Handle("/"+pbconnect.ViewServiceName+"/", api.New(api.Config{Ring: m.ring, Anonymous: true, Past: m.past, Status: m.status}))
-	path, calls := pbconnect.NewMirrorServiceHandler(&service{m, make(limit, maxWatchers), make(limit, maxSearches)},
-		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxRequest))
+	path, calls := pbconnect.NewMirrorServiceHandler(&service{m, make(limit, maxWatchers), make(limit, maxSearches), make(limit, maxListings)},
+		web.CallOptions(maxRequest))
 	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) { calls.ServeHTTP(impatient{w}, r) })
 	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers, WhyStale: func() string { return m.status().Why }}))
 	return guard(m.config.Hosts, mux)

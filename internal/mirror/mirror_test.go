@@ -151,6 +151,10 @@ func TestWatchesAndDiffsAgreeWithProvedReads(t *testing.T) {
 	for i := range 150 {
 		if stir(cluster, rng); i == 70 {
 			cluster.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "far", Region: "east", Role: "edge", Revoke: true}}})
+		} else if i == 90 {
+			cluster.Change(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "east", ToRegion: "west", ViaRole: "firewall"}, {FromRegion: "west", ToRegion: "east", ViaRole: "core"}}})
+		} else if i == 110 {
+			cluster.Change(&pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "west", ToRegion: "east"}}, Switches: []*pb.PlanSwitchEdit{{Name: "hub", Region: "east", Role: "firewall"}}})
 		}
 	}
 	cluster.Convict(4)

@@ -30,6 +30,8 @@ const (
 	maxWatchers = 256
 	// maxSearches bounds the diffs and histories in progress.
 	maxSearches = 4
+	// maxListings bounds the whole networks that are being sent, each of which is held in memory.
+	maxListings = 8
 )
 
 var errNoArchive = errors.New("this mirror keeps no archive; set archive = true in its configuration")
@@ -37,7 +39,7 @@ var errNoArchive = errors.New("this mirror keeps no archive; set archive = true 
 // service is the MirrorService.
 type service struct {
 	*Mirror
-	watchers, searches limit
+	watchers, searches, listings limit
 }
 
 // limit bounds the calls in progress.

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/change"
 	"github.com/cairn-sdn/cairn/internal/config"
@@ -27,7 +26,7 @@ const tryAgain = 250 * time.Millisecond
 
 // witnessed is the cluster, with each change recorded before it is sent.
 type witnessed struct {
-	*client.Client
+	change.Reader
 	record *history.Writer
 	what   string
 }
@@ -35,7 +34,7 @@ type witnessed struct {
 func (w witnessed) SubmitChange(ctx context.Context, body []byte) error {
 	w.record.Add(&history.Record_Change{Change: &history.Change{Entry: evidence.Wrap(evidence.KindChange, body), What: w.what}})
 	w.record.Flush()
-	return w.Client.SubmitChange(ctx, body)
+	return w.Reader.SubmitChange(ctx, body)
 }
 
 // change has the operators sign a change, and reports whether it committed before the supervisor stopped.
@@ -48,7 +47,7 @@ func (s *Supervisor) change(record *history.Writer, what string, fill func(*chan
 		return false
 	}
 	return clock.Poll(s.ctx, tryAgain, func() bool {
-		asOf, err := change.Commit(s.ctx, witnessed{s.client, record, what}, operators, fill)
+		asOf, err := change.Commit(s.ctx, witnessed{change.Reader{Client: s.client}, record, what}, operators, fill)
 		if err == nil {
 			s.Say(fmt.Sprintf("the operators' order to %s holds from version %d", what, asOf.Version))
 		} else if s.ctx.Err() == nil && !errors.Is(err, change.ErrEmpty) {

@@ -1430,6 +1430,165 @@ func (x *AccusationInfo) GetProof() []byte {
 	return nil
 }
 
+type PoliciesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoliciesRequest) Reset() {
+	*x = PoliciesRequest{}
+	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoliciesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoliciesRequest) ProtoMessage() {}
+
+func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoliciesRequest.ProtoReflect.Descriptor instead.
+func (*PoliciesRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PoliciesRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type PoliciesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AsOf  *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// Ordered by their regions.
+	Policies      []*PolicyInfo `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoliciesResponse) Reset() {
+	*x = PoliciesResponse{}
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoliciesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoliciesResponse) ProtoMessage() {}
+
+func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoliciesResponse.ProtoReflect.Descriptor instead.
+func (*PoliciesResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PoliciesResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
+func (x *PoliciesResponse) GetPolicies() []*PolicyInfo {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+// PolicyInfo says that every route from a switch in one region to a switch in
+// another, in that direction, must pass through a switch of some role.
+type PolicyInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromRegion    string                 `protobuf:"bytes,1,opt,name=from_region,json=fromRegion,proto3" json:"from_region,omitempty"`
+	ToRegion      string                 `protobuf:"bytes,2,opt,name=to_region,json=toRegion,proto3" json:"to_region,omitempty"`
+	ViaRole       string                 `protobuf:"bytes,3,opt,name=via_role,json=viaRole,proto3" json:"via_role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyInfo) Reset() {
+	*x = PolicyInfo{}
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyInfo) ProtoMessage() {}
+
+func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyInfo.ProtoReflect.Descriptor instead.
+func (*PolicyInfo) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *PolicyInfo) GetFromRegion() string {
+	if x != nil {
+		return x.FromRegion
+	}
+	return ""
+}
+
+func (x *PolicyInfo) GetToRegion() string {
+	if x != nil {
+		return x.ToRegion
+	}
+	return ""
+}
+
+func (x *PolicyInfo) GetViaRole() string {
+	if x != nil {
+		return x.ViaRole
+	}
+	return ""
+}
+
 type RouteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1441,7 +1600,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1612,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1625,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RouteRequest) GetVersion() uint64 {
@@ -1501,7 +1660,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1672,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1685,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RouteResponse) GetAsOf() *AsOf {
@@ -1558,7 +1717,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1729,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1742,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RouteInfo) GetCost() uint64 {
@@ -1629,7 +1788,7 @@ type NextHopRequest struct {
 
 func (x *NextHopRequest) Reset() {
 	*x = NextHopRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1800,7 @@ func (x *NextHopRequest) String() string {
 func (*NextHopRequest) ProtoMessage() {}
 
 func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1813,7 @@ func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopRequest.ProtoReflect.Descriptor instead.
 func (*NextHopRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NextHopRequest) GetVersion() uint64 {
@@ -1703,7 +1862,7 @@ type NextHopResponse struct {
 
 func (x *NextHopResponse) Reset() {
 	*x = NextHopResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1874,7 @@ func (x *NextHopResponse) String() string {
 func (*NextHopResponse) ProtoMessage() {}
 
 func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1887,7 @@ func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopResponse.ProtoReflect.Descriptor instead.
 func (*NextHopResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NextHopResponse) GetAsOf() *AsOf {
@@ -1761,7 +1920,7 @@ type HopInfo struct {
 
 func (x *HopInfo) Reset() {
 	*x = HopInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1932,7 @@ func (x *HopInfo) String() string {
 func (*HopInfo) ProtoMessage() {}
 
 func (x *HopInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1945,7 @@ func (x *HopInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopInfo.ProtoReflect.Descriptor instead.
 func (*HopInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HopInfo) GetPort() string {
@@ -1831,7 +1990,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2002,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2015,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HeadRequest) GetEpoch() uint64 {
@@ -1896,7 +2055,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2067,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2080,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HeadResponse) GetVersion() uint64 {
@@ -1979,7 +2138,7 @@ type RouteQuestion struct {
 
 func (x *RouteQuestion) Reset() {
 	*x = RouteQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2150,7 @@ func (x *RouteQuestion) String() string {
 func (*RouteQuestion) ProtoMessage() {}
 
 func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2163,7 @@ func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuestion.ProtoReflect.Descriptor instead.
 func (*RouteQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RouteQuestion) GetSrc() string {
@@ -2049,7 +2208,7 @@ type RouteAnswer struct {
 
 func (x *RouteAnswer) Reset() {
 	*x = RouteAnswer{}
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2220,7 @@ func (x *RouteAnswer) String() string {
 func (*RouteAnswer) ProtoMessage() {}
 
 func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2233,7 @@ func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswer.ProtoReflect.Descriptor instead.
 func (*RouteAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RouteAnswer) GetQuestion() *RouteQuestion {
@@ -2117,7 +2276,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2288,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2301,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AskRequest) GetVersion() uint64 {
@@ -2174,7 +2333,7 @@ type RouteAnswers struct {
 
 func (x *RouteAnswers) Reset() {
 	*x = RouteAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2345,7 @@ func (x *RouteAnswers) String() string {
 func (*RouteAnswers) ProtoMessage() {}
 
 func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2358,7 @@ func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswers.ProtoReflect.Descriptor instead.
 func (*RouteAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RouteAnswers) GetVersion() uint64 {
@@ -2242,7 +2401,7 @@ type SignedAnswers struct {
 
 func (x *SignedAnswers) Reset() {
 	*x = SignedAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2413,7 @@ func (x *SignedAnswers) String() string {
 func (*SignedAnswers) ProtoMessage() {}
 
 func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2426,7 @@ func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAnswers.ProtoReflect.Descriptor instead.
 func (*SignedAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SignedAnswers) GetAnswers() []byte {
@@ -2304,7 +2463,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2475,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2488,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ProveRequest) GetVersion() uint64 {
@@ -2455,7 +2614,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2626,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2639,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -2507,7 +2666,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2678,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2691,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -2553,7 +2712,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2724,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2737,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -2605,7 +2764,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2776,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2789,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -2663,7 +2822,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2834,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2847,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -2752,7 +2911,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2923,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2936,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -2810,7 +2969,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2981,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2994,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -2853,7 +3012,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3024,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3037,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
@@ -3007,7 +3166,18 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04what\x18\x03 \x01(\tR\x04what\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\bpardoned\x18\x05 \x01(\bR\bpardoned\x12\x14\n" +
-	"\x05proof\x18\x06 \x01(\fR\x05proof\"L\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\"+\n" +
+	"\x0fPoliciesRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"i\n" +
+	"\x10PoliciesResponse\x12#\n" +
+	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x120\n" +
+	"\bpolicies\x18\x02 \x03(\v2\x14.cairn.v1.PolicyInfoR\bpolicies\"e\n" +
+	"\n" +
+	"PolicyInfo\x12\x1f\n" +
+	"\vfrom_region\x18\x01 \x01(\tR\n" +
+	"fromRegion\x12\x1b\n" +
+	"\tto_region\x18\x02 \x01(\tR\btoRegion\x12\x19\n" +
+	"\bvia_role\x18\x03 \x01(\tR\aviaRole\"L\n" +
 	"\fRouteRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03src\x18\x02 \x01(\tR\x03src\x12\x10\n" +
@@ -3103,13 +3273,14 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\fR\x06stream\"-\n" +
 	"\x13SubmitChangeRequest\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\"\x16\n" +
-	"\x14SubmitChangeResponse2\x92\x06\n" +
+	"\x14SubmitChangeResponse2\xda\x06\n" +
 	"\vViewService\x12>\n" +
 	"\x06Status\x12\x17.cairn.v1.StatusRequest\x1a\x16.cairn.v1.ServerStatus\"\x03\x90\x02\x01\x12@\n" +
 	"\x06Switch\x12\x17.cairn.v1.SwitchRequest\x1a\x18.cairn.v1.SwitchResponse\"\x03\x90\x02\x01\x12:\n" +
 	"\x04Link\x12\x15.cairn.v1.LinkRequest\x1a\x16.cairn.v1.LinkResponse\"\x03\x90\x02\x01\x12=\n" +
 	"\x05Flows\x12\x16.cairn.v1.FlowsRequest\x1a\x17.cairn.v1.FlowsResponse\"\x03\x90\x02\x01\x12O\n" +
-	"\vAccusations\x12\x1c.cairn.v1.AccusationsRequest\x1a\x1d.cairn.v1.AccusationsResponse\"\x03\x90\x02\x01\x12=\n" +
+	"\vAccusations\x12\x1c.cairn.v1.AccusationsRequest\x1a\x1d.cairn.v1.AccusationsResponse\"\x03\x90\x02\x01\x12F\n" +
+	"\bPolicies\x12\x19.cairn.v1.PoliciesRequest\x1a\x1a.cairn.v1.PoliciesResponse\"\x03\x90\x02\x01\x12=\n" +
 	"\x05Route\x12\x16.cairn.v1.RouteRequest\x1a\x17.cairn.v1.RouteResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aNextHop\x12\x18.cairn.v1.NextHopRequest\x1a\x19.cairn.v1.NextHopResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Head\x12\x15.cairn.v1.HeadRequest\x1a\x16.cairn.v1.HeadResponse\x124\n" +
@@ -3130,7 +3301,7 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_cairn_v1_api_proto_goTypes = []any{
 	(*AsOf)(nil),                  // 0: cairn.v1.AsOf
 	(*StatusRequest)(nil),         // 1: cairn.v1.StatusRequest
@@ -3150,51 +3321,54 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*AccusationsRequest)(nil),    // 15: cairn.v1.AccusationsRequest
 	(*AccusationsResponse)(nil),   // 16: cairn.v1.AccusationsResponse
 	(*AccusationInfo)(nil),        // 17: cairn.v1.AccusationInfo
-	(*RouteRequest)(nil),          // 18: cairn.v1.RouteRequest
-	(*RouteResponse)(nil),         // 19: cairn.v1.RouteResponse
-	(*RouteInfo)(nil),             // 20: cairn.v1.RouteInfo
-	(*NextHopRequest)(nil),        // 21: cairn.v1.NextHopRequest
-	(*NextHopResponse)(nil),       // 22: cairn.v1.NextHopResponse
-	(*HopInfo)(nil),               // 23: cairn.v1.HopInfo
-	(*HeadRequest)(nil),           // 24: cairn.v1.HeadRequest
-	(*HeadResponse)(nil),          // 25: cairn.v1.HeadResponse
-	(*RouteQuestion)(nil),         // 26: cairn.v1.RouteQuestion
-	(*RouteAnswer)(nil),           // 27: cairn.v1.RouteAnswer
-	(*AskRequest)(nil),            // 28: cairn.v1.AskRequest
-	(*RouteAnswers)(nil),          // 29: cairn.v1.RouteAnswers
-	(*SignedAnswers)(nil),         // 30: cairn.v1.SignedAnswers
-	(*ProveRequest)(nil),          // 31: cairn.v1.ProveRequest
-	(*PortName)(nil),              // 32: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 33: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 34: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 35: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 36: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 37: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 38: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 39: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 40: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 42: cairn.v1.VersionProof
-	(*EpochChange)(nil),           // 43: cairn.v1.EpochChange
-	(*Certificate)(nil),           // 44: cairn.v1.Certificate
-	(*CatchupRequest)(nil),        // 45: cairn.v1.CatchupRequest
-	(*CatchupReply)(nil),          // 46: cairn.v1.CatchupReply
+	(*PoliciesRequest)(nil),       // 18: cairn.v1.PoliciesRequest
+	(*PoliciesResponse)(nil),      // 19: cairn.v1.PoliciesResponse
+	(*PolicyInfo)(nil),            // 20: cairn.v1.PolicyInfo
+	(*RouteRequest)(nil),          // 21: cairn.v1.RouteRequest
+	(*RouteResponse)(nil),         // 22: cairn.v1.RouteResponse
+	(*RouteInfo)(nil),             // 23: cairn.v1.RouteInfo
+	(*NextHopRequest)(nil),        // 24: cairn.v1.NextHopRequest
+	(*NextHopResponse)(nil),       // 25: cairn.v1.NextHopResponse
+	(*HopInfo)(nil),               // 26: cairn.v1.HopInfo
+	(*HeadRequest)(nil),           // 27: cairn.v1.HeadRequest
+	(*HeadResponse)(nil),          // 28: cairn.v1.HeadResponse
+	(*RouteQuestion)(nil),         // 29: cairn.v1.RouteQuestion
+	(*RouteAnswer)(nil),           // 30: cairn.v1.RouteAnswer
+	(*AskRequest)(nil),            // 31: cairn.v1.AskRequest
+	(*RouteAnswers)(nil),          // 32: cairn.v1.RouteAnswers
+	(*SignedAnswers)(nil),         // 33: cairn.v1.SignedAnswers
+	(*ProveRequest)(nil),          // 34: cairn.v1.ProveRequest
+	(*PortName)(nil),              // 35: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 36: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 37: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 38: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 39: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 40: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 41: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 42: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 43: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 45: cairn.v1.VersionProof
+	(*EpochChange)(nil),           // 46: cairn.v1.EpochChange
+	(*Certificate)(nil),           // 47: cairn.v1.Certificate
+	(*CatchupRequest)(nil),        // 48: cairn.v1.CatchupRequest
+	(*CatchupReply)(nil),          // 49: cairn.v1.CatchupReply
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	40, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	41, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	40, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	42, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	40, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	43, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	44, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	43, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	45, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	43, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
 	4,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
 	5,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
 	3,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
-	40, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	40, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	41, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	43, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	43, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	44, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
 	0,  // 11: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
 	8,  // 12: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
-	41, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	44, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
 	11, // 14: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
 	0,  // 15: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
 	11, // 16: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
@@ -3202,55 +3376,59 @@ var file_cairn_v1_api_proto_depIdxs = []int32{
 	14, // 18: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
 	0,  // 19: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
 	17, // 20: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	41, // 21: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
-	0,  // 22: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	20, // 23: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	0,  // 24: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	23, // 25: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	40, // 26: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	43, // 27: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	40, // 28: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	44, // 29: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	26, // 30: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	20, // 31: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	23, // 32: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	26, // 33: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	27, // 34: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	32, // 35: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	33, // 36: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	34, // 37: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	42, // 38: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	37, // 39: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	42, // 40: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	1,  // 41: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	6,  // 42: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	9,  // 43: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	12, // 44: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	15, // 45: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	18, // 46: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	21, // 47: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	24, // 48: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	28, // 49: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	31, // 50: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	38, // 51: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	45, // 52: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	2,  // 53: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	7,  // 54: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	10, // 55: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	13, // 56: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	16, // 57: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	19, // 58: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	22, // 59: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	25, // 60: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	30, // 61: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	35, // 62: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	39, // 63: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	46, // 64: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	53, // [53:65] is the sub-list for method output_type
-	41, // [41:53] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	44, // 21: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	0,  // 22: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
+	20, // 23: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
+	0,  // 24: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	23, // 25: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	0,  // 26: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	26, // 27: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	43, // 28: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	46, // 29: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	43, // 30: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	47, // 31: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	29, // 32: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	23, // 33: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	26, // 34: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	29, // 35: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	30, // 36: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	35, // 37: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	36, // 38: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	37, // 39: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	45, // 40: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	40, // 41: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	45, // 42: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	1,  // 43: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	6,  // 44: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	9,  // 45: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	12, // 46: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	15, // 47: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	18, // 48: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	21, // 49: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	24, // 50: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	27, // 51: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	31, // 52: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	34, // 53: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	41, // 54: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	48, // 55: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	2,  // 56: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	7,  // 57: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	10, // 58: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	13, // 59: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	16, // 60: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	19, // 61: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	22, // 62: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	25, // 63: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	28, // 64: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	33, // 65: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	38, // 66: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	42, // 67: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	49, // 68: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	56, // [56:69] is the sub-list for method output_type
+	43, // [43:56] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -3261,9 +3439,9 @@ func file_cairn_v1_api_proto_init() {
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[27].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[31].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[23].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[30].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[34].OneofWrappers = []any{
 		(*ProveRequest_Switch)(nil),
 		(*ProveRequest_Link)(nil),
 		(*ProveRequest_Named)(nil),
@@ -3271,7 +3449,7 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Accusations)(nil),
 		(*ProveRequest_Scan)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[36].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[39].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -3281,7 +3459,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

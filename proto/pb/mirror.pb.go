@@ -22,6 +22,130 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type NetworkRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 means the newest.
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkRequest) Reset() {
+	*x = NetworkRequest{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkRequest) ProtoMessage() {}
+
+func (x *NetworkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkRequest.ProtoReflect.Descriptor instead.
+func (*NetworkRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *NetworkRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// NetworkResponse is one page of a network. The first has all the policies.
+type NetworkResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are the same on every page. Give the version and the root to Watch.
+	AsOf     *AsOf         `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Root     []byte        `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Policies []*PolicyInfo `protobuf:"bytes,3,rep,name=policies,proto3" json:"policies,omitempty"`
+	// Without their links.
+	Switches      []*SwitchInfo `protobuf:"bytes,4,rep,name=switches,proto3" json:"switches,omitempty"`
+	Links         []*LinkInfo   `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkResponse) Reset() {
+	*x = NetworkResponse{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkResponse) ProtoMessage() {}
+
+func (x *NetworkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkResponse.ProtoReflect.Descriptor instead.
+func (*NetworkResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NetworkResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
+func (x *NetworkResponse) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *NetworkResponse) GetPolicies() []*PolicyInfo {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *NetworkResponse) GetSwitches() []*SwitchInfo {
+	if x != nil {
+		return x.Switches
+	}
+	return nil
+}
+
+func (x *NetworkResponse) GetLinks() []*LinkInfo {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // Difference is one thing that differs between two versions.
 type Difference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -31,6 +155,8 @@ type Difference struct {
 	//	*Difference_Flow
 	//	*Difference_Plan
 	//	*Difference_Conviction
+	//	*Difference_Policy
+	//	*Difference_Switch
 	Kind          isDifference_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -38,7 +164,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[0]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +176,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[0]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +189,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{0}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Difference) GetKind() isDifference_Kind {
@@ -109,6 +235,24 @@ func (x *Difference) GetConviction() *AccusationInfo {
 	return nil
 }
 
+func (x *Difference) GetPolicy() *PolicyDifference {
+	if x != nil {
+		if x, ok := x.Kind.(*Difference_Policy); ok {
+			return x.Policy
+		}
+	}
+	return nil
+}
+
+func (x *Difference) GetSwitch() *SwitchDifference {
+	if x != nil {
+		if x, ok := x.Kind.(*Difference_Switch); ok {
+			return x.Switch
+		}
+	}
+	return nil
+}
+
 type isDifference_Kind interface {
 	isDifference_Kind()
 }
@@ -122,12 +266,20 @@ type Difference_Flow struct {
 }
 
 type Difference_Plan struct {
-	// The plan has changed, and this is its new hash. The effects on links are listed too.
+	// The plan has changed, and this is its new hash. Its effects on policies, switches and links are listed too.
 	Plan []byte `protobuf:"bytes,3,opt,name=plan,proto3,oneof"`
 }
 
 type Difference_Conviction struct {
 	Conviction *AccusationInfo `protobuf:"bytes,4,opt,name=conviction,proto3,oneof"`
+}
+
+type Difference_Policy struct {
+	Policy *PolicyDifference `protobuf:"bytes,5,opt,name=policy,proto3,oneof"`
+}
+
+type Difference_Switch struct {
+	Switch *SwitchDifference `protobuf:"bytes,6,opt,name=switch,proto3,oneof"`
 }
 
 func (*Difference_Link) isDifference_Kind() {}
@@ -137,6 +289,117 @@ func (*Difference_Flow) isDifference_Kind() {}
 func (*Difference_Plan) isDifference_Kind() {}
 
 func (*Difference_Conviction) isDifference_Kind() {}
+
+func (*Difference_Policy) isDifference_Kind() {}
+
+func (*Difference_Switch) isDifference_Kind() {}
+
+// PolicyDifference has the policy between two regions at both versions. It is unset where there is none.
+type PolicyDifference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        *PolicyInfo            `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
+	After         *PolicyInfo            `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyDifference) Reset() {
+	*x = PolicyDifference{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyDifference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyDifference) ProtoMessage() {}
+
+func (x *PolicyDifference) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyDifference.ProtoReflect.Descriptor instead.
+func (*PolicyDifference) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PolicyDifference) GetBefore() *PolicyInfo {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *PolicyDifference) GetAfter() *PolicyInfo {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+// SwitchDifference has a switch at both versions, without its links. It is unset where the plan lacks the switch.
+// A report that changes only boot, seq, last_report and flow_count makes no difference.
+type SwitchDifference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        *SwitchInfo            `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
+	After         *SwitchInfo            `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwitchDifference) Reset() {
+	*x = SwitchDifference{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchDifference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchDifference) ProtoMessage() {}
+
+func (x *SwitchDifference) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchDifference.ProtoReflect.Descriptor instead.
+func (*SwitchDifference) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SwitchDifference) GetBefore() *SwitchInfo {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *SwitchDifference) GetAfter() *SwitchInfo {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
 
 // LinkDifference has a link at both versions. It is unset where the link is neither planned nor up.
 type LinkDifference struct {
@@ -149,7 +412,7 @@ type LinkDifference struct {
 
 func (x *LinkDifference) Reset() {
 	*x = LinkDifference{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[1]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +424,7 @@ func (x *LinkDifference) String() string {
 func (*LinkDifference) ProtoMessage() {}
 
 func (x *LinkDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[1]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +437,7 @@ func (x *LinkDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDifference.ProtoReflect.Descriptor instead.
 func (*LinkDifference) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkDifference) GetBefore() *LinkInfo {
@@ -203,7 +466,7 @@ type FlowDifference struct {
 
 func (x *FlowDifference) Reset() {
 	*x = FlowDifference{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[2]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +478,7 @@ func (x *FlowDifference) String() string {
 func (*FlowDifference) ProtoMessage() {}
 
 func (x *FlowDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[2]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +491,7 @@ func (x *FlowDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowDifference.ProtoReflect.Descriptor instead.
 func (*FlowDifference) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FlowDifference) GetSwitch() string {
@@ -265,7 +528,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[3]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +540,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[3]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +553,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -330,7 +593,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[4]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +605,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[4]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +618,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchResponse) GetAfter() uint64 {
@@ -398,7 +661,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[5]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +673,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[5]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +686,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiffRequest) GetFrom() uint64 {
@@ -458,7 +721,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[6]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +733,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[6]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +746,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiffResponse) GetFrom() uint64 {
@@ -521,7 +784,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[7]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +796,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[7]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +809,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryRequest) GetSwitch() string {
@@ -590,7 +853,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[8]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +865,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[8]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +878,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryResponse) GetEvents() []*LinkEvent {
@@ -650,7 +913,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[9]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +925,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[9]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +938,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VersionRange) GetFirst() uint64 {
@@ -710,7 +973,7 @@ type LinkEvent struct {
 
 func (x *LinkEvent) Reset() {
 	*x = LinkEvent{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[10]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +985,7 @@ func (x *LinkEvent) String() string {
 func (*LinkEvent) ProtoMessage() {}
 
 func (x *LinkEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[10]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +998,7 @@ func (x *LinkEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEvent.ProtoReflect.Descriptor instead.
 func (*LinkEvent) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkEvent) GetVersion() uint64 {
@@ -793,7 +1056,7 @@ type LinkEvidence struct {
 
 func (x *LinkEvidence) Reset() {
 	*x = LinkEvidence{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[11]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +1068,7 @@ func (x *LinkEvidence) String() string {
 func (*LinkEvidence) ProtoMessage() {}
 
 func (x *LinkEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[11]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +1081,7 @@ func (x *LinkEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEvidence.ProtoReflect.Descriptor instead.
 func (*LinkEvidence) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkEvidence) GetEntry() []byte {
@@ -846,7 +1109,7 @@ type ArchiveFrame struct {
 
 func (x *ArchiveFrame) Reset() {
 	*x = ArchiveFrame{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[12]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1121,7 @@ func (x *ArchiveFrame) String() string {
 func (*ArchiveFrame) ProtoMessage() {}
 
 func (x *ArchiveFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[12]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1134,7 @@ func (x *ArchiveFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveFrame.ProtoReflect.Descriptor instead.
 func (*ArchiveFrame) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveFrame) GetRuns() []*CertifiedRun {
@@ -899,7 +1162,7 @@ type ArchivedLink struct {
 
 func (x *ArchivedLink) Reset() {
 	*x = ArchivedLink{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[13]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1174,7 @@ func (x *ArchivedLink) String() string {
 func (*ArchivedLink) ProtoMessage() {}
 
 func (x *ArchivedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[13]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1187,7 @@ func (x *ArchivedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedLink.ProtoReflect.Descriptor instead.
 func (*ArchivedLink) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ArchivedLink) GetVersion() uint64 {
@@ -945,7 +1208,15 @@ var File_cairn_v1_mirror_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/mirror.proto\x12\bcairn.v1\x1a\x12cairn/v1/api.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc6\x01\n" +
+	"\x15cairn/v1/mirror.proto\x12\bcairn.v1\x1a\x12cairn/v1/api.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"*\n" +
+	"\x0eNetworkRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xd8\x01\n" +
+	"\x0fNetworkResponse\x12#\n" +
+	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x120\n" +
+	"\bpolicies\x18\x03 \x03(\v2\x14.cairn.v1.PolicyInfoR\bpolicies\x120\n" +
+	"\bswitches\x18\x04 \x03(\v2\x14.cairn.v1.SwitchInfoR\bswitches\x12(\n" +
+	"\x05links\x18\x05 \x03(\v2\x12.cairn.v1.LinkInfoR\x05links\"\xb2\x02\n" +
 	"\n" +
 	"Difference\x12.\n" +
 	"\x04link\x18\x01 \x01(\v2\x18.cairn.v1.LinkDifferenceH\x00R\x04link\x12.\n" +
@@ -953,8 +1224,16 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x04plan\x18\x03 \x01(\fH\x00R\x04plan\x12:\n" +
 	"\n" +
 	"conviction\x18\x04 \x01(\v2\x18.cairn.v1.AccusationInfoH\x00R\n" +
-	"convictionB\x06\n" +
-	"\x04kind\"f\n" +
+	"conviction\x124\n" +
+	"\x06policy\x18\x05 \x01(\v2\x1a.cairn.v1.PolicyDifferenceH\x00R\x06policy\x124\n" +
+	"\x06switch\x18\x06 \x01(\v2\x1a.cairn.v1.SwitchDifferenceH\x00R\x06switchB\x06\n" +
+	"\x04kind\"l\n" +
+	"\x10PolicyDifference\x12,\n" +
+	"\x06before\x18\x01 \x01(\v2\x14.cairn.v1.PolicyInfoR\x06before\x12*\n" +
+	"\x05after\x18\x02 \x01(\v2\x14.cairn.v1.PolicyInfoR\x05after\"l\n" +
+	"\x10SwitchDifference\x12,\n" +
+	"\x06before\x18\x01 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06before\x12*\n" +
+	"\x05after\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x05after\"f\n" +
 	"\x0eLinkDifference\x12*\n" +
 	"\x06before\x18\x01 \x01(\v2\x12.cairn.v1.LinkInfoR\x06before\x12(\n" +
 	"\x05after\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x05after\"~\n" +
@@ -1006,8 +1285,9 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x05links\x18\x02 \x03(\v2\x16.cairn.v1.ArchivedLinkR\x05links\"P\n" +
 	"\fArchivedLink\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
-	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link2\xc9\x01\n" +
-	"\rMirrorService\x12:\n" +
+	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link2\x8b\x02\n" +
+	"\rMirrorService\x12@\n" +
+	"\aNetwork\x12\x18.cairn.v1.NetworkRequest\x1a\x19.cairn.v1.NetworkResponse0\x01\x12:\n" +
 	"\x05Watch\x12\x16.cairn.v1.WatchRequest\x1a\x17.cairn.v1.WatchResponse0\x01\x127\n" +
 	"\x04Diff\x12\x15.cairn.v1.DiffRequest\x1a\x16.cairn.v1.DiffResponse0\x01\x12C\n" +
 	"\aHistory\x12\x18.cairn.v1.HistoryRequest\x1a\x19.cairn.v1.HistoryResponse\"\x03\x90\x02\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
@@ -1024,61 +1304,79 @@ func file_cairn_v1_mirror_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_mirror_proto_rawDescData
 }
 
-var file_cairn_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cairn_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cairn_v1_mirror_proto_goTypes = []any{
-	(*Difference)(nil),            // 0: cairn.v1.Difference
-	(*LinkDifference)(nil),        // 1: cairn.v1.LinkDifference
-	(*FlowDifference)(nil),        // 2: cairn.v1.FlowDifference
-	(*WatchRequest)(nil),          // 3: cairn.v1.WatchRequest
-	(*WatchResponse)(nil),         // 4: cairn.v1.WatchResponse
-	(*DiffRequest)(nil),           // 5: cairn.v1.DiffRequest
-	(*DiffResponse)(nil),          // 6: cairn.v1.DiffResponse
-	(*HistoryRequest)(nil),        // 7: cairn.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 8: cairn.v1.HistoryResponse
-	(*VersionRange)(nil),          // 9: cairn.v1.VersionRange
-	(*LinkEvent)(nil),             // 10: cairn.v1.LinkEvent
-	(*LinkEvidence)(nil),          // 11: cairn.v1.LinkEvidence
-	(*ArchiveFrame)(nil),          // 12: cairn.v1.ArchiveFrame
-	(*ArchivedLink)(nil),          // 13: cairn.v1.ArchivedLink
-	(*AccusationInfo)(nil),        // 14: cairn.v1.AccusationInfo
-	(*LinkInfo)(nil),              // 15: cairn.v1.LinkInfo
-	(*FlowInfo)(nil),              // 16: cairn.v1.FlowInfo
-	(*AsOf)(nil),                  // 17: cairn.v1.AsOf
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 19: cairn.v1.VersionProof
-	(*CertifiedRun)(nil),          // 20: cairn.v1.CertifiedRun
+	(*NetworkRequest)(nil),        // 0: cairn.v1.NetworkRequest
+	(*NetworkResponse)(nil),       // 1: cairn.v1.NetworkResponse
+	(*Difference)(nil),            // 2: cairn.v1.Difference
+	(*PolicyDifference)(nil),      // 3: cairn.v1.PolicyDifference
+	(*SwitchDifference)(nil),      // 4: cairn.v1.SwitchDifference
+	(*LinkDifference)(nil),        // 5: cairn.v1.LinkDifference
+	(*FlowDifference)(nil),        // 6: cairn.v1.FlowDifference
+	(*WatchRequest)(nil),          // 7: cairn.v1.WatchRequest
+	(*WatchResponse)(nil),         // 8: cairn.v1.WatchResponse
+	(*DiffRequest)(nil),           // 9: cairn.v1.DiffRequest
+	(*DiffResponse)(nil),          // 10: cairn.v1.DiffResponse
+	(*HistoryRequest)(nil),        // 11: cairn.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 12: cairn.v1.HistoryResponse
+	(*VersionRange)(nil),          // 13: cairn.v1.VersionRange
+	(*LinkEvent)(nil),             // 14: cairn.v1.LinkEvent
+	(*LinkEvidence)(nil),          // 15: cairn.v1.LinkEvidence
+	(*ArchiveFrame)(nil),          // 16: cairn.v1.ArchiveFrame
+	(*ArchivedLink)(nil),          // 17: cairn.v1.ArchivedLink
+	(*AsOf)(nil),                  // 18: cairn.v1.AsOf
+	(*PolicyInfo)(nil),            // 19: cairn.v1.PolicyInfo
+	(*SwitchInfo)(nil),            // 20: cairn.v1.SwitchInfo
+	(*LinkInfo)(nil),              // 21: cairn.v1.LinkInfo
+	(*AccusationInfo)(nil),        // 22: cairn.v1.AccusationInfo
+	(*FlowInfo)(nil),              // 23: cairn.v1.FlowInfo
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 25: cairn.v1.VersionProof
+	(*CertifiedRun)(nil),          // 26: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_mirror_proto_depIdxs = []int32{
-	1,  // 0: cairn.v1.Difference.link:type_name -> cairn.v1.LinkDifference
-	2,  // 1: cairn.v1.Difference.flow:type_name -> cairn.v1.FlowDifference
-	14, // 2: cairn.v1.Difference.conviction:type_name -> cairn.v1.AccusationInfo
-	15, // 3: cairn.v1.LinkDifference.before:type_name -> cairn.v1.LinkInfo
-	15, // 4: cairn.v1.LinkDifference.after:type_name -> cairn.v1.LinkInfo
-	16, // 5: cairn.v1.FlowDifference.before:type_name -> cairn.v1.FlowInfo
-	16, // 6: cairn.v1.FlowDifference.after:type_name -> cairn.v1.FlowInfo
-	17, // 7: cairn.v1.WatchResponse.as_of:type_name -> cairn.v1.AsOf
-	0,  // 8: cairn.v1.WatchResponse.differences:type_name -> cairn.v1.Difference
-	0,  // 9: cairn.v1.DiffResponse.differences:type_name -> cairn.v1.Difference
-	10, // 10: cairn.v1.HistoryResponse.events:type_name -> cairn.v1.LinkEvent
-	9,  // 11: cairn.v1.HistoryResponse.missing:type_name -> cairn.v1.VersionRange
-	18, // 12: cairn.v1.LinkEvent.time:type_name -> google.protobuf.Timestamp
-	15, // 13: cairn.v1.LinkEvent.link:type_name -> cairn.v1.LinkInfo
-	11, // 14: cairn.v1.LinkEvent.evidence:type_name -> cairn.v1.LinkEvidence
-	19, // 15: cairn.v1.LinkEvent.proof:type_name -> cairn.v1.VersionProof
-	20, // 16: cairn.v1.ArchiveFrame.runs:type_name -> cairn.v1.CertifiedRun
-	13, // 17: cairn.v1.ArchiveFrame.links:type_name -> cairn.v1.ArchivedLink
-	15, // 18: cairn.v1.ArchivedLink.link:type_name -> cairn.v1.LinkInfo
-	3,  // 19: cairn.v1.MirrorService.Watch:input_type -> cairn.v1.WatchRequest
-	5,  // 20: cairn.v1.MirrorService.Diff:input_type -> cairn.v1.DiffRequest
-	7,  // 21: cairn.v1.MirrorService.History:input_type -> cairn.v1.HistoryRequest
-	4,  // 22: cairn.v1.MirrorService.Watch:output_type -> cairn.v1.WatchResponse
-	6,  // 23: cairn.v1.MirrorService.Diff:output_type -> cairn.v1.DiffResponse
-	8,  // 24: cairn.v1.MirrorService.History:output_type -> cairn.v1.HistoryResponse
-	22, // [22:25] is the sub-list for method output_type
-	19, // [19:22] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 0: cairn.v1.NetworkResponse.as_of:type_name -> cairn.v1.AsOf
+	19, // 1: cairn.v1.NetworkResponse.policies:type_name -> cairn.v1.PolicyInfo
+	20, // 2: cairn.v1.NetworkResponse.switches:type_name -> cairn.v1.SwitchInfo
+	21, // 3: cairn.v1.NetworkResponse.links:type_name -> cairn.v1.LinkInfo
+	5,  // 4: cairn.v1.Difference.link:type_name -> cairn.v1.LinkDifference
+	6,  // 5: cairn.v1.Difference.flow:type_name -> cairn.v1.FlowDifference
+	22, // 6: cairn.v1.Difference.conviction:type_name -> cairn.v1.AccusationInfo
+	3,  // 7: cairn.v1.Difference.policy:type_name -> cairn.v1.PolicyDifference
+	4,  // 8: cairn.v1.Difference.switch:type_name -> cairn.v1.SwitchDifference
+	19, // 9: cairn.v1.PolicyDifference.before:type_name -> cairn.v1.PolicyInfo
+	19, // 10: cairn.v1.PolicyDifference.after:type_name -> cairn.v1.PolicyInfo
+	20, // 11: cairn.v1.SwitchDifference.before:type_name -> cairn.v1.SwitchInfo
+	20, // 12: cairn.v1.SwitchDifference.after:type_name -> cairn.v1.SwitchInfo
+	21, // 13: cairn.v1.LinkDifference.before:type_name -> cairn.v1.LinkInfo
+	21, // 14: cairn.v1.LinkDifference.after:type_name -> cairn.v1.LinkInfo
+	23, // 15: cairn.v1.FlowDifference.before:type_name -> cairn.v1.FlowInfo
+	23, // 16: cairn.v1.FlowDifference.after:type_name -> cairn.v1.FlowInfo
+	18, // 17: cairn.v1.WatchResponse.as_of:type_name -> cairn.v1.AsOf
+	2,  // 18: cairn.v1.WatchResponse.differences:type_name -> cairn.v1.Difference
+	2,  // 19: cairn.v1.DiffResponse.differences:type_name -> cairn.v1.Difference
+	14, // 20: cairn.v1.HistoryResponse.events:type_name -> cairn.v1.LinkEvent
+	13, // 21: cairn.v1.HistoryResponse.missing:type_name -> cairn.v1.VersionRange
+	24, // 22: cairn.v1.LinkEvent.time:type_name -> google.protobuf.Timestamp
+	21, // 23: cairn.v1.LinkEvent.link:type_name -> cairn.v1.LinkInfo
+	15, // 24: cairn.v1.LinkEvent.evidence:type_name -> cairn.v1.LinkEvidence
+	25, // 25: cairn.v1.LinkEvent.proof:type_name -> cairn.v1.VersionProof
+	26, // 26: cairn.v1.ArchiveFrame.runs:type_name -> cairn.v1.CertifiedRun
+	17, // 27: cairn.v1.ArchiveFrame.links:type_name -> cairn.v1.ArchivedLink
+	21, // 28: cairn.v1.ArchivedLink.link:type_name -> cairn.v1.LinkInfo
+	0,  // 29: cairn.v1.MirrorService.Network:input_type -> cairn.v1.NetworkRequest
+	7,  // 30: cairn.v1.MirrorService.Watch:input_type -> cairn.v1.WatchRequest
+	9,  // 31: cairn.v1.MirrorService.Diff:input_type -> cairn.v1.DiffRequest
+	11, // 32: cairn.v1.MirrorService.History:input_type -> cairn.v1.HistoryRequest
+	1,  // 33: cairn.v1.MirrorService.Network:output_type -> cairn.v1.NetworkResponse
+	8,  // 34: cairn.v1.MirrorService.Watch:output_type -> cairn.v1.WatchResponse
+	10, // 35: cairn.v1.MirrorService.Diff:output_type -> cairn.v1.DiffResponse
+	12, // 36: cairn.v1.MirrorService.History:output_type -> cairn.v1.HistoryResponse
+	33, // [33:37] is the sub-list for method output_type
+	29, // [29:33] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_mirror_proto_init() }
@@ -1089,11 +1387,13 @@ func file_cairn_v1_mirror_proto_init() {
 	file_cairn_v1_api_proto_init()
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
-	file_cairn_v1_mirror_proto_msgTypes[0].OneofWrappers = []any{
+	file_cairn_v1_mirror_proto_msgTypes[2].OneofWrappers = []any{
 		(*Difference_Link)(nil),
 		(*Difference_Flow)(nil),
 		(*Difference_Plan)(nil),
 		(*Difference_Conviction)(nil),
+		(*Difference_Policy)(nil),
+		(*Difference_Switch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1101,7 +1401,7 @@ func file_cairn_v1_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_mirror_proto_rawDesc), len(file_cairn_v1_mirror_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,7 +43,7 @@ func Dial(configPath func() string) Connect {
 		if err != nil {
 			return nil, err
 		}
-		return &Connection{c, loaded.Key.Public(), c.Close}, nil
+		return &Connection{change.Reader{Client: c}, loaded.Key.Public(), c.Close}, nil
 	}
 }
 

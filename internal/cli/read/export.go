@@ -29,9 +29,9 @@ func (a app) export() *cobra.Command {
 		Short: "Export the whole network at one version",
 		Long: `Export writes the network, every fact of it proved, in one of these formats:
 
-  csv      a folder with switches.csv, links.csv and flows.csv
-  graphml  one file, with every link and its state
-  rfc8345  one file of IETF network topology JSON, with the usable links
+  csv      a folder with switches.csv, links.csv, policies.csv and flows.csv
+  graphml  one file, with every link and its state, and the policies
+  rfc8345  one file of IETF network topology JSON, with the usable links and the policies
 
 For one file, a PATH of - is standard output.`,
 		Example:   "  cairnctl export csv today\n  cairnctl export graphml - > today.graphml",
@@ -54,7 +54,7 @@ For one file, a PATH of - is standard output.`,
 		if err != nil {
 			return nil, err
 		}
-		r := writtenReport{tagOf(asOf), fmt.Sprintf("%d switches and %d links", len(network.Switches), len(network.Links)), path}
+		r := writtenReport{tagOf(asOf), fmt.Sprintf("%d switches, %d links and %d policies", len(network.Switches), len(network.Links), len(network.Policies)), path}
 		switch {
 		case format == "csv":
 			err = writeCSV(c, path, network, asOf)
@@ -74,9 +74,11 @@ For one file, a PATH of - is standard output.`,
 func exportTargets(format, path string) ([]string, error) {
 	switch {
 	case format == "csv" && path == "-":
-		return nil, fmt.Errorf("a %s export is three files, so it needs a folder", format)
+		return nil, fmt.Errorf("a %s export is four files, so it needs a folder", format)
 	case format == "csv":
-		return []string{filepath.Join(path, netfile.SwitchesFile), filepath.Join(path, netfile.LinksFile), filepath.Join(path, netfile.FlowsFile)}, nil
+		return []string{
+			filepath.Join(path, netfile.SwitchesFile), filepath.Join(path, netfile.LinksFile), filepath.Join(path, netfile.PoliciesFile), filepath.Join(path, netfile.FlowsFile),
+		}, nil
 	case fileFormats[format] == nil:
 		return nil, fmt.Errorf("unknown format %q: use csv, graphml or rfc8345", format)
 	case path == "-":
@@ -124,6 +126,9 @@ func writeCSV(c call, dir string, network client.Network, asOf client.AsOf) erro
 	if err := replaceFile(filepath.Join(dir, netfile.FlowsFile), func(w io.Writer) error { return writeFlows(c, w, network, asOf) }); err != nil {
 		return err
 	}
+	if err := replaceFile(filepath.Join(dir, netfile.PoliciesFile), func(w io.Writer) error { return writePolicies(w, network) }); err != nil {
+		return err
+	}
 	columns := []string{"name", "region", "role", "lat", "lon", "revoked", "drained", "silent"}
 	err := netfile.WriteTable(filepath.Join(dir, netfile.SwitchesFile), columns, func(t *netfile.TableWriter) {
 		for _, s := range network.Switches {
@@ -139,6 +144,14 @@ func writeCSV(c call, dir string, network client.Network, asOf client.AsOf) erro
 			t.Row(l.A, l.APort, l.B, l.BPort, exportedCost(l), exportedState(l), netfile.FormatUint(l.Floor), strconv.FormatBool(l.Usable), l.Why)
 		}
 	})
+}
+
+func writePolicies(w io.Writer, network client.Network) error {
+	t := netfile.NewTableWriter(w, "from_region", "to_region", "via_role")
+	for _, p := range network.Policies {
+		t.Row(p.FromRegion, p.ToRegion, p.ViaRole)
+	}
+	return t.Flush()
 }
 
 func writeFlows(c call, w io.Writer, network client.Network, asOf client.AsOf) error {

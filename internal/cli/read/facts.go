@@ -90,16 +90,17 @@ func (r linkReport) print(p *printer) {
 
 type linksReport struct {
 	tag
-	Total  int                     `json:"total"`
-	Usable int                     `json:"usable"`
-	Links  []message[*client.Link] `json:"links"`
-	Silent []string                `json:"silent_switches"`
+	Total    int                       `json:"total"`
+	Usable   int                       `json:"usable"`
+	Links    []message[*client.Link]   `json:"links"`
+	Silent   []string                  `json:"silent_switches"`
+	Policies []message[*client.Policy] `json:"policies"`
 }
 
 func (a app) links() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "links",
-		Short: "List the links that are not in use, and the silent switches",
+		Short: "List the links that are not in use, the silent switches and the policies",
 		Args:  cobra.NoArgs,
 	}
 	all := cmd.Flags().Bool("all", false, "list the usable links too")
@@ -109,7 +110,7 @@ func (a app) links() *cobra.Command {
 			return nil, err
 		}
 		unusable := slices.DeleteFunc(slices.Clone(network.Links), (*client.Link).GetUsable)
-		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), messages(unusable), []string{}}
+		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), messages(unusable), []string{}, messages(network.Policies)}
 		if *all {
 			r.Links = messages(network.Links)
 		}
@@ -127,6 +128,9 @@ func (r linksReport) print(p *printer) {
 	p.line("%d of %d links are usable", r.Usable, r.Total)
 	if len(r.Silent) > 0 {
 		p.line("silent switches: %s", strings.Join(r.Silent, " "))
+	}
+	for _, policy := range r.Policies {
+		p.line("policy from %s to %s: %s", policy.of.FromRegion, policy.of.ToRegion, policyState(policy.of))
 	}
 	printLinks(p, r.Links)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"io"
 	"strconv"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/netfile"
@@ -67,9 +68,16 @@ func putData[T any](w graphWriter, item T, attributes []attribute[T]) {
 func writeGraphML(to io.Writer, network client.Network, asOf client.AsOf) error {
 	w := graphWriter{bufio.NewWriterSize(to, 64<<10)}
 	w.put(xml.Header + `<graphml xmlns="http://graphml.graphdrawing.org/xmlns">`)
+	var policies strings.Builder
+	if err := writePolicies(&policies, network); err != nil {
+		return err
+	}
+	graphAttributes := []attribute[*strings.Builder]{{"policies", "string", (*strings.Builder).String}}
+	putKeys(w, "graph", graphAttributes)
 	putKeys(w, "node", nodeAttributes)
 	putKeys(w, "edge", edgeAttributes)
 	w.put("\n "+`<graph id="version-`, strconv.FormatUint(asOf.Version, 10), `" edgedefault="undirected">`)
+	putData(w, &policies, graphAttributes)
 	for _, sw := range network.Switches {
 		w.put("\n  "+`<node id="`, sw.Name, `">`)
 		putData(w, sw, nodeAttributes)

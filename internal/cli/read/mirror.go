@@ -38,6 +38,26 @@ func linkState(l *client.Link) string {
 	return l.Why
 }
 
+func policyState(p *client.Policy) string {
+	if p == nil {
+		return "none"
+	}
+	return "via " + p.ViaRole
+}
+
+func switchState(s *client.Switch) string {
+	if s == nil {
+		return "not in the plan"
+	}
+	text := fmt.Sprintf("%s in %s with key %d", s.Role, s.Region, s.KeyGeneration)
+	for i, holds := range []bool{s.Revoked, s.Drained, s.Silent} {
+		if holds {
+			text += []string{" (revoked)", " (drained)", " (silent)"}[i]
+		}
+	}
+	return text
+}
+
 // describeDifference says what is so now, and in a word what was.
 func describeDifference(d *client.Difference) string {
 	switch kind := d.Kind.(type) {
@@ -54,6 +74,11 @@ func describeDifference(d *client.Difference) string {
 		}
 		return fmt.Sprintf("flow %s table %d priority %d prefix %v in port %v label %v other %v: was %s, now %s", kind.Flow.Switch,
 			f.Table, f.Priority, orDash(f.Prefix), orDash(f.InPort), orDash(f.Label), orDash(f.OtherMatch), actions(kind.Flow.Before), actions(kind.Flow.After))
+	case *pb.Difference_Switch:
+		return fmt.Sprintf("switch %s: was %s, now %s", cmp.Or(kind.Switch.After, kind.Switch.Before).GetName(), switchState(kind.Switch.Before), switchState(kind.Switch.After))
+	case *pb.Difference_Policy:
+		p := cmp.Or(kind.Policy.After, kind.Policy.Before)
+		return fmt.Sprintf("policy from %s to %s: was %s, now %s", p.GetFromRegion(), p.GetToRegion(), policyState(kind.Policy.Before), policyState(kind.Policy.After))
 	case *pb.Difference_Plan:
 		return fmt.Sprintf("plan: now %.6x", kind.Plan)
 	case *pb.Difference_Conviction:

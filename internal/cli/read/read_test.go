@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,7 +73,7 @@ func TestReadingCommands(t *testing.T) {
 		want(t, cluster, "switch w --json --from c3", `"flow_count": 3`, `"silent": false`)
 		want(t, cluster, "link hub 1", "not in use: down: hub last reported it up", "w reported it down")
 		want(t, cluster, "link hub 4 --json", `"usable": true`)
-		want(t, cluster, "links", "4 of 6 links are usable", "not in the planned wiring")
+		want(t, cluster, "links", "4 of 6 links are usable", "policy from west to east: via firewall", "not in the planned wiring")
 		want(t, cluster, "flows w", "0 100 10.0.0.2/32 - - - output:1")
 		want(t, cluster, "flows e --json", `"flows": []`)
 		want(t, cluster, "accusations", "c2 CONVICTED", "double vote")
@@ -188,10 +189,13 @@ func FuzzExhibit(f *testing.F) {
 func TestExportsReadBack(t *testing.T) {
 	cluster := troubled(t)
 	dir := t.TempDir()
-	want(t, cluster, "export csv "+dir, "5 switches and 6 links")
+	want(t, cluster, "export csv "+dir, "5 switches, 6 links and 1 policies")
 	network, err := netfile.Read(dir)
 	if err != nil || len(network.Links) != 6 || network.Links[4] != standin.Sample().Links[4] {
 		t.Fatalf("got %+v, %v", network, err)
+	}
+	if !slices.Equal(network.Policies, standin.Sample().Policies) {
+		t.Errorf("the export has the policies %v", network.Policies)
 	}
 	if flows, err := netfile.ReadFlows(dir, network); err != nil || len(flows) != 3 {
 		t.Errorf("got %v, %v", flows, err)
@@ -210,16 +214,21 @@ func TestExportsReadBack(t *testing.T) {
 		t.Errorf("got %+v, %v from:\n%s", imported, err, graph)
 	}
 
+	if !strings.Contains(graph, `<data key="policies">from_region,to_region,via_role&#xA;west,east,firewall&#xA;</data>`) {
+		t.Errorf("there are no policies in:\n%s", graph)
+	}
+
 	path := filepath.Join(dir, "topology.json")
 	want(t, cluster, "export rfc8345 "+path)
 	var doc map[string]map[string][]struct {
-		Nodes []ietfNode `json:"node"`
-		Links []ietfLink `json:"ietf-network-topology:link"`
+		Nodes    []ietfNode   `json:"node"`
+		Links    []ietfLink   `json:"ietf-network-topology:link"`
+		Policies []ietfPolicy `json:"cairn-policy:policy"`
 	}
 	if err := json.Unmarshal(read(t, path), &doc); err != nil {
 		t.Fatal(err)
 	}
-	if n := doc["ietf-network:networks"]["network"][0]; len(n.Nodes) != 5 || len(n.Links) != 8 {
+	if n := doc["ietf-network:networks"]["network"][0]; len(n.Nodes) != 5 || len(n.Links) != 8 || n.Nodes[2].Role != "firewall" || !slices.Equal(n.Policies, []ietfPolicy{{"west", "east", "firewall"}}) {
 		t.Errorf("got %+v", n)
 	}
 }

@@ -11,10 +11,19 @@ import (
 )
 
 // These follow the modules ietf-network and ietf-network-topology of RFC 8345, as RFC 7951 encodes them.
+// A network with policies also follows deploy/cairn-policy.yang.
 
 type ietfNode struct {
-	ID    string     `json:"node-id"`
-	Ports []ietfPort `json:"ietf-network-topology:termination-point,omitempty"`
+	ID     string     `json:"node-id"`
+	Ports  []ietfPort `json:"ietf-network-topology:termination-point,omitempty"`
+	Region string     `json:"cairn-policy:region,omitempty"`
+	Role   string     `json:"cairn-policy:role,omitempty"`
+}
+
+type ietfPolicy struct {
+	From string `json:"from-region"`
+	To   string `json:"to-region"`
+	Via  string `json:"via-role"`
 }
 
 type ietfPort struct {
@@ -52,10 +61,18 @@ func writeRFC8345(to io.Writer, network client.Network, asOf client.AsOf) error 
 	}
 	nodes := make([]ietfNode, len(network.Switches))
 	for i, sw := range network.Switches {
-		nodes[i] = ietfNode{sw.Name, ports[sw.Name]}
+		nodes[i] = ietfNode{ID: sw.Name, Ports: ports[sw.Name]}
+		if len(network.Policies) > 0 {
+			nodes[i].Region, nodes[i].Role = sw.Region, sw.Role
+		}
+	}
+	var policies []ietfPolicy
+	for _, p := range network.Policies {
+		policies = append(policies, ietfPolicy{p.FromRegion, p.ToRegion, p.ViaRole})
 	}
 	w := bufio.NewWriterSize(to, 64<<10) // It keeps the first error for Flush.
 	_, _ = fmt.Fprintf(w, `{"ietf-network:networks": {"network": [{"network-id": "cairn:version-%d"`, asOf.Version)
+	writeList(w, "cairn-policy:policy", policies)
 	writeList(w, "node", nodes)
 	writeList(w, "ietf-network-topology:link", links)
 	_, _ = w.WriteString("}]}}\n")

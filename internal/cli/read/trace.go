@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/change"
 	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/trace"
@@ -76,7 +77,7 @@ func (c *call) holdPlan() (*plan.Plan, client.AsOf, error) {
 		return nil, asOf, err
 	}
 	c.options = append(slices.Clip(c.options), client.At(asOf.Version))
-	p, _, err := c.Plan(c.ctx, c.options...)
+	p, _, err := change.Reader{Client: c.Client}.Plan(c.ctx, c.options...)
 	return p, asOf, err
 }
 

@@ -43,6 +43,8 @@ const (
 	ViewServiceFlowsProcedure = "/cairn.v1.ViewService/Flows"
 	// ViewServiceAccusationsProcedure is the fully-qualified name of the ViewService's Accusations RPC.
 	ViewServiceAccusationsProcedure = "/cairn.v1.ViewService/Accusations"
+	// ViewServicePoliciesProcedure is the fully-qualified name of the ViewService's Policies RPC.
+	ViewServicePoliciesProcedure = "/cairn.v1.ViewService/Policies"
 	// ViewServiceRouteProcedure is the fully-qualified name of the ViewService's Route RPC.
 	ViewServiceRouteProcedure = "/cairn.v1.ViewService/Route"
 	// ViewServiceNextHopProcedure is the fully-qualified name of the ViewService's NextHop RPC.
@@ -67,6 +69,7 @@ type ViewServiceClient interface {
 	Link(context.Context, *pb.LinkRequest) (*pb.LinkResponse, error)
 	Flows(context.Context, *pb.FlowsRequest) (*pb.FlowsResponse, error)
 	Accusations(context.Context, *pb.AccusationsRequest) (*pb.AccusationsResponse, error)
+	Policies(context.Context, *pb.PoliciesRequest) (*pb.PoliciesResponse, error)
 	Route(context.Context, *pb.RouteRequest) (*pb.RouteResponse, error)
 	NextHop(context.Context, *pb.NextHopRequest) (*pb.NextHopResponse, error)
 	// Head says which version the server has, and whether it is fresh.
@@ -127,6 +130,13 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		policies: connect.NewClient[pb.PoliciesRequest, pb.PoliciesResponse](
+			httpClient,
+			baseURL+ViewServicePoliciesProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("Policies")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		route: connect.NewClient[pb.RouteRequest, pb.RouteResponse](
 			httpClient,
 			baseURL+ViewServiceRouteProcedure,
@@ -181,6 +191,7 @@ type viewServiceClient struct {
 	link         *connect.Client[pb.LinkRequest, pb.LinkResponse]
 	flows        *connect.Client[pb.FlowsRequest, pb.FlowsResponse]
 	accusations  *connect.Client[pb.AccusationsRequest, pb.AccusationsResponse]
+	policies     *connect.Client[pb.PoliciesRequest, pb.PoliciesResponse]
 	route        *connect.Client[pb.RouteRequest, pb.RouteResponse]
 	nextHop      *connect.Client[pb.NextHopRequest, pb.NextHopResponse]
 	head         *connect.Client[pb.HeadRequest, pb.HeadResponse]
@@ -229,6 +240,15 @@ func (c *viewServiceClient) Flows(ctx context.Context, req *pb.FlowsRequest) (*p
 // Accusations calls cairn.v1.ViewService.Accusations.
 func (c *viewServiceClient) Accusations(ctx context.Context, req *pb.AccusationsRequest) (*pb.AccusationsResponse, error) {
 	response, err := c.accusations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Policies calls cairn.v1.ViewService.Policies.
+func (c *viewServiceClient) Policies(ctx context.Context, req *pb.PoliciesRequest) (*pb.PoliciesResponse, error) {
+	response, err := c.policies.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -305,6 +325,7 @@ type ViewServiceHandler interface {
 	Link(context.Context, *pb.LinkRequest) (*pb.LinkResponse, error)
 	Flows(context.Context, *pb.FlowsRequest) (*pb.FlowsResponse, error)
 	Accusations(context.Context, *pb.AccusationsRequest) (*pb.AccusationsResponse, error)
+	Policies(context.Context, *pb.PoliciesRequest) (*pb.PoliciesResponse, error)
 	Route(context.Context, *pb.RouteRequest) (*pb.RouteResponse, error)
 	NextHop(context.Context, *pb.NextHopRequest) (*pb.NextHopResponse, error)
 	// Head says which version the server has, and whether it is fresh.
@@ -358,6 +379,13 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 		ViewServiceAccusationsProcedure,
 		svc.Accusations,
 		connect.WithSchema(viewServiceMethods.ByName("Accusations")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	viewServicePoliciesHandler := connect.NewUnaryHandlerSimple(
+		ViewServicePoliciesProcedure,
+		svc.Policies,
+		connect.WithSchema(viewServiceMethods.ByName("Policies")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -417,6 +445,8 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 			viewServiceFlowsHandler.ServeHTTP(w, r)
 		case ViewServiceAccusationsProcedure:
 			viewServiceAccusationsHandler.ServeHTTP(w, r)
+		case ViewServicePoliciesProcedure:
+			viewServicePoliciesHandler.ServeHTTP(w, r)
 		case ViewServiceRouteProcedure:
 			viewServiceRouteHandler.ServeHTTP(w, r)
 		case ViewServiceNextHopProcedure:
@@ -458,6 +488,10 @@ func (UnimplementedViewServiceHandler) Flows(context.Context, *pb.FlowsRequest) 
 
 func (UnimplementedViewServiceHandler) Accusations(context.Context, *pb.AccusationsRequest) (*pb.AccusationsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Accusations is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) Policies(context.Context, *pb.PoliciesRequest) (*pb.PoliciesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Policies is not implemented"))
 }
 
 func (UnimplementedViewServiceHandler) Route(context.Context, *pb.RouteRequest) (*pb.RouteResponse, error) {

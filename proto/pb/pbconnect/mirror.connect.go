@@ -33,6 +33,8 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
+	// MirrorServiceNetworkProcedure is the fully-qualified name of the MirrorService's Network RPC.
+	MirrorServiceNetworkProcedure = "/cairn.v1.MirrorService/Network"
 	// MirrorServiceWatchProcedure is the fully-qualified name of the MirrorService's Watch RPC.
 	MirrorServiceWatchProcedure = "/cairn.v1.MirrorService/Watch"
 	// MirrorServiceDiffProcedure is the fully-qualified name of the MirrorService's Diff RPC.
@@ -43,6 +45,8 @@ const (
 
 // MirrorServiceClient is a client for the cairn.v1.MirrorService service.
 type MirrorServiceClient interface {
+	// Network streams every policy, switch and link at one version, in pages.
+	Network(context.Context, *pb.NetworkRequest) (*connect.ServerStreamForClient[pb.NetworkResponse], error)
 	// Watch streams what changes after a version. If it cannot do so without a
 	// gap, it ends with OUT_OF_RANGE: read the view again, and watch from there.
 	Watch(context.Context, *pb.WatchRequest) (*connect.ServerStreamForClient[pb.WatchResponse], error)
@@ -63,6 +67,12 @@ func NewMirrorServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 	baseURL = strings.TrimRight(baseURL, "/")
 	mirrorServiceMethods := pb.File_cairn_v1_mirror_proto.Services().ByName("MirrorService").Methods()
 	return &mirrorServiceClient{
+		network: connect.NewClient[pb.NetworkRequest, pb.NetworkResponse](
+			httpClient,
+			baseURL+MirrorServiceNetworkProcedure,
+			connect.WithSchema(mirrorServiceMethods.ByName("Network")),
+			connect.WithClientOptions(opts...),
+		),
 		watch: connect.NewClient[pb.WatchRequest, pb.WatchResponse](
 			httpClient,
 			baseURL+MirrorServiceWatchProcedure,
@@ -87,9 +97,15 @@ func NewMirrorServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // mirrorServiceClient implements MirrorServiceClient.
 type mirrorServiceClient struct {
+	network *connect.Client[pb.NetworkRequest, pb.NetworkResponse]
 	watch   *connect.Client[pb.WatchRequest, pb.WatchResponse]
 	diff    *connect.Client[pb.DiffRequest, pb.DiffResponse]
 	history *connect.Client[pb.HistoryRequest, pb.HistoryResponse]
+}
+
+// Network calls cairn.v1.MirrorService.Network.
+func (c *mirrorServiceClient) Network(ctx context.Context, req *pb.NetworkRequest) (*connect.ServerStreamForClient[pb.NetworkResponse], error) {
+	return c.network.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Watch calls cairn.v1.MirrorService.Watch.
@@ -113,6 +129,8 @@ func (c *mirrorServiceClient) History(ctx context.Context, req *pb.HistoryReques
 
 // MirrorServiceHandler is an implementation of the cairn.v1.MirrorService service.
 type MirrorServiceHandler interface {
+	// Network streams every policy, switch and link at one version, in pages.
+	Network(context.Context, *pb.NetworkRequest, *connect.ServerStream[pb.NetworkResponse]) error
 	// Watch streams what changes after a version. If it cannot do so without a
 	// gap, it ends with OUT_OF_RANGE: read the view again, and watch from there.
 	Watch(context.Context, *pb.WatchRequest, *connect.ServerStream[pb.WatchResponse]) error
@@ -129,6 +147,12 @@ type MirrorServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewMirrorServiceHandler(svc MirrorServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	mirrorServiceMethods := pb.File_cairn_v1_mirror_proto.Services().ByName("MirrorService").Methods()
+	mirrorServiceNetworkHandler := connect.NewServerStreamHandlerSimple(
+		MirrorServiceNetworkProcedure,
+		svc.Network,
+		connect.WithSchema(mirrorServiceMethods.ByName("Network")),
+		connect.WithHandlerOptions(opts...),
+	)
 	mirrorServiceWatchHandler := connect.NewServerStreamHandlerSimple(
 		MirrorServiceWatchProcedure,
 		svc.Watch,
@@ -150,6 +174,8 @@ func NewMirrorServiceHandler(svc MirrorServiceHandler, opts ...connect.HandlerOp
 	)
 	return "/cairn.v1.MirrorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
+		case MirrorServiceNetworkProcedure:
+			mirrorServiceNetworkHandler.ServeHTTP(w, r)
 		case MirrorServiceWatchProcedure:
 			mirrorServiceWatchHandler.ServeHTTP(w, r)
 		case MirrorServiceDiffProcedure:
@@ -164,6 +190,10 @@ func NewMirrorServiceHandler(svc MirrorServiceHandler, opts ...connect.HandlerOp
 
 // UnimplementedMirrorServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedMirrorServiceHandler struct{}
+
+func (UnimplementedMirrorServiceHandler) Network(context.Context, *pb.NetworkRequest, *connect.ServerStream[pb.NetworkResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.MirrorService.Network is not implemented"))
+}
 
 func (UnimplementedMirrorServiceHandler) Watch(context.Context, *pb.WatchRequest, *connect.ServerStream[pb.WatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.MirrorService.Watch is not implemented"))

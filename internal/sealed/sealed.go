@@ -1,0 +1,13 @@
+// Package sealed lets a public type carry an internal value that only this module can take out.
+package sealed
+
+// Box is embedded in a public type, under an unexported alias.
+type Box[T any] struct{ value T }
+
+// Seal puts a value in a box.
+func Seal[T any](value T) Box[T] { return Box[T]{value} }
+
+func (b Box[T]) open() T { return b.value }
+
+// Open returns the value in a box, or in a type that embeds one.
+func Open[T any](holder interface{ open() T }) T { return holder.open() }
