@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
@@ -87,12 +88,10 @@ func backupCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "backup CONTROLLER FILE",
 		Short: "Save a controller's view and log in one file",
-		Long:  "Save a controller's view and log in one new file, which holds no secret key.\nThe controller may be running. " + controllerHelp,
-		Args:  cobra.ExactArgs(2),
+		Long: "Save a controller's view and log in one file, which holds no secret key. An older backup of the\n" +
+			"cluster at FILE is replaced, once the new one is on the disk and has been read back.\nThe controller may be running. " + controllerHelp,
+		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := config.RefuseExisting(args[1]); err != nil {
-				return err
-			}
 			c, err := locate(args[0])
 			if err != nil {
 				return err
@@ -105,7 +104,7 @@ func backupCommand() *cobra.Command {
 			if s.Lost != "" && s.Version == 0 {
 				return fmt.Errorf("%s holds no version to back up: %s", c.DataDir, s.Lost)
 			}
-			if err := backup.Save(disk, args[1]); err != nil {
+			if err := saveBackup(args[1], backup); err != nil {
 				return err
 			}
 			if s.print(cmd.OutOrStdout()); s.Lost != "" {
@@ -114,6 +113,16 @@ func backupCommand() *cobra.Command {
 			return nil
 		},
 	}
+}
+
+// saveBackup waits for other backups into the same folder, which might be writing the same file.
+func saveBackup(path string, backup snapshot.Snapshot) error {
+	lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	return rescue.SaveBackup(disk, path, backup)
 }
 
 func restoreCommand() *cobra.Command {

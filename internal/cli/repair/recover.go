@@ -40,7 +40,7 @@ func recoverCommand(configPath func() string) *cobra.Command {
   4. Enough operators check it with 'recover show', and run 'recover sign'.
   5. 'recover apply' on each member of the new roster. Then start them.
 
-Switches and clients follow on the operators' signatures. Never sign two orders for one epoch.`,
+Switches and clients follow on the operators' signatures.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
@@ -145,12 +145,13 @@ func showCommand() *cobra.Command {
 
 func signCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "sign DIR --key FILE",
+		Use:   "sign DIR --key KEY",
 		Short: "Add an operator's signature to a recovery order",
-		Long:  "Add an operator's signature to DIR/" + orderFile + ", which is the only file needed. The last signature\nalso writes DIR/" + config.TrustFile + ", for new controllers to join with.",
+		Long:  "Add an operator's signature to DIR/" + orderFile + ", which is the only file needed. The last signature\nalso writes DIR/" + config.TrustFile + ", for new controllers to join with. A key signs one order for an epoch,\nand lists those that it has signed in KEY" + ordersSuffix + ".",
 		Args:  cobra.ExactArgs(1),
 	}
-	keyPath := cmd.Flags().String("key", "", "the operator's private key `FILE`")
+	keyPath := cmd.Flags().String("key", "", "the operator's private `KEY` file")
+	force := cmd.Flags().Bool("force", false, "sign although this key has signed another order for the epoch, all copies of which are destroyed")
 	_ = cmd.MarkFlagRequired("key") // The flag exists.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		order, err := readOrder(args[0])
@@ -162,6 +163,9 @@ func signCommand() *cobra.Command {
 			return err
 		}
 		if err := order.Sign(key); err != nil {
+			return err
+		}
+		if err := recordSigning(*keyPath, order, *force); err != nil {
 			return err
 		}
 		if err := saveOrder(args[0], order); err != nil {

@@ -58,7 +58,6 @@ func TestBackUpAndRestore(t *testing.T) {
 	running := open(t, "c1")
 	expect(t, "backup c1/cairn.toml saved", "version  1 of 2020")
 	must.Pass(t, running.Close())
-	expect(t, "backup c1 saved", "!already exists")
 	expect(t, "inspect saved --json", `"version":1`)
 	expect(t, "inspect plan", "!not a snapshot")
 	expect(t, "restore saved c2", "!already holds")
@@ -71,6 +70,57 @@ func TestBackUpAndRestore(t *testing.T) {
 	expect(t, "inspect doubtful", "!lost its memory")
 	expect(t, "inspect c2", "!lost its memory")
 	expect(t, "inspect c3", "memory   whole")
+}
+
+func TestANightlyBackupReplacesOnlyAnOlderBackup(t *testing.T) {
+	trial(t)
+	must.Pass(t, os.RemoveAll("c3/data"))
+	must.Pass(t, os.Mkdir("c3/data", 0o700))
+	expect(t, "backup c1 nightly", "version  1")
+	expect(t, "backup c2 nightly", "member 2")
+	good := must.Get(os.ReadFile("nightly"))
+
+	expect(t, "restore nightly c3", "Restored")
+	expect(t, "backup c3 nightly", "!nightly is kept")
+	must.Pass(t, install.Trial("young", chain.New(4, 1).Cluster))
+	expect(t, "backup young/c1 nightly", "!holds version 1")
+	must.Pass(t, install.Trial("other", chain.New(4, 2).Cluster))
+	expect(t, "backup other/c1 nightly", "!a backup of cluster")
+	must.Pass(t, os.MkdirAll("nightly.new.tmp/full", 0o700)) // The new copy cannot be written.
+	expect(t, "backup c1 nightly", "!nightly.new.tmp")
+	must.Pass(t, os.RemoveAll("nightly.new.tmp"))
+	if !bytes.Equal(must.Get(os.ReadFile("nightly")), good) {
+		t.Fatal("a failed backup changed the good one")
+	}
+
+	expect(t, "backup c1 c1/key", "!is not a backup")
+	expect(t, "recover seal c4 evidence --for any", "memory   whole")
+	expect(t, "backup c1 evidence", "!is not a backup")
+
+	must.Pass(t, os.WriteFile("nightly", good[:len(good)-9], 0o600))
+	must.Pass(t, os.WriteFile("nightly.new", good[:9], 0o600)) // as a crash leaves it
+	expect(t, "backup c1 nightly", "version  1")
+	expect(t, "inspect nightly", "member 1")
+}
+
+func TestAnOperatorSignsOneOrderForAnEpoch(t *testing.T) {
+	trial(t)
+	const key = " --key operators/operator1.key"
+	expect(t, "recover begin r", "recover seal")
+	for _, name := range []string{"c4", "c5", "c6", "c7"} {
+		expect(t, "recover seal "+name+" "+name+".sealed --for "+must.Get(readName("r")), "memory   whole")
+	}
+	must.Pass(t, os.CopyFS("rival", os.DirFS("r")))
+	must.Get(install.NewController("c8", found.At("c8", "dc4", "127.0.0.1", 9000)))
+	const evidence = " c4.sealed c5.sealed c6.sealed c7.sealed --remove c1,c2,c3"
+	expect(t, "recover draft r"+evidence, "Not ready")
+	expect(t, "recover draft rival"+evidence+" --add c8", "Not ready")
+	expect(t, "recover sign r"+key, "signed by 1")
+	expect(t, "recover sign r"+key, "signed by 1")
+	expect(t, "recover sign rival"+key, "!two orders would split the cluster")
+	expect(t, "recover show rival", "signed by 0")
+	expect(t, "recover sign rival --force"+key, "signed by 1")
+	expect(t, "recover sign r"+key, "!two orders would split the cluster")
 }
 
 func TestRootLeavesAServicesFolderAlone(t *testing.T) {
