@@ -3,6 +3,7 @@ package change
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
@@ -27,7 +28,7 @@ const (
 type Line struct {
 	Op Op `json:"op"`
 	// Kind is controller, operator, threshold, pardon, promise, reader, on-call, switch, link,
-	// policy, service or drain.
+	// policy, service, region or drain.
 	Kind string `json:"kind"`
 	Text string `json:"text"`
 }
@@ -50,6 +51,7 @@ func Describe(p *Proposal) []Line {
 	d.access()
 	d.switches()
 	d.traffic()
+	d.coverage()
 	d.links()
 	edit, _ := p.Change.Edit() // It was decoded to make p.Next.
 	d.drains(edit)
@@ -140,12 +142,38 @@ func (d *describer) switches() {
 }
 
 func (d *describer) traffic() {
-	compare(d, d.old.Policies(), d.next.Policies(), itself, func(p plan.Policy) (string, string) {
-		return "policy", fmt.Sprintf("from %s to %s via %s", p.FromRegion, p.ToRegion, p.Via)
-	})
+	compare(d, d.old.Policies(), d.next.Policies(), itself, func(p plan.Policy) (string, string) { return "policy", PolicyText(p) })
 	compare(d, serviceRows(d.old), serviceRows(d.next), itself, func(s netfile.Service) (string, string) {
 		return "service", fmt.Sprintf("%s, %s from %s to %s", s.Name, s.Prefix, s.From, s.To)
 	})
+}
+
+// PolicyText describes a policy.
+func PolicyText(p plan.Policy) string {
+	return fmt.Sprintf("from %s to %s via %s", p.FromRegion, p.ToRegion, p.Via)
+}
+
+// UncoveredText describes a region that no policy names.
+func UncoveredText(r plan.Region) string {
+	return fmt.Sprintf("%q (%s) is covered by no policy", r.Name, some(r.Switches, " "))
+}
+
+// coverage names the regions in which the change leaves a switch outside every policy for the first time.
+func (d *describer) coverage() {
+	if len(d.old.Policies())+len(d.next.Policies()) == 0 {
+		return
+	}
+	outside := map[string]bool{}
+	for _, r := range d.old.Uncovered() {
+		for _, name := range r.Switches {
+			outside[name] = true
+		}
+	}
+	for _, r := range d.next.Uncovered() {
+		if slices.ContainsFunc(r.Switches, func(name string) bool { return !outside[name] }) {
+			d.add(Altered, "region", "%s", UncoveredText(r))
+		}
+	}
 }
 
 func linkText(p *plan.Plan, l plan.Link) string {

@@ -32,11 +32,17 @@ type Draft struct {
 	network    *netfile.Network // Nil until a call needs it.
 	switchKeys map[string]keys.Public[keys.Switch]
 	revoked    map[string]bool
+	// The switches and policies that a call has named, unlike those that only came with a network.
+	namedSwitches map[string]bool
+	namedPolicies map[[2]string]bool
 }
 
 // NewDraft starts a change that follows base.
 func NewDraft(base *plan.Plan) *Draft {
-	return &Draft{base: base, roster: base.NextRoster(), switchKeys: map[string]keys.Public[keys.Switch]{}, revoked: map[string]bool{}}
+	return &Draft{
+		base: base, roster: base.NextRoster(), switchKeys: map[string]keys.Public[keys.Switch]{}, revoked: map[string]bool{},
+		namedSwitches: map[string]bool{}, namedPolicies: map[[2]string]bool{},
+	}
 }
 
 func (d *Draft) failf(format string, args ...any) { d.err = cmp.Or(d.err, fmt.Errorf(format, args...)) }
@@ -58,8 +64,8 @@ func (d *Draft) Finish(note string) (*Proposal, error) {
 		return nil, err
 	}
 	p, err := newProposal(d.base, c)
-	if err == nil && d.base.CheckSpelling() == nil { // A plan that has the flaw already can still be changed.
-		err = p.Next.CheckSpelling()
+	if err == nil {
+		err = p.Next.CheckSpelling(d.base)
 	}
 	return p, err
 }

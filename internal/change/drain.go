@@ -1,8 +1,8 @@
 package change
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/netfile"
@@ -14,7 +14,7 @@ import (
 const MaxDrain = 30 * 24 * time.Hour
 
 // Drain returns the on-call change that drains a link from now, which is a block time. A target with
-// no port name is a whole switch.
+// no port name is a whole switch. With no reason, that of the target's present drain stays. See also CheckDrain.
 func Drain(base *plan.Plan, now time.Time, target netfile.Port, length time.Duration, reason string) (*Proposal, error) {
 	if length < time.Second || length > MaxDrain {
 		return nil, fmt.Errorf("a drain lasts from 1s to %.0fh, not %v", MaxDrain.Hours(), length)
@@ -23,7 +23,8 @@ func Drain(base *plan.Plan, now time.Time, target netfile.Port, length time.Dura
 	if err != nil {
 		return nil, err
 	}
-	d.Until, d.Reason = now.Add(length).UnixMicro(), reason
+	old, _ := drainOf(base, d, now)
+	d.Until, d.Reason = now.Add(length).UnixMicro(), cmp.Or(reason, old.Reason)
 	return onCall(base, now, &pb.PlanEdit{Drains: []*pb.PlanDrain{d.Wire()}})
 }
 
@@ -33,10 +34,20 @@ func Undrain(base *plan.Plan, now time.Time, target netfile.Port) (*Proposal, er
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(base.Drains(), func(x plan.Drain) bool { return x.Switch == d.Switch && x.Port == d.Port && x.Holds(now.UnixMicro()) }) {
+	if _, ok := drainOf(base, d, now); !ok {
 		return nil, ErrEmpty
 	}
 	return onCall(base, now, &pb.PlanEdit{Undrain: []*pb.PlanPort{d.Wire().Target}})
+}
+
+// drainOf returns the drain that holds on the same target as d.
+func drainOf(p *plan.Plan, d plan.Drain, now time.Time) (plan.Drain, bool) {
+	for _, x := range p.Drains() {
+		if x.Switch == d.Switch && x.Port == d.Port && x.Holds(now.UnixMicro()) {
+			return x, true
+		}
+	}
+	return plan.Drain{}, false
 }
 
 func aim(base *plan.Plan, target netfile.Port) (plan.Drain, error) {

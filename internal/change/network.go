@@ -45,6 +45,7 @@ func (d *Draft) SetSwitch(s netfile.Switch) {
 	if id, known := d.base.Named(s.Name); known && s.Position == nil {
 		s.Position = d.base.Switch(id).Position
 	}
+	d.namedSwitches[s.Name] = true
 	put(&d.target().Switches, s, func(x netfile.Switch) bool { return x.Name == s.Name })
 }
 
@@ -79,12 +80,15 @@ func (d *Draft) SetPolicy(p netfile.Policy) {
 	if p.Via == "" {
 		d.failf("the policy from %.80q to %.80q names no role", p.FromRegion, p.ToRegion)
 	}
+	d.namedPolicies[regions(p)] = true
 	put(&d.target().Policies, p, func(x netfile.Policy) bool { return regions(x) == regions(p) })
 }
 
 // RemovePolicy removes the policy from one region to another.
 func (d *Draft) RemovePolicy(from, to string) {
-	if !drop(&d.target().Policies, func(x netfile.Policy) bool { return regions(x) == [2]string{from, to} }) {
+	d.namedPolicies[[2]string{from, to}] = true
+	same := func(x netfile.Policy) bool { return regions(x) == [2]string{from, to} }
+	if !drop(&d.target().Policies, same) && !slices.ContainsFunc(d.base.Policies(), same) {
 		d.failf("there is no policy from %.80q to %.80q", from, to)
 	}
 }

@@ -114,7 +114,7 @@ func Draft(spec Spec) (*plan.Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
-	return g, g.Plan.CheckSpelling()
+	return g, g.Plan.CheckSpelling(nil)
 }
 
 func access[R keys.Role](named map[string]keys.Public[R], role pb.PlanAccessRole) (list []*pb.PlanAccess) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -62,24 +61,6 @@ func (p *Plan) editPolicies(edit *pb.PlanEdit) error {
 		}
 		if err := checkRole(policy.Via); err != nil {
 			return about("policy", err)
-		}
-	}
-	return nil
-}
-
-// CheckSpelling reports a region that no policy names, but that differs only in letter case from one
-// that a policy does. Its switches would be routed round their firewall. The cluster accepts such a
-// plan, so the tools that draft one must ask.
-func (p *Plan) CheckSpelling() error {
-	named, folded := map[string]bool{}, map[string]string{}
-	for _, policy := range p.policies {
-		for _, region := range []string{policy.FromRegion, policy.ToRegion} {
-			named[region], folded[strings.ToLower(region)] = true, region
-		}
-	}
-	for _, s := range p.switches.list {
-		if like, ok := folded[strings.ToLower(s.Region)]; ok && !named[s.Region] && !s.Revoked {
-			return fmt.Errorf("switch %s is in the region %q, so the policies for %q would not apply to it; spell the two alike, or name them apart", s.Name, s.Region, like)
 		}
 	}
 	return nil

@@ -3,7 +3,6 @@ package operate
 import (
 	"encoding/csv"
 	"fmt"
-	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/change"
 	"github.com/cairn-sdn/cairn/internal/config"
 	"github.com/cairn-sdn/cairn/internal/netfile"
-	"github.com/cairn-sdn/cairn/internal/plan"
 )
 
 // wish is a repeatable flag of "plan draft", whose value is one row of CSV.
@@ -109,6 +107,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	latency := flags.Duration("latency", 0, "the promised commit latency")
 	rate := flags.Int("rate", 0, "the updates a second up to which the promise holds")
 	note := flags.String("note", "", "a line of `TEXT` for the signers and the log")
+	overrule := forcing(cmd, "draft it even if the folder undoes newer changes, or the new wiring ends a drain")
 	values := make([]*[]string, len(wishes))
 	for i, w := range wishes {
 		values[i] = flags.StringArray(w.flag, nil, w.usage+": `"+w.columns+"`")
@@ -126,7 +125,8 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 			return err
 		}
 		d := change.NewDraft(base)
-		if err := setNetwork(d, base, *network); err != nil {
+		checkAge, err := setNetwork(d, base, *network)
+		if err != nil {
 			return err
 		}
 		for i, w := range wishes {
@@ -141,8 +141,17 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 		if flags.Changed("threshold") {
 			d.SetThreshold(*threshold)
 		}
+		if err := overrule(checkAge()); err != nil {
+			return err
+		}
 		p, err := d.Finish(*note)
 		if err != nil {
+			return err
+		}
+		if err := overrule(change.CheckRewiring(p, base.Drains(), now)); err != nil {
+			return err
+		}
+		if p, err = change.EndingDrains(p, now); err != nil {
 			return err
 		}
 		if err := config.CreateFile(args[0], p.Bytes(), 0o644); err != nil {
@@ -151,25 +160,4 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 		return showReview(show, changeDocument{p}, now)
 	}
 	return cmd
-}
-
-// setNetwork keeps the policies and services if the folder has no file for them. A freshly imported
-// folder has none, and must not take every firewall out of the routes.
-func setNetwork(d *change.Draft, base *plan.Plan, dir string) error {
-	if dir == "" {
-		return nil
-	}
-	n, err := netfile.Read(dir)
-	if err != nil {
-		return err
-	}
-	old := base.Network()
-	if !exists(filepath.Join(dir, netfile.PoliciesFile)) {
-		n.Policies = old.Policies
-	}
-	if !exists(filepath.Join(dir, netfile.ServicesFile)) {
-		n.Services = old.Services
-	}
-	d.SetNetwork(n)
-	return nil
 }

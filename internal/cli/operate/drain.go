@@ -20,16 +20,38 @@ func (connect Connect) drain() *cobra.Command {
 		Short:   "Keep routes off a switch, or the link at one of its ports, for a time",
 		Example: "  cairnctl drain core1 7 --dry-run\n  cairnctl drain core1 7 --for 4h --reason 'new optics' --key oncall/key",
 	}
-	length := cmd.Flags().Duration("for", 2*time.Hour, "how long the drain lasts, up to 720h; draining again sets a new expiry")
+	length := cmd.Flags().Duration("for", 2*time.Hour, "how long the drain lasts, up to 720h; draining again extends it")
 	reason := cmd.Flags().String("reason", "", "a line of `TEXT` for those who wonder why")
-	return connect.onCall(cmd, func(base *plan.Plan, now time.Time, target netfile.Port) (*change.Proposal, error) {
+	overrule := forcing(cmd, "drain even if other switches lose their routes, or a longer drain is cut short")
+	draft := func(base *plan.Plan, now time.Time, target netfile.Port) (*change.Proposal, error) {
 		return change.Drain(base, now, target, *length, *reason)
+	}
+	return connect.onCall(cmd, draft, func(ctx context.Context, cluster Cluster, p *change.Proposal, now time.Time) error {
+		if forced, _ := cmd.Flags().GetBool("force"); forced { // The flag exists.
+			return nil // There is no need to fetch the network.
+		}
+		down, err := linksDown(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		return overrule(change.CheckDrain(p, now, down))
 	})
+}
+
+// linksDown returns an end of each planned link that would carry no route even if it were not drained.
+func linksDown(ctx context.Context, cluster Cluster) (down []netfile.Port, err error) {
+	network, _, err := cluster.Network(ctx)
+	for _, l := range network.Links {
+		if l.Floor > 0 && (!l.Up || l.Quarantined) {
+			down = append(down, netfile.Port{Switch: l.A, Name: l.APort})
+		}
+	}
+	return down, err
 }
 
 func (connect Connect) undrain() *cobra.Command {
 	cmd := &cobra.Command{Use: "undrain SWITCH [PORT] --key KEY", Short: "End a drain before it expires"}
-	return connect.onCall(cmd, change.Undrain)
+	return connect.onCall(cmd, change.Undrain, func(context.Context, Cluster, *change.Proposal, time.Time) error { return nil })
 }
 
 // notDrained reports an undrain that had nothing to do.
@@ -39,7 +61,10 @@ type notDrained struct {
 
 func (notDrained) print(line printer) { line("It has no drain of its own to end.") }
 
-func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Time, netfile.Port) (*change.Proposal, error)) *cobra.Command {
+// vetter may object to an on-call change before it is signed.
+type vetter func(ctx context.Context, cluster Cluster, p *change.Proposal, now time.Time) error
+
+func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Time, netfile.Port) (*change.Proposal, error), vet vetter) *cobra.Command {
 	keyPath, write, show := keyFlag(cmd, "the on-call private `KEY` file"), connect.writing(cmd), reporting(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the effect on routes, and change nothing")
 	cmd.MarkFlagsOneRequired("key", "dry-run")
@@ -50,7 +75,12 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		return nil
 	})
 	preview := func(ctx context.Context, draft change.Drafter) error {
-		base, asOf, err := connect.current(ctx)
+		cluster, err := connect()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		base, asOf, err := cluster.Plan(ctx)
 		if err != nil {
 			return err
 		}
@@ -58,7 +88,14 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		if err != nil {
 			return err
 		}
-		return showReview(show, changeDocument{p}, asOf.Time)
+		if err := showReview(show, changeDocument{p}, asOf.Time); err != nil {
+			return err
+		}
+		if err = vet(ctx, cluster, p, asOf.Time); change.IsObjection(err) {
+			cmd.PrintErrf("It would be refused: %v.\n", err)
+			return nil
+		}
+		return err
 	}
 	commit := func(_ context.Context, draft change.Drafter) error {
 		key, err := config.ReadKey[keys.OnCall](*keyPath)
@@ -66,7 +103,13 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 			return err
 		}
 		return write(func(ctx context.Context, cluster *Connection) error {
-			p, asOf, err := change.CommitOnCall(ctx, cluster, key, draft)
+			p, asOf, err := change.CommitOnCall(ctx, cluster, key, func(base *plan.Plan, now time.Time) (*change.Proposal, error) {
+				p, err := draft(base, now)
+				if err == nil {
+					err = vet(ctx, cluster, p, now)
+				}
+				return p, err
+			})
 			if err != nil {
 				return err
 			}

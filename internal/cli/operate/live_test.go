@@ -76,7 +76,7 @@ func (l *live) wantRoute(found, firewall bool) {
 
 func TestRoutesFollowDrainsAndPolicies(t *testing.T) {
 	l := startLive(t)
-	l.cairnctl("drain", "fw", "--key", install.OnCallKeyPath(l.Dir))
+	l.cairnctl("drain", "fw", "--force", "--key", install.OnCallKeyPath(l.Dir))
 	l.wantRoute(false, false)
 	l.cairnctl("undrain", "fw", "--key", install.OnCallKeyPath(l.Dir))
 	l.wantRoute(true, true)

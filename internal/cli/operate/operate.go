@@ -21,9 +21,15 @@ import (
 	"github.com/cairn-sdn/cairn/internal/plan"
 )
 
+// Cluster is what these commands need of a *client.Client.
+type Cluster interface {
+	change.Cluster
+	Network(context.Context, ...client.ReadOption) (client.Network, client.AsOf, error)
+}
+
 // Connection is an open cluster.
 type Connection struct {
-	change.Cluster
+	Cluster
 	// Reader is the key that the connection was made with.
 	Reader keys.Public[keys.Reader]
 	Close  func()
@@ -111,6 +117,20 @@ func reporting(cmd *cobra.Command) func(report) error {
 		encoder.SetIndent("", "  ")
 		encoder.SetEscapeHTML(false)
 		return encoder.Encode(r)
+	}
+}
+
+// forcing gives cmd a --force flag, and returns the function that lets it overrule an objection.
+func forcing(cmd *cobra.Command, usage string) (overrule func(error) error) {
+	force := cmd.Flags().Bool("force", false, usage)
+	return func(err error) error {
+		switch {
+		case !change.IsObjection(err):
+			return err
+		case *force:
+			return nil
+		}
+		return fmt.Errorf("%w. If you mean it, pass --force", err)
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/config"
 	"github.com/cairn-sdn/cairn/internal/keys"
+	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/internal/plan"
 )
 
@@ -31,6 +32,8 @@ type cluster struct {
 	version   uint64
 	stale     bool
 	readerKey string
+	// down has an end of each link that is not up.
+	down []netfile.Port
 }
 
 func (c *cluster) connect() (*Connection, error) {
@@ -55,6 +58,15 @@ func (c *cluster) Plan(context.Context, ...client.ReadOption) (*plan.Plan, clien
 func (c *cluster) PlanHead(ctx context.Context, _ ...client.ReadOption) (*plan.Head, client.AsOf, error) {
 	p, asOf, err := c.Plan(ctx)
 	return p.Head(), asOf, err
+}
+
+func (c *cluster) Network(ctx context.Context, _ ...client.ReadOption) (network client.Network, asOf client.AsOf, err error) {
+	p, asOf, err := c.Plan(ctx)
+	for _, l := range p.Network().Links {
+		up := !slices.Contains(c.down, l.Ends()[0]) && !slices.Contains(c.down, l.Ends()[1])
+		network.Links = append(network.Links, &client.Link{A: l.A, APort: l.APort, B: l.B, BPort: l.BPort, Cost: l.Cost, Floor: l.Cost, Up: up})
+	}
+	return network, asOf, err
 }
 
 func (c *cluster) SubmitChange(_ context.Context, body []byte) (err error) {
@@ -119,6 +131,9 @@ func (s *session) run(line string) (output string, err error) {
 		return strings.Join(names, " ") + "\n", err
 	case "as": // as KEY: read with that key from now on
 		s.cluster.readerKey = args[1]
+		return "", nil
+	case "down": // down SWITCH PORT
+		s.cluster.down = append(s.cluster.down, netfile.Port{Switch: args[1], Name: args[2]})
 		return "", nil
 	case "quorum":
 		s.cluster.stale = args[1] == "lost"

@@ -34,7 +34,7 @@ func (r presentPlan) print(line printer) {
 }
 
 func (connect Connect) show() *cobra.Command {
-	cmd := &cobra.Command{Use: "show", Short: "Show the certified plan's controllers, keys and drains", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "show", Short: "Show the certified plan's controllers, keys, policies and drains", Args: cobra.NoArgs}
 	show := reporting(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		p, asOf, err := connect.current(cmd.Context())
@@ -79,7 +79,7 @@ func (connect Connect) export() *cobra.Command {
 			return err
 		}
 		n := p.Network()
-		if err := netfile.Write(args[0], n); err != nil {
+		if err := exportFolder(args[0], p, n); err != nil {
 			return err
 		}
 		return say(cmd, func(line printer) {
@@ -185,6 +185,7 @@ Applying a change again does no harm.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	write, show := connect.writing(cmd), reporting(cmd)
+	overrule := forcing(cmd, "apply it even if its new wiring ends a drain that the signers did not see")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		p, err := readProposal(args[0])
 		if err != nil {
@@ -204,7 +205,14 @@ Applying a change again does no harm.`,
 				return errors.New("the change removes this reader's own key, so it could not see the result; " +
 					"apply it as a reader that stays, adding the new key in an earlier change if need be")
 			}
-			asOf, err := change.Apply(ctx, cluster, p)
+			head, asOf, err := cluster.PlanHead(ctx)
+			if err == nil && head.Base == p.Change.Follows {
+				err = overrule(change.CheckRewiring(p, head.Drains, asOf.Time))
+			}
+			if err != nil {
+				return err
+			}
+			asOf, err = change.Apply(ctx, cluster, p)
 			if errors.Is(err, plan.ErrSpent) {
 				return fmt.Errorf("%w; if it is still wanted, draft it again", err)
 			} else if err != nil {

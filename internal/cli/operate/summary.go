@@ -11,24 +11,26 @@ import (
 
 // summary is a plan less its lists of switches, links and services.
 type summary struct {
-	Cluster     string       `json:"cluster"`
-	Epoch       uint64       `json:"epoch"`
-	Changes     uint64       `json:"changes"`
-	Controllers []controller `json:"controllers"`
-	F           int          `json:"f"`
-	Quorum      int          `json:"quorum"`
-	FatalSites  []string     `json:"fatal_sites"`
-	Operators   []string     `json:"operators"`
-	Threshold   int          `json:"threshold"`
-	Access      []listedKey  `json:"access"`
-	LatencyMS   int64        `json:"latency_ms"`
-	Rate        int          `json:"rate"`
-	Switches    int          `json:"switches"`
-	Revoked     []string     `json:"revoked"`
-	Links       int          `json:"links"`
-	Policies    int          `json:"policies"`
-	Services    int          `json:"services"`
-	Drains      []drain      `json:"drains"`
+	Cluster     string        `json:"cluster"`
+	Epoch       uint64        `json:"epoch"`
+	Changes     uint64        `json:"changes"`
+	Controllers []controller  `json:"controllers"`
+	F           int           `json:"f"`
+	Quorum      int           `json:"quorum"`
+	FatalSites  []string      `json:"fatal_sites"`
+	Operators   []string      `json:"operators"`
+	Threshold   int           `json:"threshold"`
+	Access      []listedKey   `json:"access"`
+	LatencyMS   int64         `json:"latency_ms"`
+	Rate        int           `json:"rate"`
+	Switches    int           `json:"switches"`
+	Revoked     []string      `json:"revoked"`
+	Links       int           `json:"links"`
+	Policies    int           `json:"policies"`
+	Services    int           `json:"services"`
+	Drains      []drain       `json:"drains"`
+	PolicyList  []policy      `json:"policy_list"`
+	Uncovered   []plan.Region `json:"uncovered_regions"`
 
 	plan *plan.Plan
 }
@@ -48,6 +50,12 @@ type listedKey struct {
 	Key  string `json:"key"`
 }
 
+type policy struct {
+	From string    `json:"from_region"`
+	To   string    `json:"to_region"`
+	Via  plan.Role `json:"via_role"`
+}
+
 type drain struct {
 	Switch string    `json:"switch"`
 	Port   string    `json:"port"`
@@ -64,7 +72,10 @@ func summarize(p *plan.Plan, now time.Time) summary {
 		Cluster: p.Cluster().String(), Epoch: r.Epoch, Changes: head.Latest.Serial, F: r.F(), Quorum: r.Quorum(),
 		FatalSites: placement.Of(r).Fatal(), Threshold: r.Threshold, LatencyMS: head.Latency.Milliseconds(), Rate: head.Rate,
 		Switches: p.NumSwitches(), Links: p.NumLinks(), Policies: len(p.Policies()), Services: len(p.Services()),
-		Revoked: []string{}, Drains: []drain{}, plan: p,
+		Revoked: []string{}, Drains: []drain{}, PolicyList: []policy{}, Uncovered: p.Uncovered(), plan: p,
+	}
+	for _, x := range p.Policies() {
+		s.PolicyList = append(s.PolicyList, policy{x.FromRegion, x.ToRegion, x.Via})
 	}
 	for _, m := range r.Members {
 		s.Controllers = append(s.Controllers, controller{m.Name, m.Site, m.PeerAddress, m.SwitchAddress, m.APIAddress, m.Key.Public().String()})
@@ -105,6 +116,12 @@ func (s summary) print(line printer) {
 	}
 	for _, a := range s.Access {
 		line("%s %s, %s", a.Role, a.Name, a.Key)
+	}
+	for _, p := range s.plan.Policies() {
+		line("policy %s", change.PolicyText(p))
+	}
+	for _, r := range s.Uncovered {
+		line("region %s", change.UncoveredText(r))
 	}
 	for _, name := range s.Revoked {
 		line("revoked %s", name)

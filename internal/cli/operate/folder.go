@@ -1,0 +1,86 @@
+package operate
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/change"
+	"github.com/cairn-sdn/cairn/internal/config"
+	"github.com/cairn-sdn/cairn/internal/netfile"
+	"github.com/cairn-sdn/cairn/internal/plan"
+)
+
+// An exported folder keeps an unedited copy of itself, with the name of the plan that it came from.
+// That tells the operator's edits from what others have changed since.
+const (
+	originDir  = ".exported"
+	originFile = "plan"
+)
+
+// planName is the same for two plans that differ only in their drains.
+func planName(p *plan.Plan) string { return p.Content().String() }
+
+func exportFolder(dir string, p *plan.Plan, n *netfile.Network) error {
+	origin := filepath.Join(dir, originDir)
+	if err := netfile.Write(origin, n); err != nil {
+		return err
+	}
+	if err := config.ReplaceFile(filepath.Join(origin, originFile), []byte(planName(p)+"\n")); err != nil {
+		return err
+	}
+	return netfile.Write(dir, n)
+}
+
+// setNetwork drafts the network in dir. It returns a check, for when the draft is complete, that objects
+// if the folder is behind the plan.
+//
+// It keeps the policies and services if the folder has no file for them. A freshly imported
+// folder has none, and must not take every firewall out of the routes.
+func setNetwork(d *change.Draft, base *plan.Plan, dir string) (checkAge func() error, err error) {
+	current := func() error { return nil }
+	if dir == "" {
+		return current, nil
+	}
+	n, err := netfile.Read(dir)
+	if err != nil {
+		return nil, err
+	}
+	present := base.Network()
+	if !exists(filepath.Join(dir, netfile.PoliciesFile)) {
+		n.Policies = present.Policies
+	}
+	if !exists(filepath.Join(dir, netfile.ServicesFile)) {
+		n.Services = present.Services
+	}
+	d.SetNetwork(n)
+
+	origin := filepath.Join(dir, originDir)
+	name, err := os.ReadFile(filepath.Join(origin, originFile))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	case strings.TrimSpace(string(name)) == planName(base):
+		return current, nil
+	default:
+		exported, err := netfile.Read(origin)
+		if err != nil {
+			return nil, err
+		}
+		if err := change.CheckUndoing(exported, present, n); err != nil {
+			return func() error {
+				return fmt.Errorf("the plan has changed since %s was exported, and %w. Export it again, and repeat your edits there", dir, err)
+			}, nil
+		}
+	}
+	return func() error {
+		if err := d.CheckPolicies(); err != nil {
+			return fmt.Errorf("%s is not an export of the present plan, and %w. Edit a new export, or give that change its own flag", dir, err)
+		}
+		return nil
+	}, nil
+}

@@ -1,0 +1,25 @@
+package netfile
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestPoliciesUnderANearNameAreNotPassedOver(t *testing.T) {
+	for name, refused := range map[string]bool{
+		"Policies.csv": true, "policies.csv.txt": true, "policy.csv": true, "policies (1).csv": true, "policies.xlsx": true,
+		"policies": true, "policies.txt": true, "policies .csv": true, "policies - Sheet1.csv": true,
+		"policies.csv.1.bak": false, "policies.md": false, "notes.csv": false,
+	} {
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, name), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		err := ReadOptionalTable(filepath.Join(dir, PoliciesFile), policiesSchema, nil)
+		if refused != (err != nil) || refused && !strings.Contains(err.Error(), name+" would not be read") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
