@@ -21,9 +21,10 @@ type Installer interface {
 
 // Fencer is an Installer whose switch has hosts that could send labelled packets of their own.
 type Fencer interface {
-	// Fence names, in order, the ports that the plan gives a link. Labels from any other port are to
-	// be dropped. It must not block.
-	Fence(planned []string)
+	// Fence names, in order, the ports that face the neighbour that the plan gives them, if that is not
+	// revoked. Labels from any other port are to be dropped. It is called again whenever a cable or the
+	// plan changes the list, and must not block.
+	Fence(trusted []string)
 }
 
 type (

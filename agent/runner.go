@@ -75,8 +75,8 @@ func (r *runner) turn(own event) bool {
 
 func (r *runner) carryOut(effects reporter.Effects) {
 	a, homes := r.agent, r.homes
-	if effects.Planned != nil {
-		a.config.Installer.(Fencer).Fence(effects.Planned)
+	if effects.Trusted != nil {
+		a.config.Installer.(Fencer).Fence(effects.Trusted)
 	}
 	r.sendFrames(effects.Frames)
 	homes.send(effects.Send)

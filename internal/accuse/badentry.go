@@ -89,7 +89,7 @@ func examine(cluster ident.Cluster, e *evidence.Entry, signer uint32) fact.Query
 	if signer > 0 {
 		l := report.Links[signer-1]
 		sw, generation, purpose, digest, signature = ident.Switch(l.Peer.Switch), l.Peer.Generation, keys.LinkStatement, l.Digest, l.Countersignature
-		what = fmt.Sprintf("a link-up at cost %d on port %q", l.Cost, l.Peer.Port)
+		what = fmt.Sprintf("a link-up at %s on port %q", l.CostText(), l.Peer.Port)
 	}
 	return func(r *fact.Reader) finding {
 		enrolled := r.Enrolment(sw)

@@ -152,7 +152,7 @@ func (s *search) says(e *evidence.Entry, l *pb.LinkInfo) (what string) {
 			what = fmt.Sprintf("port %s is down", down.Port)
 		} else if o.GetLinkUp() != nil {
 			if up := links[0]; isEnd(up.Own.Switch, up.Own.Port) || isEnd(up.Peer.Switch, up.Peer.Port) {
-				what = fmt.Sprintf("port %s is up to %s port %s at cost %d, countersigned", up.Own.Port, name(up.Peer.Switch), up.Peer.Port, up.Cost)
+				what = fmt.Sprintf("port %s is up to %s port %s at %s, countersigned", up.Own.Port, name(up.Peer.Switch), up.Peer.Port, up.CostText())
 			}
 			links = links[1:]
 		}

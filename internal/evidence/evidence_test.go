@@ -59,7 +59,7 @@ func TestBadFormNamesItsCause(t *testing.T) {
 		"only a boot report":       sign(&pb.Report{Boot: 1, Seq: 1, Nonce: []byte{1}}),
 		"not an end of the link":   report(linkUp(3, 4, 1)),
 		"the lower first":          report(linkUp(2, 2, 1)),
-		"a cost is 1 to":           report(linkUp(1, 2, 0)),
+		"a cost is at most":        report(linkUp(1, 2, MaxCost+1)),
 		"has no name":              report(down("")),
 		"not printable":            report(down("a\x1b[2J")),
 		"malformed prefix":         report(flow([]byte{10, 0, 0, 0, 33})),

@@ -23,6 +23,9 @@ const (
 	Window = 32
 )
 
+// PlanCost stands in a link statement for whatever cost the plan gives the link, at each version.
+const PlanCost = 0
+
 // Position is a place in a switch's stream. The zero Position comes before the first boot.
 type Position struct{ Boot, Seq uint64 }
 
@@ -84,10 +87,19 @@ func endOf(e *pb.End) End { return End{e.Switch, e.Generation, e.Port, e.Boot, e
 type Link struct {
 	// Own is the reporter's end, and Peer the end that countersigned.
 	Own, Peer End
-	Cost      uint32
+	// Cost is PlanCost if the link has none of its own.
+	Cost uint32
 	// Digest is the hash of the statement.
 	Digest           ident.Hash
 	Countersignature []byte
+}
+
+// CostText says in words what the link is to cost.
+func (l *Link) CostText() string {
+	if l.Cost == PlanCost {
+		return "the plan's cost"
+	}
+	return fmt.Sprint("cost ", l.Cost)
 }
 
 func (r *Report) parse(body []byte) error {
@@ -190,8 +202,8 @@ func parseStatement(raw []byte, s *pb.LinkStatement) error {
 	if s.Low == nil || s.High == nil || s.Low.Switch >= s.High.Switch {
 		return errors.New("a link statement names two switches, the lower first")
 	}
-	if s.Cost < 1 || s.Cost > MaxCost {
-		return fmt.Errorf("a cost is 1 to %d, not %d", MaxCost, s.Cost)
+	if s.Cost > MaxCost {
+		return fmt.Errorf("a cost is at most %d, not %d", MaxCost, s.Cost)
 	}
 	return cmp.Or(CheckPort(s.Low.Port), CheckPort(s.High.Port))
 }

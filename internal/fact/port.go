@@ -37,7 +37,9 @@ type Port struct {
 	End
 	// Cost and Peer are those of an "up". Both are zero in a "down".
 	Cost uint32
-	Peer End
+	// PlanCost says that the ends signed no cost, so that Cost is the plan's at this version.
+	PlanCost bool
+	Peer     End
 	// Time is that of the statement's block, in microseconds since 1970.
 	Time int64
 }
@@ -50,9 +52,17 @@ func Joined(a, b *Port) bool {
 	return a.SaysUp() && a.Cost == b.Cost && a.Peer == b.End && b.Peer == a.End
 }
 
+// planCostBit marks PlanCost in a record's cost. Every release takes the cost from the low 32 bits, so a
+// reader that knows nothing of the mark still has the right one.
+const planCostBit = 1 << 32
+
 // Append appends the port's record.
 func (p *Port) Append(dst []byte) []byte {
-	dst = appendNumbers(dst, uint64(p.Generation), p.Boot, p.N, uint64(p.Time), uint64(p.Cost))
+	cost := uint64(p.Cost)
+	if p.PlanCost {
+		cost |= planCostBit
+	}
+	dst = appendNumbers(dst, uint64(p.Generation), p.Boot, p.N, uint64(p.Time), cost)
 	if !p.SaysUp() {
 		return dst
 	}
@@ -76,8 +86,9 @@ func decodePort(sw ident.Switch, name string, value []byte) (Port, error) {
 	}
 	d := decoder{rest: value}
 	counter := func() Counter { return Counter{uint32(d.number()), d.number(), d.number()} }
-	p := Port{End: End{sw, name, counter()}, Time: int64(d.number()), Cost: uint32(d.number())}
-	if p.SaysUp() {
+	p := Port{End: End{sw, name, counter()}, Time: int64(d.number())}
+	cost := d.number()
+	if p.Cost, p.PlanCost = uint32(cost), cost&planCostBit != 0; p.SaysUp() {
 		p.Peer = End{Switch: ident.Switch(d.number()), Counter: counter(), Name: string(d.bytes())}
 	}
 	return p, d.end()

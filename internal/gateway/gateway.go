@@ -146,7 +146,10 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 	}
 	if p := v.View.Plan(); p.Hash() != g.plan {
 		g.plan = p.Hash()
-		g.each(func(s *session) { s.closeIfBarred(g.config.Ring.Plan()) })
+		g.each(func(s *session) {
+			s.closeIfBarred(g.config.Ring.Plan())
+			s.nudge() // Its writer finds out whether the change concerns it.
+		})
 	}
 	if news := newsOf(v); !news.equal(g.news) {
 		g.news = news

@@ -156,7 +156,7 @@ func TestReceiptGoesOnlyToASwitchThatWaitsAndAgainOnRequest(t *testing.T) {
 	// The answer to this query is the next message, so report 1 brought no receipt.
 	version := homes.View().Version() + 10
 	c.send(query(&pb.RecordQuery{MinVersion: version, Scope: &pb.RecordScope{Floors: true}}))
-	if c.facts().Floors == nil || homes.View().Version() < version {
+	if c.facts().Wires == nil || homes.View().Version() < version {
 		t.Fatal("a record came that was not asked for, or too soon")
 	}
 	c.report(0)

@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/receipt"
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -69,6 +70,9 @@ type session struct {
 	welcomed bool
 	told     news
 	crowded  bool
+	fences   bool
+	// plan is the one that the switch's news of its links is up to date with.
+	plan *plan.Plan
 }
 
 func (s *session) close() {
@@ -149,7 +153,7 @@ func (s *session) hello(h *pb.SwitchHello) error {
 	if len(h.Convicted) > cert.MaxMembers {
 		return fmt.Errorf("the hello names %d convicted controllers", len(h.Convicted))
 	}
-	s.epoch, s.told.epoch = h.Epoch, h.Epoch
+	s.epoch, s.told.epoch, s.fences = h.Epoch, h.Epoch, h.Fences
 	for _, id := range h.Convicted {
 		s.told.convicted = append(s.told.convicted, ident.Member(id))
 	}

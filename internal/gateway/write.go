@@ -112,6 +112,7 @@ func (s *session) appendOwed(b []byte) []byte {
 		}
 		b, s.welcomed, s.told = s.appendRecord(b, v, scope), true, v.news
 	}
+	b = s.appendPlanNews(b, v)
 	if scope, owed := s.takeReceipt(v.View.Position(s.sw)); owed {
 		b = s.appendRecord(b, v, scope)
 	}
@@ -188,9 +189,14 @@ func (s *session) takeQuery(version uint64) (q *pb.RecordQuery, early bool) {
 }
 
 func (s *session) appendAnswer(b []byte, v *provedVersion, q *pb.RecordQuery) []byte {
-	if !q.Neighbours {
-		return s.appendRecord(b, v, q.Scope)
+	if q.Neighbours {
+		return s.appendNeighbours(b, v)
 	}
+	return s.appendRecord(b, v, q.Scope)
+}
+
+// appendNeighbours proves the enrolments of the switch's planned neighbours.
+func (s *session) appendNeighbours(b []byte, v *provedVersion) []byte {
 	p := v.View.Plan()
 	var peers []uint32
 	for _, id := range p.LinksOf(s.sw) {

@@ -40,14 +40,15 @@ type Facts struct {
 	Keys     []Key
 	// Convicted is in rising order.
 	Convicted []ident.Member
-	// Floors gives the planned cost by port.
-	Floors map[string]uint32
+	// Wires gives the planned links by port.
+	Wires map[string]plan.Wire
 }
 
 // Key is a switch's current key.
 type Key struct {
 	Switch     ident.Switch
 	Generation uint32
+	Revoked    bool
 	enrolment  *plan.Switch
 }
 
@@ -146,16 +147,16 @@ func query(sw ident.Switch, scope *pb.RecordScope) fact.Query[Facts] {
 		})
 		for _, id := range scope.GetEnrolments() {
 			if s := r.Enrolment(ident.Switch(id)); s != nil {
-				f.Keys = append(f.Keys, Key{ident.Switch(id), s.Generation, s})
+				f.Keys = append(f.Keys, Key{ident.Switch(id), s.Generation, s.Revoked, s})
 			}
 		}
 		if scope.GetStandings() {
 			f.Convicted = convicted(r)
 		}
 		if scope.GetFloors() {
-			f.Floors = map[string]uint32{}
+			f.Wires = map[string]plan.Wire{}
 			for _, w := range r.Wiring(sw) {
-				f.Floors[w.Port] = w.Floor
+				f.Wires[w.Port] = w
 			}
 		}
 		return f

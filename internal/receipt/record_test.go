@@ -15,7 +15,7 @@ func TestAProofThatWasNotDecodedGivesEveryFact(t *testing.T) {
 	scope := &pb.RecordScope{Ports: &pb.PortSpan{}, Flows: &pb.FlowSpan{}, Enrolments: []uint32{2}, Standings: true, Floors: true}
 	proof, kept := bytes.CutPrefix(receipt.AppendProof([]byte("kept"), n.View.Tree(), 1, scope), []byte("kept"))
 	f, err := receipt.Verify(n.View.Root(), 1, scope, proof)
-	if err != nil || !kept || f.Stream != n.View.Stream(1) || len(f.Ports) != 4 || len(f.Flows.Items) != 2 || len(f.Keys) != 1 || len(f.Floors) != 4 {
+	if err != nil || !kept || f.Stream != n.View.Stream(1) || len(f.Ports) != 4 || len(f.Flows.Items) != 2 || len(f.Keys) != 1 || len(f.Wires) != 4 {
 		t.Errorf("got %+v, %v", f, err)
 	}
 }

@@ -72,7 +72,9 @@ func (m *Machine) prepareOffer(p *port) {
 	m.enter(p, offering)
 	m.raise(p)
 	p.up = false
-	offer, _ := (&pb.LinkOffer{From: wireEnd(m.end(p)), Cost: p.price.cost, CostSet: p.price.set, Booting: !m.stream.booted}).MarshalVT() // It never fails.
+	offer, _ := (&pb.LinkOffer{
+		From: wireEnd(m.end(p)), Cost: p.price.cost, CostSet: p.price.set, Booting: !m.stream.booted, TakesPlanCost: true,
+	}).MarshalVT() // It never fails.
 	signed := &pb.SignedLinkOffer{Offer: offer, Signature: m.config.Key.Sign(keys.LinkFrame, m.lineage.Cluster(), ident.Sum(offer))}
 	p.frame = encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Offer{Offer: signed}})
 }
@@ -123,7 +125,7 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	}
 	if p.price = theirs; !m.stream.booted {
 		m.offer(p) // It may not countersign yet, so it offers the other end's cost.
-	} else if cost, ok := m.costOf(p, data); ok {
+	} else if cost, ok := m.costOf(p, &offer, data); ok {
 		m.accept(p, from, cost)
 	}
 	return nil
@@ -141,6 +143,7 @@ func (m *Machine) accept(p *port, from fact.End, cost uint32) {
 	m.enter(p, checking)
 	m.raise(p)
 	p.peer, p.up, p.seq = from, true, 0
+	m.face(p, farEnd{from.Switch, from.Name})
 	s := &pb.LinkStatement{Low: wireEnd(m.end(p)), High: wireEnd(from), Cost: cost}
 	if s.Low.Switch > s.High.Switch {
 		s.Low, s.High = s.High, s.Low
@@ -178,6 +181,7 @@ func (m *Machine) acceptSeen(p *port, up *pb.LinkUp, data []byte) error {
 		return fmt.Errorf("the statement has cost %d, not the %d that was offered", s.Cost, p.price.cost)
 	default:
 		p.peer, p.up, p.frame = peer, true, nil
+		m.face(p, farEnd{peer.Switch, peer.Name})
 		// A new message leaves out whatever else the neighbour put in the frame.
 		signed := &pb.LinkUp{Statement: up.Statement, Countersignature: up.Countersignature}
 		m.enqueue(p, &pb.Observation{Kind: &pb.Observation_LinkUp{LinkUp: signed}})

@@ -53,8 +53,8 @@ func (c *conn) receive(message *pb.SwitchMessage) {
 	case *pb.SwitchMessage_Query:
 		if !kind.Query.Neighbours {
 			c.prove(proto.CloneOf(kind.Query.Scope))
-		} else if w.tellsNeighbours {
-			c.prove(&pb.RecordScope{Enrolments: []uint32{uint32(c.node.id - 1), uint32(c.node.id + 1)}})
+		} else if w.tellsNeighbours || w.fences {
+			c.proveNeighbours()
 		}
 	case *pb.SwitchMessage_Report:
 		r := must.Get(evidence.Parse(kind.Report)).Report
@@ -94,7 +94,15 @@ func (c *conn) committed() {
 	if plan := fmt.Sprint(w.View().Plan().Hash(), len(slices.Collect(w.View().Convictions()))); plan != c.plan && c.epoch > 0 {
 		c.plan = plan
 		c.prove(&pb.RecordScope{Standings: true})
+		if w.fences {
+			c.prove(&pb.RecordScope{Floors: true})
+			c.proveNeighbours()
+		}
 	}
+}
+
+func (c *conn) proveNeighbours() {
+	c.prove(&pb.RecordScope{Enrolments: []uint32{uint32(c.node.id - 1), uint32(c.node.id + 1)}})
 }
 
 func (c *conn) sendReceipt() {

@@ -96,7 +96,7 @@ func (m *Machine) Connected(now time.Time, id ident.Member) {
 	m.homes.all = append(m.homes.all, &home{id: id, limit: evidence.Window})
 	m.homes.choice.Connected(id)
 	m.homes.lonelySince, m.homes.joinedAt = time.Time{}, now
-	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Installs: m.config.Installs}
+	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Installs: m.config.Installs, Fences: m.config.Fences}
 	for _, id := range m.homes.choice.convicted {
 		hello.Convicted = append(hello.Convicted, uint32(id))
 	}

@@ -23,7 +23,7 @@ type Config struct {
 	Certificates *receipt.Cache
 	// Installs asks the homes for decisions, which the driver handles itself.
 	Installs bool
-	// Fences asks for Effects.Planned.
+	// Fences asks for Effects.Trusted.
 	Fences bool
 	// Seed is the source of nonces and jitter. It must be secret, and new at every start.
 	Seed [32]byte
@@ -39,8 +39,8 @@ type Effects struct {
 	Homes []*cert.Member
 	// Lineage, if not nil, has grown and should be stored.
 	Lineage *cert.Lineage
-	// Planned, if not nil, names in order the ports that the plan gives a link.
-	Planned []string
+	// Trusted, if not nil, names in order the ports that face their planned neighbour, if that is not revoked.
+	Trusted []string
 	// List asks for a call of Machine.List. The first Flush does.
 	List bool
 	// Wake is when to call Flush if nothing happens sooner.

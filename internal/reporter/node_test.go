@@ -35,6 +35,8 @@ type node struct {
 	sent     int
 	savedBy  ident.Member
 	problems []error
+	// trusted holds each list of ports that the driver was told to trust.
+	trusted [][]string
 }
 
 func (w *world) newNode(id ident.Switch) *node {
@@ -68,7 +70,7 @@ func (n *node) Certified(tag reporter.Tag, _ uint64) {
 
 func (n *node) start() {
 	w := n.world
-	config := reporter.Config{Key: n.key, Lineage: n.lineage, Observer: n, KeepAlive: w.keepAlive, Certificates: &w.cache}
+	config := reporter.Config{Key: n.key, Lineage: n.lineage, Observer: n, KeepAlive: w.keepAlive, Certificates: &w.cache, Fences: w.fences}
 	binary.BigEndian.PutUint64(config.Seed[:], w.random.Uint64())
 	n.machine, n.wake = reporter.New(w.now, config), time.Time{}
 	n.do(func(*reporter.Machine) {})
@@ -128,6 +130,9 @@ func (n *node) do(call func(*reporter.Machine)) {
 	for _, envelope := range e.Send {
 		c := n.conn(envelope.To)
 		w.after(hop, func() { c.receive(envelope.Message) })
+	}
+	if e.Trusted != nil {
+		n.trusted = append(n.trusted, e.Trusted)
 	}
 	if e.Lineage != nil {
 		n.lineage = e.Lineage

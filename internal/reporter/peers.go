@@ -3,8 +3,8 @@ package reporter
 import (
 	"cmp"
 	"slices"
-	"time"
 
+	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/fact"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
@@ -21,11 +21,6 @@ type peerSet struct {
 	keys map[ident.Switch]peerKey
 	// wanted lists the switches to ask about at the next Flush.
 	wanted []uint32
-	// floors is nil until a link needs its planned cost, and floorsFrom the oldest version to take it from.
-	floors        map[string]uint32
-	floorsFrom    stamp
-	floorsWanted  bool
-	floorsAskedAt time.Time
 }
 
 type peerKey struct {
@@ -45,22 +40,24 @@ func (m *Machine) keyOf(p *port, e fact.End, frame []byte) (keys.Public[keys.Swi
 	return known.public, known.generation == e.Generation
 }
 
-// costOf returns the cost to sign for a port. If neither end has been told of one it is the planned
-// floor, which may have to be asked for. A link outside the plan gets 1, and is quarantined.
-func (m *Machine) costOf(p *port, frame []byte) (uint32, bool) {
-	ps := &m.peers
-	if p.price.cost != 0 || ps.floors != nil {
-		return cmp.Or(p.price.cost, ps.floors[p.name], 1), true
+// costOf returns the cost to sign in answer to an offer. If neither end has been told of one it is the
+// plan's. An agent of a release that cannot sign that is given the present floor as a cost of the link's
+// own, or 1 outside the plan, and the floor may have to be asked for.
+func (m *Machine) costOf(p *port, offer *pb.LinkOffer, frame []byte) (uint32, bool) {
+	switch w := &m.wiring; {
+	case p.price.cost != 0:
+		return p.price.cost, true
+	case offer.TakesPlanCost:
+		return evidence.PlanCost, true
+	case w.wires == nil:
+		p.held, w.wanted = frame, true
+		return 0, false
+	default:
+		return cmp.Or(w.wires[p.name].Floor, 1), true
 	}
-	p.held, ps.floorsWanted = frame, ps.floorsWanted || m.atMostEvery(offerAgain/2, &ps.floorsAskedAt)
-	return 0, false
 }
 
 func (m *Machine) askAboutPeers() {
-	if ps := &m.peers; ps.floorsWanted {
-		ps.floorsWanted = false
-		m.askAll(&pb.RecordQuery{MinVersion: ps.floorsFrom.version, Scope: &pb.RecordScope{Floors: true}})
-	}
 	slices.Sort(m.peers.wanted)
 	for ids := range slices.Chunk(slices.Compact(m.peers.wanted), receipt.MaxEnrolments) {
 		m.askAll(&pb.RecordQuery{Scope: &pb.RecordScope{Enrolments: ids}})
@@ -68,13 +65,8 @@ func (m *Machine) askAboutPeers() {
 	m.peers.wanted = nil
 }
 
-func (ps *peerSet) wantsFloors(at stamp) bool { return ps.floors == nil && !at.before(ps.floorsFrom) }
-
-func (m *Machine) peersSeen(at stamp, facts *receipt.Facts) {
-	news := facts.Floors != nil && m.peers.wantsFloors(at)
-	if news {
-		m.peers.floors = facts.Floors
-	}
+// peersSeen takes the keys in a record, and reports whether any is new.
+func (m *Machine) peersSeen(facts *receipt.Facts) (news bool) {
 	for _, k := range facts.Keys {
 		if k.Generation > m.peers.keys[k.Switch].generation {
 			if len(m.peers.keys) == maxPeers {
@@ -83,9 +75,11 @@ func (m *Machine) peersSeen(at stamp, facts *receipt.Facts) {
 			m.peers.keys[k.Switch], news = peerKey{k.Generation, k.Public()}, true
 		}
 	}
-	if !news {
-		return
-	}
+	return news
+}
+
+// resumeHandshakes takes up the frames that waited for a home's answer.
+func (m *Machine) resumeHandshakes() {
 	for _, p := range m.ports.all {
 		if frame := p.held; frame != nil {
 			p.held = nil

@@ -61,6 +61,10 @@ type port struct {
 	// "down" has followed it.
 	peer fact.End
 	up   bool
+	// faces is where the cable is known to lead. It is recalled if only an earlier run's statement says so,
+	// which counts until the link fails, and not once the port is relit, that is, its light has changed.
+	faces           farEnd
+	recalled, relit bool
 	// observation is a queued port's statement, and seq the report that took it, or 0 if the other
 	// end reports it.
 	observation *pb.Observation
@@ -144,8 +148,9 @@ func (m *Machine) port(name string) *port {
 func (m *Machine) update(p *port, light, repriced bool) {
 	before := m.health(p)
 	if light != p.light {
-		// What the neighbour said of the cost goes with the light: the cable may lead elsewhere now.
-		p.light, p.held, p.price = light, nil, p.own
+		// What the neighbour said of itself and the cost goes with the light: the cable may lead elsewhere now.
+		p.light, p.held, p.price, p.relit = light, nil, p.own, m.ports.listed
+		m.face(p, farEnd{})
 		m.lightChanged(p)
 	}
 	if after := m.health(p); after != before || repriced && after == working {
@@ -155,6 +160,9 @@ func (m *Machine) update(p *port, light, repriced bool) {
 
 // restate starts a new statement about a port, in place of any that is under way.
 func (m *Machine) restate(p *port) {
+	if p.recalled && m.health(p) == broken {
+		m.face(p, farEnd{})
+	}
 	if !m.stream.shakesHands() {
 		return
 	}
@@ -324,6 +332,10 @@ func (m *Machine) portSeen(record *fact.Port) {
 			return
 		}
 		p = m.port(record.Name)
+	}
+	if p.faces == (farEnd{}) && m.health(p) != broken && !p.relit && record.SaysUp() {
+		m.face(p, farEnd{record.Peer.Switch, record.Peer.Name})
+		p.recalled = true
 	}
 	own := m.end(p).Counter
 	switch order := record.Compare(own); {

@@ -84,8 +84,9 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 	if scope.GetStandings() {
 		m.standingsSeen(at, facts.Convicted)
 	}
-	m.wiringSeen(at, &facts)
-	m.peersSeen(at, &facts)
+	if rewired, rekeyed := m.wiringSeen(at, &facts), m.peersSeen(&facts); rewired || rekeyed {
+		m.resumeHandshakes()
+	}
 	// What follows holds only for the current boot, on the history that the newest version shares.
 	if s.booted && facts.Stream.Nonce == s.nonce && at.epoch == s.newest.epoch {
 		m.portsSeen(scope.GetPorts(), &facts)
@@ -106,7 +107,7 @@ func (m *Machine) wants(scope *pb.RecordScope, at stamp) bool {
 	}
 	return scope.GetStandings() && m.homes.standingsAt.before(at) ||
 		len(scope.GetEnrolments()) > 0 ||
-		scope.GetFloors() && (m.peers.wantsFloors(at) || m.wantsWiring(at)) ||
+		scope.GetFloors() && m.wantsWiring(at) ||
 		scope.GetPorts() != nil && m.ports.unsettled > 0 ||
 		m.survey.wants(scope, at)
 }

@@ -69,7 +69,6 @@ func (m *Machine) startSurvey() {
 	s.number, s.asks = s.number+1, 0
 	s.barrier, s.begun, s.askAt = m.stream.last.at.Seq, false, m.now
 	s.scope = &pb.RecordScope{Ports: &pb.PortSpan{}, Flows: &pb.FlowSpan{}}
-	m.peers.floors, m.peers.floorsFrom = nil, m.stream.newest
 }
 
 // surveyAfterBoot reads no flows if either table is empty, as when a switch is new or has lost power.

@@ -51,7 +51,9 @@ type world struct {
 	// discard says which reports the homes take and then lose.
 	discard   func(*evidence.Report) bool
 	keepAlive time.Duration
-	cache     receipt.Cache
+	// fences has the machines tell their drivers which ports to trust.
+	fences bool
+	cache  receipt.Cache
 	// onCommit sees every version.
 	onCommit  func(*view.View)
 	lastTag   reporter.Tag

@@ -36,11 +36,11 @@ func (ed *Editor) replan(next *plan.Plan) {
 	mount(ed.batch, plan.Diff(old, next))
 	ed.changed()
 	ed.deriveStandings()
-	if !ed.keepsLinks() {
-		return
-	}
 	if !old.SameWiring(next) {
 		ed.rewire(old)
+	}
+	if !ed.keepsLinks() {
+		return
 	}
 	for sw := range ident.Switch(old.NumSwitches()) {
 		if was, is := old.Switch(sw), next.Switch(sw); was != is && was.Revoked != is.Revoked {
@@ -54,17 +54,29 @@ func (ed *Editor) replan(next *plan.Plan) {
 	}
 }
 
-// rewire moves the costs to the links' new ids. Both plans list links in one order,
-// so a merge finds those that came, went or changed.
+// rewire moves the costs to the links' new ids, and prices and judges the links that changed.
 func (ed *Editor) rewire(old *plan.Plan) {
-	before, next := ed.costs.Table(), ed.plan
-	ed.costs = costs.New(next.NumLinks()).Edit()
-	var changed []plan.Link
+	if !ed.keepsLinks() {
+		ed.reprice(compareWiring(old, ed.plan, func(_, _ uint32) {}))
+		return
+	}
+	before := ed.costs.Table()
+	ed.costs = costs.New(ed.plan.NumLinks()).Edit()
+	changed := compareWiring(old, ed.plan, func(was, is uint32) { ed.costs.Set(is, before.At(was)) })
+	ed.reprice(changed)
+	for _, l := range changed {
+		ed.reassess(l.A, l.APort)
+	}
+}
+
+// compareWiring returns the links that came, went or changed, and calls kept with both ids of each other
+// link. Both plans list links in one order, so a merge finds them.
+func compareWiring(old, next *plan.Plan, kept func(was, is uint32)) (changed []plan.Link) {
 	var i, j uint32
 	for int(i) < old.NumLinks() && int(j) < next.NumLinks() {
 		switch was, is := old.Link(i), next.Link(j); {
 		case was == is:
-			ed.costs.Set(j, before.At(i))
+			kept(i, j)
 			i, j = i+1, j+1
 		case cmp.Or(cmp.Compare(was.A, is.A), cmp.Compare(was.APort, is.APort)) < 0:
 			changed, i = append(changed, was), i+1
@@ -78,7 +90,5 @@ func (ed *Editor) rewire(old *plan.Plan) {
 	for ; int(j) < next.NumLinks(); j++ {
 		changed = append(changed, next.Link(j))
 	}
-	for _, l := range changed {
-		ed.reassess(l.A, l.APort)
-	}
+	return changed
 }

@@ -63,10 +63,14 @@ func (ed *Editor) queueLinkUp(r *evidence.Report, l *evidence.Link, time int64) 
 		b.statements = append(b.statements, statement{void: true})
 		return
 	}
+	cost, planCost := l.Cost, l.Cost == evidence.PlanCost
+	if planCost {
+		cost = ed.planCost(own, peer)
+	}
 	b.addTask(peer.Switch, task{statement: len(b.statements) + 1})
 	b.statements = append(b.statements,
-		statement{port: fact.Port{End: own, Cost: l.Cost, Peer: peer, Time: time}, paired: true},
-		statement{port: fact.Port{End: peer, Cost: l.Cost, Peer: own, Time: time}})
+		statement{port: fact.Port{End: own, Cost: cost, PlanCost: planCost, Peer: peer, Time: time}, paired: true},
+		statement{port: fact.Port{End: peer, Cost: cost, PlanCost: planCost, Peer: own, Time: time}})
 }
 
 func endOf(e *evidence.End) fact.End {

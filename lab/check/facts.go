@@ -49,19 +49,23 @@ func (m *model) entries() []entry {
 		entries = append(entries, entry{numberedKey(switchArea, sw, streamPart), slices.Concat(counts, s.nonce, s.chain[:])})
 	}
 	for at, s := range m.ports {
-		entries = append(entries, entry{append(numberedKey(switchArea, at.sw, portPart), at.name...), s.value(at)})
+		entries = append(entries, entry{append(numberedKey(switchArea, at.sw, portPart), at.name...), m.portValue(at, s)})
 	}
 	return entries
 }
 
-func (s statement) value(at port) []byte {
+func (m *model) portValue(at port, s statement) []byte {
 	own := numbers(uint64(s.generation), s.boot, s.n, uint64(s.time))
 	if s.up == nil {
 		return append(own, 0)
 	}
 	far := 1 - slices.Index(s.up.ends[:], at)
 	end, said := s.up.ends[far], s.up.counters[far]
-	return slices.Concat(own, numbers(uint64(s.up.cost), uint64(end.sw), uint64(said.generation), said.boot, said.n), text(end.name))
+	cost := uint64(m.costOf(s.up))
+	if s.up.cost == 0 {
+		cost += 1 << 32
+	}
+	return slices.Concat(own, numbers(cost, uint64(end.sw), uint64(said.generation), said.boot, said.n), text(end.name))
 }
 
 // flowFact returns the entry of a flow.

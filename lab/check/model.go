@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -57,7 +58,8 @@ type statement struct {
 type linkUp struct {
 	ends     [2]port
 	counters [2]counter
-	cost     uint32
+	// cost is 0 if they left it to the plan.
+	cost uint32
 }
 
 // flowKey identifies a flow in its switch. The flows of workloads and exports have no rest.
@@ -99,7 +101,18 @@ func (m *model) upCost(a, b port) uint32 {
 	if a == b || x == nil || y == nil || *x != *y {
 		return 0
 	}
-	return x.cost
+	return m.costOf(x)
+}
+
+// costOf returns a link's own cost, or else the plan's, which is 1 for a link that it does not have.
+func (m *model) costOf(up *linkUp) uint32 {
+	if up.cost != 0 {
+		return up.cost
+	}
+	if i, planned := m.plan.linkAt[up.ends[0]]; planned && slices.Contains(m.plan.links[i].ends[:], up.ends[1]) {
+		return m.plan.links[i].floor
+	}
+	return 1
 }
 
 func (m *model) usableCost(link int) uint32 {

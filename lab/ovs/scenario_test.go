@@ -43,8 +43,10 @@ func small(t *testing.T) testbed.Options {
 }
 
 // busy starts traffic on the small network. At the test's end none of it may have gone astray.
-func busy(t *testing.T) *scene {
-	s, err := newScene(t.Context(), small(t), [][2]string{{"a", "b"}})
+func busy(t *testing.T) *scene { return busyWith(t, small(t)) }
+
+func busyWith(t *testing.T, o testbed.Options) *scene {
+	s, err := newScene(t.Context(), o, [][2]string{{"a", "b"}})
 	must.Pass(t, err)
 	t.Cleanup(func() {
 		must.Pass(t, s.close())

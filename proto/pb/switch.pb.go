@@ -204,7 +204,10 @@ type SwitchHello struct {
 	// Whether the switch takes decisions. One that only reports is sent none.
 	Installs bool `protobuf:"varint,2,opt,name=installs,proto3" json:"installs,omitempty"`
 	// The controllers that it knows to be convicted, in rising order.
-	Convicted     []uint32 `protobuf:"varint,3,rep,packed,name=convicted,proto3" json:"convicted,omitempty"`
+	Convicted []uint32 `protobuf:"varint,3,rep,packed,name=convicted,proto3" json:"convicted,omitempty"`
+	// Whether the switch fences its ports, and so has to know its wiring and which
+	// of its neighbours are revoked.
+	Fences        bool `protobuf:"varint,8,opt,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +261,13 @@ func (x *SwitchHello) GetConvicted() []uint32 {
 		return x.Convicted
 	}
 	return nil
+}
+
+func (x *SwitchHello) GetFences() bool {
+	if x != nil {
+		return x.Fences
+	}
+	return false
 }
 
 // RecordQuery asks for a SwitchRecord.
@@ -332,7 +342,7 @@ type RecordScope struct {
 	Enrolments []uint32 `protobuf:"varint,3,rep,packed,name=enrolments,proto3" json:"enrolments,omitempty"`
 	// Who is convicted.
 	Standings bool `protobuf:"varint,4,opt,name=standings,proto3" json:"standings,omitempty"`
-	// The cost floors of the switch's planned links.
+	// The switch's planned links, with their cost floors.
 	Floors        bool `protobuf:"varint,5,opt,name=floors,proto3" json:"floors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -733,6 +743,9 @@ func (x *SilentPeers) GetMembers() []uint32 {
 //   - first, with the switch's own enrolment;
 //   - when a report that it was sent commits, with the ports of its link-ups;
 //   - when the epoch or the convicted differ from what the switch last knew;
+//   - when the plan changes the switch's links, with those;
+//   - to a switch that fences, with its links and its neighbours' enrolments: at
+//     the start, and when a link changes or a neighbour's revocation does;
 //   - in answer to a query.
 type SwitchRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1036,7 +1049,9 @@ type LinkOffer struct {
 	CostSet int64 `protobuf:"varint,3,opt,name=cost_set,json=costSet,proto3" json:"cost_set,omitempty"`
 	// The sender's boot is not saved yet, so it cannot countersign. Its offer
 	// stands if it crosses one with the same cost and time.
-	Booting       bool `protobuf:"varint,4,opt,name=booting,proto3" json:"booting,omitempty"`
+	Booting bool `protobuf:"varint,4,opt,name=booting,proto3" json:"booting,omitempty"`
+	// The sender takes a statement with no cost, which gives the link the plan's.
+	TakesPlanCost bool `protobuf:"varint,5,opt,name=takes_plan_cost,json=takesPlanCost,proto3" json:"takes_plan_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1110,13 @@ func (x *LinkOffer) GetCostSet() int64 {
 func (x *LinkOffer) GetBooting() bool {
 	if x != nil {
 		return x.Booting
+	}
+	return false
+}
+
+func (x *LinkOffer) GetTakesPlanCost() bool {
+	if x != nil {
+		return x.TakesPlanCost
 	}
 	return false
 }
@@ -1173,11 +1195,12 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x06report\x18\x02 \x01(\fH\x00R\x06report\x12-\n" +
 	"\x05query\x18\x03 \x01(\v2\x15.cairn.v1.RecordQueryH\x00R\x05query\x12\x14\n" +
 	"\x04mind\x18\x04 \x01(\rH\x00R\x04mindB\x06\n" +
-	"\x04kind\"]\n" +
+	"\x04kind\"u\n" +
 	"\vSwitchHello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\binstalls\x18\x02 \x01(\bR\binstalls\x12\x1c\n" +
-	"\tconvicted\x18\x03 \x03(\rR\tconvicted\"{\n" +
+	"\tconvicted\x18\x03 \x03(\rR\tconvicted\x12\x16\n" +
+	"\x06fences\x18\b \x01(\bR\x06fences\"{\n" +
 	"\vRecordQuery\x12\x1f\n" +
 	"\vmin_version\x18\x01 \x01(\x04R\n" +
 	"minVersion\x12+\n" +
@@ -1228,12 +1251,13 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04kind\"E\n" +
 	"\x0fSignedLinkOffer\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\fR\x05offer\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"w\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9f\x01\n" +
 	"\tLinkOffer\x12!\n" +
 	"\x04from\x18\x01 \x01(\v2\r.cairn.v1.EndR\x04from\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x19\n" +
 	"\bcost_set\x18\x03 \x01(\x03R\acostSet\x12\x18\n" +
-	"\abooting\x18\x04 \x01(\bR\abooting\"T\n" +
+	"\abooting\x18\x04 \x01(\bR\abooting\x12&\n" +
+	"\x0ftakes_plan_cost\x18\x05 \x01(\bR\rtakesPlanCost\"T\n" +
 	"\rLinkKeepAlive\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x06R\x05heard\x12\x17\n" +

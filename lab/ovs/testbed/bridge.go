@@ -19,7 +19,7 @@ func Available() error {
 	if os.Geteuid() != 0 {
 		return errors.New("real bridges need root")
 	}
-	for _, program := range []string{"ovs-vswitchd", "ovsdb-server", "ovsdb-tool", "ovs-vsctl", "ovs-ofctl", "ip", "tc", "ethtool"} {
+	for _, program := range []string{"ovs-vswitchd", "ovsdb-server", "ovsdb-tool", "ovs-vsctl", "ovs-ofctl", "ovs-appctl", "ip", "tc", "ethtool"} {
 		if _, err := exec.LookPath(program); err != nil {
 			return fmt.Errorf("real bridges need %s, from Debian's openvswitch-switch, iproute2 or ethtool", program)
 		}
@@ -119,6 +119,11 @@ func (b *Bridge) Configure(ctx context.Context, format string, args ...any) erro
 // AddFlow adds a flow as an operator would.
 func (b *Bridge) AddFlow(ctx context.Context, format string, args ...any) error {
 	return b.Exec(ctx, "ovs-ofctl -O OpenFlow14 add-flow br0 "+format, args...)
+}
+
+// Trace returns the bridge's own account of what it would do with a packet, given in the syntax of a match.
+func (b *Bridge) Trace(ctx context.Context, packet string) (string, error) {
+	return b.Output(ctx, "ovs-appctl --target %s/ovs-vswitchd.%d.ctl ofproto/trace br0 %s", b.dir, b.forwarder.Process.Pid, packet)
 }
 
 // Socket returns the path of the bridge's OpenFlow socket.
