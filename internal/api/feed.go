@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -39,6 +40,7 @@ var errFeedBusy = errors.New("this controller is serving as many mirrors as it c
 type Feed struct {
 	pace  *rate.Limiter
 	polls *lane
+	older Older
 
 	// A commit waits only for arriving, which nobody holds for more than a moment.
 	arriving sync.Mutex
@@ -55,10 +57,14 @@ type arrival struct {
 	head   durable.Head
 }
 
-// NewFeed returns an empty feed.
-func NewFeed() *Feed {
+// Older returns the run that follows a place, or nil, for a mirror that is further back than a feed's memory.
+type Older func(durable.Place) (catchup.Run, error)
+
+// NewFeed returns an empty feed. Older may be nil.
+func NewFeed(older Older) *Feed {
 	return &Feed{
-		pace: rate.NewLimiter(feedRate, catchup.MaxReply), polls: newLane(1, 1, pollBurst*pollCost), server: catchup.NewServer(),
+		older: older,
+		pace:  rate.NewLimiter(feedRate, catchup.MaxReply), polls: newLane(1, 1, pollBurst*pollCost), server: catchup.NewServer(),
 		runs: seats{first: pieceSeats, list: make([]seat, runSeats)}, pieces: seats{list: make([]seat, pieceSeats)},
 	}
 }
@@ -97,6 +103,23 @@ func (f *Feed) serve(who caller, req *pb.CatchupRequest) func() *pb.CatchupReply
 		return f.server.Serve(now, id, req)
 	}
 	return nil
+}
+
+// answer returns the reply to a request, or nil if there is no room for it.
+func (f *Feed) answer(who caller, req *pb.CatchupRequest) (*pb.CatchupReply, error) {
+	makeReply := f.serve(who, req)
+	if makeReply == nil {
+		return nil, nil
+	}
+	reply := makeReply()
+	if f.older == nil || reply.GetLack() != pb.CatchupLack_CATCHUP_LACK_GONE || req.GetRun() == nil || req.GetRun().Limit > 0 {
+		return reply, nil
+	}
+	run, err := f.older(durable.Place{Epoch: req.Epoch, Height: req.Height})
+	if run == nil {
+		return reply, err
+	}
+	return run.Reply(req.Id), nil
 }
 
 // caller is one mirror. Several may share a key.
@@ -141,11 +164,9 @@ func (s *service) Catchup(ctx context.Context, req *pb.CatchupRequest) (*pb.Catc
 	reader := readerOf(ctx)
 	call, _ := connect.CallInfoForHandlerContext(ctx) // A handler always has it.
 	var reply *pb.CatchupReply
-	if err := reader.run(ctx, s.turns.bulk, func() {
-		if answer := s.Feed.serve(caller{reader.identity, call.Peer().Addr}, req); answer != nil {
-			reply = answer()
-		}
-	}); err != nil {
+	var failure error
+	err := reader.run(ctx, s.turns.bulk, func() { reply, failure = s.Feed.answer(caller{reader.identity, call.Peer().Addr}, req) })
+	if err := cmp.Or(err, failure); err != nil {
 		return nil, err
 	}
 	if reply == nil {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestACommitDoesNotWaitForAMirror(t *testing.T) {
-	feed, step := NewFeed(), chain.New(4, 1).Next(1, 1)
+	feed, step := NewFeed(nil), chain.New(4, 1).Next(1, 1)
 	feed.serving.Lock()
 	feed.Add(time.Now(), []*pb.Block{step.Block}, step.Head)
 	feed.serving.Unlock()
@@ -21,7 +21,7 @@ func TestACommitDoesNotWaitForAMirror(t *testing.T) {
 }
 
 func TestOneKeyCannotTakeEverySeat(t *testing.T) {
-	pieces, now := NewFeed().pieces, time.Now()
+	pieces, now := NewFeed(nil).pieces, time.Now()
 	seated := func(key string) (n int) {
 		for i := range 100 {
 			if _, ok := pieces.take(now, caller{key, fmt.Sprint(i)}); ok {

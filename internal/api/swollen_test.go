@@ -29,7 +29,7 @@ func anonymous(t *testing.T) http.Handler {
 		t.Fatal(err)
 	}
 	_, lineage := durable.Founding(cluster.Plan)
-	return api.New(api.Config{Ring: versions.NewRing(cluster.Plan, lineage), Feed: api.NewFeed(), Anonymous: true})
+	return api.New(api.Config{Ring: versions.NewRing(cluster.Plan, lineage), Feed: api.NewFeed(nil), Anonymous: true})
 }
 
 func asker(t *testing.T) func(body io.Reader) int {

@@ -26,15 +26,19 @@ type Follower struct {
 	// PreferBlocks makes it take blocks for as long as peers hold them, even when
 	// pieces would be quicker. An archive needs that.
 	PreferBlocks bool
+	// Patience is how long it then waits for the peers that have not said that they lack the blocks,
+	// once enough others have.
+	Patience time.Duration
 	// EachView makes it give the view after each block, which costs a hash for each.
 	EachView bool
 
-	self   ident.Member
-	roster *cert.Roster
-	peers  []*peer
-	target durable.Head // without its view
-	have   cert.Header
-	active bool
+	self    ident.Member
+	roster  *cert.Roster // of the target's epoch
+	servers *cert.Roster
+	peers   []*peer
+	target  durable.Head // without its view
+	have    cert.Header
+	active  bool
 
 	runs     runs
 	transfer *transfer // nil while runs are fetched
@@ -93,11 +97,17 @@ func NewFollower(self ident.Member, random uint64) *Follower {
 // Want sets the target, unless a later one is set. The caller has verified c,
 // which is nil if the target is an anchor. The roster is of the target's epoch.
 func (f *Follower) Want(now time.Time, roster *cert.Roster, target cert.Header, c *pb.Certificate) {
+	f.WantFrom(now, roster, roster, target, c)
+}
+
+// WantFrom is Want, with the members of a later epoch as the peers to ask.
+func (f *Follower) WantFrom(now time.Time, servers, roster *cert.Roster, target cert.Header, c *pb.Certificate) {
 	if f.roster != nil && durable.Compare(&target, &f.target.Header) < 0 {
 		return
 	}
-	if f.roster == nil || f.roster.Epoch != roster.Epoch {
-		f.meet(roster)
+	if f.roster == nil || f.roster.Epoch != roster.Epoch || f.servers.Epoch != servers.Epoch {
+		f.roster = roster
+		f.meet(servers)
 	}
 	if !f.active {
 		f.active, f.stall = true, minStall
@@ -108,7 +118,7 @@ func (f *Follower) Want(now time.Time, roster *cert.Roster, target cert.Header, 
 
 // meet takes on an epoch's peers, and drops all that was under way in the last.
 func (f *Follower) meet(roster *cert.Roster) {
-	f.roster, f.peers, f.active, f.reached = roster, nil, false, nil
+	f.servers, f.peers, f.active, f.reached = roster, nil, false, nil
 	for i := range roster.Members {
 		// Each follower starts with another peer.
 		if id := roster.Members[(i+int(f.self))%roster.N()].ID; id != f.self {
@@ -223,7 +233,10 @@ func (f *Follower) chooseWay(now time.Time, have durable.Head) {
 		}
 	}
 	stalled := now.Sub(f.gained) >= f.stall
-	stuck := stalled || left <= f.roster.F()
+	stuck := stalled || left <= f.servers.F()
+	if t == nil && f.PreferBlocks {
+		stuck = f.blocksAreGone(now, left)
+	}
 	if t == nil && (stuck || f.have.Epoch != f.target.Header.Epoch || f.runs.failed) ||
 		t != nil && stuck && t.head.Header.Root != f.target.Header.Root {
 		if stalled {

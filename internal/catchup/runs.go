@@ -30,6 +30,7 @@ type runs struct {
 	wanted   uint64    // the target's height at that time
 	offers   []*offer  // answers that wait to be checked, at most one from each peer
 	applying *offer
+	holdout  holdout
 	failed   bool // certified blocks did not replay, so only pieces can help
 }
 
@@ -121,12 +122,21 @@ func (f *Follower) applyRun(o *offer, have durable.Head) {
 			o.from.close(o.request)
 			f.runs.applying, f.runs.asked = nil, time.Time{}
 			if failure != nil {
-				f.runs.failed, f.failure = true, failure
+				f.refuseRun(now, failure)
 			} else if lie == nil {
 				f.acceptRun(now, o, run, v, views)
 			}
 		}}
 	})
+}
+
+// refuseRun deals with certified blocks that do not replay, as those of a later release may not. A patient
+// follower waits for its upgrade, for as long as the peers hold the blocks.
+func (f *Follower) refuseRun(now time.Time, failure error) {
+	f.runs.failed, f.failure = f.Patience == 0, failure
+	for _, p := range f.peers {
+		p.rest = now.Add(minStall)
+	}
 }
 
 func replayEach(v *view.View, blocks []*pb.Block) (last *view.View, views []*view.View, err error) {
@@ -141,7 +151,7 @@ func replayEach(v *view.View, blocks []*pb.Block) (last *view.View, views []*vie
 
 func (f *Follower) acceptRun(now time.Time, o *offer, run *pb.CertifiedRun, v *view.View, views []*view.View) {
 	f.reached = &Advance{run.Blocks, views, durable.Head{View: v, Header: o.end, Certificate: run.Certificate}}
-	f.gained = now
+	f.gained, f.runs.holdout = now, holdout{}
 	for _, p := range f.peers {
 		p.saysGone = false
 	}

@@ -65,12 +65,8 @@ type Server struct {
 }
 
 type keptBlock struct {
-	epoch, height uint64
-	// encoded is a run of this block alone. Decoded, the kept blocks would be most of a million
-	// objects for the garbage collector to walk.
-	encoded   []byte
-	certified bool  // false if it became final through a descendant
-	offset    int64 // Server.total before it
+	Kept
+	offset int64 // Server.total before it
 }
 
 type keptView struct {
@@ -96,18 +92,11 @@ func NewServer() *Server {
 
 // Add records a new head, and the blocks that end in it, if they are at hand.
 func (s *Server) Add(now time.Time, blocks []*pb.Block, head durable.Head) {
-	for i, b := range blocks {
-		at := cert.Header{Epoch: head.Header.Epoch, Height: head.Header.Height - uint64(len(blocks)-1-i)}
-		if durable.Compare(&at, &s.head) <= 0 {
-			continue
+	for _, f := range head.Finals(blocks) {
+		if f.Compare(durable.Place{Epoch: s.head.Epoch, Height: s.head.Height}) > 0 {
+			b := keptBlock{Keep(f), s.total}
+			s.blocks, s.total = append(s.blocks, b), s.total+b.size()
 		}
-		run := pb.CertifiedRun{Blocks: blocks[i : i+1]}
-		if i == len(blocks)-1 {
-			run.Certificate = head.Certificate
-		}
-		encoded, _ := run.MarshalVT() // It never fails.
-		s.blocks = append(s.blocks, keptBlock{at.Epoch, at.Height, encoded, run.Certificate != nil, s.total})
-		s.total += int64(b.SizeVT() + blockOverhead)
 	}
 	s.head = head.Header
 	tree := head.View.Tree()
@@ -160,11 +149,9 @@ func (s *Server) Serve(now time.Time, from ident.Member, r *pb.CatchupRequest) f
 	switch k := r.GetKind().(type) {
 	case *pb.CatchupRequest_Run:
 		s.archiving = s.archiving || k.Run.GetLimit() == 0
-		if run, size := s.run(r.Epoch, r.Height, k.Run.GetLimit()); run != nil {
-			allowed.ReserveN(now, int(size/requestBytes))
-			return func() *pb.CatchupReply {
-				return &pb.CatchupReply{Id: reply.Id, Kind: &pb.CatchupReply_Run{Run: decodeRun(run)}}
-			}
+		if run := s.run(durable.Place{Epoch: r.Epoch, Height: r.Height}, k.Run.GetLimit()); run != nil {
+			allowed.ReserveN(now, int(run.size()/requestBytes))
+			return func() *pb.CatchupReply { return run.Reply(reply.Id) }
 		}
 	case *pb.CatchupRequest_Piece:
 		if tree, ok := s.pin(now, from, k.Piece.GetRoot()); ok {
@@ -179,39 +166,19 @@ func (s *Server) Serve(now time.Time, from ident.Member, r *pb.CatchupRequest) f
 	return func() *pb.CatchupReply { return reply }
 }
 
-// run returns a run of the blocks above a height, and its size, or nil.
-func (s *Server) run(epoch, above, limit uint64) (run [][]byte, size int64) {
-	kept := s.blocks[sort.Search(len(s.blocks), func(i int) bool {
-		b := &s.blocks[i]
-		return b.epoch > epoch || b.epoch == epoch && b.height > above
-	}):]
+// run returns the run after a place, or nil.
+func (s *Server) run(at durable.Place, limit uint64) Run {
+	kept := s.blocks[sort.Search(len(s.blocks), func(i int) bool { return s.blocks[i].Compare(at) > 0 }):]
 	if len(kept) == 0 || limit > 0 && uint64(s.total-kept[0].offset) > limit {
-		return nil, 0
+		return nil
 	}
-	var blocks [][]byte
-	for i, b := range kept {
-		end := s.total
-		if i+1 < len(kept) {
-			end = kept[i+1].offset
+	return RunAfter(at, func(yield func(Kept) bool) {
+		for _, b := range kept {
+			if !yield(b.Kept) {
+				return
+			}
 		}
-		if b.epoch != epoch || b.height != above+1+uint64(i) || end-kept[0].offset > maxRun || size >= fullRun || len(blocks) == MaxRunBlocks {
-			break
-		}
-		if blocks = append(blocks, b.encoded); b.certified {
-			run, size = blocks, end-kept[0].offset
-		}
-	}
-	return run, size
-}
-
-// decodeRun joins kept blocks into a run with the last one's certificate.
-func decodeRun(blocks [][]byte) *pb.CertifiedRun {
-	run := new(pb.CertifiedRun)
-	for _, encoded := range blocks {
-		run.Certificate = nil
-		_ = run.UnmarshalVTUnsafe(encoded) // Add encoded it.
-	}
-	return run
+	})
 }
 
 // pin finds the view with a root, and keeps it for that peer, in place of any other.

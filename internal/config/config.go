@@ -71,7 +71,12 @@ type Controller struct {
 	Listen           Listen
 	// Metrics is where to serve metrics and health checks, or empty for nowhere.
 	Metrics string
+	// KeptBlocks is how many bytes of its newest blocks it keeps on disk for mirrors.
+	KeptBlocks int64
 }
+
+// defaultKeptBlocksMiB lasts over half an hour at 800 updates a second.
+const defaultKeptBlocksMiB = 512
 
 // Listen gives addresses to listen on. An empty one means the controller's address in the roster.
 type Listen struct {
@@ -147,9 +152,11 @@ func LoadAgent(path string) (*Agent, error) {
 func LoadController(path string) (*Controller, error) {
 	var f struct {
 		serverFile
-		Name   string `toml:"name"`
-		Listen Listen `toml:"listen"`
+		Name          string `toml:"name"`
+		Listen        Listen `toml:"listen"`
+		KeptBlocksMiB uint32 `toml:"kept_blocks_mib"`
 	}
+	f.KeptBlocksMiB = defaultKeptBlocksMiB
 	party, err := load[keys.Controller](path, &f, &f.partyFile)
 	if err != nil {
 		return nil, err
@@ -157,7 +164,7 @@ func LoadController(path string) (*Controller, error) {
 	if f.Name == "" {
 		return nil, fmt.Errorf(`%s does not name its controller; add name = "..."`, path)
 	}
-	return &Controller{party, f.Name, beside(path, f.Data, DataFolder), beside(path, f.Plan, GenesisFile), f.Listen, f.Metrics}, nil
+	return &Controller{party, f.Name, beside(path, f.Data, DataFolder), beside(path, f.Plan, GenesisFile), f.Listen, f.Metrics, int64(f.KeptBlocksMiB) << 20}, nil
 }
 
 // LoadMirror reads a mirror's configuration.

@@ -11,6 +11,9 @@ trust = %q
 plan = %q
 data = %q
 
+# Keep this much of the newest blocks on disk, for mirrors that have been away.
+# kept_blocks_mib = 512
+
 # Serve metrics and health checks over plain HTTP.
 # metrics = "127.0.0.1:7403"
 

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/internal/api"
+	"github.com/cairn-sdn/cairn/internal/blocklog"
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/config"
 	"github.com/cairn-sdn/cairn/internal/cores"
@@ -95,6 +96,7 @@ type controller struct {
 	ring      *versions.Ring
 	routers   routers.Cache
 	feed      *api.Feed
+	blocks    *blocklog.Log
 	rules     *dispatch.Dispatcher
 	status    atomic.Pointer[status]
 	tally     *tally
@@ -124,6 +126,11 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		return err
 	}
 	defer func() { err = cmp.Or(err, disk.Close()) }()
+	if c.blocks, err = blocklog.Open(parts.Disk, conf.DataDir, conf.Lineage.Cluster(), conf.KeptBlocks); err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, c.blocks.Close()) }()
+	c.blocks.Add(disk.Replayed())    // A crash may have come between a block's commit and its copy.
 	go state.Head.View.DeriveLinks() // Meanwhile the peers answer the probe.
 	self = cmp.Or(state.Lineage.Roster().Member(self.ID), self)
 	if err := c.meetPeers(parts.Network, sockets, state.Lineage.Roster(), self); err != nil {
@@ -149,7 +156,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 	c := &controller{
 		config: conf, log: log, identity: transport.NewIdentity(conf.Key), metrics: newMetrics(),
 		signer:    cert.Signer{Cluster: conf.Lineage.Cluster(), ID: self, Key: conf.Key},
-		submitted: make(chan replica.Submitted, maxSubmitted), feed: api.NewFeed(),
+		submitted: make(chan replica.Submitted, maxSubmitted),
 	}
 	c.loop = newLoop(c.turn)
 	c.tally = newTally(func(who string) bool {
@@ -163,7 +170,8 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 
 func (c *controller) assemble(parts Parts, disk *store.Store, state durable.State, files fileBudget) {
 	c.ring = versions.NewRing(state.Head.View.Plan(), state.Lineage)
-	c.writer = newWriter(disk, c.post, c.bring, c.metrics, c.log)
+	c.feed = api.NewFeed(c.blocks.After)
+	c.writer = newWriter(disk, c.blocks.Flush, c.post, c.bring, c.metrics, c.log)
 	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
 	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record, Connections: files.switches})
@@ -186,6 +194,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.loop.run(running) })
 	group.Go(func() error { return c.writer.run(running, group) })
+	group.Go(func() error { return c.blocks.Run(running) })
 	group.Go(func() error { return c.rules.Run(running) })
 	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
 	group.Go(func() error { return c.serveAPI(running, sockets.api, files.readers, handler) })

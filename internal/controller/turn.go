@@ -117,6 +117,9 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	if err := c.follow(e.Status.Lineage); err != nil {
 		return err
 	}
+	for _, commit := range e.Commits { // A checkpoint among these effects must find them queued.
+		c.blocks.Add(commit.Head.Finals(commit.Blocks))
+	}
 	c.writer.add(e)
 	c.pool.add(e.Jobs)
 	for _, envelope := range e.Send {

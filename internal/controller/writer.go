@@ -35,6 +35,8 @@ type write struct {
 // writer owns the store. All that is asked of it during one sync shares the next.
 type writer struct {
 	store *store.Store
+	// keepBlocks makes the copy of the final blocks durable, before a checkpoint trims them from the log.
+	keepBlocks func() error
 	// Both pass an event to the loop. Bring may take a turn, and post never does.
 	post, bring func(replica.Event)
 	metrics     *metrics
@@ -51,8 +53,8 @@ type writer struct {
 	reminded time.Time
 }
 
-func newWriter(s *store.Store, post, bring func(replica.Event), m *metrics, log *slog.Logger) *writer {
-	return &writer{store: s, post: post, bring: bring, metrics: m, log: log, alarm: alarm.New()}
+func newWriter(s *store.Store, keepBlocks func() error, post, bring func(replica.Event), m *metrics, log *slog.Logger) *writer {
+	return &writer{store: s, keepBlocks: keepBlocks, post: post, bring: bring, metrics: m, log: log, alarm: alarm.New()}
 }
 
 // add queues a write. Records that nobody waits for go with the next sync.
@@ -146,6 +148,9 @@ func (w *writer) checkpoint(state durable.State, background *errgroup.Group) err
 		return err
 	}
 	background.Go(func() error {
+		if err := w.keepBlocks(); err != nil {
+			return err
+		}
 		if err := save(); err != nil {
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -21,16 +23,29 @@ type cluster struct {
 	*rig.Rig
 	t     *testing.T
 	stops map[string]func() error
+	// forgetful controllers keep no blocks on disk for mirrors.
+	forgetful bool
 }
 
 func (c cluster) start(names ...string) {
 	for _, name := range names {
 		conf, err := config.LoadController(c.Config(name))
 		must.Pass(c.t, err)
+		if c.forgetful {
+			conf.KeptBlocks = 0
+		}
 		c.stops[name] = c.Go(func(ctx context.Context) error {
 			return controller.Run(ctx, conf, controller.Standard(), slog.New(slog.DiscardHandler))
 		})
 	}
+}
+
+func (c cluster) restartAll() {
+	for _, name := range c.Names {
+		must.Pass(c.t, c.stops[name]())
+	}
+	c.start(c.Names...)
+	c.AwaitSaved()
 }
 
 // watcher keeps a picture up to date from one watch.
@@ -70,9 +85,9 @@ func (w watcher) catchUp(c cluster) error {
 	}
 }
 
-func TestN9AWatcherSeesNoGapOrIsToldToStartAgain(t *testing.T) {
+func TestAWatcherSeesNoGapOrIsToldToStartAgain(t *testing.T) {
 	t.Parallel()
-	c := cluster{rig.New(t, 5), t, map[string]func() error{}}
+	c := cluster{rig.New(t, 5), t, map[string]func() error{}, false}
 	c.start(c.Names...)
 	c.StartSwitches()
 	m := start(t, c.Dir, true)
@@ -98,14 +113,12 @@ func TestN9AWatcherSeesNoGapOrIsToldToStartAgain(t *testing.T) {
 	must.Pass(t, w.catchUp(c))
 	m.awaitMetric("cairn_mirror_leaps_total 0")
 
-	// While the mirror is away every controller restarts, and so forgets the blocks that it would need.
+	// While the mirror is away every controller restarts, and forgets the blocks that it would need.
+	c.forgetful = true
+	c.restartAll()
 	m.stop()
 	c.AwaitSaved()
-	for _, name := range c.Names {
-		must.Pass(t, c.stops[name]())
-	}
-	c.start(c.Names...)
-	c.AwaitSaved()
+	c.restartAll()
 	m.start()
 	if err := w.catchUp(c); !errors.Is(err, client.ErrStartAgain) {
 		t.Fatalf("across a trimmed log the watch gave %v", err)
@@ -115,5 +128,36 @@ func TestN9AWatcherSeesNoGapOrIsToldToStartAgain(t *testing.T) {
 	must.Pass(t, m.watch().catchUp(c))
 	if h, err := m.History(t.Context(), "w1", "1", 0, 100); err != nil || len(h.Events) == 0 || len(h.Missing) != 1 {
 		t.Errorf("the history has the events %v and the gaps %v: %v", h.Events, h.Missing, err)
+	}
+}
+
+func TestAnArchiveHasNoGapThoughEveryControllerRestartedWhileItWasDown(t *testing.T) {
+	t.Parallel()
+	c := cluster{rig.New(t, 5), t, map[string]func() error{}, false}
+	c.start(c.Names...)
+	c.StartSwitches()
+	m := start(t, c.Dir, true)
+	m.await(1, false)
+	m.stop()
+	c.AwaitSaved()
+	for _, name := range c.Names {
+		must.Pass(t, c.stops[name]())
+		c.start(name)
+		c.AwaitReady(name)
+		c.AwaitSaved()
+	}
+	// A power cut takes what no controller had yet copied from its write-ahead log.
+	for _, name := range c.Names {
+		must.Pass(t, c.stops[name]())
+		for _, path := range must.Get(filepath.Glob(filepath.Join(must.Get(config.LoadController(c.Config(name))).DataDir, "*.blocks"))) {
+			must.Pass(t, os.Truncate(path, must.Get(os.Stat(path)).Size()*9/10))
+		}
+	}
+	c.start(c.Names...)
+	c.AwaitSaved()
+	m.start()
+	m.await(1, false)
+	if h, err := m.History(t.Context(), "w1", "1", 0, 1000); err != nil || len(h.Events) == 0 || len(h.Missing) > 0 {
+		t.Errorf("the history has %d events and the gaps %v: %v", len(h.Events), h.Missing, err)
 	}
 }

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// epochPatience is how long the last blocks of an epoch may fail to come, before the mirror leaps.
-	epochPatience = 3 * time.Second
-	maxSleep      = 100 * time.Millisecond
+	// archivePatience is how long an archive waits for controllers that may hold the blocks that others
+	// lack. It is long enough for them to restart.
+	archivePatience = time.Minute
+	maxSleep        = 100 * time.Millisecond
 )
 
 // follower drives a catchup.Follower over the controllers' APIs. All its state belongs to one loop,
@@ -37,9 +38,7 @@ type follower struct {
 	catchup *catchup.Follower
 	have    durable.Head
 	target  durable.Head // the highest certificate seen, without its view
-	// moved is when have last moved, or a new epoch was learnt of.
-	moved time.Time
-	fresh bool
+	fresh   bool
 
 	// These are also read by others.
 	sources  atomic.Pointer[[]*source]
@@ -56,14 +55,22 @@ type progress struct {
 
 func newFollower(m *Mirror, have durable.Head) *follower {
 	f := &follower{
-		Mirror: m, identity: transport.NewIdentity(m.config.Key), have: have, moved: time.Now(), catchup: catchup.NewFollower(0, rand.Uint64()),
+		Mirror: m, identity: transport.NewIdentity(m.config.Key), have: have, catchup: catchup.NewFollower(0, rand.Uint64()),
 		events: make(chan func() error, 64), workers: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	f.catchup.EachView, f.catchup.PreferBlocks = true, m.archive != nil
+	f.insist()
 	f.sources.Store(new([]*source))
 	f.known.Store(&have.Header)
 	f.progress.Store(&progress{time.Now(), "starting"})
 	return f
+}
+
+// insist makes the catch-up wait for blocks, once there is an archive that a leap would leave a gap in.
+func (f *follower) insist() {
+	if f.archive != nil && f.have.Header.Version() > 0 {
+		f.catchup.Patience = archivePatience
+	}
 }
 
 func (f *follower) run(ctx context.Context) error {
@@ -135,7 +142,6 @@ func (f *follower) take(ctx context.Context, s *source, o offer) error {
 		}
 		f.ring.SetLineage(o.lineage)
 		f.connect(ctx)
-		f.moved = time.Now()
 	}
 	if o.head.Certificate != nil && durable.Compare(&o.head.Header, f.known.Load()) > 0 {
 		f.target = o.head
@@ -178,7 +184,8 @@ func (f *follower) turn(ctx context.Context) (sleep time.Duration, err error) {
 			return 0, err
 		}
 		// From now on there may be watchers, who need every block.
-		f.have, f.moved, f.catchup.PreferBlocks = out.Advance.Head, time.Now(), true
+		f.have, f.catchup.PreferBlocks = out.Advance.Head, true
+		f.insist()
 	}
 	if sleep = maxSleep; !out.Wake.IsZero() {
 		sleep = min(sleep, time.Until(out.Wake))
@@ -188,7 +195,7 @@ func (f *follower) turn(ctx context.Context) (sleep time.Duration, err error) {
 }
 
 // aim sets the catch-up's target. Blocks cannot cross from one epoch to the next, so it goes to the
-// end of each epoch in turn, for as long as that gets anywhere.
+// end of each epoch in turn, unless those blocks are gone.
 func (f *follower) aim(now time.Time) {
 	lineage, target := f.ring.Lineage(), f.target
 	for _, change := range lineage.Since(f.have.Header.Epoch) {
@@ -197,7 +204,7 @@ func (f *follower) aim(now time.Time) {
 			break
 		}
 		if f.have.Header.Version() != last.Version() {
-			if now.Sub(f.moved) < epochPatience {
+			if !f.catchup.Leaping() {
 				target = durable.Head{Header: last, Certificate: change.GetCertificate()}
 			}
 			break
@@ -205,7 +212,7 @@ func (f *follower) aim(now time.Time) {
 		f.have = durable.Head{View: f.have.View, Header: cert.Anchor(last.Epoch+1, last.Version(), last.Time, last.Root)}
 	}
 	if target.Certificate != nil && durable.Compare(&target.Header, &f.have.Header) > 0 {
-		f.catchup.Want(now, lineage.At(target.Header.Epoch), target.Header, target.Certificate)
+		f.catchup.WantFrom(now, lineage.Roster(), lineage.At(target.Header.Epoch), target.Header, target.Certificate)
 	}
 }
 

@@ -94,6 +94,7 @@ func (s *Store) recover(genesis Genesis, segmentSize int64) (state durable.State
 	if err != nil {
 		return state, err
 	}
+	s.replayed = durable.FinalsIn(append(c.base.Records(), c.log.records...))
 	resume := func() (err error) {
 		if s.log, err = c.log.tail.Open(segmentSize); err != nil {
 			return err

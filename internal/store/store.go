@@ -26,6 +26,8 @@ type Store struct {
 	log     *wal.Log
 	scratch []byte
 
+	replayed []durable.Final
+
 	growth   growth
 	viewSize int64 // at the last checkpoint
 	// warm is set by the first checkpoint since the folder was opened.
@@ -59,6 +61,12 @@ const (
 	// except when no CPU can be spared for a snapshot: at the highest rates, and just after a start.
 	calmBlocks = 1000
 )
+
+// Replayed hands over the final blocks that the log held when it was opened, in order.
+func (s *Store) Replayed() (finals []durable.Final) {
+	finals, s.replayed = s.replayed, nil
+	return finals
+}
 
 // Append adds records to the log. They are durable after Sync.
 func (s *Store) Append(records []*pb.Record) error {

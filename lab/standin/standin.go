@@ -81,7 +81,7 @@ func start(tb testing.TB, network *netfile.Network, dial transport.DialFunc, new
 	c.Head, c.Lineage = durable.Founding(c.Plan)
 	for i, s := range c.Servers {
 		s.Ring, s.Signer = versions.NewRing(c.Plan, c.Lineage), c.Signer(ident.Member(i+1))
-		s.Feed = api.NewFeed()
+		s.Feed = api.NewFeed(nil)
 		s.start(controllers[i].Name)
 		tb.Cleanup(s.Stop)
 	}

@@ -1,0 +1,33 @@
+package catchup
+
+import "time"
+
+// maxGap is the most that the time between two polls counts for. A follower that was stopped or starved
+// has asked nobody meanwhile.
+const maxGap = time.Second
+
+// holdout decides when a follower that prefers blocks gives them up.
+type holdout struct {
+	// waited is for how long an honest peer has been known to lack the blocks, as of polled.
+	waited time.Duration
+	polled time.Time
+}
+
+// blocksAreGone reports whether to leap. Silence alone is no reason, since it would not bring pieces
+// either. A peer that has not said that it lacks the blocks may be a liar, or honest and restarting, so
+// it gets the follower's Patience.
+func (f *Follower) blocksAreGone(now time.Time, left int) bool {
+	h, faulty := &f.runs.holdout, f.servers.F()
+	if len(f.peers)-left <= faulty {
+		*h = holdout{}
+		return false
+	}
+	if !h.polled.IsZero() {
+		h.waited += min(now.Sub(h.polled), maxGap)
+	}
+	h.polled = now
+	return left == 0 || left <= faulty && h.waited >= f.Patience || h.waited >= f.Patience+minStall
+}
+
+// Leaping reports whether the follower has given up on blocks, and fetches a view.
+func (f *Follower) Leaping() bool { return f.transfer != nil }
