@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -13,18 +12,29 @@ import (
 )
 
 // build makes a valid network of g, and adds to g's notes.
-func build(g *graph) (*netfile.Network, error) {
-	index, err := indexNodes(g.nodes)
+func build(g *graph, o Options) (*netfile.Network, error) {
+	if err := g.dropGroups(); err != nil {
+		return nil, err
+	}
+	if len(g.nodes) == 0 {
+		return nil, errors.New("the file holds no nodes")
+	}
+	metric, err := g.usesMetric()
 	if err != nil {
 		return nil, err
 	}
-	cables, err := wire(g, index)
+	cables, err := wire(g, o, func(e edge) float64 {
+		if metric {
+			return e.metric
+		}
+		return e.km
+	})
 	if err != nil {
 		return nil, err
 	}
 	neighbours := make([][]int, len(g.nodes))
 	for _, c := range cables {
-		a, b := c.nodes[0], c.nodes[1]
+		a, b := c.ends[0].node, c.ends[1].node
 		neighbours[a], neighbours[b] = append(neighbours[a], b), append(neighbours[b], a)
 	}
 
@@ -33,42 +43,32 @@ func build(g *graph) (*netfile.Network, error) {
 	placeSwitches(g, n.Switches)
 	assignRoles(g, n.Switches, neighbours)
 	assignRegions(g, n.Switches, neighbours)
-	costs, err := linkCosts(g, cables, n.Switches)
+	costs, err := linkCosts(g, cables, n.Switches, metric)
 	if err != nil {
 		return nil, err
 	}
+	n.Links = slices.Grow(n.Links, len(cables))
 	for i, c := range cables {
 		n.Links = append(n.Links, netfile.Link{
-			A: n.Switches[c.nodes[0]].Name, APort: c.ends[0].Name, B: n.Switches[c.nodes[1]].Name, BPort: c.ends[1].Name, Cost: costs[i],
+			A: n.Switches[c.ends[0].node].Name, APort: c.ends[0].name, B: n.Switches[c.ends[1].node].Name, BPort: c.ends[1].name, Cost: costs[i],
 		})
 	}
 	if parts := countParts(neighbours); parts > 1 {
 		g.note("parts of the network with no link between them", parts)
 	}
+	if g.policies != "" {
+		if err := n.ScanPolicies(strings.NewReader(g.policies), "the policies in "+g.file); err != nil {
+			return nil, err
+		}
+		g.note("policies taken from the file", len(n.Policies))
+	}
 	return n, nil
-}
-
-func indexNodes(nodes []node) (map[string]int, error) {
-	if len(nodes) == 0 {
-		return nil, errors.New("the file holds no nodes")
-	}
-	index := make(map[string]int, len(nodes))
-	for i, n := range nodes {
-		if n.id == "" {
-			return nil, fmt.Errorf("node %d of the file has no id", i+1)
-		}
-		if _, taken := index[n.id]; taken {
-			return nil, fmt.Errorf("two nodes have the id %.80q", n.id)
-		}
-		index[n.id] = i
-	}
-	return index, nil
 }
 
 func placeSwitches(g *graph, switches []netfile.Switch) {
 	impossible := 0
 	for i, n := range g.nodes {
-		lat, lon := n.attrs.first("latitude", "lat"), n.attrs.first("longitude", "lon", "lng", "long")
+		lat, lon := n.attrs.first(latKeys...), n.attrs.first(lonKeys...)
 		if p := (netfile.Position{Lat: number(lat), Lon: number(lon)}); p.Valid() {
 			switches[i].Position = &p
 		} else if lat != "" || lon != "" {
@@ -123,6 +123,9 @@ func assignRegions(g *graph, switches []netfile.Switch, neighbours [][]int) {
 		}
 	}
 	g.note("regions taken from "+basis, len(known))
+	if len(known) > 0 {
+		g.note("switches with none, given the region fewest hops away or else \"default\"", len(regions)-len(known))
+	}
 	flood(neighbours, known, func(from, to int) bool {
 		reached := regions[to] == ""
 		if reached {

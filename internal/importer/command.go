@@ -16,7 +16,8 @@ import (
 
 // Command returns "cairnctl import".
 func Command() *cobra.Command {
-	return &cobra.Command{
+	var o Options
+	cmd := &cobra.Command{
 		Use:   "import FILE DIR",
 		Short: "Make a network folder from GraphML, GML, ONOS links or NetBox cables",
 		Long: `Import writes DIR/switches.csv and DIR/links.csv from another tool's topology,
@@ -25,31 +26,40 @@ A FILE of - is standard input. Earlier files in DIR are kept under numbered name
 		Example: "  cairnctl import backbone.graphml net\n  cairnctl import cables.csv net",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			result, err := importFile(args[0], cmd.InOrStdin())
+			result, err := o.importFile(args[0], cmd.InOrStdin())
 			if err != nil {
 				return err
 			}
 			return store(result, args[1], cmd.OutOrStdout())
 		},
 	}
+	cmd.Flags().BoolVar(&o.HigherCost, "higher-cost", false, "give a link whose two directions differ in cost the higher one")
+	return cmd
 }
 
-func importFile(path string, stdin io.Reader) (*Result, error) {
+func (o Options) importFile(path string, stdin io.Reader) (*Result, error) {
 	if path == "-" {
-		return Import(stdin, "standard input")
+		return o.Import(stdin, "standard input")
 	}
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = f.Close() }()
-	return Import(f, path)
+	if info, err := f.Stat(); err == nil && info.Size() > MaxFileSize {
+		return nil, fmt.Errorf("%s: %w", path, errTooLarge)
+	}
+	return o.Import(f, path)
 }
 
 func store(result *Result, dir string, out io.Writer) error {
 	n := result.Network
 	lines := append([]string{fmt.Sprintf("wrote %s from %s: %d switches, %d links", dir, result.Format, len(n.Switches), len(n.Links))}, result.Notes...)
-	for _, file := range []string{netfile.SwitchesFile, netfile.LinksFile} {
+	files := []string{netfile.SwitchesFile, netfile.LinksFile}
+	if len(n.Policies) > 0 {
+		files = append(files, netfile.PoliciesFile)
+	}
+	for _, file := range files {
 		kept, err := backUp(filepath.Join(dir, file))
 		if err != nil {
 			return err
@@ -60,6 +70,11 @@ func store(result *Result, dir string, out io.Writer) error {
 	}
 	if err := netfile.WriteTopology(dir, n); err != nil {
 		return err
+	}
+	if len(n.Policies) > 0 {
+		if err := netfile.WritePolicies(dir, n); err != nil {
+			return err
+		}
 	}
 	_, err := fmt.Fprintln(out, strings.Join(lines, "\n  "))
 	return err

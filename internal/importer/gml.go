@@ -9,107 +9,104 @@ import (
 	"github.com/cairn-sdn/cairn/internal/netfile"
 )
 
-const maxGMLDepth = 32
-
-// gmlItem is a key and its value, which is either text or a list of items.
-type gmlItem struct {
-	key  string
-	text string
-	list []gmlItem
-	line int
-}
-
-func readGML(text []byte, name string) (*graph, error) {
-	p := &gmlParser{rest: string(text), line: 1}
-	top, err := p.list(0)
-	if err != nil {
-		return nil, &netfile.Error{File: name, Line: p.line, Err: err}
-	}
-	g := new(graph)
-	for _, item := range top {
-		if item.key == "graph" {
-			addGMLGraph(g, item.list)
-		}
-	}
-	return g, nil
-}
-
-func addGMLGraph(g *graph, items []gmlItem) {
-	directed := gmlAttributes(items)["directed"] == "1"
-	for _, item := range items {
-		switch attrs := gmlAttributes(item.list); item.key {
-		case "node":
-			g.nodes = append(g.nodes, node{attrs["id"], attrs})
-		case "edge":
-			g.edges = append(g.edges, edge{
-				ends:   [2]netfile.Port{{Switch: attrs["source"]}, {Switch: attrs["target"]}},
-				attrs:  attrs,
-				oneWay: directed,
-				where:  fmt.Sprintf("the edge on line %d", item.line),
-			})
-		}
-	}
-}
-
-func gmlAttributes(items []gmlItem) attributes {
-	attrs := attributes{}
-	for _, item := range items {
-		attrs.set(item.key, item.text)
-	}
-	return attrs
-}
-
 // gmlParser reads GML's grammar: a list is pairs of a key and a value, and a
 // value is a word, a "string" or a [list]. A # starts a comment.
 type gmlParser struct {
-	rest string
-	line int
+	*graph
+	rest        string
+	line, depth int
+	// skip reads past a list.
+	skip func(key string) error
 }
 
-// list reads items up to the closing bracket or, at depth 0, the end of the text.
-func (p *gmlParser) list(depth int) ([]gmlItem, error) {
-	if depth > maxGMLDepth {
-		return nil, fmt.Errorf("lists are nested more than %d deep", maxGMLDepth)
+func readGML(g *graph, text []byte) error {
+	p := &gmlParser{graph: g, rest: string(text), line: 1}
+	p.skip = func(string) error { return p.list(nil, p.skip) }
+	err := p.list(nil, func(key string) error {
+		if key == "graph" {
+			return p.wholeGraph()
+		}
+		return p.skip(key)
+	})
+	if _, located := errors.AsType[*netfile.Error](err); err != nil && !located {
+		return g.errorf(p.line, "%w", err)
 	}
-	var items []gmlItem
+	return err
+}
+
+func (p *gmlParser) wholeGraph() error {
+	own, first := attributes{}, len(p.edges)
+	err := p.list(own, func(key string) error {
+		if key != "node" && key != "edge" {
+			return p.skip(key)
+		}
+		attrs, line := attributes{}, p.line
+		if err := p.list(attrs, p.skip); err != nil {
+			return err
+		}
+		if key == "edge" {
+			return p.addEdge(edge{ends: [2]netfile.Port{{Switch: attrs["source"]}, {Switch: attrs["target"]}}, line: line}, attrs)
+		}
+		n := node{id: attrs["id"], attrs: attrs, line: line}
+		if attrs["isgroup"] == "1" { // as yEd writes it
+			n.kind = groupNode
+		}
+		return p.addNode(n)
+	})
+	for i := first; i < len(p.edges); i++ {
+		p.edges[i].oneWay = own["directed"] == "1"
+	}
+	return err
+}
+
+// list reads items up to the closing bracket or, at the top, the end of the text. It puts plain values
+// in attrs, unless that is nil, and calls inner to read each list.
+func (p *gmlParser) list(attrs attributes, inner func(key string) error) error {
+	if p.depth > maxDepth {
+		return fmt.Errorf("lists are nested more than %d deep", maxDepth)
+	}
 	for opened := p.line; ; {
 		p.skipBlanks()
 		switch {
-		case p.rest == "" && depth == 0, depth > 0 && p.accept("]"):
-			return items, nil
+		case p.rest == "" && p.depth == 0, p.depth > 0 && p.accept("]"):
+			p.depth--
+			return nil
 		case p.rest == "":
-			return nil, fmt.Errorf("the file ends inside the list opened on line %d", opened)
+			return fmt.Errorf("the file ends inside the list opened on line %d", opened)
 		}
-		item, err := p.item(depth)
-		if err != nil {
-			return nil, err
+		if err := p.item(attrs, inner); err != nil {
+			return err
 		}
-		items = append(items, item)
 	}
 }
 
-func (p *gmlParser) item(depth int) (item gmlItem, err error) {
-	item.line = p.line
-	if item.key = strings.ToLower(p.word()); item.key == "" {
-		return item, fmt.Errorf("expected a key, found %.1q", p.rest)
+func (p *gmlParser) item(attrs attributes, inner func(key string) error) error {
+	key := strings.ToLower(p.word())
+	if key == "" {
+		return fmt.Errorf("expected a key, found %.1q", p.rest)
 	}
+	var text string
 	p.skipBlanks()
 	switch {
 	case p.accept("["):
-		item.list, err = p.list(depth + 1)
+		p.depth++
+		return inner(key)
 	case p.accept(`"`):
 		length := strings.IndexByte(p.rest, '"')
 		if length < 0 {
-			return item, errors.New("a string has no closing quote")
+			return errors.New("a string has no closing quote")
 		}
-		item.text = html.UnescapeString(p.take(length))
+		text = html.UnescapeString(p.take(length))
 		p.take(1)
 	default:
-		if item.text = p.word(); item.text == "" {
-			err = fmt.Errorf("the key %.80q has no value", item.key)
+		if text = p.word(); text == "" {
+			return fmt.Errorf("the key %.80q has no value", key)
 		}
 	}
-	return item, err
+	if attrs == nil {
+		return nil
+	}
+	return attrs.set(key, text)
 }
 
 func (p *gmlParser) skipBlanks() {

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/htmlindex"
@@ -16,139 +14,47 @@ import (
 	"github.com/cairn-sdn/cairn/internal/netfile"
 )
 
-type xmlDocument struct {
-	XMLName xml.Name   `xml:"graphml"`
-	Keys    []xmlKey   `xml:"key"`
-	Graphs  []xmlGraph `xml:"graph"`
-}
-
-type xmlKey struct {
-	ID      string `xml:"id,attr"`
-	Name    string `xml:"attr.name,attr"`
-	For     string `xml:"for,attr"`
-	Default string `xml:"default"`
-}
-
-type xmlGraph struct {
-	EdgeDefault string `xml:"edgedefault,attr"`
-	Nodes       []struct {
-		ID     string     `xml:"id,attr"`
-		Data   []xmlData  `xml:"data"`
-		Graphs []xmlGraph `xml:"graph"`
-	} `xml:"node"`
-	Edges      []xmlEdge  `xml:"edge"`
-	Hyperedges []struct{} `xml:"hyperedge"`
-}
-
-// Edges and data are most of a file, so they are read from the tokens, without reflection.
-
-type xmlEdge struct {
-	ends     [2]netfile.Port
-	directed string
-	data     []xmlData
-}
-
-type xmlData struct {
-	key, value string
-	// label is a node's label, which yEd keeps inside its drawing.
-	label string
-}
-
-func attr(element xml.StartElement, name string) string {
-	for _, a := range element.Attr {
-		if a.Name.Local == name {
-			return a.Value
-		}
-	}
-	return ""
-}
-
-// content returns the text of the open element. Child must read each element in it to its end.
-func content(d *xml.Decoder, child func(xml.StartElement) error) (string, error) {
-	var text strings.Builder
-	for {
-		token, err := d.Token()
-		switch token := token.(type) {
-		case xml.CharData:
-			if text.Len() > 0 || len(bytes.TrimSpace(token)) > 0 {
-				text.Write(token)
-			}
-		case xml.StartElement:
-			err = child(token)
-		case xml.EndElement:
-			return text.String(), nil
-		}
-		if err != nil {
-			return "", err
-		}
-	}
-}
-
-// UnmarshalXML implements xml.Unmarshaler.
-func (e *xmlEdge) UnmarshalXML(d *xml.Decoder, start xml.StartElement) error {
-	e.ends = [2]netfile.Port{{Switch: attr(start, "source"), Name: attr(start, "sourceport")}, {Switch: attr(start, "target"), Name: attr(start, "targetport")}}
-	e.directed = attr(start, "directed")
-	var usual [8]xmlData
-	data := usual[:0]
-	_, err := content(d, func(child xml.StartElement) error {
-		if child.Name.Local != "data" {
-			return d.Skip()
-		}
-		var datum xmlData
-		err := datum.UnmarshalXML(d, child)
-		data = append(data, datum)
-		return err
-	})
-	e.data = slices.Clone(data)
-	return err
-}
-
-// UnmarshalXML implements xml.Unmarshaler.
-func (x *xmlData) UnmarshalXML(d *xml.Decoder, start xml.StartElement) (err error) {
-	x.key = attr(start, "key")
-	x.value, err = content(d, func(child xml.StartElement) error {
-		drawing := struct {
-			Label string `xml:"NodeLabel"`
-		}{x.label}
-		err := d.DecodeElement(&drawing, &child)
-		x.label = drawing.Label
-		return err
-	})
-	return err
-}
+const (
+	// maxXMLToken bounds one tag or run of text. It is room for an image that yEd has embedded.
+	maxXMLToken = 16 << 20
+	// maxXMLAttributes bounds those of one element. The decoder keeps the name spaces among them.
+	maxXMLAttributes = 256
+	maxXMLKeys       = 10_000
+)
 
 // graphMLReader gathers a document's graphs, nested ones too, into one.
 type graphMLReader struct {
-	graph
+	*graph
+	window  io.LimitedReader
+	decoder *xml.Decoder
+	depth   int
+	// line is where the latest token began.
+	line                       int
 	names                      map[string]string // by key id
 	nodeDefaults, edgeDefaults attributes
 }
 
-func readGraphML(text []byte) (*graph, error) {
-	decoder := xml.NewDecoder(bytes.NewReader(text))
-	decoder.CharsetReader = charsetReader
-	var doc xmlDocument
-	if err := decoder.Decode(&doc); err != nil {
-		return nil, err
-	}
-	r := &graphMLReader{names: map[string]string{}, nodeDefaults: attributes{}, edgeDefaults: attributes{}}
-	for _, key := range doc.Keys {
-		r.names[key.ID] = cmp.Or(key.Name, key.ID)
-		if key.For == "node" || key.For == "all" || key.For == "" {
-			r.nodeDefaults.set(r.names[key.ID], key.Default)
+func readGraphML(g *graph, text []byte) error {
+	r := &graphMLReader{graph: g, window: io.LimitedReader{R: bytes.NewReader(text)}, names: map[string]string{}, nodeDefaults: attributes{}, edgeDefaults: attributes{}}
+	r.decoder = xml.NewDecoder(&r.window)
+	r.decoder.CharsetReader = charsetReader
+	_, err := r.content(func(root xml.StartElement) error {
+		if root.Name.Local != "graphml" {
+			return fmt.Errorf("the document is <%.80s>, not <graphml>", root.Name.Local)
 		}
-		if key.For == "edge" || key.For == "all" || key.For == "" {
-			r.edgeDefaults.set(r.names[key.ID], key.Default)
-		}
+		return r.children(r.topLevel)
+	})
+	if _, located := errors.AsType[*netfile.Error](err); located {
+		return err
 	}
-	if len(r.nodeDefaults)+len(r.edgeDefaults) > maxDefaults {
-		return nil, fmt.Errorf("more than %d keys have a default", maxDefaults)
+	if syntax, ok := errors.AsType[*xml.SyntaxError](err); ok {
+		return r.errorf(syntax.Line, "%s", syntax.Msg)
 	}
-	return &r.graph, r.addGraphs(doc.Graphs)
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return r.errorf(r.line, "%w", err)
 }
-
-// maxDefaults bounds what is copied to every node and edge.
-const maxDefaults = 64
 
 func charsetReader(charset string, input io.Reader) (io.Reader, error) {
 	if strings.HasPrefix(strings.ToLower(charset), "utf-16") {
@@ -161,36 +67,167 @@ func charsetReader(charset string, input io.Reader) (io.Reader, error) {
 	return encoding.NewDecoder().Reader(input), nil
 }
 
-func (r *graphMLReader) addGraphs(graphs []xmlGraph) error {
-	for _, g := range graphs {
-		if len(g.Hyperedges) > 0 {
-			return errors.New("the graph has a hyperedge, but a link has exactly two ends")
-		}
-		for _, n := range g.Nodes {
-			r.nodes = append(r.nodes, node{n.ID, r.attributes(n.Data, r.nodeDefaults)})
-			if err := r.addGraphs(n.Graphs); err != nil {
-				return err
-			}
-		}
-		r.edges = slices.Grow(r.edges, len(g.Edges))
-		for i, e := range g.Edges {
-			r.edges = append(r.edges, edge{
-				ends:   e.ends,
-				attrs:  r.attributes(e.data, r.edgeDefaults),
-				oneWay: e.directed == "true" || e.directed == "" && g.EdgeDefault == "directed",
-				where:  fmt.Sprintf("the edge from %.80q to %.80q", e.ends[0].Switch, e.ends[1].Switch),
-			})
-			g.Edges[i].data = nil // The collector may have it.
+func attr(element xml.StartElement, name string) string {
+	for _, a := range element.Attr {
+		if a.Name.Local == name {
+			return a.Value
 		}
 	}
-	return nil
+	return ""
 }
 
-func (r *graphMLReader) attributes(data []xmlData, defaults attributes) attributes {
-	attrs := maps.Clone(defaults)
-	for _, d := range data {
-		attrs.set(cmp.Or(r.names[d.key], d.key), d.value)
-		attrs.set("label", d.label)
+// content returns the text of the open element. Child must read each element in it to its end.
+func (r *graphMLReader) content(child func(xml.StartElement) error) (string, error) {
+	if r.depth++; r.depth > maxDepth {
+		return "", fmt.Errorf("elements are nested more than %d deep", maxDepth)
 	}
-	return attrs
+	var text strings.Builder
+	for {
+		r.window.N = maxXMLToken
+		r.line, _ = r.decoder.InputPos()
+		token, err := r.decoder.Token()
+		if r.window.N == 0 {
+			return "", fmt.Errorf("a tag or its text is longer than %d MiB", maxXMLToken>>20)
+		}
+		switch token := token.(type) {
+		case xml.CharData:
+			if text.Len() > 0 || len(bytes.TrimSpace(token)) > 0 {
+				text.Write(token)
+			}
+		case xml.StartElement:
+			if len(token.Attr) > maxXMLAttributes {
+				return "", fmt.Errorf("an element has more than %d attributes", maxXMLAttributes)
+			}
+			err = child(token)
+		case xml.EndElement:
+			r.depth--
+			return text.String(), nil
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+}
+
+func (r *graphMLReader) children(child func(xml.StartElement) error) error {
+	_, err := r.content(child)
+	return err
+}
+
+func (r *graphMLReader) skip(xml.StartElement) error { return r.children(r.skip) }
+
+func (r *graphMLReader) topLevel(e xml.StartElement) error {
+	switch e.Name.Local {
+	case "key":
+		return r.key(e)
+	case "graph":
+		return r.subgraph(e)
+	}
+	return r.skip(e)
+}
+
+func (r *graphMLReader) key(e xml.StartElement) error {
+	id, domain := attr(e, "id"), cmp.Or(attr(e, "for"), "all")
+	switch {
+	case id == "":
+		return errors.New("the key has no id")
+	case len(r.nodes)+len(r.edges) > 0:
+		return errors.New("the key comes after the graph that it is for; move it above")
+	case len(r.names) == maxXMLKeys:
+		return fmt.Errorf("the file has more than %d keys", maxXMLKeys)
+	}
+	r.names[id] = cmp.Or(attr(e, "attr.name"), id)
+	return r.children(func(child xml.StartElement) error {
+		value, err := r.content(r.skip)
+		if child.Name.Local == "default" && (domain == "node" || domain == "all") {
+			err = cmp.Or(err, r.nodeDefaults.set(r.names[id], value))
+		}
+		if child.Name.Local == "default" && (domain == "edge" || domain == "all") {
+			err = cmp.Or(err, r.edgeDefaults.set(r.names[id], value))
+		}
+		return err
+	})
+}
+
+func (r *graphMLReader) subgraph(start xml.StartElement) error {
+	directed, own := attr(start, "edgedefault") == "directed", attributes{}
+	err := r.children(func(e xml.StartElement) error {
+		switch e.Name.Local {
+		case "node":
+			return r.node(e)
+		case "edge":
+			return r.edge(e, directed)
+		case "data":
+			return r.data(e, own, r.skip)
+		case "hyperedge":
+			return errors.New("the graph has a hyperedge, but a link has exactly two ends")
+		}
+		return r.skip(e)
+	})
+	r.policies += own["policies"]
+	return err
+}
+
+func (r *graphMLReader) data(e xml.StartElement, attrs attributes, child func(xml.StartElement) error) error {
+	value, err := r.content(child)
+	key := attr(e, "key")
+	return cmp.Or(err, attrs.set(cmp.Or(r.names[key], key), value))
+}
+
+func (a attributes) fill(defaults attributes) {
+	for key, value := range defaults {
+		a[key] = cmp.Or(a[key], value)
+	}
+}
+
+func (r *graphMLReader) node(start xml.StartElement) error {
+	n, place := node{id: attr(start, "id"), attrs: attributes{}, line: r.line}, len(r.nodes)
+	if attr(start, "yfiles.foldertype") != "" {
+		n.kind = groupNode
+	}
+	if err := r.addNode(n); err != nil {
+		return err
+	}
+	// yEd keeps a node's labels inside its drawing. The first is its name.
+	var drawn string
+	var drawing func(xml.StartElement) error
+	drawing = func(e xml.StartElement) error {
+		text, err := r.content(drawing)
+		if e.Name.Local == "NodeLabel" {
+			drawn = cmp.Or(drawn, strings.TrimSpace(text))
+		}
+		return err
+	}
+	err := r.children(func(e xml.StartElement) error {
+		switch e.Name.Local {
+		case "data":
+			return r.data(e, n.attrs, drawing)
+		case "graph":
+			r.nodes[place].kind = max(n.kind, parentNode)
+			return r.subgraph(e)
+		}
+		return r.skip(e)
+	})
+	n.attrs.fill(attributes{"label": drawn})
+	n.attrs.fill(r.nodeDefaults)
+	return err
+}
+
+func (r *graphMLReader) edge(start xml.StartElement, directed bool) error {
+	e, attrs := edge{line: r.line, oneWay: directed}, attributes{}
+	e.ends = [2]netfile.Port{{Switch: attr(start, "source"), Name: attr(start, "sourceport")}, {Switch: attr(start, "target"), Name: attr(start, "targetport")}}
+	if own := attr(start, "directed"); own != "" {
+		e.oneWay = own == "true" || own == "1"
+	}
+	err := r.children(func(child xml.StartElement) error {
+		if child.Name.Local == "data" {
+			return r.data(child, attrs, r.skip)
+		}
+		return r.skip(child)
+	})
+	if err != nil {
+		return err
+	}
+	attrs.fill(r.edgeDefaults)
+	return r.addEdge(e, attrs)
 }

@@ -32,60 +32,25 @@ type Result struct {
 	Notes []string
 }
 
-// graph is a topology as its file gives it.
-type graph struct {
-	nodes []node
-	edges []edge
-	notes []string
+// Options are the choices that a file may need.
+type Options struct {
+	// HigherCost gives a link whose two directions differ in cost the higher one. Without it such a file is refused.
+	HigherCost bool
 }
 
-type node struct {
-	id    string
-	attrs attributes
-}
-
-type edge struct {
-	ends   [2]netfile.Port // node ids, and port names where the file has them
-	attrs  attributes
-	oneWay bool   // its opposite, if the file has one, is the same link
-	stale  bool   // it gives way to an earlier edge on the same port
-	where  string // its place in the file, for errors
-}
-
-// attributes maps lower-case keys to values.
-type attributes map[string]string
-
-func (a attributes) set(key, value string) {
-	if value = strings.TrimSpace(value); value != "" {
-		a[strings.ToLower(key)] = value
-	}
-}
-
-// first returns the value of the first of keys that has one.
-func (a attributes) first(keys ...string) string {
-	for _, key := range keys {
-		if value := a[key]; value != "" {
-			return value
-		}
-	}
-	return ""
-}
-
-// note records that something happened count times, if it did.
-func (g *graph) note(what string, count int) {
-	if count > 0 {
-		g.notes = append(g.notes, fmt.Sprintf("%s: %d", what, count))
-	}
-}
+var errTooLarge = fmt.Errorf("the file is larger than %d MiB", MaxFileSize>>20)
 
 // Import reads a topology, whose format it tells from the content. Errors call
 // it by name.
-func Import(src io.Reader, name string) (*Result, error) {
+func Import(src io.Reader, name string) (*Result, error) { return Options{}.Import(src, name) }
+
+// Import is the function [Import], with these options.
+func (o Options) Import(src io.Reader, name string) (*Result, error) {
 	raw, err := io.ReadAll(io.LimitReader(src, MaxFileSize+1))
 	if err != nil {
 		return nil, err
 	}
-	result, err := convert(raw, name)
+	result, err := o.convert(raw, name)
 	if _, located := errors.AsType[*netfile.Error](err); err != nil && !located {
 		err = fmt.Errorf("%s: %w", name, err)
 	}
@@ -94,40 +59,40 @@ func Import(src io.Reader, name string) (*Result, error) {
 
 var (
 	gmlStart      = regexp.MustCompile(`(?i)(^|\s)graph\s*\[`)
-	netBoxHeading = regexp.MustCompile(`(?i)\b(side|device)[ _]a`)
+	netBoxHeading = regexp.MustCompile(`(?i)\b(side|device|termination)[ _]a`)
 )
 
-func convert(raw []byte, name string) (*Result, error) {
+func (o Options) convert(raw []byte, name string) (*Result, error) {
 	if len(raw) > MaxFileSize {
-		return nil, fmt.Errorf("the file is larger than %d MiB", MaxFileSize>>20)
+		return nil, errTooLarge
 	}
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), raw)
 	if err != nil {
 		return nil, err
 	}
 	start := bytes.TrimSpace(text[:min(len(text), 64<<10)])
-	var g *graph
+	g := &graph{file: name, index: map[string]int{}}
 	result := new(Result)
 	switch {
 	case bytes.HasPrefix(start, []byte("<")):
 		result.Format = "GraphML"
-		g, err = readGraphML(text)
+		err = readGraphML(g, text)
 	case bytes.HasPrefix(start, []byte("{")):
 		result.Format = "ONOS"
-		g, err = readONOS(text, name)
+		err = readONOS(g, text)
 	case gmlStart.Match(start):
 		result.Format = "GML"
-		g, err = readGML(text, name)
+		err = readGML(g, text)
 	case strings.EqualFold(filepath.Ext(name), ".csv") || netBoxHeading.Match(start):
 		result.Format = "NetBox"
-		g, err = readNetBox(text, name)
+		err = readNetBox(g, text)
 	default:
 		err = errors.New("this is not GraphML, GML, ONOS links JSON or a NetBox cable CSV")
 	}
 	if err != nil {
 		return nil, err
 	}
-	if result.Network, err = build(g); err != nil {
+	if result.Network, err = build(g, o); err != nil {
 		return nil, err
 	}
 	result.Notes = g.notes

@@ -27,7 +27,7 @@ var samples = map[string]struct{ switches, links, note string }{
 		"one-way edges taken as two-way links: 2",
 	},
 	"onos.json": {
-		"name,region,role\nof-01,default,edge\nof-03,default,edge\nof-02,default,edge\n",
+		"name,region,role\nof-01,default,edge\nof-02,default,edge\nof-03,default,edge\n",
 		"of-01,1,of-02,7,1\nof-01,2,of-02,8,1\n",
 		"whose port has another link: 1",
 	},
@@ -91,13 +91,14 @@ func TestNetBoxTableExport(t *testing.T) {
 	}
 }
 
-func TestLopsidedCostsAreReported(t *testing.T) {
-	result, err := Import(strings.NewReader("graph [ directed 1 node [ id 1 ] node [ id 2 ] edge [ source 1 target 2 cost 3 ] edge [ source 2 target 1 cost 4 ] ]"), "x")
+func TestUnevenCostsBecomeTheHigherOnRequest(t *testing.T) {
+	dir := t.TempDir()
+	out, err := run(strings.NewReader("graph [ directed 1 node [ id 1 ] node [ id 2 ] edge [ source 1 target 2 cost 3 ] edge [ source 2 target 1 cost 4 ] ]"), "-", dir, "--higher-cost")
 	if err != nil {
 		t.Fatal(err)
 	}
-	if links := result.Network.Links; len(links) != 1 || links[0].Cost != 3 || !strings.Contains(result.Notes[0], "differ in cost") {
-		t.Errorf("got %v, %q", links, result.Notes)
+	if links := read(t, dir, netfile.LinksFile); !strings.HasSuffix(links, "cost\n1,1,2,1,4\n") || !strings.Contains(out, "differ in cost") {
+		t.Errorf("got %s%s", links, out)
 	}
 }
 
@@ -123,16 +124,16 @@ func TestErrorsNameTheCause(t *testing.T) {
 		pair + "] ]":                          `expected a key, found "]"`,
 		pair + "node [ id ] ]":                `"id" has no value`,
 		pair + "node [ id 2 ] ]":              `two nodes have the id "2"`,
-		pair + "edge [ source 1 target 3 ] ]": `the edge on line 2: no node has the id "3"`,
-		strings.Repeat("graph [ ", 99):        "nested more than 32 deep",
+		pair + "edge [ source 1 target 3 ] ]": `line 2: no node has the id "3"`,
+		strings.Repeat("graph [ ", 99):        "nested more than 64 deep",
 		"<html/>":                             "graphml",
 		"<graphml>\n<graph>":                  "line 2",
 		`{"devices": [{"id": "of:1"}]}`:       "/onos/v1/links",
 		"{\n\"links\": [,]}":                  "line 2",
-		`{"links": [{"source": 1}]}`:          "link 1 lacks src.device",
+		`{"links": [{"source": 1}]}`:          "line 1: the link lacks src.device",
 		`{"links": []} {"links": []}`:         "more than one JSON value",
-		cables + "a,1,b,1\na,1,c,1\n":         `line 2 and the cable on line 3 both use port "1" of "a"`,
-		"side_a_device,side_b_device\na,b\n":  "lacks side_a_name and side_b_name",
+		cables + "a,1,b,1\na,1,c,1\n":         `line 3: this link and that on line 2 both use port "1" of "a"`,
+		"side_a_device,side_a_name\na,b\n":    "lacks side_b_name",
 		"<graphml><graph><hyperedge/></graph></graphml>": "hyperedge",
 		pair + "edge [ source 1 target 2 cost -4 ] ]":    `the cost "-4"`,
 		pair + "edge [ source 1 target 2 cost 1e9 ] ]":   "above 16777215",
@@ -165,13 +166,16 @@ func FuzzImport(f *testing.F) {
 	for file := range samples {
 		f.Add([]byte(read(f, "testdata", file)))
 	}
+	f.Add([]byte(exportHeader + "1,e1 (up),e1,r1 (T),r2,Connected,,3 m\n"))
+	f.Add([]byte(yEdStart + yEdGroup + `<edge source="n1" target="n2"/></graph></graphml>`))
+	f.Add([]byte(onosLinks(onosLink("a", "[e1](1)", "b", "1", `,"annotations":{"metric":0.5}`))))
 	dir := f.TempDir()
 	f.Fuzz(func(t *testing.T, input []byte) {
 		result, err := Import(bytes.NewReader(input), "x")
 		if err != nil {
 			return
 		}
-		if err := netfile.WriteTopology(dir, result.Network); err != nil {
+		if err := netfile.Write(dir, result.Network); err != nil {
 			t.Fatal(err)
 		}
 		if back, err := netfile.Read(dir); err != nil || !reflect.DeepEqual(back, result.Network) {

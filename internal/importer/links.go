@@ -1,178 +1,162 @@
 package importer
 
 import (
-	"cmp"
-	"fmt"
 	"math"
-	"slices"
 	"strconv"
 
 	"github.com/cairn-sdn/cairn/internal/netfile"
 )
 
+// port is a node's place in the graph, and a name if the file gives one.
+type port struct {
+	node int
+	name string
+}
+
 // cable is an edge that becomes a link.
 type cable struct {
-	edge
-	nodes [2]int
+	ends [2]port
+	// value is the metric or the length, or NaN.
+	value         float64
+	line          int
+	oneWay, stale bool
+	// merged says that it has been taken for the other direction of an earlier cable.
+	merged bool
 }
 
-// wire makes one cable of each link in g, with a name for both of its ports.
-func wire(g *graph, index map[string]int) ([]cable, error) {
-	cables := make([]cable, 0, len(g.edges)) // It never moves, as plugged points into it.
-	unpaired := map[[2]netfile.Port][]edge{} // one-way edges that await their opposite
-	plugged := make(map[netfile.Port]*edge, 2*len(g.edges))
-	loops, displaced, lopsided := 0, 0, 0
+func (c *cable) opposite() [2]port { return [2]port{c.ends[1], c.ends[0]} }
+
+// wirer makes one cable of each link in a graph.
+type wirer struct {
+	*graph
+	Options
+	uneven int
+}
+
+// wire returns the links, each with a name for both of its ports. value gives an edge's metric or length.
+func wire(g *graph, o Options, value func(edge) float64) ([]cable, error) {
+	w, cables := wirer{graph: g, Options: o}, make([]cable, 0, len(g.edges))
+	var loops leftOut
 	for _, e := range g.edges {
-		c, err := resolve(e, index)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", e.where, err)
+		c := cable{value: value(e), line: e.line, oneWay: e.oneWay, stale: e.stale}
+		for side, end := range e.ends {
+			c.ends[side] = port{g.index[end.Switch], end.Name}
 		}
-		opposite := [2]netfile.Port{c.ends[1], c.ends[0]}
-		port, rival, clash := firstPlugged(c.ends, plugged)
-		switch {
-		case c.nodes[0] == c.nodes[1]:
-			loops++
-		case c.oneWay && len(unpaired[opposite]) > 0:
-			if unpaired[opposite][0].metric() != c.metric() {
-				lopsided++
-			}
-			unpaired[opposite] = unpaired[opposite][1:]
-		case clash && (rival.ends == c.ends || rival.ends == opposite):
-			// The same link, listed again.
-		case clash && c.stale:
-			displaced++
-		case clash:
-			return nil, fmt.Errorf("%s and %s both use port %q of %.80q, but a port has one link", rival.where, c.where, port.Name, port.Switch)
-		default:
+		if c.ends[0].node == c.ends[1].node {
+			loops.add(e.line)
+		} else {
 			cables = append(cables, c)
-			if c.oneWay {
-				unpaired[c.ends] = append(unpaired[c.ends], c.edge)
+		}
+	}
+	g.edges = nil // The collector may have them.
+	g.noteLines("self-loops left out", loops)
+	// Among parallel edges, those of one cost belong together.
+	for _, byValue := range []bool{true, false} {
+		if err := w.pairDirections(cables, byValue); err != nil {
+			return nil, err
+		}
+	}
+	return w.plug(cables)
+}
+
+// pairDirections merges each one-way cable into an earlier opposite one.
+func (w *wirer) pairDirections(cables []cable, byValue bool) error {
+	type key struct {
+		ends  [2]port
+		value uint64
+	}
+	waiting := map[key][]*cable{}
+	for i := range cables {
+		c, value := &cables[i], uint64(0)
+		if !c.oneWay || c.merged {
+			continue
+		}
+		if byValue {
+			value = math.Float64bits(c.value)
+		}
+		back := key{c.opposite(), value}
+		queue := waiting[back]
+		if len(queue) == 0 {
+			waiting[key{c.ends, value}] = append(waiting[key{c.ends, value}], c)
+			continue
+		}
+		if waiting[back] = queue[1:]; len(queue) == 1 {
+			delete(waiting, back)
+		}
+		queue[0].oneWay, c.merged = false, true
+		if err := w.merge(queue[0], c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// merge gives a link the cost of a second edge that stands for it.
+func (w *wirer) merge(link, again *cable) error {
+	switch {
+	case math.IsNaN(again.value) || again.value == link.value:
+	case math.IsNaN(link.value):
+		link.value, link.line = again.value, again.line
+	case w.HigherCost:
+		link.value = max(link.value, again.value)
+		w.uneven++
+	default:
+		return w.errorf(again.line, "this link costs %s here and %s on line %d, but a link has one cost for both directions; make them equal, or pass --higher-cost",
+			netfile.FormatFloat(again.value), netfile.FormatFloat(link.value), link.line)
+	}
+	return nil
+}
+
+// plug keeps one cable for each port, in the array of all.
+func (w *wirer) plug(all []cable) ([]cable, error) {
+	kept, plugged := all[:0], map[port]*cable{}
+	var displaced leftOut
+	oneWay := 0
+	for _, c := range all {
+		if c.merged {
+			continue
+		}
+		shared := c.ends[0]
+		if plugged[shared] == nil {
+			shared = c.ends[1]
+		}
+		switch rival := plugged[shared]; {
+		case rival == nil:
+			if kept = append(kept, c); c.oneWay {
+				oneWay++
 			}
 			for _, end := range c.ends {
-				if end.Name != "" {
-					plugged[end] = &cables[len(cables)-1].edge
+				if end.name != "" {
+					plugged[end] = &kept[len(kept)-1]
 				}
 			}
+		case rival.ends == c.ends || rival.ends == c.opposite(): // The same link, listed again.
+			if err := w.merge(rival, &c); err != nil {
+				return nil, err
+			}
+		case c.stale:
+			displaced.add(c.line)
+		default:
+			return nil, w.errorf(c.line, "this link and that on line %d both use port %q of %.80q, but a port has one link", rival.line, shared.name, w.nodes[shared.node].id)
 		}
 	}
-	oneWay := 0
-	for _, edges := range unpaired {
-		oneWay += len(edges)
-	}
-	g.note("self-loops left out", loops)
-	g.note("inactive entries left out whose port has another link", displaced)
-	g.note("one-way edges taken as two-way links", oneWay)
-	g.note("links whose two directions differ in cost, given the first one's", lopsided)
-	numberPorts(cables, plugged)
-	return cables, nil
-}
-
-var portKeys = [2][]string{
-	{"a_port", "source_port", "sourceport", "src_port"},
-	{"b_port", "target_port", "targetport", "dst_port"},
-}
-
-// resolve finds an edge's nodes, and any ports among its attributes.
-func resolve(e edge, index map[string]int) (cable, error) {
-	c := cable{edge: e}
-	for side, end := range e.ends {
-		place, ok := index[end.Switch]
-		if !ok {
-			return c, fmt.Errorf("no node has the id %.80q", end.Switch)
-		}
-		name := cmp.Or(end.Name, e.attrs.first(portKeys[side]...))
-		if err := netfile.CheckLabel(name); name != "" && err != nil {
-			return c, fmt.Errorf("port %w", err)
-		}
-		c.nodes[side], c.ends[side].Name = place, name
-	}
-	return c, nil
-}
-
-func firstPlugged(ends [2]netfile.Port, plugged map[netfile.Port]*edge) (netfile.Port, *edge, bool) {
-	for _, end := range ends {
-		if e, ok := plugged[end]; ok {
-			return end, e, true
-		}
-	}
-	return netfile.Port{}, nil, false
+	w.noteLines("inactive entries left out whose port has another link", displaced)
+	w.note("one-way edges taken as two-way links", oneWay)
+	w.note("links whose two directions differ in cost, given the higher", w.uneven)
+	numberPorts(kept, plugged, len(w.nodes))
+	return kept, nil
 }
 
 // numberPorts gives each nameless port its switch's lowest free number.
-func numberPorts(cables []cable, named map[netfile.Port]*edge) {
-	last := map[string]int{}
+func numberPorts(cables []cable, named map[port]*cable, nodes int) {
+	last := make([]int, nodes)
 	for i := range cables {
 		for side := range cables[i].ends {
 			end := &cables[i].ends[side]
-			for taken := end.Name == ""; taken; _, taken = named[*end] {
-				last[end.Switch]++
-				end.Name = strconv.Itoa(last[end.Switch])
+			for taken := end.name == ""; taken; _, taken = named[*end] {
+				last[end.node]++
+				end.name = strconv.Itoa(last[end.node])
 			}
 		}
 	}
-}
-
-// linkCosts uses the file's own metric if any link has one, and else lengths in
-// kilometers. A link without a value gets the median of the others.
-func linkCosts(g *graph, cables []cable, switches []netfile.Switch) ([]uint32, error) {
-	values, err := metrics(cables)
-	if err != nil {
-		return nil, err
-	}
-	basis := "the file's metric"
-	if len(known(values)) == 0 {
-		values, basis = lengths(cables, switches), "length in km"
-	} else if slices.ContainsFunc(known(values), func(x float64) bool { return x != math.Trunc(x) }) {
-		basis += ", times 1000 as it has fractions"
-		for i := range values {
-			values[i] *= 1000
-		}
-	}
-	given, fallback := known(values), 1.0
-	if len(given) > 0 {
-		slices.Sort(given)
-		fallback = given[len(given)/2]
-	}
-	costs := make([]uint32, len(cables))
-	for i, x := range values {
-		if x > netfile.MaxCost {
-			return nil, fmt.Errorf("%s: the cost %.0f (from %s) is above %d", cables[i].where, x, basis, netfile.MaxCost)
-		}
-		if math.IsNaN(x) {
-			x = fallback
-		}
-		costs[i] = wholeCost(x)
-	}
-	g.note("costs taken from "+basis, len(given))
-	g.note(fmt.Sprintf("costs set to %d for lack of a metric or length", wholeCost(fallback)), len(cables)-len(given))
-	return costs, nil
-}
-
-func wholeCost(x float64) uint32 { return uint32(max(1, math.Round(x))) }
-
-// known returns the values that are not NaN.
-func known(values []float64) []float64 { return slices.DeleteFunc(slices.Clone(values), math.IsNaN) }
-
-func (e edge) metric() string { return e.attrs.first("cost", "metric", "weight") }
-
-func metrics(cables []cable) ([]float64, error) {
-	values := make([]float64, len(cables))
-	for i, c := range cables {
-		text := c.metric()
-		if values[i] = number(text); text != "" && (math.IsNaN(values[i]) || values[i] < 0) {
-			return nil, fmt.Errorf("%s: the cost %.80q is not a number of 0 or more", c.where, text)
-		}
-	}
-	return values, nil
-}
-
-func lengths(cables []cable, switches []netfile.Switch) []float64 {
-	values := make([]float64, len(cables))
-	for i, c := range cables {
-		values[i] = number(c.attrs.first("dist", "distance", "length"))
-		if a, b := switches[c.nodes[0]].Position, switches[c.nodes[1]].Position; math.IsNaN(values[i]) && a != nil && b != nil {
-			values[i] = a.Kilometers(*b)
-		}
-	}
-	return values
 }

@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"fmt"
+	"io"
 	"path/filepath"
 )
 
@@ -81,6 +82,15 @@ func (n *Network) readLinks(path string) error {
 }
 
 func (n *Network) readPolicies(path string) error {
+	return ReadOptionalTable(path, policiesSchema, n.policyReader())
+}
+
+// ScanPolicies adds to n, which has its switches, the policies in the text of a policies.csv. Errors call it by name.
+func (n *Network) ScanPolicies(src io.Reader, name string) error {
+	return ScanTable(src, name, policiesSchema, n.policyReader())
+}
+
+func (n *Network) policyReader() func(*Row) {
 	const from, to, via = 0, 1, 2
 	regions := map[string]bool{}
 	for _, s := range n.Switches {
@@ -94,7 +104,7 @@ func (n *Network) readPolicies(path string) error {
 		return r.Text(column)
 	}
 	roles := map[[2]string]Role{}
-	return ReadOptionalTable(path, policiesSchema, func(r *Row) {
+	return func(r *Row) {
 		p := Policy{region(r, from), region(r, to), Keyword(r, via, Roles)}
 		pair := [2]string{p.FromRegion, p.ToRegion}
 		if role, ok := roles[pair]; !ok {
@@ -103,7 +113,7 @@ func (n *Network) readPolicies(path string) error {
 		} else if role != p.Via {
 			r.Failf("an earlier row sends routes from %s to %s via %s", p.FromRegion, p.ToRegion, role)
 		}
-	})
+	}
 }
 
 func (n *Network) readServices(path string) error {

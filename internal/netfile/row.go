@@ -68,6 +68,14 @@ func (r *Row) Text(column int) string {
 	return unguard(strings.TrimSpace(r.cells[place]))
 }
 
+// Heading returns a column's heading as the file spells it, or "" if the file lacks the column.
+func (r *Row) Heading(column int) string {
+	if place := r.header.places[column]; place >= 0 {
+		return strings.TrimSpace(r.header.headings[place])
+	}
+	return ""
+}
+
 // Name returns a cell that must pass [CheckName].
 func (r *Row) Name(column int) string {
 	text := r.Text(column)

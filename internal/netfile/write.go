@@ -13,17 +13,21 @@ func Write(dir string, n *Network) error {
 	if err := WriteTopology(dir, n); err != nil {
 		return err
 	}
-	err := WriteTable(filepath.Join(dir, PoliciesFile), policiesSchema.Required, func(t *TableWriter) {
-		for _, p := range n.Policies {
-			t.Row(p.FromRegion, p.ToRegion, string(p.Via))
-		}
-	})
-	if err != nil {
+	if err := WritePolicies(dir, n); err != nil {
 		return err
 	}
 	return WriteTable(filepath.Join(dir, ServicesFile), servicesSchema.Required, func(t *TableWriter) {
 		for _, s := range n.Services {
 			t.Row(s.Name, s.Prefix.String(), s.From, s.To)
+		}
+	})
+}
+
+// WritePolicies is [Write] for policies.csv alone, in a folder that exists.
+func WritePolicies(dir string, n *Network) error {
+	return WriteTable(filepath.Join(dir, PoliciesFile), policiesSchema.Required, func(t *TableWriter) {
+		for _, p := range n.Policies {
+			t.Row(p.FromRegion, p.ToRegion, string(p.Via))
 		}
 	})
 }
