@@ -63,9 +63,12 @@ func (p *Pool) Pick(now time.Duration, limit evidence.Work) *Content {
 		f.others = d.full
 	}
 	for len(f.overdue) > 0 && !d.full {
-		l := f.overdue[0]
+		l, before := f.overdue[0], d.Work
 		if it := l.items[0]; !it.gone && !it.included {
-			d.takeReports(p.streams[it.Report.Switch].floor, p.upTo(it), evidence.MaxBlockWork)
+			d.takeReports(p.streams[it.Report.Switch].floor, p.shortestTo(it), evidence.MaxBlockWork)
+		}
+		if d.full && d.Work == before {
+			break // It keeps its turn for the next block.
 		}
 		if f.overdue = f.overdue[1:]; !d.full {
 			l.items = l.items[1:]

@@ -24,7 +24,7 @@ const (
 	// switchRoom is the most that one switch may hold, and switchShare the most once the room is half full.
 	switchRoom  = homeRoom / 8
 	switchShare = homeRoom / 128
-	// streamReports bounds one switch's reports. A switch may be several windows ahead of a lagging home.
+	// streamReports bounds one switch's reports, but for those that are near their turn. A switch may be several windows ahead of a lagging home.
 	streamReports = 4 * evidence.Window
 	// abandonAfter is how long an entry is held that cannot commit, or that nobody presses for.
 	abandonAfter = 10 * time.Second
@@ -87,6 +87,8 @@ type Pool struct {
 	// charged and pressed hold the work that each sender has offered, and has called overdue.
 	charged, pressed map[ident.Member]evidence.Work
 	rejections       []Rejection
+	// rejoins holds the newest rejoin that each sender has offered for each member.
+	rejoins map[[2]ident.Member]*Item
 
 	verifier verifier
 	watcher  watcher
@@ -100,6 +102,7 @@ func New(v *view.View, workers, rate int) *Pool {
 	return &Pool{
 		view: v, items: map[ident.Hash]*Item{}, streams: map[ident.Switch]*stream{},
 		charged: map[ident.Member]evidence.Work{}, pressed: map[ident.Member]evidence.Work{},
+		rejoins:  map[[2]ident.Member]*Item{},
 		verifier: verifier{workers: max(workers, 1), suspects: map[ident.Switch]bool{}},
 		load:     load{rate: rate},
 	}
@@ -137,7 +140,7 @@ func (p *Pool) Receive(now time.Duration, offer Offer) (err error) {
 	if it.pressedBy == 0 {
 		it.pressedBy = offer.From
 		p.pressed[offer.From] += it.work
-		p.verifier.hurry(it)
+		p.verifier.expedite(it, offer.From)
 	}
 	if it.placed {
 		p.press(it, offer.From)
@@ -157,7 +160,14 @@ func (p *Pool) admit(now time.Duration, it *Item, e *evidence.Entry, offer Offer
 		if !overdue && !p.hasRoom(offer.From, e) {
 			return nil, ErrFull
 		}
-		it = p.add(now, e)
+		key := [2]ident.Member{offer.From, ident.Member(e.Rejoin.GetMember())}
+		// An honest peer holds one rejoin for each member. Rivals would be verified only to be dropped.
+		if earlier := p.rejoins[key]; offer.From != 0 && earlier != nil && !earlier.gone {
+			return nil, ErrFull
+		}
+		if it = p.add(now, e); e.Rejoin != nil {
+			p.rejoins[key] = it
+		}
 		defer p.verifier.enqueue(it)
 	}
 	it.offer = &offer
@@ -261,14 +271,14 @@ func (p *Pool) Commit(now time.Duration, v *view.View, items []*Item) {
 	}
 }
 
-// Jump moves the pool to a final view that was reached by catching up.
+// Jump moves the pool to a final view that was reached by catching up. The clocks of the entries that
+// are still pending run on, since a leader can make its voters catch up as often as it likes.
 func (p *Pool) Jump(v *view.View) {
 	p.view = v
 	for sw, s := range p.streams {
 		s.floor = v.Position(sw)
 	}
 	p.rescreen(p.order)
-	p.watcher.restartClocks()
 }
 
 // rescreen drops the offered entries that can no longer commit.

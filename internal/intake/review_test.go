@@ -114,12 +114,17 @@ func TestExcusesAreBoundedAndNeedManySwitches(t *testing.T) {
 	}
 }
 
-func TestJumpRestartsTheLongerDeadlineToo(t *testing.T) {
-	f := lateReports(t, 300)
-	f.watch(deadline, false)
-	f.now += 2 * deadline
-	f.Jump(f.view)
-	if _, late := f.watch(2*deadline, false); late != deadline+5*ms {
-		t.Errorf("late after %v", late)
+// A leader can make its voters catch up as often as it likes, so that must not start their clocks again.
+func TestCatchingUpGivesTheLeaderNoMoreTime(t *testing.T) {
+	var late [2]time.Duration
+	for i, jumps := range []bool{false, true} {
+		f := lateReports(t, 300)
+		if f.watch(deadline/2, false); jumps {
+			f.Jump(f.view)
+		}
+		_, late[i] = f.watch(4*deadline, false)
+	}
+	if late[0] == 0 || late[1] != late[0] {
+		t.Errorf("late after %v, but after %v without the jump", late[1], late[0])
 	}
 }

@@ -20,6 +20,16 @@ type stream struct {
 	queued bool
 }
 
+// near reports whether a report could commit with no more than a window of others. A voter may be timing
+// any such report, so each has a place, whatever else the holder of the switch's key has sent.
+func (s *stream) near(it *Item) bool {
+	boots, seq := it.Report.Boot-s.floor.Boot, it.Report.Seq
+	if boots == 0 {
+		seq -= s.floor.Seq
+	}
+	return boots <= evidence.Window && seq <= evidence.Window-boots
+}
+
 // placeReport returns the item that holds the report's place, or nil if there is no such place.
 func (p *Pool) placeReport(it *Item) *Item {
 	r := it.Report
@@ -29,15 +39,18 @@ func (p *Pool) placeReport(it *Item) *Item {
 	}
 	i, taken := slices.BinarySearchFunc(s.items, r.Position, func(o *Item, at evidence.Position) int { return o.Report.Compare(at) })
 	switch {
-	case r.Compare(s.floor) <= 0 || i >= streamReports:
+	case r.Compare(s.floor) <= 0 || i >= streamReports && !s.near(it):
 		return nil
 	case taken:
 		return s.items[i]
 	}
 	it.placed, s.items, s.work = true, slices.Insert(s.items, i, it), s.work+it.work
 	p.streams[r.Switch] = s
-	if len(s.items) > streamReports {
-		p.drop(s.items[streamReports])
+	for _, last := range slices.Backward(s.items[min(len(s.items), streamReports):]) {
+		if !s.near(last) {
+			p.drop(last)
+			break
+		}
 	}
 	p.filler.offer(s)
 	return it
@@ -120,4 +133,9 @@ func (p *Pool) upTo(it *Item) []*Item {
 	}
 	items := p.streams[it.Report.Switch].items
 	return items[:slices.Index(items, it)+1]
+}
+
+// shortestTo is upTo without the reports of earlier boots that a later boot can do without.
+func (p *Pool) shortestTo(it *Item) []*Item {
+	return slices.DeleteFunc(slices.Clone(p.upTo(it)), func(o *Item) bool { return o.Report.Boot < it.Report.Boot && o.Report.Seq > 0 })
 }

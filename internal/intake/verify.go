@@ -33,9 +33,10 @@ const (
 // forges spoils one batch and is then shunned by the caller; a switch that does is kept apart for good.
 type verifier struct {
 	workers int
-	// urgent holds the entries of blocks, and overdue ones.
+	// urgent holds the entries of blocks. Only their jobs count as the controller's own lag, which excuses
+	// the leader, so nothing that another peer can send belongs here.
 	urgent []*Item
-	// lanes holds the others: one lane for each sender, served in turn.
+	// lanes holds the others: two lanes for each sender, one of them for what it calls overdue, served in turn.
 	lanes    []lane
 	suspects map[ident.Switch]bool
 	apart    []*Item
@@ -46,8 +47,9 @@ type verifier struct {
 }
 
 type lane struct {
-	from  ident.Member
-	items []*Item
+	from    ident.Member
+	overdue bool
+	items   []*Item
 }
 
 func (v *verifier) enqueue(it *Item) {
@@ -56,9 +58,20 @@ func (v *verifier) enqueue(it *Item) {
 		v.apart = append(v.apart, it)
 		return
 	}
-	i := slices.IndexFunc(v.lanes, func(l lane) bool { return l.from == from })
+	v.join(it, from, false)
+}
+
+// expedite lets an entry that a peer calls overdue pass that peer's backlog.
+func (v *verifier) expedite(it *Item, from ident.Member) {
+	if it.stage == waiting {
+		v.join(it, from, true)
+	}
+}
+
+func (v *verifier) join(it *Item, from ident.Member, overdue bool) {
+	i := slices.IndexFunc(v.lanes, func(l lane) bool { return l.from == from && l.overdue == overdue })
 	if i < 0 {
-		i, v.lanes = len(v.lanes), append(v.lanes, lane{from: from})
+		i, v.lanes = len(v.lanes), append(v.lanes, lane{from: from, overdue: overdue})
 	}
 	v.lanes[i].items = append(v.lanes[i].items, it)
 }
@@ -71,7 +84,7 @@ func (v *verifier) hurry(it *Item) {
 
 // Job is a batch of signatures to check.
 type Job struct {
-	// Urgent jobs hold up a vote or a deadline.
+	// Urgent jobs hold up a vote.
 	Urgent bool
 
 	apart    bool
@@ -99,7 +112,7 @@ func (j *Job) take(queue []*Item, limit evidence.Work) []*Item {
 
 // Jobs returns the verifications to start now, each of which must be given to Done, and how long
 // until there may be more. That is 0 if there will be none before the next entry or result. Entries
-// that hold up no vote wait up to gather for others to share a batch with.
+// that hold up no vote or deadline wait up to gather for others to share a batch with.
 func (p *Pool) Jobs(now, gather time.Duration) (jobs []*Job, wait time.Duration) {
 	v := &p.verifier
 	start := func(j *Job) bool {
@@ -119,7 +132,8 @@ func (p *Pool) Jobs(now, gather time.Duration) (jobs []*Job, wait time.Duration)
 		v.apart = j.take(v.apart, minJob)
 		v.runningApart = start(j)
 	}
-	if due := v.started + gather; v.queued() > 0 && now < due && v.queued() < largeJob {
+	pressing := slices.ContainsFunc(v.lanes, func(l lane) bool { return l.overdue && len(l.items) > 0 })
+	if due := v.started + gather; v.queued() > 0 && now < due && v.queued() < largeJob && !pressing {
 		return jobs, due - now
 	}
 	for v.nextJob(v.queued(), v.running) > 0 {

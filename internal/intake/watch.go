@@ -105,14 +105,6 @@ func (w *watcher) judged(now time.Duration) time.Duration { return now - w.excus
 
 func (w *watcher) at(now time.Duration) moment { return moment{w.judged(now), w.excused} }
 
-func (w *watcher) restartClocks() {
-	for _, it := range w.timed {
-		it.timed, it.crowded, it.surged = false, false, false
-	}
-	w.untimed.blocked = append(slices.DeleteFunc(w.timed, func(it *Item) bool { return it.Report == nil }), w.untimed.blocked...)
-	w.timed = nil
-}
-
 // Lagged says that the controller has lagged for that long, and returns how much of it does not count
 // against the leader. That is nothing if a few switches are the cause: else a leader with a stolen key
 // could keep the voters busy and take its time.

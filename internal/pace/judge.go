@@ -193,6 +193,7 @@ const (
 	Deaf     Doubt = "it leads, and hears too few peers"
 	Overdue  Doubt = "an overdue entry was not certified in time"
 	Seconded Doubt = "others complain, and an overdue entry is not certified"
+	Trusting Doubt = "others complain, and it is in no state to judge for itself"
 	Neglect  Doubt = "the leader had room for an overdue entry, and left it out"
 	Dawdling Doubt = "overdue entries keep taking longer than the round trips explain"
 )

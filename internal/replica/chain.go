@@ -66,6 +66,9 @@ func (r *Replica) checkBlocks() {
 			return !slices.ContainsFunc(unchecked, func(n *node) bool { return n.Hash == hash })
 		})
 		for _, n := range unchecked {
+			if r.early(n) {
+				continue
+			}
 			if c := r.examine(n); c != nil && !c.applying && r.mayApply(n, c.content) {
 				more = r.apply(n, c) || more
 			}
@@ -97,8 +100,17 @@ func (r *Replica) mayApply(n *node, content *intake.Content) bool {
 	if parent == nil || n.Certified() {
 		return parent != nil
 	}
-	timely := n.Header.Time <= max(parent.Header.Time, r.now.Add(maxSkew).UnixMicro())
-	return (timely || n.Locked()) && content.Verified()
+	return content.Verified()
+}
+
+// early reports whether a block is dated too far ahead to be voted for yet. It is not looked at until
+// then, so its entries do not count as proposed, and the wait is the leader's.
+func (r *Replica) early(n *node) bool {
+	allowed := r.now.Add(maxSkew).UnixMicro()
+	if parent := n.Parent(); parent != nil {
+		allowed = max(allowed, parent.Header.Time)
+	}
+	return n.Header.Time > allowed && !n.Locked() && !n.Certified()
 }
 
 // apply finishes a block's check, and reports whether that is done already.

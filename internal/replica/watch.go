@@ -131,6 +131,9 @@ func (r *Replica) doubts(review *intake.Review) pace.Doubt {
 	case leader == r.self.ID && (unfit || r.core.Barred()) && !r.restart.probing():
 		// So nobody has to wait for it.
 		return pace.Resigned
+	case unfit && leader != 0 && r.core.Seconded():
+		// An honest peer has judged for it. The leader may be what keeps it behind, so that the term cannot end.
+		return pace.Trusting
 	case unfit || leader == 0 && !r.assembled():
 		judge.Excuse(r.awake)
 		return ""

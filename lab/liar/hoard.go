@@ -19,7 +19,7 @@ type hoard struct {
 }
 
 func (a *hoard) hear(s *scene, event replica.Event) replica.Event {
-	if _, submitted := event.(replica.Submitted); s.leading() && (submitted || messageOf(event).GetBatch() != nil) {
+	if s.leading() && bringsReports(event) {
 		s.acted(workload.Hoard, "report")
 		a.held = append(a.held, event)
 		return nil

@@ -52,8 +52,9 @@ func (deaf) hear(_ *scene, e replica.Event) replica.Event { return e }
 // order is that in which lies get their turn: first those that make up messages, then those that
 // alter them, and last those that withhold them.
 var order = []workload.LieKind{
+	workload.Outrun, workload.Jam, workload.Postdate,
 	workload.Censor, workload.Hoard, workload.Echo, workload.Accuse, workload.Forge, workload.Replay, workload.BadSnapshot,
-	workload.Equivocate, workload.Mute, workload.Dark, workload.Tease, workload.Creep, workload.Slow,
+	workload.Equivocate, workload.Pad, workload.Mute, workload.Dark, workload.Tease, workload.Creep, workload.Slow,
 	workload.Flood, workload.BadRoute, workload.StaleRead,
 }
 
@@ -89,6 +90,14 @@ func newActor(lie workload.Lie) actor {
 		return new(tease)
 	case workload.Echo:
 		return new(echo)
+	case workload.Outrun:
+		return new(outrun)
+	case workload.Jam:
+		return new(jam)
+	case workload.Postdate:
+		return new(postdate)
+	case workload.Pad:
+		return new(pad)
 	}
 	return new(staleRead)
 }
@@ -120,12 +129,12 @@ func (l *Liar) SetFellows(fellows []ident.Member) {
 	l.scene.fellows = slices.Clone(fellows)
 }
 
-// Honest ends every lie. Messages that were being held back are lost.
+// Honest ends every lie, and gives up any stolen key. Messages that were being held back are lost.
 func (l *Liar) Honest() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	clear(l.lies)
-	l.casting = nil
+	l.casting, l.scene.frozen, l.scene.loot = nil, false, nil
 }
 
 // Acts counts how often each kind of lie has really changed, made up or withheld something. A key
@@ -152,7 +161,7 @@ func (l *Liar) acted(kind workload.LieKind, how string) {
 // Step implements replica.Machine.
 func (l *Liar) Step(now time.Time, event replica.Event) {
 	if event = l.hear(now, event); event != nil {
-		l.honest.Step(now, event)
+		l.honest.Step(now.Add(l.scene.ahead), event)
 	}
 }
 
@@ -171,19 +180,37 @@ func (l *Liar) hear(now time.Time, event replica.Event) replica.Event {
 	return event
 }
 
-func (l *Liar) takeBelated() (events []replica.Event) {
+func (l *Liar) takeBelated() (events []replica.Event, frozen bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	events, l.scene.belated = l.scene.belated, nil
-	return events
+	if !l.scene.frozen {
+		events, l.scene.belated = l.scene.belated, nil
+	}
+	return events, l.scene.frozen
+}
+
+// flushReplica returns the replica's effects, with their times put back on the driver's clock.
+func (l *Liar) flushReplica(now time.Time) replica.Effects {
+	belated, frozen := l.takeBelated()
+	if frozen {
+		return replica.Effects{Status: l.scene.out.Status}
+	}
+	ahead := l.scene.ahead
+	for _, event := range belated {
+		l.honest.Step(now.Add(ahead), event)
+	}
+	effects := l.honest.Flush(now.Add(ahead))
+	for _, t := range []*time.Time{&effects.Wake, &effects.Status.FreshUntil} {
+		if !t.IsZero() {
+			*t = t.Add(-ahead)
+		}
+	}
+	return effects
 }
 
 // Flush implements replica.Machine.
 func (l *Liar) Flush(now time.Time) replica.Effects {
-	for _, event := range l.takeBelated() {
-		l.honest.Step(now, event)
-	}
-	effects := l.honest.Flush(now)
+	effects := l.flushReplica(now)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.scene.observe(now, effects)

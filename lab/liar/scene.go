@@ -34,9 +34,19 @@ type scene struct {
 	complaints uint64
 	// belated holds events that were kept from the replica, and that it gets before its next Flush.
 	belated []replica.Event
+	// frozen is set while an actor stands in for the replica, which then does not run.
+	frozen bool
+	// ahead is how far the replica's clock is ahead, as of flushed. Only the driver's goroutine touches them.
+	ahead   time.Duration
+	flushed time.Time
+	loot    *Loot
 }
 
+// slewRate is the share of passing time by which a clock that is ahead is put right. It must not step back.
+const slewRate = 20
+
 func (s *scene) observe(now time.Time, e replica.Effects) {
+	s.ahead, s.flushed = max(s.ahead-max(now.Sub(s.flushed), 0)/slewRate, 0), now
 	s.now, s.out, s.roster = now, e, e.Status.Lineage.Roster()
 	for _, c := range e.Commits {
 		s.view = c.Head.View
@@ -78,8 +88,10 @@ func (s *scene) stamp(v *view.View) *pb.Stamp {
 }
 
 // send sends a message to every honest member.
-func (s *scene) send(m *pb.PeerMessage) {
-	s.out.Send = append(s.out.Send, replica.Envelope{To: s.honest(), Message: m})
+func (s *scene) send(m *pb.PeerMessage) { s.sendTo(s.honest(), m) }
+
+func (s *scene) sendTo(to []ident.Member, m *pb.PeerMessage) {
+	s.out.Send = append(s.out.Send, replica.Envelope{To: to, Message: m})
 }
 
 // rewrite replaces each outgoing envelope with those that change returns.
@@ -139,7 +151,7 @@ func (s *scene) signBlock(h cert.Header, opening []byte, entries [][]byte) *pb.P
 	h.Entries = cert.ListHash(cert.EntryIDs(entries))
 	b := &pb.Block{Header: h.Bytes(), Opening: opening, Entries: entries}
 	b.Signature = s.Signer.SignHeader(b.Header)
-	return &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: b}}
+	return blockMessage(b)
 }
 
 // signBatch returns a properly signed batch that claims to have checked the entries against v.
@@ -147,6 +159,10 @@ func (s *scene) signBatch(v *view.View, overdue bool, entries ...[]byte) *pb.Pee
 	root := v.Root()
 	b := &pb.Batch{Version: v.Version(), Root: root[:], Stamp: s.stamp(v), Entries: entries, Overdue: overdue}
 	return batchMessage(s.Signer.SignBatch(b, cert.EntryIDs(entries)))
+}
+
+func blockMessage(b *pb.Block) *pb.PeerMessage {
+	return &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: b}}
 }
 
 func batchMessage(b *pb.Batch) *pb.PeerMessage {
@@ -165,6 +181,12 @@ func certificateMessage(c *pb.Certificate) *pb.PeerMessage {
 func messageOf(e replica.Event) *pb.PeerMessage {
 	received, _ := e.(replica.Received)
 	return received.Message
+}
+
+// bringsReports reports whether an event comes from a switch, or is a peer's batch.
+func bringsReports(e replica.Event) bool {
+	_, submitted := e.(replica.Submitted)
+	return submitted || messageOf(e).GetBatch() != nil
 }
 
 // delayLine holds envelopes, in order, each until its time.

@@ -121,8 +121,9 @@ func (c *chaos) cast() {
 	}
 }
 
-// Lies lists the lies that show between controllers. The one left out is told only to readers.
-var Lies = slices.DeleteFunc(slices.Clone(workload.LieKinds), func(k workload.LieKind) bool { return k == workload.StaleRead })
+// Lies lists the lies that show between controllers. Of those left out, one is told only to readers, and
+// the other takes a switch over, which could then not save its reports as a schedule demands.
+var Lies = slices.DeleteFunc(slices.Clone(workload.LieKinds), func(k workload.LieKind) bool { return k == workload.StaleRead || k == workload.Jam })
 
 func (c *chaos) someLie() workload.Lie {
 	lie := workload.Lie{Kind: pick(c.World, Lies)}

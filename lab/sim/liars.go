@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/cairn-sdn/cairn/internal/durable"
+	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/liar"
@@ -10,6 +11,10 @@ import (
 
 // Gang is a group of nodes that tell the lies of package liar, and work together.
 type Gang struct {
+	// Fierce, if set before its nodes start, has them lie at the strength of a drill, which is slow to simulate.
+	Fierce bool
+
+	loot *liar.Loot
 	lies map[*Node][]workload.Lie
 	// liars holds every process that its nodes have had, and running the newest of each.
 	liars   []*liar.Liar
@@ -25,8 +30,9 @@ func NewGang(nodes ...*Node) *Gang {
 	}
 	for _, n := range nodes {
 		n.corrupt(func(m replica.Machine, state durable.State) replica.Machine {
-			l := liar.New(m, liar.Config{Signer: n.Signer, Seed: n.world.Rand.Uint64(), Gentle: true}, state.Head.View)
+			l := liar.New(m, liar.Config{Signer: n.Signer, Seed: n.world.Rand.Uint64(), Gentle: !g.Fierce}, state.Head.View)
 			l.SetFellows(fellows)
+			l.SetLoot(g.loot)
 			for _, lie := range g.lies[n] {
 				l.Lie(lie)
 			}
@@ -52,6 +58,21 @@ func (g *Gang) Lie(n *Node, lie workload.Lie) {
 	g.lies[n] = append(g.lies[n], lie)
 	if l := g.running[n]; l != nil {
 		l.Lie(lie)
+	}
+}
+
+// Steal gives the gang a switch's key.
+func (g *Gang) Steal(sw *Switch) {
+	g.loot = &liar.Loot{Switch: sw.ID, Key: sw.key, Signed: func(entries [][]byte) {
+		for _, raw := range entries {
+			e, err := evidence.Parse(raw)
+			if sw.world.must(err); err == nil {
+				sw.world.Oracle.Signed(e)
+			}
+		}
+	}}
+	for _, l := range g.running {
+		l.SetLoot(g.loot)
 	}
 }
 

@@ -29,22 +29,30 @@ const (
 	Hoard       LieKind = "hoard"        // as leader, sits on reports and then proposes them as a burst
 	Tease       LieKind = "tease"        // as leader, shows its blocks in time to only f honest peers
 	Echo        LieKind = "echo"         // forwards committed reports over and over, to keep its peers behind
+	Outrun      LieKind = "outrun"       // as leader, keeps f honest peers in catch-up with runs of empty blocks
+	Jam         LieKind = "jam"          // uses a stolen key to have a report timed that the leader has no place for
+	Postdate    LieKind = "postdate"     // as leader, dates its blocks ahead, while its fellows keep the voters lagging
+	Pad         LieKind = "pad"          // as leader, adds unsigned fields to its blocks
 )
 
 // LieKinds lists every kind of lie.
-var LieKinds = []LieKind{Slow, Creep, Censor, Equivocate, Forge, Replay, Dark, Mute, BadSnapshot, BadRoute, StaleRead, Flood, Accuse, Hoard, Tease, Echo}
+var LieKinds = []LieKind{
+	Slow, Creep, Censor, Equivocate, Forge, Replay, Dark, Mute, BadSnapshot, BadRoute, StaleRead, Flood, Accuse, Hoard, Tease, Echo,
+	Outrun, Jam, Postdate, Pad,
+}
 
 // Lie is the arg of a "lie" fault.
 type Lie struct {
 	Kind      LieKind
 	Every     time.Duration // "slow:MS": the time between proposals
 	OneSwitch bool          // "censor:one" or "censor:1": a single victim
+	Stolen    string        // "jam:SWITCH" or "postdate:SWITCH": the switch whose key the liar has
 }
 
 // ParseLie reads the form that [Lie.String] writes.
 func ParseLie(text string) (Lie, error) {
-	name, detail, detailed := strings.Cut(strings.ToLower(text), ":")
-	lie, detail := Lie{Kind: LieKind(strings.TrimSpace(name))}, strings.TrimSpace(detail)
+	name, detail, detailed := strings.Cut(text, ":")
+	lie, detail := Lie{Kind: LieKind(strings.ToLower(strings.TrimSpace(name)))}, strings.TrimSpace(detail)
 	switch {
 	case !slices.Contains(LieKinds, lie.Kind):
 		return Lie{}, fmt.Errorf("%.80q is not one of the lies %v", text, LieKinds)
@@ -54,10 +62,12 @@ func ParseLie(text string) (Lie, error) {
 			return Lie{}, fmt.Errorf("%.80q needs the milliseconds between proposals, as in slow:2000", text)
 		}
 		lie.Every = fromMillis(ms)
-	case lie.Kind == Censor && (detail == "one" || detail == "1"):
+	case lie.Kind == Censor && (strings.EqualFold(detail, "one") || detail == "1"):
 		lie.OneSwitch = true
+	case (lie.Kind == Jam || lie.Kind == Postdate) && detail != "":
+		lie.Stolen = detail
 	case detailed:
-		return Lie{}, fmt.Errorf("%.80q: only slow:MS and censor:one have a part after the colon", text)
+		return Lie{}, fmt.Errorf("%.80q: only slow:MS, censor:one, jam:SWITCH and postdate:SWITCH have a part after the colon", text)
 	}
 	return lie, nil
 }
@@ -69,6 +79,8 @@ func (l Lie) String() string {
 		return "slow:" + formatMillis(l.Every)
 	case l.OneSwitch:
 		return "censor:one"
+	case l.Stolen != "":
+		return string(l.Kind) + ":" + l.Stolen
 	}
 	return string(l.Kind)
 }

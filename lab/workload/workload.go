@@ -44,6 +44,9 @@ func Read(dir string) (*Workload, error) {
 	if w.Faults, err = ReadFaults(dir); err != nil {
 		return nil, err
 	}
+	if err := nameStolen(w.Faults, n); err != nil {
+		return nil, err
+	}
 	if w.Queries, err = ReadQueries(dir, n); err != nil {
 		return nil, err
 	}

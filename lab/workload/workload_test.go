@@ -64,7 +64,11 @@ func TestRoundTrip(t *testing.T) {
 		},
 	}
 	for _, kind := range LieKinds[1:] {
-		w.Faults = append(w.Faults, Fault{Action: StartLie, Target: "c2", Lie: Lie{Kind: kind}})
+		lie := Lie{Kind: kind}
+		if kind == Jam {
+			lie.Stolen = "b"
+		}
+		w.Faults = append(w.Faults, Fault{Action: StartLie, Target: "c2", Lie: lie})
 	}
 	dir := t.TempDir()
 	if err := Write(dir, w); err != nil {
