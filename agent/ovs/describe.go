@@ -18,6 +18,10 @@ import (
 // text, so that flows which differ in the bridge differ in the view.
 func (ports portTable) describe(f openflow.Flow) *pb.Flow {
 	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: ports.describeMatch(f.Match)}
+	if flow.Match.Label == rule.AnyLabel && sameEffect(f, openflow.Flow{Actions: admit}) {
+		flow.Actions = []*pb.Action{otherAction(rule.Admit)}
+		return flow
+	}
 	for rest := f.Actions; len(rest) > 0; {
 		if isRule(f) && len(rest) > 1 && rest[0].Equal(openflow.ForgetInPort()) {
 			rest = rest[1:]
@@ -47,6 +51,10 @@ func (ports portTable) describeMatch(m openflow.Match) *pb.Match {
 		if port, ok := ports.numbered[openflow.PortNumber(n)]; ok {
 			match.InPort, said = port.Name, append(said, openflow.InPort)
 		}
+	}
+	if _, hasPort := m.Find(openflow.InPort); hasPort == (match.InPort != "") && isUnadmitted(m) {
+		match.Label, match.Other = rule.AnyLabel, "any service's label"
+		return match
 	}
 	switch ethType, _ := m.Number(openflow.EthType); uint16(ethType) {
 	case typeIPv4:

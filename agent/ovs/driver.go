@@ -15,7 +15,7 @@ import (
 // session, whose ports are dark and whose flows are the last that were known.
 type driver struct {
 	current atomic.Pointer[session]
-	planned atomic.Pointer[[]string]
+	trusted atomic.Pointer[[]string]
 }
 
 // adopt makes a session the one that the agent hears of.
@@ -31,14 +31,14 @@ func (d *driver) adopt(s *session, a sink) {
 
 // fence needs the session's lock.
 func (d *driver) fence(s *session) {
-	if planned := d.planned.Load(); planned != nil {
-		s.planned, s.unfenced = *planned, true
+	if trusted := d.trusted.Load(); trusted != nil {
+		s.trusted, s.unfenced = *trusted, true
 		s.signal()
 	}
 }
 
-func (d *driver) Fence(planned []string) {
-	d.planned.Store(&planned)
+func (d *driver) Fence(trusted []string) {
+	d.trusted.Store(&trusted)
 	s := d.current.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()

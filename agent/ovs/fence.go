@@ -8,49 +8,78 @@ import (
 	"github.com/cairn-sdn/cairn/internal/rule"
 )
 
-// fenceCookie marks the flows that drop labelled frames which have no business on the bridge.
-const fenceCookie = rule.Cookie | 2<<32
+// The fence drops every labelled frame that no gate has admitted, since a host could claim with a label to
+// have passed the firewall. A gate marks the frames from one trusted port, and has table 0 look at them
+// again. So a port is fenced from the moment that it exists, with no help from the agent.
 
-// labelled matches every frame that bears a service's label.
-var labelled = openflow.Match{
-	{ID: openflow.EthDst, Masked: true, Data: []byte{mark, 0, 0, 0, 0, 0, markMask, 0, 0, 0, 0, 0}},
-	openflow.Exactly(openflow.EthType, typeMPLS),
+// admitted is the bit of the last register that a gate sets.
+const admitted = 31
+
+var (
+	// labelled matches every frame that bears a service's label.
+	labelled = openflow.Match{
+		{ID: openflow.EthDst, Masked: true, Data: []byte{mark, 0, 0, 0, 0, 0, markMask, 0, 0, 0, 0, 0}},
+		openflow.Exactly(openflow.EthType, typeMPLS),
+	}
+	unadmitted = append(slices.Clone(labelled), openflow.BitClear(openflow.LastRegister, admitted))
+	admit      = []openflow.Action{openflow.SetBit(openflow.LastRegister, admitted), openflow.Resubmit(0)}
+
+	fence = openflow.Flow{Priority: trap.Priority - 2, Cookie: rule.FenceCookie, Match: unadmitted}
+	// stray drops the admitted labels that have no rule.
+	stray = openflow.Flow{Priority: rule.LabelPriority - 1, Cookie: rule.FenceCookie, Match: labelled}
+)
+
+func gate(n openflow.PortNumber) openflow.Flow {
+	match := append(openflow.Match{openflow.Exactly(openflow.InPort, n)}, unadmitted...)
+	return openflow.Flow{Priority: trap.Priority - 1, Cookie: rule.FenceCookie, Match: match, Actions: admit}
 }
 
-// fences returns, by key, the flows that drop a label from any port but a planned link, since a host
-// could claim with one to have passed the firewall. One more drops the labels that have no rule.
-func (ports portTable) fences(planned []string) map[string]openflow.Flow {
-	stray := openflow.Flow{Priority: rule.LabelPriority - 1, Cookie: fenceCookie, Match: labelled}
-	flows := map[string]openflow.Flow{stray.Key(): stray}
-	others := slices.Collect(maps.Keys(ports.nameless))
-	for n, p := range ports.numbered {
-		if _, isLink := slices.BinarySearch(planned, p.Name); !isLink {
-			others = append(others, n)
+// isUnadmitted reports whether a match is the fence's, or else that and a port.
+func isUnadmitted(m openflow.Match) bool {
+	if _, ok := m.Find(openflow.LastRegister); !ok {
+		return false
+	}
+	rest := slices.DeleteFunc(slices.Clone(m), func(f openflow.Field) bool { return f.ID == openflow.InPort })
+	return openflow.Flow{Priority: fence.Priority, Match: rest}.Key() == fence.Key()
+}
+
+func sameEffect(a, b openflow.Flow) bool {
+	return slices.EqualFunc(a.Actions, b.Actions, openflow.Action.Equal) && len(a.Others)+len(b.Others) == 0 && a.Goto == b.Goto
+}
+
+// fenced reports whether the bridge has the fence.
+func (s *session) fenced() bool {
+	f, ok := s.flows[fence.Key()]
+	return ok && sameEffect(f, fence)
+}
+
+// mendFence returns the next changes towards the fence and the right gates. Wrong gates go first and by
+// themselves, since a full table refuses a whole bundle that adds a flow.
+func (s *session) mendFence() []openflow.Change {
+	wanted := map[string]openflow.Flow{fence.Key(): fence, stray.Key(): stray}
+	for _, name := range s.trusted {
+		if p, ok := s.ports.named[name]; ok {
+			g := gate(p.Number)
+			wanted[g.Key()] = g
 		}
 	}
-	for _, n := range others {
-		match := append(openflow.Match{openflow.Exactly(openflow.InPort, n)}, labelled...)
-		f := openflow.Flow{Priority: trap.Priority - 1, Cookie: fenceCookie, Match: match}
-		flows[f.Key()] = f
-	}
-	return flows
-}
-
-// mendFences returns the changes that leave the bridge with the right fences and no others.
-func (s *session) mendFences() (changes []openflow.Change) {
-	wanted := s.ports.fences(s.planned)
+	var shut, others []openflow.Change
 	for key, f := range s.flows {
-		_, right := wanted[key]
-		switch {
-		case f.Cookie != fenceCookie:
+		switch want, right := wanted[key]; {
+		case f.Cookie != rule.FenceCookie:
+		case !right && len(f.Actions) > 0:
+			shut = append(shut, openflow.Change{Flow: f, Remove: true})
 		case !right:
-			changes = append(changes, openflow.Change{Flow: f, Remove: true})
-		case len(f.Actions) == 0 && len(f.Others) == 0 && f.Goto == 0:
+			others = append(others, openflow.Change{Flow: f, Remove: true})
+		case sameEffect(f, want):
 			delete(wanted, key)
 		}
 	}
-	for f := range maps.Values(wanted) {
-		changes = append(changes, openflow.Change{Flow: f})
+	if len(shut) > 0 {
+		return shut // The monitor's word of them brings the next turn.
 	}
-	return changes
+	for f := range maps.Values(wanted) {
+		others = append(others, openflow.Change{Flow: f})
+	}
+	return others
 }

@@ -25,7 +25,7 @@ var nearestBridge = [6]byte{0x01, 0x80, 0xc2, 0x00, 0x00, 0x0e}
 // trap is the flow that hands link frames to the agent.
 var trap = openflow.Flow{
 	Priority: math.MaxUint16,
-	Cookie:   rule.Cookie | 1<<32,
+	Cookie:   rule.TrapCookie,
 	Match:    openflow.Match{openflow.Exactly(openflow.EthDst, nearestBridge), openflow.Exactly(openflow.EthType, typeLink)},
 	Actions:  []openflow.Action{openflow.ToListener(listener)},
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// retryAfter is how soon the trap or the fences are written again if the bridge refuses them, as it
+// retryAfter is how soon the trap or the fence is written again if the bridge refuses them, as it
 // does while its table is full.
 const retryAfter = time.Second
 
@@ -56,11 +56,11 @@ func (s *session) nextBundle(installs bool) (changes []openflow.Change, owed *bo
 		s.vacated = nil
 	case s.untrapped:
 		s.untrapped, changes, owed = false, []openflow.Change{{Flow: trap}}, &s.untrapped
-	case s.planned == nil: // A rule without its fences would take a host's own label.
+	case s.trusted == nil:
 		return nil, nil, nil
 	case s.unfenced:
-		s.unfenced, changes, owed = false, s.mendFences(), &s.unfenced
-	case len(s.decisions) > 0:
+		s.unfenced, changes, owed = false, s.mendFence(), &s.unfenced
+	case len(s.decisions) > 0 && s.fenced(): // A rule without the fence would take a host's own label.
 		changes, err = s.bundle(s.decisions[0])
 		s.decisions = slices.Delete(s.decisions, 0, 1)
 	default:

@@ -9,7 +9,9 @@ package ovs
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
@@ -28,6 +30,8 @@ type Config struct {
 	Agent agent.Config
 	// Socket is the path of the bridge's management socket, BRIDGE.mgmt.
 	Socket string
+	// Database is the path of the OVSDB socket. The default is db.sock beside Socket.
+	Database string
 	// ReportOnly installs no rule. The only flow written is the one that traps link frames.
 	ReportOnly bool
 	// Log may be nil.
@@ -35,10 +39,12 @@ type Config struct {
 }
 
 // Run speaks for a bridge until ctx ends, and leaves its flows in place. It waits for a bridge that
-// is not there yet, and for one that restarts.
+// is not there yet, and for one that restarts. It gives ErrUnfit for a bridge that it cannot use. If
+// the bridge turns unfit later, its links are reported down until that is put right.
 func Run(ctx context.Context, c Config) error {
 	d, log := new(driver), cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Agent.Driver, c.Agent.Installer, c.Agent.KeepAlive = d, d, cmp.Or(c.Agent.KeepAlive, DefaultKeepAlive)
+	c.Database = cmp.Or(c.Database, filepath.Join(filepath.Dir(c.Socket), "db.sock"))
 	if c.ReportOnly {
 		c.Agent.Installer = nil
 	}
@@ -48,9 +54,9 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	// An agent that started before it knew the bridge would report every link down.
-	s := await(ctx, c.Socket, log)
+	s, err := c.await(ctx, log, func(err error) bool { return errors.Is(err, ErrUnfit) })
 	if s == nil {
-		return nil
+		return err
 	}
 	d.adopt(s, a)
 
@@ -60,13 +66,13 @@ func Run(ctx context.Context, c Config) error {
 	go func() {
 		defer close(unlinked)
 		for {
-			err := s.serve(linked, !c.ReportOnly)
+			err := s.serve(linked, &c)
 			if ctx.Err() != nil {
 				return
 			}
 			log.Warn("lost the bridge", "error", err)
 			s.darken()
-			if s = await(ctx, c.Socket, log); s == nil {
+			if s, _ = c.await(ctx, log, func(error) bool { return false }); s == nil {
 				return
 			}
 			d.adopt(s, a)
@@ -78,23 +84,33 @@ func Run(ctx context.Context, c Config) error {
 	return err
 }
 
-// await connects to the bridge, and returns nil if ctx ends first.
-func await(ctx context.Context, socket string, log *slog.Logger) *session {
+// await connects to the bridge. It returns no session if ctx ends first, or with an error that is fatal.
+func (c *Config) await(ctx context.Context, log *slog.Logger, fatal func(error) bool) (*session, error) {
 	var said string
 	for {
-		s, err := connect(ctx, socket, log)
+		var s *session
+		err := c.checkSettings(ctx)
 		if err == nil {
-			log.Info("connected to the bridge", "socket", socket)
-			return s
+			s, err = connect(ctx, c.Socket, log)
+		}
+		pause, level := redial, slog.LevelWarn
+		switch {
+		case err == nil:
+			log.Info("connected to the bridge", "socket", c.Socket)
+			return s, nil
+		case fatal(err):
+			return nil, err
+		case errors.Is(err, ErrUnfit):
+			pause, level = recheck, slog.LevelError
 		}
 		if err.Error() != said && ctx.Err() == nil {
 			said = err.Error()
-			log.Warn("waiting for the bridge", "error", err)
+			log.Log(ctx, level, "waiting for the bridge", "error", err)
 		}
 		select {
 		case <-ctx.Done():
-			return nil
-		case <-time.After(redial):
+			return nil, nil
+		case <-time.After(pause):
 		}
 	}
 }

@@ -7,12 +7,10 @@ import "github.com/cairn-sdn/cairn/internal/openflow"
 type portTable struct {
 	numbered map[openflow.PortNumber]openflow.Port
 	named    map[string]openflow.Port
-	// nameless holds the ports whose names the view cannot take. They are never links.
-	nameless map[openflow.PortNumber]bool
 }
 
 func newPortTable() portTable {
-	return portTable{map[openflow.PortNumber]openflow.Port{}, map[string]openflow.Port{}, map[openflow.PortNumber]bool{}}
+	return portTable{map[openflow.PortNumber]openflow.Port{}, map[string]openflow.Port{}}
 }
 
 func (ports portTable) put(p openflow.Port) { ports.numbered[p.Number], ports.named[p.Name] = p, p }

@@ -3,6 +3,7 @@ package ovs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/openflow"
+	"github.com/cairn-sdn/cairn/internal/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -41,10 +43,10 @@ type session struct {
 	sink  sink
 	ports portTable
 	flows map[string]openflow.Flow
-	// planned is nil until the agent knows the plan. Till then the fences stay as they are, and decisions wait.
-	planned []string
+	// trusted is nil until the agent knows the plan. Till then the gates stay as they are, and decisions wait.
+	trusted []string
 	// What is yet to be written to the bridge: decisions, rules to take off port numbers that have
-	// lost their ports, the trap and the fences.
+	// lost their ports, the trap, and the fence with its gates.
 	decisions           []decided
 	vacated             []openflow.PortNumber
 	untrapped, unfenced bool
@@ -59,15 +61,24 @@ func connect(ctx context.Context, path string, log *slog.Logger) (*session, erro
 		ports: newPortTable(), flows: map[string]openflow.Flow{},
 	}
 	var err error
-	s.control, err = dial(ctx, path, func(openflow.Event) {}, func(c *openflow.Conn) error { return c.Apply([]openflow.Change{{Flow: trap}}) })
-	if err != nil {
+	if s.control, err = dial(ctx, path, func(openflow.Event) {}, setTrap); err != nil {
 		return nil, err
 	}
-	if s.conn, err = dial(ctx, path, s.handle, func(c *openflow.Conn) error { return c.Watch(listener) }); err != nil {
+	if s.conn, err = dial(ctx, path, s.handle, watch); err != nil {
 		_ = s.control.Close()
 		return nil, err
 	}
 	return s, nil
+}
+
+func setTrap(c *openflow.Conn) error { return c.Apply([]openflow.Change{{Flow: trap}}) }
+
+func watch(c *openflow.Conn) error {
+	err := c.Watch(listener)
+	if _, refused := errors.AsType[openflow.Error](err); refused {
+		return fmt.Errorf("%w: %w; the flow monitor of OpenFlow 1.4 needs Open vSwitch 3.0 or later", ErrUnfit, err)
+	}
+	return err
 }
 
 // dial opens a connection, and makes its first request.
@@ -78,7 +89,9 @@ func dial(ctx context.Context, path string, handle func(openflow.Event), first f
 	}
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	conn, err := openflow.Open(socket, handle)
-	if err != nil {
+	if errors.Is(err, openflow.ErrVersion) {
+		return nil, fmt.Errorf("%w: %w", ErrUnfit, err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := first(conn); err != nil {
@@ -112,10 +125,9 @@ func (s *session) portChanged(e openflow.PortChange) {
 		s.tell(old, false)
 		s.vacated = append(s.vacated, old.Number)
 	}
-	if delete(s.ports.nameless, e.Number); !e.Remove {
+	if !e.Remove {
 		if err := s.checkName(e.Port); err != nil {
 			s.log.Warn("leaving a port out", "number", e.Number, "name", e.Name, "error", err)
-			s.ports.nameless[e.Number] = true
 		} else {
 			s.ports.put(e.Port)
 			s.tell(e.Port, e.Live)
@@ -148,7 +160,7 @@ func (s *session) tell(p openflow.Port, light bool) {
 
 func (s *session) flowChanged(e openflow.Change) {
 	key := e.Key()
-	if e.Cookie == fenceCookie || s.flows[key].Cookie == fenceCookie {
+	if e.Cookie == rule.FenceCookie || s.flows[key].Cookie == rule.FenceCookie {
 		s.unfenced = true
 		s.signal()
 	}
@@ -184,15 +196,21 @@ func (s *session) signal() {
 	}
 }
 
-// serve writes to the bridge until the connection or ctx ends, and returns why the connection did.
-func (s *session) serve(ctx context.Context, installs bool) error {
-	var writer sync.WaitGroup
-	defer writer.Wait()
+// serve writes to the bridge until the connection or ctx ends or the bridge turns unfit, and returns why.
+func (s *session) serve(ctx context.Context, c *Config) error {
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
 	defer s.control.Close()
 	defer s.conn.Close()
-	writer.Go(func() { s.writeFlows(installs) })
+	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	unfit := make(chan error, 1)
+	helpers.Go(func() { unfit <- c.watchSettings(watching) })
+	helpers.Go(func() { s.writeFlows(!c.ReportOnly) })
 	for {
 		select {
+		case err := <-unfit:
+			return err
 		case f := <-s.frames:
 			_ = s.conn.Send(f.In, f.Data) // Done tells of a failure.
 		case <-s.conn.Done():

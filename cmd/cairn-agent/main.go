@@ -35,7 +35,7 @@ func command() *cobra.Command {
 				Key: conf.Key, Trust: conf.Lineage, KeepAlive: conf.KeepAlive,
 				SaveTrust: func(trust *agent.Trust) error { return config.SaveTrust(conf.Trust, trust) },
 			},
-			Socket: conf.Socket, ReportOnly: conf.ReportOnly || *reportOnly, Log: newLog().With("switch", conf.Name),
+			Socket: conf.Socket, Database: conf.Database, ReportOnly: conf.ReportOnly || *reportOnly, Log: newLog().With("switch", conf.Name),
 		}
 		c.Log.Info("starting", "version", cmd.Version, "report_only", c.ReportOnly)
 		return ovs.Run(cmd.Context(), c)

@@ -53,6 +53,8 @@ type Agent struct {
 	Name string
 	// Socket is the path of the bridge's OpenFlow socket.
 	Socket string
+	// Database is the path of the OVSDB socket, or empty for the one beside Socket.
+	Database string
 	// ReportOnly installs no rules.
 	ReportOnly bool
 	// KeepAlive is the time between keep-alives on each link, or 0 for the driver's choice.
@@ -131,6 +133,7 @@ func LoadAgent(path string) (*Agent, error) {
 		Name        string `toml:"name"`
 		Bridge      string `toml:"bridge"`
 		Socket      string `toml:"socket"`
+		Database    string `toml:"database"`
 		ReportOnly  bool   `toml:"report_only"`
 		KeepAliveMS uint16 `toml:"keep_alive_ms"`
 	}
@@ -145,7 +148,10 @@ func LoadAgent(path string) (*Agent, error) {
 		return nil, fmt.Errorf("%s gives both a bridge and a socket; keep one", path)
 	}
 	socket := cmp.Or(f.Socket, filepath.Join(bridgeSockets, cmp.Or(f.Bridge, "br0")+".mgmt"))
-	return &Agent{party, f.Name, beside(path, socket, ""), f.ReportOnly, time.Duration(f.KeepAliveMS) * time.Millisecond}, nil
+	if f.Database != "" {
+		f.Database = beside(path, f.Database, "")
+	}
+	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, time.Duration(f.KeepAliveMS) * time.Millisecond}, nil
 }
 
 // LoadController reads a controller's configuration.

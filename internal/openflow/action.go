@@ -20,6 +20,7 @@ const (
 
 	// The extensions of Open vSwitch.
 	actionLoad       = 7
+	actionResubmit   = 14
 	actionController = 20
 )
 
@@ -53,6 +54,18 @@ func SetField(f Field) Action { return Action{item(actionSetField, f.append(nil)
 func ForgetInPort() Action {
 	const allBits, inPort = 16 - 1, 0x00000002
 	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionLoad), uint16(allBits), uint32(inPort), uint64(0)))}
+}
+
+// SetBit sets one bit of a register. It is an extension of Open vSwitch.
+func SetBit(register FieldID, bit uint16) Action {
+	const width = 4
+	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionLoad), bit<<6, uint32(register)<<9|width, uint64(1)))}
+}
+
+// Resubmit looks the packet up in a table, which may be the present one. It is an extension of Open vSwitch.
+func Resubmit(table uint8) Action {
+	const samePort = 0xfff8
+	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionResubmit), uint16(samePort), table))}
 }
 
 // ToListener sends the whole packet to the connections that [Conn.Watch] gave this number, and to no

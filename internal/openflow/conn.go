@@ -16,6 +16,9 @@ import (
 // longer loses the connection, since nobody knows any more what it has done.
 const patience = 30 * time.Second
 
+// ErrVersion says that the switch does not speak this package's version.
+var ErrVersion = errors.New("the switch does not offer OpenFlow 1.4; add OpenFlow14 to the bridge's protocols")
+
 // Conn is a connection to a switch. Its methods are safe for concurrent use.
 type Conn struct {
 	socket  net.Conn
@@ -62,7 +65,7 @@ func (c *Conn) greet(in *bufio.Reader) error {
 	case hello.kind != typeHello:
 		return errors.New("the other end does not speak OpenFlow")
 	case !speaksOurs(hello):
-		return errors.New("the switch does not offer OpenFlow 1.4; add OpenFlow14 to the bridge's protocols")
+		return ErrVersion
 	}
 	return nil
 }

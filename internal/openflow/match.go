@@ -21,6 +21,8 @@ const (
 	IPv4Dst   = basic | 12
 	IPv6Dst   = basic | 27
 	MPLSLabel = basic | 34
+	// LastRegister is reg15 of Open vSwitch: 32 bits that are clear when a packet comes in, and never leave the switch.
+	LastRegister FieldID = 1<<7 | 15
 )
 
 var basicNames = []string{
@@ -50,6 +52,11 @@ type Field struct {
 
 // Exactly returns a field with no mask. The value is an integer or byte array of the field's width.
 func Exactly(id FieldID, value any) Field { return Field{ID: id, Data: pack(value)} }
+
+// BitClear returns the condition that one bit of a register be 0.
+func BitClear(register FieldID, bit uint) Field {
+	return Field{ID: register, Masked: true, Data: pack(uint32(0), uint32(1)<<bit)}
+}
 
 // Number returns the value of a field of at most 8 bytes, if it has no mask.
 func (f Field) Number() (n uint64, ok bool) {

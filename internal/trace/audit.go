@@ -35,7 +35,7 @@ type Coverage struct {
 
 // Audit sends packets from every switch, for each service that starts there and each entry that it has.
 // Wherever a table on the way tells parts of a prefix apart, it tries each part. It calls found once for
-// each fault, prefix and last switch, in the order of the switches.
+// each fault, prefix and last switch, and for each port that lacks its fence, in the order of the switches.
 func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
 	var sorting errgroup.Group
 	sorting.SetLimit(runtime.GOMAXPROCS(0))
@@ -76,6 +76,7 @@ func auditSwitch(judge *Judge, n Network, id ident.Switch) *auditor {
 			a.explore(o)
 		}
 	}
+	a.checkFence(id)
 	return a
 }
 
@@ -109,9 +110,17 @@ func (a *auditor) origins(id ident.Switch) []origin {
 	for _, s := range a.services[id] {
 		all = append(all, origin{End{Switch: name}, 0, s.Prefix})
 	}
+	// The view does not list a bridge's host ports, but its flows name them.
+	if slices.ContainsFunc(entries, func(e entry) bool { return e.cookie == rule.TrapCookie }) {
+		for _, port := range a.Table(name).knownPorts() {
+			if _, _, link := a.Link(name, port); !link && port != NewPort {
+				all = append(all, origin{End{name, port}, 0, everywhere[0]}, origin{End{name, port}, 0, everywhere[1]})
+			}
+		}
+	}
 	for _, e := range entries {
 		switch at := (End{name, e.inPort}); {
-		case e.table != 0:
+		case e.table != 0, e.label == rule.AnyLabel:
 		case e.label != 0 && e.cookie&rule.CookieMask == rule.Cookie: // Only its service's packets bear that label.
 		case e.label != 0 || e.prefix.IsValid():
 			all = append(all, origin{at, e.label, e.prefix})

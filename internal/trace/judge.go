@@ -14,9 +14,11 @@ type Fault string
 
 // The faults, worst first.
 const (
-	Bypass    Fault = "bypass"
-	Loop      Fault = "loop"
-	BlackHole Fault = "black hole"
+	Bypass Fault = "bypass"
+	// MissingFence is a port that takes services' labels, though no planned neighbour is on it.
+	MissingFence Fault = "missing fence"
+	Loop         Fault = "loop"
+	BlackHole    Fault = "black hole"
 )
 
 // Judge holds ways against a plan.
@@ -25,17 +27,18 @@ type Judge struct {
 	policies map[[2]string]plan.Role
 	// services has those that start at each switch, the longest prefix first.
 	services map[ident.Switch][]plan.Service
+	numbered map[uint32]plan.Service
 }
 
 // NewJudge returns the judge for a plan.
 func NewJudge(p *plan.Plan) *Judge {
-	j := &Judge{p, map[[2]string]plan.Role{}, map[ident.Switch][]plan.Service{}}
+	j := &Judge{p, map[[2]string]plan.Role{}, map[ident.Switch][]plan.Service{}, map[uint32]plan.Service{}}
 	for _, policy := range p.Policies() {
 		j.policies[[2]string{policy.FromRegion, policy.ToRegion}] = policy.Via
 	}
 	longestFirst := func(a, b plan.Service) int { return b.Prefix.Bits() - a.Prefix.Bits() }
 	for _, s := range slices.SortedStableFunc(slices.Values(p.Services()), longestFirst) {
-		j.services[s.From] = append(j.services[s.From], s)
+		j.services[s.From], j.numbered[s.ID] = append(j.services[s.From], s), s
 	}
 	return j
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -130,6 +131,11 @@ func (t *Table) matching(table uint32, inPort string, label uint64, dst netip.Ad
 			if e := &rest[0]; (e.inPort == "" || e.inPort == inPort) && e.takesType(ethType) {
 				found = append(found, e)
 			}
+		}
+	}
+	if rule.Label(label).Service() != 0 && inPort != "" {
+		if look(rule.AnyLabel, netip.Prefix{}); slices.ContainsFunc(found, (*entry).isGate) {
+			found = nil // The gate has the table look again, as if there were no fence.
 		}
 	}
 	if label != 0 {

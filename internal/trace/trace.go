@@ -1,5 +1,5 @@
 // Package trace follows packets through flow entries, whoever installed them, and finds the loops,
-// black holes and firewall bypasses that they make.
+// black holes, missing fences and firewall bypasses that they make.
 //
 // It knows an entry's table, priority, destination, port and label. An entry with further conditions
 // may match or not, so both cases are followed, and so is each of several outputs.
@@ -126,7 +126,7 @@ func (f *follower) look(steps []Step, at Step) {
 		if at.entry = e; len(f.ways) > maxWays {
 			return
 		}
-		if f.act(append(steps, at)); e.other == "" {
+		if f.act(append(steps, at)); e.certain(top(at.labels)) {
 			return
 		}
 	}

@@ -30,13 +30,16 @@ func audit(t *testing.T, flows ...string) (findings []string, coverage trace.Cov
 		Policies: []netfile.Policy{{FromRegion: "west", ToRegion: "east", Via: netfile.Firewall}},
 		Services: []netfile.Service{{Name: "web", Prefix: prefix, From: "w", To: "e"}},
 	}
+	for _, far := range []string{"w", "fw", "e", "dark"} {
+		network.Links = append(network.Links, netfile.Link{A: "hub", APort: far, B: far, BPort: "hub", Cost: 1})
+	}
 	cluster, err := found.New(network, found.Options{Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	s := trace.NewSnapshot()
-	for _, far := range []string{"w", "fw", "e", "dark"} {
-		s.AddLink(&pb.LinkInfo{A: "hub", APort: far, B: far, BPort: "hub", Up: far != "dark"})
+	for _, l := range network.Links {
+		s.AddLink(&pb.LinkInfo{A: l.A, APort: l.APort, B: l.B, BPort: l.BPort, Up: l.B != "dark"})
 	}
 	path, match := []string{"w", "hub", "fw", "hub", "e"}, rule.Match{Prefix: prefix}
 	for i, sw := range path {
@@ -71,6 +74,12 @@ func parseFlow(words []string) *pb.Flow {
 			f.Match.Label = number(value)
 		case "in":
 			f.Match.InPort = value
+		case "labels":
+			f.Match.Label, f.Match.Other, f.Cookie = rule.AnyLabel, "any service's label", rule.FenceCookie
+		case "frames":
+			f.Match.Other, f.Cookie = "eth_type=0x88b5", rule.TrapCookie
+		case "mpls":
+			f.Match.Other, f.Cookie = "eth_type=0x8847", rule.FenceCookie
 		case "tcp":
 			f.Match.Other = part
 		}
@@ -79,7 +88,7 @@ func parseFlow(words []string) *pb.Flow {
 		a := &pb.Action{Kind: &pb.Action_Output{Output: word}}
 		if label, ok := strings.CutPrefix(word, "push="); ok {
 			a.Kind = &pb.Action_PushLabel{PushLabel: number(label)}
-		} else if word == "NORMAL" {
+		} else if word == "NORMAL" || word == rule.Admit {
 			a.Kind = &pb.Action_Other{Other: word}
 		}
 		f.Actions = append(f.Actions, a)
@@ -89,6 +98,10 @@ func parseFlow(words []string) *pb.Flow {
 
 func TestAuditFindsWhatOtherRulesDo(t *testing.T) {
 	onward := []string{"hub 1 dst=10.1.0.0/16 e", "e 1 dst=10.1.0.0/16 host"}
+	fences := []string{"e 65533 labels", "e 65534 labels,in=hub admit", "hub 65533 labels"}
+	for _, port := range []string{"w", "fw", "e"} {
+		fences = append(fences, "hub 65534 labels,in="+port+" admit")
+	}
 	for name, c := range map[string]struct{ flows, want []string }{
 		"the service alone":    {},
 		"a lower rule":         {flows: []string{"w 5 dst=10.1.0.0/16 host"}},
@@ -101,9 +114,10 @@ func TestAuditFindsWhatOtherRulesDo(t *testing.T) {
 		"a local drop":         {[]string{"e 1 table=1,dst=10.1.9.0/24"}, []string{"web black hole 10.1.9.0 [w hub fw hub e]"}},
 		"a copy":               {[]string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16 host e", "e 5 dst=10.9.0.0/16 host"}, []string{"bypass 10.9.0.0 [w hub e]"}},
 		"the rest of a prefix": {[]string{"e 5 dst=2001:db8::/32 hub", "hub 5 dst=2001:db8::/33 host"}, []string{"black hole 2001:db8:8000:: [e hub]"}},
+		"a host on a bridge":   {append(onward, "hub 65535 frames", "hub 1 dst=10.8.0.0/16 host"), []string{"bypass 10.1.0.0 [hub e]"}},
 		"a loop":               {[]string{"e 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.4.0/24 e", "hub 1 dst=10.9.0.0/16 host"}, []string{"loop 10.9.4.0 [e hub e hub]", "loop 10.9.4.0 [hub e hub e]"}},
 	} {
-		if got, coverage := audit(t, c.flows...); !slices.Equal(got, c.want) || coverage.Unfollowed > 0 {
+		if got, coverage := audit(t, slices.Concat(c.flows, fences)...); !slices.Equal(got, c.want) || coverage.Unfollowed > 0 {
 			t.Errorf("%s: found %q with %+v; want %q", name, got, coverage, c.want)
 		}
 	}
@@ -116,6 +130,25 @@ func TestAuditCountsWhatItCannotFollow(t *testing.T) {
 	} {
 		if got, coverage := audit(t, flows...); len(got) > 0 || coverage.Unfollowed == 0 {
 			t.Errorf("%v: found %q with %+v", flows, got, coverage)
+		}
+	}
+}
+
+func TestAuditFindsAMissingFence(t *testing.T) {
+	host, trap := "e 1 table=1,dst=10.1.0.0/16 host", "e 65535 frames"
+	fence, gate := "e 65533 labels", "e 65534 labels,in=hub admit"
+	const bypass = "web bypass 10.1.0.0 [e]"
+	for name, c := range map[string]struct{ flows, want []string }{
+		"a fence and its gate":         {flows: []string{host, trap, fence, gate}},
+		"no fence":                     {[]string{host}, []string{bypass}},
+		"a gate for a host":            {[]string{host, fence, gate, "e 65534 labels,in=host admit"}, []string{bypass}},
+		"a drop for each known port":   {flows: []string{host, "e 65534 mpls,in=host"}},
+		"and a bridge that may grow":   {[]string{host, trap, "e 65534 mpls,in=host"}, []string{bypass}},
+		"no gate for a link":           {[]string{host, fence}, []string{"web black hole 10.1.0.0 [w hub fw hub e]"}},
+		"an open port that skips none": {[]string{"fw 1 table=1,dst=10.7.0.0/16 host"}, []string{"web missing fence 10.1.0.0 [fw hub e]"}},
+	} {
+		if got, coverage := audit(t, c.flows...); !slices.Equal(got, c.want) || coverage.Unfollowed > 0 {
+			t.Errorf("%s: found %q with %+v; want %q", name, got, coverage, c.want)
 		}
 	}
 }

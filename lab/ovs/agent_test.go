@@ -67,7 +67,7 @@ func TestHostCannotBringItsOwnLabel(t *testing.T) {
 	must.Pass(t, err)
 	defer func() { must.Pass(t, s.close()) }()
 	b := s.Bridges["b"]
-	awaitFlows(t, b, "in_port=host", has("actions=drop"))
+	awaitFenced(t, b, "host")
 	var label []string
 	awaitFlows(t, b, "mpls", func(listing string) bool {
 		label = regexp.MustCompile(`dl_dst=(\S+),mpls_label=(\d+) actions=pop_mpls`).FindStringSubmatch(listing)
@@ -90,26 +90,20 @@ func TestEveryPortWithoutALinkIsFenced(t *testing.T) {
 	must.Pass(t, err)
 	defer func() { must.Pass(t, bed.Close()) }()
 	b := bed.Bridges["b"]
-	awaitFlows(t, b, "in_port=host", has("actions=drop"))
+	awaitFenced(t, b, "host")
 	add := func(name string, number int) {
 		must.Pass(t, b.Configure(ctx, "add-port br0 %s -- set Interface %[1]s type=patch options:peer=none ofport_request=%d", name, number))
 	}
 	t.Run("its name is cut to another's", func(t *testing.T) {
 		add("customer-tunnel-1", 50)
 		add("customer-tunnel-2", 51)
-		awaitFlows(t, b, "in_port=50", has("actions=drop"))
-		awaitFlows(t, b, "in_port=51", has("actions=drop"))
+		awaitFenced(t, b, "50")
+		awaitFenced(t, b, "51")
 	})
 	t.Run("the table was full when it came", func(t *testing.T) {
 		must.Pass(t, b.Configure(ctx, "-- --id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t"))
 		add("late", 52)
-		// Only its log shows that the bridge has refused the fence.
-		must.Pass(t, testbed.Until(ctx, func() error {
-			_, err := b.Output(ctx, "grep -rq OFPFMFC_TABLE_FULL %s", bed.Logs)
-			return err
-		}))
-		must.Pass(t, b.Configure(ctx, "clear Bridge br0 flow_tables"))
-		awaitFlows(t, b, "in_port=52", has("actions=drop"))
+		awaitFenced(t, b, "52")
 	})
 }
 
@@ -139,4 +133,20 @@ func TestAuditAndCensusBothSeeAnOperatorsLoop(t *testing.T) {
 	}))
 	must.Pass(t, s.traffic.stop())
 	audit(cli.Failed, "10.0.1.2")
+}
+
+func TestBridgeThatCanFloodCarriesNoServiceUntilItIsPutRight(t *testing.T) {
+	o, ctx := small(t), t.Context()
+	addLinks(o.Network, 4, "c-b")
+	s := busyWith(t, o)
+	// With a controller the bridge keeps its flows through a change of fail mode.
+	c := s.Bridges["c"]
+	must.Pass(t, c.Configure(ctx, "set-controller br0 unix:absent -- set Controller br0 connection_mode=out-of-band -- set-fail-mode br0 standalone"))
+	awaitUsable(t, s.Testbed, "c", "b", false)
+	must.Pass(t, testbed.Until(ctx, func() error {
+		_, err := c.Output(ctx, "grep -rq set-fail-mode.br0.secure %s", s.Logs)
+		return err
+	}))
+	must.Pass(t, c.Configure(ctx, "set-fail-mode br0 secure"))
+	must.Pass(t, s.AwaitLinks(ctx))
 }

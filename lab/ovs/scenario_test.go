@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -82,6 +83,18 @@ func awaitFlows(t *testing.T, b *testbed.Bridge, filter string, wanted func(list
 	}))
 }
 
+// awaitFenced waits until a bridge's own account is that its fence drops a label from a port.
+func awaitFenced(t *testing.T, b *testbed.Bridge, port string) {
+	t.Helper()
+	must.Pass(t, testbed.Until(t.Context(), func() error {
+		way, err := b.Trace(t.Context(), "in_port="+port+",dl_dst=07:00:00:02:00:00,mpls,mpls_label=1024,mpls_bos=1")
+		if err == nil && !regexp.MustCompile(`priority 65533, cookie 0xca12000200000000\s+drop`).MatchString(way) {
+			err = fmt.Errorf("a label from port %s goes this way:\n%s", port, way)
+		}
+		return err
+	}))
+}
+
 func has(text string) func(string) bool {
 	return func(listing string) bool { return strings.Contains(listing, text) }
 }
@@ -147,7 +160,7 @@ func TestN10SwitchRestartBringsRulesBack(t *testing.T) {
 		must.Pass(t, s.taking(ctx, "b", direct))
 	}
 	must.Pass(t, s.talking(ctx))
-	awaitFlows(t, s.Bridges["a"], "in_port=host", has("actions=drop"))
+	awaitFenced(t, s.Bridges["a"], testbed.HostPort)
 
 	// Another controller that clears the table takes the agent's own flows with it.
 	must.Pass(t, s.Bridges[firewall].Exec(ctx, "ovs-ofctl del-flows br0"))
@@ -182,7 +195,7 @@ func TestN11ReusedPortNumberInheritsNothing(t *testing.T) {
 			awaitUsable(t, s.Testbed, "a", firewall, false)
 			must.Pass(t, s.taking(ctx, "b", detour))
 			awaitFlows(t, a, "out_port="+number, func(listing string) bool { return listing == "" })
-			awaitFlows(t, a, "in_port="+number, has("actions=drop"))
+			awaitFenced(t, a, number)
 			must.Pass(t, testbed.Until(ctx, func() error {
 				link, _, err := s.Client.Link(ctx, "a", "b")
 				if err == nil && (!link.Quarantined || link.Usable) {

@@ -15,12 +15,13 @@ var errAudit = errors.New("the flows have faults")
 
 type auditReport struct {
 	tag
-	Packets    int             `json:"packets"`
-	Unfollowed int             `json:"unfollowed"`
-	Bypasses   int             `json:"bypasses"`
-	Loops      int             `json:"loops"`
-	BlackHoles int             `json:"black_holes"`
-	Findings   []findingReport `json:"findings"`
+	Packets       int             `json:"packets"`
+	Unfollowed    int             `json:"unfollowed"`
+	Bypasses      int             `json:"bypasses"`
+	MissingFences int             `json:"missing_fences"`
+	Loops         int             `json:"loops"`
+	BlackHoles    int             `json:"black_holes"`
+	Findings      []findingReport `json:"findings"`
 }
 
 type findingReport struct {
@@ -35,7 +36,7 @@ type findingReport struct {
 func (a app) audit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit",
-		Short: "List the loops, black holes and firewall bypasses in the certified flows",
+		Short: "List the firewall bypasses, missing fences, loops and black holes in the certified flows",
 		Long: "Audit follows packets for every service and every flow, whoever installed it. It lists the worst faults\n" +
 			"first, each with a packet that `cairnctl trace` can show, and exits with status 1 if there are any.",
 		Example: "  cairnctl audit\n  cairnctl audit --limit 1000 --json",
@@ -63,6 +64,7 @@ func (a app) audit() *cobra.Command {
 		r := auditReport{
 			tag: tagOf(asOf), Packets: coverage.Packets, Unfollowed: coverage.Unfollowed, Findings: tally.worst(),
 			Bypasses: tally.counts[trace.Bypass], Loops: tally.counts[trace.Loop], BlackHoles: tally.counts[trace.BlackHole],
+			MissingFences: tally.counts[trace.MissingFence],
 		}
 		if len(tally.counts) > 0 {
 			return r, errAudit
@@ -75,12 +77,12 @@ func (a app) audit() *cobra.Command {
 type auditTally struct {
 	limit  uint
 	counts map[trace.Fault]int
-	kept   [6][]findingReport
+	kept   [8][]findingReport
 }
 
 func (t *auditTally) add(f trace.Finding) {
 	t.counts[f.Fault]++
-	rank := 2 * slices.Index([]trace.Fault{trace.Bypass, trace.Loop, trace.BlackHole}, f.Fault)
+	rank := 2 * slices.Index([]trace.Fault{trace.Bypass, trace.MissingFence, trace.Loop, trace.BlackHole}, f.Fault)
 	if f.Service == "" {
 		rank++
 	}
@@ -99,7 +101,7 @@ func (t *auditTally) worst() []findingReport {
 
 func (r auditReport) print(p *printer) {
 	r.tag.print(p)
-	p.line("%d packets followed: %d bypasses, %d loops, %d black holes", r.Packets, r.Bypasses, r.Loops, r.BlackHoles)
+	p.line("%d packets followed: %d bypasses, %d loops, %d black holes, %d missing fences", r.Packets, r.Bypasses, r.Loops, r.BlackHoles, r.MissingFences)
 	if r.Unfollowed > 0 {
 		p.line("%d could not be followed to the end", r.Unfollowed)
 	}
@@ -113,7 +115,7 @@ func (r auditReport) print(p *printer) {
 		}
 		p.row(f.Fault, orDash(f.Service), packet, orDash(f.InPort), f.Fate, strings.Join(f.Path, " "))
 	}
-	if more := r.Bypasses + r.Loops + r.BlackHoles - len(r.Findings); more > 0 {
+	if more := r.Bypasses + r.MissingFences + r.Loops + r.BlackHoles - len(r.Findings); more > 0 {
 		p.line("and %d more; raise --limit to list them", more)
 	}
 }

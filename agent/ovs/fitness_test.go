@@ -1,0 +1,94 @@
+package ovs_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/ovs"
+	"github.com/cairn-sdn/cairn/internal/found"
+	"github.com/cairn-sdn/cairn/internal/netfile"
+	"github.com/cairn-sdn/cairn/lab/must"
+)
+
+// refusal runs an agent that has no controllers in reach, and returns why it gave up.
+func refusal(t *testing.T, c ovs.Config) error {
+	cluster := must.Get(found.New(&netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Edge}}}, found.Options{Seed: 1}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c.Agent = agent.Config{Key: cluster.Switches[0], Trust: cluster.Lineage(), Dial: func(context.Context, string) (net.Conn, error) {
+		cancel() // It has taken the bridge.
+		return nil, net.ErrClosed
+	}}
+	return ovs.Run(ctx, c)
+}
+
+func TestAgentRefusesAnUnfitBridgeWithTheCause(t *testing.T) {
+	b := newBridge(t)
+	for _, c := range []struct {
+		setting    string
+		reportOnly bool
+		cause      string
+	}{
+		{"del-fail-mode br0", false, "flood the services' packets past their firewall; run 'ovs-vsctl set-fail-mode br0 secure', which empties"},
+		{"set-fail-mode br0 standalone", false, "flood"},
+		{"del-fail-mode br0", true, ""},
+		{"set-controller br0 unix:absent", true, "working links would be reported down"},
+		{"set-fail-mode br0 secure", true, ""},
+		{"set-fail-mode br0 secure", false, ""},
+		{"set Bridge br0 protocols=OpenFlow13", true, "add OpenFlow14 to the bridge's protocols"},
+	} {
+		must.Pass(t, b.Configure(t.Context(), "%s", c.setting))
+		err := refusal(t, ovs.Config{Socket: b.Socket(), ReportOnly: c.reportOnly})
+		if c.cause == "" && err != nil || c.cause != "" && (!errors.Is(err, ovs.ErrUnfit) || !strings.Contains(err.Error(), c.cause)) {
+			t.Errorf("after %q, with ReportOnly %v: got %v, want %q", c.setting, c.reportOnly, err, c.cause)
+		}
+	}
+}
+
+// withoutFlowMonitor stands for an early bridge. It relays a connection to a real one, and gives each
+// request for the flow monitor a kind that the bridge does not know either.
+func withoutFlowMonitor(client net.Conn, socket string) {
+	defer client.Close()
+	bridge, err := net.Dial("unix", socket)
+	if err != nil {
+		return
+	}
+	defer bridge.Close()
+	go func() { _, _ = io.Copy(client, bridge) }()
+	for message := make([]byte, 1<<16); err == nil; {
+		const header, multipart, monitor, unknown = 8, 18, 16, 99
+		if _, err = io.ReadFull(client, message[:header]); err != nil {
+			return
+		}
+		size := binary.BigEndian.Uint16(message[2:])
+		if _, err = io.ReadFull(client, message[header:size]); message[1] == multipart && message[header+1] == monitor {
+			message[header+1] = unknown
+		}
+		if err == nil {
+			_, err = bridge.Write(message[:size])
+		}
+	}
+}
+
+func TestAgentRefusesABridgeThatHasNoFlowMonitor(t *testing.T) {
+	b, socket := newBridge(t), filepath.Join(t.TempDir(), "br0.mgmt")
+	l := must.Get(net.Listen("unix", socket))
+	defer l.Close()
+	go func() {
+		for client, err := l.Accept(); err == nil; client, err = l.Accept() {
+			go withoutFlowMonitor(client, b.Socket())
+		}
+	}()
+	err := refusal(t, ovs.Config{Socket: socket, Database: filepath.Join(filepath.Dir(b.Socket()), "db.sock")})
+	if !errors.Is(err, ovs.ErrUnfit) || !strings.Contains(err.Error(), "Open vSwitch 3.0 or later") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,16 @@
+package rule
+
+import "math"
+
+// A label says that its packet has passed the firewall, so a switch with hosts takes labels only from
+// its planned neighbours. Its driver keeps a fence, a flow that drops every service's label, and above
+// that one gate for each such port, which lets labels by.
+const (
+	// TrapCookie marks the flow that hands link frames to the agent, and FenceCookie the fence and its gates.
+	TrapCookie, FenceCookie = Cookie | 1<<32, Cookie | 2<<32
+	// AnyLabel is the label in the match of a fence or a gate, and stands for every label of a service.
+	// No packet bears it, as there is no such stage.
+	AnyLabel = math.MaxUint64
+	// Admit is the text of a gate's one action.
+	Admit = "admit"
+)
