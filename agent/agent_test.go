@@ -43,6 +43,8 @@ type box struct {
 	stale  atomic.Int32
 	busy   atomic.Int32
 	dialed sync.Map
+	// uplink, unless nil, takes the place of TCP.
+	uplink transport.DialFunc
 }
 
 type wire struct {
@@ -119,6 +121,9 @@ func (b *box) start() {
 }
 
 func (b *box) dial(ctx context.Context, address string) (net.Conn, error) {
+	if b.uplink != nil {
+		return b.uplink(ctx, address)
+	}
 	conn, err := transport.TCP{}.Dial(ctx, address)
 	if err == nil {
 		b.dialed.Store(address, conn)

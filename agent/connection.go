@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/transport"
@@ -14,24 +15,32 @@ import (
 type connection struct {
 	conn  *tls.Conn
 	eager transport.Eager
+	// open is set once the handshake is over.
+	open atomic.Bool
 
 	mu        sync.Mutex
 	finishing bool
 }
 
-func (hs *homes) connect(ctx context.Context, member *cert.Member) (*connection, error) {
+// connect dials a home, and dials again after each pause for as long as no dial has ended.
+func (hs *homes) connect(ctx context.Context, member *cert.Member, pause func(context.Context)) (*connection, error) {
 	c, dial := new(connection), hs.agent.config.Dial
 	if dial == nil {
 		dial = transport.TCP{}.Dial
 	}
-	conn, err := hs.identity.Dial(ctx, func(ctx context.Context, address string) (_ net.Conn, err error) {
-		c.eager.Conn, err = dial(ctx, address)
-		return &c.eager, err
+	conn, err := hs.identity.Dial(ctx, func(ctx context.Context, address string) (net.Conn, error) {
+		raw, err := transport.Insist(ctx, dial, address, pause)
+		if err != nil {
+			return nil, err
+		}
+		c.eager.Conn = transport.Watch(raw, func() bool { return !c.open.Load() || hs.agent.awaitsHome() })
+		return &c.eager, nil
 	}, member.SwitchAddress, member.Key.Public().Array())
 	if err != nil {
 		return nil, err
 	}
 	c.conn = conn
+	c.open.Store(true)
 	c.eager.Hurry()
 	return c, nil
 }

@@ -46,16 +46,19 @@ func (h *home) run(ctx context.Context, spread time.Duration) {
 		if !h.homes.redials.wait(ctx, rest, spread) {
 			return
 		}
-		began := time.Now()
+		began, bound := time.Now(), spread
 		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-		c, err := h.homes.connect(dialCtx, h.member)
+		c, err := h.homes.connect(dialCtx, h.member, func(ctx context.Context) {
+			bound = min(max(2*bound, redialFirst), redialLimit)
+			h.homes.redials.wait(ctx, redialFirst, bound)
+		})
 		cancel()
 		if rest = 0; err == nil {
 			err = h.serve(ctx, c)
 		} else if h.homes.agent.Status().Connected == 0 {
 			rest = redialRest
 		}
-		if time.Since(began) > steady {
+		if c != nil && time.Since(began) > steady {
 			spread, reported = 0, ""
 		}
 		if ctx.Err() == nil && err.Error() != reported {

@@ -26,6 +26,8 @@ const (
 	// The rest wait in the listener's backlog.
 	handshakesPerCore, handshakeRate = 300, 1200
 	handshakeTimeout                 = 10 * time.Second
+	// backoffLimit is how long a switch may leave what it is sent untaken. A new connection is then quicker than TCP.
+	backoffLimit = 2 * time.Second
 	// maxStrangers bounds the connections that have yet to show a key.
 	maxStrangers = 4096
 )
@@ -69,6 +71,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 			return
 		}
 		open.Add(1)
+		transport.LimitBackoff(raw, backoffLimit)
 		g.begin(ctx, raw, config, watches[rand.N(len(watches))], lobby.seat(raw), func() { open.Add(-1) })
 		_ = pace.Wait(ctx) // It fails only when ctx has ended, and Accept sees that too.
 	})

@@ -87,6 +87,6 @@ func dialer(dial transport.DialFunc) func(ctx context.Context, network, address 
 	return func(ctx context.Context, _, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		return dial(ctx, address)
+		return transport.DialWatched(ctx, dial, address)
 	}
 }

@@ -38,8 +38,6 @@ type homeSet struct {
 	hedgeAt time.Time
 	// joinedAt is when the newest connection was made.
 	joinedAt time.Time
-	// turn rotates the queries that one home is enough for.
-	turn int
 }
 
 // home is one connection.
@@ -102,6 +100,7 @@ func (m *Machine) Connected(now time.Time, id ident.Member) {
 	}
 	m.out.Send = append(m.out.Send, Envelope{id, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Hello{Hello: hello}}})
 	m.survey.askAgain(now)
+	m.recheckPorts()
 }
 
 // Disconnected says that the connection to a controller has ended.
@@ -256,12 +255,27 @@ func (m *Machine) askAll(q *pb.RecordQuery) {
 	}
 }
 
-// askOne is for answers that can wait for the next home's turn.
+// askOne asks the favourite about some ports. If one of them has been asked about before, that home may
+// be silent, behind or lying, and all are asked.
 func (m *Machine) askOne(q *pb.RecordQuery) {
-	if hs := &m.homes; len(hs.all) > 0 {
-		hs.turn++
-		if h := hs.all[hs.turn%len(hs.all)]; !h.stale {
+	favourite := m.homes.find(m.homes.choice.favourite)
+	again := slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.phase == checking && p.tries > 1 })
+	if favourite != nil && !favourite.stale && !again {
+		m.ask(favourite, q)
+		return
+	}
+	for _, h := range m.homes.all {
+		if !h.stale {
 			m.ask(h, q)
+		}
+	}
+}
+
+// recheckPorts ends the waits that grew while no home could answer.
+func (m *Machine) recheckPorts() {
+	for _, p := range m.ports.all {
+		if p.phase == checking && p.retryAt.Sub(m.now) > checkAfter {
+			m.retryPort(p, checkAfter)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func Dialer(dial transport.DialFunc) transport.DialFunc {
 			if s, ok := sockets.Load(addr); ok {
 				return s, nil
 			}
-			raw, err := dial(ctx, addr)
+			raw, err := transport.DialWatched(ctx, dial, addr)
 			if err != nil {
 				return nil, err
 			}

@@ -70,6 +70,8 @@ type conn struct {
 	cut   func() bool
 	// courier, unless nil, takes the place of the timer.
 	courier *courier
+	// released, unless nil, is called when the socket is closed.
+	released func()
 
 	reading sync.Mutex // It is held through Read, and guards in.
 	in      line
@@ -236,7 +238,7 @@ func (c *conn) transmit() {
 		c.mu.Unlock()
 		var err error
 		if p.end != nil {
-			err = c.Conn.Close()
+			err = c.release()
 		} else {
 			_, err = c.Conn.Write(p.data)
 		}
@@ -263,12 +265,19 @@ func (c *conn) Close() error {
 	c.writeErr = net.ErrClosed
 	c.room.Broadcast()
 	if c.delay == 0 && len(c.out.packets) == 0 && !c.cut() {
-		return c.Conn.Close()
+		return c.release()
 	}
 	c.send(packet{due: time.Now().Add(c.delay), end: net.ErrClosed})
-	time.AfterFunc(linger, func() { _ = c.Conn.Close() })
+	time.AfterFunc(linger, func() { _ = c.release() })
 	c.readDeadline = time.Unix(1, 0)
 	return c.arm()
+}
+
+func (c *conn) release() error {
+	if c.released != nil {
+		c.released()
+	}
+	return c.Conn.Close()
 }
 
 func (c *conn) SetDeadline(t time.Time) error {

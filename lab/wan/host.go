@@ -26,6 +26,8 @@ type Host struct {
 	peerListen string
 	group      atomic.Pointer[[]string]
 	courier    courier
+	// outside holds the sockets for switches and readers.
+	outside Blackhole
 }
 
 // Host returns the network of the controller that has the peer address self. It listens for its
@@ -33,10 +35,16 @@ type Host struct {
 func (m Map) Host(self, listen string) *Host { return &Host{sites: m, self: self, peerListen: listen} }
 
 // Isolate cuts the host off from everyone but the controllers with these peer addresses.
-func (h *Host) Isolate(group []string) { h.group.Store(&group) }
+func (h *Host) Isolate(group []string) {
+	h.group.Store(&group)
+	h.outside.Set(true)
+}
 
 // Heal ends the isolation. Connections that lost packets resume when TCP's backoff would let them.
-func (h *Host) Heal() { h.group.Store(nil) }
+func (h *Host) Heal() {
+	h.group.Store(nil)
+	h.outside.Set(false)
+}
 
 func (h *Host) cutFrom(addr string) func() bool {
 	return func() bool {
@@ -73,24 +81,26 @@ func (h *Host) Listen(addr string) (net.Listener, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	l := &listener{Listener: raw, admitted: make(chan net.Conn), done: ctx.Done(), stop: stop}
+	if addr == h.peerListen {
+		go transport.Accept(ctx, raw, func(raw net.Conn) { go h.admit(l, raw) })
+		return l, nil
+	}
+	h.outside.Add(raw)
 	go transport.Accept(ctx, raw, func(raw net.Conn) {
-		if addr != h.peerListen && h.group.Load() == nil {
-			l.pass(newConn(raw, 0, h.cutFrom("")))
-			return
-		}
-		go h.admit(l, raw, addr == h.peerListen)
+		c := newConn(raw, 0, h.cutFrom(""))
+		h.outside.Add(raw)
+		c.released = func() { h.outside.Remove(raw) }
+		l.pass(c)
 	})
 	return l, nil
 }
 
-func (h *Host) admit(l *listener, raw net.Conn, peer bool) {
-	var caller []byte
-	if peer {
-		var err error
-		if caller, err = transport.ReadFrame(raw, 255); err != nil {
-			_ = raw.Close()
-			return
-		}
+// admit passes on a peer's connection, once it is known who calls.
+func (h *Host) admit(l *listener, raw net.Conn) {
+	caller, err := transport.ReadFrame(raw, 255)
+	if err != nil {
+		_ = raw.Close()
+		return
 	}
 	cut := h.cutFrom(string(caller))
 	if !cut() {

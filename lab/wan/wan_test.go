@@ -2,11 +2,13 @@ package wan
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -160,9 +162,16 @@ func TestAnIsolatedHostHearsOnlyItsGroup(t *testing.T) {
 	peers.Isolate([]string{"a"})
 	gateway.Isolate([]string{"a"})
 	hear(fellow, dial(t, sites.Host("a", "").Dial, peerAddr))
-	for i, c := range []net.Conn{outsider, aSwitch, dial(t, sites.Host("b", "").Dial, peerAddr), dial(t, sites.Dialer("dc1"), switchAddr)} {
+	for i, c := range []net.Conn{outsider, aSwitch, dial(t, sites.Host("b", "").Dial, peerAddr)} {
 		if err := ask(c, 50*time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("connection %d is not silent: %v", i, err)
+		}
+	}
+	if runtime.GOOS == "linux" {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		if _, err := sites.Dialer("dc1")(ctx, switchAddr); !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("a switch's dial does not hang: %v", err)
 		}
 	}
 	peers.Heal()

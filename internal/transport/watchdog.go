@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// lookEvery is how often a connection is looked at while an answer is awaited.
+	lookEvery = 250 * time.Millisecond
+	// deadAfter retransmission timeouts in a row take about 0.7 s on a short path, and longer on a long one.
+	deadAfter = 2
+	// The kernel probes a quiet connection after briskProbe while an answer is awaited, and otherwise
+	// after idleProbe, since a controller has thousands of idle ones.
+	briskProbe, idleProbe = time.Second, 7 * time.Second
+	// muteAfter is how long the other end may acknowledge a question and say nothing, as a proxy in
+	// front of a dead server does. An overloaded server may be as slow, so this is a last resort.
+	muteAfter = 20 * time.Second
+)
+
+// The reasons for which a Watchdog ends a connection.
+var (
+	ErrUnreachable = errors.New("the other end has stopped acknowledging packets")
+	ErrMute        = errors.New("the other end takes data, but has stopped answering")
+)
+
+// Watchdog is a connection that closes itself when its path is dead. Left alone, TCP retries for a
+// quarter of an hour, at intervals that double: after a cut it stays silent for about as long again.
+//
+// It goes by the kernel's acknowledgements, which a busy or paused server still gives. So it never
+// answers an overload with a wave of new handshakes. A quiet connection costs it nothing.
+type Watchdog struct {
+	net.Conn
+	waiting func() bool
+	try     TryWriter
+
+	mu    sync.Mutex
+	timer *time.Timer
+	// armed says that the timer is set, and brisk that the kernel probes after briskProbe.
+	armed, brisk bool
+	// asked says that nothing has been read since the last write, and looks for how many looks that has mattered.
+	asked bool
+	looks int
+	err   error
+}
+
+// Watch returns conn with a watchdog. Waiting reports whether its user now awaits something from the
+// other end. If it is nil, the connection is always probed briskly, and its user times the answers.
+func Watch(conn net.Conn, waiting func() bool) *Watchdog {
+	w := &Watchdog{Conn: conn, waiting: waiting, try: TryWriterOf(conn), brisk: waiting == nil}
+	w.probe()
+	return w
+}
+
+func (w *Watchdog) probe() {
+	if w.brisk {
+		probe(w.Conn, briskProbe)
+	} else {
+		probe(w.Conn, idleProbe)
+	}
+}
+
+// Inner implements Shell.
+func (w *Watchdog) Inner() net.Conn { return w.Conn }
+
+// RoundTrip is that of the connection inside.
+func (w *Watchdog) RoundTrip() time.Duration { return RoundTrip(w.Conn) }
+
+// Read implements net.Conn.
+func (w *Watchdog) Read(p []byte) (int, error) {
+	n, err := w.Conn.Read(p)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n > 0 {
+		w.asked, w.looks = false, 0
+	}
+	if err != nil && w.err != nil {
+		err = w.err
+	}
+	return n, err
+}
+
+// Write implements net.Conn.
+func (w *Watchdog) Write(p []byte) (int, error) {
+	w.sending()
+	return w.Conn.Write(p)
+}
+
+// TryWrite implements TryWriter.
+func (w *Watchdog) TryWrite(p []byte) int {
+	w.sending()
+	return w.try.TryWrite(p)
+}
+
+// Close implements net.Conn.
+func (w *Watchdog) Close() error {
+	w.mu.Lock()
+	if w.err == nil {
+		w.err = net.ErrClosed
+	}
+	if w.timer != nil {
+		w.timer.Stop()
+	}
+	w.mu.Unlock()
+	return w.Conn.Close()
+}
+
+func (w *Watchdog) sending() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.asked = true; w.armed || w.err != nil {
+		return
+	}
+	// Most questions are answered long before the first look, and no path is found dead sooner.
+	if w.armed = true; w.timer == nil {
+		w.timer = time.AfterFunc(2*lookEvery, w.look)
+	} else {
+		w.timer.Reset(2 * lookEvery)
+	}
+}
+
+func (w *Watchdog) look() {
+	if w.isDead(w.waiting != nil && w.waiting()) {
+		if c, ok := innermost(w.Conn).(*net.TCPConn); ok {
+			_ = c.SetLinger(0) // The kernel would go on retrying.
+		}
+		_ = w.Conn.Close()
+	}
+}
+
+func (w *Watchdog) isDead(waiting bool) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	state := stateOf(w.Conn)
+	if w.looks++; !waiting || !w.asked {
+		w.looks = 0
+	}
+	switch {
+	case w.err != nil:
+		return false
+	case state.timeouts >= deadAfter:
+		w.err = ErrUnreachable
+	case time.Duration(w.looks)*lookEvery >= muteAfter:
+		w.err = ErrMute
+	}
+	if w.waiting != nil && w.brisk != waiting {
+		w.brisk = waiting
+		w.probe()
+	}
+	if w.armed = w.err == nil && (waiting || state.unacknowledged); w.armed {
+		w.timer.Reset(lookEvery)
+	}
+	return w.err != nil
+}
