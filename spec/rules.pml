@@ -10,27 +10,14 @@
  * arises, and must fail.
  */
 
-#ifndef N
-#define N 4
-#endif
-#ifndef LIARS
-#define LIARS ((N - 1) / 3)
-#endif
+#include "quorum.pml"
+
 #ifndef BLOCKS
 #define BLOCKS 3
 #endif
 #ifndef TERMS
 #define TERMS 2
 #endif
-
-#define F ((N - 1) / 3)
-#ifdef WEAK_QUORUM
-#define QUORUM ((N + F + 2) / 2 - 1)
-#else
-#define QUORUM ((N + F + 2) / 2)
-#endif
-#define HONEST (N - LIARS)
-#define NEEDED (QUORUM - LIARS)
 
 /* What a model may change. Voters from FIRST_ALIKE up to HONEST are interchangeable. */
 #ifndef VOTERS
@@ -59,7 +46,6 @@
 byte parent[BLOCKS + 1], term[BLOCKS + 1], height[BLOCKS + 1];
 byte ancestors[BLOCKS + 1]; /* The block itself is one. */
 
-#define HAS(set, x) (((set) >> (x)) & 1)
 #define DESCENDS(b, a) HAS(ancestors[b], a)
 #define ONE_CHAIN(a, b) (DESCENDS(a, b) || DESCENDS(b, a))
 #ifdef WEAK_LOCK_ORDER
@@ -84,10 +70,6 @@ hidden Voter spare;
 byte locked = 1, certified = 1;
 
 hidden byte i, j, k, members, count, first, lock_shown, base, fits;
-
-#define EACH(x, from, to) x = from; do :: x > (to) -> break :: else ->
-#define END(x) ; x++ od; skip
-#define PICK(x, from, to) x = from; do :: x < (to) -> x++ :: break od
 
 inline count_members() {
 	count = 0;
