@@ -1,0 +1,51 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cairn-sdn/cairn/lab/apart"
+	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/lab/result"
+	"github.com/cairn-sdn/cairn/lab/runfolder"
+	"github.com/cairn-sdn/cairn/lab/wan"
+)
+
+func TestTwoMachinesPlayADrillFromTheirHostNames(t *testing.T) {
+	t.Setenv(asLab, "1")
+	b := newBench(t, 2)
+	judge, port, err := wan.FreePorts(20)
+	must.Pass(t, err)
+	other, _, err := wan.FreePorts(1)
+	must.Pass(t, err)
+	if other == judge {
+		t.Skip("this system has one loopback address")
+	}
+	drills := []apart.Drill{{Lab: b.program, Workload: func(dir string) error { return os.CopyFS(dir, os.DirFS(b.path("net"))) }}}
+	var outcomes []apart.Outcome
+	machines, ctx := errgroup.WithContext(t.Context())
+	for _, self := range []string{judge, other} {
+		m := &apart.Machine{
+			Self: self, Port: port, Controllers: []string{judge, other, other, other},
+			Switches: []runfolder.Host{{Site: "dc1", Name: judge}, {Site: "dc2", Name: other}, {Site: "dc3", Name: other}},
+			Disk:     b.path(self + "/disk"), Out: b.path(self + "/out"), Load: 5 * time.Second,
+		}
+		machines.Go(func() error {
+			return m.Play(ctx, drills, func(_ int, o apart.Outcome) { outcomes = append(outcomes, o) })
+		})
+	}
+	must.Pass(t, machines.Wait())
+	if len(outcomes) != 1 || outcomes[0].Err != nil {
+		t.Fatalf("the outcomes are %+v", outcomes)
+	}
+	var r result.Result
+	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile(filepath.Join(outcomes[0].Dir, "result.json"))), &r))
+	if !r.Passed() || r.Updates.Certified < 100 || len(r.Controllers) != 4 {
+		t.Errorf("the result is\n%s", r.Headline())
+	}
+}

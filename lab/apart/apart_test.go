@@ -1,0 +1,50 @@
+package apart
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/runfolder"
+)
+
+func TestTheQuickestReadingGivesTheOffset(t *testing.T) {
+	at := func(ms int64) time.Time { return time.UnixMilli(ms) }
+	// The other clock is 7 ms ahead and 10 ms away. The first and last readings waited in a queue.
+	got := offset([]reading{{at(0), at(47), at(50)}, {at(100), at(117), at(120)}, {at(200), at(217), at(290)}})
+	if got != 7*time.Millisecond {
+		t.Errorf("the offset is %s", got)
+	}
+	if err := refuseSkew(got); err == nil || !strings.Contains(err.Error(), "7ms apart") {
+		t.Errorf("a skew of %s gave %v", got, err)
+	}
+	if err := refuseSkew(MostSkew); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALoadThatRunsIntoTheScheduleSpoilsTheRun(t *testing.T) {
+	for said, want := range map[string]string{
+		"loaded at -3.0 s\nsettled at +20.1 s\n": "",
+		"loaded at +1.5 s\nsettled at +20.1 s\n": "the load ended 1.5 s after the schedule began; allow it more time",
+	} {
+		got := "never settled"
+		if err := follow(strings.NewReader(said), func(trouble string) error { got = trouble; return nil }); err != nil || got != want {
+			t.Errorf("%q gave %q, %v", said, got, err)
+		}
+	}
+}
+
+func TestEachSiteHasItsReadersOnce(t *testing.T) {
+	m := Machine{Controllers: []string{"a", "b", "a"}, Switches: []runfolder.Host{{Site: "dc1", Name: "s"}, {Site: "dc1", Name: "a"}, {Site: "dc2", Name: "a"}}}
+	for self, want := range map[string]map[string][]string{
+		"a": {"controller": {"c1", "c3"}, "switches": {"a"}, "readers": {"dc2"}},
+		"b": {"controller": {"c2"}},
+		"s": {"switches": {"s"}, "readers": {"dc1"}},
+	} {
+		if m.Self = self; !reflect.DeepEqual(m.parts(), want) {
+			t.Errorf("%s plays %v, want %v", self, m.parts(), want)
+		}
+	}
+}
