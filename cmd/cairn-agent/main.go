@@ -24,18 +24,20 @@ func command() *cobra.Command {
 	}
 	path := cmd.Flags().String("config", config.AgentFile, "the configuration `FILE` that cairnctl wrote")
 	reportOnly := cmd.Flags().Bool("report-only", false, "report ports and flows, and install no rules")
-	newLog := program.LogFlags(cmd)
+	openLog := program.LogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		conf, err := config.LoadAgent(*path)
 		if err != nil {
 			return err
 		}
+		log, closeLog := openLog()
+		defer closeLog()
 		c := ovs.Config{
 			Agent: agent.Config{
 				Key: conf.Key, Trust: conf.Lineage, KeepAlive: conf.KeepAlive,
 				SaveTrust: func(trust *agent.Trust) error { return config.SaveTrust(conf.Trust, trust) },
 			},
-			Socket: conf.Socket, Database: conf.Database, ReportOnly: conf.ReportOnly || *reportOnly, Log: newLog().With("switch", conf.Name),
+			Socket: conf.Socket, Database: conf.Database, ReportOnly: conf.ReportOnly || *reportOnly, Log: log.With("switch", conf.Name),
 		}
 		c.Log.Info("starting", "version", cmd.Version, "report_only", c.ReportOnly)
 		return ovs.Run(cmd.Context(), c)

@@ -18,15 +18,17 @@ func controllerCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	path := cmd.Flags().String("config", config.ControllerFile, "the configuration `FILE` that cairnctl wrote")
-	newLog := program.LogFlags(cmd)
+	openLog := program.LogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		conf, err := config.LoadController(*path)
 		if err != nil {
 			return err
 		}
+		log, closeLog := openLog()
+		defer closeLog()
 		cores.KeepSpareThreads()
 		go memory.Tune(cmd.Context())
-		return controller.Run(cmd.Context(), conf, controller.Standard(), newLog().With("controller", conf.Name))
+		return controller.Run(cmd.Context(), conf, controller.Standard(), log.With("controller", conf.Name))
 	}
 	return cmd
 }

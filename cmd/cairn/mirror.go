@@ -18,7 +18,7 @@ func mirrorCommand() *cobra.Command {
 	}
 	path := cmd.Flags().String("config", config.MirrorFile, "the configuration `FILE` that cairnctl wrote")
 	listen := cmd.Flags().String("listen", "", "serve at this `ADDRESS` instead of the configuration's")
-	newLog := program.LogFlags(cmd)
+	openLog := program.LogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		conf, err := config.LoadMirror(*path)
 		if err != nil {
@@ -27,8 +27,10 @@ func mirrorCommand() *cobra.Command {
 		if *listen != "" {
 			conf.Listen = *listen
 		}
+		log, closeLog := openLog()
+		defer closeLog()
 		go memory.Tune(cmd.Context())
-		m, err := mirror.Open(conf, newLog())
+		m, err := mirror.Open(conf, log)
 		if err != nil {
 			return err
 		}

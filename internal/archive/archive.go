@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/durable"
@@ -90,7 +93,7 @@ func Open(disk vfs.FS, dir string, lineage *cert.Lineage, stretch int64) (*Archi
 	if err != nil {
 		return nil, durable.Head{}, fmt.Errorf("the archive in %s: %w", dir, err)
 	}
-	a := &Archive{disk: disk, dir: dir, stretch: stretch, lock: lock}
+	a := &Archive{disk: disk, dir: dir, stretch: stretch, lock: lock, past: past{rebuilding: semaphore.NewWeighted(1)}}
 	head, err := a.reopen(lineage)
 	if err != nil {
 		return nil, durable.Head{}, errors.Join(fmt.Errorf("the archive in %s: %w", dir, err), lock.Close())
@@ -124,7 +127,7 @@ func (a *Archive) reopen(lineage *cert.Lineage) (durable.Head, error) {
 	if head.View.Plan().Cluster() != lineage.Cluster() {
 		return head, errors.New("it is another cluster's")
 	}
-	if head, a.sinceView, err = a.replay(head, files[first:], newest); err != nil {
+	if head, a.sinceView, err = a.replay(context.Background(), head, files[first:], newest); err != nil {
 		return head, err
 	}
 	a.tip = markOf(head)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"os"
@@ -68,7 +69,7 @@ func (s story) resume(disk vfs.FS, dir string) (a *Archive, opened, flushed uint
 func (s story) lacking(t *testing.T, a *Archive) (missing []uint64) {
 	t.Helper()
 	for number := uint64(1); number <= last; number++ {
-		v, err := a.Version(number)
+		v, err := a.Version(t.Context(), number)
 		if errors.Is(err, ErrMissing) {
 			missing = append(missing, number)
 			continue
@@ -225,4 +226,48 @@ func FuzzLog(f *testing.F) {
 			}
 		}
 	})
+}
+
+// stalling is a disk on which a log opens only when the test lets it.
+type stalling struct {
+	vfs.FS
+	opened chan struct{}
+}
+
+func (d stalling) Open(path string) (vfs.File, error) {
+	if strings.HasSuffix(path, logKind) {
+		d.opened <- struct{}{}
+	}
+	return d.FS.Open(path)
+}
+
+func TestRebuildingEndsWhenItsAskerHasGone(t *testing.T) {
+	a, _, _, err := newStory().resume(vfs.OS{}, t.TempDir())
+	must.Pass(t, err)
+	defer a.Close()
+	kept := must.Get(a.Version(t.Context(), 1))
+	disk := stalling{a.disk, make(chan struct{})}
+	a.disk = disk
+	ctx, leave := context.WithCancel(t.Context())
+	results := make(chan error)
+	for number := uint64(2); number <= last; number++ {
+		go func() {
+			_, err := a.Version(ctx, number)
+			results <- err
+		}()
+	}
+	<-disk.opened
+	if v, err := a.Version(t.Context(), 1); v != kept {
+		t.Errorf("a version that is at hand gave %v", err)
+	}
+	leave()
+	for ended := 0; ended < last-1; {
+		select {
+		case <-disk.opened:
+		case err := <-results:
+			if ended++; !errors.Is(err, context.Canceled) {
+				t.Errorf("an abandoned read gave %v", err)
+			}
+		}
+	}
 }

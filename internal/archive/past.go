@@ -1,12 +1,16 @@
 package archive
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/snapshot"
@@ -25,41 +29,65 @@ const (
 	replayLot = 32 << 20
 )
 
-// past holds the versions that were rebuilt last. One is rebuilt at a time.
+// past holds the versions that were rebuilt last.
 type past struct {
-	sync.Mutex
+	// rebuilding lets one version be rebuilt at a time.
+	rebuilding *semaphore.Weighted
+
+	mu     sync.Mutex
 	kept   []*versions.Version
 	expiry *time.Timer
 }
 
-// Version returns a past version, with the proof that it is final. Unless it was asked for lately,
-// that takes a read of one view and a replay of up to one stretch of the log.
-func (a *Archive) Version(number uint64) (*versions.Version, error) {
-	p := &a.past
-	p.Lock()
-	defer p.Unlock()
-	if p.expiry == nil {
-		p.expiry = time.AfterFunc(keptFor, func() {
-			p.Lock()
-			defer p.Unlock()
-			p.kept = nil
-		})
-	}
-	defer p.expiry.Reset(keptFor)
+func (p *past) find(number uint64) *versions.Version {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for _, v := range p.kept {
 		if v.View.Version() == number {
-			return v, nil
+			p.expiry.Reset(keptFor)
+			return v
 		}
 	}
-	v, err := a.rebuild(number)
+	return nil
+}
+
+func (p *past) keep(v *versions.Version) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.kept = append([]*versions.Version{v}, p.kept[:min(len(p.kept), keptVersions-1)]...)
+	if p.expiry != nil {
+		p.expiry.Stop()
+	}
+	p.expiry = time.AfterFunc(keptFor, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.kept = nil
+	})
+}
+
+// Version returns a past version, with the proof that it is final. Unless it was asked for lately,
+// that takes a read of one view and a replay of up to one stretch of the log, which end with ctx.
+func (a *Archive) Version(ctx context.Context, number uint64) (*versions.Version, error) {
+	p := &a.past
+	if v := p.find(number); v != nil {
+		return v, nil
+	}
+	if err := p.rebuilding.Acquire(ctx, 1); err != nil {
+		return nil, fmt.Errorf("version %d waited for others to be rebuilt: %w", number, err)
+	}
+	defer p.rebuilding.Release(1)
+	if v := p.find(number); v != nil {
+		return v, nil
+	}
+	v, err := a.rebuild(ctx, number)
 	if err != nil {
 		return nil, fmt.Errorf("version %d: %w", number, err)
 	}
-	p.kept = append([]*versions.Version{v}, p.kept[:min(len(p.kept), keptVersions-1)]...)
+	p.keep(v)
 	return v, nil
 }
 
-func (a *Archive) rebuild(number uint64) (*versions.Version, error) {
+func (a *Archive) rebuild(ctx context.Context, number uint64) (*versions.Version, error) {
 	files, err := a.flushed()
 	if err != nil {
 		return nil, err
@@ -73,7 +101,7 @@ func (a *Archive) rebuild(number uint64) (*versions.Version, error) {
 	files = files[:in+1]
 	head, first, err := a.newestView(files, number)
 	if err == nil {
-		head, _, err = a.replay(head, files[first:], number)
+		head, _, err = a.replay(ctx, head, files[first:], number)
 	}
 	if err != nil {
 		return nil, err
@@ -134,7 +162,7 @@ func (a *Archive) newestView(files []file, limit uint64) (durable.Head, int, err
 
 // replay applies the blocks in the logs that follow on from head, up to a version. It also returns
 // how many bytes it read.
-func (a *Archive) replay(head durable.Head, files []file, limit uint64) (_ durable.Head, size int64, _ error) {
+func (a *Archive) replay(ctx context.Context, head durable.Head, files []file, limit uint64) (_ durable.Head, size int64, _ error) {
 	p := replayer{head: head, limit: limit}
 	for _, f := range files {
 		if f.kind != logKind {
@@ -148,7 +176,7 @@ func (a *Archive) replay(head durable.Head, files []file, limit uint64) (_ durab
 					continue
 				}
 				c, err := r.content(f)
-				if err == nil {
+				if err = cmp.Or(ctx.Err(), err); err == nil {
 					err = p.add(c.blocks)
 				}
 				if size += int64(f.BodySize); err != nil {

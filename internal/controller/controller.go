@@ -38,6 +38,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/internal/vfs"
+	"github.com/cairn-sdn/cairn/internal/web"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -111,7 +112,7 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	if err != nil {
 		return err
 	}
-	limit, err := openFileLimit()
+	limit, err := web.OpenFileLimit()
 	if err != nil {
 		return err
 	}

@@ -9,8 +9,6 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/internal/web"
@@ -23,8 +21,7 @@ var errNotReader = errors.New("the plan does not let this key read")
 
 // serveAPI serves HTTP/2 and HTTP/1.1 to the plan's readers.
 func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
-	server := web.NewServer(handler, c.log)
-	web.Ration(server, connections)
+	server := web.NewServer(handler, connections, c.log)
 	server.TLSConfig = c.identity.Server(func(key transport.Key) error {
 		if !c.ring.Plan().MayRead(key) {
 			c.tally.record("stranger at the API", errNotReader)
@@ -38,14 +35,11 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections i
 
 // serveMonitoring serves metrics, health checks and profiles, in plain HTTP.
 func (c *controller) serveMonitoring(ctx context.Context, l net.Listener) error {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(c.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
-	mux.Handle("GET /healthz", web.Check(c.healthy))
-	mux.Handle("GET /readyz", web.Check(c.ready))
+	mux := web.Monitoring(c.metrics.registry, c.healthy, c.ready)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := web.NewServer(mux, c.log)
+	server := web.NewServer(mux, web.MonitoringConnections, c.log)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	return web.UnlessClosed(server.Serve(l))
 }

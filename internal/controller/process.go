@@ -2,25 +2,17 @@ package controller
 
 import (
 	"log/slog"
-	"math"
-	"syscall"
 
 	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/reporter"
 )
 
-// reservedFiles is what the log, the peers and their handshakes may need.
+// reservedFiles is what the log, the peers, their handshakes and the monitoring may need.
 const reservedFiles = 768
 
 // fileBudget shares out the open-file limit, so that no number of switches or readers can leave the
 // disk or the peers without a descriptor.
 type fileBudget struct{ limit, switches, readers int }
-
-func openFileLimit() (int, error) {
-	var limit syscall.Rlimit // The runtime has already raised it as far as it may.
-	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return int(min(limit.Cur, math.MaxInt32)), err
-}
 
 func shareFiles(limit int) fileBudget {
 	free := limit - min(reservedFiles, limit/2)

@@ -14,9 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
-
 	"github.com/cairn-sdn/cairn/internal/api"
 	"github.com/cairn-sdn/cairn/internal/console"
 	"github.com/cairn-sdn/cairn/internal/web"
@@ -25,6 +22,7 @@ import (
 )
 
 const (
+	// Readers get maxConnections, or half of the open files if that is less.
 	maxConnections = 1024
 	maxRequest     = 4 << 10
 	// writeLimit is how long a reader may leave one write untaken.
@@ -34,13 +32,13 @@ const (
 	statusTimeout = 400 * time.Millisecond
 )
 
-func (m *Mirror) serve(ctx context.Context, l net.Listener, handler http.Handler) error {
-	server := web.NewServer(handler, m.log)
+func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
+	server := web.NewServer(handler, connections, m.log)
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	return web.UnlessClosed(server.Serve(netutil.LimitListener(l, maxConnections)))
+	return web.UnlessClosed(server.Serve(l))
 }
 
 func (m *Mirror) handler() http.Handler {
@@ -54,21 +52,21 @@ func (m *Mirror) handler() http.Handler {
 }
 
 func (m *Mirror) monitor() *http.ServeMux {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(m.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
-	mux.Handle("GET /healthz", web.Check(func() error {
-		if idle := time.Since(m.follower.progress.Load().at); idle > stuckAfter {
-			return fmt.Errorf("the follower has been stuck for %v", idle.Round(time.Second))
-		}
-		return nil
-	}))
-	mux.Handle("GET /readyz", web.Check(func() error {
-		if fresh, _ := m.ring.Fresh(); !fresh {
-			return errors.New("stale: " + cmp.Or(m.status().Why, "this mirror has not run for a while"))
-		}
-		return nil
-	}))
-	return mux
+	return web.Monitoring(m.metrics.registry, m.healthy, m.ready)
+}
+
+func (m *Mirror) healthy() error {
+	if idle := time.Since(m.follower.progress.Load().at); idle > stuckAfter {
+		return fmt.Errorf("the follower has been stuck for %v", idle.Round(time.Second))
+	}
+	return nil
+}
+
+func (m *Mirror) ready() error {
+	if fresh, _ := m.ring.Fresh(); !fresh {
+		return errors.New("stale: " + cmp.Or(m.status().Why, "this mirror has not run for a while"))
+	}
+	return nil
 }
 
 func (m *Mirror) status() *pb.ServerStatus {

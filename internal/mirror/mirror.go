@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/internal/vfs"
+	"github.com/cairn-sdn/cairn/internal/web"
 )
 
 // flushEvery is how much of the archive a crash may lose. The controllers still hold that much.
@@ -40,6 +41,7 @@ type Mirror struct {
 	metrics  *metrics
 
 	listener, monitoring net.Listener
+	connections          int
 }
 
 // Open reads the archive, if there is one, and takes the mirror's addresses. The caller must call Run.
@@ -50,6 +52,11 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 			err = errors.Join(err, m.close())
 		}
 	}()
+	files, err := web.OpenFileLimit()
+	if err != nil {
+		return nil, err
+	}
+	m.connections = min(maxConnections, files/2)
 	if m.listener, err = (transport.TCP{}).Listen(conf.Listen); err != nil {
 		return nil, fmt.Errorf("cannot listen for readers: %w", err)
 	}
@@ -95,9 +102,9 @@ func (m *Mirror) Run(ctx context.Context) error {
 	}
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.follower.run(running) })
-	group.Go(func() error { return m.serve(running, m.listener, m.handler()) })
+	group.Go(func() error { return m.serve(running, m.listener, m.connections, m.handler()) })
 	if m.monitoring != nil {
-		group.Go(func() error { return m.serve(running, m.monitoring, m.monitor()) })
+		group.Go(func() error { return m.serve(running, m.monitoring, web.MonitoringConnections, m.monitor()) })
 	}
 	if m.archive != nil {
 		group.Go(func() error { return m.flush(running) })

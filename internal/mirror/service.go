@@ -23,6 +23,8 @@ const (
 	heartbeat = 250 * time.Millisecond
 	// awaitVersion is how long a request waits for a version that the mirror has not reached.
 	awaitVersion = 5 * time.Second
+	// rebuildTime bounds the rebuilding of a past version, with the wait for those asked for before it.
+	rebuildTime = 30 * time.Second
 	// searchTime bounds the search for one page of history.
 	searchTime      = 2 * time.Second
 	differencesPage = 2048
@@ -57,11 +59,13 @@ func (l limit) enter() error {
 func (l limit) leave() { <-l }
 
 // past returns a version that the ring has let go.
-func (m *Mirror) past(_ context.Context, number uint64) (*versions.Version, error) {
+func (m *Mirror) past(ctx context.Context, number uint64) (*versions.Version, error) {
 	if m.archive == nil {
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("version %d: %w, and %w", number, versions.ErrGone, errNoArchive))
 	}
-	v, err := m.archive.Version(number)
+	ctx, cancel := context.WithTimeout(ctx, rebuildTime)
+	defer cancel()
+	v, err := m.archive.Version(ctx, number)
 	if errors.Is(err, archive.ErrMissing) {
 		return nil, connect.NewError(connect.CodeOutOfRange, err)
 	} else if err != nil {

@@ -9,16 +9,21 @@ import (
 	"runtime"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cairn-sdn/cairn/internal/logqueue"
 )
 
 // Main runs a command under a context that ends at an interrupt, and exits with 1 if it fails.
 func Main(root *cobra.Command) {
+	signal.Ignore(syscall.SIGPIPE) // Otherwise a log whose reader has gone would end the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second interrupt ends the process at once, which loses nothing that was saved.
 	context.AfterFunc(ctx, stop)
 	if err := root.ExecuteContext(ctx); err != nil {
+		time.AfterFunc(logqueue.Farewell, func() { os.Exit(1) }) // The reader may have stalled.
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
 		os.Exit(1)
 	}

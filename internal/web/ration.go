@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"container/list"
 	"crypto/tls"
 	"net"
@@ -10,77 +11,90 @@ import (
 	"github.com/cairn-sdn/cairn/internal/transport"
 )
 
-// Ration keeps a server of mutual TLS to so many connections. Past that, a newcomer displaces the oldest
-// of whoever has the most, where all that have sent no request count as one caller. So neither
-// strangers nor a greedy key can keep a reader out, as they could if newcomers had to wait.
-func Ration(server *http.Server, connections int) {
-	r := &ration{limit: connections, seats: map[*tls.Conn]seat{}, held: map[transport.Key]*list.List{}}
-	server.ConnState = r.follow
-}
-
+// ration keeps a server to so many connections. Past that, a newcomer displaces one of whoever has the
+// most: the one that has been idle longest, or else the one that has been busy longest. A caller is a TLS
+// key, and all that have shown none count as one. So neither strangers nor a greedy key can keep a reader
+// out, as they could if newcomers had to wait.
 type ration struct {
 	limit int
 
-	mu    sync.Mutex
-	seats map[*tls.Conn]seat
-	// held lists each caller's connections, oldest first.
-	held map[transport.Key]*list.List
+	mu      sync.Mutex
+	seats   map[net.Conn]seat
+	callers map[transport.Key]*held
 }
+
+// held lists one caller's connections, by when they last turned idle or busy.
+type held struct{ idle, busy list.List }
+
+func (h *held) count() int { return h.idle.Len() + h.busy.Len() }
 
 type seat struct {
 	caller transport.Key
+	in     *list.List
 	place  *list.Element
 }
 
 // stranger stands for those that have shown no key. No plan can list it.
 var stranger transport.Key
 
-func (r *ration) follow(c net.Conn, state http.ConnState) {
+func newRation(connections int) *ration {
+	return &ration{limit: connections, seats: map[net.Conn]seat{}, callers: map[transport.Key]*held{}}
+}
+
+func (r *ration) follow(conn net.Conn, state http.ConnState) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch conn := c.(*tls.Conn); state {
-	case http.StateNew:
+	s, seated := r.seats[conn]
+	r.leave(conn)
+	switch {
+	case state == http.StateNew:
 		if len(r.seats) >= r.limit {
 			r.displace()
 		}
-		r.sit(conn, stranger)
-	case http.StateActive:
-		if s, ok := r.seats[conn]; ok && s.caller == stranger {
-			key, _ := transport.PeerKey(conn.ConnectionState()) // The handshake has checked it.
-			r.leave(conn)
-			r.sit(conn, key)
+		r.sit(conn, stranger, false)
+	case seated && state == http.StateActive:
+		if secure, ok := conn.(*tls.Conn); ok && s.caller == stranger {
+			s.caller, _ = transport.PeerKey(secure.ConnectionState()) // The handshake has checked it.
 		}
-	case http.StateClosed:
-		r.leave(conn)
+		r.sit(conn, s.caller, true)
+	case seated && state == http.StateIdle:
+		r.sit(conn, s.caller, false)
 	}
 }
 
-func (r *ration) sit(conn *tls.Conn, caller transport.Key) {
-	if r.held[caller] == nil {
-		r.held[caller] = list.New()
+func (r *ration) sit(conn net.Conn, caller transport.Key, busy bool) {
+	if r.callers[caller] == nil {
+		r.callers[caller] = new(held)
 	}
-	r.seats[conn] = seat{caller, r.held[caller].PushBack(conn)}
+	in := &r.callers[caller].idle
+	if busy {
+		in = &r.callers[caller].busy
+	}
+	r.seats[conn] = seat{caller, in, in.PushBack(conn)}
 }
 
-func (r *ration) leave(conn *tls.Conn) {
+func (r *ration) leave(conn net.Conn) {
 	s, ok := r.seats[conn]
 	if !ok {
 		return
 	}
 	delete(r.seats, conn)
-	if r.held[s.caller].Remove(s.place); r.held[s.caller].Len() == 0 {
-		delete(r.held, s.caller)
+	if s.in.Remove(s.place); r.callers[s.caller].count() == 0 {
+		delete(r.callers, s.caller)
 	}
 }
 
 func (r *ration) displace() {
-	var most *list.List
-	for _, held := range r.held {
-		if most == nil || held.Len() > most.Len() {
-			most = held
+	var most *held
+	for _, h := range r.callers {
+		if most == nil || h.count() > most.count() {
+			most = h
 		}
 	}
-	oldest := most.Front().Value.(*tls.Conn)
-	r.leave(oldest)
-	_ = oldest.NetConn().Close() // TLS's farewell could block.
+	conn := cmp.Or(most.idle.Front(), most.busy.Front()).Value.(net.Conn)
+	r.leave(conn)
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn() // TLS's farewell could block.
+	}
+	_ = conn.Close()
 }

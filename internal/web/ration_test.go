@@ -2,6 +2,7 @@ package web
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -27,9 +28,8 @@ type door struct {
 
 func newDoor(t *testing.T) door {
 	key, l := keys.Generate[keys.Controller](), must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	server := NewServer(Check(func() error { return nil }), slog.New(slog.DiscardHandler))
+	server := NewServer(Check(func() error { return nil }), seats, slog.New(slog.DiscardHandler))
 	server.TLSConfig, server.ReadHeaderTimeout = transport.NewIdentity(key).Server(func(transport.Key) error { return nil }), 0
-	Ration(server, seats)
 	go func() { _ = server.ServeTLS(l, "", "") }()
 	t.Cleanup(func() { _ = server.Close() })
 	return door{t, l.Addr().String(), key.Public().Array()}
@@ -106,5 +106,40 @@ func TestNobodyKeepsAReaderOut(t *testing.T) {
 func TestFramesAreSmall(t *testing.T) {
 	if _, largest := newDoor(t).http2(newReader()); largest != maxFrame {
 		t.Errorf("the server takes frames of %d bytes", largest)
+	}
+}
+
+func TestTheIdleMakeRoomBeforeTheBusy(t *testing.T) {
+	for _, multiplexed := range []bool{false, true} {
+		l, finish := must.Get(net.Listen("tcp", "127.0.0.1:0")), make(chan struct{})
+		server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				_ = http.NewResponseController(w).Flush()
+				<-finish
+				_, _ = io.WriteString(w, "whole")
+			}
+		}), seats, slog.New(slog.DiscardHandler))
+		protocols := new(http.Protocols)
+		protocols.SetUnencryptedHTTP2(multiplexed)
+		protocols.SetHTTP1(!multiplexed)
+		server.Protocols = new(*protocols)
+		server.Protocols.SetHTTP1(true)
+		go func() { _ = server.Serve(l) }()
+		context.AfterFunc(t.Context(), func() { _ = server.Close() })
+
+		stream := must.Get((&http.Client{Transport: &http.Transport{Protocols: protocols}}).Get("http://" + l.Addr().String()))
+		d := door{T: t, address: l.Addr().String()}
+		var idle []net.Conn
+		for i := range 3 * seats {
+			if idle = append(idle, d.knock()); i%2 == 0 && !answers(idle[i]) {
+				t.Fatal("a new connection was not served")
+			}
+		}
+		_, _ = io.Copy(io.Discard, idle[0]) // It ends only if the server has closed it.
+		close(finish)
+		if body, err := io.ReadAll(stream.Body); string(body) != "whole" {
+			t.Errorf("a stream in use gave %q, %v", body, err)
+		}
+		must.Pass(t, stream.Body.Close())
 	}
 }

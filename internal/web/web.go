@@ -3,9 +3,10 @@ package web
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
+	"syscall"
 	"time"
 )
 
@@ -16,10 +17,11 @@ const (
 	maxFrame = 16 << 10
 )
 
-// NewServer returns a server that drops idle and dead connections.
-func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
+// NewServer returns a server that drops idle and dead connections, and holds so many at most.
+func NewServer(handler http.Handler, connections int, log *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler:           handler,
+		ConnState:         newRation(connections).follow,
 		ReadHeaderTimeout: headerLimit,
 		IdleTimeout:       idleLimit,
 		MaxHeaderBytes:    16 << 10,
@@ -36,13 +38,9 @@ func UnlessClosed(err error) error {
 	return err
 }
 
-// Check is a health check. It answers "ok", or 503 and the error.
-type Check func() error
-
-func (f Check) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	if err := f(); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(w, "ok")
+// OpenFileLimit returns how many files and connections the process may have open.
+func OpenFileLimit() (int, error) {
+	var limit syscall.Rlimit // The runtime has already raised it as far as it may.
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, math.MaxInt32)), err
 }
