@@ -14,6 +14,13 @@ import (
 // Unusable is the cost of a link that may carry no route.
 const Unusable uint32 = 0
 
+// unvouched is the bit, above every cost, that marks a link whose two ends are absent.
+const unvouched = 1 << 31
+
+// Penalty is what an unvouched link weighs beyond its cost. It is more than any route costs, so the
+// lightest route has the fewest unvouched links, and then the least cost.
+const Penalty = 1 << 44
+
 // A change copies a page, its book and, once for each version, the list of books.
 const pageSize, bookPages = 64, 32
 
@@ -43,7 +50,21 @@ func (t Table) page(link uint32) *page {
 }
 
 // At returns the cost of a link, or Unusable.
-func (t Table) At(link uint32) uint32 { return t.page(link)[link%pageSize] }
+func (t Table) At(link uint32) uint32 { return t.entry(link) &^ unvouched }
+
+// Unvouched reports whether a link is usable, but neither end has been heard within the limit of silence.
+func (t Table) Unvouched(link uint32) bool { return t.entry(link) > unvouched }
+
+// Weight returns what routes count for a link: its cost and any Penalty, or 0 if it is unusable.
+func (t Table) Weight(link uint32) uint64 {
+	entry := t.entry(link)
+	if entry > unvouched {
+		return uint64(entry-unvouched) + Penalty
+	}
+	return uint64(entry &^ unvouched)
+}
+
+func (t Table) entry(link uint32) uint32 { return t.page(link)[link%pageSize] }
 
 // Edit starts a batch of changes. It leaves t as it is.
 func (t Table) Edit() *Editor { return &Editor{base: t, next: t} }
@@ -59,8 +80,19 @@ type Editor struct {
 func (e *Editor) At(link uint32) uint32 { return e.next.At(link) }
 
 // Set changes the cost of a link.
-func (e *Editor) Set(link, cost uint32) {
-	if e.next.At(link) == cost {
+func (e *Editor) Set(link, cost uint32) { e.put(link, e.next.entry(link)&unvouched|cost) }
+
+// SetUnvouched says whether both ends of a link are absent. That outlasts changes of its cost.
+func (e *Editor) SetUnvouched(link uint32, is bool) {
+	entry := e.next.At(link)
+	if is {
+		entry |= unvouched
+	}
+	e.put(link, entry)
+}
+
+func (e *Editor) put(link, entry uint32) {
+	if e.next.entry(link) == entry {
 		return
 	}
 	if !e.changed {
@@ -74,7 +106,7 @@ func (e *Editor) Set(link, cost uint32) {
 	if *p == e.base.page(link) {
 		*p = new(**p)
 	}
-	(*p)[link%pageSize] = cost
+	(*p)[link%pageSize] = entry
 }
 
 // Prefetch reads a link's cost ahead of setting it.

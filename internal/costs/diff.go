@@ -2,7 +2,7 @@ package costs
 
 import "iter"
 
-// Diff yields the links whose cost differs between two tables of one length. It skips shared pages.
+// Diff yields the links whose cost or vouching differs between two tables of one length. It skips shared pages.
 func Diff(a, b Table) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for first := uint32(0); int(first) < a.links; first += pageSize {

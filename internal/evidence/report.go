@@ -61,6 +61,8 @@ type Report struct {
 	Statements []Statement
 	// Links holds the link-ups alone.
 	Links []Link
+	// Heartbeat says that the report ends with a pb.Heartbeat, which does not count among its observations.
+	Heartbeat bool
 
 	observations [][]byte
 }
@@ -131,6 +133,9 @@ func (r *Report) parse(body []byte) error {
 			return fmt.Errorf("observation %d: %w", i+1, err)
 		}
 	}
+	if r.Heartbeat {
+		r.observations = r.observations[:len(r.observations)-1]
+	}
 	return nil
 }
 
@@ -160,6 +165,11 @@ func (r *Report) check(index int, o *pb.Observation, d *decoder) error {
 	case *pb.Observation_FlowDelete:
 		return CheckFlow(o.FlowDelete)
 	case *pb.Observation_FlowsClear:
+		return nil
+	case *pb.Observation_Heartbeat:
+		if r.Heartbeat = index == len(r.observations)-1; !r.Heartbeat {
+			return errors.New("a heartbeat must be the last observation")
+		}
 		return nil
 	}
 	return errors.New("unknown kind of observation")

@@ -7,6 +7,8 @@
 //	0x01, key                     a record of the plan
 //	0x02, member                  a controller's record
 //	0x03, member, n               its n-th conviction
+//	0x04                          the state of the roll call
+//	0x05, switch                  the mark of an absent switch
 //	0x80, switch, 0x00            a switch's stream
 //	0x80, switch, 0x80, name      its newest statement about a port
 //	0x80, switch, 0xc0, flow key  one of its flows

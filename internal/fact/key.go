@@ -14,6 +14,8 @@ const (
 	areaPlan       = 0x01
 	areaController = 0x02
 	areaConviction = 0x03
+	areaRollCall   = 0x04
+	areaAbsent     = 0x05
 	areaSwitch     = 0x80
 
 	partStream = 0x00

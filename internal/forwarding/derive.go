@@ -115,8 +115,8 @@ func (w *work) mend(s *service) {
 // repair takes the next step in getting a path to work, and reports whether there is a way to.
 func (w *work) repair(s *service) bool {
 	stops, ok := w.patched(s)
-	if !ok {
-		r, routed := w.router.Route(uint32(s.From), uint32(s.To))
+	if !ok || slices.ContainsFunc(stops, func(at stop) bool { return w.deaf(s, at.sw) }) {
+		r, routed := w.routeFor(s)
 		if !routed {
 			return false
 		}
@@ -128,7 +128,7 @@ func (w *work) repair(s *service) bool {
 
 // review takes the next step in moving a working path onto its route.
 func (w *work) review(s *service) {
-	if r, ok := w.router.Route(uint32(s.From), uint32(s.To)); ok && !slices.Equal(r.Links, s.links) {
+	if r, ok := w.routeFor(s); ok && !slices.Equal(r.Links, s.links) {
 		stops := stopsOf(w.View.Plan(), r, s.stage)
 		w.steer(s, stops, s.detours(stops))
 	}

@@ -129,7 +129,9 @@ func (m *Machine) signReports() {
 }
 
 func (m *Machine) signDraft(d *draft) {
-	m.stream.last.at.Seq++
+	if m.stream.last.at.Seq++; m.stream.last.at.Seq == 1 || len(d.observations) == 0 {
+		d.add(&pb.Observation{Kind: &pb.Observation_Heartbeat{Heartbeat: &pb.Heartbeat{}}})
+	}
 	r := d.report
 	m.sign(&pb.Report{Observations: d.observations}, &r)
 }

@@ -1,5 +1,7 @@
 package route
 
+import "slices"
+
 // Hop is where a switch sends a packet.
 type Hop struct {
 	// Arrived says that the packet goes no further. Otherwise it takes Link to the switch Next.
@@ -9,6 +11,8 @@ type Hop struct {
 	Target uint32
 	// PastWaypoint says that a policy covers the packet, and that it has met it.
 	PastWaypoint bool
+	// Unvouched says that the rest of the way has a link that neither end vouches for.
+	Unvouched bool
 }
 
 // NextHop returns where the switch at must send a packet from src to dst, or
@@ -24,6 +28,7 @@ func (r *Router) NextHop(src, dst, at uint32, past bool) (Hop, bool) {
 			}
 			if waypoint := whole.Switches[whole.Waypoint]; at != waypoint {
 				hop.Target, hop.PastWaypoint = waypoint, false
+				hop.Unvouched = slices.ContainsFunc(whole.Unvouched, func(i uint32) bool { return int(i) >= whole.Waypoint })
 			}
 		}
 	}
@@ -31,6 +36,7 @@ func (r *Router) NextHop(src, dst, at uint32, past bool) (Hop, bool) {
 	if !ok {
 		return Hop{}, false
 	}
+	hop.Unvouched = hop.Unvouched || len(rest.Unvouched) > 0
 	if hop.Arrived = len(rest.Links) == 0; !hop.Arrived {
 		hop.Link, hop.Next = rest.Links[0], rest.Switches[1]
 	}

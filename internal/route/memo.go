@@ -16,7 +16,10 @@ const (
 )
 
 // priced is a link with its cost at some version.
-type priced struct{ link, cost uint32 }
+type priced struct {
+	link uint32
+	cost uint64
+}
 
 // memo is a route with all that its search took from the version. The search assumed the floor for
 // every other link, and no version is below that. So the route is the right one at any version, older
@@ -31,7 +34,7 @@ type memo struct {
 
 func (m *memo) holds(table costs.Table) bool {
 	for i, p := range m.premises {
-		cost := table.At(p.link)
+		cost := table.Weight(p.link)
 		// Less one, an unusable link's cost wraps round to the highest.
 		if cost != p.cost && (i < len(m.route.Links) || cost-1 < p.cost-1) {
 			return false
@@ -78,7 +81,7 @@ func (ms memos) note(q question, found Route, obstacles []priced, table costs.Ta
 	}
 	premises := make([]priced, 0, size)
 	for _, link := range found.Links {
-		premises = append(premises, priced{link, table.At(link)})
+		premises = append(premises, priced{link, table.Weight(link)})
 	}
 	p.memo.Store(&memo{q, found.clone(), append(premises, obstacles...)})
 }

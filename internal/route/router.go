@@ -18,6 +18,8 @@ type Route struct {
 	// Waypoint is the index in Switches of the switch that satisfies the policy.
 	// The first segment ends there and the second begins.
 	Waypoint int
+	// Unvouched has the index in Links of each link that neither end vouches for. No route has fewer.
+	Unvouched []uint32
 }
 
 // Router answers route questions at one version. It is safe for concurrent
@@ -55,6 +57,28 @@ func (r *Router) Segment(from, target uint32) (Route, bool) {
 }
 
 func (r *Router) find(q question) (Route, bool) {
+	found, ok := r.search(q)
+	found.Cost %= costs.Penalty
+	for i, link := range found.Links {
+		if r.costs.Unvouched(link) {
+			found.Unvouched = append(found.Unvouched, uint32(i))
+		}
+	}
+	return found, ok
+}
+
+// Without returns a router for the same version, less every link of some switches.
+func (r *Router) Without(switches ...uint32) *Router {
+	table := r.costs.Edit()
+	for _, sw := range switches {
+		for _, a := range r.graph.arcsOf(sw) {
+			table.Set(a.link, costs.Unusable)
+		}
+	}
+	return r.graph.At(table.Table())
+}
+
+func (r *Router) search(q question) (Route, bool) {
 	if found, ok := r.graph.memos.recall(q, r.costs); ok {
 		return found, true
 	}

@@ -4,8 +4,6 @@ import (
 	"math"
 	"runtime"
 	"slices"
-
-	"github.com/cairn-sdn/cairn/internal/costs"
 )
 
 // question asks for a path from src to dst; under a policy, through a switch with the role via.
@@ -173,24 +171,24 @@ func (s *search) expand(g *Graph, v, base uint32, dist uint64) {
 
 // cross takes the best usable link of a queued bundle, whose near end is at cost dist from the target.
 func (s *search) cross(r *Router, e entry, dist uint64) {
-	best := priced{cost: costs.Unusable}
-	beats := func(link, cost uint32) bool {
-		return best.cost == costs.Unusable || cost < best.cost || cost == best.cost && link < best.link
+	best := priced{}
+	beats := func(link uint32, cost uint64) bool {
+		return best.cost == 0 || cost < best.cost || cost == best.cost && link < best.link
 	}
 	for _, a := range r.graph.arcsIn(e.by, e.by+1) {
-		if !beats(a.link, a.floor) {
+		if !beats(a.link, uint64(a.floor)) {
 			break
 		}
-		p := priced{a.link, r.costs.At(a.link)}
-		if p.cost != a.floor {
+		p := priced{a.link, r.costs.Weight(a.link)}
+		if p.cost != uint64(a.floor) {
 			s.obstacles = append(s.obstacles, p)
 		}
-		if p.cost != costs.Unusable && beats(p.link, p.cost) {
+		if p.cost != 0 && beats(p.link, p.cost) {
 			best = p
 		}
 	}
-	if best.cost != costs.Unusable {
-		s.reach(e.node, dist+uint64(best.cost), best.link)
+	if best.cost != 0 {
+		s.reach(e.node, dist+best.cost, best.link)
 	}
 }
 

@@ -76,7 +76,7 @@ func (g *Graph) sameRegion(a, b uint32) bool { return g.switches[a].Region == g.
 func (b *backbone) raised(list []priced, table costs.Table) []priced {
 	for i, gate := range b.gates {
 		for _, a := range gate.trunks {
-			if cost := table.At(a.link); cost != a.floor && int(a.to) > i {
+			if cost := table.Weight(a.link); cost != uint64(a.floor) && int(a.to) > i {
 				list = append(list, priced{a.link, cost})
 			}
 		}

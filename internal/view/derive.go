@@ -53,6 +53,7 @@ func (v *View) deriveLinks() *links {
 	for id, cost := range usable {
 		table.Set(uint32(id), cost)
 	}
+	v.noteUnvouched(table)
 	for _, l := range slices.Concat(quarantined...) {
 		list.Put(portKey(l.A.End), portKey(l.B.End))
 	}

@@ -4,13 +4,17 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/fact"
 	"github.com/cairn-sdn/cairn/internal/ident"
 )
 
-// progress is the part of a switch's stream that decides whether a report may commit.
+// progress is the part of a switch's stream that decides whether a report may commit, and what the roll
+// call needs.
 type progress struct {
 	evidence.Position
 	Generation uint32
+	absent     bool
+	time       int64
 }
 
 const rowSize, sheetSize = 8, 32
@@ -74,6 +78,7 @@ func unshare[T any](slot **T, shared *T) *T {
 func (s *state) deriveProgress() {
 	for sw := range ident.Switch(s.plan.NumSwitches()) {
 		stream := s.Stream(sw)
-		s.progress.set(nil, sw, progress{stream.Position, stream.Generation})
+		_, absent := s.tree.Get(fact.AbsentKey(sw))
+		s.progress.set(nil, sw, progress{stream.Position, stream.Generation, absent, stream.Time})
 	}
 }

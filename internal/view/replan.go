@@ -62,6 +62,7 @@ func (ed *Editor) rewire(old *plan.Plan) {
 	}
 	before := ed.costs.Table()
 	ed.costs = costs.New(ed.plan.NumLinks()).Edit()
+	ed.noteUnvouched(ed.costs)
 	changed := compareWiring(old, ed.plan, func(was, is uint32) { ed.costs.Set(is, before.At(was)) })
 	ed.reprice(changed)
 	for _, l := range changed {

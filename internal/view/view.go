@@ -51,6 +51,8 @@ type state struct {
 	time      int64
 	progress  progressTable
 	standings map[ident.Member]Standing // of the roster's members; replaced, never changed
+	rollCall  fact.RollCall
+	callsRoll bool
 }
 
 // Genesis returns version 0: the founding plan, and no word from any switch.
@@ -89,6 +91,7 @@ func FromTree(t merkle.Tree, version uint64, time int64, near *View) (*View, err
 	v := &View{state: state{tree: t, plan: p, time: time}, version: version}
 	v.deriveStandings()
 	v.deriveProgress()
+	v.deriveRollCall()
 	return v, nil
 }
 

@@ -11,6 +11,7 @@ import (
 // The first byte of a key under the root, and the byte after a switch's number.
 const (
 	formatArea, planArea, controllerArea, convictionArea, switchArea = 0, 1, 2, 3, 0x80
+	rollCallArea, absentArea                                         = 4, 5
 	streamPart, portPart, flowPart                                   = 0, 0x80, 0xc0
 )
 
@@ -34,7 +35,7 @@ func numberedKey(area byte, n uint32, rest ...byte) []byte {
 
 // entries returns all that lies under the root, in format 1 and in no order.
 func (m *model) entries() []entry {
-	entries := slices.Concat([]entry{{[]byte{formatArea}, []byte{1}}}, m.plan.entries(), m.convictions)
+	entries := slices.Concat([]entry{{[]byte{formatArea}, []byte{1}}}, m.plan.entries(), m.convictions, m.roll.entries())
 	for member, s := range m.standings {
 		entries = append(entries, entry{numberedKey(controllerArea, member), numbers(s.incarnation, s.rejoins, s.convictions, s.convictedUnder)})
 	}

@@ -22,6 +22,7 @@ type model struct {
 	flowFacts   map[uint32]map[string]entry
 	standings   map[uint32]standing
 	convictions []entry
+	roll        *rollCall
 
 	// costs holds the cost of each planned link, or 0 if it is not usable. With graph it is
 	// worked out again after a plan change, or when a drain ends at the time expiry.

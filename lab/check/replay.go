@@ -89,6 +89,7 @@ func (c *checker) playReport(version int, entry []byte) {
 		was.chain, was.nonce = hash{}, r.Nonce
 	}
 	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time}
+	m.hear(r.Switch, len(r.Observations) > 0 && r.Observations[len(r.Observations)-1].GetHeartbeat() != nil)
 
 	for _, o := range r.Observations {
 		switch o := o.Kind.(type) {
@@ -104,6 +105,7 @@ func (c *checker) playReport(version int, entry []byte) {
 		case *pb.Observation_FlowsClear:
 			delete(m.flows, r.Switch)
 			delete(m.flowFacts, r.Switch)
+		case *pb.Observation_Heartbeat:
 		default:
 			blame(Evidence, "with an observation of no known kind")
 		}

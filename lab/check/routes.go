@@ -83,7 +83,7 @@ func (r *routes) finish() { _ = r.searches.Wait() } // No search fails.
 
 func (r *routes) check(rule Rule, whose string, answers []*history.Read, sample *sampler) {
 	p, g := r.model.plan, r.model.graph
-	var costs []uint32
+	var costs []uint64
 	for _, a := range answers {
 		src, knownSrc := p.named[a.Src]
 		dst, knownDst := p.named[a.Dst]
@@ -95,22 +95,24 @@ func (r *routes) check(rule Rule, whose string, answers []*history.Read, sample 
 		claimed := uint64(unreachable)
 		if a.Found {
 			r.count("routes walked", 1)
-			if err := r.model.walk(a, via); err != nil {
+			var err error
+			if claimed, err = r.model.walk(a, via); err != nil {
 				r.violate(rule, "%s%s %v", whose, describe(a), err)
 				continue
 			}
-			claimed = a.Cost
 		}
 		if !sample.take() {
 			continue
 		}
 		if costs == nil {
-			costs = slices.Clone(r.model.costs)
+			costs = r.model.weights()
 		}
 		r.searches.Go(func() error {
 			r.count("routes searched", 1)
-			if route, best := g.cheapest(costs, src, dst, via, claimed); best != claimed {
-				r.violate(rule, "%s%s misses one that costs %d", whose, describe(a), best)
+			if route, best := g.cheapest(costs, src, dst, via, claimed); a.Found && best/unvouchedWeight < claimed/unvouchedWeight {
+				r.violate(rule, "%s%s crosses an unvouched link that it could avoid", whose, describe(a))
+			} else if best != claimed {
+				r.violate(rule, "%s%s misses one that costs %d", whose, describe(a), best%unvouchedWeight)
 			} else if i := g.departure(a, route); i >= 0 {
 				r.violate(rule, "%s%s breaks a tie wrongly: it should leave %s by port %q", whose, describe(a), a.Path[i], route[i].port)
 			}
@@ -130,20 +132,19 @@ func (g *graph) departure(a *history.Read, route []hop) int {
 }
 
 // walk checks that a route joins its ends over usable links, costs what it says, passes a switch
-// of the role via if there is one, and has no loop in either segment.
-func (m *model) walk(a *history.Read, via string) error {
+// of the role via if there is one, and has no loop in either segment. It returns the route's weight.
+func (m *model) walk(a *history.Read, via string) (total uint64, _ error) {
 	if len(a.Path) == 0 || a.Path[0] != a.Src || a.Path[len(a.Path)-1] != a.Dst {
-		return fmt.Errorf("does not join the two: %v", a.Path)
+		return 0, fmt.Errorf("does not join the two: %v", a.Path)
 	}
 	if len(a.Ports) > 0 && len(a.Ports) != len(a.Path)-1 {
-		return fmt.Errorf("has %d switches and %d ports", len(a.Path), len(a.Ports))
+		return 0, fmt.Errorf("has %d switches and %d ports", len(a.Path), len(a.Ports))
 	}
 	path := make([]uint32, len(a.Path))
-	var total uint64
 	for i, name := range a.Path {
 		var known bool
 		if path[i], known = m.plan.named[name]; !known {
-			return fmt.Errorf("passes the unknown switch %q", name)
+			return 0, fmt.Errorf("passes the unknown switch %q", name)
 		}
 		if i == 0 {
 			continue
@@ -154,26 +155,26 @@ func (m *model) walk(a *history.Read, via string) error {
 		}
 		cost := m.hopCost(out, path[i])
 		if cost == 0 {
-			return fmt.Errorf("goes from %s to %s by no usable link", a.Path[i-1], name)
+			return 0, fmt.Errorf("goes from %s to %s by no usable link", a.Path[i-1], name)
 		}
-		total += uint64(cost)
+		total += cost
 	}
-	if total != a.Cost {
-		return fmt.Errorf("is said to cost %d, but its links cost %d", a.Cost, total)
+	if total%unvouchedWeight != a.Cost {
+		return 0, fmt.Errorf("is said to cost %d, but its links cost %d", a.Cost, total%unvouchedWeight)
 	}
-	return m.checkSegments(path, via)
+	return total, m.checkSegments(path, via)
 }
 
-// hopCost returns the cost of the usable link from a port to a switch, or 0. A port with no name
+// hopCost returns the weight of the usable link from a port to a switch, or 0. A port with no name
 // stands for the cheapest.
-func (m *model) hopCost(out port, to uint32) uint32 {
-	var cheapest uint32
+func (m *model) hopCost(out port, to uint32) uint64 {
+	var cheapest uint64
 	for _, h := range m.graph.hops[out.sw] {
 		if h.to != to || m.costs[h.link] == 0 || out.name != "" && !slices.Contains(m.plan.links[h.link].ends[:], out) {
 			continue
 		}
-		if cheapest == 0 || m.costs[h.link] < cheapest {
-			cheapest = m.costs[h.link]
+		if cheapest == 0 || m.weight(h.link) < cheapest {
+			cheapest = m.weight(h.link)
 		}
 	}
 	return cheapest

@@ -39,7 +39,7 @@ const unreachable = math.MaxUint64
 
 // cheapest returns the one route that docs/routes.md allows, through a switch of the role via if there
 // is one, and its cost. The result is exact if some route costs no more than limit.
-func (g *graph) cheapest(costs []uint32, src, dst uint32, via string, limit uint64) (route []hop, cost uint64) {
+func (g *graph) cheapest(costs []uint64, src, dst uint32, via string, limit uint64) (route []hop, cost uint64) {
 	after := g.distances(costs, frontier{{dst, 0}}, limit)
 	left := after
 	if via != "" {
@@ -59,14 +59,14 @@ func (g *graph) cheapest(costs []uint32, src, dst uint32, via string, limit uint
 			left = after
 		}
 		route = append(route, g.hops[at][slices.IndexFunc(g.hops[at], func(h hop) bool {
-			return costs[h.link] > 0 && left[h.to] < left[at] && left[at]-left[h.to] == uint64(costs[h.link])
+			return costs[h.link] > 0 && left[h.to] < left[at] && left[at]-left[h.to] == costs[h.link]
 		})])
 	}
 	return route, cost
 }
 
 // distances is Dijkstra's search, from the open switches to every switch within the limit.
-func (g *graph) distances(costs []uint32, open frontier, limit uint64) []uint64 {
+func (g *graph) distances(costs []uint64, open frontier, limit uint64) []uint64 {
 	distance := slices.Repeat([]uint64{unreachable}, len(g.hops))
 	for _, start := range open {
 		distance[start.sw] = start.distance
@@ -77,7 +77,7 @@ func (g *graph) distances(costs []uint32, open frontier, limit uint64) []uint64 
 			continue
 		}
 		for _, h := range g.hops[near.sw] {
-			if d := near.distance + uint64(costs[h.link]); costs[h.link] > 0 && d <= limit && d < distance[h.to] {
+			if d := near.distance + costs[h.link]; costs[h.link] > 0 && d <= limit && d < distance[h.to] {
 				distance[h.to] = d
 				heap.Push(&open, reached{h.to, d})
 			}

@@ -32,7 +32,7 @@ type Report struct {
 	// Report 0 of a boot holds the nonce and no observation.
 	Seq   uint64 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
 	Nonce []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// A later report with no observation is a heartbeat.
+	// Every report shows that its switch is alive, even one with no observation.
 	Observations  []*Observation `protobuf:"bytes,6,rep,name=observations,proto3" json:"observations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -205,6 +205,7 @@ type Observation struct {
 	//	*Observation_FlowSet
 	//	*Observation_FlowDelete
 	//	*Observation_FlowsClear
+	//	*Observation_Heartbeat
 	Kind          isObservation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -292,6 +293,15 @@ func (x *Observation) GetFlowsClear() *FlowsClear {
 	return nil
 }
 
+func (x *Observation) GetHeartbeat() *Heartbeat {
+	if x != nil {
+		if x, ok := x.Kind.(*Observation_Heartbeat); ok {
+			return x.Heartbeat
+		}
+	}
+	return nil
+}
+
 type isObservation_Kind interface {
 	isObservation_Kind()
 }
@@ -318,6 +328,10 @@ type Observation_FlowsClear struct {
 	FlowsClear *FlowsClear `protobuf:"bytes,5,opt,name=flows_clear,json=flowsClear,proto3,oneof"`
 }
 
+type Observation_Heartbeat struct {
+	Heartbeat *Heartbeat `protobuf:"bytes,15,opt,name=heartbeat,proto3,oneof"`
+}
+
 func (*Observation_LinkUp) isObservation_Kind() {}
 
 func (*Observation_PortDown) isObservation_Kind() {}
@@ -327,6 +341,8 @@ func (*Observation_FlowSet) isObservation_Kind() {}
 func (*Observation_FlowDelete) isObservation_Kind() {}
 
 func (*Observation_FlowsClear) isObservation_Kind() {}
+
+func (*Observation_Heartbeat) isObservation_Kind() {}
 
 // End is one end of a link, with that port's counter (generation, boot, n).
 type End struct {
@@ -612,6 +628,44 @@ func (*FlowsClear) Descriptor() ([]byte, []int) {
 	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{7}
 }
 
+// Heartbeat says that the switch reports at least once a minute. It may only be a
+// report's last observation. The first in a cluster's log begins the roll call.
+type Heartbeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
+	mi := &file_cairn_v1_evidence_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heartbeat) ProtoMessage() {}
+
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_evidence_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{8}
+}
+
 // Flow is one entry of a switch's flow table.
 type Flow struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -627,7 +681,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[8]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +693,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[8]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +706,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Flow) GetTable() uint32 {
@@ -707,7 +761,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[9]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +773,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[9]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +786,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Match) GetPrefix() []byte {
@@ -781,7 +835,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[10]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +847,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[10]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +860,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Action) GetKind() isAction_Kind {
@@ -924,7 +978,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +990,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1003,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rejoin) GetMember() uint32 {
@@ -995,7 +1049,7 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\x04boot\x18\x03 \x01(\x04R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\"\n" +
-	"\fobservations\x18\x06 \x03(\fR\fobservations\"\x8e\x02\n" +
+	"\fobservations\x18\x06 \x03(\fR\fobservations\"\xc3\x02\n" +
 	"\vObservation\x12+\n" +
 	"\alink_up\x18\x01 \x01(\v2\x10.cairn.v1.LinkUpH\x00R\x06linkUp\x121\n" +
 	"\tport_down\x18\x02 \x01(\v2\x12.cairn.v1.PortDownH\x00R\bportDown\x12+\n" +
@@ -1003,7 +1057,8 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\vflow_delete\x18\x04 \x01(\v2\x0e.cairn.v1.FlowH\x00R\n" +
 	"flowDelete\x127\n" +
 	"\vflows_clear\x18\x05 \x01(\v2\x14.cairn.v1.FlowsClearH\x00R\n" +
-	"flowsClearB\x06\n" +
+	"flowsClear\x123\n" +
+	"\theartbeat\x18\x0f \x01(\v2\x13.cairn.v1.HeartbeatH\x00R\theartbeatB\x06\n" +
 	"\x04kind\"s\n" +
 	"\x03End\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\rR\x06switch\x12\x12\n" +
@@ -1024,7 +1079,8 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\f\n" +
 	"\x01n\x18\x02 \x01(\x04R\x01n\"\f\n" +
 	"\n" +
-	"FlowsClear\"\xa3\x01\n" +
+	"FlowsClear\"\v\n" +
+	"\tHeartbeat\"\xa3\x01\n" +
 	"\x04Flow\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12%\n" +
@@ -1063,7 +1119,7 @@ func file_cairn_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_evidence_proto_rawDescData
 }
 
-var file_cairn_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cairn_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cairn_v1_evidence_proto_goTypes = []any{
 	(*Report)(nil),        // 0: cairn.v1.Report
 	(*ReportOutline)(nil), // 1: cairn.v1.ReportOutline
@@ -1073,27 +1129,29 @@ var file_cairn_v1_evidence_proto_goTypes = []any{
 	(*LinkUp)(nil),        // 5: cairn.v1.LinkUp
 	(*PortDown)(nil),      // 6: cairn.v1.PortDown
 	(*FlowsClear)(nil),    // 7: cairn.v1.FlowsClear
-	(*Flow)(nil),          // 8: cairn.v1.Flow
-	(*Match)(nil),         // 9: cairn.v1.Match
-	(*Action)(nil),        // 10: cairn.v1.Action
-	(*Rejoin)(nil),        // 11: cairn.v1.Rejoin
+	(*Heartbeat)(nil),     // 8: cairn.v1.Heartbeat
+	(*Flow)(nil),          // 9: cairn.v1.Flow
+	(*Match)(nil),         // 10: cairn.v1.Match
+	(*Action)(nil),        // 11: cairn.v1.Action
+	(*Rejoin)(nil),        // 12: cairn.v1.Rejoin
 }
 var file_cairn_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.Report.observations:type_name -> cairn.v1.Observation
 	5,  // 1: cairn.v1.Observation.link_up:type_name -> cairn.v1.LinkUp
 	6,  // 2: cairn.v1.Observation.port_down:type_name -> cairn.v1.PortDown
-	8,  // 3: cairn.v1.Observation.flow_set:type_name -> cairn.v1.Flow
-	8,  // 4: cairn.v1.Observation.flow_delete:type_name -> cairn.v1.Flow
+	9,  // 3: cairn.v1.Observation.flow_set:type_name -> cairn.v1.Flow
+	9,  // 4: cairn.v1.Observation.flow_delete:type_name -> cairn.v1.Flow
 	7,  // 5: cairn.v1.Observation.flows_clear:type_name -> cairn.v1.FlowsClear
-	3,  // 6: cairn.v1.LinkStatement.low:type_name -> cairn.v1.End
-	3,  // 7: cairn.v1.LinkStatement.high:type_name -> cairn.v1.End
-	9,  // 8: cairn.v1.Flow.match:type_name -> cairn.v1.Match
-	10, // 9: cairn.v1.Flow.actions:type_name -> cairn.v1.Action
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 6: cairn.v1.Observation.heartbeat:type_name -> cairn.v1.Heartbeat
+	3,  // 7: cairn.v1.LinkStatement.low:type_name -> cairn.v1.End
+	3,  // 8: cairn.v1.LinkStatement.high:type_name -> cairn.v1.End
+	10, // 9: cairn.v1.Flow.match:type_name -> cairn.v1.Match
+	11, // 10: cairn.v1.Flow.actions:type_name -> cairn.v1.Action
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_evidence_proto_init() }
@@ -1107,8 +1165,9 @@ func file_cairn_v1_evidence_proto_init() {
 		(*Observation_FlowSet)(nil),
 		(*Observation_FlowDelete)(nil),
 		(*Observation_FlowsClear)(nil),
+		(*Observation_Heartbeat)(nil),
 	}
-	file_cairn_v1_evidence_proto_msgTypes[10].OneofWrappers = []any{
+	file_cairn_v1_evidence_proto_msgTypes[11].OneofWrappers = []any{
 		(*Action_Output)(nil),
 		(*Action_PushLabel)(nil),
 		(*Action_PopLabel)(nil),
@@ -1122,7 +1181,7 @@ func file_cairn_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_evidence_proto_rawDesc), len(file_cairn_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
