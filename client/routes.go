@@ -38,6 +38,9 @@ type Route struct {
 	Ports []string
 	// Waypoint is the index in Path of the switch that satisfies the policy, or NoWaypoint.
 	Waypoint int
+	// Unvouched has the index in Ports of each link whose two ends have fallen silent. It may have been
+	// cut unnoticed, but there is no route with fewer such links.
+	Unvouched []int
 }
 
 // Packet is a packet on its way from Src to Dst.
@@ -60,6 +63,8 @@ type Hop struct {
 	Target string
 	// PastWaypoint is what to ask with at Next.
 	PastWaypoint bool
+	// Unvouched says that the rest of the way crosses a link whose two ends have fallen silent.
+	Unvouched bool
 }
 
 // Route returns the route from src to dst under the plan's policies.
@@ -98,11 +103,14 @@ func (c *Client) NextHop(ctx context.Context, p Packet, options ...ReadOption) (
 	}
 	answer, asOf, err := c.answer(ctx, &pb.RouteQuestion{Src: p.Src, Dst: p.Dst, At: p.At, PastWaypoint: p.PastWaypoint}, options)
 	hop := answer.GetHop()
-	return Hop{asOf, hop != nil, hop.GetPort(), hop.GetNext(), hop.GetTarget(), hop.GetPastWaypoint()}, err
+	return Hop{asOf, hop != nil, hop.GetPort(), hop.GetNext(), hop.GetTarget(), hop.GetPastWaypoint(), hop.GetUnvouched()}, err
 }
 
 func newRoute(asOf AsOf, r *pb.RouteInfo) Route {
-	route := Route{asOf, r != nil, r.GetCost(), r.GetPath(), r.GetPorts(), NoWaypoint}
+	route := Route{asOf, r != nil, r.GetCost(), r.GetPath(), r.GetPorts(), NoWaypoint, nil}
+	for _, i := range r.GetUnvouched() {
+		route.Unvouched = append(route.Unvouched, int(i))
+	}
 	if r != nil && r.Waypoint != nil {
 		route.Waypoint = int(*r.Waypoint)
 	}

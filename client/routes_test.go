@@ -254,3 +254,37 @@ func (c *cuttable) Write(p []byte) (int, error) {
 	}
 	return c.Conn.Write(p)
 }
+
+func TestAnswersMarkLinksThatNobodyVouchesFor(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		before, err := c.Route(t.Context(), "w", "e")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for range 6 {
+			cluster.Head.Header.Time += (50 * time.Second).Microseconds()
+			cluster.Heartbeat("w")
+		}
+		route, err := c.Route(t.Context(), "w", "e", client.AtLeast(cluster.Head.Header.Version()))
+		if err != nil || len(before.Unvouched) > 0 || !route.Found || len(route.Unvouched) != len(route.Ports)-1 || route.Unvouched[0] != 1 {
+			t.Fatalf("got %+v and then %+v, %v", before, route, err)
+		}
+		if hop, err := c.NextHop(t.Context(), client.Packet{Src: "w", Dst: "e"}); err != nil || !hop.Unvouched {
+			t.Errorf("got %+v, %v", hop, err)
+		}
+		network, _, err := c.Network(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, listed := range network.Links {
+			want := listed.Usable && listed.A != "w" && listed.B != "w"
+			if link, _, err := c.Link(t.Context(), listed.A, listed.APort); err != nil || link.Unvouched != want || listed.Unvouched != want {
+				t.Errorf("listed as %v, and looked up as %v, %v", listed, link, err)
+			}
+		}
+		if hub, _, err := c.Switch(t.Context(), "hub"); err != nil || !hub.Absent || !slices.ContainsFunc(hub.Links, (*client.Link).GetUnvouched) {
+			t.Errorf("got %v, %v", hub, err)
+		}
+	})
+}

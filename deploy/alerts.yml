@@ -69,6 +69,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Links are up against the plan, and carry no routes.
+      - alert: CairnSilentSwitches
+        expr: quantile(0.5, max by (instance) (cairn_silent_switches{job="cairn"})) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: Switches have stopped reporting, so the view of their links and flows may be out of date.
+          description: Run `cairnctl links` to see which, and the links that routes now avoid.
       - alert: CairnSlowDisk
         expr: histogram_quantile(0.99, rate(cairn_log_sync_seconds_bucket{job="cairn"}[5m])) > 0.025
         for: 5m

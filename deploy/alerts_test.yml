@@ -65,3 +65,17 @@ tests:
           - {labels: '{alertname="CairnBadInputFromController"}', value: 1}
           - {labels: '{alertname="CairnLiedToMirror"}', value: 1}
       - {expr: 'ALERTS{from="c4"}', eval_time: 18m}
+
+  - name: silent switches raise an alert that a liar cannot hide
+    interval: 1m
+    input_series:
+      - {series: 'cairn_silent_switches{job="cairn", instance="c1"}', values: 0x4 2x15}
+      - {series: 'cairn_silent_switches{job="cairn", instance="c2"}', values: 0x4 2x15}
+      - {series: 'cairn_silent_switches{job="cairn", instance="c3"}', values: 0x4 2x15}
+      - {series: 'cairn_silent_switches{job="cairn", instance="c4"}', values: 9x4 0x15}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="CairnSilentSwitches"}', eval_time: 3m}
+      - expr: group by (alertstate) (ALERTS{alertname="CairnSilentSwitches"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertstate="firing"}', value: 1}

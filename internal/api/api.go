@@ -154,6 +154,7 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 	status.Stale, status.Age, status.Epoch = !fresh, durationpb.New(age), s.Ring.Lineage().Roster().Epoch
 	if v := s.Ring.Latest(); v != nil {
 		status.Version, status.Proof, status.Quarantined = v.View.Version(), v.Proof, uint32(v.View.NumQuarantined())
+		status.SilentSwitches = uint32(v.View.NumSilent())
 	}
 	return status, nil
 }

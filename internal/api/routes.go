@@ -150,7 +150,7 @@ func (a *answerer) port(sw, link uint32) string { return a.plan.Link(link).From(
 
 func (a *answerer) route(r route.Route) *pb.RouteInfo {
 	info := &a.lastRoute
-	*info = pb.RouteInfo{Cost: r.Cost, Path: slices.Grow(info.Path[:0], len(r.Switches)), Ports: slices.Grow(info.Ports[:0], len(r.Links))}
+	*info = pb.RouteInfo{Cost: r.Cost, Unvouched: r.Unvouched, Path: slices.Grow(info.Path[:0], len(r.Switches)), Ports: slices.Grow(info.Ports[:0], len(r.Links))}
 	for _, sw := range r.Switches {
 		info.Path = append(info.Path, a.name(sw))
 	}
@@ -164,7 +164,7 @@ func (a *answerer) route(r route.Route) *pb.RouteInfo {
 }
 
 func (a *answerer) hop(at uint32, hop route.Hop) *pb.HopInfo {
-	info := &pb.HopInfo{Target: a.name(hop.Target), PastWaypoint: hop.PastWaypoint}
+	info := &pb.HopInfo{Target: a.name(hop.Target), PastWaypoint: hop.PastWaypoint, Unvouched: hop.Unvouched}
 	if !hop.Arrived {
 		info.Port, info.Next = a.port(at, hop.Link), a.name(hop.Next)
 	}

@@ -33,9 +33,10 @@ type Summary struct {
 	// FatalSites lists the sites whose loss would leave fewer well controllers than a quorum.
 	FatalSites []string
 	// Unheard has the controllers that claim to vote, each with the more than f that miss its votes.
-	Unheard     map[string][]string
-	Convicted   []string
-	Quarantined uint32
+	Unheard   map[string][]string
+	Convicted []string
+	// Quarantined counts links, and Silent switches. Each is the median of what the controllers say.
+	Quarantined, Silent uint32
 }
 
 // Sum describes a cluster in which f controllers may lie, and a quorum must vote.
@@ -51,13 +52,13 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 		leader string
 	}
 	backers, well := map[office]int{}, placement.Placement{}
-	var quarantined []uint32
+	var quarantined, silent []uint32
 	for _, m := range members {
 		s := m.Status
 		if s == nil {
 			continue
 		}
-		quarantined = append(quarantined, s.Quarantined)
+		quarantined, silent = append(quarantined, s.Quarantined), append(silent, s.SilentSwitches)
 		if s.Phase == Voting && !s.Stale {
 			if missing := missedBy(members, m.Name); len(missing) > f {
 				sum.Unheard[m.Name] = missing
@@ -72,9 +73,7 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 			}
 		}
 	}
-	if slices.Sort(quarantined); len(quarantined) > 0 {
-		sum.Quarantined = quarantined[len(quarantined)/2]
-	}
+	sum.Quarantined, sum.Silent = median(quarantined), median(silent)
 	sum.FatalSites = append([]string{}, well.FatalTo(quorum)...)
 	return sum
 }
@@ -95,4 +94,12 @@ func (s Summary) State(m Member) (phase, why string) {
 		return Stalled, "its votes do not reach " + strings.Join(missing, ", ")
 	}
 	return m.Status.GetPhase(), m.Status.GetWhy()
+}
+
+func median(counts []uint32) uint32 {
+	if len(counts) == 0 {
+		return 0
+	}
+	slices.Sort(counts)
+	return counts[len(counts)/2]
 }

@@ -56,6 +56,10 @@ func Differences(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
 				}
 			}
 		}
+		for c := range merkle.Diff(before.Tree(), after.Tree(), AbsentRange()) {
+			sw, _ := fact.AbsentSwitch(c.Key)
+			touched.addSwitch(sw)
+		}
 		touched.addReplanned()
 		for _, id := range slices.Sorted(maps.Keys(touched.switches)) {
 			if sw := switchDifference(before, after, id); sw != nil && !yield(&pb.Difference{Kind: &pb.Difference_Switch{Switch: sw}}) {
@@ -94,7 +98,14 @@ func switchAt(v Whole, id ident.Switch) *pb.SwitchInfo {
 	if int(id) >= v.Plan().NumSwitches() {
 		return nil
 	}
-	return sourceOf(v).describeSwitch(id, fact.Read(v.Tree(), fact.StreamOf(id)))
+	info := sourceOf(v).describeSwitch(id, fact.Read(v.Tree(), fact.StreamOf(id)))
+	info.Absent = absentAt(v, id)
+	return info
+}
+
+func absentAt(v Whole, id ident.Switch) bool {
+	_, marked := v.Tree().Get(fact.AbsentKey(id))
+	return marked
 }
 
 func sourceOf(v Whole) source {
@@ -143,6 +154,7 @@ func (e ends) describe(v Whole) *pb.LinkInfo {
 		wire = p.Link(id).From(e.a)
 	}
 	if info := sourceOf(v).wire(v.Port(e.a, e.aPort), wire); planned || info.Up {
+		info.Unvouched = info.Usable && absentAt(v, e.a) && absentAt(v, e.b)
 		return info
 	}
 	return nil

@@ -16,17 +16,21 @@ func StateRange(sw ident.Switch) merkle.Range {
 	return merkle.Range{From: fact.AppendStreamKey(nil, sw), To: fact.AppendFlowPrefix(nil, sw)}
 }
 
-// Network describes every switch and link, from the plan and each switch's StateRange.
+// AbsentRange returns the keys that mark switches absent.
+func AbsentRange() merkle.Range { return merkle.Prefix(fact.AbsentPrefix()) }
+
+// Network describes every switch and link, from the plan and each switch's StateRange and the AbsentRange.
 type Network struct {
 	source
 	plan    *plan.Plan
 	streams []fact.Stream
+	absent  map[ident.Switch]bool
 	ports   [][]fact.Port // by switch, in the order of their names
 }
 
 // NewNetwork returns a network in which no switch has reported yet.
 func NewNetwork(p *plan.Plan, now int64) *Network {
-	n := &Network{plan: p, streams: make([]fact.Stream, p.NumSwitches()), ports: make([][]fact.Port, p.NumSwitches())}
+	n := &Network{plan: p, absent: map[ident.Switch]bool{}, streams: make([]fact.Stream, p.NumSwitches()), ports: make([][]fact.Port, p.NumSwitches())}
 	n.source = source{enrolment: p.Switch, port: n.findPort, drains: p.Drains(), now: now}
 	return n
 }
@@ -35,6 +39,7 @@ func NewNetwork(p *plan.Plan, now int64) *Network {
 func NetworkOf(v Whole) (*Network, error) {
 	n := NewNetwork(v.Plan(), v.Time())
 	for sw := range ident.Switch(len(n.streams)) {
+		n.absent[sw] = absentAt(v, sw)
 		for key, value := range v.Tree().Scan(StateRange(sw)) {
 			if err := n.Add(merkle.Entry{Key: key, Value: value}); err != nil {
 				return nil, err
@@ -44,8 +49,12 @@ func NetworkOf(v Whole) (*Network, error) {
 	return n, nil
 }
 
-// Add takes in a record from a StateRange of the same version as the plan. Records must come in order.
+// Add takes in a record from a StateRange or the AbsentRange of the same version as the plan. Records must come in order.
 func (n *Network) Add(e merkle.Entry) (err error) {
+	if sw, marked := fact.AbsentSwitch(e.Key); marked {
+		n.absent[sw] = true
+		return nil
+	}
 	sw, part, ok := fact.Owner(e.Key)
 	if !ok || int(sw) >= len(n.streams) {
 		return fact.ErrRecord
@@ -72,6 +81,7 @@ func (n *Network) Switches() []*pb.SwitchInfo {
 	all := make([]*pb.SwitchInfo, len(n.streams))
 	for id, stream := range n.streams {
 		all[id] = n.describeSwitch(ident.Switch(id), stream)
+		all[id].Absent = n.absent[ident.Switch(id)]
 	}
 	return all
 }
@@ -82,6 +92,7 @@ func (n *Network) Links() []*pb.LinkInfo {
 	for id := range all {
 		l := n.plan.Link(uint32(id))
 		all[id] = n.wire(n.findPort(l.A, l.APort), l.From(l.A))
+		all[id].Unvouched = all[id].Usable && n.absent[l.A] && n.absent[l.B]
 	}
 	for _, ports := range n.ports {
 		for _, p := range ports {

@@ -12,9 +12,6 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// SilentAfter is how long a switch may go without a report. A quiet one reports once a minute.
-const SilentAfter = 150 * time.Second
-
 // about returns a lookup of something about the switch with that name.
 func about[T any](name string, read func(r *fact.Reader, sw ident.Switch, now int64) (T, error)) Lookup[Result[T]] {
 	return func(now int64) fact.Query[Result[T]] {
@@ -55,7 +52,7 @@ func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
 }
 
 func silent(stream fact.Stream, now int64) bool {
-	return stream.Boot == 0 || now-stream.Time > SilentAfter.Microseconds()
+	return stream.Boot == 0 || fact.Silent(stream.Time, now)
 }
 
 func (s source) describeSwitch(id ident.Switch, stream fact.Stream) *pb.SwitchInfo {

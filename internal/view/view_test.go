@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/accuse"
 	"github.com/cairn-sdn/cairn/internal/evidence"
@@ -59,7 +60,15 @@ func (h *history) sign() {
 func (h *history) step() {
 	a, b := h.pair()
 	p := h.View.Plan()
-	switch h.rng.IntN(14) {
+	switch h.rng.IntN(15) {
+	case 14:
+		// Minutes pass in which at most one switch is heard.
+		for range 5 {
+			if h.Pass(time.Duration(30+h.rng.IntN(38)) * time.Second); !p.Switch(a.ID).Revoked {
+				h.Commit(append(h.pending[a.ID], a.Report(vt.Heartbeat()))...)
+				h.pending[a.ID] = nil
+			}
+		}
 	case 0:
 		drain := &pb.PlanDrain{Target: &pb.PlanPort{Switch: uint32(a.ID)}, Until: h.View.Time() + h.rng.Int64N(9000)}
 		if h.rng.IntN(2) == 0 {
@@ -107,15 +116,15 @@ func (h *history) step() {
 func derived(v *view.View) string {
 	var text strings.Builder
 	for id := range uint32(v.Costs().Len()) {
-		fmt.Fprintln(&text, v.Plan().Link(id), v.Costs().At(id))
+		fmt.Fprintln(&text, v.Plan().Link(id), v.Costs().Weight(id))
 	}
 	for _, m := range v.Plan().Roster().Members {
 		fmt.Fprintln(&text, v.Standing(m.ID))
 	}
 	for sw := range ident.Switch(v.Plan().NumSwitches()) {
-		fmt.Fprintln(&text, v.Position(sw))
+		fmt.Fprintln(&text, v.Position(sw), v.Absent(sw))
 	}
-	fmt.Fprintln(&text, v.Version(), v.Time(), v.Root(), v.Plan().Hash(), slices.Collect(v.Quarantined()))
+	fmt.Fprintln(&text, v.Version(), v.Time(), v.NumSilent(), v.Root(), v.Plan().Hash(), slices.Collect(v.Quarantined()))
 	return text.String()
 }
 

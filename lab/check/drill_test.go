@@ -207,7 +207,7 @@ func (d *drill) answer(q workload.Query) *history.Read {
 	src, _ := p.Named(q.Src)
 	dst, _ := p.Named(q.Dst)
 	route, ok := d.routers.At(d.view).Route(uint32(src), uint32(dst))
-	read := &history.Read{Asked: d.now, Src: q.Src, Dst: q.Dst, Version: d.view.Version(), Found: ok, Cost: route.Cost}
+	read := &history.Read{Asked: d.now, Src: q.Src, Dst: q.Dst, Version: d.view.Version(), Found: ok, Cost: route.Cost, Unvouched: route.Unvouched}
 	for i, sw := range route.Switches {
 		read.Path = append(read.Path, p.Switch(ident.Switch(sw)).Name)
 		if i < len(route.Links) {

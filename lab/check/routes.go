@@ -69,7 +69,7 @@ func startRoutes(c *checker) *routes {
 }
 
 func sameAnswer(a, b *history.Read) bool {
-	return a.Found == b.Found && a.Cost == b.Cost && slices.Equal(a.Path, b.Path) && slices.Equal(a.Ports, b.Ports)
+	return a.Found == b.Found && a.Cost == b.Cost && slices.Equal(a.Path, b.Path) && slices.Equal(a.Ports, b.Ports) && slices.Equal(a.Unvouched, b.Unvouched)
 }
 
 func describe(a *history.Read) string {
@@ -156,6 +156,10 @@ func (m *model) walk(a *history.Read, via string) (total uint64, _ error) {
 		cost := m.hopCost(out, path[i])
 		if cost == 0 {
 			return 0, fmt.Errorf("goes from %s to %s by no usable link", a.Path[i-1], name)
+		}
+		// An export has neither ports nor marks.
+		if marked := slices.Contains(a.Unvouched, uint32(i-1)); len(a.Ports) > 0 && marked != (cost > unvouchedWeight) {
+			return 0, fmt.Errorf("is wrong about whether the link from %s to %s is vouched for", a.Path[i-1], name)
 		}
 		total += cost
 	}

@@ -807,7 +807,9 @@ type Read struct {
 	// If the question follows a cut: the event's row in events.csv, from 1.
 	Probe uint32 `protobuf:"varint,12,opt,name=probe,proto3" json:"probe,omitempty"`
 	// The root of the version, as the signed answers give it.
-	Root          []byte `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
+	Root []byte `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
+	// The index in ports of each link that the answer calls unvouched.
+	Unvouched     []uint32 `protobuf:"varint,14,rep,packed,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +931,13 @@ func (x *Read) GetProbe() uint32 {
 func (x *Read) GetRoot() []byte {
 	if x != nil {
 		return x.Root
+	}
+	return nil
+}
+
+func (x *Read) GetUnvouched() []uint32 {
+	if x != nil {
+		return x.Unvouched
 	}
 	return nil
 }
@@ -1526,7 +1535,7 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\"/\n" +
 	"\x05Power\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\rR\x06switch\x12\x0e\n" +
-	"\x02on\x18\x02 \x01(\bR\x02on\"\x9c\x02\n" +
+	"\x02on\x18\x02 \x01(\bR\x02on\"\xba\x02\n" +
 	"\x04Read\x12\x16\n" +
 	"\x06reader\x18\x01 \x01(\rR\x06reader\x12\x14\n" +
 	"\x05asked\x18\x02 \x01(\x03R\x05asked\x12\x10\n" +
@@ -1541,7 +1550,8 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	" \x03(\tR\x04path\x12\x14\n" +
 	"\x05ports\x18\v \x03(\tR\x05ports\x12\x14\n" +
 	"\x05probe\x18\f \x01(\rR\x05probe\x12\x12\n" +
-	"\x04root\x18\r \x01(\fR\x04root\"\x81\x01\n" +
+	"\x04root\x18\r \x01(\fR\x04root\x12\x1c\n" +
+	"\tunvouched\x18\x0e \x03(\rR\tunvouched\"\x81\x01\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x18\n" +

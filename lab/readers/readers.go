@@ -116,6 +116,9 @@ func (r reader) ask(ctx context.Context, src, dst string, probe uint32) *history
 	} else {
 		read.Version, read.Root, read.Stale = route.Version, route.Root[:], route.Stale
 		read.Found, read.Cost, read.Path, read.Ports = route.Found, route.Cost, route.Path, route.Ports
+		for _, i := range route.Unvouched {
+			read.Unvouched = append(read.Unvouched, uint32(i))
+		}
 	}
 	if ctx.Err() == nil {
 		r.record.Add(&history.Record_Read{Read: read})

@@ -81,6 +81,9 @@ func (c *Cluster) AddFlows(sw string, n int) {
 	c.report(c.named(sw), observations...)
 }
 
+// Heartbeat certifies a heartbeat from a switch.
+func (c *Cluster) Heartbeat(sw string) { c.report(c.named(sw), viewtest.Heartbeat()) }
+
 // Change certifies a change of the plan.
 func (c *Cluster) Change(edit *pb.PlanEdit) {
 	change, err := c.Sign(c.Head.View.Plan(), edit)

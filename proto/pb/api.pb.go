@@ -156,6 +156,8 @@ type ServerStatus struct {
 	Offences []*OffenceRecord     `protobuf:"bytes,15,rep,name=offences,proto3" json:"offences,omitempty"`
 	// The links that are up against the plan.
 	Quarantined uint32 `protobuf:"varint,16,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// The unrevoked switches that have not reported within the limit of silence.
+	SilentSwitches uint32 `protobuf:"varint,25,opt,name=silent_switches,json=silentSwitches,proto3" json:"silent_switches,omitempty"`
 	// The times from a report's arrival until it was final, since the start.
 	CommitLatency []*LatencyBucket `protobuf:"bytes,30,rep,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -300,6 +302,13 @@ func (x *ServerStatus) GetOffences() []*OffenceRecord {
 func (x *ServerStatus) GetQuarantined() uint32 {
 	if x != nil {
 		return x.Quarantined
+	}
+	return 0
+}
+
+func (x *ServerStatus) GetSilentSwitches() uint32 {
+	if x != nil {
+		return x.SilentSwitches
 	}
 	return 0
 }
@@ -628,7 +637,9 @@ type SwitchInfo struct {
 	Lon       *float64 `protobuf:"fixed64,13,opt,name=lon,proto3,oneof" json:"lon,omitempty"`
 	FlowCount uint32   `protobuf:"varint,14,opt,name=flow_count,json=flowCount,proto3" json:"flow_count,omitempty"`
 	// The links that are planned or up, with this switch as a. Left out of a whole network's list.
-	Links         []*LinkInfo `protobuf:"bytes,15,rep,name=links,proto3" json:"links,omitempty"`
+	Links []*LinkInfo `protobuf:"bytes,15,rep,name=links,proto3" json:"links,omitempty"`
+	// It has stayed silent while other switches were heard, and vouches for none of its links.
+	Absent        bool `protobuf:"varint,20,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +779,13 @@ func (x *SwitchInfo) GetLinks() []*LinkInfo {
 	return nil
 }
 
+func (x *SwitchInfo) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
 type LinkRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -898,7 +916,9 @@ type LinkInfo struct {
 	// It is up, but against the plan.
 	Quarantined bool `protobuf:"varint,9,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// Why it is not usable.
-	Why           string `protobuf:"bytes,10,opt,name=why,proto3" json:"why,omitempty"`
+	Why string `protobuf:"bytes,10,opt,name=why,proto3" json:"why,omitempty"`
+	// It is usable, but both ends are absent, so routes cross it only where they must.
+	Unvouched     bool `protobuf:"varint,20,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1021,13 @@ func (x *LinkInfo) GetWhy() string {
 		return x.Why
 	}
 	return ""
+}
+
+func (x *LinkInfo) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
+	}
+	return false
 }
 
 type FlowsRequest struct {
@@ -1710,7 +1737,10 @@ type RouteInfo struct {
 	// The port by which the route leaves each switch of the path but the last.
 	Ports []string `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
 	// Under a policy, the index in path of the switch that satisfies it.
-	Waypoint      *uint32 `protobuf:"varint,4,opt,name=waypoint,proto3,oneof" json:"waypoint,omitempty"`
+	Waypoint *uint32 `protobuf:"varint,4,opt,name=waypoint,proto3,oneof" json:"waypoint,omitempty"`
+	// The index in ports of each link whose two ends are absent. It may have been cut
+	// unnoticed, but there is no route with fewer such links.
+	Unvouched     []uint32 `protobuf:"varint,5,rep,packed,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1771,6 +1801,13 @@ func (x *RouteInfo) GetWaypoint() uint32 {
 		return *x.Waypoint
 	}
 	return 0
+}
+
+func (x *RouteInfo) GetUnvouched() []uint32 {
+	if x != nil {
+		return x.Unvouched
+	}
+	return nil
 }
 
 type NextHopRequest struct {
@@ -1913,7 +1950,9 @@ type HopInfo struct {
 	// The end of the segment that the packet leaves in: its waypoint or its destination.
 	Target string `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
 	// The packet leaves having passed its waypoint.
-	PastWaypoint  bool `protobuf:"varint,4,opt,name=past_waypoint,json=pastWaypoint,proto3" json:"past_waypoint,omitempty"`
+	PastWaypoint bool `protobuf:"varint,4,opt,name=past_waypoint,json=pastWaypoint,proto3" json:"past_waypoint,omitempty"`
+	// The rest of the way crosses a link whose two ends are absent.
+	Unvouched     bool `protobuf:"varint,5,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1972,6 +2011,13 @@ func (x *HopInfo) GetTarget() string {
 func (x *HopInfo) GetPastWaypoint() bool {
 	if x != nil {
 		return x.PastWaypoint
+	}
+	return false
+}
+
+func (x *HopInfo) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
 	}
 	return false
 }
@@ -2456,6 +2502,8 @@ type ProveRequest struct {
 	//	*ProveRequest_Stream
 	//	*ProveRequest_Accusations
 	//	*ProveRequest_Scan
+	//	*ProveRequest_CalledSwitch
+	//	*ProveRequest_CalledLink
 	Lookup        isProveRequest_Lookup `protobuf_oneof:"lookup"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2559,6 +2607,24 @@ func (x *ProveRequest) GetScan() *KeyRanges {
 	return nil
 }
 
+func (x *ProveRequest) GetCalledSwitch() string {
+	if x != nil {
+		if x, ok := x.Lookup.(*ProveRequest_CalledSwitch); ok {
+			return x.CalledSwitch
+		}
+	}
+	return ""
+}
+
+func (x *ProveRequest) GetCalledLink() *PortName {
+	if x != nil {
+		if x, ok := x.Lookup.(*ProveRequest_CalledLink); ok {
+			return x.CalledLink
+		}
+	}
+	return nil
+}
+
 type isProveRequest_Lookup interface {
 	isProveRequest_Lookup()
 }
@@ -2591,6 +2657,15 @@ type ProveRequest_Scan struct {
 	Scan *KeyRanges `protobuf:"bytes,7,opt,name=scan,proto3,oneof"`
 }
 
+type ProveRequest_CalledSwitch struct {
+	// As switch and link, followed by the reads that fill in absent and unvouched.
+	CalledSwitch string `protobuf:"bytes,8,opt,name=called_switch,json=calledSwitch,proto3,oneof"`
+}
+
+type ProveRequest_CalledLink struct {
+	CalledLink *PortName `protobuf:"bytes,9,opt,name=called_link,json=calledLink,proto3,oneof"`
+}
+
 func (*ProveRequest_Switch) isProveRequest_Lookup() {}
 
 func (*ProveRequest_Link) isProveRequest_Lookup() {}
@@ -2602,6 +2677,10 @@ func (*ProveRequest_Stream) isProveRequest_Lookup() {}
 func (*ProveRequest_Accusations) isProveRequest_Lookup() {}
 
 func (*ProveRequest_Scan) isProveRequest_Lookup() {}
+
+func (*ProveRequest_CalledSwitch) isProveRequest_Lookup() {}
+
+func (*ProveRequest_CalledLink) isProveRequest_Lookup() {}
 
 // PortName names a port.
 type PortName struct {
@@ -3050,7 +3129,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x0f\n" +
-	"\rStatusRequest\"\xc1\x04\n" +
+	"\rStatusRequest\"\xea\x04\n" +
 	"\fServerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -3068,7 +3147,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\bdeadline\x18\r \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12*\n" +
 	"\x05peers\x18\x0e \x03(\v2\x14.cairn.v1.PeerStatusR\x05peers\x123\n" +
 	"\boffences\x18\x0f \x03(\v2\x17.cairn.v1.OffenceRecordR\boffences\x12 \n" +
-	"\vquarantined\x18\x10 \x01(\rR\vquarantined\x12>\n" +
+	"\vquarantined\x18\x10 \x01(\rR\vquarantined\x12'\n" +
+	"\x0fsilent_switches\x18\x19 \x01(\rR\x0esilentSwitches\x12>\n" +
 	"\x0ecommit_latency\x18\x1e \x03(\v2\x17.cairn.v1.LatencyBucketR\rcommitLatency\"?\n" +
 	"\rLatencyBucket\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
@@ -3091,7 +3171,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"c\n" +
 	"\x0eSwitchResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12,\n" +
-	"\x06switch\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06switch\"\xb9\x03\n" +
+	"\x06switch\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06switch\"\xd1\x03\n" +
 	"\n" +
 	"SwitchInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
@@ -3111,7 +3191,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03lon\x18\r \x01(\x01H\x01R\x03lon\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"flow_count\x18\x0e \x01(\rR\tflowCount\x12(\n" +
-	"\x05links\x18\x0f \x03(\v2\x12.cairn.v1.LinkInfoR\x05linksB\x06\n" +
+	"\x05links\x18\x0f \x03(\v2\x12.cairn.v1.LinkInfoR\x05links\x12\x16\n" +
+	"\x06absent\x18\x14 \x01(\bR\x06absentB\x06\n" +
 	"\x04_latB\x06\n" +
 	"\x04_lon\"S\n" +
 	"\vLinkRequest\x12\x18\n" +
@@ -3120,7 +3201,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04port\x18\x03 \x01(\tR\x04port\"[\n" +
 	"\fLinkResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12&\n" +
-	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\"\xda\x01\n" +
+	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\"\xf8\x01\n" +
 	"\bLinkInfo\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\x15\n" +
 	"\x06a_port\x18\x02 \x01(\tR\x05aPort\x12\f\n" +
@@ -3132,7 +3213,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06usable\x18\b \x01(\bR\x06usable\x12 \n" +
 	"\vquarantined\x18\t \x01(\bR\vquarantined\x12\x10\n" +
 	"\x03why\x18\n" +
-	" \x01(\tR\x03why\"j\n" +
+	" \x01(\tR\x03why\x12\x1c\n" +
+	"\tunvouched\x18\x14 \x01(\bR\tunvouched\"j\n" +
 	"\fFlowsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x12\x12\n" +
@@ -3184,12 +3266,13 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03dst\x18\x03 \x01(\tR\x03dst\"_\n" +
 	"\rRouteResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12)\n" +
-	"\x05route\x18\x02 \x01(\v2\x13.cairn.v1.RouteInfoR\x05route\"w\n" +
+	"\x05route\x18\x02 \x01(\v2\x13.cairn.v1.RouteInfoR\x05route\"\x95\x01\n" +
 	"\tRouteInfo\x12\x12\n" +
 	"\x04cost\x18\x01 \x01(\x04R\x04cost\x12\x12\n" +
 	"\x04path\x18\x02 \x03(\tR\x04path\x12\x14\n" +
 	"\x05ports\x18\x03 \x03(\tR\x05ports\x12\x1f\n" +
-	"\bwaypoint\x18\x04 \x01(\rH\x00R\bwaypoint\x88\x01\x01B\v\n" +
+	"\bwaypoint\x18\x04 \x01(\rH\x00R\bwaypoint\x88\x01\x01\x12\x1c\n" +
+	"\tunvouched\x18\x05 \x03(\rR\tunvouchedB\v\n" +
 	"\t_waypoint\"\x83\x01\n" +
 	"\x0eNextHopRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
@@ -3199,12 +3282,13 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\rpast_waypoint\x18\x05 \x01(\bR\fpastWaypoint\"[\n" +
 	"\x0fNextHopResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12#\n" +
-	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\"n\n" +
+	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\"\x8c\x01\n" +
 	"\aHopInfo\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\tR\x06target\x12#\n" +
-	"\rpast_waypoint\x18\x04 \x01(\bR\fpastWaypoint\"Y\n" +
+	"\rpast_waypoint\x18\x04 \x01(\bR\fpastWaypoint\x12\x1c\n" +
+	"\tunvouched\x18\x05 \x01(\bR\tunvouched\"Y\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x04R\x04hold\x12 \n" +
@@ -3239,7 +3323,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\aanswers\x18\x04 \x03(\v2\x15.cairn.v1.RouteAnswerR\aanswers\"G\n" +
 	"\rSignedAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf7\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd5\x02\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\x06switch\x18\x02 \x01(\tH\x00R\x06switch\x12(\n" +
@@ -3247,7 +3331,10 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05named\x18\x04 \x01(\tH\x00R\x05named\x12\x18\n" +
 	"\x06stream\x18\x05 \x01(\rH\x00R\x06stream\x12\"\n" +
 	"\vaccusations\x18\x06 \x01(\bH\x00R\vaccusations\x12)\n" +
-	"\x04scan\x18\a \x01(\v2\x13.cairn.v1.KeyRangesH\x00R\x04scanB\b\n" +
+	"\x04scan\x18\a \x01(\v2\x13.cairn.v1.KeyRangesH\x00R\x04scan\x12%\n" +
+	"\rcalled_switch\x18\b \x01(\tH\x00R\fcalledSwitch\x125\n" +
+	"\vcalled_link\x18\t \x01(\v2\x12.cairn.v1.PortNameH\x00R\n" +
+	"calledLinkB\b\n" +
 	"\x06lookup\"6\n" +
 	"\bPortName\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x12\x12\n" +
@@ -3394,41 +3481,42 @@ var file_cairn_v1_api_proto_depIdxs = []int32{
 	30, // 36: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
 	35, // 37: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
 	36, // 38: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	37, // 39: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	45, // 40: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	40, // 41: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	45, // 42: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	1,  // 43: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	6,  // 44: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	9,  // 45: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	12, // 46: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	15, // 47: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	18, // 48: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	21, // 49: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	24, // 50: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	27, // 51: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	31, // 52: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	34, // 53: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	41, // 54: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	48, // 55: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	2,  // 56: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	7,  // 57: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	10, // 58: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	13, // 59: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	16, // 60: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	19, // 61: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	22, // 62: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	25, // 63: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	28, // 64: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	33, // 65: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	38, // 66: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	42, // 67: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	49, // 68: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	56, // [56:69] is the sub-list for method output_type
-	43, // [43:56] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	35, // 39: cairn.v1.ProveRequest.called_link:type_name -> cairn.v1.PortName
+	37, // 40: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	45, // 41: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	40, // 42: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	45, // 43: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	1,  // 44: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	6,  // 45: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	9,  // 46: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	12, // 47: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	15, // 48: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	18, // 49: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	21, // 50: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	24, // 51: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	27, // 52: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	31, // 53: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	34, // 54: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	41, // 55: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	48, // 56: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	2,  // 57: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	7,  // 58: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	10, // 59: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	13, // 60: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	16, // 61: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	19, // 62: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	22, // 63: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	25, // 64: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	28, // 65: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	33, // 66: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	38, // 67: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	42, // 68: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	49, // 69: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	57, // [57:70] is the sub-list for method output_type
+	44, // [44:57] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -3448,6 +3536,8 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Stream)(nil),
 		(*ProveRequest_Accusations)(nil),
 		(*ProveRequest_Scan)(nil),
+		(*ProveRequest_CalledSwitch)(nil),
+		(*ProveRequest_CalledLink)(nil),
 	}
 	file_cairn_v1_api_proto_msgTypes[39].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),

@@ -138,10 +138,10 @@ func writeCSV(c call, dir string, network client.Network, asOf client.AsOf) erro
 	if err != nil {
 		return err
 	}
-	columns = []string{"a", "a_port", "b", "b_port", "cost", "state", "floor", "usable", "why"}
+	columns = []string{"a", "a_port", "b", "b_port", "cost", "state", "floor", "usable", "why", "unvouched"}
 	return netfile.WriteTable(filepath.Join(dir, netfile.LinksFile), columns, func(t *netfile.TableWriter) {
 		for _, l := range network.Links {
-			t.Row(l.A, l.APort, l.B, l.BPort, exportedCost(l), exportedState(l), netfile.FormatUint(l.Floor), strconv.FormatBool(l.Usable), l.Why)
+			t.Row(l.A, l.APort, l.B, l.BPort, exportedCost(l), exportedState(l), netfile.FormatUint(l.Floor), strconv.FormatBool(l.Usable), l.Why, strconv.FormatBool(l.Unvouched))
 		}
 	})
 }

@@ -54,8 +54,15 @@ func printLinks(p *printer, links []message[*client.Link]) {
 	p.row("SWITCH", "PORT", "PEER", "PEER PORT", "COST", "FLOOR", "STATE")
 	for _, link := range links {
 		l := link.of
-		p.row(l.A, l.APort, l.B, l.BPort, orDash(l.Cost), orDash(l.Floor), cmp.Or(l.Why, "usable"))
+		p.row(l.A, l.APort, l.B, l.BPort, orDash(l.Cost), orDash(l.Floor), cmp.Or(l.Why, usability(l)))
 	}
+}
+
+func usability(l *client.Link) string {
+	if l.Unvouched {
+		return "unvouched: both ends are silent, so only routes with no other way use it"
+	}
+	return "usable"
 }
 
 type linkReport struct {
@@ -82,7 +89,7 @@ func (r linkReport) print(p *printer) {
 	r.tag.print(p)
 	p.line("%s port %s to %s port %s: cost %v, floor %v", l.A, l.APort, l.B, l.BPort, orDash(l.Cost), orDash(l.Floor))
 	if l.Usable {
-		p.line("usable")
+		p.line("%s", usability(l))
 	} else {
 		p.line("not in use: %s", l.Why)
 	}
@@ -100,7 +107,7 @@ type linksReport struct {
 func (a app) links() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "links",
-		Short: "List the links that are not in use, the silent switches and the policies",
+		Short: "List the links that are unvouched or not in use, the silent switches and the policies",
 		Args:  cobra.NoArgs,
 	}
 	all := cmd.Flags().Bool("all", false, "list the usable links too")
@@ -110,10 +117,8 @@ func (a app) links() *cobra.Command {
 			return nil, err
 		}
 		unusable := slices.DeleteFunc(slices.Clone(network.Links), (*client.Link).GetUsable)
-		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), messages(unusable), []string{}, messages(network.Policies)}
-		if *all {
-			r.Links = messages(network.Links)
-		}
+		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), nil, []string{}, messages(network.Policies)}
+		r.Links = messages(slices.DeleteFunc(network.Links, func(l *client.Link) bool { return l.Usable && !l.Unvouched && !*all }))
 		for _, sw := range network.Switches {
 			if sw.Silent {
 				r.Silent = append(r.Silent, sw.Name)

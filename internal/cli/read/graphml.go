@@ -34,6 +34,7 @@ var edgeAttributes = []attribute[*client.Link]{
 	{"state", "string", exportedState},
 	{"usable", "boolean", func(l *client.Link) string { return strconv.FormatBool(l.Usable) }},
 	{"why", "string", (*client.Link).GetWhy},
+	{"unvouched", "boolean", func(l *client.Link) string { return strconv.FormatBool(l.Unvouched) }},
 }
 
 // graphWriter writes the elements one by one, as the XML encoder takes several times as long.

@@ -2,6 +2,7 @@ package read
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,8 @@ type routeReport struct {
 	Ports []string `json:"ports"`
 	// Waypoint is the index in Path of the switch that meets the policy, if one applies.
 	Waypoint *int `json:"waypoint"`
+	// Unvouched has the index in Ports of each link whose two ends are absent.
+	Unvouched []int `json:"unvouched,omitempty"`
 }
 
 func (a app) route() *cobra.Command {
@@ -34,7 +37,7 @@ func (a app) route() *cobra.Command {
 		}
 		r := routeReport{
 			tag: tagOf(route.AsOf), Src: c.args[0], Dst: c.args[1],
-			Path: append([]string{}, route.Path...), Ports: append([]string{}, route.Ports...),
+			Path: append([]string{}, route.Path...), Ports: append([]string{}, route.Ports...), Unvouched: route.Unvouched,
 		}
 		if route.Found {
 			r.Cost = &route.Cost
@@ -61,6 +64,9 @@ func (r routeReport) print(p *printer) {
 		if r.Waypoint != nil && *r.Waypoint == i {
 			step += " (meets the policy)"
 		}
+		if slices.Contains(r.Unvouched, i) {
+			step += " (UNVOUCHED: both ends of this link are silent)"
+		}
 		p.row("  "+name, step)
 	}
 }
@@ -73,6 +79,7 @@ type hopReport struct {
 	Next         string `json:"next"`
 	Target       string `json:"target"`
 	PastWaypoint bool   `json:"past_waypoint"`
+	Unvouched    bool   `json:"unvouched,omitempty"`
 }
 
 func (a app) nextHop() *cobra.Command {
@@ -93,7 +100,7 @@ cross one switch twice, so the answer depends on whether the packet has passed i
 		if err != nil {
 			return nil, err
 		}
-		return hopReport{tagOf(hop.AsOf), cmp.Or(packet.At, packet.Src), hop.Found, hop.Port, hop.Next, hop.Target, hop.PastWaypoint}, nil
+		return hopReport{tagOf(hop.AsOf), cmp.Or(packet.At, packet.Src), hop.Found, hop.Port, hop.Next, hop.Target, hop.PastWaypoint, hop.Unvouched}, nil
 	})
 }
 
@@ -106,5 +113,8 @@ func (r hopReport) print(p *printer) {
 		p.line("the packet has arrived at %s", r.At)
 	default:
 		p.line("%s sends it out of port %s to %s, towards %s", r.At, r.Port, r.Next, r.Target)
+	}
+	if r.Unvouched {
+		p.line("UNVOUCHED: every way on from here crosses a link whose two ends are silent")
 	}
 }

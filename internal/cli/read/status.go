@@ -25,6 +25,7 @@ type statusReport struct {
 	FatalSites  []string           `json:"fatal_sites"`
 	Convicted   []string           `json:"convicted"`
 	Quarantined uint32             `json:"quarantined_links"`
+	Silent      uint32             `json:"silent_switches"`
 	Controllers []controllerReport `json:"controllers"`
 }
 
@@ -74,7 +75,7 @@ unless more than f of the others say that its votes do not reach them.`,
 			phase, why := sum.State(members[i])
 			r.Controllers = append(r.Controllers, describeController(c, phase, why))
 		}
-		r.FatalSites = sum.FatalSites
+		r.FatalSites, r.Silent = sum.FatalSites, sum.Silent
 		r.Leader, r.Term, r.Spare, r.Convicted, r.Quarantined = sum.Leader, sum.Term, sum.Well-m.Quorum, sum.Convicted, sum.Quarantined
 		return r, err
 	})
@@ -106,6 +107,9 @@ func (r statusReport) print(p *printer) {
 	}
 	if r.Quarantined > 0 {
 		p.line("QUARANTINED links: %d (see cairnctl links)", r.Quarantined)
+	}
+	if r.Silent > 0 {
+		p.line("SILENT switches: %d (see cairnctl links)", r.Silent)
 	}
 	p.row()
 	p.row("CONTROLLER", "SITE", "VERSION", "TERM", "PENDING", "STATE")
