@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strconv"
 
 	"github.com/cairn-sdn/cairn/internal/netfile"
@@ -36,7 +37,7 @@ func fillFlowTables(p Preset, t *topology, rng *rand.Rand) *flowTables {
 		left -= count
 	}
 	for rank, town := range rng.Perm(len(t.pops))[:busySwitches] {
-		sw := t.pops[town].byRole[netfile.Aggregation][0]
+		sw := slices.Concat(t.pops[town].byRole[netfile.Aggregation], t.pops[town].switches)[0]
 		f.busy = append(f.busy, sw)
 		fill(sw, p.Flows/busiestShare>>rank)
 	}

@@ -31,6 +31,7 @@ func Generate(preset string, seed uint64, overrides Overrides) (*workload.Worklo
 	random := func(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, stream)) }
 
 	t := buildTopology(p, random(topologyStream))
+	p.Switches, p.Links = len(t.net.Switches), len(t.net.Links)
 	t.net.Policies = t.policies(random(policyStream))
 	t.net.Services = t.services(p.Services, random(serviceStream))
 	tables := fillFlowTables(p, t, random(flowStream))

@@ -202,3 +202,20 @@ func TestImpossibleRequestsAreRefused(t *testing.T) {
 		t.Errorf("got %v, want the list of presets", err)
 	}
 }
+
+func TestEveryShapeIsAWorkloadThatCanBeReadAndPlayed(t *testing.T) {
+	for _, p := range Shapes {
+		for _, switches := range []int{192, 500} {
+			w, dir := generate(t, p.Name, 1, Overrides{Switches: &switches, Seconds: new(6), Rate: new(300)}), t.TempDir()
+			if sum := replay(t, w); sum.updates < 6*300 {
+				t.Errorf("%s has %d updates", p.Name, sum.updates)
+			}
+			if err := workload.Write(dir, w); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := workload.Read(dir); err != nil {
+				t.Errorf("%s: %v", p.Name, err)
+			}
+		}
+	}
+}

@@ -85,13 +85,13 @@ func (s *storm) cutConduit() {
 	}
 }
 
-// changeCost gives a link another cost, from its floor to twice that.
+// changeCost gives a link another cost, from its usual one to twice that.
 func (s *storm) changeCost(link int) {
 	if !s.state.Up(link) {
 		return
 	}
-	floor := s.topo.net.Links[link].Cost
-	cost := floor + s.rng.Uint32N(floor)
+	usual := s.topo.usual[link]
+	cost := usual + s.rng.Uint32N(usual)
 	if cost == s.state.Cost(link) {
 		cost++
 	}

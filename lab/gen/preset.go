@@ -17,6 +17,8 @@ const (
 	maxUpdates  = 50_000_000 // a workload is held in memory
 	maxSeconds  = 24 * 60 * 60
 	maxServices = 1 << 18 // the /28s in 100.64.0.0/10
+	maxSwitches = 120_000
+	minRegion   = 16 // switches
 )
 
 // Preset is the size of a network and the shape of its storm.
@@ -32,25 +34,30 @@ type Preset struct {
 	// Spread deals updates evenly over the switches, with no conduit cuts,
 	// flapping or switch failures, so that few of them can share a report.
 	Spread bool
+
+	// steps build the network. Without any it is the carrier's.
+	steps []func(*topology)
 }
 
+var meridian = Preset{Name: "meridian", About: "the reference storm",
+	Regions: 12, Switches: 12_000, Links: 180_000, Flows: 2_000_000, Queries: 2000, Rate: 5000, Seconds: 120, Bursts: true}
+
 // Presets lists every preset.
-var Presets = []Preset{
+var Presets = append([]Preset{
 	{Name: "small", About: "a few seconds on a laptop",
 		Regions: 3, Switches: 48, Links: 200, Flows: 2000, Queries: 100, Rate: 200, Seconds: 6, Bursts: true},
 	{Name: "demo", About: "half a minute on two cores",
 		Regions: 6, Switches: 120, Links: 600, Flows: 6000, Queries: 200, Rate: 300, Seconds: 30, Bursts: true},
 	{Name: "tenth", About: "the reference rate on a tenth of the network",
 		Regions: 6, Switches: 1200, Links: 18_000, Flows: 200_000, Queries: 1000, Rate: 5000, Seconds: 120, Bursts: true},
-	{Name: "meridian", About: "the reference storm",
-		Regions: 12, Switches: 12_000, Links: 180_000, Flows: 2_000_000, Queries: 2000, Rate: 5000, Seconds: 120, Bursts: true},
+	meridian,
 	{Name: "normal", About: "a normal day on the reference network",
 		Regions: 12, Switches: 12_000, Links: 180_000, Flows: 2_000_000, Queries: 2000, Rate: 800, Seconds: 120},
 	{Name: "peak", About: "about one update per report on the reference network",
 		Regions: 12, Switches: 12_000, Links: 180_000, Flows: 2_000_000, Queries: 2000, Rate: 50_000, Seconds: 30, Spread: true},
 	{Name: "tenfold", About: "the reference storm on ten times the network",
 		Regions: 30, Switches: 120_000, Links: 1_800_000, Flows: 20_000_000, Queries: 2000, Rate: 5000, Seconds: 120, Bursts: true},
-}
+}, Shapes...)
 
 // Lookup returns the preset of that name.
 func Lookup(name string) (Preset, error) {
@@ -74,6 +81,8 @@ func presetNames() []string {
 type Overrides struct {
 	Rate, Seconds, Services *int
 	Bursts, Spread          *bool
+	// Switches scales the network: its links and flows change in proportion.
+	Switches *int
 }
 
 func (p Preset) with(o Overrides) (Preset, error) {
@@ -82,6 +91,12 @@ func (p Preset) with(o Overrides) (Preset, error) {
 	override(&p.Services, o.Services)
 	override(&p.Bursts, o.Bursts)
 	override(&p.Spread, o.Spread)
+	if n := o.Switches; n != nil {
+		if *n < minRegion*p.Regions || *n > maxSwitches {
+			return p, fmt.Errorf("switches must be from %d to %d, not %d", minRegion*p.Regions, maxSwitches, *n)
+		}
+		p.Switches, p.Links, p.Flows = *n, p.Links**n/p.Switches, p.Flows**n/p.Switches
+	}
 	switch {
 	case p.Seconds < 0 || p.Seconds > maxSeconds:
 		return p, fmt.Errorf("seconds must be from 0 to %d, not %d", maxSeconds, p.Seconds)

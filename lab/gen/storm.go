@@ -15,6 +15,8 @@ const (
 	linkPercent = 60
 	// gust is how long the rate stays at one level.
 	gust = 250 * time.Millisecond
+	// preludeGap is the time between the events before the storm.
+	preludeGap = 200 * time.Microsecond
 )
 
 // storm turns a number of updates into events that fit the network's state.
@@ -41,6 +43,7 @@ type storm struct {
 
 func playStorm(p Preset, t *topology, tables *flowTables, rng *rand.Rand) []workload.Event {
 	s := &storm{preset: p, topo: t, tables: tables, state: workload.NewState(t.net), rng: rng, claimed: make([]bool, p.Links)}
+	prelude := s.prelude()
 	s.slots = s.drawSlots(p.Rate*p.Seconds - p.bursts()*p.burstReports())
 	if !p.Spread {
 		s.after(s.between(0, time.Second), s.failSwitch)
@@ -51,7 +54,27 @@ func playStorm(p Preset, t *topology, tables *flowTables, rng *rand.Rand) []work
 		s.burst(start)
 	}
 	s.runUntil(p.duration())
-	return s.events
+	for i := range s.events {
+		s.events[i].At += time.Duration(len(prelude)) * preludeGap
+	}
+	return append(prelude, s.events...)
+}
+
+// prelude brings the links from their floors, at which a workload starts, to their usual state.
+func (s *storm) prelude() (events []workload.Event) {
+	for link, cost := range s.topo.usual {
+		if cost == s.state.Cost(link) {
+			continue
+		}
+		e := s.linkEvent(workload.LinkCost, link, cost)
+		if cost == dark {
+			e.Kind = workload.LinkDown
+		}
+		e.At = time.Duration(len(events)) * preludeGap
+		s.state.Apply(e)
+		events = append(events, e)
+	}
+	return events
 }
 
 // drawSlots returns the sorted times of count updates. Unless the storm is

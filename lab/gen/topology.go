@@ -23,6 +23,9 @@ const (
 	conduitSize     = 24 // the most fibres in one conduit
 )
 
+// dark is the usual cost of a link that is down throughout.
+const dark = 0
+
 // pop is a point of presence: the switches in one town.
 type pop struct {
 	at         netfile.Position
@@ -33,23 +36,37 @@ type pop struct {
 
 // topology is a network, and what the files do not show of it.
 type topology struct {
+	preset   Preset
 	net      *netfile.Network
 	regions  []string
 	pops     []*pop
-	popOf    []*pop  // by switch
-	ports    []int   // by switch: how many are wired, numbered from 1
-	edges    []int   // the switches with the edge role
-	conduits [][]int // the links that one digger cuts together
+	popOf    []*pop   // by switch
+	ports    []int    // by switch: how many are wired, numbered from 1
+	edges    []int    // the switches with the edge role
+	conduits [][]int  // the links that one digger cuts together
+	ends     [][2]int // by link
+	usual    []uint32 // by link: its real cost before the storm, or dark
 
 	rng     *rand.Rand
 	filling map[[2]*pop]int // the conduit that takes the next fibre between two towns
 }
 
-// buildTopology lays equal regions on a grid, scatters towns round each one's
-// hub, and wires a skeleton that survives any one cut. It then adds links at
-// random, within towns and to their neighbours, until there are p.Links.
 func buildTopology(p Preset, rng *rand.Rand) *topology {
-	t := &topology{net: new(netfile.Network), rng: rng, filling: map[[2]*pop]int{}}
+	t := &topology{preset: p, net: new(netfile.Network), rng: rng, filling: map[[2]*pop]int{}}
+	if p.steps == nil {
+		carrier(t)
+	}
+	for _, step := range p.steps {
+		step(t)
+	}
+	return t
+}
+
+// carrier lays equal regions on a grid, scatters towns round each one's
+// hub, and wires a skeleton that survives any one cut. It then adds links at
+// random, within towns and to their neighbours, until there are enough.
+func carrier(t *topology) {
+	p := t.preset
 	var hubs []*pop
 	for region := range p.Regions {
 		pops := t.addRegion(region, p)
@@ -60,7 +77,6 @@ func buildTopology(p Preset, rng *rand.Rand) *topology {
 	for len(t.net.Links) < p.Links {
 		t.addSpareLink(p.Links - len(t.net.Links))
 	}
-	return t
 }
 
 func (t *topology) addRegion(region int, p Preset) []*pop {
@@ -99,15 +115,12 @@ func (t *topology) scatter(round netfile.Position, lat, lon float64) netfile.Pos
 func (t *topology) fillPop(p *pop, region string, number, size int) {
 	add := func(role netfile.Role, short string, count int, above netfile.Role) {
 		for i := range count {
-			sw := len(t.net.Switches)
-			t.net.Switches = append(t.net.Switches, netfile.Switch{
+			sw := t.addSwitch(p, netfile.Switch{
 				Name:     fmt.Sprintf("%s-p%02d-%s%d", region, number+1, short, i+1),
 				Region:   region,
 				Role:     role,
 				Position: new(t.scatter(p.at, 0.04, 0.05)),
 			})
-			t.popOf, t.ports = append(t.popOf, p), append(t.ports, 0)
-			p.switches, p.byRole[role] = append(p.switches, sw), append(p.byRole[role], sw)
 			if uplinks := p.byRole[above]; len(uplinks) > 0 {
 				t.link(sw, uplinks[i%len(uplinks)])
 				t.link(sw, uplinks[(i+1)%len(uplinks)])
@@ -123,6 +136,15 @@ func (t *topology) fillPop(p *pop, region string, number, size int) {
 	add(netfile.Edge, "edge", size-len(p.switches), netfile.Aggregation)
 	t.edges = append(t.edges, p.byRole[netfile.Edge]...)
 }
+
+func (t *topology) addSwitch(p *pop, s netfile.Switch) int {
+	sw := len(t.net.Switches)
+	t.net.Switches, t.popOf, t.ports = append(t.net.Switches, s), append(t.popOf, p), append(t.ports, 0)
+	p.switches, p.byRole[s.Role] = append(p.switches, sw), append(p.byRole[s.Role], sw)
+	return sw
+}
+
+func (t *topology) regionOf(sw int) int { return slices.Index(t.regions, t.net.Switches[sw].Region) }
 
 // joinNearest joins each town to the two nearest of those before it, which
 // connects them all, and to its two nearest overall.
@@ -187,7 +209,7 @@ func (t *topology) addSpareLink(room int) {
 	}
 }
 
-// link wires the next free ports of two switches. Cost follows length, and is
+// link wires two switches of the carrier. Cost follows length, and is
 // higher off the backbone, so that long routes climb to the core.
 func (t *topology) link(a, b int) {
 	from, to := t.net.Switches[a], t.net.Switches[b]
@@ -195,10 +217,17 @@ func (t *topology) link(a, b int) {
 	if from.Role != netfile.Core || to.Role != netfile.Core {
 		km *= 2
 	}
+	t.wire(a, b, 10+uint32(km))
+}
+
+// wire joins the next free ports of two switches.
+func (t *topology) wire(a, b int, cost uint32) {
+	from, to := t.net.Switches[a], t.net.Switches[b]
+	t.ends, t.usual = append(t.ends, [2]int{a, b}), append(t.usual, cost)
 	t.ports[a]++
 	t.ports[b]++
 	t.net.Links = append(t.net.Links, netfile.Link{
-		A: from.Name, APort: strconv.Itoa(t.ports[a]), B: to.Name, BPort: strconv.Itoa(t.ports[b]), Cost: 10 + uint32(km),
+		A: from.Name, APort: strconv.Itoa(t.ports[a]), B: to.Name, BPort: strconv.Itoa(t.ports[b]), Cost: cost,
 	})
 	if t.popOf[a] == t.popOf[b] {
 		return
