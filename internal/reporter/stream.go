@@ -177,7 +177,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 		m.reboot(errRolledBack)
 	case seen.Position != before.Position || seen.Hash != before.Hash:
 		m.reboot(fmt.Errorf("%w: report %d of boot %d", ErrStolenKey, seen.Seq, seen.Boot))
-	case len(s.window) > 0 && blockTime >= s.passedAt+stuckGap.Microseconds() && m.homes.find(proof.Home).calm(m.now):
+	case len(s.window) > 0 && (blockTime >= s.passedAt+stuckGap.Microseconds() || blockTime < s.passedAt) && m.homes.find(proof.Home).calm(m.now):
 		s.passedAt = blockTime
 		if s.passedBy++; s.passedBy > stuckProofs && s.resends >= stuckProofs && !m.homes.allBusy() {
 			m.reboot(errStuck)

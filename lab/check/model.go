@@ -91,7 +91,8 @@ func (m *model) replan() {
 }
 
 func (m *model) advance(time int64) {
-	if m.time = time; time >= m.expiry {
+	fell := time < m.time
+	if m.time = time; fell || time >= m.expiry {
 		m.replan()
 	}
 }

@@ -114,7 +114,7 @@ func (c *checker) playReport(version int, entry []byte) {
 
 func (c *checker) playLinkUp(reporter uint32, wire *pb.LinkUp, blame func(Rule, string)) {
 	var s pb.LinkStatement
-	if err := s.UnmarshalVTUnsafe(wire.GetStatement()); err != nil || s.Low == nil || s.High == nil || s.Cost == 0 {
+	if err := s.UnmarshalVTUnsafe(wire.GetStatement()); err != nil || s.Low == nil || s.High == nil {
 		blame(Evidence, "with a malformed link statement")
 		return
 	}

@@ -918,7 +918,9 @@ type LinkInfo struct {
 	// Why it is not usable.
 	Why string `protobuf:"bytes,10,opt,name=why,proto3" json:"why,omitempty"`
 	// It is usable, but both ends are absent, so routes cross it only where they must.
-	Unvouched     bool `protobuf:"varint,20,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Unvouched bool `protobuf:"varint,20,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// Its ends gave no cost, so it has whatever the plan gives it.
+	PlanCost      bool `protobuf:"varint,21,opt,name=plan_cost,json=planCost,proto3" json:"plan_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1028,13 @@ func (x *LinkInfo) GetWhy() string {
 func (x *LinkInfo) GetUnvouched() bool {
 	if x != nil {
 		return x.Unvouched
+	}
+	return false
+}
+
+func (x *LinkInfo) GetPlanCost() bool {
+	if x != nil {
+		return x.PlanCost
 	}
 	return false
 }
@@ -3201,7 +3210,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04port\x18\x03 \x01(\tR\x04port\"[\n" +
 	"\fLinkResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12&\n" +
-	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\"\xf8\x01\n" +
+	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\"\x95\x02\n" +
 	"\bLinkInfo\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\x15\n" +
 	"\x06a_port\x18\x02 \x01(\tR\x05aPort\x12\f\n" +
@@ -3214,7 +3223,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\vquarantined\x18\t \x01(\bR\vquarantined\x12\x10\n" +
 	"\x03why\x18\n" +
 	" \x01(\tR\x03why\x12\x1c\n" +
-	"\tunvouched\x18\x14 \x01(\bR\tunvouched\"j\n" +
+	"\tunvouched\x18\x14 \x01(\bR\tunvouched\x12\x1b\n" +
+	"\tplan_cost\x18\x15 \x01(\bR\bplanCost\"j\n" +
 	"\fFlowsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x12\x12\n" +

@@ -425,8 +425,9 @@ func (x *End) GetN() uint64 {
 type LinkStatement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end with the lower switch number. A link never joins a switch to itself.
-	Low           *End   `protobuf:"bytes,1,opt,name=low,proto3" json:"low,omitempty"`
-	High          *End   `protobuf:"bytes,2,opt,name=high,proto3" json:"high,omitempty"`
+	Low  *End `protobuf:"bytes,1,opt,name=low,proto3" json:"low,omitempty"`
+	High *End `protobuf:"bytes,2,opt,name=high,proto3" json:"high,omitempty"`
+	// 0 gives the link whatever cost the plan does, at each version.
 	Cost          uint32 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
