@@ -1,21 +1,17 @@
 /*
- * One lane: its batches, their acks and echoes, and what a voter times.
+ * One lane, for the one term that it lives: its batches, their acks and echoes, and what a voter times.
  *
  * A run first picks a tree of BATCHES batches, so the owner may sign any rivals, and may give any of
  * them to any voter. The LIARS ack whatever they like to whomever they like. So a step MAY be taken once
  * the liars' acks would allow it, and MUST be taken only once the honest acks alone do. When no step
  * that must be taken is left, the run is at rest, and the promises about progress are asserted.
- *
- * The leader of the last term is honest. Earlier ones name any due batch, or none.
+ * The leader is honest.
  */
 
 #include "quorum.pml"
 
 #ifndef BATCHES
 #define BATCHES 3
-#endif
-#ifndef TERMS
-#define TERMS 1
 #endif
 /* How far past its final position a voter acks by itself. Batches are 1 or 2 long. */
 #define WINDOW 3
@@ -35,14 +31,11 @@ byte before[BATCHES + 1], end[BATCHES + 1], earlier[BATCHES + 1];
 #define START(b) end[before[b]]
 #define FOLLOWS(b, a) HAS(earlier[b], a)
 
-/* What each honest voter holds, what it has acked in this term, and the final position that it knows. */
+/* What each honest voter holds, what it has acked, and the final position that it knows. */
 byte held[HONEST], acked[HONEST], known[HONEST];
 
-/* The positions in the newest confirmed cut, the highest lock and the highest certificate. */
-byte named, locked, final;
-byte now = 1;
-/* Whether a voter has restarted at all, and in this term. A restart loses what it held. */
-bit restarted, lately;
+/* The positions in the newest confirmed cut, and in the cut of the highest certificate. */
+byte named, final;
 
 byte acks;
 hidden byte i, j, holders, resting, swap;
@@ -77,17 +70,6 @@ inline forget(v, position) {
 	END(j)
 }
 
-/* The next leader opens on the highest lock, and what was only confirmed is given up. */
-inline next_term() {
-	printf("> term %d opens at batch %d\n", now + 1, locked);
-	now++;
-	named = locked;
-	lately = 0;
-#ifndef WEAK_OLD_ACKS
-	EACH(j, 0, HONEST - 1) acked[j] = 0 END(j)
-#endif
-}
-
 #define RANK(v) (known[v] << 16 | held[v] << 8 | acked[v])
 #define SWAP(list) swap = list[i]; list[i] = list[j]; list[j] = swap
 
@@ -105,11 +87,11 @@ inline sort_voters() {
 }
 
 inline check() {
-	resting = now == TERMS;
+	resting = true;
 	EACH(i, 1, BATCHES)
 		count(i);
-		/* An honest voter can serve each batch that a cut may name, or has named above the lock. */
-		assert(lately || holders > 0 || !(MAY_BE_DUE && FOLLOWS(i, named) || FOLLOWS(named, i)) || FOLLOWS(locked, i));
+		/* An honest voter can serve each batch that a cut may name, or has named above the certificate. */
+		assert(holders > 0 || !(MAY_BE_DUE && FOLLOWS(i, named) || FOLLOWS(named, i)) || FOLLOWS(final, i));
 		EACH(j, 0, HONEST - 1) resting = resting && !OWES_ACK(j, i) && known[j] == final END(j);
 		resting = resting && !(acks >= QUORUM && before[i] == named)
 	END(i);
@@ -118,7 +100,7 @@ inline check() {
 		/* No voter is left timing a batch that the honest leader cannot name. */
 		assert(!resting || !(MAY_BE_DUE && TIMED(i)));
 		/* Every voter can admit what the leader named. */
-		assert(!resting || !FOLLOWS(named, i) || FOLLOWS(locked, i) || acks >= QUORUM);
+		assert(!resting || !FOLLOWS(named, i) || FOLLOWS(final, i) || acks >= QUORUM);
 #ifdef REACH_RIVALS
 		assert(!(resting && MAY_BE_DUE && named > 0 && !FOLLOWS(named, i) && !FOLLOWS(i, named)));
 #endif
@@ -159,11 +141,8 @@ active proctype lane() {
 			EACH(i, 0, HONEST - 1) forget(i, b) END(i)
 #endif
 			}
-		:: d_step { v == 0 && FOLLOWS(named, b) && before[b] == locked -> printf("> the block with batch %d is locked\n", b); locked = b }
-		:: d_step { v == 0 && FOLLOWS(locked, b) && before[b] == final -> printf("> it is certified up to batch %d\n", b); final = b }
+		:: d_step { v == 0 && FOLLOWS(named, b) && before[b] == final -> printf("> it is certified up to batch %d\n", b); final = b }
 		:: d_step { b == final && known[v] != b -> printf("> voter %d learns of the certificate\n", v); known[v] = b; forget(v, b) }
-		:: d_step { now < TERMS && !restarted -> printf("> voter %d restarts\n", v); held[v] = 0; restarted = 1; lately = 1 }
-		:: d_step { now < TERMS -> next_term() }
 		:: skip
 		fi;
 		d_step { sort_voters(); check(); acks = 0; v = 0; b = 0 }
