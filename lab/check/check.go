@@ -61,6 +61,7 @@ func (c *checker) run(dir string) (err error) {
 	if c.record, err = load(dir); err != nil {
 		return err
 	}
+	c.admitCounterfeits()
 	exports, err := c.listExports()
 	if err != nil {
 		return err

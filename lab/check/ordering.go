@@ -174,10 +174,14 @@ func (c *checker) mayFollow(earlier, later *pb.Vote) bool {
 }
 
 // checkKept checks that a leader, opening its term, did not cut off a block that it had prepared.
-// It may do without blocks that only others hold, and must step back over a rejoin.
+// It may do without blocks that only others hold, and must step back over a rejoin. It need not keep a
+// liar's blocks, since a liar may have more in flight than the voters have room for.
 func (c *checker) checkKept(before, first *pb.Vote) {
 	prepared, opening := c.record.blocks[hashOf(before.Block)], c.record.blocks[hashOf(first.Block)]
 	if prepared == nil || opening == nil || opening.Proposer != first.Member || opening.Opening == (hash{}) {
+		return
+	}
+	if c.record.hasLied(c.name(prepared.Proposer), never) {
 		return
 	}
 	c.count("leader changes with blocks traced", 1)

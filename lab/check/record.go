@@ -32,6 +32,8 @@ type file struct {
 	history.File
 	reports []signedReport
 	blocks  []*block
+	// counterfeits holds the reports in a file that is not the switches'.
+	counterfeits []signedReport
 	// records holds the other records that the checker has a use for, in order.
 	records []*history.Record
 	// certified is the highest version for which a switch in the file held a commit certificate.
@@ -94,6 +96,9 @@ func (f *file) ended() bool {
 }
 
 func (r *record) index(f *file) {
+	if f.Role != history.Switches {
+		f.counterfeits, f.reports = f.reports, nil
+	}
 	for _, report := range f.reports {
 		r.reports[report.id] = report.entry
 	}

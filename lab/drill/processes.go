@@ -58,6 +58,7 @@ func controllerProcess() *cobra.Command {
 			record.Reach(time.Now(), history.Stage_STAGE_STARTED)
 			data := filepath.Join(filepath.Dir(o.Config), config.DataFolder)
 			go record.RecordUsage(cmd.Context(), func(u *history.Usage) { u.DiskBytes = folderSize(data) })
+			o.Record = record
 			o.Wrap = func(m replica.Machine) replica.Machine { return recorder.Wrap(m, record) }
 		}
 		if shared {

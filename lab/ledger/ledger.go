@@ -48,6 +48,8 @@ type Update struct {
 	Done     time.Duration
 	Outcome  Outcome
 	LinkDown bool
+	// Switches are the places in the network of its link's ends, or twice that of its only switch.
+	Switches [2]int
 }
 
 // Books is the account of a run.
@@ -127,7 +129,7 @@ func (a *accountant) offer(i, sw int) {
 		}
 	case workload.FlowAdd, workload.FlowDel:
 		if a.truth.Apply(e) > 0 {
-			a.switches[sw] = append(a.switches[sw], switchEvent{event: i, update: a.open(i, false)})
+			a.switches[sw] = append(a.switches[sw], switchEvent{event: i, update: a.open(i, [2]int{sw, sw}, false)})
 		}
 	case workload.SwitchDown:
 		for _, link := range a.truth.LinksOf(sw) {
@@ -141,7 +143,7 @@ func (a *accountant) offer(i, sw int) {
 	case workload.SwitchUp:
 		a.die(i, sw)
 		a.truth.Apply(e)
-		a.switches[sw] = append(a.switches[sw], switchEvent{event: i, update: a.open(i, false)})
+		a.switches[sw] = append(a.switches[sw], switchEvent{event: i, update: a.open(i, [2]int{sw, sw}, false)})
 		for _, link := range a.truth.LinksOf(sw) {
 			if a.truth.Up(link) {
 				a.wantLink(i, link, bothSides, state(a.truth.Cost(link)))
@@ -150,16 +152,17 @@ func (a *accountant) offer(i, sw int) {
 	}
 }
 
-func (a *accountant) open(event int, linkDown bool) int {
-	a.updates = append(a.updates, Update{Event: event, At: a.events[event].At, Done: Never, LinkDown: linkDown})
+func (a *accountant) open(event int, switches [2]int, linkDown bool) int {
+	a.updates = append(a.updates, Update{Event: event, At: a.events[event].At, Done: Never, LinkDown: linkDown, Switches: switches})
 	return len(a.updates) - 1
 }
 
 func (a *accountant) wantLink(event, link int, by sides, s state) {
-	if ends := a.truth.Ends(link); ends[0] == ends[1] {
+	ends := a.truth.Ends(link)
+	if ends[0] == ends[1] {
 		return // no plan holds a link from a switch to itself
 	}
-	a.links[link] = append(a.links[link], entry{kind: wanted, at: a.events[event].At, sides: by, state: s, update: a.open(event, s == absent)})
+	a.links[link] = append(a.links[link], entry{kind: wanted, at: a.events[event].At, sides: by, state: s, update: a.open(event, ends, s == absent)})
 }
 
 func (a *accountant) die(event, sw int) {

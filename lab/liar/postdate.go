@@ -25,15 +25,17 @@ type postdate struct {
 	deaf
 	term        uint64
 	began, next time.Time
-	// stocks holds the rivals by the incarnation or boot that they are valid in.
-	stocks map[uint64][][]byte
-	sent   int
+	stocks      map[validity][][]byte
+	sent        int
 }
+
+// validity is the incarnation that some rival rejoins replace, or the boot that some rival reports are of.
+type validity struct{ incarnation, boot uint64 }
 
 func (a *postdate) speak(s *scene) {
 	status := &s.out.Status
 	if a.term != status.Term {
-		*a = postdate{term: status.Term, began: s.now, stocks: map[uint64][][]byte{}}
+		*a = postdate{term: status.Term, began: s.now, stocks: map[validity][][]byte{}}
 	}
 	every, count, stock := rivalsEvery, rivalsCount, rivalsStock
 	if s.Gentle {
@@ -61,7 +63,7 @@ func (a *postdate) speak(s *scene) {
 func (a *postdate) rivals(s *scene, count int) (rivals [][]byte, how string) {
 	if s.loot != nil {
 		boot := max(s.view.Position(s.loot.Switch).Boot, 1)
-		return a.stocked(boot, func() [][]byte {
+		return a.stocked(validity{boot: boot}, func() [][]byte {
 			return s.counterfeit(count, func(i uint64, r *pb.Report) {
 				const outOfReach = 1 << 40
 				down := &pb.PortDown{Port: "rival", N: i + 1}
@@ -71,7 +73,7 @@ func (a *postdate) rivals(s *scene, count int) (rivals [][]byte, how string) {
 	}
 	// Its incarnation goes back and forth between two, so two stocks serve for a whole term.
 	from := s.view.Standing(s.Signer.ID).Incarnation
-	return a.stocked(from, func() (entries [][]byte) {
+	return a.stocked(validity{incarnation: from}, func() (entries [][]byte) {
 		for flip := uint64(1 << 40); len(entries) < count; flip++ {
 			entries = append(entries, evidence.SignRejoin(s.Signer.Cluster, s.Signer.Key, &pb.Rejoin{Member: uint32(s.Signer.ID), Replaces: from, Incarnation: from ^ flip}))
 		}
@@ -79,7 +81,7 @@ func (a *postdate) rivals(s *scene, count int) (rivals [][]byte, how string) {
 	}), "rejoin"
 }
 
-func (a *postdate) stocked(key uint64, sign func() [][]byte) [][]byte {
+func (a *postdate) stocked(key validity, sign func() [][]byte) [][]byte {
 	if a.stocks[key] == nil {
 		a.stocks[key] = sign()
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/gateway"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/lab/history"
 	"github.com/cairn-sdn/cairn/lab/liar"
 	"github.com/cairn-sdn/cairn/lab/node/wire"
 	"github.com/cairn-sdn/cairn/lab/wan"
@@ -41,6 +42,8 @@ type Options struct {
 	Orders []wire.Order
 	// Wrap, unless nil, goes round the honest replica, inside the liar.
 	Wrap func(replica.Machine) replica.Machine
+	// Record, unless nil, gets the reports that the liar signs with a stolen key.
+	Record *history.Writer
 	// Adapt, unless nil, has the last word on the controller's parts.
 	Adapt func(*controller.Parts)
 	// In brings orders, and ends the node when it ends. Out takes events, and Log the log.
@@ -71,6 +74,7 @@ type node struct {
 	host   *wan.Host
 	liar   *liar.Liar
 	report *reporter
+	steal  func(name string) (*liar.Loot, error)
 }
 
 var errDismissed = errors.New("standard input has closed")
@@ -108,6 +112,8 @@ func Run(ctx context.Context, o Options) error {
 			honest = o.Wrap(honest)
 		}
 		n.liar = liar.New(honest, liar.Config{Signer: c.Signer, Seed: rand.Uint64()}, state.Head.View)
+		enrolled := state.Head.View.Plan()
+		n.steal = func(name string) (*liar.Loot, error) { return o.steal(enrolled, name) }
 		for _, order := range o.Orders {
 			if err := n.obey(order); err != nil {
 				stop(err)
@@ -158,8 +164,17 @@ func (n *node) obey(order wire.Order) error {
 		if err != nil {
 			return err
 		}
+		if lie.Stolen != "" {
+			loot, err := n.steal(lie.Stolen)
+			if err != nil {
+				return err
+			}
+			n.liar.SetLoot(loot)
+		}
 		n.liar.SetFellows(members)
 		n.liar.Lie(lie)
+	case wire.Surrender:
+		n.liar.SetLoot(nil)
 	case wire.Fellows:
 		n.liar.SetFellows(members)
 	case wire.Honest:

@@ -193,12 +193,13 @@ func TestTwoBadLeadersInARow(t *testing.T) {
 		"forge": "forge/block", "replay": "replay/block", "equivocate": "equivocate/block",
 		"slow:2000": "slow", "creep": "creep", "censor": "censor", "censor:one": "censor", "dark": "dark", "mute": "mute",
 		"tease": "tease", "hoard": "hoard", "echo": "echo",
+		"outrun": "outrun/certificate", "postdate": "postdate/block", "jam:w1": "jam/resignation", "pad": "pad/block",
 	} {
 		t.Run(lie, func(t *testing.T) {
 			c := newCluster(t)
 			liars, honest := c.lieAsLeaders(lie, act)
 			switch lie {
-			case "dark", "mute", "hoard", "echo": // They need not cost a leader its term.
+			case "dark", "mute", "hoard", "echo", "pad": // They need not cost a leader its term.
 			case "creep": // The second one learns from the first how to keep its term.
 				c.AwaitStatus(honest[0], func(s *pb.ServerStatus) bool { return s.Leader != liars[0] })
 			default:

@@ -98,6 +98,9 @@ func (rec *records) scan(l *life) error {
 	return l.Scan(func(r *history.Record) error {
 		switch kind := r.Kind.(type) {
 		case *history.Record_Signed:
+			if l.Role != history.Switches {
+				break // What a liar signs with a stolen key is no switch's update.
+			}
 			e, err := evidence.Parse(kind.Signed.Entry)
 			if err != nil || e.Report == nil || int(e.Report.Switch) >= len(rec.switches) {
 				return errors.Join(errors.New("a signed record holds no report of a known switch"), err)

@@ -49,7 +49,7 @@ type Updates struct {
 	Lost      int     `json:"lost"`
 	PerReport float64 `json:"per_report"`
 	PerS      float64 `json:"per_s"`
-	// Untimed updates are certified, but their switch died before it had the receipt.
+	// Untimed updates are certified, but their switch died before it had the receipt, or its key was stolen.
 	Untimed int `json:"untimed"`
 	// FirstLost describes a few of the lost updates.
 	FirstLost []string `json:"first_lost,omitempty"`
@@ -139,6 +139,7 @@ func Measure(dir string, w *workload.Workload) (*Result, error) {
 	}
 	span := w.Span()
 	r := &Result{Format: 1, DurationS: seconds(span), LoadS: seconds(rec.loadTime()), Violations: []string{}}
+	leaveRobbedUntimed(books.Updates, w)
 	r.countUpdates(books, w.Events, span)
 	r.timeUpdates(books.Updates)
 	r.measureLog(log, rec)

@@ -75,3 +75,18 @@ func waits(updates []ledger.Update) []time.Duration {
 	}
 	return waits
 }
+
+// leaveRobbedUntimed takes the times off the updates that need a switch whose key has been stolen. A
+// thief can delay those for as long as it likes. They must still be certified once it has stopped.
+func leaveRobbedUntimed(updates []ledger.Update, w *workload.Workload) {
+	theft := slices.IndexFunc(w.Faults, func(f workload.Fault) bool { return f.Lie.Stolen != "" })
+	if theft < 0 {
+		return
+	}
+	robbed := w.Network.Index()[w.Faults[theft].Lie.Stolen]
+	for i, u := range updates {
+		if u.Done >= w.Faults[theft].At && slices.Contains(u.Switches[:], robbed) {
+			updates[i].Done = ledger.Never
+		}
+	}
+}

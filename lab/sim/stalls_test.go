@@ -99,8 +99,6 @@ func (s *siege) wantHonestLeader() {
 	}
 }
 
-var gangs = map[string][]int{"with its successor": {0, 1}, "with a follower": {0, 4}}
-
 func TestALeaderThatKeepsPeersInCatchUpIsDeposed(t *testing.T) {
 	t.Parallel()
 	for name, liars := range map[string][]int{"alone": {0}, "with its successor": {0, 1}} {
@@ -126,7 +124,7 @@ func TestAStolenKeyDeposesNoHonestLeader(t *testing.T) {
 
 func TestRivalsDoNotExcuseALeaderThatPostdatesItsBlocks(t *testing.T) {
 	t.Parallel()
-	for name, liars := range gangs {
+	for name, liars := range map[string][]int{"with its successor": {0, 1}, "with a follower": {0, 4}} {
 		for _, rivals := range []string{"rejoin", "report"} {
 			t.Run(name+", rival "+rivals+"s", func(t *testing.T) {
 				t.Parallel()
@@ -147,7 +145,7 @@ func TestRivalsDoNotExcuseALeaderThatPostdatesItsBlocks(t *testing.T) {
 // The oracle fails the run if the restarted controller blames an honest peer.
 func TestPaddedBlocksGetNoHonestControllerBlamed(t *testing.T) {
 	t.Parallel()
-	s := besiege(t, 0, 1)
+	s := besiege(t, 0)
 	absent := s.Nodes[3]
 	absent.Kill()
 	s.endure(workload.Pad, "block")

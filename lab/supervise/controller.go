@@ -92,6 +92,9 @@ func (c *controller) close() {
 }
 
 func (c *controller) forget() {
+	if acts := c.last.Load().Acts; len(acts) > 0 {
+		c.s.Say(fmt.Sprintf("%s has lied: %s", c.name, strings.TrimPrefix(fmt.Sprint(acts), "map")))
+	}
 	c.process, c.paused = nil, false
 	c.running.Store(false)
 }

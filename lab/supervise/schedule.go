@@ -25,8 +25,8 @@ type cue struct {
 	copyDisk bool
 }
 
-// Play plays the faults after the first few, with time 0 at zero. It returns after the last, or when
-// ctx ends.
+// Play plays the faults after the first few, with time 0 at zero. It returns after the last, or at the
+// end of the schedule if a key is stolen, or when ctx ends.
 func (s *Supervisor) Play(ctx context.Context, zero time.Time, played int) {
 	for _, m := range s.members {
 		if m.own != nil && s.Profiles != "" {
@@ -61,6 +61,19 @@ func (s *Supervisor) Play(ctx context.Context, zero time.Time, played int) {
 			if m.own != nil {
 				m.own.copyDisk(c.row, zero.Add(c.at+copyAhead))
 			}
+		}
+	}
+	s.endTheft(ctx, zero)
+}
+
+// endTheft takes any stolen key away at the end of the schedule. Until then its switch cannot settle.
+func (s *Supervisor) endTheft(ctx context.Context, zero time.Time) {
+	if workload.Stolen(s.folder.Faults) == "" || !clock.Until(ctx, zero.Add(s.folder.Span)) {
+		return
+	}
+	for _, m := range s.members {
+		if m.own != nil && m.Lying {
+			m.own.tell(wire.Order{Action: wire.Surrender})
 		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 	Fellows Action = "fellows"
 	// Honest ends every lie.
 	Honest Action = "honest"
+	// Surrender takes away a stolen switch key. The lies go on without it.
+	Surrender Action = "surrender"
 	// Isolate cuts the controller off from all but the controllers in Group.
 	Isolate Action = "isolate"
 	// Heal ends the isolation.
