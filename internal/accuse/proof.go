@@ -114,6 +114,15 @@ func entryOf(p *pb.LieProof) (*evidence.Entry, error) {
 	return evidence.Parse(evidence.Wrap(evidence.KindProof, body))
 }
 
+// CheckBare refuses a proof that is padded. It is asked of new proofs only, since a stored one may be.
+func CheckBare(e *evidence.Entry) error {
+	wire := new(pb.LieProof)
+	if wire.UnmarshalVTUnsafe(e.Body) != nil || cert.Bare(wire).SizeVT() != len(e.Body) {
+		return errors.New("the proof is padded with bytes that nobody signed")
+	}
+	return nil
+}
+
 // ClaimOf checks a proof's form, and returns whom it accuses. It checks no signature.
 func ClaimOf(e *evidence.Entry) (Claim, error) {
 	p, err := parse(e)

@@ -169,9 +169,8 @@ func checkRun(roster *cert.Roster, from *cert.Header, blocks []*pb.Block, c *pb.
 		return nil, err
 	}
 	var proposals keys.Batch[keys.Controller]
-	checked := make([]*pb.Block, len(blocks))
 	parent := from.Hash()
-	for i, b := range blocks {
+	for _, b := range blocks {
 		h, err := cert.ParseHeader(b.GetHeader())
 		if err != nil {
 			return nil, err
@@ -184,7 +183,6 @@ func checkRun(roster *cert.Roster, from *cert.Header, blocks []*pb.Block, c *pb.
 		}
 		parent = ident.Sum(b.Header)
 		proposals.Add(roster.Key(h.Proposer), keys.Proposal, roster.Cluster, parent, b.Signature)
-		checked[i] = &pb.Block{Header: b.Header, Signature: b.Signature, Entries: b.Entries, Opening: b.Opening}
 	}
 	if parent != ident.Sum(c.Header) {
 		return nil, errors.New("the certificate is not for the last block")
@@ -192,10 +190,5 @@ func checkRun(roster *cert.Roster, from *cert.Header, blocks []*pb.Block, c *pb.
 	if slices.Contains(proposals.Verify(), false) {
 		return nil, fmt.Errorf("a block's proposer: %w", cert.ErrSignature)
 	}
-	bare := &pb.Certificate{Kind: c.Kind, Header: c.Header}
-	for _, v := range c.Votes {
-		stamp := &pb.Stamp{Incarnation: v.Stamp.GetIncarnation(), Counter: v.Stamp.GetCounter(), Pardon: v.Stamp.GetPardon()}
-		bare.Votes = append(bare.Votes, &pb.Endorsement{Member: v.Member, Stamp: stamp, Signature: v.Signature})
-	}
-	return &pb.CertifiedRun{Blocks: checked, Certificate: bare}, nil
+	return cert.Bare(&pb.CertifiedRun{Blocks: blocks, Certificate: c}), nil
 }

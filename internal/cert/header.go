@@ -14,7 +14,7 @@ import (
 // Header describes a block. It has one encoding, of HeaderSize bytes: the fields in order, big-endian.
 type Header struct {
 	Epoch, Term, Height uint64
-	// Time is the proposer's clock in microseconds since 1970. It never falls along a chain.
+	// Time is the proposer's clock in microseconds since 1970. It can fall only in a term's first block.
 	Time int64
 	// Closing counts the blocks since the one that ended the epoch. Such blocks are empty, repeat
 	// that block's Time, Root and NextRoster, and serve only to prove it final.

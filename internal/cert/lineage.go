@@ -12,8 +12,7 @@ import (
 
 const (
 	trustFormat = 1
-	// maxProofSize bounds what a change holds besides its roster. No signature covers unknown fields, and
-	// a change is kept for ever and passed on to every switch.
+	// maxProofSize bounds what a change holds besides its roster.
 	maxProofSize = 2*HeaderSize + (max(MaxMembers, MaxOperators)+1)*maxEndorsementSize
 	// MaxAncestors bounds the headers in a pb.VersionProof.
 	MaxAncestors = 1024
@@ -137,7 +136,7 @@ func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the change to epoch %d: %w", next.Epoch, err)
 	}
-	return &Lineage{append(slices.Clip(l.epochs), epoch{next, change, anchor})}, nil
+	return &Lineage{append(slices.Clip(l.epochs), epoch{next, Bare(change), anchor})}, nil
 }
 
 func anchorOf(old, next *Roster, change *pb.EpochChange) (Header, error) {

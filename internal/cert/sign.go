@@ -18,8 +18,7 @@ const (
 	Handover  = pb.VoteKind_VOTE_KIND_HANDOVER
 )
 
-// Decoding keeps unknown fields, and no signature covers them. These limits are a little over the
-// largest honest encodings, so that nobody can swell what others store and pass on.
+// These limits are a little over the largest honest encodings.
 const (
 	maxVoteSize        = 192
 	maxEndorsementSize = 112

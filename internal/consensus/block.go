@@ -60,7 +60,7 @@ func (c *Core[S]) learnFromOpening(raw []byte) {
 	var opening pb.Opening
 	if c.learned < c.term && opening.UnmarshalVT(raw) == nil && opening.Lock != nil {
 		c.learned = c.term
-		_ = c.Learn(opening.Lock)
+		_ = c.Learn(cert.Bare(opening.Lock))
 	}
 }
 
@@ -96,7 +96,7 @@ func (c *Core[S]) authenticate(n *Node[S]) error {
 
 // compareWithFinal catches a leader whose second block for a height comes after the first is final.
 func (c *Core[S]) compareWithFinal(n *Node[S], expected bool) error {
-	i := slices.IndexFunc(c.tree.recent, func(f finalBlock) bool { return f.height == n.Header.Height })
+	i := slices.IndexFunc(c.tree.recent, func(f keptBlock) bool { return f.height == n.Header.Height })
 	if !expected || i < 0 || c.tree.recent[i].hash == n.Hash {
 		return nil
 	}

@@ -28,7 +28,7 @@ type Memory struct {
 	Lock                 *pb.Certificate
 	// Prepared is the controller's newest prepare vote.
 	Prepared *pb.Vote
-	// Blocks are the stored blocks above the base.
+	// Blocks are the stored blocks above the base, and those of earlier epochs while the base has no state.
 	Blocks []*pb.Block
 }
 
@@ -132,7 +132,11 @@ func New[S State](signer cert.Signer, roster *cert.Roster, base cert.Header, cer
 	c.turnover = newTurnover()
 	c.office = office[S]{barred: c.term}
 	for _, b := range memory.Blocks {
-		if n, err := newNode[S](b); err == nil && n.Header.Epoch == roster.Epoch && c.tree.lacks(n) {
+		switch n, err := newNode[S](cert.Bare(b)); {
+		case err != nil:
+		case n.Header.Epoch < roster.Epoch:
+			c.tree.stranded = append(c.tree.stranded, n.kept())
+		case n.Header.Epoch == roster.Epoch && c.tree.lacks(n):
 			n.stored, n.from = true, n.Header.Proposer
 			c.tree.add(n)
 		}
@@ -232,6 +236,9 @@ func (c *Core[S]) Counter() uint64 { return c.counter }
 // Memory returns what a checkpoint must keep.
 func (c *Core[S]) Memory() Memory {
 	m := Memory{Incarnation: c.incarnation, Counter: c.counter, TermEnd: c.termEnd, Lock: c.lock.cert, Prepared: c.prepared}
+	for _, b := range c.tree.stranded {
+		m.Blocks = append(m.Blocks, b.block)
+	}
 	for _, n := range c.tree.order {
 		if n.stored {
 			m.Blocks = append(m.Blocks, n.Block)

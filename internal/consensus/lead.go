@@ -151,7 +151,8 @@ func (c *Core[S]) planOpening() (*Node[S], []*pb.Handover) {
 		if n.Header.Height > locked.Header.Height+Window || c.tree.crowded() {
 			break
 		}
-		if n.checked && n.Header.Term < c.term && n.Header.Mark().After(parent.Header.Mark()) && n.descends(locked.Hash) {
+		// A time that was set back may by now be too early for the voters that have not checked it.
+		if n.checked && n.Header.Term < c.term && n.Header.Mark().After(parent.Header.Mark()) && n.descends(locked.Hash) && !n.setsTimeBack(locked) {
 			parent = n
 		}
 	}

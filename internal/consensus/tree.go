@@ -94,7 +94,7 @@ func (n *Node[S]) extends(parent *Node[S]) error {
 	h, p := &n.Header, &parent.Header
 	incarnation, pardon := parent.judge.Stamp(h.Proposer)
 	switch {
-	case h.Height != p.Height+1 || h.Term < p.Term || h.Time < p.Time || h.ParentRoot != p.Root:
+	case h.Height != p.Height+1 || h.Term < p.Term || h.Time < p.Time && h.Term == p.Term || h.ParentRoot != p.Root:
 		return errors.New("it does not follow its parent")
 	case h.Opening.IsZero() != (h.Term == p.Term):
 		return errors.New("a term's first block, and no other, has an opening")
@@ -108,6 +108,16 @@ func (n *Node[S]) extends(parent *Node[S]) error {
 		return errors.New("it goes on after the epoch has ended")
 	}
 	return nil
+}
+
+// setsTimeBack reports whether a checked block, or an ancestor above that one, is earlier than its parent.
+func (n *Node[S]) setsTimeBack(since *Node[S]) bool {
+	for ; n != since && n.parent != nil; n = n.parent {
+		if n.Header.Time < n.parent.Header.Time {
+			return true
+		}
+	}
+	return false
 }
 
 // descends reports whether a checked block is, or descends from, the one above the base with that hash.
@@ -128,12 +138,14 @@ type tree[S State] struct {
 	order []*Node[S]
 	size  int
 	// recent holds the newest final blocks, oldest first.
-	recent []finalBlock
+	recent []keptBlock
+	// stranded holds the stored blocks of earlier epochs until the base is checked. They may be the only way to it.
+	stranded []keptBlock
 	// changed is set when something may follow from the tree that has not been worked out.
 	changed bool
 }
 
-type finalBlock struct {
+type keptBlock struct {
 	hash, parent ident.Hash
 	height       uint64
 	block        *pb.Block
@@ -233,6 +245,7 @@ func (t *tree[S]) keep(test func(*Node[S]) bool) {
 // rebase makes a final block the base, and drops all that cannot descend from it.
 func (t *tree[S]) rebase(base *Node[S]) {
 	t.base, base.parent, base.justified = base, nil, true
+	t.stranded = nil
 	dead := map[ident.Hash]bool{}
 	t.keep(func(n *Node[S]) bool {
 		if n.Header.Parent == base.Hash && n.parent != nil {
@@ -249,21 +262,27 @@ func (t *tree[S]) rebase(base *Node[S]) {
 
 func (t *tree[S]) remember(n *Node[S]) {
 	if len(t.recent) == recentFinal {
-		t.recent[0] = finalBlock{}
+		t.recent[0] = keptBlock{}
 		t.recent = t.recent[1:]
 	}
-	t.recent = append(t.recent, finalBlock{n.Hash, n.Header.Parent, n.Header.Height, n.Block})
+	t.recent = append(t.recent, n.kept())
 }
 
-// find returns a block that is above the base or recently final.
-func (t *tree[S]) find(hash ident.Hash) (finalBlock, bool) {
+func (n *Node[S]) kept() keptBlock {
+	return keptBlock{n.Hash, n.Header.Parent, n.Header.Height, n.Block}
+}
+
+// find returns a block that is above the base, recently final or stranded.
+func (t *tree[S]) find(hash ident.Hash) (keptBlock, bool) {
 	if n := t.nodes[hash]; n != nil && !n.invalid {
-		return finalBlock{hash, n.Header.Parent, n.Header.Height, n.Block}, true
+		return n.kept(), true
 	}
-	for _, f := range slices.Backward(t.recent) {
-		if f.hash == hash {
-			return f, true
+	for _, list := range [][]keptBlock{t.recent, t.stranded} {
+		for _, f := range slices.Backward(list) {
+			if f.hash == hash {
+				return f, true
+			}
 		}
 	}
-	return finalBlock{}, false
+	return keptBlock{}, false
 }

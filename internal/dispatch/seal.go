@@ -44,7 +44,7 @@ func (d *Dispatcher) Receive(from ident.Member, share *pb.DecisionSeal) {
 		return
 	}
 	d.mu.Lock()
-	d.shares[from] = keep(d.shares[from], share)
+	d.shares[from] = keep(d.shares[from], cert.Bare(share))
 	waited := len(d.open) > 0
 	d.mu.Unlock()
 	if waited {

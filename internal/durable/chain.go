@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -27,6 +28,52 @@ func (p Pool) Add(b *pb.Block) error {
 		p[ident.Sum(b.Header)] = pooled{b, h}
 	}
 	return err
+}
+
+// PoolOf returns a pool of blocks that a controller has checked.
+func PoolOf(blocks []*pb.Block) Pool {
+	p := Pool{}
+	for _, b := range blocks {
+		_ = p.Add(b) // Their headers have been parsed before.
+	}
+	return p
+}
+
+// Reach returns the version that a verified certificate makes final, and the blocks that lead to it from
+// a head. They are nil if the pool does not hold them all, or there is no certificate.
+func (p Pool) Reach(from Head, c *pb.Certificate) (Head, []*pb.Block) {
+	to, blocks := p.replay(from, ident.Sum(c.GetHeader()))
+	to.Certificate = c
+	return to, blocks
+}
+
+func (p Pool) replay(from Head, to ident.Hash) (Head, []*pb.Block) {
+	if blocks, whole := p.Chain(&from.Header, to); whole && blocks != nil {
+		if v, err := view.Replay(from.View, blocks); err == nil {
+			return Head{View: v, Header: p[to].header}, blocks
+		}
+	}
+	return Head{}, nil
+}
+
+// Enter is Head.Enter, but also tries the blocks above the head. A recovery may start from one that was only locked.
+func (p Pool) Enter(h Head, l *cert.Lineage) Head {
+	anchor, _ := l.Anchor()
+	h = h.Enter(l)
+	for hash, b := range p {
+		if h.Header.Epoch >= anchor.Epoch {
+			break
+		}
+		if b.header.Version()+1 != anchor.Height {
+			continue
+		}
+		if locked, blocks := p.replay(h, hash); blocks != nil {
+			if entered := locked.Enter(l); entered.Header == anchor {
+				h = entered
+			}
+		}
+	}
+	return h
 }
 
 // Chain returns the blocks after from, up to the one with the hash to. If they

@@ -119,7 +119,7 @@ func (f *folder) settle() error {
 			return err
 		}
 		before := f.Head.Header.Epoch
-		if f.Head = f.Head.Enter(f.Lineage); f.Head.Header.Epoch == before {
+		if f.Head = f.pool.Enter(f.Head, f.Lineage); f.Head.Header.Epoch == before {
 			return nil
 		}
 	}

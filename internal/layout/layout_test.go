@@ -8,7 +8,7 @@ import (
 )
 
 // pure are the packages that the simulator replays from a seed.
-var pure = internal("accuse catchup cert consensus costs durable evidence fact intake merkle pace plan replica reporter route view")
+var pure = internal("accuse blocktime catchup cert consensus costs durable evidence fact intake merkle pace plan replica reporter route view")
 
 func internal(names string) (packages []string) {
 	for name := range strings.FieldsSeq(names) {

@@ -134,6 +134,9 @@ func (p *Plan) VerifyChange(body []byte) error {
 	if err := p.screen(c); err != nil {
 		return err
 	}
+	if len(body) > len(c.Bytes()) {
+		return errors.New("the change is padded with bytes that nobody signed")
+	}
 	if err := p.verifySigners(c); err != nil {
 		return err
 	}

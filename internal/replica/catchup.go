@@ -18,7 +18,7 @@ type recovery struct {
 	wanted cert.Mark
 	// moved is when the head last moved, or had nowhere to move to.
 	moved time.Duration
-	// next is the lineage of an epoch that has begun elsewhere, to be entered at the latest at nextBy.
+	// next is the verified lineage of an epoch that has begun elsewhere, to be entered at the latest at nextBy.
 	next   *cert.Lineage
 	nextBy time.Duration
 }
@@ -30,9 +30,6 @@ func (r *Replica) behind() bool { return r.recovery.follower.Active() || !r.core
 // over when there are many, or the core gets nowhere.
 func (r *Replica) catchUp() {
 	c := &r.recovery
-	if c.next != nil && r.awake >= c.nextBy {
-		r.enterEpoch(c.next)
-	}
 	base := r.core.Base()
 	certificate, target := r.core.Target()
 	// A controller that has blocks to check is slow, not stuck.

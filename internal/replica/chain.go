@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/blocktime"
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -14,16 +15,13 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// maxSkew is how far ahead of a voter's clock a block's time may be. It keeps a leader from ending
-// drains early. The controller with the slowest clock can always lead, so no skew stops the cluster.
-const maxSkew = 10 * time.Second
-
 // applied is the state after a block.
 type applied struct {
 	view    *view.View
 	content *intake.Content
 	// proposed is when this controller began on the block, if it is its own.
 	proposed time.Time
+	arrived  blocktime.Arrival
 }
 
 // Stamp implements consensus.State.
@@ -44,6 +42,7 @@ type chain struct {
 // check is a block that is being checked.
 type check struct {
 	content *intake.Content
+	arrived blocktime.Arrival
 	// final is set once the content has been told of the block's certificate.
 	final, applying bool
 }
@@ -66,7 +65,7 @@ func (r *Replica) checkBlocks() {
 			return !slices.ContainsFunc(unchecked, func(n *node) bool { return n.Hash == hash })
 		})
 		for _, n := range unchecked {
-			if r.early(n) {
+			if r.misdated(n) {
 				continue
 			}
 			if c := r.examine(n); c != nil && !c.applying && r.mayApply(n, c.content) {
@@ -88,7 +87,7 @@ func (r *Replica) examine(n *node) *check {
 	content, err := r.pool.Examine(r.awake, n.Header.Term, n.Block.Entries, n.IDs, n.Certified())
 	switch {
 	case err == nil:
-		r.chain.checks[n.Hash] = &check{content: content}
+		r.chain.checks[n.Hash] = &check{content: content, arrived: r.arrival()}
 	case n.Parent() != nil:
 		r.reject(n, err)
 	}
@@ -103,14 +102,14 @@ func (r *Replica) mayApply(n *node, content *intake.Content) bool {
 	return content.Verified()
 }
 
-// early reports whether a block is dated too far ahead to be voted for yet. It is not looked at until
-// then, so its entries do not count as proposed, and the wait is the leader's.
-func (r *Replica) early(n *node) bool {
-	allowed := r.now.Add(maxSkew).UnixMicro()
-	if parent := n.Parent(); parent != nil {
-		allowed = max(allowed, parent.Header.Time)
+// misdated reports whether a block's time keeps the controller from voting for it. It is not looked at
+// meanwhile, so its entries do not count as proposed, and the wait is the leader's.
+func (r *Replica) misdated(n *node) bool {
+	parent := r.wall().UnixMicro()
+	if p := n.Parent(); p != nil {
+		parent = p.Header.Time
 	}
-	return n.Header.Time > allowed && !n.Locked() && !n.Certified()
+	return !blocktime.Admits(r.wall(), parent, n.Header.Time) && !n.Locked() && !n.Certified()
 }
 
 // apply finishes a block's check, and reports whether that is done already.
@@ -125,7 +124,7 @@ func (r *Replica) apply(n *node, c *check) bool {
 			case err != nil:
 				r.reject(n, err)
 			default:
-				core.Accept(n, applied{view: v, content: c.content})
+				core.Accept(n, applied{view: v, content: c.content, arrived: c.arrived})
 			}
 		}
 	})
@@ -167,6 +166,7 @@ func (r *Replica) finalize(blocks []*node) {
 			}
 		}
 		r.office.window.certified(r.now, n.State, r.pool.Busy(), r.watch.judge.Deadline())
+		r.observeDate(n)
 		r.pool.Commit(r.awake, c.Head.View, items)
 		r.publish(c)
 	}

@@ -1,8 +1,10 @@
 package replica
 
 import (
-	"github.com/cairn-sdn/cairn/internal/cert"
+	"cmp"
+
 	"github.com/cairn-sdn/cairn/internal/consensus"
+	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/pace"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -27,29 +29,49 @@ func (r *Replica) startEpoch(memory consensus.Memory) {
 
 // endEpoch moves on from a head that ends the epoch.
 func (r *Replica) endEpoch() {
-	next, err := r.lineage.Follow(&pb.EpochChange{
-		Roster: r.head.View.Plan().Roster().Raw, Proof: &pb.EpochChange_Certificate{Certificate: r.head.Certificate},
-	})
-	if err != nil {
-		panic("replica: a certified block names a roster that does not follow: " + err.Error())
+	if r.recovery.next == nil {
+		var err error
+		r.recovery.next, err = r.lineage.Follow(&pb.EpochChange{
+			Roster: r.head.View.Plan().Roster().Raw, Proof: &pb.EpochChange_Certificate{Certificate: r.head.Certificate},
+		})
+		if err != nil {
+			panic("replica: a certified block names a roster that does not follow: " + err.Error())
+		}
 	}
-	r.enterEpoch(next)
+	r.enterEpoch()
 }
 
-// enterEpoch leaves the present epoch for good. If the head is not the new anchor, catchUp fetches that.
-func (r *Replica) enterEpoch(next *cert.Lineage) {
-	// What the old core has not handed over by now has not been sent, and never will be.
-	old := r.core
-	change := next.Since(r.roster().Epoch)[0]
-	r.store(&pb.Record{Kind: &pb.Record_Epoch{Epoch: change}})
-	r.disk.sync, r.lineage, r.recovery.next = true, next, nil
-	r.send(old.Others(), epochMessage(change))
-
-	if head := r.head.Enter(next); head.Header != r.head.Header {
-		r.pool.Jump(head.View)
-		r.publish(Commit{Head: head, CaughtUp: true})
+// followEpoch enters an epoch that has begun elsewhere, once the time for fetching the old one's blocks is up.
+func (r *Replica) followEpoch() {
+	if c := &r.recovery; c.next != nil && r.awake >= c.nextBy {
+		r.enterEpoch()
 	}
-	r.startEpoch(consensus.Memory{Incarnation: r.restart.incarnation, Counter: old.Counter()})
+}
+
+// enterEpoch leaves the present epoch for the newest that is known. The core must have been drained.
+//
+// Liars may be the only ones to have seen the epoch's last block certified. Its honest voters, who have
+// stored it, are then the only source of the new anchor. So they work it out from their blocks, however far
+// they had got with checking those. The others fetch it, and keep their blocks until they have it.
+func (r *Replica) enterEpoch() {
+	old, next := r.core, r.recovery.next
+	changes, memory := next.Since(r.roster().Epoch), old.Memory()
+	for _, change := range changes {
+		r.store(&pb.Record{Kind: &pb.Record_Epoch{Epoch: change}})
+		r.send(old.Others(), epochMessage(change))
+	}
+	r.disk.sync, r.lineage, r.recovery.next = true, next, nil
+
+	stored := durable.PoolOf(memory.Blocks)
+	if last, blocks := stored.Reach(r.head, changes[0].GetCertificate()); blocks != nil {
+		r.pool.Jump(last.View)
+		r.publish(Commit{Head: last, Blocks: blocks, CaughtUp: true})
+	}
+	if anchor := stored.Enter(r.head, next); anchor.Header != r.head.Header {
+		r.pool.Jump(anchor.View)
+		r.publish(Commit{Head: anchor, CaughtUp: true})
+	}
+	r.startEpoch(consensus.Memory{Incarnation: r.restart.incarnation, Counter: memory.Counter, Blocks: memory.Blocks})
 	r.core.Inherit(old)
 	r.peers.freshness.Forget()
 	if r.restart.open {
@@ -58,29 +80,27 @@ func (r *Replica) enterEpoch(next *cert.Lineage) {
 	r.advanceRestart()
 }
 
-// onEpochChange takes word of the next epoch. A controller that is only a few blocks short of the
-// last one gets a moment to fetch them, which is quicker than a transfer.
+// onEpochChange takes note of a change that follows the newest known one, once it is verified. Any other
+// is dropped: an honest peer sends what is missing in answer to a ping. A controller that is only a few
+// blocks short of the epoch's last gets a moment to fetch them, which is quicker than a transfer.
 func (r *Replica) onEpochChange(change *pb.EpochChange) error {
 	c := &r.recovery
-	var roster pb.Roster
-	if err := roster.UnmarshalVT(change.GetRoster()); err != nil {
+	known := cmp.Or(c.next, r.lineage)
+	var claimed pb.Roster
+	if err := claimed.UnmarshalVT(change.GetRoster()); err != nil || claimed.Epoch != known.Roster().Epoch+1 {
 		return err
 	}
-	if c.next != nil && roster.Epoch > c.next.Roster().Epoch {
-		r.enterEpoch(c.next)
-	}
-	if c.next != nil || roster.Epoch != r.roster().Epoch+1 {
-		return nil
-	}
-	next, err := r.lineage.Follow(change)
+	next, err := known.Follow(change)
 	if err != nil {
 		return err
 	}
-	if change.GetCertificate() == nil || r.behind() {
-		r.enterEpoch(next)
+	c.next, c.nextBy = next, r.awake
+	if known != r.lineage || change.GetCertificate() == nil {
 		return nil
 	}
-	c.next, c.nextBy = next, r.awake+2*r.timing.Heartbeat()
+	if !r.behind() {
+		c.nextBy += 2 * r.timing.Heartbeat()
+	}
 	return r.core.Learn(change.GetCertificate())
 }
 

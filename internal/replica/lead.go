@@ -74,11 +74,11 @@ func (r *Replica) lead() {
 // build applies the picked entries, and proposes the block unless the term has ended meanwhile.
 func (r *Replica) build(parent *node, picked *intake.Content) {
 	tip, header, began := parent.State.view, parent.Header, r.now
-	at := max(header.Time, began.UnixMicro())
+	at, arrived := r.date(&header), r.arrival()
 	r.serially(picked, func() finished {
 		content, v := picked.Build(tip, header.Height+1, at)
 		p := consensus.Proposal[applied]{
-			Time: at, Root: v.Root(), NextRoster: intake.NextRoster(v, header.Epoch), State: applied{v, content, began},
+			Time: at, Root: v.Root(), NextRoster: intake.NextRoster(v, header.Epoch), State: applied{view: v, content: content, proposed: began, arrived: arrived},
 		}
 		p.Entries, p.IDs = encoded(content.Items)
 		return func(r *Replica) {

@@ -27,6 +27,9 @@ type Config struct {
 	Workers int
 	// Seed is the source of nonces. It must be secret, and new at every start.
 	Seed [32]byte
+	// Wall gives the time of day at one of the driver's times. A time from the system's clock holds
+	// both, so only a driver with a made-up clock that can be stepped needs to set it.
+	Wall func(now time.Time) time.Time
 }
 
 // Event is something that happened. Besides the types below, jobs return events of their own.

@@ -82,7 +82,7 @@ func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
 	}
 	p.heard, p.heardAwake, p.gone = r.now, r.awake, false
 	admitted := r.core.Admitted()
-	if err := r.dispatch(from, p, m); err != nil {
+	if err := r.dispatch(from, p, cert.Bare(m)); err != nil {
 		r.offence(from, err)
 	} else if r.core.Admitted() == admitted {
 		r.countTraffic(p, m, max(m.SizeVT()-cost(m.GetBatch().GetEntries()), 0))

@@ -48,6 +48,7 @@ type Replica struct {
 	recovery recovery
 	charges  charges
 	office   office
+	dates    dates
 
 	status Status
 	out    Effects
@@ -62,6 +63,7 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		chain:    chain{checks: map[ident.Hash]*check{}},
 		peers:    peers{known: map[ident.Member]*peer{}, trips: pace.Trips{}},
 		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost()},
+		dates:    dates{wall: config.Wall},
 		recovery: recovery{server: catchup.NewServer()},
 	}
 	r.recovery.follower = catchup.NewFollower(config.Signer.ID, r.random.Uint64())
@@ -117,6 +119,7 @@ func (r *Replica) Flush(now time.Time) Effects {
 		r.out.Wake = time.Time{} // This is the call that the events asked for.
 	}
 	r.drain()
+	r.followEpoch()
 	if r.beatDue() {
 		r.beat()
 	}
@@ -157,6 +160,9 @@ func (r *Replica) beat() {
 	r.ping()
 	r.probe()
 	r.core.Retry()
+	if r.doubtsDates() {
+		r.core.Complain(false)
+	}
 	r.pool.Sweep(r.awake)
 	r.watch.repeat = true
 	r.status.Peers = r.describePeers()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/blocktime"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/intake"
 )
@@ -19,7 +20,11 @@ func (r *Replica) describe() Status {
 	} else {
 		s.FreshUntil = time.Time{}
 	}
-	return *s
+	status := *s
+	if status.Doubt == "" && r.doubtsDates() {
+		status.Doubt = mistimed
+	}
+	return status
 }
 
 func (r *Replica) phase() (Phase, string) {
@@ -43,8 +48,8 @@ func (r *Replica) phase() (Phase, string) {
 		return Probing, fmt.Sprintf("%d of the %d peers needed have confirmed that its disk is current", len(s.answered), r.roster().Quorum()-1)
 	case r.belowShown():
 		return CatchingUp, "fetching the blocks that its peers have certified"
-	case r.head.Header.Time > r.now.Add(maxSkew).UnixMicro():
-		return Voting, fmt.Sprintf("its clock is over %v behind the certified blocks, and it prepares none from that far ahead", maxSkew)
+	case r.head.Header.Time > r.wall().Add(blocktime.MaxSkew).UnixMicro():
+		return Voting, fmt.Sprintf("its clock is over %v behind the certified blocks, and it prepares none from that far ahead", blocktime.MaxSkew)
 	}
 	return Voting, ""
 }

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -140,7 +141,7 @@ func (v *View) verifyOther(e *evidence.Entry) error {
 		return nil
 	case evidence.KindProof:
 		_, err := accuse.Verify(v.plan, e)
-		return err
+		return cmp.Or(err, accuse.CheckBare(e))
 	default:
 		return v.plan.VerifyChange(e.Body)
 	}

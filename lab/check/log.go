@@ -165,7 +165,7 @@ func (c *checker) checkBlock(r *roster, parent, b *block) {
 		}
 	}
 	must(b.Mark.Term >= max(parent.Mark.Term, 1), "is of an older term than its parent")
-	must(b.Time >= parent.Time, "is earlier than its parent")
+	must(b.Time >= parent.Time || b.Mark.Term > parent.Mark.Term, "is earlier than its parent, in one term")
 	must(b.ParentRoot == parent.Root, "misstates its parent's root")
 	must(b.Proposer == r.leader(b.Mark.Term), "is not by that term's leader")
 	must(b.Entries == sha256.Sum256(b.body.Ids), "has other entries than its header names")

@@ -15,12 +15,16 @@ import (
 // or certified as soon as the honest votes for it would let the liars make it so.
 type ballots struct {
 	// blocks holds every block that a node has stored.
-	blocks   map[ident.Hash]*cert.Header
+	blocks map[ident.Hash]*cert.Header
+	// jumps leads from each block to an ancestor, at distances such that any is reached in O(log n) steps.
+	jumps    map[ident.Hash]ident.Hash
 	said     map[utterance]ident.Hash
 	promises map[speaker]*promises
 	voters   map[motion][]ident.Member
 	// carried holds the highest block of each term that could be locked, and that could be certified.
 	carried []motion
+	// tried holds the motions that carry has looked at.
+	tried map[motion]bool
 }
 
 type speaker struct {
@@ -43,6 +47,7 @@ type motion struct {
 // promises is what one incarnation's votes have bound it to.
 type promises struct {
 	term, committed cert.Mark
+	committedBlock  ident.Hash
 	prepared        *pb.Vote
 }
 
@@ -50,6 +55,7 @@ func newBallots() ballots {
 	return ballots{
 		blocks: map[ident.Hash]*cert.Header{}, said: map[utterance]ident.Hash{},
 		promises: map[speaker]*promises{}, voters: map[motion][]ident.Member{},
+		jumps: map[ident.Hash]ident.Hash{}, tried: map[motion]bool{},
 	}
 }
 
@@ -61,7 +67,11 @@ func markOf(v *pb.Vote) cert.Mark { return cert.Mark{Epoch: v.Epoch, Term: v.Ter
 func (b *ballots) add(block *pb.Block) {
 	if hash := ident.Sum(block.Header); b.blocks[hash] == nil {
 		h, _ := cert.ParseHeader(block.Header) // A replica has parsed it.
-		b.blocks[hash] = &h
+		b.blocks[hash], b.jumps[hash] = &h, h.Parent
+		near := b.jumps[h.Parent]
+		if p, x, y := b.blocks[h.Parent], b.blocks[near], b.blocks[b.jumps[near]]; p != nil && x != nil && y != nil && p.Height-x.Height == x.Height-y.Height {
+			b.jumps[hash] = b.jumps[near]
+		}
 	}
 }
 
@@ -81,7 +91,11 @@ func (b *ballots) oneChain(x, y ident.Hash) bool {
 		x, y = y, x
 	}
 	for low := b.blocks[y].Height; b.blocks[x] != nil && b.blocks[x].Height > low; {
-		x = b.blocks[x].Parent
+		if far := b.blocks[b.jumps[x]]; far != nil && far.Height >= low {
+			x = b.jumps[x]
+		} else {
+			x = b.blocks[x].Parent
+		}
 	}
 	return x == y
 }
@@ -128,12 +142,13 @@ func (o *Oracle) checkVote(n *Node, v *pb.Vote, base *cert.Header) {
 		}
 		p.prepared = v
 	} else if markOf(v).After(p.committed) {
-		p.committed = markOf(v)
+		p.committed, p.committedBlock = markOf(v), block
 	}
 	if v.Kind == cert.Commit && !o.couldCarry(motion{cert.Prepare, block}) {
 		w.Fail("%v votes to commit block %d, which no quorum has prepared", n, v.Height)
 	}
-	if m := (motion{v.Kind, block}); o.couldCarry(m) {
+	if m := (motion{v.Kind, block}); !b.tried[m] && o.couldCarry(m) {
+		b.tried[m] = true
 		o.carry(m)
 	}
 }

@@ -91,7 +91,7 @@ func (c *chaos) cast() {
 	var liars []*Node
 	acted := func(what string) { c.tally.Lies[what]++ }
 	for _, i := range order[:min(c.Rand.IntN(c.tolerated+2), c.tolerated)] {
-		switch n := c.Nodes[i]; c.Rand.IntN(8) {
+		switch n := c.Nodes[i]; c.Rand.IntN(11) {
 		case 0:
 			n.Twin()
 			acted("twins")
@@ -103,6 +103,14 @@ func (c *chaos) cast() {
 			kinds, rarity := c.someKinds(), 1+c.Rand.IntN(12)
 			n.corrupt(func(m replica.Machine, _ durable.State) replica.Machine {
 				return &mutator{Machine: m, node: n, kinds: kinds, rarity: rarity, acted: acted}
+			})
+		case 5, 6, 7:
+			cues, rarity := pick(c.World, turningPoints), 1+c.Rand.IntN(2)
+			if c.oneIn(4) {
+				cues, rarity = c.someKinds(), 1+c.Rand.IntN(100)
+			}
+			n.corrupt(func(m replica.Machine, _ durable.State) replica.Machine {
+				return newImproviser(m, n, cues, rarity, acted)
 			})
 		default:
 			liars = append(liars, n)
@@ -149,8 +157,8 @@ func (c *chaos) shuffled(nodes []*Node) []*Node {
 	return nodes
 }
 
-// disaster destroys all but the fewest controllers that a recovery without loss needs. It reports
-// false if the tools rightly refuse to promise that.
+// disaster destroys all but the fewest controllers that a recovery without loss needs, and perhaps
+// one liar. It reports false if the tools rightly refuse to promise that.
 func (c *chaos) disaster() bool {
 	roster := c.Oracle.Roster()
 	if c.Operators.Busy() || c.Oracle.Top.Certificate == nil {
@@ -161,6 +169,9 @@ func (c *chaos) disaster() bool {
 		n.CutPower()
 		// The others are gone for good, and never start again.
 		n.Forgetful = !slices.Contains(survivors, n)
+	}
+	if liars := where(c.Members(), func(n *Node) bool { return n.Faulty && !n.failing }); len(liars) > 0 && c.oneIn(2) {
+		survivors = append(survivors, pick(c.World, liars))
 	}
 	// Under the founding roster these survivors hold all that is needed, so a refusal is a fault.
 	mayRefuse := c.reshuffled
@@ -217,9 +228,12 @@ func (c *chaos) demandVotes() {
 		}
 	}
 	revive(honest)
-	c.demand("an honest member does not vote again", func() bool {
+	voting := c.demand("an honest member does not vote again", func() bool {
 		return c.all(honest, func(n *Node) bool { return n.Faulty || n.Fresh() && !n.Forgetful })
 	})
+	if voting {
+		c.demand("block time stays wrong", func() bool { return c.blockTimeError().Abs() < 16*time.Second })
+	}
 }
 
 func revive(nodes []*Node) {

@@ -1,6 +1,11 @@
 package sim
 
 import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -78,6 +83,29 @@ func (o *Oracle) stored(n *Node, records []*pb.Record) {
 			o.ballots.add(b)
 		}
 	}
+}
+
+// checkpointed checks that a checkpoint, which replaces the log, keeps the newest block that the node
+// voted to commit, if that may have been certified. Its voters may be all who hold it.
+func (o *Oracle) checkpointed(n *Node, state *durable.State) {
+	p := o.ballots.promises[speaker{n.Signer.ID, state.Memory.GetIncarnation()}]
+	if p == nil || n.Forgetful || p.committedBlock.IsZero() || !o.couldCarry(motion{cert.Commit, p.committedBlock}) {
+		return
+	}
+	h := o.ballots.blocks[p.committedBlock]
+	kept := slices.ContainsFunc(state.Blocks, func(b *pb.Block) bool { return ident.Sum(b.Header) == p.committedBlock })
+	if !kept && durable.Compare(h, &state.Head.Header) > 0 {
+		o.world.Fail("%v's checkpoint drops block %d of epoch %d, which may be certified", n, h.Height, h.Epoch)
+	}
+}
+
+// passesOn checks that what an honest node stores or sends has no part that the schema lacks. Nobody has signed that.
+func (o *Oracle) passesOn(n *Node, m proto.Message) {
+	eachPart(m, func(part protoreflect.Message) {
+		if len(part.GetUnknown()) > 0 {
+			o.world.Fail("%v passes on a padded %s", n, part.Descriptor().Name())
+		}
+	})
 }
 
 func (o *Oracle) synced(n *Node) { o.ledger(n).synced = o.ledger(n).written }

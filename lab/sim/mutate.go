@@ -7,7 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
@@ -23,7 +26,7 @@ type field struct {
 	alter func(how uint64)
 }
 
-// fieldsOf lists every place in a message, those within encoded headers and openings too.
+// fieldsOf lists every place in a message, those within encoded headers, openings and rosters too.
 func fieldsOf(m protoreflect.Message, path string) (fields []field) {
 	for i := range m.Descriptor().Fields().Len() {
 		fd := m.Descriptor().Fields().Get(i)
@@ -75,11 +78,14 @@ func fieldsOfValue(v protoreflect.Value, fd protoreflect.FieldDescriptor, path s
 			set(protoreflect.ValueOf(int64(alterNumber(uint64(x), how))))
 		case protoreflect.EnumNumber:
 			set(protoreflect.ValueOf(protoreflect.EnumNumber(alterNumber(uint64(x), how))))
+		case string:
+			set(protoreflect.ValueOf(x + "x"))
 		case []byte:
 			set(protoreflect.ValueOf(alterBytes(x, how)))
 		}
 	}}}
-	switch raw, _ := v.Interface().([]byte); {
+	raw, _ := v.Interface().([]byte)
+	switch inner := encodedIn(fd); {
 	case fd.Name() == "header" && len(raw) == cert.HeaderSize:
 		h, _ := cert.ParseHeader(raw)
 		for _, f := range reflect.VisibleFields(reflect.TypeOf(h)) {
@@ -88,18 +94,33 @@ func fieldsOfValue(v protoreflect.Value, fd protoreflect.FieldDescriptor, path s
 				set(protoreflect.ValueOf(h.Bytes()))
 			}})
 		}
-	case fd.Name() == "opening":
-		opening := new(pb.Opening)
-		_ = opening.UnmarshalVT(raw) // What does not decode has no fields.
-		for _, f := range fieldsOf(opening.ProtoReflect(), path) {
+	case inner != nil:
+		_ = proto.Unmarshal(raw, inner) // What does not decode has no fields.
+		for _, f := range fieldsOf(inner.ProtoReflect(), path) {
 			fields = append(fields, field{f.path, func(how uint64) {
 				f.alter(how)
-				altered, _ := opening.MarshalVT() // It never fails.
+				altered, _ := proto.Marshal(inner) // It never fails.
 				set(protoreflect.ValueOf(altered))
 			}})
 		}
 	}
 	return fields
+}
+
+// encodedIn returns an empty message of the kind that a field holds as bytes, or nil.
+func encodedIn(fd protoreflect.FieldDescriptor) proto.Message {
+	switch fd.Name() {
+	case "opening":
+		return new(pb.Opening)
+	case "roster":
+		return new(pb.Roster)
+	}
+	return nil
+}
+
+// padding returns a field that no schema knows, and no signature covers.
+func padding(size int) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, size))
 }
 
 //nolint:gosec // Numbers are meant to wrap round.
@@ -131,6 +152,22 @@ func alterBytes(b []byte, how uint64) []byte {
 	}
 	b[how/6%uint64(len(b))] ^= 1
 	return b
+}
+
+// padded returns a copy of a message with that much padding in each of its parts.
+func padded(m *pb.PeerMessage, size int) *pb.PeerMessage {
+	m = proto.CloneOf(m)
+	eachPart(m, func(part protoreflect.Message) { part.SetUnknown(padding(size)) })
+	return m
+}
+
+func eachPart(m proto.Message, visit func(protoreflect.Message)) {
+	_ = protorange.Range(m.ProtoReflect(), func(path protopath.Values) error { // It fails only if this does.
+		if part, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			visit(part)
+		}
+		return nil
+	})
 }
 
 // resign makes whatever the signer may sign in a message consistent again.
@@ -191,6 +228,9 @@ func (a *mutator) Flush(now time.Time) replica.Effects {
 		if wrong.Message = pick(w, a.old); !w.oneIn(5) {
 			wrong.Message = proto.CloneOf(e.Message)
 			pick(w, fieldsOf(wrong.Message.ProtoReflect(), "")).alter(w.Rand.Uint64())
+			if w.oneIn(4) {
+				wrong.Message, w.Oracle.padded = padded(e.Message, w.Rand.IntN(12)), true
+			}
 			if !w.oneIn(4) {
 				resign(a.node.Signer, wrong.Message)
 			}

@@ -36,6 +36,8 @@ type Oracle struct {
 	views   map[ident.Hash]*view.View
 	ballots ballots
 	ledgers map[*Node]*ledger
+	// padded is set once a faulty node may have padded something. Looking for that is slow.
+	padded bool
 }
 
 type place struct{ epoch, height uint64 }
@@ -85,6 +87,17 @@ func (o *Oracle) observe(n *Node, effects *replica.Effects) {
 	o.checkFreshness(n, head, effects.Status.FreshUntil)
 	for _, e := range effects.Send {
 		o.hear(n, e.Message, &head.Header)
+	}
+	if o.padded {
+		for _, r := range effects.Store {
+			o.passesOn(n, r)
+		}
+		for _, e := range effects.Send {
+			o.passesOn(n, e.Message)
+		}
+	}
+	if effects.Checkpoint != nil {
+		o.checkpointed(n, effects.Checkpoint)
 	}
 	if s := &effects.Status; s.Phase != replica.Voting && s.Why == "" {
 		w.Fail("%v does not say why it is %s", n, s.Phase)

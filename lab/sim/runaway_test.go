@@ -4,33 +4,39 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// padding returns a field that no schema knows, and no signature covers.
-func padding(size int) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, size))
-}
-
-// runaway has the first leader give some nodes a chain of valid empty blocks, and returns the last.
-// Chains of different variants are rivals, and each block carries that much padding.
-func (s scene) runaway(to []*Node, variant int64, length, extra int) cert.Header {
-	h := s.Oracle.Top.Header
-	for range length {
+// runaway has the first leader give some nodes a chain of valid blocks, and returns the last. Chains of
+// different variants are rivals. Each block has that many of the largest reports, from a stolen key.
+func (s scene) runaway(to []*Node, variant int64, length, reports int) cert.Header {
+	h, v, thief := s.Oracle.Top.Header, s.Oracle.Top.View, s.Switches[0]
+	for at := v.Position(thief.ID); length > 0; length-- {
 		h.Parent, h.ParentRoot, h.Height, h.Time = h.Hash(), h.Root, h.Height+1, h.Time+variant
-		b := new(pb.Block)
-		b.ProtoReflect().SetUnknown(padding(extra))
+		b, editor := new(pb.Block), v.Edit()
+		for range reports {
+			r := flowReport(0, 1)
+			r.ProtoReflect().SetUnknown(padding(evidence.MaxReportSize - 256))
+			at.Seq++
+			e := thief.sign(r, at)
+			s.Oracle.Signed(e)
+			s.must(editor.Apply(e, h.Time))
+			b.Entries = append(b.Entries, e.Raw)
+		}
+		v = editor.Finish(h.Height, h.Time)
+		h.Root = v.Root()
 		seal(s.Nodes[0].Signer, &h, b)
 		for _, n := range to {
 			n.Deliver(replica.Received{From: 1, Message: blockMessage(b)})
 		}
-		if h.Height%256 == 0 || extra > 0 {
+		if h.Height%256 == 0 {
 			s.run(400 * time.Microsecond)
+		} else if reports > 0 {
+			s.run(2 * time.Millisecond)
 		}
 	}
 	return h
@@ -41,14 +47,14 @@ func (s scene) runaway(to []*Node, variant int64, length, extra int) cert.Header
 func TestRunawayLeaderCannotStallLaterTerms(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		length, padding int
+		length, reports int
 		locked          bool
 	}{
 		"long":             {length: 600},
 		"long and locked":  {length: 600, locked: true},
-		"large and locked": {length: 21, padding: 3_000_000, locked: true},
+		"large and locked": {length: 30, reports: 64, locked: true},
 		"many":             {length: 2100},
-		"large":            {length: 24, padding: 3_000_000},
+		"large":            {length: 35, reports: 64},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -60,9 +66,9 @@ func TestRunawayLeaderCannotStallLaterTerms(t *testing.T) {
 			liar.Faulty = true
 			liar.Kill()
 			// Until the liar has had its say, the others do not fetch each other's chains.
-			s.Network.Impose(Rule{Kinds: Fetches, For: 20 * time.Millisecond})
-			s.runaway(s.Nodes[3:], 1, c.length, c.padding)
-			tip := s.runaway(s.Nodes[1:3], 2, c.length, c.padding)
+			s.Network.Impose(Rule{Kinds: Fetches, For: 20*time.Millisecond + time.Duration(min(c.reports, 1)*c.length)*4*time.Millisecond})
+			s.runaway(s.Nodes[3:], 1, c.length, c.reports)
+			tip := s.runaway(s.Nodes[1:3], 2, c.length, c.reports)
 			if c.locked {
 				s.Nodes[1].Deliver(replica.Received{From: 1, Message: s.lockWith(liar, &tip)})
 			}

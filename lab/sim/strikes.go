@@ -50,6 +50,8 @@ var strikes = []strike{
 	{"add a member", changing(func(c *chaos, _ *Node) bool { return c.reshuffle(nil, 1) })},
 	{"remove a member", changing(func(c *chaos, n *Node) bool { return c.reshuffle(n, 0) })},
 	{"replace a member", changing(func(c *chaos, n *Node) bool { return c.reshuffle(n, 1) })},
+	{"a change of members that only liars see certified", changing((*chaos).reshuffleInTheDark)},
+	{"all clocks jump", always((*chaos).jumpClocks)},
 }
 
 // within has something done in less than that time, unless the chaos ends first.
@@ -239,4 +241,36 @@ func (c *chaos) reshuffle(remove *Node, add int) bool {
 		c.later(n.Start)
 	}
 	return true
+}
+
+// reshuffleInTheDark leaves the honest to hear from the faulty that their epoch has ended. Meanwhile
+// some of them restart, work slowly, or write a checkpoint.
+func (c *chaos) reshuffleInTheDark(victim *Node) bool {
+	honest := where(c.Nodes, func(n *Node) bool { return !n.Faulty })
+	if len(honest) == len(c.Nodes) || !c.reshuffle(victim, 1) {
+		return false
+	}
+	c.Network.Impose(Rule{Kinds: Commits | Certificates | Probes, To: honest, For: 100*time.Millisecond + c.Within(400*time.Millisecond)})
+	for _, n := range honest {
+		c.within(150*time.Millisecond, pick(c.World, []func(){
+			func() {},
+			func() { n.CutPower(); n.Start() },
+			func() { c.starve(n) },
+		}))
+		c.later(func() { n.Deliver(replica.CheckpointDue{}) })
+	}
+	return true
+}
+
+// jumpClocks has every clock run up to a day wrong for a while, as with a bad time server.
+func (c *chaos) jumpClocks(*Node) {
+	set := func(skew time.Duration) {
+		for _, n := range c.Nodes {
+			n.Kill()
+			n.Skew = skew
+			c.soon(n.Start)
+		}
+	}
+	set(c.Within(25*time.Hour) - time.Hour)
+	c.within(time.Second, func() { set(0) })
 }

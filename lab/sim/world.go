@@ -80,6 +80,11 @@ func New(config Config) (*World, error) {
 // Now returns the time since the world began.
 func (w *World) Now() time.Duration { return w.now }
 
+// blockTimeError returns how far the newest version's time is ahead of the true time.
+func (w *World) blockTimeError() time.Duration {
+	return time.UnixMicro(w.Oracle.Top.Header.Time).Sub(w.start.Add(w.now))
+}
+
 // Digest returns a hash of every message so far, with its sender, receivers and time.
 func (w *World) Digest() ident.Hash { return ident.Hash(w.trace.Sum(nil)) }
 
