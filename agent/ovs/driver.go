@@ -34,6 +34,7 @@ func (d *driver) fence(s *session) {
 	if trusted := d.trusted.Load(); trusted != nil {
 		s.trusted, s.unfenced = *trusted, true
 		s.signal()
+		poke(s.retrusted)
 	}
 }
 

@@ -36,7 +36,10 @@ type session struct {
 	conn, control *openflow.Conn
 	log           *slog.Logger
 	frames        chan openflow.Frame // In is the port to leave by.
-	wake          chan struct{}
+	// wake has the writer look for work, and retrusted has watchSettings look at the links.
+	wake, retrusted chan struct{}
+	// narrow belongs to watchSettings: the links that it has last complained of.
+	narrow []string
 
 	mu sync.Mutex
 	// sink is nil until the session is the bridge's current one.
@@ -57,7 +60,7 @@ type decided struct{ set, remove []*pb.Flow }
 // connect returns once the session holds the bridge's whole state.
 func connect(ctx context.Context, path string, log *slog.Logger) (*session, error) {
 	s := &session{
-		log: log, frames: make(chan openflow.Frame, maxQueuedFrames), wake: make(chan struct{}, 1),
+		log: log, frames: make(chan openflow.Frame, maxQueuedFrames), wake: make(chan struct{}, 1), retrusted: make(chan struct{}, 1),
 		ports: newPortTable(), flows: map[string]openflow.Flow{},
 	}
 	var err error
@@ -189,9 +192,11 @@ func (s *session) warn(err error) {
 	}
 }
 
-func (s *session) signal() {
+func (s *session) signal() { poke(s.wake) }
+
+func poke(c chan<- struct{}) {
 	select {
-	case s.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -205,7 +210,7 @@ func (s *session) serve(ctx context.Context, c *Config) error {
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	unfit := make(chan error, 1)
-	helpers.Go(func() { unfit <- c.watchSettings(watching) })
+	helpers.Go(func() { unfit <- s.watchSettings(watching, c) })
 	helpers.Go(func() { s.writeFlows(!c.ReportOnly) })
 	for {
 		select {

@@ -124,3 +124,14 @@ func TestNeighbourThatCannotSignThePlansCostIsGivenTheFloor(t *testing.T) {
 		t.Errorf("the answer has cost %d", s.Cost)
 	}
 }
+
+func TestEndsMayKeepAliveAtDifferentRates(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	for i, n := range w.nodes {
+		w.keepAlive = []time.Duration{50 * time.Millisecond, time.Second}[i]
+		n.start()
+	}
+	w.settle()
+	w.keepUp()
+	w.run(time.Minute)
+}

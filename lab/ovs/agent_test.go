@@ -1,11 +1,15 @@
 package ovs
 
 import (
+	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli"
@@ -149,4 +153,24 @@ func TestBridgeThatCanFloodCarriesNoServiceUntilItIsPutRight(t *testing.T) {
 	}))
 	must.Pass(t, c.Configure(ctx, "set-fail-mode br0 secure"))
 	must.Pass(t, s.AwaitLinks(ctx))
+}
+
+func TestFullSizePacketsCrossLinksOfTheUsualMTU(t *testing.T) {
+	s := busy(t)
+	var sender, receiver *net.UDPConn
+	at := net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.Hosts["b"].Address, 4000))
+	must.Pass(t, errors.Join(
+		s.Hosts["b"].Do(func() (err error) { receiver, err = net.ListenUDP("udp", at); return err }),
+		s.Hosts["a"].Do(func() (err error) { sender, err = net.DialUDP("udp", nil, at); return err })))
+	defer sender.Close()
+	defer receiver.Close()
+	const headers = 20 + 8
+	payload := make([]byte, 1500-headers)
+	must.Pass(t, testbed.Until(t.Context(), func() error {
+		payload[0]++ // The census tells packets apart by their first bytes.
+		_, sendErr := sender.Write(payload)
+		_ = receiver.SetReadDeadline(time.Now().Add(time.Second))
+		_, err := receiver.Read(payload)
+		return errors.Join(sendErr, err)
+	}))
 }

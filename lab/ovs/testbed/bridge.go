@@ -159,8 +159,7 @@ func (b *Bridge) Close() error {
 
 // Wire joins two namespaces with a cable whose ends have those names. Neither end is up yet.
 func Wire(ctx context.Context, a *netns.Space, aName string, b *netns.Space, bName string) error {
-	// A label makes a full-size packet four bytes longer.
-	_, err := a.Run(command(ctx, fmt.Sprintf("ip link add name %s mtu 1600 type veth peer name %s mtu 1600 netns %s", aName, bName, b.Path())))
+	_, err := a.Run(command(ctx, fmt.Sprintf("ip link add name %s type veth peer name %s netns %s", aName, bName, b.Path())))
 	return err
 }
 

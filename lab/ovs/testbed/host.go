@@ -28,7 +28,7 @@ func (h *Host) attach(ctx context.Context, b *Bridge) error {
 	}
 	gateway := h.prefix.Addr().Next()
 	for _, line := range []string{
-		"ip link set dev eth0 addrgenmode none mtu 1500 address " + hostMAC,
+		"ip link set dev eth0 addrgenmode none address " + hostMAC,
 		fmt.Sprintf("ip address add %s/%d dev eth0", h.Address, h.prefix.Bits()),
 		"ip link set dev eth0 up",
 		fmt.Sprintf("ip neighbour add %s lladdr %s dev eth0", gateway, gatewayMAC),

@@ -1,0 +1,71 @@
+package ovs
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"time"
+)
+
+// databasePatience is how long the database may take to answer.
+const databasePatience = 5 * time.Second
+
+// database is the path of an OVSDB socket. Its protocol is that of RFC 7047.
+type database string
+
+type (
+	operation map[string]any
+	// condition is a column, a comparison and a value.
+	condition [3]any
+	row       struct{ Name string }
+)
+
+// unset is the value of an optional column that has none.
+var unset = []any{"set", []any{}}
+
+// selectNames asks for the names in the rows of a table that meet all the conditions.
+func selectNames(table string, where ...condition) operation {
+	return operation{"op": "select", "table": table, "where": where, "columns": []string{"name"}}
+}
+
+// transact carries out all the operations or none, and returns the rows that each selected.
+func (d database) transact(ctx context.Context, operations ...operation) ([][]row, error) {
+	ctx, cancel := context.WithTimeout(ctx, databasePatience)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", string(d))
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+
+	params := []any{"Open_vSwitch"}
+	for _, o := range operations {
+		params = append(params, o)
+	}
+	if err := json.NewEncoder(conn).Encode(map[string]any{"id": 1, "method": "transact", "params": params}); err != nil {
+		return nil, err
+	}
+	var answer struct {
+		Error  any
+		Result []struct {
+			Rows           []row
+			Error, Details string
+		}
+	}
+	if err := json.NewDecoder(conn).Decode(&answer); err != nil {
+		return nil, err
+	}
+	var selected [][]row
+	for _, r := range answer.Result {
+		if r.Error != "" {
+			return nil, fmt.Errorf("the database refused: %s: %s", r.Error, r.Details)
+		}
+		selected = append(selected, r.Rows)
+	}
+	if len(selected) != len(operations) {
+		return nil, fmt.Errorf("the database refused: %v", answer.Error)
+	}
+	return selected, nil
+}
