@@ -2,6 +2,7 @@ package change
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/costs"
+	"github.com/cairn-sdn/cairn/internal/fact"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/route"
@@ -21,8 +23,10 @@ const (
 	maxNearby = 200
 )
 
-// Effect is what a change does to routes, when every planned link is up at its floor.
+// Effect is what a change does to routes.
 type Effect struct {
+	// Version is the one whose links the change was judged on. Nil means that every planned link was taken to be up.
+	Version *uint64 `json:"version"`
 	// Pairs is over all ordered pairs of switches if Complete, and otherwise a random sample.
 	Pairs    Tally `json:"pairs"`
 	Complete bool  `json:"complete"`
@@ -30,11 +34,15 @@ type Effect struct {
 	Services Tally `json:"services"`
 	// CutOff names every unrevoked switch that the change parts from the bulk of the network.
 	CutOff []string `json:"cut_off"`
+	// Quarantined names the links that the change takes out of use, as their own cost is below the new floor.
+	Quarantined []string `json:"quarantined"`
+	// NotUp names the links that the change adds or alters, and that carry no route until they are cabled.
+	NotUp []string `json:"not_up"`
 	// Changes lists the routes seen to differ, lost ones first and then by their rise in cost.
 	Changes []RouteChange `json:"changes"`
 }
 
-// Tally counts routes by what happens to them.
+// Tally counts routes by what happens to them. One that keeps its links at another cost has not moved.
 type Tally struct {
 	Total  int `json:"total"`
 	Moved  int `json:"moved"`
@@ -48,7 +56,11 @@ type RouteChange struct {
 	Dst    string `json:"dst"`
 	Before *Path  `json:"before"`
 	After  *Path  `json:"after"`
+
+	sameLinks bool
 }
+
+func (c RouteChange) lost() bool { return c.After == nil }
 
 // Path is a route by its switches' names.
 type Path struct {
@@ -58,25 +70,20 @@ type Path struct {
 
 type pair [2]ident.Switch
 
-// world is a plan with every link at its floor, unless it is drained or an end is revoked.
+// world is a plan, with the costs that it gives some cabling.
 type world struct {
 	plan   *plan.Plan
 	costs  costs.Table
 	router *route.Router
 }
 
-func newWorld(p *plan.Plan, now time.Time) (*world, error) {
+func newWorld(p *plan.Plan, cabling *Cabling, now time.Time) (*world, error) {
 	table := costs.New(p.NumLinks()).Edit()
 	for id := range uint32(p.NumLinks()) {
-		if l := p.Link(id); !p.Switch(l.A).Revoked && !p.Switch(l.B).Revoked {
-			table.Set(id, l.Floor)
-		}
-	}
-	for _, d := range p.Drains() {
-		for _, id := range p.LinksOf(d.Switch) {
-			if d.Holds(now.UnixMicro()) && d.Covers(p.Link(id)) {
-				table.Set(id, costs.Unusable)
-			}
+		l := p.Link(id)
+		if judged := cabling.judge(p, l, now); judged.Status() == fact.Usable {
+			table.Set(id, judged.Cost())
+			table.SetUnvouched(id, cabling.absent(l.A) && cabling.absent(l.B))
 		}
 	}
 	graph, err := route.New(p.Topology())
@@ -100,7 +107,7 @@ func (w *world) route(ends pair) (*Path, []plan.Link) {
 		path.Switches = append(path.Switches, w.plan.Switch(ident.Switch(sw)).Name)
 	}
 	for _, id := range r.Links {
-		links = append(links, w.plan.Link(id))
+		links = append(links, unpriced(w.plan.Link(id)))
 	}
 	return path, links
 }
@@ -133,15 +140,19 @@ func (w *world) bulk() map[ident.Switch]bool {
 	return marks
 }
 
-// EffectOf compares routes before and after a change, with the drains that hold at now.
+// EffectOf compares routes before and after a change, on its cabling and with the drains that hold at now.
 func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
-	before, beforeErr := newWorld(p.Base, now)
-	after, afterErr := newWorld(p.Next, now)
+	before, beforeErr := newWorld(p.Base, p.Cabling, now)
+	after, afterErr := newWorld(p.Next, p.Cabling, now)
 	if err := cmp.Or(beforeErr, afterErr); err != nil {
 		return nil, err
 	}
 	c := comparison{before: before, after: after, changes: map[pair]RouteChange{}}
-	e := &Effect{CutOff: []string{}, Changes: []RouteChange{}}
+	e := &Effect{CutOff: []string{}, Quarantined: []string{}, NotUp: []string{}, Changes: []RouteChange{}}
+	if p.Cabling != nil {
+		e.Version = new(p.Cabling.wire.Version)
+	}
+	e.noteIdleLinks(p, now)
 	var pairs []pair
 	pairs, e.Complete = sample(p.Next.NumSwitches())
 	e.Pairs, e.Services = c.tally(pairs), c.tally(sharedServices(p))
@@ -159,6 +170,22 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 		return cmp.Or(cmp.Compare(b.rise(), a.rise()), cmp.Compare(a.Src, b.Src), cmp.Compare(a.Dst, b.Dst))
 	})
 	return e, nil
+}
+
+// noteIdleLinks lists the links that the change wires, and that the cabling keeps out of use.
+func (e *Effect) noteIdleLinks(p *Proposal, now time.Time) {
+	for id := range uint32(p.Next.NumLinks()) {
+		l := p.Next.Link(id)
+		if was, ok := p.Base.LinkAt(l.A, l.APort); ok && p.Base.Link(was) == l {
+			continue
+		}
+		switch judged := p.Cabling.judge(p.Next, l, now); {
+		case judged.Status() == fact.Down:
+			e.NotUp = append(e.NotUp, linkText(p.Next, l))
+		case judged.Status() == fact.BelowFloor:
+			e.Quarantined = append(e.Quarantined, fmt.Sprintf("%s, cost %d", linkText(p.Next, l), judged.Cost()))
+		}
+	}
 }
 
 func (c RouteChange) rise() int64 {
@@ -207,7 +234,7 @@ func (c *comparison) nearby() (pairs []pair) {
 		this, other := worlds[0], worlds[1]
 		for id := uint32(0); int(id) < this.plan.NumLinks() && len(pairs) < maxNearby; id++ {
 			l := this.plan.Link(id)
-			if there, ok := other.plan.LinkAt(l.A, l.APort); !ok || other.plan.Link(there) != l || other.costs.At(there) != this.costs.At(id) {
+			if there, ok := other.plan.LinkAt(l.A, l.APort); !ok || other.plan.Link(there) != l || other.costs.Weight(there) != this.costs.Weight(id) {
 				pairs = append(pairs, pair{l.A, l.B})
 			}
 		}
@@ -239,7 +266,8 @@ func (c *comparison) compare(ends pair) (RouteChange, bool) {
 	before, oldLinks := c.before.route(ends)
 	after, newLinks := c.after.route(ends)
 	name := func(sw ident.Switch) string { return c.after.plan.Switch(sw).Name }
-	return RouteChange{name(ends[0]), name(ends[1]), before, after}, (before == nil) != (after == nil) || !slices.Equal(oldLinks, newLinks)
+	same := (before == nil) == (after == nil) && slices.Equal(oldLinks, newLinks)
+	return RouteChange{name(ends[0]), name(ends[1]), before, after, same}, !same || before != nil && before.Cost != after.Cost
 }
 
 func (t *Tally) count(c RouteChange) {
@@ -248,7 +276,7 @@ func (t *Tally) count(c RouteChange) {
 		t.Lost++
 	case c.Before == nil:
 		t.Gained++
-	default:
+	case !c.sameLinks:
 		t.Moved++
 	}
 }

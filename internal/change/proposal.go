@@ -18,6 +18,8 @@ var ErrNotProposal = errors.New("not a drafted change, or damaged")
 type Proposal struct {
 	Change     *plan.Change
 	Base, Next *plan.Plan
+	// Cabling is what the change's effect is judged on. It may be nil.
+	Cabling *Cabling
 }
 
 func newProposal(base *plan.Plan, c *plan.Change) (*Proposal, error) {
@@ -25,12 +27,12 @@ func newProposal(base *plan.Plan, c *plan.Change) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Proposal{c, base, next}, nil
+	return &Proposal{Change: c, Base: base, Next: next}, nil
 }
 
 // Bytes encodes the proposal as a file.
 func (p *Proposal) Bytes() []byte {
-	wire := &pb.PlanProposal{Format: proposalFormat, Change: p.Change.Bytes()}
+	wire := &pb.PlanProposal{Format: proposalFormat, Change: p.Change.Bytes(), Cabling: p.Cabling.encode()}
 	for key, value := range p.Base.Records() {
 		wire.Records = append(wire.Records, &pb.PlanRecord{Key: key, Value: value})
 	}
@@ -68,7 +70,11 @@ func ParseProposal(raw []byte) (*Proposal, error) {
 	if err := c.VerifySoFar(base); err != nil {
 		return nil, err
 	}
-	return newProposal(base, c)
+	p, err := newProposal(base, c)
+	if err == nil {
+		p.Cabling = parseCabling(wire.Cabling)
+	}
+	return p, err
 }
 
 // Sign adds an operator's signature.

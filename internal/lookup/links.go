@@ -67,7 +67,7 @@ func (s source) describe(l *fact.Link) *pb.LinkInfo {
 	status := l.Status()
 	return &pb.LinkInfo{
 		A: s.enrolment(l.A.Switch).Name, APort: l.A.Name, B: s.enrolment(l.B.Switch).Name, BPort: l.B.Name,
-		Cost: l.Cost(), Floor: l.Floor, Why: s.why(l),
+		Cost: l.Cost(), PlanCost: status != fact.Down && l.A.PlanCost, Floor: l.Floor, Why: s.why(l),
 		Up: status != fact.Down, Usable: status == fact.Usable, Quarantined: status.Quarantined(),
 	}
 }

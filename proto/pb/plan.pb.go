@@ -294,7 +294,9 @@ type PlanProposal struct {
 	// An encoded SignedPlan. Field 2 is unused, so that neither can pass for the other.
 	Change []byte `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	// The plan that the change follows, in order of key.
-	Records       []*PlanRecord `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*PlanRecord `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
+	// For the signers' preview. No signature covers it.
+	Cabling       *PlanCabling `protobuf:"bytes,6,opt,name=cabling,proto3" json:"cabling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,77 @@ func (x *PlanProposal) GetRecords() []*PlanRecord {
 	return nil
 }
 
+func (x *PlanProposal) GetCabling() *PlanCabling {
+	if x != nil {
+		return x.Cabling
+	}
+	return nil
+}
+
+// PlanCabling is the state of the links at one version.
+type PlanCabling struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The links that are up, planned or not. In place of a floor each has its own
+	// cost, or 0 if it takes the plan's.
+	Up []*PlanLink `protobuf:"bytes,2,rep,name=up,proto3" json:"up,omitempty"`
+	// The switches that are marked absent.
+	Absent        []uint32 `protobuf:"varint,3,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanCabling) Reset() {
+	*x = PlanCabling{}
+	mi := &file_cairn_v1_plan_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanCabling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanCabling) ProtoMessage() {}
+
+func (x *PlanCabling) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_plan_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanCabling.ProtoReflect.Descriptor instead.
+func (*PlanCabling) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PlanCabling) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PlanCabling) GetUp() []*PlanLink {
+	if x != nil {
+		return x.Up
+	}
+	return nil
+}
+
+func (x *PlanCabling) GetAbsent() []uint32 {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
 // PlanRecord is one record of a plan.
 type PlanRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -361,7 +434,7 @@ type PlanRecord struct {
 
 func (x *PlanRecord) Reset() {
 	*x = PlanRecord{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[4]
+	mi := &file_cairn_v1_plan_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +446,7 @@ func (x *PlanRecord) String() string {
 func (*PlanRecord) ProtoMessage() {}
 
 func (x *PlanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[4]
+	mi := &file_cairn_v1_plan_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +459,7 @@ func (x *PlanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecord.ProtoReflect.Descriptor instead.
 func (*PlanRecord) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanRecord) GetKey() []byte {
@@ -415,7 +488,7 @@ type PlanMark struct {
 
 func (x *PlanMark) Reset() {
 	*x = PlanMark{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[5]
+	mi := &file_cairn_v1_plan_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +500,7 @@ func (x *PlanMark) String() string {
 func (*PlanMark) ProtoMessage() {}
 
 func (x *PlanMark) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[5]
+	mi := &file_cairn_v1_plan_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +513,7 @@ func (x *PlanMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMark.ProtoReflect.Descriptor instead.
 func (*PlanMark) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlanMark) GetSerial() uint64 {
@@ -483,7 +556,7 @@ type PlanEdit struct {
 
 func (x *PlanEdit) Reset() {
 	*x = PlanEdit{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[6]
+	mi := &file_cairn_v1_plan_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +568,7 @@ func (x *PlanEdit) String() string {
 func (*PlanEdit) ProtoMessage() {}
 
 func (x *PlanEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[6]
+	mi := &file_cairn_v1_plan_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +581,7 @@ func (x *PlanEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEdit.ProtoReflect.Descriptor instead.
 func (*PlanEdit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlanEdit) GetRoster() []byte {
@@ -599,7 +672,7 @@ type PlanPromise struct {
 
 func (x *PlanPromise) Reset() {
 	*x = PlanPromise{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[7]
+	mi := &file_cairn_v1_plan_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +684,7 @@ func (x *PlanPromise) String() string {
 func (*PlanPromise) ProtoMessage() {}
 
 func (x *PlanPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[7]
+	mi := &file_cairn_v1_plan_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +697,7 @@ func (x *PlanPromise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPromise.ProtoReflect.Descriptor instead.
 func (*PlanPromise) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanPromise) GetLatencyMs() uint32 {
@@ -657,7 +730,7 @@ type PlanSwitchEdit struct {
 
 func (x *PlanSwitchEdit) Reset() {
 	*x = PlanSwitchEdit{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[8]
+	mi := &file_cairn_v1_plan_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +742,7 @@ func (x *PlanSwitchEdit) String() string {
 func (*PlanSwitchEdit) ProtoMessage() {}
 
 func (x *PlanSwitchEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[8]
+	mi := &file_cairn_v1_plan_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +755,7 @@ func (x *PlanSwitchEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSwitchEdit.ProtoReflect.Descriptor instead.
 func (*PlanSwitchEdit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanSwitchEdit) GetName() string {
@@ -738,7 +811,7 @@ type PlanPosition struct {
 
 func (x *PlanPosition) Reset() {
 	*x = PlanPosition{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[9]
+	mi := &file_cairn_v1_plan_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +823,7 @@ func (x *PlanPosition) String() string {
 func (*PlanPosition) ProtoMessage() {}
 
 func (x *PlanPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[9]
+	mi := &file_cairn_v1_plan_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +836,7 @@ func (x *PlanPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPosition.ProtoReflect.Descriptor instead.
 func (*PlanPosition) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanPosition) GetLat() float64 {
@@ -791,7 +864,7 @@ type PlanPort struct {
 
 func (x *PlanPort) Reset() {
 	*x = PlanPort{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[10]
+	mi := &file_cairn_v1_plan_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +876,7 @@ func (x *PlanPort) String() string {
 func (*PlanPort) ProtoMessage() {}
 
 func (x *PlanPort) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[10]
+	mi := &file_cairn_v1_plan_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +889,7 @@ func (x *PlanPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPort.ProtoReflect.Descriptor instead.
 func (*PlanPort) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanPort) GetSwitch() uint32 {
@@ -847,7 +920,7 @@ type PlanLink struct {
 
 func (x *PlanLink) Reset() {
 	*x = PlanLink{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[11]
+	mi := &file_cairn_v1_plan_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +932,7 @@ func (x *PlanLink) String() string {
 func (*PlanLink) ProtoMessage() {}
 
 func (x *PlanLink) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[11]
+	mi := &file_cairn_v1_plan_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +945,7 @@ func (x *PlanLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanLink.ProtoReflect.Descriptor instead.
 func (*PlanLink) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlanLink) GetA() uint32 {
@@ -922,7 +995,7 @@ type PlanPolicy struct {
 
 func (x *PlanPolicy) Reset() {
 	*x = PlanPolicy{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[12]
+	mi := &file_cairn_v1_plan_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1007,7 @@ func (x *PlanPolicy) String() string {
 func (*PlanPolicy) ProtoMessage() {}
 
 func (x *PlanPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[12]
+	mi := &file_cairn_v1_plan_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1020,7 @@ func (x *PlanPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPolicy.ProtoReflect.Descriptor instead.
 func (*PlanPolicy) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlanPolicy) GetFromRegion() string {
@@ -987,7 +1060,7 @@ type PlanService struct {
 
 func (x *PlanService) Reset() {
 	*x = PlanService{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[13]
+	mi := &file_cairn_v1_plan_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1072,7 @@ func (x *PlanService) String() string {
 func (*PlanService) ProtoMessage() {}
 
 func (x *PlanService) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[13]
+	mi := &file_cairn_v1_plan_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1085,7 @@ func (x *PlanService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanService.ProtoReflect.Descriptor instead.
 func (*PlanService) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PlanService) GetName() string {
@@ -1062,7 +1135,7 @@ type PlanAccess struct {
 
 func (x *PlanAccess) Reset() {
 	*x = PlanAccess{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[14]
+	mi := &file_cairn_v1_plan_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1147,7 @@ func (x *PlanAccess) String() string {
 func (*PlanAccess) ProtoMessage() {}
 
 func (x *PlanAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[14]
+	mi := &file_cairn_v1_plan_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1160,7 @@ func (x *PlanAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanAccess.ProtoReflect.Descriptor instead.
 func (*PlanAccess) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PlanAccess) GetKey() []byte {
@@ -1124,7 +1197,7 @@ type PlanDrain struct {
 
 func (x *PlanDrain) Reset() {
 	*x = PlanDrain{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[15]
+	mi := &file_cairn_v1_plan_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1209,7 @@ func (x *PlanDrain) String() string {
 func (*PlanDrain) ProtoMessage() {}
 
 func (x *PlanDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[15]
+	mi := &file_cairn_v1_plan_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1222,7 @@ func (x *PlanDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanDrain.ProtoReflect.Descriptor instead.
 func (*PlanDrain) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PlanDrain) GetTarget() *PlanPort {
@@ -1195,7 +1268,7 @@ type PlanHead struct {
 
 func (x *PlanHead) Reset() {
 	*x = PlanHead{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[16]
+	mi := &file_cairn_v1_plan_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1280,7 @@ func (x *PlanHead) String() string {
 func (*PlanHead) ProtoMessage() {}
 
 func (x *PlanHead) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[16]
+	mi := &file_cairn_v1_plan_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1293,7 @@ func (x *PlanHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanHead.ProtoReflect.Descriptor instead.
 func (*PlanHead) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlanHead) GetFormat() uint32 {
@@ -1304,7 +1377,7 @@ type PlanPardon struct {
 
 func (x *PlanPardon) Reset() {
 	*x = PlanPardon{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[17]
+	mi := &file_cairn_v1_plan_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1389,7 @@ func (x *PlanPardon) String() string {
 func (*PlanPardon) ProtoMessage() {}
 
 func (x *PlanPardon) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[17]
+	mi := &file_cairn_v1_plan_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1402,7 @@ func (x *PlanPardon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPardon.ProtoReflect.Descriptor instead.
 func (*PlanPardon) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanPardon) GetMember() uint32 {
@@ -1362,7 +1435,7 @@ type PlanSwitch struct {
 
 func (x *PlanSwitch) Reset() {
 	*x = PlanSwitch{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[18]
+	mi := &file_cairn_v1_plan_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1447,7 @@ func (x *PlanSwitch) String() string {
 func (*PlanSwitch) ProtoMessage() {}
 
 func (x *PlanSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[18]
+	mi := &file_cairn_v1_plan_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1460,7 @@ func (x *PlanSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSwitch.ProtoReflect.Descriptor instead.
 func (*PlanSwitch) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanSwitch) GetName() string {
@@ -1443,7 +1516,7 @@ type PlanController struct {
 
 func (x *PlanController) Reset() {
 	*x = PlanController{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[19]
+	mi := &file_cairn_v1_plan_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1528,7 @@ func (x *PlanController) String() string {
 func (*PlanController) ProtoMessage() {}
 
 func (x *PlanController) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[19]
+	mi := &file_cairn_v1_plan_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1541,7 @@ func (x *PlanController) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanController.ProtoReflect.Descriptor instead.
 func (*PlanController) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanController) GetName() string {
@@ -1508,11 +1581,16 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\afollows\x18\x03 \x01(\v2\x12.cairn.v1.PlanMarkR\afollows\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12\x12\n" +
 	"\x04edit\x18\x05 \x01(\fR\x04edit\x12\x18\n" +
-	"\acontent\x18\x06 \x01(\fR\acontent\"n\n" +
+	"\acontent\x18\x06 \x01(\fR\acontent\"\x9f\x01\n" +
 	"\fPlanProposal\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12.\n" +
-	"\arecords\x18\x05 \x03(\v2\x14.cairn.v1.PlanRecordR\arecords\"4\n" +
+	"\arecords\x18\x05 \x03(\v2\x14.cairn.v1.PlanRecordR\arecords\x12/\n" +
+	"\acabling\x18\x06 \x01(\v2\x15.cairn.v1.PlanCablingR\acabling\"c\n" +
+	"\vPlanCabling\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
+	"\x02up\x18\x02 \x03(\v2\x12.cairn.v1.PlanLinkR\x02up\x12\x16\n" +
+	"\x06absent\x18\x03 \x03(\rR\x06absent\"4\n" +
 	"\n" +
 	"PlanRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1622,57 +1700,60 @@ func file_cairn_v1_plan_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_plan_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_cairn_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cairn_v1_plan_proto_goTypes = []any{
 	(PlanAccessRole)(0),    // 0: cairn.v1.PlanAccessRole
 	(*SignedPlan)(nil),     // 1: cairn.v1.SignedPlan
 	(*PlanGenesis)(nil),    // 2: cairn.v1.PlanGenesis
 	(*PlanChange)(nil),     // 3: cairn.v1.PlanChange
 	(*PlanProposal)(nil),   // 4: cairn.v1.PlanProposal
-	(*PlanRecord)(nil),     // 5: cairn.v1.PlanRecord
-	(*PlanMark)(nil),       // 6: cairn.v1.PlanMark
-	(*PlanEdit)(nil),       // 7: cairn.v1.PlanEdit
-	(*PlanPromise)(nil),    // 8: cairn.v1.PlanPromise
-	(*PlanSwitchEdit)(nil), // 9: cairn.v1.PlanSwitchEdit
-	(*PlanPosition)(nil),   // 10: cairn.v1.PlanPosition
-	(*PlanPort)(nil),       // 11: cairn.v1.PlanPort
-	(*PlanLink)(nil),       // 12: cairn.v1.PlanLink
-	(*PlanPolicy)(nil),     // 13: cairn.v1.PlanPolicy
-	(*PlanService)(nil),    // 14: cairn.v1.PlanService
-	(*PlanAccess)(nil),     // 15: cairn.v1.PlanAccess
-	(*PlanDrain)(nil),      // 16: cairn.v1.PlanDrain
-	(*PlanHead)(nil),       // 17: cairn.v1.PlanHead
-	(*PlanPardon)(nil),     // 18: cairn.v1.PlanPardon
-	(*PlanSwitch)(nil),     // 19: cairn.v1.PlanSwitch
-	(*PlanController)(nil), // 20: cairn.v1.PlanController
+	(*PlanCabling)(nil),    // 5: cairn.v1.PlanCabling
+	(*PlanRecord)(nil),     // 6: cairn.v1.PlanRecord
+	(*PlanMark)(nil),       // 7: cairn.v1.PlanMark
+	(*PlanEdit)(nil),       // 8: cairn.v1.PlanEdit
+	(*PlanPromise)(nil),    // 9: cairn.v1.PlanPromise
+	(*PlanSwitchEdit)(nil), // 10: cairn.v1.PlanSwitchEdit
+	(*PlanPosition)(nil),   // 11: cairn.v1.PlanPosition
+	(*PlanPort)(nil),       // 12: cairn.v1.PlanPort
+	(*PlanLink)(nil),       // 13: cairn.v1.PlanLink
+	(*PlanPolicy)(nil),     // 14: cairn.v1.PlanPolicy
+	(*PlanService)(nil),    // 15: cairn.v1.PlanService
+	(*PlanAccess)(nil),     // 16: cairn.v1.PlanAccess
+	(*PlanDrain)(nil),      // 17: cairn.v1.PlanDrain
+	(*PlanHead)(nil),       // 18: cairn.v1.PlanHead
+	(*PlanPardon)(nil),     // 19: cairn.v1.PlanPardon
+	(*PlanSwitch)(nil),     // 20: cairn.v1.PlanSwitch
+	(*PlanController)(nil), // 21: cairn.v1.PlanController
 }
 var file_cairn_v1_plan_proto_depIdxs = []int32{
-	7,  // 0: cairn.v1.PlanGenesis.edit:type_name -> cairn.v1.PlanEdit
-	6,  // 1: cairn.v1.PlanChange.follows:type_name -> cairn.v1.PlanMark
-	5,  // 2: cairn.v1.PlanProposal.records:type_name -> cairn.v1.PlanRecord
-	8,  // 3: cairn.v1.PlanEdit.promise:type_name -> cairn.v1.PlanPromise
-	9,  // 4: cairn.v1.PlanEdit.switches:type_name -> cairn.v1.PlanSwitchEdit
-	11, // 5: cairn.v1.PlanEdit.unwire:type_name -> cairn.v1.PlanPort
-	12, // 6: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
-	13, // 7: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
-	14, // 8: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
-	15, // 9: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
-	11, // 10: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
-	16, // 11: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
-	10, // 12: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
-	0,  // 13: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
-	11, // 14: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
-	6,  // 15: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
-	6,  // 16: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
-	8,  // 17: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
-	18, // 18: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
-	16, // 19: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
-	10, // 20: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	8,  // 0: cairn.v1.PlanGenesis.edit:type_name -> cairn.v1.PlanEdit
+	7,  // 1: cairn.v1.PlanChange.follows:type_name -> cairn.v1.PlanMark
+	6,  // 2: cairn.v1.PlanProposal.records:type_name -> cairn.v1.PlanRecord
+	5,  // 3: cairn.v1.PlanProposal.cabling:type_name -> cairn.v1.PlanCabling
+	13, // 4: cairn.v1.PlanCabling.up:type_name -> cairn.v1.PlanLink
+	9,  // 5: cairn.v1.PlanEdit.promise:type_name -> cairn.v1.PlanPromise
+	10, // 6: cairn.v1.PlanEdit.switches:type_name -> cairn.v1.PlanSwitchEdit
+	12, // 7: cairn.v1.PlanEdit.unwire:type_name -> cairn.v1.PlanPort
+	13, // 8: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
+	14, // 9: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
+	15, // 10: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
+	16, // 11: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
+	12, // 12: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
+	17, // 13: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
+	11, // 14: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
+	0,  // 15: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
+	12, // 16: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
+	7,  // 17: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
+	7,  // 18: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
+	9,  // 19: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
+	19, // 20: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
+	17, // 21: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
+	11, // 22: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_plan_proto_init() }
@@ -1686,7 +1767,7 @@ func file_cairn_v1_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_plan_proto_rawDesc), len(file_cairn_v1_plan_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

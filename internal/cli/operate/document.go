@@ -20,6 +20,8 @@ type document interface {
 	Bytes() []byte
 	// result is the plan that the document leads to.
 	result() *plan.Plan
+	// cabling is what it was previewed on, if anything.
+	cabling() *change.Cabling
 	review(now time.Time) (report, error)
 }
 
@@ -82,6 +84,8 @@ type foundingDocument struct{ *plan.Genesis }
 
 func (d foundingDocument) result() *plan.Plan { return d.Plan }
 
+func (foundingDocument) cabling() *change.Cabling { return nil }
+
 func (d foundingDocument) Sign(key keys.Private[keys.Operator]) error {
 	if err := d.Plan.CheckOperator(key.Public()); err != nil {
 		return err
@@ -107,6 +111,8 @@ func (r foundingReview) print(line printer) {
 type changeDocument struct{ *change.Proposal }
 
 func (d changeDocument) result() *plan.Plan { return d.Next }
+
+func (d changeDocument) cabling() *change.Cabling { return d.Cabling }
 
 func (d changeDocument) review(now time.Time) (report, error) {
 	effect, err := change.EffectOf(d.Proposal, now)
@@ -145,12 +151,29 @@ func (r changeReview) print(line printer) {
 }
 
 func printEffect(line printer, e *change.Effect) {
-	const examples, names = 5, 20
+	const examples = 5
+	basis := "With every planned link up at its floor"
+	if e.Version != nil {
+		basis = fmt.Sprintf("On the links that were up at version %d", *e.Version)
+	}
+	list := func(heading, separator string, items []string) {
+		const most = 20
+		if n := len(items); n > most {
+			line("  %s: %s and %d more", heading, strings.Join(items[:most], separator), n-most)
+		} else if n > 0 {
+			line("  %s: %s", heading, strings.Join(items, separator))
+		}
+	}
+	idleLinks := func() {
+		list("QUARANTINED, for a cost of its own below the floor", "; ", e.Quarantined)
+		list("not up, so unused until it is", "; ", e.NotUp)
+	}
 	if len(e.Changes)+len(e.CutOff) == 0 && e.Complete {
-		line("With every planned link up at its floor, no route changes.")
+		line("%s, no route changes.", basis)
+		idleLinks()
 		return
 	}
-	line("With every planned link up at its floor:")
+	line("%s:", basis)
 	tally := func(t change.Tally, of string) {
 		line("  %s: %d; moved %d, lost %d, gained %d", of, t.Total, t.Moved, t.Lost, t.Gained)
 	}
@@ -162,11 +185,8 @@ func printEffect(line printer, e *change.Effect) {
 	if e.Services.Total > 0 {
 		tally(e.Services, "services")
 	}
-	if n := len(e.CutOff); n > names {
-		line("  CUT OFF from the rest: %s and %d more", strings.Join(e.CutOff[:names], " "), n-names)
-	} else if n > 0 {
-		line("  CUT OFF from the rest: %s", strings.Join(e.CutOff, " "))
-	}
+	list("CUT OFF from the rest", " ", e.CutOff)
+	idleLinks()
 	for _, c := range e.Changes[:min(len(e.Changes), examples)] {
 		line("  %s to %s: %s -> %s", c.Src, c.Dst, pathText(c.Before), pathText(c.After))
 	}

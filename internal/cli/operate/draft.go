@@ -120,10 +120,11 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 		if err != nil {
 			return err
 		}
-		base, now, err := start()
+		from, err := start()
 		if err != nil {
 			return err
 		}
+		base, now := from.plan, from.now
 		d := change.NewDraft(base)
 		checkAge, err := setNetwork(d, base, *network)
 		if err != nil {
@@ -153,6 +154,11 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 		}
 		if p, err = change.EndingDrains(p, now); err != nil {
 			return err
+		}
+		if p.BearsOnRoutes() {
+			if p.Cabling, err = from.cabling(); err != nil {
+				return err
+			}
 		}
 		if err := config.CreateFile(args[0], p.Bytes(), 0o644); err != nil {
 			return err

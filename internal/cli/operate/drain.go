@@ -88,6 +88,9 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		if err != nil {
 			return err
 		}
+		if p.Cabling, err = liveCabling(ctx, cluster, base); err != nil {
+			return err
+		}
 		if err := showReview(show, changeDocument{p}, asOf.Time); err != nil {
 			return err
 		}

@@ -34,6 +34,8 @@ type cluster struct {
 	readerKey string
 	// down has an end of each link that is not up.
 	down []netfile.Port
+	// priced has the first end of each link whose cost is its own.
+	priced []netfile.Port
 }
 
 func (c *cluster) connect() (*Connection, error) {
@@ -64,7 +66,10 @@ func (c *cluster) Network(ctx context.Context, _ ...client.ReadOption) (network 
 	p, asOf, err := c.Plan(ctx)
 	for _, l := range p.Network().Links {
 		up := !slices.Contains(c.down, l.Ends()[0]) && !slices.Contains(c.down, l.Ends()[1])
-		network.Links = append(network.Links, &client.Link{A: l.A, APort: l.APort, B: l.B, BPort: l.BPort, Cost: l.Cost, Floor: l.Cost, Up: up})
+		network.Links = append(network.Links, &client.Link{
+			A: l.A, APort: l.APort, B: l.B, BPort: l.BPort, Cost: l.Cost, Floor: l.Cost, Up: up,
+			PlanCost: !slices.Contains(c.priced, l.Ends()[0]),
+		})
 	}
 	return network, asOf, err
 }
@@ -131,6 +136,9 @@ func (s *session) run(line string) (output string, err error) {
 		return strings.Join(names, " ") + "\n", err
 	case "as": // as KEY: read with that key from now on
 		s.cluster.readerKey = args[1]
+		return "", nil
+	case "priced": // priced SWITCH PORT
+		s.cluster.priced = append(s.cluster.priced, netfile.Port{Switch: args[1], Name: args[2]})
 		return "", nil
 	case "down": // down SWITCH PORT
 		s.cluster.down = append(s.cluster.down, netfile.Port{Switch: args[1], Name: args[2]})

@@ -46,23 +46,59 @@ func (connect Connect) show() *cobra.Command {
 	return cmd
 }
 
-// starting gives cmd an --after flag, and returns the function that finds the plan to start from.
-func (connect Connect) starting(cmd *cobra.Command) func() (*plan.Plan, time.Time, error) {
+// outset is what a change starts from.
+type outset struct {
+	plan *plan.Plan
+	now  time.Time
+	// cabling gives the state of the links, or nil for a network that is not built yet.
+	cabling func() (*change.Cabling, error)
+}
+
+// starting gives cmd an --after flag, and returns the function that finds what to start from.
+func (connect Connect) starting(cmd *cobra.Command) func() (outset, error) {
 	after := cmd.Flags().String("after", "", "start from the plan that this change or founding plan `FILE` leads to, with no connection")
-	return func() (*plan.Plan, time.Time, error) {
+	return func() (outset, error) {
 		if *after == "" {
 			p, asOf, err := connect.current(cmd.Context())
 			if err == nil && asOf.Stale {
 				cmd.PrintErrf("warning: version %d is stale, so there may be a newer plan\n", asOf.Version)
 			}
-			return p, asOf.Time, err
+			return outset{p, asOf.Time, func() (*change.Cabling, error) {
+				cluster, err := connect()
+				if err != nil {
+					return nil, err
+				}
+				defer cluster.Close()
+				return liveCabling(cmd.Context(), cluster, p)
+			}}, err
 		}
 		d, err := readDocument(*after)
 		if err != nil {
-			return nil, time.Time{}, err
+			return outset{}, err
 		}
-		return d.result(), time.Now(), nil
+		return outset{d.result(), time.Now(), func() (*change.Cabling, error) { return d.cabling(), nil }}, nil
 	}
+}
+
+func liveCabling(ctx context.Context, cluster Cluster, p *plan.Plan) (*change.Cabling, error) {
+	network, asOf, err := cluster.Network(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return change.CablingOf(p, network, asOf.Version), nil
+}
+
+// checkPreview judges a change again, on the cluster's present links and drains.
+func checkPreview(ctx context.Context, cluster Cluster, p *change.Proposal) error {
+	current, asOf, err := cluster.Plan(ctx)
+	if err != nil || current.Head().Base != p.Change.Follows {
+		return err
+	}
+	cabling, err := liveCabling(ctx, cluster, current)
+	if err != nil {
+		return err
+	}
+	return change.CheckPreview(p, current, cabling, asOf.Time)
 }
 
 func (connect Connect) export() *cobra.Command {
@@ -74,12 +110,12 @@ func (connect Connect) export() *cobra.Command {
 				return fmt.Errorf("%s already exists; choose another folder", path)
 			}
 		}
-		p, _, err := start()
+		from, err := start()
 		if err != nil {
 			return err
 		}
-		n := p.Network()
-		if err := exportFolder(args[0], p, n); err != nil {
+		n := from.plan.Network()
+		if err := exportFolder(args[0], from.plan, n); err != nil {
 			return err
 		}
 		return say(cmd, func(line printer) {
@@ -185,7 +221,7 @@ Applying a change again does no harm.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	write, show := connect.writing(cmd), reporting(cmd)
-	overrule := forcing(cmd, "apply it even if its new wiring ends a drain that the signers did not see")
+	overrule := forcing(cmd, "apply it even if it now loses routes, or ends a drain, that the signers did not see")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		p, err := readProposal(args[0])
 		if err != nil {
@@ -208,6 +244,9 @@ Applying a change again does no harm.`,
 			head, asOf, err := cluster.PlanHead(ctx)
 			if err == nil && head.Base == p.Change.Follows {
 				err = overrule(change.CheckRewiring(p, head.Drains, asOf.Time))
+			}
+			if forced, _ := cmd.Flags().GetBool("force"); err == nil && !forced && p.BearsOnRoutes() { // The flag exists.
+				err = overrule(checkPreview(ctx, cluster, p))
 			}
 			if err != nil {
 				return err

@@ -1,0 +1,282 @@
+package ovs
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/change"
+	"github.com/cairn-sdn/cairn/internal/cli"
+	"github.com/cairn-sdn/cairn/internal/install"
+	"github.com/cairn-sdn/cairn/internal/netfile"
+	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/lab/ovs/census"
+	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
+)
+
+// worksite is a network with traffic from a to b, on which operators work with cairnctl.
+type worksite struct {
+	*scene
+	t *testing.T
+	// forged counts the labelled frames that the test has made up.
+	forged int
+}
+
+// newWorksite adds links to the small network. At the test's end no packet may have gone astray.
+func newWorksite(t *testing.T, cost uint32, links string) *worksite {
+	o := small(t)
+	addLinks(o.Network, cost, links)
+	return &worksite{scene: busyWith(t, o), t: t}
+}
+
+func (w *worksite) cairnctl(args ...string) (string, error) {
+	var out, complaints strings.Builder
+	if status := cli.Run(w.t.Context(), append([]string{"--config", w.ClientConfig}, args...), nil, &out, &complaints); status != cli.OK {
+		return out.String(), fmt.Errorf("cairnctl %v ended with %d:\n%s%s", args, status, &out, &complaints)
+	}
+	return out.String(), nil
+}
+
+func (w *worksite) routes() map[[2]string]*change.Path {
+	all := map[[2]string]*change.Path{}
+	for src := range w.Bridges {
+		for dst := range w.Bridges {
+			route, err := w.Client.Route(w.t.Context(), src, dst)
+			if must.Pass(w.t, err); src != dst && route.Found {
+				all[[2]string{src, dst}] = &change.Path{Cost: route.Cost, Switches: route.Path}
+			}
+		}
+	}
+	return all
+}
+
+// replan drafts, signs and applies a change, and fails unless the routes then differ just as the preview said.
+func (w *worksite) replan(flags ...string) {
+	t, file := w.t, filepath.Join(w.t.TempDir(), "change")
+	t.Helper()
+	before := w.routes()
+	text, err := w.cairnctl(append([]string{"plan", "draft", file, "--json"}, flags...)...)
+	must.Pass(t, err)
+	var preview struct{ Routes change.Effect }
+	must.Pass(t, json.Unmarshal([]byte(text), &preview))
+	for i := range w.Cluster.Plan.Roster().Threshold {
+		_, err := w.cairnctl("plan", "sign", file, "--key", install.OperatorKeyPath(filepath.Dir(w.ClientConfig), i+1))
+		must.Pass(t, err)
+	}
+	_, err = w.cairnctl("plan", "apply", file)
+	must.Pass(t, err)
+
+	foretold, after := maps.Clone(before), w.routes()
+	for _, c := range preview.Routes.Changes {
+		ends := [2]string{c.Src, c.Dst}
+		if !reflect.DeepEqual(c.Before, before[ends]) {
+			t.Errorf("%v: the preview starts %v from %v, but the route was %v", flags, ends, c.Before, before[ends])
+		}
+		if foretold[ends] = c.After; c.After == nil {
+			delete(foretold, ends)
+		}
+	}
+	if !reflect.DeepEqual(foretold, after) {
+		t.Fatalf("%v: the preview gave %s, and the routes are %s", flags, listRoutes(foretold), listRoutes(after))
+	}
+}
+
+func listRoutes(routes map[[2]string]*change.Path) []string {
+	var list []string
+	for _, p := range routes {
+		list = append(list, fmt.Sprint(*p))
+	}
+	slices.Sort(list)
+	return list
+}
+
+// step does some work, waits until the traffic from a to b takes a path, and returns how many packets were lost.
+func (w *worksite) step(name string, path []string, work func()) int {
+	t, ctx := w.t, w.t.Context()
+	t.Helper()
+	began := time.Now()
+	work()
+	must.Pass(t, w.taking(ctx, "b", path))
+	ended := time.Now()
+	// Later probes have arrived both ways, so the taps have seen all of the earlier ones.
+	_, err := w.flowing(ctx, "a")
+	must.Pass(t, errors.Join(err, w.taking(ctx, "b", path), w.talking(ctx)))
+	c := census.Count(census.Between(w.census.Journeys(), began, ended), firewall)
+	t.Logf("%s: %d packets sent, %d lost, %d bypassed", name, c.Sent, c.Sent-c.Delivered, c.Bypassed)
+	return c.Sent - c.Delivered
+}
+
+func (w *worksite) losslessStep(name string, path []string, work func()) {
+	w.t.Helper()
+	if lost := w.step(name, path, work); lost > 0 {
+		w.t.Errorf("%s: %d packets were lost", name, lost)
+	}
+}
+
+func (w *worksite) cable(a, b string) {
+	ctx := w.t.Context()
+	must.Pass(w.t, testbed.Wire(ctx, w.Bridges[a].Space, b, w.Bridges[b].Space, a))
+	must.Pass(w.t, errors.Join(w.Bridges[a].Plug(ctx, b), w.Bridges[b].Plug(ctx, a)))
+}
+
+// clearedLabel returns the address and the MPLS label of a frame that has passed the firewall, as it comes to b.
+func (w *worksite) clearedLabel() (address, label string) {
+	awaitFlows(w.t, w.Bridges["b"], "mpls", func(listing string) bool {
+		found := regexp.MustCompile(`dl_dst=(\S+),mpls_label=(\d+) actions=pop_mpls`).FindStringSubmatch(listing)
+		if found != nil {
+			address, label = found[1], found[2]
+		}
+		return found != nil
+	})
+	return address, label
+}
+
+// awaitFence waits until b's own account is that it drops such a frame from a port, or that it does not.
+func (w *worksite) awaitFence(port string, fenced bool) {
+	t := w.t
+	t.Helper()
+	must.Pass(t, testbed.Until(t.Context(), func() error {
+		address, label := w.clearedLabel()
+		way, err := w.Bridges["b"].Trace(t.Context(), fmt.Sprintf("in_port=%s,dl_dst=%s,mpls,mpls_label=%s,mpls_bos=1", port, address, label))
+		if err == nil && strings.Contains(way, "pop_mpls") == fenced {
+			err = fmt.Errorf("a label from port %s goes this way:\n%s", port, way)
+		}
+		return err
+	}))
+}
+
+// forge hands b such a frame from a port that is to be fenced. If it reached the host, the census would count a bypass.
+func (w *worksite) forge(port string) {
+	w.t.Helper()
+	w.awaitFence(port, true)
+	address, label := w.clearedLabel()
+	w.forged++
+	inject(w.t, w.Bridges["b"], port, w.forged, fmt.Sprintf("push_mpls:0x8847,set_field:%s->mpls_label,set_field:%s->eth_dst,", label, address))
+}
+
+// awaitAudit waits until audit passes or fails, and says some text.
+func (w *worksite) awaitAudit(passes bool, text string) {
+	w.t.Helper()
+	must.Pass(w.t, testbed.Until(w.t.Context(), func() error {
+		if out, err := w.cairnctl("audit"); (err == nil) != passes || !strings.Contains(out, text) {
+			return errors.Join(err, errors.New("audit said:\n"+out))
+		}
+		return nil
+	}))
+}
+
+func TestChangingACostLosesNoPacket(t *testing.T) {
+	w := newWorksite(t, 0, "")
+	for _, c := range []struct {
+		name, floor string
+		path        []string
+	}{{"raise a cost a little", "11", direct}, {"raise it past the detour", "50", detour}, {"lower it", "5", direct}} {
+		w.losslessStep(c.name, c.path, func() { w.replan("--wire", "a,fw,fw,a,"+c.floor) })
+	}
+}
+
+func TestCablingAndPlanningALinkInEitherOrder(t *testing.T) {
+	w := newWorksite(t, 0, "")
+	w.losslessStep("cable, then plan", []string{"a", firewall, "c", "b"}, func() {
+		w.cable("b", "c")
+		must.Pass(t, testbed.Until(t.Context(), func() error {
+			_, _, err := w.Client.Link(t.Context(), "b", "c")
+			return err
+		}))
+		w.forge("c")
+		w.replan("--wire", "b,c,c,b,5", "--wire", "fw,b,b,fw,90")
+	})
+	w.losslessStep("plan, then cable", []string{"a", firewall, "a", "b"}, func() {
+		w.replan("--wire", "a,b,b,a,2")
+		w.cable("a", "b")
+	})
+	w.awaitAudit(true, "0 bypasses")
+}
+
+func TestUnwiredPortIsFenced(t *testing.T) {
+	w := newWorksite(t, 100, "c-b")
+	w.awaitFence("c", false)
+	w.losslessStep("unwire an idle link", direct, func() { w.replan("--unwire", "b,c") })
+	w.forge("c")
+	w.losslessStep("wire it again", direct, func() { w.replan("--wire", "b,c,c,b,100") })
+	w.awaitFence("c", false)
+	w.step("unwire a busy link", []string{"a", firewall, "c", "b"}, func() { w.replan("--unwire", "b,fw") })
+	w.forge(firewall)
+	w.awaitAudit(true, "0 bypasses")
+}
+
+func TestPlannedPortIsFencedUntilItFacesItsPlannedNeighbour(t *testing.T) {
+	w := newWorksite(t, 100, "c-b")
+	w.losslessStep("plan a link on a host's port", direct, func() { w.replan("--wire", "b,host,a,spare,100") })
+	w.losslessStep("rewire, and leave the cable", direct, func() { w.replan("--unwire", "b,c", "--wire", "b,c,a,other,100") })
+	w.forge("c")
+	w.forge(testbed.HostPort)
+}
+
+func TestRevokedNeighbourIsFenced(t *testing.T) {
+	w := newWorksite(t, 100, "c-b")
+	w.awaitFence("c", false)
+	w.losslessStep("revoke a switch", direct, func() { w.replan("--revoke", "c") })
+	w.forge("c")
+	// An agent that starts afresh must not take the link for a good one.
+	must.Pass(t, errors.Join(w.StopAgent("b"), w.StartAgent("b")))
+	w.losslessStep("change a cost", direct, func() { w.replan("--wire", "fw,b,b,fw,12") })
+	w.forge("c")
+	w.awaitAudit(true, "0 bypasses")
+}
+
+func TestDrainingALinkFirstMakesUnwiringItLossless(t *testing.T) {
+	w, around := newWorksite(t, 100, "c-b"), []string{"a", firewall, "c", "b"}
+	w.losslessStep("drain", around, func() {
+		_, err := w.cairnctl("drain", "b", firewall, "--key", install.OnCallKeyPath(filepath.Dir(w.ClientConfig)))
+		must.Pass(t, errors.Join(err, w.taking(t.Context(), "a", []string{"b", "c", firewall, "a"})))
+	})
+	w.losslessStep("unwire", around, func() {
+		w.replan("--unwire", "b,fw")
+		w.awaitFence(firewall, true)
+	})
+}
+
+func TestChangingAPolicyMovesTrafficAsPreviewed(t *testing.T) {
+	o := small(t)
+	o.Network.Switches[slices.IndexFunc(o.Network.Switches, func(s netfile.Switch) bool { return s.Name == "c" })].Role = netfile.Core
+	w := &worksite{scene: busyWith(t, o), t: t}
+	w.step("ask for another waypoint", detour, func() { w.replan("--policy", "west,east,core") })
+	w.step("ask for the firewall again", direct, func() { w.replan("--policy", "west,east,firewall") })
+	w.awaitAudit(true, "0 bypasses")
+}
+
+func TestAuditSeesAFenceThatAnAbsentAgentHasNotPutUp(t *testing.T) {
+	w := newWorksite(t, 100, "c-b")
+	w.awaitFence("c", false)
+	w.awaitAudit(true, "0 bypasses")
+	must.Pass(t, w.StopAgent("b"))
+	w.replan("--unwire", "b,c")
+	w.awaitAudit(false, "1 bypasses")
+	must.Pass(t, w.StartAgent("b"))
+	w.forge("c")
+	w.awaitAudit(true, "0 bypasses")
+}
+
+func TestPortAddedWhileTheAgentIsAwayIsFenced(t *testing.T) {
+	w := newWorksite(t, 0, "")
+	must.Pass(t, w.StopAgent("b"))
+	w.cable("b", "c")
+	w.forge("c")
+}
+
+func TestPortIsFencedThoughTheTableIsFull(t *testing.T) {
+	w := newWorksite(t, 100, "c-b")
+	w.awaitFence("c", false)
+	must.Pass(t, w.Bridges["b"].Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=1 overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t"))
+	w.replan("--unwire", "b,c")
+	w.forge("c")
+}
