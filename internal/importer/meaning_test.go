@@ -100,7 +100,10 @@ func TestAnImportKeepsTheFilesMeaning(t *testing.T) {
 }
 
 func TestWhatCannotBeKeptIsRefusedWithItsLine(t *testing.T) {
+	const sited = "Termination A,Termination B,Device A,Device B,Site A,Site B\ne1,e1,r1,r2,North,North\n"
 	for input, want := range map[string]string{
+		sited + "e2,e1,r1,r3,NORTH.,North\n":                                                      `line 3: "r1" is in the site "NORTH." here, and in "North" above`,
+		sited + "e2,e1,r1,r3,,North\n":                                                            `line 3: "r1" is in the site "" here, and in "North" above`,
 		sides("weight 0.000001", "weight 1", "weight 9000"):                                       "line 2: the cost 0.000001 is too small beside 9000, on line 4",
 		sides("cost 1", "cost 0", "cost 1"):                                                       `line 3: the cost "0" is not a number above 0`,
 		sides("cost 1", "weight 2", "cost 1"):                                                     "line 3: this link has a weight and no cost, but that on line 2 has a cost",

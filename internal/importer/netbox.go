@@ -43,6 +43,8 @@ type netBoxReader struct {
 	*graph
 	// devices has each device that a cable so far ends at, by id.
 	devices map[string]attributes
+	// sites has, by a device's cell, the site that it was first seen in.
+	sites map[string]string
 	// panels has the ids of the devices with a front or a rear port.
 	panels                         map[string]bool
 	idle, others, named, breakouts leftOut
@@ -51,7 +53,7 @@ type netBoxReader struct {
 }
 
 func readNetBox(g *graph, text []byte) error {
-	r := &netBoxReader{graph: g, devices: map[string]attributes{}, panels: map[string]bool{}, untyped: map[int]bool{}}
+	r := &netBoxReader{graph: g, devices: map[string]attributes{}, sites: map[string]string{}, panels: map[string]bool{}, untyped: map[int]bool{}}
 	if err := netfile.ScanTable(bytes.NewReader(text), g.file, netBoxSchema, r.row); err != nil {
 		return err
 	}
@@ -114,6 +116,7 @@ func (r *netBoxReader) row(row *netfile.Row) {
 		if device == "" {
 			row.Check(netBoxDevice+side, errors.New("the cell is empty, but an interface belongs to a device"))
 		}
+		r.checkSite(row, device, site)
 		breakout = breakout || isList(port)
 		if strings.HasPrefix(strings.ToLower(row.Heading(netBoxPort+side)), "termination") {
 			device, port = withoutRemark(device), withoutRemark(port)
@@ -136,6 +139,16 @@ func (r *netBoxReader) row(row *netfile.Row) {
 		r.named.add(row.Line())
 	default:
 		r.keep(row, e, untyped)
+	}
+}
+
+// checkSite refuses a slip in a site's name, which would make two switches of one device.
+func (r *netBoxReader) checkSite(row *netfile.Row, device, site string) {
+	first, seen := r.sites[device]
+	if !seen {
+		r.sites[device] = site
+	} else if site != first && (site == "" || first == "" || netfile.Skeleton(site) == netfile.Skeleton(first)) {
+		row.Failf("%.80q is in the site %.80q here, and in %.80q above; spell the two alike", device, site, first)
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // The files of a network folder. Only the first two must exist.
@@ -150,4 +152,15 @@ func CheckLabel(label string) error {
 		return fmt.Errorf("%q holds a line break or an invisible character", label)
 	}
 	return nil
+}
+
+// Skeleton keeps a label's letters and digits, in lower case and without accents. Two labels with one
+// skeleton are most likely one label, mistyped.
+func Skeleton(label string) string {
+	return strings.Map(func(c rune) rune {
+		if unicode.IsLetter(c) || unicode.IsDigit(c) {
+			return unicode.ToLower(c)
+		}
+		return -1
+	}, norm.NFKD.String(label))
 }

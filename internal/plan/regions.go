@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
-	"unicode"
 
-	"golang.org/x/text/unicode/norm"
+	"github.com/cairn-sdn/cairn/internal/netfile"
 )
 
 // Region is a region with the names of its unrevoked switches.
@@ -64,24 +62,14 @@ type misspelling struct{ sw, region, like string }
 func (p *Plan) misspellings() (list []misspelling) {
 	spellings := map[string][]string{}
 	for _, region := range slices.Sorted(maps.Keys(p.namedRegions())) {
-		spellings[skeleton(region)] = append(spellings[skeleton(region)], region)
+		spellings[netfile.Skeleton(region)] = append(spellings[netfile.Skeleton(region)], region)
 	}
 	for _, s := range p.switches.list {
-		for _, like := range spellings[skeleton(s.Region)] {
+		for _, like := range spellings[netfile.Skeleton(s.Region)] {
 			if like != s.Region && !s.Revoked {
 				list = append(list, misspelling{s.Name, s.Region, like})
 			}
 		}
 	}
 	return list
-}
-
-// skeleton keeps a name's letters and digits, in lower case and without accents.
-func skeleton(name string) string {
-	return strings.Map(func(c rune) rune {
-		if unicode.IsLetter(c) || unicode.IsDigit(c) {
-			return unicode.ToLower(c)
-		}
-		return -1
-	}, norm.NFKD.String(name))
 }

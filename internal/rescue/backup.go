@@ -40,7 +40,7 @@ func checkReplaceable(disk vfs.FS, path string, backup snapshot.Snapshot) error 
 		return fmt.Errorf("%s exists and is not a backup, or is too damaged to tell; choose another name, or delete it", path)
 	case old.Lineage.Cluster() != backup.Lineage.Cluster():
 		return fmt.Errorf("%s is a backup of cluster %.12s; choose another name", path, old.Lineage.Cluster())
-	case err != nil:
+	case errors.Is(err, snapshot.ErrDamaged):
 		return nil // Its view is damaged, so any backup is better.
 	case backup.Memory.GetLost() != "":
 		return fmt.Errorf("%s is kept, since this controller has lost its memory and may be far behind; back up another controller", path)

@@ -58,6 +58,7 @@ func setNetwork(d *change.Draft, base *plan.Plan, dir string) (checkAge func() e
 	}
 	d.SetNetwork(n)
 
+	var undoing error
 	origin := filepath.Join(dir, originDir)
 	name, err := os.ReadFile(filepath.Join(origin, originFile))
 	switch {
@@ -71,13 +72,12 @@ func setNetwork(d *change.Draft, base *plan.Plan, dir string) (checkAge func() e
 		if err != nil {
 			return nil, err
 		}
-		if err := change.CheckUndoing(exported, present, n); err != nil {
-			return func() error {
-				return fmt.Errorf("the plan has changed since %s was exported, and %w. Export it again, and repeat your edits there", dir, err)
-			}, nil
-		}
+		undoing = change.CheckUndoing(exported, present, n)
 	}
 	return func() error {
+		if undoing != nil {
+			return fmt.Errorf("the plan has changed since %s was exported, and %w. Export it again, and repeat your edits there", dir, undoing)
+		}
 		if err := d.CheckPolicies(); err != nil {
 			return fmt.Errorf("%s is not an export of the present plan, and %w. Edit a new export, or give that change its own flag", dir, err)
 		}

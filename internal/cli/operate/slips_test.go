@@ -12,15 +12,13 @@ import (
 
 const onCallKey = " --key run/operators/oncall.key"
 
-// founded founds a cluster for testdata/net, after the commands that set the scene.
-func founded(t *testing.T, scene ...string) *session {
+// founded founds a cluster for testdata/net.
+func founded(t *testing.T) *session {
 	net := must.Get(filepath.Abs("testdata/net"))
 	t.Chdir(t.TempDir())
 	must.Pass(t, os.CopyFS("net", os.DirFS(net)))
 	s := &session{t: t, seen: map[string][]string{}}
-	for _, line := range append(scene, "cairnctl init net run") {
-		s.says(line)
-	}
+	s.says("cairnctl init net run")
 	return s
 }
 
