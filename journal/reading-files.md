@@ -32,3 +32,5 @@ an ONOS reply and NetBox's demo data. All gave the right numbers of switches, li
 identities: 119 of one file's 127 nodes repeat a label. Links without coordinates get the median cost rather than 1, which
 would have made each unplaced junction a short cut. A first version took the cost of two opposite directed edges from the
 first without a word; it now says when they differ.
+
+[import-meaning.md](import-meaning.md) tells why right counts were not enough, and what replaced several of these rules.
