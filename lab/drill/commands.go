@@ -42,7 +42,7 @@ func layoutFlags(flags *pflag.FlagSet, o *runfolder.Options) {
 func (o *Options) flags(flags *pflag.FlagSet) {
 	layoutFlags(flags, &o.Options)
 	flags.IntVar(&o.Cores, "cores", 0, "pin each controller to this many cores of its own")
-	flags.DurationVar(&o.Patience, "patience", defaultPatience, "how long to wait for a load, backlog or controller that makes no headway")
+	flags.DurationVar(&o.Patience, "patience", defaultPatience, "how long to wait for a load or backlog that makes no headway, and for controllers to be fresh")
 	o.Every = 5 * time.Second
 }
 

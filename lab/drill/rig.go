@@ -30,7 +30,7 @@ type Options struct {
 	runfolder.Options
 	// Cores pins each controller to that many cores of its own, unless it is 0.
 	Cores int
-	// Patience is how long the run waits for something that makes no headway.
+	// Patience is how long the run waits for switches that make no headway, and for controllers to be fresh.
 	Patience time.Duration
 	// Every is the time between lines of progress, which go to Output.
 	Every  time.Duration
@@ -126,7 +126,10 @@ func (r *rig) awaitControllers() error {
 	if r.ctx.Err() != nil {
 		return context.Cause(r.ctx)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("after waiting for %s: %w", r.Patience, err)
+	}
+	return nil
 }
 
 // play starts the readers, and plays the schedule to its end. Alongside, unless nil, runs meanwhile.
