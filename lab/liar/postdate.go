@@ -3,14 +3,13 @@ package liar
 import (
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/blocktime"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
-	// allowedSkew is how far ahead a block may be dated, and be checked at once.
-	allowedSkew = 10 * time.Second
 	// The voters' wait grows by this share of passing time, so that no gap shows, up to postdateWait.
 	postdateRate, postdateWait = 3, 600 * time.Millisecond
 	// Rivals come at 40,000 a second, which is about a core's worth of signatures, from a stock that is used again and again.
@@ -43,9 +42,9 @@ func (a *postdate) speak(s *scene) {
 	}
 	switch {
 	case s.leading():
-		s.ahead = max(s.ahead, allowedSkew+min(s.now.Sub(a.began)/postdateRate, postdateWait))
+		s.ahead = max(s.ahead, blocktime.MaxSkew+min(s.now.Sub(a.began)/postdateRate, postdateWait))
 		for _, e := range s.out.Send {
-			if h, ok := s.proposal(e.Message); ok && h.Time > s.now.Add(allowedSkew).UnixMicro() {
+			if h, ok := s.proposal(e.Message); ok && h.Time > s.now.Add(blocktime.MaxSkew).UnixMicro() {
 				s.acted(workload.Postdate, "block")
 			}
 		}
