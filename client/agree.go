@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -21,7 +23,14 @@ type word struct {
 
 // timeFor returns what a controller is allowed for working out the answers.
 func timeFor(questions []*pb.RouteQuestion) time.Duration {
+	if asksForTable(questions) {
+		return timePerTable
+	}
 	return timePerQuestion * time.Duration(len(questions))
+}
+
+func asksForTable(questions []*pb.RouteQuestion) bool {
+	return len(questions) == 1 && questions[0].Table
 }
 
 func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskRequest) (word, error) {
@@ -89,7 +98,8 @@ func parseAnswers(encoded []byte, request *pb.AskRequest) (*pb.RouteAnswers, err
 	}
 	same := func(a *pb.RouteAnswer, q *pb.RouteQuestion) bool {
 		echo := a.GetQuestion()
-		return echo.GetSrc() == q.Src && echo.GetDst() == q.Dst && echo.GetAt() == q.At && echo.GetPastWaypoint() == q.PastWaypoint
+		return echo.GetSrc() == q.Src && echo.GetDst() == q.Dst && echo.GetAt() == q.At && echo.GetPastWaypoint() == q.PastWaypoint &&
+			(!a.Heeded || proto.Equal(echo, q))
 	}
 	if answers.Version != request.Version || !slices.EqualFunc(answers.Answers, request.Questions, same) {
 		return nil, fmt.Errorf("%w: the signed answers are to other questions", ErrUnavailable)

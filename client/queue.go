@@ -19,7 +19,7 @@ const (
 )
 
 func laneOf(questions []*pb.RouteQuestion) lane {
-	if len(questions) > nearbyQuestions {
+	if len(questions) > nearbyQuestions || asksForTable(questions) {
 		return bulkLane
 	}
 	return quickLane

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -18,6 +20,7 @@ const (
 	askTimeout   = 3 * time.Second
 	// timePerQuestion is what a controller is allowed for one route before others are asked.
 	timePerQuestion = 200 * time.Microsecond
+	timePerTable    = 200 * time.Millisecond
 )
 
 // NoWaypoint is the Waypoint of a route that no policy covers.
@@ -43,33 +46,14 @@ type Route struct {
 	Unvouched []int
 }
 
-// Packet is a packet on its way from Src to Dst.
-type Packet struct {
-	Src, Dst string
-	// At is the switch that holds it; Src by default.
-	At string
-	// PastWaypoint says that it has been through the switch that its policy demands.
-	PastWaypoint bool
-}
-
-// Hop is where a switch sends a Packet.
-type Hop struct {
-	AsOf
-	// Found is false if there is no route, and then the other fields are empty.
-	Found bool
-	// Port leads to the switch Next. Both are empty if the packet has arrived.
-	Port, Next string
-	// Target ends the segment that the packet leaves in: its waypoint or its destination.
-	Target string
-	// PastWaypoint is what to ask with at Next.
-	PastWaypoint bool
-	// Unvouched says that the rest of the way crosses a link whose two ends have fallen silent.
-	Unvouched bool
-}
-
 // Route returns the route from src to dst under the plan's policies.
 func (c *Client) Route(ctx context.Context, src, dst string, options ...ReadOption) (Route, error) {
-	answer, asOf, err := c.answer(ctx, &pb.RouteQuestion{Src: src, Dst: dst}, options)
+	return c.RouteAround(ctx, src, dst, nil, options...)
+}
+
+// RouteAround returns the route that src and dst would have if some switches and links were down.
+func (c *Client) RouteAround(ctx context.Context, src, dst string, avoid *Avoid, options ...ReadOption) (Route, error) {
+	answer, asOf, err := c.answer(ctx, &pb.RouteQuestion{Src: src, Dst: dst, Avoid: avoid.encode()}, options)
 	return newRoute(asOf, answer.GetRoute()), err
 }
 
@@ -88,22 +72,12 @@ func (c *Client) Routes(ctx context.Context, pairs []Pair, options ...ReadOption
 	}
 	routes := make([]Route, len(answers))
 	for i, answer := range answers {
-		if err := unknownSwitch(answer); err != nil {
+		if err := lookup.UnknownIn(answer); err != nil {
 			return nil, err
 		}
 		routes[i] = newRoute(asOf, answer.Route)
 	}
 	return routes, nil
-}
-
-// NextHop returns where the switch that holds a packet must send it.
-func (c *Client) NextHop(ctx context.Context, p Packet, options ...ReadOption) (Hop, error) {
-	if p.At == "" {
-		p.At = p.Src
-	}
-	answer, asOf, err := c.answer(ctx, &pb.RouteQuestion{Src: p.Src, Dst: p.Dst, At: p.At, PastWaypoint: p.PastWaypoint}, options)
-	hop := answer.GetHop()
-	return Hop{asOf, hop != nil, hop.GetPort(), hop.GetNext(), hop.GetTarget(), hop.GetPastWaypoint(), hop.GetUnvouched()}, err
 }
 
 func newRoute(asOf AsOf, r *pb.RouteInfo) Route {
@@ -122,7 +96,8 @@ func (c *Client) answer(ctx context.Context, q *pb.RouteQuestion, options []Read
 		return nil, AsOf{}, err
 	}
 	ask := c.askTogether
-	if o := gatherOptions(options); o.at != 0 || o.from != "" || o.atLeast > c.members.Load().newest.Load() {
+	// A question that may take long shares no request.
+	if o := gatherOptions(options); q.Table || q.Avoid != nil || o.at != 0 || o.from != "" || o.atLeast > c.members.Load().newest.Load() {
 		ask = func(ctx context.Context, q *pb.RouteQuestion) (*pb.RouteAnswer, AsOf, error) {
 			answers, asOf, err := c.askAll(ctx, []*pb.RouteQuestion{q}, o)
 			if err != nil {
@@ -135,12 +110,27 @@ func (c *Client) answer(ctx context.Context, q *pb.RouteQuestion, options []Read
 	if err != nil {
 		return nil, asOf, err
 	}
-	return answer, asOf, unknownSwitch(answer)
+	if lookup.NeedsHeeding(q) && !answer.Heeded {
+		return nil, asOf, errors.New("the controllers do not know this kind of question: they need a later release")
+	}
+	return answer, asOf, lookup.UnknownIn(answer)
 }
 
 // checkNames keeps one caller's impossible name from spoiling a request that others share.
 func checkNames(q *pb.RouteQuestion) error {
-	names := []string{q.Src, q.Dst}
+	if n := len(q.Avoid.GetSwitches()) + len(q.Avoid.GetLinks()); n > lookup.MaxAvoided {
+		return fmt.Errorf("a question avoids at most %d switches and links, not %d", lookup.MaxAvoided, n)
+	}
+	names := append([]string{q.Src}, q.Avoid.GetSwitches()...)
+	if !q.Table {
+		names = append(names, q.Dst)
+	}
+	for _, l := range q.Avoid.GetLinks() {
+		if err := evidence.CheckPort(l.Port); err != nil {
+			return fmt.Errorf("%w: %w", ErrNotFound, err)
+		}
+		names = append(names, l.Switch)
+	}
 	if q.At != "" {
 		names = append(names, q.At)
 	}
@@ -152,16 +142,9 @@ func checkNames(q *pb.RouteQuestion) error {
 	return nil
 }
 
-func unknownSwitch(answer *pb.RouteAnswer) error {
-	if answer.Unknown != nil {
-		return lookup.UnknownSwitch(*answer.Unknown)
-	}
-	return nil
-}
-
 // askAll returns the agreed answers to questions, all at one version.
 func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o readOptions) ([]*pb.RouteAnswer, AsOf, error) {
-	if o.at == 0 && o.from == "" && len(questions) <= nearbyQuestions {
+	if o.at == 0 && o.from == "" && laneOf(questions) == quickLane {
 		if agreed, asOf, ok := c.askNearby(ctx, questions, o.atLeast); ok {
 			return agreed, asOf, nil
 		}

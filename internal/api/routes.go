@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -12,8 +11,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/lookup"
-	"github.com/cairn-sdn/cairn/internal/plan"
-	"github.com/cairn-sdn/cairn/internal/route"
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -27,13 +24,15 @@ const (
 	quickQuestions = 64
 	// usualAnswer is about the size of an encoded answer.
 	usualAnswer = 384
+	// A long answer, such as a table, counts as one more request for every so many bytes.
+	tableBytesPerRequest = 8 << 10
 	// answersField is the number of the answers in a RouteAnswers.
 	answersField = 4
 )
 
 func (s *service) Ask(ctx context.Context, req *pb.AskRequest) (*pb.SignedAnswers, error) {
-	if len(req.Questions) > maxQuestions {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a request takes at most %d questions, not %d", maxQuestions, len(req.Questions)))
+	if err := checkQuestions(req.Questions); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	v, err := s.version(ctx, req.Version)
 	if err != nil {
@@ -47,6 +46,9 @@ func (s *service) Ask(ctx context.Context, req *pb.AskRequest) (*pb.SignedAnswer
 		encoded = appendEncoded(encoded, a)
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := readerOf(ctx).charge(ctx, len(encoded)/tableBytesPerRequest); err != nil {
 		return nil, err
 	}
 	signed := &pb.SignedAnswers{Answers: encoded}
@@ -64,17 +66,28 @@ func appendEncoded(b []byte, m transport.Message) []byte {
 }
 
 func (s *service) Route(ctx context.Context, req *pb.RouteRequest) (*pb.RouteResponse, error) {
-	answer, asOf, err := s.answerPlainly(ctx, req.Version, &pb.RouteQuestion{Src: req.Src, Dst: req.Dst})
+	answer, asOf, err := s.answerPlainly(ctx, req.Version, &pb.RouteQuestion{Src: req.Src, Dst: req.Dst, Avoid: req.Avoid})
 	return &pb.RouteResponse{AsOf: asOf, Route: answer.GetRoute()}, err
 }
 
 func (s *service) NextHop(ctx context.Context, req *pb.NextHopRequest) (*pb.NextHopResponse, error) {
-	q := &pb.RouteQuestion{Src: req.Src, Dst: req.Dst, At: cmp.Or(req.At, req.Src), PastWaypoint: req.PastWaypoint}
+	q := &pb.RouteQuestion{Src: req.Src, Dst: req.Dst, At: cmp.Or(req.At, req.Src), PastWaypoint: req.PastWaypoint, Avoid: req.Avoid, EqualCost: req.EqualCost}
 	answer, asOf, err := s.answerPlainly(ctx, req.Version, q)
 	return &pb.NextHopResponse{AsOf: asOf, Hop: answer.GetHop()}, err
 }
 
+func (s *service) NextHopTable(ctx context.Context, req *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error) {
+	answer, asOf, err := s.answerPlainly(ctx, req.Version, &pb.RouteQuestion{Src: req.Switch, Table: true, Avoid: req.Avoid})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.NextHopTableResponse{AsOf: asOf, Entries: answer.Table}, readerOf(ctx).charge(ctx, answer.SizeVT()/bytesPerRequest)
+}
+
 func (s *service) answerPlainly(ctx context.Context, version uint64, q *pb.RouteQuestion) (*pb.RouteAnswer, *pb.AsOf, error) {
+	if err := checkQuestions([]*pb.RouteQuestion{q}); err != nil {
+		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	v, asOf, err := s.tagged(ctx, version)
 	if err != nil {
 		return nil, nil, err
@@ -83,8 +96,8 @@ func (s *service) answerPlainly(ctx context.Context, version uint64, q *pb.Route
 	if err := s.answer(ctx, v, []*pb.RouteQuestion{q}, func(a *pb.RouteAnswer) { answer = a }); err != nil {
 		return nil, nil, err
 	}
-	if name := answer.Unknown; name != nil {
-		return nil, nil, connect.NewError(connect.CodeNotFound, lookup.UnknownSwitch(*name))
+	if err := lookup.UnknownIn(answer); err != nil {
+		return nil, nil, connect.NewError(connect.CodeNotFound, err)
 	}
 	return answer, asOf, nil
 }
@@ -92,7 +105,7 @@ func (s *service) answerPlainly(ctx context.Context, version uint64, q *pb.Route
 // answer gives take the answers in order. Each is overwritten by the next.
 func (s *service) answer(ctx context.Context, v *versions.Version, questions []*pb.RouteQuestion, take func(*pb.RouteAnswer)) error {
 	lane := s.turns.quick
-	if len(questions) > quickQuestions {
+	if len(questions) > quickQuestions || len(questions) == 1 && questions[0].Table {
 		lane = s.turns.bulk
 	}
 	a := &answerer{plan: v.View.Plan()}
@@ -110,63 +123,4 @@ func (s *service) answer(ctx context.Context, v *versions.Version, questions []*
 		}
 	}
 	return nil
-}
-
-// answerer puts names to one version's routes.
-type answerer struct {
-	plan   *plan.Plan
-	router *route.Router
-
-	last      pb.RouteAnswer
-	lastRoute pb.RouteInfo
-}
-
-func (a *answerer) answer(q *pb.RouteQuestion) *pb.RouteAnswer {
-	a.last = pb.RouteAnswer{Question: q}
-	answer := &a.last
-	var ids [3]uint32
-	for i, name := range [...]string{q.Src, q.Dst, cmp.Or(q.At, q.Src)} {
-		id, ok := a.plan.Named(name)
-		if !ok {
-			answer.Unknown = new(name)
-			return answer
-		}
-		ids[i] = uint32(id)
-	}
-	src, dst, at := ids[0], ids[1], ids[2]
-	if q.At != "" {
-		if hop, ok := a.router.NextHop(src, dst, at, q.PastWaypoint); ok {
-			answer.Hop = a.hop(at, hop)
-		}
-	} else if r, ok := a.router.Route(src, dst); ok {
-		answer.Route = a.route(r)
-	}
-	return answer
-}
-
-func (a *answerer) name(sw uint32) string { return a.plan.Switch(ident.Switch(sw)).Name }
-
-func (a *answerer) port(sw, link uint32) string { return a.plan.Link(link).From(ident.Switch(sw)).Port }
-
-func (a *answerer) route(r route.Route) *pb.RouteInfo {
-	info := &a.lastRoute
-	*info = pb.RouteInfo{Cost: r.Cost, Unvouched: r.Unvouched, Path: slices.Grow(info.Path[:0], len(r.Switches)), Ports: slices.Grow(info.Ports[:0], len(r.Links))}
-	for _, sw := range r.Switches {
-		info.Path = append(info.Path, a.name(sw))
-	}
-	for i, link := range r.Links {
-		info.Ports = append(info.Ports, a.port(r.Switches[i], link))
-	}
-	if r.Waypoint != route.NoWaypoint {
-		info.Waypoint = new(uint32(r.Waypoint))
-	}
-	return info
-}
-
-func (a *answerer) hop(at uint32, hop route.Hop) *pb.HopInfo {
-	info := &pb.HopInfo{Target: a.name(hop.Target), PastWaypoint: hop.PastWaypoint, Unvouched: hop.Unvouched}
-	if !hop.Arrived {
-		info.Port, info.Next = a.port(at, hop.Link), a.name(hop.Next)
-	}
-	return info
 }

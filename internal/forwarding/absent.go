@@ -31,7 +31,7 @@ func (w *work) routeFor(s *service) (route.Route, bool) {
 			return r, true
 		}
 		var found bool
-		if r, found = w.router.Without(shunned...).Route(uint32(s.From), uint32(s.To)); !found || len(r.Unvouched) > len(best.Unvouched) {
+		if r, found = w.router.Avoiding(shunned, nil).Route(uint32(s.From), uint32(s.To)); !found || len(r.Unvouched) > len(best.Unvouched) {
 			break
 		}
 	}

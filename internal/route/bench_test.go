@@ -1,102 +1,58 @@
 package route_test
 
 import (
-	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
-	"github.com/cairn-sdn/cairn/internal/costs"
-	"github.com/cairn-sdn/cairn/internal/netfile"
-	"github.com/cairn-sdn/cairn/internal/route"
 	"github.com/cairn-sdn/cairn/lab/gen"
 )
 
-func meridian(b *testing.B) route.Topology {
-	b.Helper()
-	seconds := 1
-	w, err := gen.Generate("meridian", 1, gen.Overrides{Seconds: &seconds})
-	if err != nil {
-		b.Fatal(err)
-	}
-	var t route.Topology
-	var regions []string
-	region := func(name string) uint32 {
-		if !slices.Contains(regions, name) {
-			regions = append(regions, name)
-		}
-		return uint32(slices.Index(regions, name))
-	}
-	role := func(r netfile.Role) route.Role { return route.Role(slices.Index(netfile.Roles, r)) }
-	for _, s := range w.Network.Switches {
-		t.Switches = append(t.Switches, route.Switch{Region: region(s.Region), Role: role(s.Role)})
-	}
-	id := w.Network.Index()
-	for _, l := range w.Network.Links {
-		t.Links = append(t.Links, route.Link{A: uint32(id[l.A]), B: uint32(id[l.B]), Floor: l.Cost})
-	}
-	for _, p := range w.Network.Policies {
-		t.Policies = append(t.Policies, route.Policy{From: region(p.FromRegion), To: region(p.ToRegion), Via: role(p.Via)})
-	}
-	return t
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail for the process itself.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func layOut(b *testing.B, t route.Topology) *route.Graph {
-	b.Helper()
-	g, err := route.New(t)
-	if err != nil {
-		b.Fatal(err)
-	}
-	return g
-}
+// BenchmarkStorm asks for routes between random switches, while 2,500 links change for each second
+// of the process's CPU time. So its routes/cpu-s include all upkeep, on whatever goroutine.
+func BenchmarkStorm(b *testing.B) { benchmarkShapes(b, 10*time.Millisecond) }
 
-func BenchmarkPrepare(b *testing.B) {
-	t := meridian(b)
-	for b.Loop() {
-		layOut(b, t).Prepare(b.Context())
-	}
-}
+// BenchmarkCalm is BenchmarkStorm with no change.
+func BenchmarkCalm(b *testing.B) { benchmarkShapes(b, time.Hour) }
 
-// BenchmarkRoute asks for routes between random switches, with a new Router
-// for every 16, as when versions follow each other quickly.
-func BenchmarkRoute(b *testing.B) {
-	t := meridian(b)
-	graphs := map[string]*route.Graph{"landmarks": layOut(b, t), "hubs": layOut(b, t)}
-	graphs["hubs"].Prepare(b.Context())
-	damage := []struct {
-		name string
-		down func(route.Link) bool
-	}{
-		{"whole", func(route.Link) bool { return false }},
-		{"5%-down", func(route.Link) bool { return rand.IntN(100) < 5 }},
-		{"30%-down", func(route.Link) bool { return rand.IntN(100) < 30 }},
-		{"half-dead", func(l route.Link) bool {
-			return l.A%2 == 0 && t.Switches[l.A].Role == 2 || l.B%2 == 0 && t.Switches[l.B].Role == 2
-		}},
-		{"trunks-cut", func(l route.Link) bool {
-			a, b := t.Switches[l.A].Region, t.Switches[l.B].Region
-			return a != b && (a+b)%4 == 0
-		}},
-		{"split", func(l route.Link) bool { return t.Switches[l.A].Region < 6 != (t.Switches[l.B].Region < 6) }},
-	}
-	for _, d := range damage {
-		editor := costs.New(len(t.Links)).Edit()
-		for id, l := range t.Links {
-			if !d.down(l) {
-				editor.Set(uint32(id), l.Floor)
+func benchmarkShapes(b *testing.B, perVersion time.Duration) {
+	for _, shape := range shapes() {
+		b.Run(shape, func(b *testing.B) {
+			o := gen.Overrides{Seconds: new(20)}
+			if *size > 0 {
+				o.Switches = size
 			}
-		}
-		table, n := editor.Table(), uint32(len(t.Switches))
-		for _, bounds := range []string{"landmarks", "hubs"} {
-			b.Run(fmt.Sprintf("%s/%s", d.name, bounds), func(b *testing.B) {
-				var router *route.Router
-				for i := 0; b.Loop(); i++ {
-					if i%16 == 0 {
-						router = graphs[bounds].At(table)
+			s := stormOn(b, shape, o, 1200)
+			g, rng, n := layOut(b, s.Topology), rand.New(rand.NewPCG(*seed, 0)), uint32(len(s.Switches))
+			r, version := g.At(s.tables[0]), 0
+			g.Prepare(b.Context())
+			runtime.GC()
+			var took []time.Duration
+			began := cpuTime()
+			for i := 0; b.Loop(); i++ {
+				if i%8 == 0 {
+					if due := int((cpuTime() - began) / perVersion); due > version {
+						// The storm plays backwards once it has run out.
+						last := len(s.tables) - 1
+						r, version = g.At(s.tables[last-max(due%(2*last)-last, last-due%(2*last))]), due
 					}
-					router.Route(rand.Uint32N(n), rand.Uint32N(n))
 				}
-			})
-		}
+				asked := time.Now()
+				r.Route(rng.Uint32N(n), rng.Uint32N(n))
+				took = append(took, time.Since(asked))
+			}
+			b.ReportMetric(float64(b.N)/(cpuTime()-began).Seconds(), "routes/cpu-s")
+			slices.Sort(took)
+			b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-µs")
+		})
 	}
 }

@@ -2,11 +2,14 @@ package route
 
 import "slices"
 
+// Step is a link, and the switch that it leads to.
+type Step struct{ Link, Next uint32 }
+
 // Hop is where a switch sends a packet.
 type Hop struct {
-	// Arrived says that the packet goes no further. Otherwise it takes Link to the switch Next.
-	Arrived    bool
-	Link, Next uint32
+	// Arrived says that the packet goes no further. Otherwise it takes the Step.
+	Arrived bool
+	Step
 	// Target ends the segment that the packet leaves in: its waypoint or its destination.
 	Target uint32
 	// PastWaypoint says that a policy covers the packet, and that it has met it.
@@ -41,4 +44,16 @@ func (r *Router) NextHop(src, dst, at uint32, past bool) (Hop, bool) {
 		hop.Link, hop.Next = rest.Links[0], rest.Switches[1]
 	}
 	return hop, true
+}
+
+// EqualSteps returns every step from a switch that starts a lightest path to a segment's target, by rising link.
+func (r *Router) EqualSteps(at, target uint32) (steps []Step) {
+	dist := r.distancesFrom(question{src: target})
+	for _, a := range r.graph.arcsOf(at) {
+		if w := r.costs.Weight(a.link); w != 0 && dist[a.to] < dist[at] && dist[a.to]+w == dist[at] {
+			steps = append(steps, Step{a.link, a.to})
+		}
+	}
+	slices.SortFunc(steps, Step.compare)
+	return steps
 }

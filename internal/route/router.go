@@ -67,9 +67,12 @@ func (r *Router) find(q question) (Route, bool) {
 	return found, ok
 }
 
-// Without returns a router for the same version, less every link of some switches.
-func (r *Router) Without(switches ...uint32) *Router {
+// Avoiding returns a router for the same version, in which some switches and links are down.
+func (r *Router) Avoiding(switches, links []uint32) *Router {
 	table := r.costs.Edit()
+	for _, link := range links {
+		table.Set(link, costs.Unusable)
+	}
 	for _, sw := range switches {
 		for _, a := range r.graph.arcsOf(sw) {
 			table.Set(a.link, costs.Unusable)

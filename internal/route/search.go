@@ -22,6 +22,18 @@ func (q question) targetNode(g *Graph) uint32 {
 	return q.dst
 }
 
+func (q question) nodes(g *Graph) int {
+	if q.policy {
+		return 2 * len(g.switches)
+	}
+	return len(g.switches)
+}
+
+// turnsAt reports whether a route that comes to a node meets its policy there.
+func (q question) turnsAt(g *Graph, node uint32) bool {
+	return q.policy && int(node) < len(g.switches) && g.switches[node].Role == q.via
+}
+
 // label is what a search knows of a node.
 type label struct {
 	dist  uint64 // cost of the best path found from here to the target, or unreached

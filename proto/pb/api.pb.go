@@ -1630,6 +1630,7 @@ type RouteRequest struct {
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Src           string                 `protobuf:"bytes,2,opt,name=src,proto3" json:"src,omitempty"`
 	Dst           string                 `protobuf:"bytes,3,opt,name=dst,proto3" json:"dst,omitempty"`
+	Avoid         *Avoid                 `protobuf:"bytes,4,opt,name=avoid,proto3" json:"avoid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1685,6 +1686,67 @@ func (x *RouteRequest) GetDst() string {
 	return ""
 }
 
+func (x *RouteRequest) GetAvoid() *Avoid {
+	if x != nil {
+		return x.Avoid
+	}
+	return nil
+}
+
+// Avoid names up to 256 switches and links that a question treats as down.
+type Avoid struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Switches []string               `protobuf:"bytes,1,rep,name=switches,proto3" json:"switches,omitempty"`
+	// Either end of each.
+	Links         []*PortName `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Avoid) Reset() {
+	*x = Avoid{}
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Avoid) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Avoid) ProtoMessage() {}
+
+func (x *Avoid) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Avoid.ProtoReflect.Descriptor instead.
+func (*Avoid) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Avoid) GetSwitches() []string {
+	if x != nil {
+		return x.Switches
+	}
+	return nil
+}
+
+func (x *Avoid) GetLinks() []*PortName {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 type RouteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -1696,7 +1758,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1770,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1783,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RouteResponse) GetAsOf() *AsOf {
@@ -1756,7 +1818,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1830,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1843,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RouteInfo) GetCost() uint64 {
@@ -1827,14 +1889,17 @@ type NextHopRequest struct {
 	// The switch that holds the packet; src by default.
 	At string `protobuf:"bytes,4,opt,name=at,proto3" json:"at,omitempty"`
 	// The packet has passed its waypoint.
-	PastWaypoint  bool `protobuf:"varint,5,opt,name=past_waypoint,json=pastWaypoint,proto3" json:"past_waypoint,omitempty"`
+	PastWaypoint bool   `protobuf:"varint,5,opt,name=past_waypoint,json=pastWaypoint,proto3" json:"past_waypoint,omitempty"`
+	Avoid        *Avoid `protobuf:"bytes,6,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	// List all equal-cost next hops.
+	EqualCost     bool `protobuf:"varint,7,opt,name=equal_cost,json=equalCost,proto3" json:"equal_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NextHopRequest) Reset() {
 	*x = NextHopRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1911,7 @@ func (x *NextHopRequest) String() string {
 func (*NextHopRequest) ProtoMessage() {}
 
 func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1924,7 @@ func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopRequest.ProtoReflect.Descriptor instead.
 func (*NextHopRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NextHopRequest) GetVersion() uint64 {
@@ -1897,6 +1962,20 @@ func (x *NextHopRequest) GetPastWaypoint() bool {
 	return false
 }
 
+func (x *NextHopRequest) GetAvoid() *Avoid {
+	if x != nil {
+		return x.Avoid
+	}
+	return nil
+}
+
+func (x *NextHopRequest) GetEqualCost() bool {
+	if x != nil {
+		return x.EqualCost
+	}
+	return false
+}
+
 type NextHopResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	AsOf  *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -1908,7 +1987,7 @@ type NextHopResponse struct {
 
 func (x *NextHopResponse) Reset() {
 	*x = NextHopResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1999,7 @@ func (x *NextHopResponse) String() string {
 func (*NextHopResponse) ProtoMessage() {}
 
 func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2012,7 @@ func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopResponse.ProtoReflect.Descriptor instead.
 func (*NextHopResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NextHopResponse) GetAsOf() *AsOf {
@@ -1961,14 +2040,16 @@ type HopInfo struct {
 	// The packet leaves having passed its waypoint.
 	PastWaypoint bool `protobuf:"varint,4,opt,name=past_waypoint,json=pastWaypoint,proto3" json:"past_waypoint,omitempty"`
 	// The rest of the way crosses a link whose two ends are absent.
-	Unvouched     bool `protobuf:"varint,5,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Unvouched bool `protobuf:"varint,5,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// If asked for: every port that starts a cheapest path to the target, the one above first.
+	EqualCost     []*Step `protobuf:"bytes,6,rep,name=equal_cost,json=equalCost,proto3" json:"equal_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HopInfo) Reset() {
 	*x = HopInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2061,7 @@ func (x *HopInfo) String() string {
 func (*HopInfo) ProtoMessage() {}
 
 func (x *HopInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2074,7 @@ func (x *HopInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopInfo.ProtoReflect.Descriptor instead.
 func (*HopInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HopInfo) GetPort() string {
@@ -2031,6 +2112,251 @@ func (x *HopInfo) GetUnvouched() bool {
 	return false
 }
 
+func (x *HopInfo) GetEqualCost() []*Step {
+	if x != nil {
+		return x.EqualCost
+	}
+	return nil
+}
+
+// Step is a port, and the switch that it leads to.
+type Step struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Port          string                 `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
+	Next          string                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Step) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *Step) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type NextHopTableRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Switch        string                 `protobuf:"bytes,2,opt,name=switch,proto3" json:"switch,omitempty"`
+	Avoid         *Avoid                 `protobuf:"bytes,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextHopTableRequest) Reset() {
+	*x = NextHopTableRequest{}
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextHopTableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextHopTableRequest) ProtoMessage() {}
+
+func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextHopTableRequest.ProtoReflect.Descriptor instead.
+func (*NextHopTableRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *NextHopTableRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *NextHopTableRequest) GetSwitch() string {
+	if x != nil {
+		return x.Switch
+	}
+	return ""
+}
+
+func (x *NextHopTableRequest) GetAvoid() *Avoid {
+	if x != nil {
+		return x.Avoid
+	}
+	return nil
+}
+
+type NextHopTableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AsOf  *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// One for each destination that the switch can reach, in the order of their ids.
+	Entries       []*TableEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextHopTableResponse) Reset() {
+	*x = NextHopTableResponse{}
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextHopTableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextHopTableResponse) ProtoMessage() {}
+
+func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextHopTableResponse.ProtoReflect.Descriptor instead.
+func (*NextHopTableResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *NextHopTableResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
+func (x *NextHopTableResponse) GetEntries() []*TableEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// TableEntry is what a switch does with the packets for one destination.
+type TableEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Dst   string                 `protobuf:"bytes,1,opt,name=dst,proto3" json:"dst,omitempty"`
+	// For a packet that starts at the switch: its first hop, and its route's cost.
+	// Unset if no route meets the policy, and then the packet must be dropped.
+	Hop  *HopInfo `protobuf:"bytes,2,opt,name=hop,proto3" json:"hop,omitempty"`
+	Cost uint64   `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	// For a packet that passes through, on a segment whose target is dst. Unset if dst is the switch itself.
+	Transit       *Step `protobuf:"bytes,4,opt,name=transit,proto3" json:"transit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableEntry) Reset() {
+	*x = TableEntry{}
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableEntry) ProtoMessage() {}
+
+func (x *TableEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableEntry.ProtoReflect.Descriptor instead.
+func (*TableEntry) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *TableEntry) GetDst() string {
+	if x != nil {
+		return x.Dst
+	}
+	return ""
+}
+
+func (x *TableEntry) GetHop() *HopInfo {
+	if x != nil {
+		return x.Hop
+	}
+	return nil
+}
+
+func (x *TableEntry) GetCost() uint64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *TableEntry) GetTransit() *Step {
+	if x != nil {
+		return x.Transit
+	}
+	return nil
+}
+
 type HeadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest epoch that the client knows.
@@ -2045,7 +2371,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2383,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2396,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HeadRequest) GetEpoch() uint64 {
@@ -2110,7 +2436,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2448,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2461,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HeadResponse) GetVersion() uint64 {
@@ -2182,18 +2508,23 @@ func (x *HeadResponse) GetCertificate() *Certificate {
 
 // RouteQuestion asks for a route or, if at is set, for a next hop.
 type RouteQuestion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Src           string                 `protobuf:"bytes,1,opt,name=src,proto3" json:"src,omitempty"`
-	Dst           string                 `protobuf:"bytes,2,opt,name=dst,proto3" json:"dst,omitempty"`
-	At            string                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
-	PastWaypoint  bool                   `protobuf:"varint,4,opt,name=past_waypoint,json=pastWaypoint,proto3" json:"past_waypoint,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Src          string                 `protobuf:"bytes,1,opt,name=src,proto3" json:"src,omitempty"`
+	Dst          string                 `protobuf:"bytes,2,opt,name=dst,proto3" json:"dst,omitempty"`
+	At           string                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	PastWaypoint bool                   `protobuf:"varint,4,opt,name=past_waypoint,json=pastWaypoint,proto3" json:"past_waypoint,omitempty"`
+	Avoid        *Avoid                 `protobuf:"bytes,5,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	// With at: list all equal-cost next hops.
+	EqualCost bool `protobuf:"varint,6,opt,name=equal_cost,json=equalCost,proto3" json:"equal_cost,omitempty"`
+	// Asks instead for the next-hop table of src. It must be the only question of its request.
+	Table         bool `protobuf:"varint,7,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteQuestion) Reset() {
 	*x = RouteQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2536,7 @@ func (x *RouteQuestion) String() string {
 func (*RouteQuestion) ProtoMessage() {}
 
 func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2549,7 @@ func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuestion.ProtoReflect.Descriptor instead.
 func (*RouteQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RouteQuestion) GetSrc() string {
@@ -2249,6 +2580,27 @@ func (x *RouteQuestion) GetPastWaypoint() bool {
 	return false
 }
 
+func (x *RouteQuestion) GetAvoid() *Avoid {
+	if x != nil {
+		return x.Avoid
+	}
+	return nil
+}
+
+func (x *RouteQuestion) GetEqualCost() bool {
+	if x != nil {
+		return x.EqualCost
+	}
+	return false
+}
+
+func (x *RouteQuestion) GetTable() bool {
+	if x != nil {
+		return x.Table
+	}
+	return false
+}
+
 // RouteAnswer answers a RouteQuestion. With no result, there is no route.
 type RouteAnswer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2256,14 +2608,20 @@ type RouteAnswer struct {
 	Route    *RouteInfo             `protobuf:"bytes,2,opt,name=route,proto3" json:"route,omitempty"`
 	Hop      *HopInfo               `protobuf:"bytes,3,opt,name=hop,proto3" json:"hop,omitempty"`
 	// The question names this switch, which the plan does not list.
-	Unknown       *string `protobuf:"bytes,4,opt,name=unknown,proto3,oneof" json:"unknown,omitempty"`
+	Unknown *string `protobuf:"bytes,4,opt,name=unknown,proto3,oneof" json:"unknown,omitempty"`
+	// The question avoids a link at this port, where the plan has none.
+	UnknownLink *PortName     `protobuf:"bytes,5,opt,name=unknown_link,json=unknownLink,proto3" json:"unknown_link,omitempty"`
+	Table       []*TableEntry `protobuf:"bytes,6,rep,name=table,proto3" json:"table,omitempty"`
+	// The question has avoid, equal_cost or table, and the server knows of them.
+	// Without this, such a question's answer must be refused.
+	Heeded        bool `protobuf:"varint,7,opt,name=heeded,proto3" json:"heeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteAnswer) Reset() {
 	*x = RouteAnswer{}
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2633,7 @@ func (x *RouteAnswer) String() string {
 func (*RouteAnswer) ProtoMessage() {}
 
 func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2646,7 @@ func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswer.ProtoReflect.Descriptor instead.
 func (*RouteAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RouteAnswer) GetQuestion() *RouteQuestion {
@@ -2319,6 +2677,27 @@ func (x *RouteAnswer) GetUnknown() string {
 	return ""
 }
 
+func (x *RouteAnswer) GetUnknownLink() *PortName {
+	if x != nil {
+		return x.UnknownLink
+	}
+	return nil
+}
+
+func (x *RouteAnswer) GetTable() []*TableEntry {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *RouteAnswer) GetHeeded() bool {
+	if x != nil {
+		return x.Heeded
+	}
+	return false
+}
+
 type AskRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A server that has not reached the version waits a little for it.
@@ -2331,7 +2710,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2722,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2735,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AskRequest) GetVersion() uint64 {
@@ -2388,7 +2767,7 @@ type RouteAnswers struct {
 
 func (x *RouteAnswers) Reset() {
 	*x = RouteAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2779,7 @@ func (x *RouteAnswers) String() string {
 func (*RouteAnswers) ProtoMessage() {}
 
 func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2792,7 @@ func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswers.ProtoReflect.Descriptor instead.
 func (*RouteAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RouteAnswers) GetVersion() uint64 {
@@ -2456,7 +2835,7 @@ type SignedAnswers struct {
 
 func (x *SignedAnswers) Reset() {
 	*x = SignedAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2847,7 @@ func (x *SignedAnswers) String() string {
 func (*SignedAnswers) ProtoMessage() {}
 
 func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2860,7 @@ func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAnswers.ProtoReflect.Descriptor instead.
 func (*SignedAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SignedAnswers) GetAnswers() []byte {
@@ -2520,7 +2899,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2911,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2924,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ProveRequest) GetVersion() uint64 {
@@ -2702,7 +3081,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +3093,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +3106,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -2754,7 +3133,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +3145,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +3158,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -2800,7 +3179,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +3191,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +3204,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -2852,7 +3231,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3243,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3256,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -2910,7 +3289,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3301,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3314,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -2999,7 +3378,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3390,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3403,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -3057,7 +3436,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3448,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3461,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -3100,7 +3479,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3491,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3504,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
@@ -3269,11 +3648,15 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +
 	"fromRegion\x12\x1b\n" +
 	"\tto_region\x18\x02 \x01(\tR\btoRegion\x12\x19\n" +
-	"\bvia_role\x18\x03 \x01(\tR\aviaRole\"L\n" +
+	"\bvia_role\x18\x03 \x01(\tR\aviaRole\"s\n" +
 	"\fRouteRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03src\x18\x02 \x01(\tR\x03src\x12\x10\n" +
-	"\x03dst\x18\x03 \x01(\tR\x03dst\"_\n" +
+	"\x03dst\x18\x03 \x01(\tR\x03dst\x12%\n" +
+	"\x05avoid\x18\x04 \x01(\v2\x0f.cairn.v1.AvoidR\x05avoid\"M\n" +
+	"\x05Avoid\x12\x1a\n" +
+	"\bswitches\x18\x01 \x03(\tR\bswitches\x12(\n" +
+	"\x05links\x18\x02 \x03(\v2\x12.cairn.v1.PortNameR\x05links\"_\n" +
 	"\rRouteResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.cairn.v1.RouteInfoR\x05route\"\x95\x01\n" +
@@ -3283,22 +3666,43 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05ports\x18\x03 \x03(\tR\x05ports\x12\x1f\n" +
 	"\bwaypoint\x18\x04 \x01(\rH\x00R\bwaypoint\x88\x01\x01\x12\x1c\n" +
 	"\tunvouched\x18\x05 \x03(\rR\tunvouchedB\v\n" +
-	"\t_waypoint\"\x83\x01\n" +
+	"\t_waypoint\"\xc9\x01\n" +
 	"\x0eNextHopRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03src\x18\x02 \x01(\tR\x03src\x12\x10\n" +
 	"\x03dst\x18\x03 \x01(\tR\x03dst\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\tR\x02at\x12#\n" +
-	"\rpast_waypoint\x18\x05 \x01(\bR\fpastWaypoint\"[\n" +
+	"\rpast_waypoint\x18\x05 \x01(\bR\fpastWaypoint\x12%\n" +
+	"\x05avoid\x18\x06 \x01(\v2\x0f.cairn.v1.AvoidR\x05avoid\x12\x1d\n" +
+	"\n" +
+	"equal_cost\x18\a \x01(\bR\tequalCost\"[\n" +
 	"\x0fNextHopResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12#\n" +
-	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\"\x8c\x01\n" +
+	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\"\xbb\x01\n" +
 	"\aHopInfo\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\tR\x06target\x12#\n" +
 	"\rpast_waypoint\x18\x04 \x01(\bR\fpastWaypoint\x12\x1c\n" +
-	"\tunvouched\x18\x05 \x01(\bR\tunvouched\"Y\n" +
+	"\tunvouched\x18\x05 \x01(\bR\tunvouched\x12-\n" +
+	"\n" +
+	"equal_cost\x18\x06 \x03(\v2\x0e.cairn.v1.StepR\tequalCost\".\n" +
+	"\x04Step\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\tR\x04port\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"n\n" +
+	"\x13NextHopTableRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06switch\x18\x02 \x01(\tR\x06switch\x12%\n" +
+	"\x05avoid\x18\x03 \x01(\v2\x0f.cairn.v1.AvoidR\x05avoid\"k\n" +
+	"\x14NextHopTableResponse\x12#\n" +
+	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12.\n" +
+	"\aentries\x18\x02 \x03(\v2\x14.cairn.v1.TableEntryR\aentries\"\x81\x01\n" +
+	"\n" +
+	"TableEntry\x12\x10\n" +
+	"\x03dst\x18\x01 \x01(\tR\x03dst\x12#\n" +
+	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\x12\x12\n" +
+	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12(\n" +
+	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\"Y\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x04R\x04hold\x12 \n" +
@@ -3309,17 +3713,24 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12/\n" +
 	"\achanges\x18\x04 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\x126\n" +
 	"\tfresh_for\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\x127\n" +
-	"\vcertificate\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\"h\n" +
+	"\vcertificate\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\"\xc4\x01\n" +
 	"\rRouteQuestion\x12\x10\n" +
 	"\x03src\x18\x01 \x01(\tR\x03src\x12\x10\n" +
 	"\x03dst\x18\x02 \x01(\tR\x03dst\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\tR\x02at\x12#\n" +
-	"\rpast_waypoint\x18\x04 \x01(\bR\fpastWaypoint\"\xbd\x01\n" +
+	"\rpast_waypoint\x18\x04 \x01(\bR\fpastWaypoint\x12%\n" +
+	"\x05avoid\x18\x05 \x01(\v2\x0f.cairn.v1.AvoidR\x05avoid\x12\x1d\n" +
+	"\n" +
+	"equal_cost\x18\x06 \x01(\bR\tequalCost\x12\x14\n" +
+	"\x05table\x18\a \x01(\bR\x05table\"\xb8\x02\n" +
 	"\vRouteAnswer\x123\n" +
 	"\bquestion\x18\x01 \x01(\v2\x17.cairn.v1.RouteQuestionR\bquestion\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.cairn.v1.RouteInfoR\x05route\x12#\n" +
 	"\x03hop\x18\x03 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\x12\x1d\n" +
-	"\aunknown\x18\x04 \x01(\tH\x00R\aunknown\x88\x01\x01B\n" +
+	"\aunknown\x18\x04 \x01(\tH\x00R\aunknown\x88\x01\x01\x125\n" +
+	"\funknown_link\x18\x05 \x01(\v2\x12.cairn.v1.PortNameR\vunknownLink\x12*\n" +
+	"\x05table\x18\x06 \x03(\v2\x14.cairn.v1.TableEntryR\x05table\x12\x16\n" +
+	"\x06heeded\x18\a \x01(\bR\x06heededB\n" +
 	"\n" +
 	"\b_unknown\"]\n" +
 	"\n" +
@@ -3370,7 +3781,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\fR\x06stream\"-\n" +
 	"\x13SubmitChangeRequest\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\"\x16\n" +
-	"\x14SubmitChangeResponse2\xda\x06\n" +
+	"\x14SubmitChangeResponse2\xae\a\n" +
 	"\vViewService\x12>\n" +
 	"\x06Status\x12\x17.cairn.v1.StatusRequest\x1a\x16.cairn.v1.ServerStatus\"\x03\x90\x02\x01\x12@\n" +
 	"\x06Switch\x12\x17.cairn.v1.SwitchRequest\x1a\x18.cairn.v1.SwitchResponse\"\x03\x90\x02\x01\x12:\n" +
@@ -3379,7 +3790,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\vAccusations\x12\x1c.cairn.v1.AccusationsRequest\x1a\x1d.cairn.v1.AccusationsResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bPolicies\x12\x19.cairn.v1.PoliciesRequest\x1a\x1a.cairn.v1.PoliciesResponse\"\x03\x90\x02\x01\x12=\n" +
 	"\x05Route\x12\x16.cairn.v1.RouteRequest\x1a\x17.cairn.v1.RouteResponse\"\x03\x90\x02\x01\x12C\n" +
-	"\aNextHop\x12\x18.cairn.v1.NextHopRequest\x1a\x19.cairn.v1.NextHopResponse\"\x03\x90\x02\x01\x125\n" +
+	"\aNextHop\x12\x18.cairn.v1.NextHopRequest\x1a\x19.cairn.v1.NextHopResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\fNextHopTable\x12\x1d.cairn.v1.NextHopTableRequest\x1a\x1e.cairn.v1.NextHopTableResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Head\x12\x15.cairn.v1.HeadRequest\x1a\x16.cairn.v1.HeadResponse\x124\n" +
 	"\x03Ask\x12\x14.cairn.v1.AskRequest\x1a\x17.cairn.v1.SignedAnswers\x128\n" +
 	"\x05Prove\x12\x16.cairn.v1.ProveRequest\x1a\x17.cairn.v1.ProveResponse\x12M\n" +
@@ -3398,7 +3810,7 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_cairn_v1_api_proto_goTypes = []any{
 	(*AsOf)(nil),                  // 0: cairn.v1.AsOf
 	(*StatusRequest)(nil),         // 1: cairn.v1.StatusRequest
@@ -3422,50 +3834,55 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*PoliciesResponse)(nil),      // 19: cairn.v1.PoliciesResponse
 	(*PolicyInfo)(nil),            // 20: cairn.v1.PolicyInfo
 	(*RouteRequest)(nil),          // 21: cairn.v1.RouteRequest
-	(*RouteResponse)(nil),         // 22: cairn.v1.RouteResponse
-	(*RouteInfo)(nil),             // 23: cairn.v1.RouteInfo
-	(*NextHopRequest)(nil),        // 24: cairn.v1.NextHopRequest
-	(*NextHopResponse)(nil),       // 25: cairn.v1.NextHopResponse
-	(*HopInfo)(nil),               // 26: cairn.v1.HopInfo
-	(*HeadRequest)(nil),           // 27: cairn.v1.HeadRequest
-	(*HeadResponse)(nil),          // 28: cairn.v1.HeadResponse
-	(*RouteQuestion)(nil),         // 29: cairn.v1.RouteQuestion
-	(*RouteAnswer)(nil),           // 30: cairn.v1.RouteAnswer
-	(*AskRequest)(nil),            // 31: cairn.v1.AskRequest
-	(*RouteAnswers)(nil),          // 32: cairn.v1.RouteAnswers
-	(*SignedAnswers)(nil),         // 33: cairn.v1.SignedAnswers
-	(*ProveRequest)(nil),          // 34: cairn.v1.ProveRequest
-	(*PortName)(nil),              // 35: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 36: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 37: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 38: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 39: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 40: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 41: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 42: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 43: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 45: cairn.v1.VersionProof
-	(*EpochChange)(nil),           // 46: cairn.v1.EpochChange
-	(*Certificate)(nil),           // 47: cairn.v1.Certificate
-	(*CatchupRequest)(nil),        // 48: cairn.v1.CatchupRequest
-	(*CatchupReply)(nil),          // 49: cairn.v1.CatchupReply
+	(*Avoid)(nil),                 // 22: cairn.v1.Avoid
+	(*RouteResponse)(nil),         // 23: cairn.v1.RouteResponse
+	(*RouteInfo)(nil),             // 24: cairn.v1.RouteInfo
+	(*NextHopRequest)(nil),        // 25: cairn.v1.NextHopRequest
+	(*NextHopResponse)(nil),       // 26: cairn.v1.NextHopResponse
+	(*HopInfo)(nil),               // 27: cairn.v1.HopInfo
+	(*Step)(nil),                  // 28: cairn.v1.Step
+	(*NextHopTableRequest)(nil),   // 29: cairn.v1.NextHopTableRequest
+	(*NextHopTableResponse)(nil),  // 30: cairn.v1.NextHopTableResponse
+	(*TableEntry)(nil),            // 31: cairn.v1.TableEntry
+	(*HeadRequest)(nil),           // 32: cairn.v1.HeadRequest
+	(*HeadResponse)(nil),          // 33: cairn.v1.HeadResponse
+	(*RouteQuestion)(nil),         // 34: cairn.v1.RouteQuestion
+	(*RouteAnswer)(nil),           // 35: cairn.v1.RouteAnswer
+	(*AskRequest)(nil),            // 36: cairn.v1.AskRequest
+	(*RouteAnswers)(nil),          // 37: cairn.v1.RouteAnswers
+	(*SignedAnswers)(nil),         // 38: cairn.v1.SignedAnswers
+	(*ProveRequest)(nil),          // 39: cairn.v1.ProveRequest
+	(*PortName)(nil),              // 40: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 41: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 42: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 43: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 44: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 45: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 46: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 47: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 48: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 49: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 50: cairn.v1.VersionProof
+	(*EpochChange)(nil),           // 51: cairn.v1.EpochChange
+	(*Certificate)(nil),           // 52: cairn.v1.Certificate
+	(*CatchupRequest)(nil),        // 53: cairn.v1.CatchupRequest
+	(*CatchupReply)(nil),          // 54: cairn.v1.CatchupReply
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	43, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	44, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	43, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	45, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	43, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	48, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	49, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	48, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	50, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	48, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
 	4,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
 	5,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
 	3,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
-	43, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	43, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	44, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	48, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	48, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	49, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
 	0,  // 11: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
 	8,  // 12: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
-	44, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	49, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
 	11, // 14: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
 	0,  // 15: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
 	11, // 16: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
@@ -3473,60 +3890,74 @@ var file_cairn_v1_api_proto_depIdxs = []int32{
 	14, // 18: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
 	0,  // 19: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
 	17, // 20: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	44, // 21: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	49, // 21: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
 	0,  // 22: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
 	20, // 23: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
-	0,  // 24: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	23, // 25: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	0,  // 26: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	26, // 27: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	43, // 28: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	46, // 29: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	43, // 30: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	47, // 31: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	29, // 32: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	23, // 33: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	26, // 34: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	29, // 35: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	30, // 36: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	35, // 37: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	36, // 38: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	35, // 39: cairn.v1.ProveRequest.called_link:type_name -> cairn.v1.PortName
-	37, // 40: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	45, // 41: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	40, // 42: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	45, // 43: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	1,  // 44: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	6,  // 45: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	9,  // 46: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	12, // 47: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	15, // 48: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	18, // 49: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	21, // 50: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	24, // 51: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	27, // 52: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	31, // 53: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	34, // 54: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	41, // 55: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	48, // 56: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	2,  // 57: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	7,  // 58: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	10, // 59: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	13, // 60: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	16, // 61: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	19, // 62: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	22, // 63: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	25, // 64: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	28, // 65: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	33, // 66: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	38, // 67: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	42, // 68: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	49, // 69: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	57, // [57:70] is the sub-list for method output_type
-	44, // [44:57] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	22, // 24: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
+	40, // 25: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	0,  // 26: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	24, // 27: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	22, // 28: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
+	0,  // 29: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	27, // 30: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	28, // 31: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
+	22, // 32: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
+	0,  // 33: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
+	31, // 34: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
+	27, // 35: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
+	28, // 36: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
+	48, // 37: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	51, // 38: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	48, // 39: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	52, // 40: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	22, // 41: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	34, // 42: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	24, // 43: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	27, // 44: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	40, // 45: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	31, // 46: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	34, // 47: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	35, // 48: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	40, // 49: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	41, // 50: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	40, // 51: cairn.v1.ProveRequest.called_link:type_name -> cairn.v1.PortName
+	42, // 52: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	50, // 53: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	45, // 54: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	50, // 55: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	1,  // 56: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	6,  // 57: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	9,  // 58: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	12, // 59: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	15, // 60: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	18, // 61: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	21, // 62: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	25, // 63: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	29, // 64: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	32, // 65: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	36, // 66: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	39, // 67: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	46, // 68: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	53, // 69: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	2,  // 70: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	7,  // 71: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	10, // 72: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	13, // 73: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	16, // 74: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	19, // 75: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	23, // 76: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	26, // 77: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	30, // 78: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	33, // 79: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	38, // 80: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	43, // 81: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	47, // 82: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	54, // 83: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	70, // [70:84] is the sub-list for method output_type
+	56, // [56:70] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -3537,9 +3968,9 @@ func file_cairn_v1_api_proto_init() {
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[23].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[30].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[34].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[39].OneofWrappers = []any{
 		(*ProveRequest_Switch)(nil),
 		(*ProveRequest_Link)(nil),
 		(*ProveRequest_Named)(nil),
@@ -3549,7 +3980,7 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_CalledSwitch)(nil),
 		(*ProveRequest_CalledLink)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[39].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[44].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -3559,7 +3990,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,8 +1,9 @@
 package read
 
 import (
-	"cmp"
+	"errors"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,14 +25,16 @@ type routeReport struct {
 }
 
 func (a app) route() *cobra.Command {
-	return a.reading(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "route SRC DST",
 		Short:   "Show the route between two switches",
 		Long:    "Route shows the cheapest route that the plan's policies allow, once f+1 controllers have signed it.",
-		Example: "  cairnctl route ams-e1 fra-e7\n  cairnctl route ams-e1 fra-e7 --json",
+		Example: "  cairnctl route ams-e1 fra-e7\n  cairnctl route ams-e1 fra-e7 --avoid ams-c2 --avoid-link fra-c1:eth3 --json",
 		Args:    cobra.ExactArgs(2),
-	}, func(c call) (report, error) {
-		route, err := c.Route(c.ctx, c.args[0], c.args[1], c.options...)
+	}
+	avoid := avoidFlags(cmd)
+	return a.reading(cmd, func(c call) (report, error) {
+		route, err := c.RouteAround(c.ctx, c.args[0], c.args[1], avoid, c.options...)
 		if err != nil {
 			return nil, err
 		}
@@ -71,50 +74,17 @@ func (r routeReport) print(p *printer) {
 	}
 }
 
-type hopReport struct {
-	tag
-	At           string `json:"at"`
-	Found        bool   `json:"found"`
-	Port         string `json:"port"`
-	Next         string `json:"next"`
-	Target       string `json:"target"`
-	PastWaypoint bool   `json:"past_waypoint"`
-	Unvouched    bool   `json:"unvouched,omitempty"`
-}
-
-func (a app) nextHop() *cobra.Command {
-	var packet client.Packet
-	cmd := &cobra.Command{
-		Use:   "next-hop SRC DST",
-		Short: "Show where a switch sends a packet",
-		Long: `Next-hop shows where a packet from SRC to DST goes next. Under a policy a route may
-cross one switch twice, so the answer depends on whether the packet has passed its waypoint.`,
-		Example: "  cairnctl next-hop ams-e1 fra-e7\n  cairnctl next-hop ams-e1 fra-e7 --at ams-c2 --past-waypoint",
-		Args:    cobra.ExactArgs(2),
-	}
-	cmd.Flags().StringVar(&packet.At, "at", "", "the switch that holds the packet (default SRC)")
-	cmd.Flags().BoolVar(&packet.PastWaypoint, "past-waypoint", false, "the packet has been through the switch that its policy demands")
-	return a.reading(cmd, func(c call) (report, error) {
-		packet.Src, packet.Dst = c.args[0], c.args[1]
-		hop, err := c.NextHop(c.ctx, packet, c.options...)
-		if err != nil {
-			return nil, err
+// avoidFlags gives cmd the flags that fill in the result.
+func avoidFlags(cmd *cobra.Command) *client.Avoid {
+	avoid := new(client.Avoid)
+	cmd.Flags().StringSliceVar(&avoid.Switches, "avoid", nil, "treat this `SWITCH` as down; may be repeated")
+	cmd.Flags().Func("avoid-link", "treat the link at this `SWITCH:PORT` as down; may be repeated", func(text string) error {
+		sw, port, ok := strings.Cut(text, ":")
+		if !ok {
+			return errors.New("name a link as SWITCH:PORT")
 		}
-		return hopReport{tagOf(hop.AsOf), cmp.Or(packet.At, packet.Src), hop.Found, hop.Port, hop.Next, hop.Target, hop.PastWaypoint, hop.Unvouched}, nil
+		avoid.Links = append(avoid.Links, client.Port{Switch: sw, Port: port})
+		return nil
 	})
-}
-
-func (r hopReport) print(p *printer) {
-	r.tag.print(p)
-	switch {
-	case !r.Found:
-		p.line("no route: %s drops the packet", r.At)
-	case r.Next == "":
-		p.line("the packet has arrived at %s", r.At)
-	default:
-		p.line("%s sends it out of port %s to %s, towards %s", r.At, r.Port, r.Next, r.Target)
-	}
-	if r.Unvouched {
-		p.line("UNVOUCHED: every way on from here crosses a link whose two ends are silent")
-	}
+	return avoid
 }

@@ -49,6 +49,9 @@ const (
 	ViewServiceRouteProcedure = "/cairn.v1.ViewService/Route"
 	// ViewServiceNextHopProcedure is the fully-qualified name of the ViewService's NextHop RPC.
 	ViewServiceNextHopProcedure = "/cairn.v1.ViewService/NextHop"
+	// ViewServiceNextHopTableProcedure is the fully-qualified name of the ViewService's NextHopTable
+	// RPC.
+	ViewServiceNextHopTableProcedure = "/cairn.v1.ViewService/NextHopTable"
 	// ViewServiceHeadProcedure is the fully-qualified name of the ViewService's Head RPC.
 	ViewServiceHeadProcedure = "/cairn.v1.ViewService/Head"
 	// ViewServiceAskProcedure is the fully-qualified name of the ViewService's Ask RPC.
@@ -72,6 +75,7 @@ type ViewServiceClient interface {
 	Policies(context.Context, *pb.PoliciesRequest) (*pb.PoliciesResponse, error)
 	Route(context.Context, *pb.RouteRequest) (*pb.RouteResponse, error)
 	NextHop(context.Context, *pb.NextHopRequest) (*pb.NextHopResponse, error)
+	NextHopTable(context.Context, *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error)
 	// Head says which version the server has, and whether it is fresh.
 	Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error)
 	// Ask answers many route questions under one signature.
@@ -151,6 +155,13 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		nextHopTable: connect.NewClient[pb.NextHopTableRequest, pb.NextHopTableResponse](
+			httpClient,
+			baseURL+ViewServiceNextHopTableProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("NextHopTable")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		head: connect.NewClient[pb.HeadRequest, pb.HeadResponse](
 			httpClient,
 			baseURL+ViewServiceHeadProcedure,
@@ -194,6 +205,7 @@ type viewServiceClient struct {
 	policies     *connect.Client[pb.PoliciesRequest, pb.PoliciesResponse]
 	route        *connect.Client[pb.RouteRequest, pb.RouteResponse]
 	nextHop      *connect.Client[pb.NextHopRequest, pb.NextHopResponse]
+	nextHopTable *connect.Client[pb.NextHopTableRequest, pb.NextHopTableResponse]
 	head         *connect.Client[pb.HeadRequest, pb.HeadResponse]
 	ask          *connect.Client[pb.AskRequest, pb.SignedAnswers]
 	prove        *connect.Client[pb.ProveRequest, pb.ProveResponse]
@@ -273,6 +285,15 @@ func (c *viewServiceClient) NextHop(ctx context.Context, req *pb.NextHopRequest)
 	return nil, err
 }
 
+// NextHopTable calls cairn.v1.ViewService.NextHopTable.
+func (c *viewServiceClient) NextHopTable(ctx context.Context, req *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error) {
+	response, err := c.nextHopTable.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Head calls cairn.v1.ViewService.Head.
 func (c *viewServiceClient) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadResponse, error) {
 	response, err := c.head.CallUnary(ctx, connect.NewRequest(req))
@@ -328,6 +349,7 @@ type ViewServiceHandler interface {
 	Policies(context.Context, *pb.PoliciesRequest) (*pb.PoliciesResponse, error)
 	Route(context.Context, *pb.RouteRequest) (*pb.RouteResponse, error)
 	NextHop(context.Context, *pb.NextHopRequest) (*pb.NextHopResponse, error)
+	NextHopTable(context.Context, *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error)
 	// Head says which version the server has, and whether it is fresh.
 	Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error)
 	// Ask answers many route questions under one signature.
@@ -403,6 +425,13 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	viewServiceNextHopTableHandler := connect.NewUnaryHandlerSimple(
+		ViewServiceNextHopTableProcedure,
+		svc.NextHopTable,
+		connect.WithSchema(viewServiceMethods.ByName("NextHopTable")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	viewServiceHeadHandler := connect.NewUnaryHandlerSimple(
 		ViewServiceHeadProcedure,
 		svc.Head,
@@ -451,6 +480,8 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 			viewServiceRouteHandler.ServeHTTP(w, r)
 		case ViewServiceNextHopProcedure:
 			viewServiceNextHopHandler.ServeHTTP(w, r)
+		case ViewServiceNextHopTableProcedure:
+			viewServiceNextHopTableHandler.ServeHTTP(w, r)
 		case ViewServiceHeadProcedure:
 			viewServiceHeadHandler.ServeHTTP(w, r)
 		case ViewServiceAskProcedure:
@@ -500,6 +531,10 @@ func (UnimplementedViewServiceHandler) Route(context.Context, *pb.RouteRequest) 
 
 func (UnimplementedViewServiceHandler) NextHop(context.Context, *pb.NextHopRequest) (*pb.NextHopResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.NextHop is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) NextHopTable(context.Context, *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.NextHopTable is not implemented"))
 }
 
 func (UnimplementedViewServiceHandler) Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error) {
