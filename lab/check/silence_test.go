@@ -11,8 +11,8 @@ import (
 
 // hush lets minutes pass in which only every third switch is heard, with an outage among them.
 func (d *drill) hush() {
-	for _, seconds := range []time.Duration{1, 50, 50, 600, 50, 50, 40, 50, 3} {
-		d.wait(seconds * time.Second)
+	for _, seconds := range []int{1, 50, 50, 600, 50, 50, 40, 50, 3} {
+		d.wait(time.Duration(seconds) * time.Second)
 		var reports [][]byte
 		for sw := 0; sw < len(d.positions); sw += 3 {
 			reports = append(reports, d.report(sw, viewtest.Heartbeat()))
