@@ -31,20 +31,23 @@ func lying(at int, lies ...string) drill {
 
 func drills() map[string]drill {
 	all := map[string]drill{
-		"storm":     {gen: storm},
-		"long":      {gen: "meridian"},
-		"pinned":    {gen: storm, flags: "--cores 3"},
-		"normal":    {gen: "normal --seconds 20"},
-		"no-bursts": {gen: storm + " --bursts=false"},
-		"services":  {gen: storm + " --services 10000"},
-		"tenth":     {gen: "tenth --seconds 20"},
-		"tenfold":   {gen: "tenfold --seconds 20", flags: "--shared-connections --switches-per-process 5000 --stagger 7s --patience 5m"},
+		"storm":        {gen: storm},
+		"long":         {gen: "meridian"},
+		"pinned":       {gen: storm, flags: "--cores 3"},
+		"normal":       {gen: "normal --seconds 20"},
+		"no-bursts":    {gen: storm + " --bursts=false"},
+		"services":     {gen: storm + " --services 10000"},
+		"tenth":        {gen: "tenth --seconds 20"},
+		"tenfold-boot": {gen: "tenfold --seconds 5", flags: "--shared-connections --switches-per-process 5000 --patience 5m"},
+		"tenfold":      {gen: "tenfold --seconds 20", flags: "--shared-connections --switches-per-process 5000 --stagger 7s --patience 5m"},
 
 		"kill":            both("kill", "restart"),
 		"pause":           both("pause", "resume"),
 		"isolate":         both("isolate", "heal"),
 		"wipe":            faulty("1000,lie,c5,bad-snapshot", "8000,wipe,c3,", "12000,restart,c3,"),
 		"outage":          faulty("8000,isolate,dc1,", "12000,heal,all,"),
+		"long-outage":     faulty("3000,isolate,dc1,", "13000,heal,all,"),
+		"long-blackout":   faulty("3000,kill,dc1,", "3000,kill,dc2,", "3000,kill,dc3,", "13000,restart,all,"),
 		"blackout":        faulty("8000,kill,dc1,", "8000,kill,dc2,", "8000,kill,dc3,", "8300,restart,all,"),
 		"slow-one":        faulty("8000,lie,leader,slow:2000"),
 		"homes":           faulty("3000,lie,c1,censor", "3000,lie,c4,censor", "3000,lie,c1,mute", "3000,lie,c4,mute"),
@@ -67,7 +70,7 @@ func drills() map[string]drill {
 	for _, n := range []int{4, 13, 31} {
 		all[fmt.Sprint("controllers-", n)] = drill{gen: storm, flags: fmt.Sprint("--controllers ", n)}
 	}
-	for thousands := 10; thousands <= 50; thousands += 5 {
+	for thousands := 10; thousands <= 120; thousands += 5 {
 		all[fmt.Sprintf("rate-%dk", thousands)] = drill{gen: fmt.Sprint("peak --rate ", 1000*thousands)}
 	}
 	return all
