@@ -95,3 +95,14 @@ updates share reports, the run does not show what the harness would cost at 50,0
 Ten times the network needs 51,000 connections to each controller, and a process may be held to 20,000 open files. A
 shared TLS session would have changed what identifies a switch, in the product. So the lab multiplexes below TLS instead,
 and each switch keeps its own session. That saves files and ports, and no memory. It has run only on small networks.
+
+## One command for each machine
+
+The script that drove separate machines had never been in the repo, and it had spoiled figures three ways: storms began before their loads had ended, exports were cut off, and
+clocks drifted 125 ms apart unseen. `lab/apart` replaces it.
+
+- **Fixed times for every step** were the old way. Each had to allow for the slowest case, and still failed at ten times the network. Now only time 0 is a time. Every other step waits for a
+  file on the machine that does the step before it.
+- **It calls `cairn-lab` as a program**, and is not a command of it, so that one driver plays old and new builds in turn, back to e82bdf2.
+- **It measures skew and does not mend it.** Steering a clock is a time service's job. With chrony polling twice a second the ten machines measured 0.7 to 0.9 ms apart.
+- The guard on the load fired on its second run: e82bdf2 took 45 s to load, where 25 were allowed.
