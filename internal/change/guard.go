@@ -155,3 +155,13 @@ func EndingDrains(p *Proposal, now time.Time) (*Proposal, error) {
 	}
 	return newProposal(p.Base, c)
 }
+
+// CheckClock objects if block time is far from the local time. A drain that was dated by a wrong block time
+// would last too long, or end too soon, once that was put right.
+func CheckClock(blockTime, local time.Time) error {
+	if local.Sub(blockTime).Abs() <= time.Minute {
+		return nil
+	}
+	return objectf("the cluster's time is %s, and this machine's is %s. The drain would end by the cluster's, so put the wrong clocks right first",
+		blockTime.UTC().Format(time.RFC3339), local.UTC().Format(time.RFC3339))
+}

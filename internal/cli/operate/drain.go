@@ -22,13 +22,16 @@ func (connect Connect) drain() *cobra.Command {
 	}
 	length := cmd.Flags().Duration("for", 2*time.Hour, "how long the drain lasts, up to 720h; draining again extends it")
 	reason := cmd.Flags().String("reason", "", "a line of `TEXT` for those who wonder why")
-	overrule := forcing(cmd, "drain even if other switches lose their routes, or a longer drain is cut short")
+	overrule := forcing(cmd, "drain even if other switches lose their routes, a longer drain is cut short, or the clocks disagree")
 	draft := func(base *plan.Plan, now time.Time, target netfile.Port) (*change.Proposal, error) {
 		return change.Drain(base, now, target, *length, *reason)
 	}
 	return connect.onCall(cmd, draft, func(ctx context.Context, cluster Cluster, p *change.Proposal, now time.Time) error {
 		if forced, _ := cmd.Flags().GetBool("force"); forced { // The flag exists.
 			return nil // There is no need to fetch the network.
+		}
+		if err := change.CheckClock(now, time.Now()); err != nil {
+			return overrule(err)
 		}
 		down, err := linksDown(ctx, cluster)
 		if err != nil {

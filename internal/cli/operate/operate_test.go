@@ -31,6 +31,7 @@ type cluster struct {
 	plan      *plan.Plan
 	version   uint64
 	stale     bool
+	skew      time.Duration
 	readerKey string
 	// down has an end of each link that is not up.
 	down []netfile.Port
@@ -54,7 +55,7 @@ func (c *cluster) Membership() client.Membership {
 }
 
 func (c *cluster) Plan(context.Context, ...client.ReadOption) (*plan.Plan, client.AsOf, error) {
-	return c.plan, client.AsOf{Version: c.version, Stale: c.stale, Time: time.UnixMicro(c.plan.Founded())}, nil
+	return c.plan, client.AsOf{Version: c.version, Stale: c.stale, Time: time.UnixMicro(c.plan.Founded()).Add(c.skew)}, nil
 }
 
 func (c *cluster) PlanHead(ctx context.Context, _ ...client.ReadOption) (*plan.Head, client.AsOf, error) {

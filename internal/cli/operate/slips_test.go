@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/lab/must"
 )
@@ -131,6 +132,13 @@ func TestADrainThatLosesRoutesIsRefused(t *testing.T) {
 	s.says("cairnctl drain fw 1"+onCallKey, "certified")
 	s.refuses("cairnctl drain fw 2"+onCallKey, "cuts fw off", "no firewall in reach")
 	s.says("cairnctl drain fw 2 --force"+onCallKey, "certified")
+}
+
+func TestADrainIsNotDatedByAWrongClock(t *testing.T) {
+	s := founded(t)
+	for _, s.cluster.skew = range []time.Duration{24 * time.Hour, -time.Hour} {
+		s.refuses("cairnctl drain fw 1"+onCallKey, "the cluster's time is", "--force")
+	}
 }
 
 func TestADrainIsJudgedOnTheLinksThatAreUp(t *testing.T) {

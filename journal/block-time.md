@@ -1,0 +1,35 @@
+# Block time that comes back
+
+## The problem
+
+Block time could never fall. When all clocks ran a day ahead for a moment, it stayed there for a day, and a drain of 3 s lasted
+until then. A leader could also repeat its parent's time for as long as it led, which slowed the forwarding rounds.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Any block within 10 s of the voter's clock | Clocks that disagree would stop all writes. A liar could swing time by 20 s at every block. |
+| Bound each step forward | Time would lag for long after any outage. |
+| A median of the peers' clocks | It does not help when all are wrong together, and liars can give voters different medians. |
+| Run slow until the clocks catch up | A day ahead takes days. |
+| **Only a term's first block may fall, and a leader must keep pace** | Chosen. |
+
+The chosen rule needs no special case for a corrected clock. The leader cannot go back, so its time stands still, it is deposed
+like a liar that freezes time, and its successor starts from its own clock. That also frees an honest leader from a predecessor
+that dated its blocks 10 s ahead.
+
+Pace is measured from when blocks arrive and not from when they are checked, so a voter's own backlog does not count against the
+leader. Steps of under 125 ms are waited out, so an ordinary change of leader does not set time back.
+
+## Wrong guesses
+
+- At first a leader did not judge its own blocks. With a bare quorum its own complaint is needed, so time stayed ahead. One seed
+  of the first 600 showed that.
+- Setting time back at every opening can halt a cluster whose clocks are minutes apart: slow leaders are refused for going back, and
+  fast ones for going forward. So a leader that follows more than f barren terms does not go back.
+
+## What is left
+
+A drain's end is an absolute time. One that is made while the clocks are wrong would keep that end, so `cairnctl drain` refuses
+when block time is over a minute from its own machine's clock. It cannot tell if that clock is wrong in the same way.
