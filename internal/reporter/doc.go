@@ -23,8 +23,8 @@
 // offer. The other end raises its own, and answers with the statement and its countersignature. The
 // first end reports it. When offers cross, the one with the later cost stands, and then the one from
 // the lower switch. So there is one handshake at a time, and both ends' counters order the
-// statements alike. The reporter's receipt proves the port's record, and the other end asks for it a
-// little later. An end that does not find the statement there starts again.
+// statements alike. The reporter's receipt proves the port's record, and it tells the other end. That end
+// asks a home only if a tag needs proof, or no word comes. An end that does not find the statement there starts again.
 //
 // # Surveys
 //

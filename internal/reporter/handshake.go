@@ -42,6 +42,8 @@ func (m *Machine) handleFrame(p *port, data []byte) {
 		err = m.offerSeen(p, frame.GetOffer(), data)
 	case frame.GetAccept() != nil:
 		err = m.acceptSeen(p, frame.GetAccept(), data)
+	case frame.GetSaved() != nil:
+		m.savedSeen(p, frame.GetSaved())
 	}
 	if err != nil && m.atMostEvery(time.Minute, &p.blamedAt) {
 		m.observer.Problem(0, fmt.Errorf("a frame on port %q: %w", p.name, err))
@@ -73,7 +75,7 @@ func (m *Machine) prepareOffer(p *port) {
 	m.raise(p)
 	p.up = false
 	offer, _ := (&pb.LinkOffer{
-		From: wireEnd(m.end(p)), Cost: p.price.cost, CostSet: p.price.set, Booting: !m.stream.booted, TakesPlanCost: true,
+		From: wireEnd(m.end(p)), Cost: p.price.cost, CostSet: p.price.set, Booting: !m.stream.booted, TakesPlanCost: true, TellsSaved: true,
 	}).MarshalVT() // It never fails.
 	signed := &pb.SignedLinkOffer{Offer: offer, Signature: m.config.Key.Sign(keys.LinkFrame, m.lineage.Cluster(), ident.Sum(offer))}
 	p.frame = encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Offer{Offer: signed}})
@@ -127,6 +129,7 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 		m.offer(p) // It may not countersign yet, so it offers the other end's cost.
 	} else if cost, ok := m.costOf(p, &offer, data); ok {
 		m.accept(p, from, cost)
+		m.awaitSaved(p, offer.TellsSaved)
 	}
 	return nil
 }
@@ -152,7 +155,6 @@ func (m *Machine) accept(p *port, from fact.End, cost uint32) {
 	up := &pb.LinkUp{Statement: raw, Countersignature: evidence.Countersign(m.lineage.Cluster(), m.config.Key, raw)}
 	p.frame = encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Accept{Accept: up}})
 	m.repeatFrame(p)
-	m.retryPort(p, checkAfter)
 }
 
 func (m *Machine) acceptSeen(p *port, up *pb.LinkUp, data []byte) error {

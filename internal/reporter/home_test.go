@@ -31,6 +31,7 @@ type conn struct {
 	awaited         []*evidence.Report
 	minds           ident.Member
 	messages        int
+	queries         int
 }
 
 func (c *conn) isRefused() bool { return c.refused }
@@ -51,6 +52,7 @@ func (c *conn) receive(message *pb.SwitchMessage) {
 		c.epoch = kind.Hello.Epoch
 		c.prove(&pb.RecordScope{Standings: true, Enrolments: []uint32{uint32(c.node.id)}})
 	case *pb.SwitchMessage_Query:
+		c.queries++
 		if !kind.Query.Neighbours {
 			c.prove(proto.CloneOf(kind.Query.Scope))
 		} else if w.tellsNeighbours || w.fences {

@@ -256,26 +256,28 @@ func (m *Machine) askAll(q *pb.RecordQuery) {
 }
 
 // askOne asks the favourite about some ports. If one of them has been asked about before, that home may
-// be silent, behind or lying, and all are asked.
+// be silent, behind or lying. All are then asked if a tag waits, and otherwise one at random.
 func (m *Machine) askOne(q *pb.RecordQuery) {
 	favourite := m.homes.find(m.homes.choice.favourite)
-	again := slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.phase == checking && p.tries > 1 })
-	if favourite != nil && !favourite.stale && !again {
+	again := func(p *port) bool { return p.phase == checking && p.tries > 1 }
+	if favourite != nil && !favourite.stale && !slices.ContainsFunc(m.ports.all, again) {
 		m.ask(favourite, q)
 		return
 	}
-	for _, h := range m.homes.all {
-		if !h.stale {
-			m.ask(h, q)
-		}
+	fresh := slices.DeleteFunc(slices.Clone(m.homes.all), func(h *home) bool { return h.stale })
+	if len(fresh) > 1 && !slices.ContainsFunc(m.ports.all, func(p *port) bool { return again(p) && len(p.waiting) > 0 }) {
+		fresh = fresh[m.random.IntN(len(fresh)):][:1]
+	}
+	for _, h := range fresh {
+		m.ask(h, q)
 	}
 }
 
 // recheckPorts ends the waits that grew while no home could answer.
 func (m *Machine) recheckPorts() {
 	for _, p := range m.ports.all {
-		if p.phase == checking && p.retryAt.Sub(m.now) > checkAfter {
-			m.retryPort(p, checkAfter)
+		if len(p.waiting) > 0 {
+			m.demandProof(p, checkAfter)
 		}
 	}
 }

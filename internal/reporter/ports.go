@@ -70,6 +70,8 @@ type port struct {
 	observation *pb.Observation
 	seq         uint64
 	inQueue     bool
+	// hearsay says that it is settled on its neighbour's word alone.
+	hearsay bool
 	// frame is the offer or acceptance to send again, and held a frame that waits for a home's answer.
 	frame, held []byte
 	// These pace what the neighbour can cause: queries, offers and problems.
@@ -105,10 +107,14 @@ func (m *Machine) SetPort(now time.Time, state Port, tag Tag) {
 	case tag == 0:
 	case p.light && m.health(p) != working:
 		p.waiting = append(p.waiting, waiter{tag, p.n + 1})
-	case p.phase == settled:
+	case p.phase == settled && !p.hearsay:
 		m.certify(tag)
+	case p.hearsay:
+		p.waiting = append(p.waiting, waiter{tag, p.n})
+		m.demandProof(p, 0)
 	default:
 		p.waiting = append(p.waiting, waiter{tag, p.n})
+		m.demandProof(p, checkAfter)
 	}
 }
 
@@ -184,7 +190,7 @@ func (m *Machine) enter(p *port, next phase) {
 	if p.phase == settled {
 		m.ports.unsettled++
 	}
-	p.phase, p.observation, p.tries, p.misses, p.retryAt = next, nil, 0, 0, time.Time{}
+	p.phase, p.observation, p.tries, p.misses, p.retryAt, p.hearsay = next, nil, 0, 0, time.Time{}, false
 	if next == settled {
 		m.ports.unsettled--
 		m.release(p, p.n)
@@ -342,6 +348,9 @@ func (m *Machine) portSeen(record *fact.Port) {
 	case order > 0, order == 0 && (record.SaysUp() != p.up || p.up && record.Peer != p.peer):
 		m.reboot(fmt.Errorf("%w: statement %d about port %q", ErrStolenKey, record.N, p.name))
 	case order == 0:
+		if p.up && p.seq != 0 && p.phase != settled {
+			m.tellSaved(p)
+		}
 		m.enter(p, settled)
 	case p.n == 0 && record.SaysUp() && m.health(p) == broken:
 		m.restate(p)

@@ -69,6 +69,9 @@ func (m *Machine) startSurvey() {
 	s.number, s.asks = s.number+1, 0
 	s.barrier, s.begun, s.askAt = m.stream.last.at.Seq, false, m.now
 	s.scope = &pb.RecordScope{Ports: &pb.PortSpan{}, Flows: &pb.FlowSpan{}}
+	for _, p := range m.ports.all {
+		m.demandProof(p, checkLimit)
+	}
 }
 
 // surveyAfterBoot reads no flows if either table is empty, as when a switch is new or has lost power.

@@ -894,6 +894,7 @@ type LinkFrame struct {
 	//	*LinkFrame_Offer
 	//	*LinkFrame_Accept
 	//	*LinkFrame_KeepAlive
+	//	*LinkFrame_Saved
 	Kind          isLinkFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -963,6 +964,15 @@ func (x *LinkFrame) GetKeepAlive() *LinkKeepAlive {
 	return nil
 }
 
+func (x *LinkFrame) GetSaved() *LinkSaved {
+	if x != nil {
+		if x, ok := x.Kind.(*LinkFrame_Saved); ok {
+			return x.Saved
+		}
+	}
+	return nil
+}
+
 type isLinkFrame_Kind interface {
 	isLinkFrame_Kind()
 }
@@ -980,11 +990,17 @@ type LinkFrame_KeepAlive struct {
 	KeepAlive *LinkKeepAlive `protobuf:"bytes,3,opt,name=keep_alive,json=keepAlive,proto3,oneof"`
 }
 
+type LinkFrame_Saved struct {
+	Saved *LinkSaved `protobuf:"bytes,4,opt,name=saved,proto3,oneof"`
+}
+
 func (*LinkFrame_Offer) isLinkFrame_Kind() {}
 
 func (*LinkFrame_Accept) isLinkFrame_Kind() {}
 
 func (*LinkFrame_KeepAlive) isLinkFrame_Kind() {}
+
+func (*LinkFrame_Saved) isLinkFrame_Kind() {}
 
 // SignedLinkOffer is an encoded LinkOffer, signed by the end that it names.
 type SignedLinkOffer struct {
@@ -1052,6 +1068,8 @@ type LinkOffer struct {
 	Booting bool `protobuf:"varint,4,opt,name=booting,proto3" json:"booting,omitempty"`
 	// The sender takes a statement with no cost, which gives the link the plan's.
 	TakesPlanCost bool `protobuf:"varint,5,opt,name=takes_plan_cost,json=takesPlanCost,proto3" json:"takes_plan_cost,omitempty"`
+	// The sender will say when the statement is saved.
+	TellsSaved    bool `protobuf:"varint,6,opt,name=tells_saved,json=tellsSaved,proto3" json:"tells_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1139,68 @@ func (x *LinkOffer) GetTakesPlanCost() bool {
 	return false
 }
 
+func (x *LinkOffer) GetTellsSaved() bool {
+	if x != nil {
+		return x.TellsSaved
+	}
+	return false
+}
+
+// LinkSaved is the reporting end's word that a statement is in the view.
+type LinkSaved struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receiver's end, as the statement names it.
+	To *End `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	// A version that has the statement.
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkSaved) Reset() {
+	*x = LinkSaved{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkSaved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkSaved) ProtoMessage() {}
+
+func (x *LinkSaved) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkSaved.ProtoReflect.Descriptor instead.
+func (*LinkSaved) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LinkSaved) GetTo() *End {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *LinkSaved) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // LinkKeepAlive shows that a link works in both directions.
 type LinkKeepAlive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1136,7 +1216,7 @@ type LinkKeepAlive struct {
 
 func (x *LinkKeepAlive) Reset() {
 	*x = LinkKeepAlive{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[13]
+	mi := &file_cairn_v1_switch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1228,7 @@ func (x *LinkKeepAlive) String() string {
 func (*LinkKeepAlive) ProtoMessage() {}
 
 func (x *LinkKeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[13]
+	mi := &file_cairn_v1_switch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1241,7 @@ func (x *LinkKeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkKeepAlive.ProtoReflect.Descriptor instead.
 func (*LinkKeepAlive) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkKeepAlive) GetNonce() uint64 {
@@ -1242,22 +1322,28 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.cairn.v1.RefusalReasonR\x06reason\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x04R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xac\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xd9\x01\n" +
 	"\tLinkFrame\x121\n" +
 	"\x05offer\x18\x01 \x01(\v2\x19.cairn.v1.SignedLinkOfferH\x00R\x05offer\x12*\n" +
 	"\x06accept\x18\x02 \x01(\v2\x10.cairn.v1.LinkUpH\x00R\x06accept\x128\n" +
 	"\n" +
-	"keep_alive\x18\x03 \x01(\v2\x17.cairn.v1.LinkKeepAliveH\x00R\tkeepAliveB\x06\n" +
+	"keep_alive\x18\x03 \x01(\v2\x17.cairn.v1.LinkKeepAliveH\x00R\tkeepAlive\x12+\n" +
+	"\x05saved\x18\x04 \x01(\v2\x13.cairn.v1.LinkSavedH\x00R\x05savedB\x06\n" +
 	"\x04kind\"E\n" +
 	"\x0fSignedLinkOffer\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\fR\x05offer\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9f\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc0\x01\n" +
 	"\tLinkOffer\x12!\n" +
 	"\x04from\x18\x01 \x01(\v2\r.cairn.v1.EndR\x04from\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x19\n" +
 	"\bcost_set\x18\x03 \x01(\x03R\acostSet\x12\x18\n" +
 	"\abooting\x18\x04 \x01(\bR\abooting\x12&\n" +
-	"\x0ftakes_plan_cost\x18\x05 \x01(\bR\rtakesPlanCost\"T\n" +
+	"\x0ftakes_plan_cost\x18\x05 \x01(\bR\rtakesPlanCost\x12\x1f\n" +
+	"\vtells_saved\x18\x06 \x01(\bR\n" +
+	"tellsSaved\"D\n" +
+	"\tLinkSaved\x12\x1d\n" +
+	"\x02to\x18\x01 \x01(\v2\r.cairn.v1.EndR\x02to\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"T\n" +
 	"\rLinkKeepAlive\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x06R\x05heard\x12\x17\n" +
@@ -1281,7 +1367,7 @@ func file_cairn_v1_switch_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_switch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cairn_v1_switch_proto_goTypes = []any{
 	(RefusalReason)(0),      // 0: cairn.v1.RefusalReason
 	(*SwitchMessage)(nil),   // 1: cairn.v1.SwitchMessage
@@ -1297,11 +1383,12 @@ var file_cairn_v1_switch_proto_goTypes = []any{
 	(*LinkFrame)(nil),       // 11: cairn.v1.LinkFrame
 	(*SignedLinkOffer)(nil), // 12: cairn.v1.SignedLinkOffer
 	(*LinkOffer)(nil),       // 13: cairn.v1.LinkOffer
-	(*LinkKeepAlive)(nil),   // 14: cairn.v1.LinkKeepAlive
-	(*EpochChange)(nil),     // 15: cairn.v1.EpochChange
-	(*Decision)(nil),        // 16: cairn.v1.Decision
-	(*LinkUp)(nil),          // 17: cairn.v1.LinkUp
-	(*End)(nil),             // 18: cairn.v1.End
+	(*LinkSaved)(nil),       // 14: cairn.v1.LinkSaved
+	(*LinkKeepAlive)(nil),   // 15: cairn.v1.LinkKeepAlive
+	(*EpochChange)(nil),     // 16: cairn.v1.EpochChange
+	(*Decision)(nil),        // 17: cairn.v1.Decision
+	(*LinkUp)(nil),          // 18: cairn.v1.LinkUp
+	(*End)(nil),             // 19: cairn.v1.End
 }
 var file_cairn_v1_switch_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.SwitchMessage.hello:type_name -> cairn.v1.SwitchHello
@@ -1311,20 +1398,22 @@ var file_cairn_v1_switch_proto_depIdxs = []int32{
 	5,  // 4: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
 	9,  // 5: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
 	10, // 6: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	15, // 7: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
-	16, // 8: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
+	16, // 7: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
+	17, // 8: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
 	8,  // 9: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
 	4,  // 10: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
 	0,  // 11: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
 	12, // 12: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
-	17, // 13: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
-	14, // 14: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
-	18, // 15: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 13: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
+	15, // 14: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
+	14, // 15: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
+	19, // 16: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
+	19, // 17: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_switch_proto_init() }
@@ -1354,6 +1443,7 @@ func file_cairn_v1_switch_proto_init() {
 		(*LinkFrame_Offer)(nil),
 		(*LinkFrame_Accept)(nil),
 		(*LinkFrame_KeepAlive)(nil),
+		(*LinkFrame_Saved)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1361,7 +1451,7 @@ func file_cairn_v1_switch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_switch_proto_rawDesc), len(file_cairn_v1_switch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
