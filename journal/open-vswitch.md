@@ -46,7 +46,8 @@ The agent must know which ports are links, and we weighed four sources:
 | Ports with a finished handshake | An agent that restarts without a quorum shakes no hands, and would shut its working links. |
 | The plan, by proof | Chosen. Until the agent has read it, the drop flows stay as they are. |
 
-The cost is a query each second while a link works that the plan lacks.
+The cost was a query each second while a link worked that the plan lacked. This design left holes, and
+[plan-changes.md](plan-changes.md) tells what replaced it.
 
 ## Deleted ports
 

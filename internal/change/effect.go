@@ -115,20 +115,7 @@ func (w *world) route(ends pair) (*Path, []plan.Link) {
 // bulk marks the switches of the largest connected part.
 func (w *world) bulk() map[ident.Switch]bool {
 	var largest []ident.Switch
-	seen := make([]bool, w.plan.NumSwitches())
-	for start := range ident.Switch(len(seen)) {
-		if seen[start] {
-			continue
-		}
-		part := []ident.Switch{start}
-		seen[start] = true
-		for i := 0; i < len(part); i++ {
-			for _, id := range w.plan.LinksOf(part[i]) {
-				if peer := w.plan.Link(id).From(part[i]).Peer; !seen[peer] && w.costs.At(id) != costs.Unusable {
-					seen[peer], part = true, append(part, peer)
-				}
-			}
-		}
+	for _, part := range connectedParts(w.plan, func(id uint32) bool { return w.costs.At(id) != costs.Unusable }) {
 		if len(part) > len(largest) {
 			largest = part
 		}

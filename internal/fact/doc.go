@@ -17,7 +17,8 @@
 // own switch shares a path, and the stream is the first thing to branch off it,
 // so a receipt's proof is short however many flows there are. Records have an
 // encoding of their own, since protobuf does not promise the same bytes in every
-// release.
+// release. A port's record holds its link's cost in the low 32 bits of a number, whose next bit says
+// that the cost is the plan's.
 //
 // # Queries
 //

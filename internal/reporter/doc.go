@@ -26,6 +26,13 @@
 // statements alike. The reporter's receipt proves the port's record, and it tells the other end. That end
 // asks a home only if a tag needs proof, or no word comes. An end that does not find the statement there starts again.
 //
+// With no cost at either end the statement has none, and the view gives the link the plan's.
+//
+// # The plan
+//
+// Homes prove each change of the switch's links or neighbours unasked. From that and from the handshakes
+// the machine tells a driver that fences which ports to trust.
+//
 // # Surveys
 //
 // After a boot, after the queue of flow changes overflows, and every few minutes, the machine reads
