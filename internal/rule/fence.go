@@ -6,8 +6,10 @@ import "math"
 // its planned neighbours. Its driver keeps a fence, a flow that drops every service's label, and above
 // that one gate for each such port, which lets labels by.
 const (
-	// TrapCookie marks the flow that hands link frames to the agent, and FenceCookie the fence and its gates.
-	TrapCookie, FenceCookie = Cookie | 1<<32, Cookie | 2<<32
+	// TrapCookie marks the flow that hands link frames to the agent.
+	TrapCookie = Cookie | 1<<32
+	// FenceCookie marks the fence and its gates.
+	FenceCookie = Cookie | 2<<32
 	// AnyLabel is the label in the match of a fence or a gate, and stands for every label of a service.
 	// No packet bears it, as there is no such stage.
 	AnyLabel = math.MaxUint64

@@ -152,6 +152,7 @@ func TestBridgeThatCanFloodCarriesNoServiceUntilItIsPutRight(t *testing.T) {
 		return err
 	}))
 	must.Pass(t, c.Configure(ctx, "set-fail-mode br0 secure"))
+	awaitUsable(t, s.Testbed, "c", "b", true)
 	must.Pass(t, s.AwaitLinks(ctx))
 }
 

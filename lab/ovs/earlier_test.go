@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,7 +25,7 @@ func TestUpgradeLeavesAnEarlierAgentAndReaderWorking(t *testing.T) {
 		must.Pass(t, testbed.Until(ctx, func() error {
 			out, err := exec.CommandContext(ctx, filepath.Join(earlier, "cairnctl"), strings.Fields("--config "+w.ClientConfig+" "+command)...).CombinedOutput()
 			if err != nil || !strings.Contains(string(out), text) {
-				return fmt.Errorf("the earlier cairnctl %s said %q: %v", command, out, err)
+				return errors.Join(err, fmt.Errorf("the earlier cairnctl %s said %q", command, out))
 			}
 			return nil
 		}))
