@@ -106,7 +106,10 @@ func (g *Gateway) sweepUntil(ctx context.Context) {
 		select {
 		case now := <-tick:
 			fresh, _ := g.config.Ring.Fresh()
-			g.gate.sweep(now, fresh)
+			promise, _ := g.config.Ring.Plan().Promise()
+			for _, r := range g.gate.sweep(now, fresh, promise) {
+				g.Refuse(r.entry.Report.Switch, r.entry.Report.Position, ErrStale)
+			}
 		case <-ctx.Done():
 			return
 		}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,14 +11,18 @@ import (
 )
 
 const (
-	// laneRoom is the uncommitted work that each of the gate's two lanes lets in. Together they fill
+	// laneRoom is the most uncommitted work that each of the gate's two lanes lets in. Together they fill
 	// the room that a controller keeps for its own switches, so that it seldom has to refuse.
 	laneRoom = 4 * evidence.MaxBlockWork
-	// expressWork is the most work of a report that need not queue: a few changes, not a table.
+	// expressWork is the most work of a small report: a few changes, not a table.
 	expressWork evidence.Work = 128
 	// switchRoom bounds what one switch is charged, so that its reports, which may never commit,
 	// cannot shut the gate. The controller itself refuses more than this from one switch.
 	switchRoom = laneRoom / 4
+	// maxHeld bounds the small reports that wait, of all switches together.
+	maxHeld = 1 << 16
+	// While link-downs wait, one place in otherTurn goes to another small report, so that none starves.
+	otherTurn = 8
 	// ticketLife is how long a report is charged for if it neither commits nor is refused.
 	ticketLife = 2 * time.Second
 	// staleGrace is how long large reports keep their places while the controller is stale. A loaded
@@ -29,27 +32,59 @@ const (
 	sweepEvery = 50 * time.Millisecond
 )
 
-// gate lets reports in as fast as earlier ones commit. The others wait their turn undecoded, one
-// for each connection, with the rest behind them in the socket. Refusing them instead would have
-// thousands of switches send the same reports over and over whenever a network is loaded.
+// gate is the home's backpressure: it lets reports in as fast as earlier ones commit, and has the others
+// wait. Refusing them instead would have thousands of switches send the same reports over and over.
+//
+// Small reports wait decoded, and link-downs go first. Large ones have a lane of their own, where they
+// wait undecoded, one for each connection, with the rest behind them in the socket.
 type gate struct {
 	mu sync.Mutex
-	// express takes small reports while it has room. All others go through queue into slow.
+	// express and slow are the work that is in each lane, and room what the express lane may now take.
 	express, slow evidence.Work
-	queue         []*applicant
-	tickets       map[ident.Switch][]ticket
+	room          congestionWindow
+	// urgent and small list the switches that hold small reports. An entry may be left over from an earlier wait.
+	urgent, small []place
+	turns, held   int
+	large         []*applicant
+	// accounts is by switch, and charged lists those that may have tickets.
+	accounts []account
+	charged  []ident.Switch
 	// freshAt is when the controller was last seen to be fresh.
 	freshAt time.Time
+}
+
+// account is what the gate has of one switch.
+type account struct {
+	tickets []ticket
+	// held has its small reports that wait, in order of arrival. They go in together.
+	held []heldReport
+	// waits counts the times that held has begun to fill.
+	waits           uint32
+	urgent, charged bool
 }
 
 // ticket is a report that has been let in and has not committed.
 type ticket struct {
 	at    evidence.Position
 	work  evidence.Work
-	lane  *evidence.Work
 	since time.Time
 }
 
+// heldReport is a small report, and the session that it came by.
+type heldReport struct {
+	entry   *evidence.Entry
+	work    evidence.Work
+	session *session
+}
+
+// place is a switch's place in a queue, for one of its waits.
+type place struct {
+	sw    ident.Switch
+	wait  uint32
+	since time.Time
+}
+
+// applicant is a large report that waits.
 type applicant struct {
 	sw ident.Switch
 	ticket
@@ -66,68 +101,169 @@ func (a *applicant) wait(ctx context.Context) bool {
 	}
 }
 
-// apply lets a report in, or else returns its place in the queue.
+// verdict is what becomes of a small report.
+type verdict uint8
+
+const (
+	admitted verdict = iota
+	held
+	noRoom
+)
+
+func (g *gate) account(sw ident.Switch) *account {
+	if short := int(sw) + 1 - len(g.accounts); short > 0 {
+		g.accounts = append(g.accounts, make([]account, short)...)
+	}
+	return &g.accounts[sw]
+}
+
+func (a *account) has(at evidence.Position) bool {
+	return slices.ContainsFunc(a.tickets, func(t ticket) bool { return t.at == at })
+}
+
+// offer lets a small report in, or else holds it until committed or sweep gives it back.
+func (g *gate) offer(now time.Time, r heldReport) verdict {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	report := r.entry.Report
+	a := g.account(report.Switch)
+	switch {
+	case a.has(report.Position):
+		return admitted
+	case g.held == 0 && g.express < g.room.size():
+		g.issue(report.Switch, ticket{report.Position, r.work, now})
+		return admitted
+	case slices.ContainsFunc(a.held, func(o heldReport) bool { return o.entry.Report.Position == report.Position }):
+		return held
+	case len(a.held) == evidence.Window || g.held == maxHeld:
+		return noRoom
+	case len(a.held) == 0:
+		a.waits++
+		g.small = append(g.small, place{report.Switch, a.waits, now})
+	}
+	a.held, g.held = append(a.held, r), g.held+1
+	// A link-down commits only after its switch's earlier reports, so it takes them along.
+	if !a.urgent && len(report.Statements) > len(report.Links) {
+		a.urgent, g.urgent = true, append(g.urgent, place{report.Switch, a.waits, now})
+	}
+	return held
+}
+
+// apply lets a large report in, or else returns its place in the queue.
 func (g *gate) apply(sw ident.Switch, t ticket) *applicant {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
-	case slices.ContainsFunc(g.tickets[sw], func(held ticket) bool { return held.at == t.at }):
-	case t.work <= expressWork && g.express < laneRoom:
-		g.issue(sw, t, &g.express)
-	case len(g.queue) == 0 && g.slow < laneRoom:
-		g.issue(sw, t, &g.slow)
+	case g.account(sw).has(t.at):
+	case len(g.large) == 0 && g.slow < laneRoom:
+		g.issue(sw, t)
 	default:
 		a := &applicant{sw, t, make(chan struct{})}
-		g.queue = append(g.queue, a)
+		g.large = append(g.large, a)
 		return a
 	}
 	return nil
 }
 
-func (g *gate) issue(sw ident.Switch, t ticket, lane *evidence.Work) {
-	held, total := g.tickets[sw], t.work
-	for _, other := range held {
+func (g *gate) laneOf(t ticket) *evidence.Work {
+	if t.work <= expressWork {
+		return &g.express
+	}
+	return &g.slow
+}
+
+func (g *gate) issue(sw ident.Switch, t ticket) {
+	a, total := g.account(sw), t.work
+	for _, other := range a.tickets {
 		total += other.work
 	}
-	if total <= switchRoom && len(held) < maxAwaited {
-		t.lane, t.since, *lane = lane, time.Now(), *lane+t.work
-		g.tickets[sw] = append(held, t)
+	if total > switchRoom || len(a.tickets) == maxAwaited {
+		return
+	}
+	*g.laneOf(t) += t.work
+	if a.tickets = append(a.tickets, t); !a.charged {
+		a.charged, g.charged = true, append(g.charged, sw)
 	}
 }
 
-func (g *gate) redeem(sw ident.Switch, spent func(ticket) bool) {
-	held := slices.DeleteFunc(g.tickets[sw], func(t ticket) bool {
+func (g *gate) redeem(a *account, spent func(ticket) bool) {
+	a.tickets = slices.DeleteFunc(a.tickets, func(t ticket) bool {
 		if !spent(t) {
 			return false
 		}
-		*t.lane -= t.work
+		*g.laneOf(t) -= t.work
 		return true
 	})
-	if g.tickets[sw] = held; len(held) == 0 {
-		delete(g.tickets, sw)
-	}
 }
 
-// committed frees the room of the reports that a version holds. Nil switches means any.
-func (g *gate) committed(position func(ident.Switch) evidence.Position, switches []ident.Switch) {
+// committed frees the room of the reports that a version holds, and returns the small ones that may now
+// be submitted. Nil switches means any.
+func (g *gate) committed(now time.Time, position func(ident.Switch) evidence.Position, switches []ident.Switch) (in []heldReport) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if switches == nil {
-		switches = slices.Collect(maps.Keys(g.tickets))
+		switches = g.charged
 	}
 	for _, sw := range switches {
-		if len(g.tickets[sw]) > 0 {
-			saved := position(sw)
-			g.redeem(sw, func(t ticket) bool { return t.at.Compare(saved) <= 0 })
+		if int(sw) >= len(g.accounts) || len(g.accounts[sw].tickets) == 0 {
+			continue
 		}
+		saved := position(sw)
+		g.redeem(&g.accounts[sw], func(t ticket) bool {
+			done := t.at.Compare(saved) <= 0
+			if done && t.work <= expressWork {
+				g.room.took(now.Sub(t.since))
+			}
+			return done
+		})
 	}
-	for len(g.queue) > 0 && g.slow < laneRoom {
-		a := g.queue[0]
+	for g.held > 0 && g.express < g.room.size() {
+		sw := g.nextSmall()
+		a, saved := &g.accounts[sw], position(sw)
+		for _, r := range a.held {
+			// A report that has committed through another home is never passed on here.
+			if at := r.entry.Report.Position; at.Compare(saved) > 0 {
+				g.issue(sw, ticket{at, r.work, now})
+				in = append(in, r)
+			}
+		}
+		g.release(a)
+	}
+	for len(g.large) > 0 && g.slow < laneRoom {
+		a := g.large[0]
 		if a.at.Compare(position(a.sw)) > 0 {
-			g.issue(a.sw, a.ticket, &g.slow)
+			g.issue(a.sw, ticket{a.at, a.work, now})
 		}
 		close(a.turn)
-		g.queue[0], g.queue = nil, g.queue[1:]
+		g.large[0], g.large = nil, g.large[1:]
+	}
+	return in
+}
+
+// nextSmall returns the switch whose turn it is. Some switch must hold a report.
+func (g *gate) nextSmall() ident.Switch {
+	g.urgent, g.small = g.skipSpent(g.urgent), g.skipSpent(g.small)
+	if g.turns++; len(g.urgent) > 0 && g.turns%otherTurn != 0 {
+		return g.urgent[0].sw
+	}
+	return g.small[0].sw
+}
+
+func (g *gate) skipSpent(queue []place) []place {
+	for len(queue) > 0 {
+		if a := &g.accounts[queue[0].sw]; a.waits == queue[0].wait && len(a.held) > 0 {
+			break
+		}
+		queue = queue[1:]
+	}
+	return queue
+}
+
+func (g *gate) release(a *account) {
+	g.held -= len(a.held)
+	clear(a.held)
+	if a.held, a.urgent = a.held[:0], false; g.held == 0 {
+		g.urgent, g.small = g.urgent[:0], g.small[:0]
 	}
 }
 
@@ -135,25 +271,47 @@ func (g *gate) committed(position func(ident.Switch) evidence.Position, switches
 func (g *gate) leave(sw ident.Switch, at evidence.Position) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.redeem(sw, func(t ticket) bool { return t.at == at })
+	g.redeem(g.account(sw), func(t ticket) bool { return t.at == at })
 }
 
-// sweep forgets old tickets, and lets applicants go to be refused if the controller is stale.
-func (g *gate) sweep(now time.Time, fresh bool) {
+// delay returns how long the oldest report has been waiting.
+func (g *gate) delay(now time.Time) (longest time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for sw := range g.tickets {
-		g.redeem(sw, func(t ticket) bool { return now.Sub(t.since) > ticketLife })
+	if g.small = g.skipSpent(g.small); len(g.small) > 0 {
+		longest = now.Sub(g.small[0].since)
 	}
-	if fresh {
-		g.freshAt = now
-		return
+	if len(g.large) > 0 {
+		longest = max(longest, now.Sub(g.large[0].since))
 	}
-	g.queue = slices.DeleteFunc(g.queue, func(a *applicant) bool {
-		if a.work > expressWork && now.Sub(g.freshAt) < staleGrace {
-			return false
-		}
-		close(a.turn)
-		return true
+	return longest
+}
+
+// sweep forgets old tickets, and sizes the express lane. If the controller is stale it lets large reports
+// go to be refused, and returns the small ones.
+func (g *gate) sweep(now time.Time, fresh bool, promise time.Duration) (refused []heldReport) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.charged = slices.DeleteFunc(g.charged, func(sw ident.Switch) bool {
+		a := &g.accounts[sw]
+		g.redeem(a, func(t ticket) bool { return now.Sub(t.since) > ticketLife })
+		a.charged = len(a.tickets) > 0
+		return !a.charged
 	})
+	if g.room.adjust(now, g.express, promise); fresh {
+		g.freshAt = now
+		return nil
+	}
+	for g.held > 0 {
+		a := &g.accounts[g.nextSmall()]
+		refused = append(refused, a.held...)
+		g.release(a)
+	}
+	if now.Sub(g.freshAt) >= staleGrace {
+		for _, a := range g.large {
+			close(a.turn)
+		}
+		g.large = nil
+	}
+	return refused
 }

@@ -113,8 +113,8 @@ type client struct {
 func New(config Config) *Gateway {
 	g := &Gateway{
 		config: config, crew: crew{size: min(max(cores.Count()/2, 1), maxWriters), wake: make(chan struct{})},
-		gate: gate{tickets: map[ident.Switch][]ticket{}}, switches: map[ident.Switch]*client{},
-		parked: map[*session]struct{}{}, refused: map[*session]struct{}{},
+		switches: map[ident.Switch]*client{},
+		parked:   map[*session]struct{}{}, refused: map[*session]struct{}{},
 		untold: round{pace: rate.NewLimiter(newsRate, newsBurst)}, unwarned: round{pace: rate.NewLimiter(crowdNewsRate, crowdNewsBurst)},
 	}
 	g.crew.prepare, g.alarm = g.warm, make(chan struct{}, 1)
@@ -132,7 +132,10 @@ func (g *Gateway) Connections() int {
 // Committed tells of a version that is in the Ring, and of the reporters in its block. Nil switches
 // means that any stream may have moved. It never waits for a switch.
 func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
-	g.gate.committed(v.View.Position, switches)
+	now := time.Now()
+	for _, r := range g.gate.committed(now, v.View.Position, switches) {
+		r.session.submit(r.entry)
+	}
 	fresh, _ := g.config.Ring.Fresh()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -155,7 +158,6 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 		g.news = news
 		g.untold.begin(g)
 	}
-	now := time.Now()
 	_, promisedRate := v.View.Plan().Promise()
 	if crowded := g.crowd.commit(now, len(switches), promisedRate); g.crowded.Swap(crowded) != crowded {
 		g.unwarned.begin(g)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -44,12 +45,8 @@ func (s *session) report(raw []byte) (evidence.Work, error) {
 	if s.answeredAtOnce(at) {
 		return size / 256, nil
 	}
-	place := g.gate.apply(sw, ticket{at: at, work: evidence.SignatureWork + size/bytesPerWork})
-	if place != nil {
-		s.in.beforeWaiting()
-	}
-	if place != nil && !place.wait(s.ctx) || s.answeredAtOnce(at) {
-		g.gate.leave(sw, at)
+	work, now := evidence.SignatureWork+size/bytesPerWork, time.Now()
+	if work > expressWork && !s.awaitTurn(ticket{at, work, now}) {
 		return size / 256, nil
 	}
 
@@ -67,10 +64,38 @@ func (s *session) report(raw []byte) (evidence.Work, error) {
 			return e.Work(), nil
 		}
 	}
-	if !g.config.Submit(e) {
+	verdict := admitted
+	if work <= expressWork {
+		verdict = g.gate.offer(now, heldReport{e, work, s})
+	}
+	switch verdict {
+	case admitted:
+		s.submit(e)
+	case noRoom:
 		s.refuse(at, ErrBusy)
+	case held:
 	}
 	return e.Work(), nil
+}
+
+// awaitTurn waits at the gate with a large report, and reports whether that is then still to be submitted.
+func (s *session) awaitTurn(t ticket) bool {
+	gate := &s.gateway.gate
+	place := gate.apply(s.sw, t)
+	if place != nil {
+		s.in.beforeWaiting()
+	}
+	if place != nil && !place.wait(s.ctx) || s.answeredAtOnce(t.at) {
+		gate.leave(s.sw, t.at)
+		return false
+	}
+	return true
+}
+
+func (s *session) submit(e *evidence.Entry) {
+	if !s.gateway.config.Submit(e) {
+		s.refuse(e.Report.Position, ErrBusy)
+	}
 }
 
 // answeredAtOnce gives a committed report its receipt, and refuses any other if the controller is stale.

@@ -214,6 +214,8 @@ func (m *Machine) enqueue(p *port, o *pb.Observation) {
 	}
 }
 
+func (p *port) waitsToSayDown() bool { return p.phase == queued && !p.up }
+
 func (m *Machine) draftPorts(d *draft) {
 	taken := 0
 	for _, p := range m.ports.queue {

@@ -19,8 +19,11 @@ const (
 	// home that is connected and has not refused still holds the report, so this is a last resort,
 	// and a shorter wait would feed an overload.
 	resendAfter, resendLimit = 8 * time.Second, 32 * time.Second
-	// lateAfter is when a report's receipt is late. Until it comes no more are signed, and changes merge.
-	lateAfter = 200 * time.Millisecond
+	// lateAfter is when a report's receipt is late. Until it comes no more are signed, and changes merge. That
+	// begins before the report is copied to more homes, so an overload makes fewer reports before it makes more copies.
+	lateAfter = HedgeAfter - 20*time.Millisecond
+	// lateWindow is how far link-downs may fill the window all the same.
+	lateWindow = 8
 	// A stream is stuck once stuckProofs certificates, each stuckGap after the last, have passed it
 	// by. An outage makes no certificates, so it never looks like this.
 	stuckProofs, stuckGap = 3, time.Second
@@ -114,13 +117,15 @@ func (m *Machine) late() bool {
 // goes on merging, so an overloaded cluster gets fewer and fuller reports.
 func (m *Machine) signReports() {
 	s := &m.stream
-	if m.late() {
-		return
-	}
+	late := m.late()
 	for s.booted && len(s.window) < m.homes.room(m.now) {
+		if late && (len(s.window) >= lateWindow || !slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown)) {
+			return
+		}
 		var d draft
-		m.draftPorts(&d)
-		m.draftFlows(&d)
+		if m.draftPorts(&d); !late {
+			m.draftFlows(&d)
+		}
 		if len(d.observations) == 0 && (len(s.window) > 0 || !m.due(s.heartbeatAt)) {
 			return
 		}

@@ -163,9 +163,31 @@ func TestChangesMergeWhileAReceiptIsLate(t *testing.T) {
 		w.run(90 * time.Millisecond)
 	}
 	w.discard = nil
-	if w.settle(); len(n.signed) != 4 {
-		t.Errorf("%d reports, not three and then one with the rest", len(n.signed))
+	if w.settle(); len(n.signed) != 3 {
+		t.Errorf("%d reports, not two and then one with the rest", len(n.signed))
 	}
+}
+
+func TestALateSwitchStillSignsALinkDownAtOnceButNotWithoutEnd(t *testing.T) {
+	w := started(t, 2, 1)
+	n, f := w.nodes[0], w.fibres[0]
+	w.halted, n.signed = true, nil
+	n.setFlow(1, "east")
+	w.run(hedge)
+	n.setFlow(2, "east")
+	f.setCut(true)
+	if len(n.signed) != 2 || len(n.signed[1].Report.Observations()) != 1 || n.signed[1].Report.Observations()[0].GetPortDown() == nil {
+		t.Fatalf("%d reports, not the first flow and then the cut alone", len(n.signed))
+	}
+	for i := range 40 {
+		f.setCut(i%2 == 1)
+		w.run(4 * hop)
+	}
+	if len(n.signed) != 8 {
+		t.Errorf("a flapping link has made %d reports", len(n.signed))
+	}
+	w.halted = false
+	w.settle()
 }
 
 func TestReportGoesToOneHomeUntilThatOneFails(t *testing.T) {
