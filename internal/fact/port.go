@@ -104,7 +104,7 @@ func (r *Reader) Port(sw ident.Switch, name string) Port {
 
 // ReadPort is Reader.Port on a tree at hand, without the garbage of a Query.
 func ReadPort(t merkle.Tree, sw ident.Switch, name string) (Port, error) {
-	value, _ := t.Get(AppendPortKey(make([]byte, 0, 32), sw, name))
+	value, _ := t.GetInto(make([]byte, 0, 128), AppendPortKey(make([]byte, 0, 32), sw, name))
 	return decodePort(sw, name, value)
 }
 

@@ -11,7 +11,7 @@ type Assembler struct {
 	base Tree
 
 	mu          sync.Mutex
-	root        *node
+	tree        Tree // It has a stub for each open Want.
 	queue       []*Want
 	missing     int
 	done, total int64
@@ -21,9 +21,10 @@ type Assembler struct {
 type Want struct {
 	place place
 	hash  Hash
-	size  int64  // 0 for the root, whose size is not known
-	into  **node // nil once filled; guarded by the Assembler's lock
-	base  *node  // the base's subtree at this place
+	size  int64 // 0 for the root, whose size is not known
+	into  slot  // zero for the root
+	base  Tree  // the base's subtree at this place
+	met   bool  // guarded by the Assembler's lock
 }
 
 // NewAssembler starts on the tree of root. What that tree shares with base,
@@ -33,9 +34,9 @@ func NewAssembler(root Hash, base Tree) *Assembler {
 	switch root {
 	case Hash{}:
 	case base.Root():
-		a.root, a.done, a.total = base.root, base.Size(), base.Size()
+		a.tree, a.done, a.total = base, base.Size(), base.Size()
 	default:
-		a.queue, a.missing = []*Want{{hash: root, into: &a.root, base: base.root}}, 1
+		a.queue, a.missing = []*Want{{hash: root, base: base}}, 1
 	}
 	return a
 }
@@ -60,19 +61,21 @@ func (w *Want) Request() []byte { return encodeRequest(w.place, w.held()) }
 func (w *Want) Size() int64 { return w.size }
 
 // held lists the base's subtrees at the wanted place, largest first.
-func (w *Want) held() map[fingerprint]*node {
-	if w.base == nil || w.size > pieceBytes || w.size == 0 && w.base.size > pieceBytes {
+func (w *Want) held() map[fingerprint]ref {
+	if w.base.root == 0 || w.size > pieceBytes || w.size == 0 && w.base.Size() > pieceBytes {
 		return nil // an outline takes no notice of them
 	}
-	nodes := []*node{w.base}
-	for i := 0; i < len(nodes) && len(nodes)+2 <= maxHeld; i++ {
-		if nodes[i].kind == kindBranch {
-			nodes = append(nodes, nodes[i].child[:]...)
+	defer w.base.pin.keep()
+	refs := []ref{w.base.root}
+	for i := 0; i < len(refs) && len(refs)+2 <= maxHeld; i++ {
+		if n := refs[i].node(); n.isBranch() {
+			n.prefetchChildren()
+			refs = append(refs, n.child[:]...)
 		}
 	}
-	held := make(map[fingerprint]*node, len(nodes))
-	for _, n := range nodes {
-		held[n.fingerprint()] = n
+	held := make(map[fingerprint]ref, len(refs))
+	for _, r := range refs {
+		held[r.node().fingerprint()] = r
 	}
 	return held
 }
@@ -83,10 +86,15 @@ func (a *Assembler) Add(w *Want, piece []byte) error {
 	if len(piece) > MaxPiece {
 		return invalid("the piece is too large")
 	}
-	n, err := decodePartial(piece)
+	defer a.base.pin.keep()
+	shop := takeWorkshop()
+	defer shop.leave()
+	shown, err := shop.decodePartial(piece)
 	if err != nil {
 		return err
 	}
+	defer shop.release(shown)
+	n := shown.node()
 	if n.hash != w.hash {
 		return invalid("the piece does not belong at this place under this root")
 	}
@@ -96,30 +104,35 @@ func (a *Assembler) Add(w *Want, piece []byte) error {
 		return invalid("the piece does not show what was asked for")
 	}
 	var wants []*Want
-	gained := n.size
+	gained := n.size()
 	for _, s := range holes {
-		stub, into := s.node(), &s.parent.child[s.side]
-		if have := held[stub.fingerprint()]; have != nil && have.hash == stub.hash {
-			*into = have
+		stub := s.node()
+		if have := held[stub.fingerprint()]; have != 0 && have.node().hash == stub.hash {
+			shop.fill(s, have.hold())
 			continue
 		}
 		p := s.place()
-		if near := locate(a.base.root, p); near != nil && near.hash == stub.hash {
-			*into = near
+		if near := locate(a.base.root, p); near != 0 && near.node().hash == stub.hash {
+			shop.fill(s, near.hold())
 		} else {
-			wants = append(wants, &Want{place: p, hash: stub.hash, size: stub.size, into: into, base: near})
-			gained -= stub.size
+			wants = append(wants, &Want{place: p, hash: stub.hash, size: stub.size(), into: s, base: Tree{near, a.base.pin}})
+			gained -= stub.size()
 		}
 	}
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if w.into != nil {
-		*w.into, w.into = n, nil
-		a.queue = append(a.queue, wants...)
-		a.missing += len(wants) - 1
-		a.done, a.total = a.done+gained, max(a.total, n.size)
+	switch {
+	case w.met:
+		return nil
+	case w.into.parent == nil:
+		a.tree = pinned(shown.hold())
+	default:
+		shop.fill(w.into, shown.hold())
 	}
+	w.met, a.queue = true, append(a.queue, wants...)
+	a.missing += len(wants) - 1
+	a.done, a.total = a.done+gained, max(a.total, n.size())
 	return nil
 }
 
@@ -137,17 +150,17 @@ func (a *Assembler) Tree() (t Tree, complete bool) {
 	if a.missing > 0 {
 		return Tree{}, false
 	}
-	if a.root != nil {
-		recount(a.root)
+	if a.tree.root != 0 {
+		recount(a.tree.root.node())
 	}
-	return Tree{a.root}, true
+	return a.tree, true
 }
 
 // recount fills in the counts that were unknown while a branch had stubs below it.
 func recount(n *node) {
 	if n.count == 0 {
-		recount(n.child[0])
-		recount(n.child[1])
+		recount(n.child[0].node())
+		recount(n.child[1].node())
 		n.total()
 	}
 }

@@ -9,10 +9,24 @@ import (
 // and only if, the key is absent from that tree.
 type Change struct{ Key, Old, New []byte }
 
+// clone copies a change into one piece of memory.
+func (c Change) clone() Change {
+	room := make([]byte, 0, len(c.Key)+len(c.Old)+len(c.New))
+	for _, part := range [...]*[]byte{&c.Key, &c.Old, &c.New} {
+		if *part != nil {
+			room = append(room, *part...)
+			*part, room = room[:len(room):len(room)], room[len(room):]
+		}
+	}
+	return c
+}
+
 // Diff yields what changed in r from before to after, in key order. It skips
 // equal subtrees, so its cost follows the number of changes.
 func Diff(before, after Tree, r Range) iter.Seq[Change] {
 	return func(yield func(Change) bool) {
+		defer before.pin.keep()
+		defer after.pin.keep()
 		warmDiff(before.root, after.root, r)
 		a, b := newCursor(before, r), newCursor(after, r)
 		for {
@@ -25,7 +39,7 @@ func Diff(before, after Tree, r Range) iter.Seq[Change] {
 				return
 			}
 			same := c.Old != nil && c.New != nil && bytes.Equal(c.Old, c.New)
-			if !same && bytes.Compare(c.Key, r.From) >= 0 && !yield(c) {
+			if !same && bytes.Compare(c.Key, r.From) >= 0 && !yield(c.clone()) {
 				return
 			}
 		}
@@ -35,13 +49,13 @@ func Diff(before, after Tree, r Range) iter.Seq[Change] {
 // A cursor holds what is left of a tree: the rest of a page, then a stack of subtrees.
 type cursor struct {
 	page  page
-	stack []*node
+	stack []ref
 	keys  Range
 }
 
 func newCursor(t Tree, r Range) cursor {
-	c := cursor{keys: r}
-	if t.root != nil {
+	c := cursor{keys: r, stack: make([]ref, 0, 32)}
+	if t.root != 0 {
 		c.stack = append(c.stack, t.root)
 	}
 	return c
@@ -52,7 +66,7 @@ func (c *cursor) next() *node {
 	if len(c.page) > 0 || len(c.stack) == 0 {
 		return nil
 	}
-	return c.stack[len(c.stack)-1]
+	return c.stack[len(c.stack)-1].node()
 }
 
 func (c *cursor) skip() { c.stack = c.stack[:len(c.stack)-1] }
@@ -60,7 +74,7 @@ func (c *cursor) skip() { c.stack = c.stack[:len(c.stack)-1] }
 func (c *cursor) open() {
 	n := c.next()
 	c.skip()
-	if n.kind == kindPage {
+	if !n.isBranch() {
 		c.page = n.page()
 		return
 	}
@@ -80,7 +94,7 @@ func align(a, b *cursor) {
 		case x != nil && y != nil && (x == y || x.hash == y.hash):
 			a.skip()
 			b.skip()
-		case y == nil || x != nil && x.size >= y.size:
+		case y == nil || x != nil && x.size() >= y.size():
 			a.open()
 		default:
 			b.open()

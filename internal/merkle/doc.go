@@ -27,4 +27,11 @@
 // [VerifyRange] check with nothing but the root. [Tree.Piece] and [Assembler]
 // move a tree between peers that do not trust each other, and [Tree.WriteTo]
 // and [Read] put the same pieces on a disk.
+//
+// # Memory
+//
+// Nodes lie in package arena, where Go's collector does not walk them. Each counts
+// the branches and versions that lead to it. A Tree value pins its version, which is
+// released after the last copy of that value has gone, so there is no call to make
+// or to forget. All that a caller gets from a tree is a copy.
 package merkle

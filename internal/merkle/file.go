@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 
@@ -26,8 +27,9 @@ func (t Tree) WriteTo(w io.Writer) (written int64, err error) {
 		return err
 	}
 	var queue, scratch []*node
-	if t.root != nil {
-		queue = append(queue, t.root)
+	if t.root != 0 {
+		defer t.pin.keep()
+		queue = append(queue, t.root.node())
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
 		scratch = warmPiece(queue[0], scratch)
@@ -35,7 +37,7 @@ func (t Tree) WriteTo(w io.Writer) (written int64, err error) {
 		buf = appendPartial(append(buf, 0, 0, 0, 0), queue[0], func(parent *node, side int) bool {
 			shown := open(parent, side)
 			if !shown {
-				queue = append(queue, parent.child[side])
+				queue = append(queue, parent.child[side].node())
 			}
 			return shown
 		})
@@ -53,14 +55,17 @@ func (t Tree) WriteTo(w io.Writer) (written int64, err error) {
 // root. It reads nothing from r past the tree's end.
 func Read(r io.Reader, root Hash) (Tree, error) {
 	pieces, err := readPieces(r)
+	w := takeWorkshop()
+	defer w.leave()
+	defer func() { w.release(slices.Collect(maps.Values(pieces))...) }()
 	if err != nil {
 		return Tree{}, err
 	}
-	var t Tree
-	if root != (Hash{}) {
-		if t.root = link(root, pieces); t.root == nil {
-			return Tree{}, invalid("the stored tree lacks a piece of this root")
-		}
+	t := pinned(pieces[root])
+	defer t.pin.keep()
+	delete(pieces, root)
+	if root != (Hash{}) && (t.root == 0 || !w.link(t.root.node(), pieces)) {
+		return Tree{}, invalid("the stored tree lacks a piece of this root")
 	}
 	if len(pieces) > 0 {
 		return Tree{}, invalid("the stored tree has a piece of another root")
@@ -69,7 +74,7 @@ func Read(r io.Reader, root Hash) (Tree, error) {
 }
 
 // readPieces decodes the pieces of a stream and returns them by hash.
-func readPieces(r io.Reader) (map[Hash]*node, error) {
+func readPieces(r io.Reader) (map[Hash]ref, error) {
 	var format uint8
 	if err := binary.Read(r, binary.LittleEndian, &format); err != nil {
 		return nil, fmt.Errorf("read stored tree: %w", err)
@@ -79,7 +84,7 @@ func readPieces(r io.Reader) (map[Hash]*node, error) {
 	}
 	var (
 		mu     sync.Mutex
-		pieces = map[Hash]*node{}
+		pieces = map[Hash]ref{}
 		group  errgroup.Group
 	)
 	buffers := make(chan []byte, cores.Count()+1)
@@ -92,12 +97,15 @@ func readPieces(r io.Reader) (map[Hash]*node, error) {
 			return pieces, errors.Join(group.Wait(), err)
 		}
 		group.Go(func() error {
-			n, err := decodePartial(buf)
+			w := takeWorkshop()
+			defer w.leave()
+			piece, err := w.decodePartial(buf)
 			buffers <- buf
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				pieces[n.hash] = n
+				w.release(pieces[piece.node().hash])
+				pieces[piece.node().hash] = piece
 			}
 			return err
 		})
@@ -119,26 +127,22 @@ func readPiece(r io.Reader, buf []byte) ([]byte, error) {
 	return buf, nil
 }
 
-// link takes the piece of that hash out of pieces, and fills its stubs in the same way.
-func link(hash Hash, pieces map[Hash]*node) *node {
-	n := pieces[hash]
-	delete(pieces, hash)
-	if n == nil || !fill(n, pieces) {
-		return nil
-	}
-	return n
-}
-
-func fill(n *node, pieces map[Hash]*node) bool {
+// link fills the stubs below n with pieces, which it takes out of the map. It reports whether all were there.
+func (w *workshop) link(n *node, pieces map[Hash]ref) bool {
 	if n.count > 0 {
 		return true
 	}
-	for side, c := range n.child {
-		if c.kind == kindStub {
-			if n.child[side] = link(c.hash, pieces); n.child[side] == nil {
+	for side := range n.child {
+		s := slot{n, side}
+		if stub := s.node(); stub.kind() == kindStub {
+			piece := pieces[stub.hash]
+			if piece == 0 {
 				return false
 			}
-		} else if !fill(c, pieces) {
+			delete(pieces, stub.hash)
+			w.fill(s, piece)
+		}
+		if !w.link(s.node(), pieces) {
 			return false
 		}
 	}

@@ -26,7 +26,7 @@ const runGroups = 48
 // A run is the groups from lo up to hi, whose keys belong below root. Edited is what becomes of root.
 type run struct {
 	lo, hi       int
-	root, edited *node
+	root, edited ref
 }
 
 // EditGroups has the effect of calling Edit for each group in turn. It walks the path that several
@@ -35,40 +35,48 @@ func (b *Batch) EditGroups(groups Groups, workers int) {
 	if groups.Len() == 0 {
 		return
 	}
-	whole, limit := run{hi: groups.Len(), root: b.root}, runGroups
+	w := b.begin()
+	whole, limit := run{hi: groups.Len(), root: b.tree.root}, runGroups
 	if workers > 1 {
 		limit = min(limit, 1+groups.Len()/(3*workers))
 	}
 	if groups.Len() <= limit { // More edits may follow, so hashing can wait.
-		b.root = b.editRun(groups, whole)
+		b.end(w, w.editRun(groups, whole))
 		return
 	}
 	runs := whole.cut(nil, groups, limit)
 	editRuns(groups, runs, workers, !b.hashLast)
+	var sealed []ref
 	if b.hashLast {
 		b.edits += groups.Len()
+	} else {
+		sealed = make([]ref, len(runs))
+		for i, r := range runs {
+			sealed[i] = r.edited
+		}
 	}
-	b.root = whole.rebuild(groups, func(r run) (*node, bool) {
-		if r.root != runs[0].root {
-			return nil, false
+	b.end(w, w.rebuild(groups, whole, func(r run) (ref, bool) {
+		if r.lo != runs[0].lo || r.root != runs[0].root {
+			return 0, false
 		}
 		edited := runs[0].edited
 		runs = runs[1:]
 		return edited, true
-	})
+	}), sealed...)
 }
 
-// editRuns edits the runs, and may hash each while it is at hand. Each worker takes the next that is
+// editRuns edits the runs, and may seal each while it is at hand. Each worker takes the next that is
 // left, so one that gets its core late holds nothing up.
-func editRuns(groups Groups, runs []run, workers int, hash bool) {
+func editRuns(groups Groups, runs []run, workers int, seal bool) {
 	var taken atomic.Int64
 	var left sync.WaitGroup
 	left.Add(len(runs))
 	work := func() {
-		var b Batch
+		w := takeWorkshop()
+		defer w.leave()
 		for i := taken.Add(1) - 1; i < int64(len(runs)); i = taken.Add(1) - 1 {
-			if runs[i].edited = b.editRun(groups, runs[i]); hash {
-				runs[i].edited = sealAll(runs[i].edited, 0)
+			if runs[i].edited = w.editRun(groups, runs[i]); seal {
+				runs[i].edited = w.seal(runs[i].edited)
 			}
 			left.Done()
 		}
@@ -80,18 +88,18 @@ func editRuns(groups Groups, runs []run, workers int, hash bool) {
 	left.Wait()
 }
 
-// editRun fetches all that a run needs, and edits it. It borrows b.root.
-func (b *Batch) editRun(groups Groups, r run) *node {
-	Tree{r.root}.Warm(func(hints *Hints) { groups.Foresee(r.lo, r.hi, hints) })
-	return r.rebuild(groups, func(r run) (*node, bool) {
+// editRun fetches all that a run needs, and edits it.
+func (w *workshop) editRun(groups Groups, r run) ref {
+	Tree{root: r.root}.Warm(func(hints *Hints) { groups.Foresee(r.lo, r.hi, hints) })
+	return w.rebuild(groups, r, func(r run) (ref, bool) {
 		if r.divisible(groups) {
-			return nil, false
+			return 0, false
 		}
-		b.root = r.root
+		w.group = Batch{tree: Tree{root: r.root}, within: w}
 		for i := r.lo; i < r.hi; i++ {
-			groups.Edit(i, b)
+			groups.Edit(i, &w.group)
 		}
-		return b.root, true
+		return w.group.tree.root, true
 	})
 }
 
@@ -108,7 +116,7 @@ func (r run) cut(runs []run, groups Groups, limit int) []run {
 }
 
 // rebuild halves r until edit takes each part that has groups, and joins the results.
-func (r run) rebuild(groups Groups, edit func(run) (edited *node, taken bool)) *node {
+func (w *workshop) rebuild(groups Groups, r run, edit func(run) (edited ref, taken bool)) ref {
 	if r.lo == r.hi {
 		return r.root
 	}
@@ -116,21 +124,21 @@ func (r run) rebuild(groups Groups, edit func(run) (edited *node, taken bool)) *
 		return edited
 	}
 	left, right := r.halves(groups)
-	return rejoin(r.root, left.rebuild(groups, edit), right.rebuild(groups, edit))
+	return w.rejoin(r.root, w.rebuild(groups, left, edit), w.rebuild(groups, right, edit))
 }
 
 // divisible reports whether each group lies wholly on one side of the root.
 func (r run) divisible(groups Groups) bool {
-	return r.root != nil && r.root.parts(groups.Prefix(r.lo)) && (r.hi-r.lo == 1 || r.root.parts(groups.Prefix(r.hi-1)))
+	return r.root != 0 && r.root.node().parts(groups.Prefix(r.lo)) && (r.hi-r.lo == 1 || r.root.node().parts(groups.Prefix(r.hi-1)))
 }
 
 func (r run) halves(groups Groups) (left, right run) {
-	bit := int(r.root.bit)
-	mid := r.lo + sort.Search(r.hi-r.lo, func(i int) bool { return bitAt(groups.Prefix(r.lo+i), bit) == 1 })
-	return run{lo: r.lo, hi: mid, root: r.root.child[0]}, run{lo: mid, hi: r.hi, root: r.root.child[1]}
+	n := r.root.node()
+	mid := r.lo + sort.Search(r.hi-r.lo, func(i int) bool { return bitAt(groups.Prefix(r.lo+i), n.bit()) == 1 })
+	return run{lo: r.lo, hi: mid, root: n.child[0]}, run{lo: mid, hi: r.hi, root: n.child[1]}
 }
 
 // parts reports whether all keys with a prefix belong to the same side of n.
 func (n *node) parts(prefix []byte) bool {
-	return n.kind == kindBranch && int(n.bit) < len(prefix)*bitsPerByte && firstDiff(prefix, n.pivot()) >= int(n.bit)
+	return n.isBranch() && n.bit() < len(prefix)*bitsPerByte && firstDiff(prefix, n.pivot()) >= n.bit()
 }

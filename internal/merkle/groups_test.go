@@ -42,17 +42,23 @@ func (g randomGroups) Edit(i int, b *Batch) {
 	}
 }
 
+// someGroups returns fewer than limit groups, whose prefixes' second bytes are under spread.
+func someGroups(rng *rand.Rand, limit, spread int) randomGroups {
+	groups := randomGroups{seed: rng.Uint64()}
+	for range rng.IntN(limit) {
+		groups.prefixes = append(groups.prefixes, []byte{[]byte{0, 1, 0x80}[rng.IntN(3)], byte(rng.IntN(spread))})
+	}
+	slices.SortFunc(groups.prefixes, bytes.Compare)
+	groups.prefixes = slices.CompactFunc(groups.prefixes, bytes.Equal)
+	return groups
+}
+
 func TestGroupsOnManyCoresEqualEditsInTurn(t *testing.T) {
 	for seed := range uint64(100) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		tree, _ := mutate(rng, Tree{}, nil, rng.IntN(3)*50)
 		for range 12 {
-			groups := randomGroups{seed: rng.Uint64()}
-			for range rng.IntN([]int{40, 400}[seed%2]) {
-				groups.prefixes = append(groups.prefixes, []byte{[]byte{0, 1, 0x80}[rng.IntN(3)], byte(rng.IntN(1 + int(seed)))})
-			}
-			slices.SortFunc(groups.prefixes, bytes.Compare)
-			groups.prefixes = slices.CompactFunc(groups.prefixes, bytes.Equal)
+			groups := someGroups(rng, []int{40, 400}[seed%2], 1+int(seed))
 			together, inTurn := tree.Edit(), tree.Edit()
 			together.EditGroups(groups, rng.IntN(6))
 			for i := range groups.Len() {
@@ -89,7 +95,7 @@ func (g listedGroups) Edit(i int, b *Batch) {
 	}
 }
 
-// Pages hide their bytes behind their nodes, so the collector runs throughout.
+// Collections free the dropped versions throughout.
 func TestRunsEqualTheReferenceWhileOldVersionsAreRead(t *testing.T) {
 	for seed := range uint64(6) {
 		rng := rand.New(rand.NewPCG(seed, 0))

@@ -11,8 +11,8 @@ const bitsPerByte = 9
 
 // bitAt returns the bit of key at pos.
 func bitAt(key []byte, pos int) int {
-	i, j := pos/bitsPerByte, pos%bitsPerByte
-	if i >= len(key) {
+	i, j := uint(pos)/bitsPerByte, uint(pos)%bitsPerByte
+	if i >= uint(len(key)) {
 		return 0
 	}
 	return (0x100 | int(key[i])) >> (8 - j) & 1

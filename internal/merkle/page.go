@@ -36,6 +36,17 @@ func (p page) first() (key, value []byte, rest page) {
 	return p[start:mid:mid], p[mid:end:end], p[end:]
 }
 
+// each yields the entries, and reports whether yield took them all.
+func (p page) each(yield func(key, value []byte) bool) bool {
+	for len(p) > 0 {
+		var key, value []byte
+		if key, value, p = p.first(); !yield(key, value) {
+			return false
+		}
+	}
+	return true
+}
+
 // find returns the extent of key's entry. If there is none, start equals end
 // and is where it belongs.
 func (p page) find(key []byte) (start, end int, value []byte) {

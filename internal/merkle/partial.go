@@ -10,70 +10,72 @@ package merkle
 type opener func(parent *node, side int) bool
 
 func appendPartial(dst []byte, n *node, open opener) []byte {
-	dst = append(dst, byte(n.kind))
-	if n.kind == kindPage {
+	dst = append(dst, byte(n.kind()))
+	if !n.isBranch() {
 		return appendSized(dst, n.page())
 	}
 	dst = appendSized(dst, n.pivot())
 	for side, c := range n.child {
 		if open(n, side) {
-			dst = appendPartial(dst, c, open)
+			dst = appendPartial(dst, c.node(), open)
 		} else {
-			dst = appendSummary(append(dst, byte(kindStub)), c)
+			dst = appendSummary(append(dst, byte(kindStub)), c.node())
 		}
 	}
 	return dst
 }
 
-// decodePartial builds and hashes a partial tree, which shares no memory with data.
-func decodePartial(data []byte) (*node, error) {
+// decodePartial builds and hashes a partial tree. The caller is its holder.
+func (w *workshop) decodePartial(data []byte) (ref, error) {
 	r := reader{rest: data}
-	n := r.subtree(-1)
+	root := w.decodeSubtree(&r, -1)
 	switch {
 	case r.err != nil:
-		return nil, r.err
 	case len(r.rest) > 0:
-		return nil, invalid("bytes follow its end")
-	case n.kind == kindStub:
-		return nil, invalid("it shows nothing")
+		r.fail("bytes follow its end")
+	case root.node().kind() == kindStub:
+		r.fail("it shows nothing")
+	default:
+		return w.seal(root), nil
 	}
-	return n, nil
+	w.dropAll(root)
+	return 0, r.err
 }
 
-// subtree reads the nodes below a branch that splits at parentBit. Positions
-// rise on the way down, which bounds the depth.
-func (r *reader) subtree(parentBit int) *node {
-	var n *node
+// decodeSubtree reads the dirty nodes below a branch that splits at parentBit. Positions rise on the way
+// down, which bounds the depth. After an error it returns what is still to be dropped.
+func (w *workshop) decodeSubtree(r *reader, parentBit int) ref {
 	switch kind(r.number(int64(kindStub))) {
 	case kindStub:
-		n = &node{kind: kindStub}
-		n.hash, n.size = r.summary()
-		return n
+		stub, n := w.newNode(kindStub, 1)
+		hash, size := r.summary()
+		n.hash = hash
+		n.setSize(size)
+		return stub
 	case kindPage:
-		p, count := r.page()
-		if r.err != nil {
-			return nil
+		if p, count := r.page(); r.err == nil {
+			return w.newPage(count, 0, p)
 		}
-		n = newPage(count, 0, p)
 	case kindBranch:
 		pivot := r.sized(MaxKey)
 		if len(pivot) == 0 || pivotBit(pivot) <= parentBit {
 			r.fail("its branches are out of order")
-			return nil
+			return 0
 		}
-		left, right := r.subtree(pivotBit(pivot)), r.subtree(pivotBit(pivot))
+		left, right := w.decodeSubtree(r, pivotBit(pivot)), w.decodeSubtree(r, pivotBit(pivot))
 		if r.err != nil {
-			return nil
+			w.dropAll(left)
+			return right
 		}
-		if n = newBranch(pivot, left, right); n.size <= pageBytes || n.size > maxTreeBytes {
+		branch := w.newBranch(pivot, left, right)
+		if size := branch.node().size(); size <= pageBytes || size > maxTreeBytes {
 			r.fail("a branch has an impossible size")
 		}
+		return branch
 	default:
 		r.fail("a node is of no known kind")
-		return nil
 	}
-	n.seal()
-	return n
+	return 0
 }
 
 // A slot is the place of one child in a branch.
@@ -82,19 +84,26 @@ type slot struct {
 	side   int
 }
 
-func (s slot) node() *node { return s.parent.child[s.side] }
+func (s slot) node() *node { return s.parent.child[s.side].node() }
+
+// fill puts a subtree in the place of a stub, and takes over one holder of it.
+func (w *workshop) fill(s slot, with ref) {
+	w.release(s.parent.child[s.side])
+	s.parent.child[s.side] = with
+}
 
 // stubs appends the slots below n that hold stubs, and reports whether n shows
 // exactly what open asks for.
 func stubs(dst []slot, n *node, open opener) (_ []slot, exact bool) {
-	if n.kind != kindBranch {
+	if !n.isBranch() {
 		return dst, true
 	}
-	for side, c := range n.child {
-		if open(n, side) == (c.kind == kindStub) {
+	for side, child := range n.child {
+		c := child.node()
+		if open(n, side) == (c.kind() == kindStub) {
 			return dst, false
 		}
-		if c.kind == kindStub {
+		if c.kind() == kindStub {
 			dst = append(dst, slot{n, side})
 		} else if dst, exact = stubs(dst, c, open); !exact {
 			return dst, false

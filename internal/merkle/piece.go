@@ -27,18 +27,18 @@ type place struct {
 func (s slot) place() place { return place{slices.Clone(s.parent.pivot()), s.side} }
 
 // locate returns the subtree of n that holds the keys of p, and perhaps others.
-func locate(n *node, p place) *node {
-	if n == nil || len(p.pivot) == 0 {
-		return n
+func locate(r ref, p place) ref {
+	if r == 0 || len(p.pivot) == 0 {
+		return r
 	}
 	pos := pivotBit(p.pivot)
-	for n.kind == kindBranch && int(n.bit) < pos {
-		n = n.toward(p.pivot)
+	for r.node().isBranch() && r.node().bit() < pos {
+		r = r.node().toward(p.pivot)
 	}
-	if n.kind == kindBranch && int(n.bit) == pos {
+	if n := r.node(); n.isBranch() && n.bit() == pos {
 		return n.child[p.side]
 	}
-	return n
+	return r
 }
 
 // A fingerprint is how a receiver says that it holds a subtree. A collision only
@@ -51,16 +51,16 @@ func (n *node) fingerprint() fingerprint {
 
 // pieceOpener is the one rule for what the piece of n shows. The receiver holds
 // the sender to it, so a piece cannot be a trickle.
-func pieceOpener(n *node, held map[fingerprint]*node) opener {
-	if n.size <= pieceBytes {
+func pieceOpener(n *node, held map[fingerprint]ref) opener {
+	if n.size() <= pieceBytes {
 		return func(parent *node, side int) bool {
-			_, ok := held[parent.child[side].fingerprint()]
+			_, ok := held[parent.child[side].node().fingerprint()]
 			return !ok
 		}
 	}
 	room := outlineBranches
 	return func(parent *node, side int) bool {
-		if room == 0 || parent.child[side].size <= pieceBytes {
+		if room == 0 || parent.child[side].node().size() <= pieceBytes {
 			return false
 		}
 		room--
@@ -68,7 +68,7 @@ func pieceOpener(n *node, held map[fingerprint]*node) opener {
 	}
 }
 
-func encodeRequest(p place, held map[fingerprint]*node) []byte {
+func encodeRequest(p place, held map[fingerprint]ref) []byte {
 	b := append(appendSized(make([]byte, 0, 3+len(p.pivot)+4*len(held)), p.pivot), byte(p.side))
 	for _, f := range slices.Sorted(maps.Keys(held)) {
 		b = binary.LittleEndian.AppendUint32(b, uint32(f))
@@ -83,18 +83,19 @@ func (t Tree) Piece(request []byte) ([]byte, error) {
 	if len(r.rest)%4 != 0 || len(r.rest) > 4*maxHeld {
 		r.fail("a request's list of held subtrees has a wrong length")
 	}
-	if t.root == nil {
+	if t.root == 0 {
 		r.fail("an empty tree has no pieces")
 	}
 	if r.err != nil {
 		return nil, r.err
 	}
-	held := make(map[fingerprint]*node, len(r.rest)/4)
+	held := make(map[fingerprint]ref, len(r.rest)/4)
 	for f := range slices.Chunk(r.rest, 4) {
-		held[fingerprint(binary.LittleEndian.Uint32(f))] = nil
+		held[fingerprint(binary.LittleEndian.Uint32(f))] = 0
 	}
-	n := locate(t.root, p)
+	defer t.pin.keep()
+	n := locate(t.root, p).node()
 	warmPiece(n, nil)
-	room := min(n.size, pieceBytes) * 9 / 8
+	room := min(n.size(), pieceBytes) * 9 / 8
 	return appendPartial(make([]byte, 0, room), n, pieceOpener(n, held)), nil
 }

@@ -8,21 +8,21 @@ import (
 // AppendProof appends a proof of key's value, or of its absence: the page where the
 // key belongs, then the split position and the sibling of each branch above it.
 func (t Tree) AppendProof(proof, key []byte) []byte {
-	n := t.root
-	if n == nil {
+	if t.root == 0 {
 		return proof
 	}
-	path := make([]*node, 0, 48)
-	for n.kind == kindBranch {
+	defer t.pin.keep()
+	n, path := t.root.node(), make([]*node, 0, 48)
+	for n.isBranch() {
 		path = append(path, n)
-		n.child[1-bitAt(key, int(n.bit))].prefetch()
-		n = n.toward(key)
+		n.prefetchChildren()
+		n = n.toward(key).node()
 	}
 	proof = appendSized(proof, n.page())
 	for i := len(path) - 1; i >= 0; i-- {
 		b := path[i]
-		proof = binary.AppendUvarint(proof, uint64(b.bit))
-		proof = appendSummary(proof, b.child[1-bitAt(key, int(b.bit))])
+		proof = binary.AppendUvarint(proof, uint64(b.bit()))
+		proof = appendSummary(proof, b.child[1-bitAt(key, b.bit())].node())
 	}
 	return proof
 }

@@ -8,17 +8,19 @@ type Entry struct{ Key, Value []byte }
 // AppendRangeProof appends a proof of the first limit entries in r, and of the key
 // that follows them in r, if any.
 func (t Tree) AppendRangeProof(proof []byte, r Range, limit int) []byte {
-	if t.root == nil {
+	if t.root == 0 {
 		return proof
 	}
-	for key := range t.Scan(r) {
-		if limit <= 0 {
-			r.To = slices.Concat(key, []byte{0})
-			break
-		}
-		limit--
-	}
-	return appendPartial(proof, t.root, r.enters)
+	defer t.pin.keep()
+	scan(t.root.node(), r, func(p page) bool {
+		return p.each(func(key, _ []byte) bool {
+			if limit--; limit < 0 {
+				r.To = slices.Concat(key, []byte{0})
+			}
+			return limit >= 0
+		})
+	})
+	return appendPartial(proof, t.root.node(), r.enters)
 }
 
 // VerifyRange checks a proof from Tree.AppendRangeProof against root. It returns the
@@ -28,20 +30,25 @@ func VerifyRange(root Hash, r Range, limit int, proof []byte) (entries []Entry, 
 	if root == (Hash{}) && len(proof) == 0 {
 		return nil, nil, nil
 	}
-	n, err := decodePartial(proof)
+	w := takeWorkshop()
+	defer w.leave()
+	shown, err := w.decodePartial(proof)
 	if err != nil {
 		return nil, nil, err
 	}
-	if n.hash != root {
+	defer w.release(shown)
+	if shown.node().hash != root {
 		return nil, nil, invalid("the range proof does not lead to this root")
 	}
-	end := scan(n, r, func(key, value []byte) bool {
-		if len(entries) >= limit {
-			next = key
-			return false
-		}
-		entries = append(entries, Entry{key, value})
-		return true
+	end := scan(shown.node(), r, func(p page) bool {
+		return slices.Clone(p).each(func(key, value []byte) bool {
+			if len(entries) >= limit {
+				next = key
+				return false
+			}
+			entries = append(entries, Entry{key, value})
+			return true
+		})
 	})
 	if end == scanBlocked {
 		return nil, nil, invalid("the range proof hides part of the range")

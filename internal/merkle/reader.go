@@ -72,5 +72,5 @@ func (r *reader) summary() (hash Hash, size int64) {
 }
 
 func appendSummary(dst []byte, n *node) []byte {
-	return binary.AppendUvarint(append(dst, n.hash[:]...), uint64(n.size))
+	return binary.AppendUvarint(append(dst, n.hash[:]...), uint64(n.size()))
 }

@@ -105,7 +105,7 @@ func TestD5WrongPiecesAreRefused(t *testing.T) {
 	for bad := range damaged(piece(tree, root)) {
 		refuse("damaged outline", root, bad)
 	}
-	refuse("trickled outline", root, appendPartial(nil, tree.root, trickle))
+	refuse("trickled outline", root, appendPartial(nil, tree.root.node(), trickle))
 	if err := a.Add(root, piece(tree, root)); err != nil {
 		t.Fatal(err)
 	}
@@ -113,7 +113,7 @@ func TestD5WrongPiecesAreRefused(t *testing.T) {
 	for w, previous := a.Next(), root; w != nil; w, previous = a.Next(), w {
 		refuse("piece of another place", w, piece(tree, previous))
 		refuse("piece of another version", w, piece(newer, w))
-		refuse("trickled piece", w, appendPartial(nil, locate(tree.root, w.place), trickle))
+		refuse("trickled piece", w, appendPartial(nil, locate(tree.root, w.place).node(), trickle))
 		if err := errors.Join(a.Add(w, piece(tree, w)), a.Add(w, piece(tree, w))); err != nil {
 			t.Fatal(err)
 		}
@@ -147,7 +147,10 @@ func FuzzPieces(f *testing.F) {
 	f.Add(stored(f, tree))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if answer, err := tree.Piece(data); err == nil {
-			if _, err := decodePartial(answer); err != nil {
+			w := takeWorkshop()
+			defer w.leave()
+			shown, err := w.decodePartial(answer)
+			if w.release(shown); err != nil {
 				t.Errorf("served a malformed piece: %v", err)
 			}
 		}

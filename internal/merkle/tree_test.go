@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"maps"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -178,16 +177,5 @@ func TestRootIsStable(t *testing.T) {
 	root := networkTree(3).Root()
 	if got := hex.EncodeToString(root[:]); got != "02e0800fccf762bd67056672db2e0ffb4da11b0cdfc012c41417c61f4f6f0ebe" {
 		t.Errorf("root is %s", got)
-	}
-}
-
-func TestNodeFitsItsSizeClass(t *testing.T) {
-	if size := reflect.TypeFor[node]().Size(); size > 88 {
-		t.Errorf("a node has %d bytes, so alloc's cases no longer fill their size classes", size)
-	}
-	for size := range 2 * pageBytes {
-		if n := alloc(size); len(n.data) != 0 || cap(n.data) < size || cap(n.data)-size > size/8+32 {
-			t.Fatalf("asked for %d bytes, a node has room for %d", size, cap(n.data))
-		}
 	}
 }

@@ -13,12 +13,11 @@ const maxHints = 256
 type Hints struct {
 	keys  []byte
 	walks []walk
-	pages []*node // where walks have ended
 }
 
 // A walk is a key on its way down.
 type walk struct {
-	at         *node
+	at         ref
 	start, end uint32
 }
 
@@ -37,9 +36,10 @@ var spareHints = sync.Pool{New: func() any { return new(Hints) }}
 // Warm brings the paths of the keys that list adds, and their siblings, into this core's cache. One
 // path is a chain of some twenty cache misses. Many are walked in step, so that theirs overlap.
 func (t Tree) Warm(list func(*Hints)) {
-	if t.root == nil {
+	if t.root == 0 {
 		return
 	}
+	defer t.pin.keep()
 	h := spareHints.Get().(*Hints)
 	list(h)
 	for i := range h.walks {
@@ -48,31 +48,23 @@ func (t Tree) Warm(list func(*Hints)) {
 	for walks := h.walks; len(walks) > 0; {
 		walks = h.step(walks)
 	}
-	for _, n := range h.pages {
-		n.prefetchPage()
-	}
-	clear(h.walks)
-	clear(h.pages)
-	h.keys, h.walks, h.pages = h.keys[:0], h.walks[:0], h.pages[:0]
+	h.keys, h.walks = h.keys[:0], h.walks[:0]
 	spareHints.Put(h)
 }
 
 // step takes each walk one level down, and returns those that go on.
 func (h *Hints) step(walks []walk) []walk {
-	going := walks[:0]
+	going, last := walks[:0], ref(0)
 	for _, w := range walks {
-		if w.at.kind == kindPage {
-			h.pages = append(h.pages, w.at)
-		} else {
+		n := w.at.node()
+		if w.at != last {
+			last = w.at
+			n.prefetchBelow()
+		}
+		if n.isBranch() {
+			w.at = n.toward(h.keys[w.start:w.end])
 			going = append(going, w)
 		}
-	}
-	for i := range going { // The shorter this loop, the more of its misses overlap.
-		going[i].at.prefetchChildren()
-	}
-	for i := range going {
-		w := &going[i]
-		w.at = w.at.toward(h.keys[w.start:w.end])
 	}
 	return going
 }
@@ -80,16 +72,14 @@ func (h *Hints) step(walks []walk) []walk {
 // warmPiece fetches all that the piece of n shows, a level at a time, unless that is an outline.
 // It takes scratch for the nodes, and returns it.
 func warmPiece(n *node, nodes []*node) []*node {
-	if n.size > pieceBytes {
+	if n.size() > pieceBytes {
 		return nodes
 	}
 	nodes = append(nodes[:0], n)
 	for i := 0; i < len(nodes); i++ {
-		if n := nodes[i]; n.kind == kindPage {
-			n.prefetchPage()
-		} else {
-			n.prefetchChildren()
-			nodes = append(nodes, n.child[:]...)
+		n := nodes[i]
+		if n.prefetchBelow(); n.isBranch() {
+			nodes = append(nodes, n.child[0].node(), n.child[1].node())
 		}
 	}
 	return nodes
@@ -97,33 +87,35 @@ func warmPiece(n *node, nodes []*node) []*node {
 
 // warmDiff fetches the paths on which two trees differ within r, a level at a time, as far as they have
 // one shape. It gives up on a difference that is too wide to stay in the cache.
-func warmDiff(before, after *node, r Range) {
-	if before == after || before == nil || after == nil {
+func warmDiff(before, after ref, r Range) {
+	if before == after || before == 0 || after == 0 {
 		return
 	}
-	var pairs [maxHints][2]*node // a ring
-	pairs[0] = [2]*node{before, after}
+	var pairs [maxHints][2]ref // a ring
+	pairs[0] = [2]ref{before, after}
 	for head, tail := 0, 1; head < tail && tail-head < len(pairs); head++ {
-		x, y := pairs[head%len(pairs)][0], pairs[head%len(pairs)][1]
-		switch {
-		case x.kind == kindPage && y.kind == kindPage:
-			x.prefetchPage()
-			y.prefetchPage()
-		case x.kind == kindBranch && y.kind == kindBranch && x.bit == y.bit:
+		x, y := pairs[head%len(pairs)][0].node(), pairs[head%len(pairs)][1].node()
+		x.prefetchBelow()
+		y.prefetchBelow()
+		if x.isBranch() && y.isBranch() && x.bit() == y.bit() {
 			for side, c := range x.child {
 				if d := y.child[side]; c != d && r.enters(x, side) {
-					c.prefetch()
-					d.prefetch()
-					pairs[tail%len(pairs)], tail = [2]*node{c, d}, tail+1
+					pairs[tail%len(pairs)], tail = [2]ref{c, d}, tail+1
 				}
 			}
 		}
 	}
 }
 
-func (n *node) prefetchChildren() {
-	n.child[0].prefetch()
-	n.child[1].prefetch()
-}
+func (n *node) prefetchChildren() { prefetch.Pair(n.child[0].pointer(), n.child[1].pointer()) }
 
-func (n *node) prefetchPage() { prefetch.Bytes(n.page()[:min(n.size, pageBytes)]) }
+// prefetchBelow asks for the rest of a node whose first line is at hand, and for its children's first lines.
+func (n *node) prefetchBelow() {
+	if !n.isBranch() {
+		prefetch.Bytes(n.bytes(int(min(n.size(), pageBytes))))
+		return
+	}
+	if n.prefetchChildren(); n.bit() >= len(n.data)*bitsPerByte {
+		prefetch.Bytes(n.pivot())
+	}
+}

@@ -1,34 +1,19 @@
-// Package prefetch reads memory ahead of its use.
+// Package prefetch asks for memory ahead of its use.
 //
-// A read that misses every cache waits for hundreds of nanoseconds, but a core goes on past it, and can
-// have dozens under way. So code that follows many chains of pointers gains by taking them in step: a
-// short loop reads the next link of each, and only then does the work begin.
+// A read that misses every cache waits for hundreds of nanoseconds, but a core can have dozens under way.
+// So code that follows many chains of pointers gains by taking them in step: a short loop asks for the
+// next link of each, and only then does the work begin.
 //
-// These are ordinary reads, so nobody may be writing what they read.
+// These are hints. They cannot fault or race, and on processors other than amd64 and arm64 they do nothing.
 package prefetch
 
-import "runtime"
+import "unsafe"
 
-const cacheLine = 64
+// Value asks for the start of what p points to. p may be nil.
+func Value[T any](p *T) { Span(unsafe.Pointer(p), 1) }
 
-// Value reads what p points to. p may be nil.
-func Value[T any](p *T) {
-	if p != nil {
-		runtime.KeepAlive(*p) // This keeps the compiler from dropping the read.
-	}
-}
+// First asks for the start of s, which may be empty.
+func First[T any](s []T) { Value(unsafe.SliceData(s)) }
 
-// First reads the first element of s, if it has one.
-func First[T any](s []T) {
-	if len(s) > 0 {
-		Value(&s[0])
-	}
-}
-
-// Bytes reads a byte in each cache line of b.
-func Bytes(b []byte) {
-	for i := len(b) - 1; i > 0; i -= cacheLine {
-		Value(&b[i])
-	}
-	First(b)
-}
+// Bytes asks for all of b.
+func Bytes(b []byte) { Span(unsafe.Pointer(unsafe.SliceData(b)), len(b)) }

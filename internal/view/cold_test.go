@@ -194,7 +194,8 @@ func BenchmarkCold(b *testing.B) {
 	})
 	b.Run("Replay", func(b *testing.B) {
 		const blocks, size = 2000, 25
-		before, run := n.View, n.stormBlocks(b, blocks, size)
+		before := n.View
+		run := n.stormBlocks(b, blocks, size)
 		for b.Loop() {
 			if _, err := view.Replay(before, run); err != nil {
 				b.Fatal(err)

@@ -78,7 +78,7 @@ func unshare[T any](slot **T, shared *T) *T {
 func (s *state) deriveProgress() {
 	for sw := range ident.Switch(s.plan.NumSwitches()) {
 		stream := s.Stream(sw)
-		_, absent := s.tree.Get(fact.AbsentKey(sw))
+		absent := s.tree.Has(fact.AbsentKey(sw))
 		s.progress.set(nil, sw, progress{stream.Position, stream.Generation, absent, stream.Time})
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/found"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/merkle"
 	"github.com/cairn-sdn/cairn/internal/view/viewtest"
 )
 
@@ -53,6 +54,7 @@ type World struct {
 
 // New founds a cluster and starts its controllers.
 func New(config Config) (*World, error) {
+	merkle.PoisonFreedNodes()
 	if config.Controllers == 0 {
 		config.Controllers = 7
 	}

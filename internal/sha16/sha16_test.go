@@ -1,0 +1,66 @@
+package sha16
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+func checkSums(t *testing.T, h *Hasher, messages [][]byte) {
+	t.Helper()
+	sums := make([][sha256.Size]byte, len(messages))
+	for i, m := range messages {
+		if i%2 == 0 {
+			m = append(h.Buffer(), m...)
+		}
+		h.Add(&sums[i], m)
+	}
+	h.Flush()
+	for i, m := range messages {
+		if sums[i] != sha256.Sum256(m) {
+			t.Fatalf("message %d of %d, of %d bytes, has the wrong hash", i, len(messages), len(m))
+		}
+	}
+}
+
+func TestEveryLengthInEveryLaneMatchesTheLibrary(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	rng := rand.New(source)
+	for _, wide := range []bool{false, hasLanes} {
+		h := New()
+		h.wide = wide
+		for size := range laneBytes + 2*sha256.BlockSize {
+			for lane := range lanes {
+				messages := make([][]byte, lane+1+rng.IntN(2*lanes))
+				for i := range messages {
+					if messages[i] = make([]byte, 1+rng.IntN(laneBytes-padding)); i == lane {
+						messages[i] = make([]byte, size)
+					}
+					_, _ = source.Read(messages[i])
+				}
+				checkSums(t, h, messages)
+			}
+		}
+	}
+}
+
+func FuzzSums(f *testing.F) {
+	f.Add(bytes.Repeat([]byte("one,two,and three,"), 9))
+	f.Fuzz(func(t *testing.T, data []byte) { checkSums(t, New(), bytes.Split(data, []byte(","))) })
+}
+
+func BenchmarkSum(b *testing.B) {
+	for _, size := range []int{80, 300} {
+		for _, wide := range []bool{false, hasLanes} {
+			b.Run(fmt.Sprintf("bytes=%d/lanes=%v", size, wide), func(b *testing.B) {
+				h, message, sum := New(), make([]byte, size), new([sha256.Size]byte)
+				h.wide = wide
+				for b.Loop() {
+					h.Add(sum, message)
+				}
+			})
+		}
+	}
+}
