@@ -7,6 +7,7 @@
 package apart
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,10 @@ type Drill struct {
 	Lab string
 	// Workload writes the network and its schedule. Only the judge calls it.
 	Workload func(dir string) error
+	// Size is the number of controllers, which are spread over their hosts. If it is 0 each host has one.
+	Size int
+	// LeastLoad raises the machine's Load, for a large network.
+	LeastLoad time.Duration
 	// Layout holds more flags for cairn-lab prepare.
 	Layout []string
 }
@@ -109,6 +114,11 @@ type run struct {
 	*Machine
 	Drill
 	name string
+}
+
+// placed returns the hosts of c1, c2 and so on.
+func (r *run) placed() []string {
+	return runfolder.SpreadOver(r.Controllers, cmp.Or(r.Size, len(r.Controllers)))
 }
 
 func (r *run) path(name string) string { return filepath.Join(r.Out, r.name, name) }

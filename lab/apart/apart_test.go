@@ -36,8 +36,17 @@ func TestALoadThatRunsIntoTheScheduleSpoilsTheRun(t *testing.T) {
 	}
 }
 
+func TestAnyNumberOfControllersKeepsToTheHostsOfItsSites(t *testing.T) {
+	for size, want := range map[int]string{0: "a b c d e f g", 4: "a b d f", 13: "a b c a b d e d e f g f g"} {
+		r := run{Machine: &Machine{Controllers: strings.Fields("a b c d e f g")}, Drill: Drill{Size: size}}
+		if got := strings.Join(r.placed(), " "); got != want {
+			t.Errorf("%d controllers are on %s, want %s", size, got, want)
+		}
+	}
+}
+
 func TestEachSiteHasItsReadersOnce(t *testing.T) {
-	m := Machine{Controllers: []string{"a", "b", "a"}, Switches: []runfolder.Host{{Site: "dc1", Name: "s"}, {Site: "dc1", Name: "a"}, {Site: "dc2", Name: "a"}}}
+	m := run{Machine: &Machine{Controllers: []string{"a", "b", "a"}, Switches: []runfolder.Host{{Site: "dc1", Name: "s"}, {Site: "dc1", Name: "a"}, {Site: "dc2", Name: "a"}}}}
 	for self, want := range map[string]map[string][]string{
 		"a": {"controller": {"c1", "c3"}, "switches": {"a"}, "readers": {"dc2"}},
 		"b": {"controller": {"c2"}},

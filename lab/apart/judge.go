@@ -81,7 +81,7 @@ func (r *run) begin(ctx context.Context) (end time.Time, skew time.Duration, err
 	prepared := r.path("prepared")
 	if err := call(ctx, r.Lab, slices.Concat([]string{
 		"prepare", r.path("net"), "--run", prepared, "--port", strconv.Itoa(r.Port + 1),
-		"--controller-hosts", strings.Join(r.Controllers, ","), "--switch-hosts", strings.Join(switchHosts, ","),
+		"--controller-hosts", strings.Join(r.placed(), ","), "--switch-hosts", strings.Join(switchHosts, ","),
 	}, r.Layout)...); err != nil {
 		return end, 0, err
 	}
@@ -102,7 +102,7 @@ func (r *run) begin(ctx context.Context) (end time.Time, skew time.Duration, err
 	if skew, err = r.skew(ctx); err != nil {
 		return end, 0, err
 	}
-	start := slices.MaxFunc([]time.Time{time.Now().Add(r.Load), r.Start}, time.Time.Compare)
+	start := slices.MaxFunc([]time.Time{time.Now().Add(max(r.Load, r.LeastLoad)), r.Start}, time.Time.Compare)
 	return start.Add(folder.Span), skew, r.mark(started, start.Format(time.RFC3339Nano))
 }
 

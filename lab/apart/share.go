@@ -57,17 +57,17 @@ func (r *run) takePart(ctx context.Context) error {
 }
 
 // parts returns the arguments of each kind of cairn-lab part that runs here.
-func (m *Machine) parts() map[string][]string {
+func (r *run) parts() map[string][]string {
 	parts := map[string][]string{}
-	for i, host := range m.Controllers {
-		if host == m.Self {
+	for i, host := range r.placed() {
+		if host == r.Self {
 			parts["controller"] = append(parts["controller"], "c"+strconv.Itoa(i+1))
 		}
 	}
 	seen := map[string]bool{}
-	for _, h := range m.Switches {
-		if h.Name == m.Self {
-			parts["switches"] = []string{m.Self}
+	for _, h := range r.Switches {
+		if h.Name == r.Self {
+			parts["switches"] = []string{r.Self}
 			if !seen[h.Site] {
 				parts["readers"] = append(parts["readers"], h.Site)
 			}

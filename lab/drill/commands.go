@@ -32,6 +32,7 @@ func Commands() []*cobra.Command {
 
 func layoutFlags(flags *pflag.FlagSet, o *runfolder.Options) {
 	flags.IntVar(&o.Controllers, "controllers", defaultControllers, "number of controllers, 4 to 31")
+	flags.IntVar(&o.Cores, "cores", 0, "pin each controller to this many cores of its own")
 	flags.Var(&o.RoundTrips, "rtt", "round trips to add between dc1-dc2, dc1-dc3 and dc2-dc3, such as 10,20,25")
 	flags.IntVar(&o.SwitchesPerProcess, "switches-per-process", 0, "most switches in one process (default: 1,000, or what the limit on open files allows)")
 	flags.BoolVar(&o.SharedConnections, "shared-connections", false, "carry the TLS sessions of a process's switches in one socket to each controller")
@@ -41,7 +42,6 @@ func layoutFlags(flags *pflag.FlagSet, o *runfolder.Options) {
 
 func (o *Options) flags(flags *pflag.FlagSet) {
 	layoutFlags(flags, &o.Options)
-	flags.IntVar(&o.Cores, "cores", 0, "pin each controller to this many cores of its own")
 	flags.DurationVar(&o.Patience, "patience", defaultPatience, "how long to wait for a load or backlog that makes no headway, and for controllers to be fresh")
 	o.Every = 5 * time.Second
 }

@@ -65,7 +65,7 @@ func prepareCommand() *cobra.Command {
 	}
 	layoutFlags(cmd.Flags(), &o)
 	requiredFolder(cmd, &run, "run", "folder to write, and then to copy to every machine")
-	cmd.Flags().StringSliceVar(&o.ControllerHosts, "controller-hosts", nil, "the machines of c1, c2 and so on (default: all on this one)")
+	cmd.Flags().StringSliceVar(&o.ControllerHosts, "controller-hosts", nil, "the machines of c1, c2 and so on, over which another number of --controllers is spread (default: all on this one)")
 	cmd.Flags().StringSliceVar(&switchHosts, "switch-hosts", nil, "the machines for each site's switches, as SITE=HOST")
 	cmd.Flags().IntVar(&o.Port, "port", found.DefaultPort, "the first port to use on each named machine")
 	return cmd
@@ -149,7 +149,11 @@ func (p *part) folders() folders { return out(p.out).folders(p.folder.Dir, p.pro
 
 func (p *part) controllers(ctx context.Context, names []string) error {
 	to := p.folders()
-	s, err := supervise.New(ctx, p.folder, supervise.Options{Names: names, Logs: to.logs, History: to.history, Profiles: to.profiles, Say: p.say})
+	pinned, _, err := dealCores(names, p.folder.Cores)
+	if err != nil {
+		return err
+	}
+	s, err := supervise.New(ctx, p.folder, supervise.Options{Names: names, Logs: to.logs, History: to.history, Profiles: to.profiles, CPUs: pinned, Say: p.say})
 	if err != nil {
 		return err
 	}

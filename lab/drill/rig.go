@@ -28,8 +28,6 @@ const (
 // Options is what all runs on one machine have in common.
 type Options struct {
 	runfolder.Options
-	// Cores pins each controller to that many cores of its own, unless it is 0.
-	Cores int
 	// Patience is how long the run waits for switches that make no headway, and for controllers to be fresh.
 	Patience time.Duration
 	// Every is the time between lines of progress, which go to Output.
@@ -55,17 +53,18 @@ type rig struct {
 
 // assemble founds a cluster for w, and starts nothing. The caller must call stop.
 func assemble(ctx context.Context, w *workload.Workload, o Options, to folders) (*rig, error) {
-	pinned, rest, err := dealCores(o.Controllers, o.Cores)
-	if err != nil {
-		return nil, err
-	}
+	var err error
 	r := &rig{Options: o, services: len(w.Network.Services), switches: len(w.Network.Switches)}
 	if r.folder, err = to.run.Prepare(w, o.Options); err != nil {
 		return nil, err
 	}
-	so := supervise.Options{Logs: to.logs, History: to.history, Profiles: to.profiles, CPUs: map[string][]int{}, Say: func(s string) { r.say("%s", s) }}
-	for i, c := range r.folder.Controllers {
-		so.Names, so.CPUs[c.Name] = append(so.Names, c.Name), pinned[i]
+	so := supervise.Options{Logs: to.logs, History: to.history, Profiles: to.profiles, Say: func(s string) { r.say("%s", s) }}
+	for _, c := range r.folder.Controllers {
+		so.Names = append(so.Names, c.Name)
+	}
+	var rest []int
+	if so.CPUs, rest, err = dealCores(so.Names, o.Cores); err != nil {
+		return nil, err
 	}
 	if r.controllers, err = supervise.New(ctx, r.folder, so); err != nil {
 		return nil, err
@@ -78,19 +77,19 @@ func assemble(ctx context.Context, w *workload.Workload, o Options, to folders) 
 }
 
 // dealCores gives each controller its own cores, and the harness the rest, or all if none are left.
-func dealCores(controllers, each int) (pinned map[int][]int, rest []int, err error) {
+func dealCores(controllers []string, each int) (pinned map[string][]int, rest []int, err error) {
 	if each == 0 {
 		return nil, nil, nil
 	}
 	if rest, err = child.CPUs(); err != nil {
 		return nil, nil, err
 	}
-	if each < 0 || each > len(rest)/max(controllers, 1) {
-		return nil, nil, fmt.Errorf("%d controllers cannot have %d cores each, as there are %d", controllers, each, len(rest))
+	if each < 0 || each > len(rest)/len(controllers) {
+		return nil, nil, fmt.Errorf("%d controllers cannot have %d cores each, as there are %d", len(controllers), each, len(rest))
 	}
-	pinned = map[int][]int{}
-	for i := range controllers {
-		pinned[i], rest = rest[:each], rest[each:]
+	pinned = map[string][]int{}
+	for _, name := range controllers {
+		pinned[name], rest = rest[:each], rest[each:]
 	}
 	return pinned, rest, nil
 }

@@ -2,13 +2,19 @@ package main
 
 import (
 	"fmt"
-	"strings"
+	"time"
 )
 
 // drill is a named measurement: the arguments of gen and of drill, and the rows of faults.csv.
 type drill struct {
 	gen, flags string
-	faults     []string
+	// alone holds more flags, for a drill on one machine.
+	alone string
+	// controllers is 0 for the usual number, and load 0 for the usual time to certify the network.
+	controllers int
+	load        time.Duration
+	faults      []string
+	rounds      []round
 }
 
 const storm = "meridian --seconds 20"
@@ -29,17 +35,38 @@ func lying(at int, lies ...string) drill {
 	return d
 }
 
+// atBursts is the storm at its full length, with these faults at each burst.
+func atBursts(r round) drill { return drill{gen: "--seconds 120", rounds: []round{r}} }
+
+// tenfold is a storm on ten times the network.
+func tenfold(seconds int, flags string) drill {
+	return drill{
+		gen: fmt.Sprint("tenfold --seconds ", seconds), load: 150 * time.Second,
+		flags: "--shared-connections --switches-per-process 5000 " + flags, alone: "--patience 5m",
+	}
+}
+
 func drills() map[string]drill {
 	all := map[string]drill{
 		"storm":        {gen: storm},
-		"long":         {gen: "meridian"},
+		"long":         {gen: "--seconds 120"},
 		"pinned":       {gen: storm, flags: "--cores 3"},
 		"normal":       {gen: "normal --seconds 20"},
-		"no-bursts":    {gen: storm + " --bursts=false"},
-		"services":     {gen: storm + " --services 10000"},
+		"no-bursts":    {gen: "--bursts=false"},
+		"services":     {gen: "--services 10000"},
 		"tenth":        {gen: "tenth --seconds 20"},
-		"tenfold-boot": {gen: "tenfold --seconds 5", flags: "--shared-connections --switches-per-process 5000 --patience 5m"},
-		"tenfold":      {gen: "tenfold --seconds 20", flags: "--shared-connections --switches-per-process 5000 --stagger 7s --patience 5m"},
+		"tenfold-boot": tenfold(5, ""),
+		"tenfold":      tenfold(20, ""),
+		"waves":        {flags: "--stagger 7s", load: 300 * time.Second},
+
+		"kill-bursts":    atBursts(aimed("kill", "restart")),
+		"pause-bursts":   atBursts(aimed("pause", "resume")),
+		"isolate-bursts": atBursts(aimed("isolate", "heal")),
+		"replan":         faulty("5010,wire,c1,25000", "12000,wire,c1,25000"),
+		"stolen":         faulty("3000,lie,next,jam"),
+		"all-lies":       tour(singleLies()),
+		"all-pairs":      tour(pairsOfLies()),
+		"marathon":       {gen: "--seconds 1800", rounds: []round{everything()}},
 
 		"kill":            both("kill", "restart"),
 		"pause":           both("pause", "resume"),
@@ -67,15 +94,10 @@ func drills() map[string]drill {
 		"pad":             faulty("3000,kill,c4,", "3200,lie,leader,pad", "6000,restart,c4,"),
 		"quiet-lies":      lying(3000, "dark", "accuse", "bad-route", "stale-read"),
 	}
-	for _, n := range []int{4, 13, 31} {
-		all[fmt.Sprint("controllers-", n)] = drill{gen: storm, flags: fmt.Sprint("--controllers ", n)}
-	}
-	for thousands := 10; thousands <= 120; thousands += 5 {
-		all[fmt.Sprintf("rate-%dk", thousands)] = drill{gen: fmt.Sprint("peak --rate ", 1000*thousands)}
+	for _, lie := range everyLie() {
+		if _, named := all[lie]; !named && lie != "slow:2000" {
+			all[lie] = lying(3000, lie)
+		}
 	}
 	return all
-}
-
-func (d drill) faultsFile() []byte {
-	return []byte(strings.Join(append([]string{"at_ms,action,target,arg"}, d.faults...), "\n") + "\n")
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,10 +21,44 @@ func TestEveryScheduleIsOneThatADrillAccepts(t *testing.T) {
 	}
 	write("switches.csv", []byte("name,region,role\na,r,core\nb,r,core\n"))
 	write("links.csv", []byte("a,a_port,b,b_port,cost\na,1,b,1,1\n"))
-	for name, d := range drills() {
-		if write("faults.csv", d.faultsFile()); len(must.Get(workload.Read(dir)).Faults) != len(d.faults) {
+	for name := range drills() {
+		d, _ := lookup(name)
+		if write("faults.csv", d.faultsFile()); len(must.Get(workload.Read(dir)).Faults) != len(d.rows()) {
 			t.Errorf("%s loses a fault", name)
 		}
+	}
+}
+
+func TestJoinedNamesMakeOneDrill(t *testing.T) {
+	d, known := lookup("tenth+pause-bursts+seconds-20+cores-2+controllers-13")
+	want := []string{
+		"5010,pause,leader,", "5010,pause,next,", "8010,resume,all,", "15010,pause,leader,", "15010,pause,next,", "18010,resume,all,",
+	}
+	if !known || !strings.HasPrefix(d.gen, "tenth ") || !strings.HasSuffix(d.gen, "--seconds 20") || d.controllers != 13 ||
+		!strings.Contains(d.flags, "--cores 2") || !slices.Equal(d.rows(), want) {
+		t.Errorf("the drill is %+v, with the faults %v", d, d.rows())
+	}
+	for _, name := range []string{"storm+", "rate-k", "rate-5", "cores--1", "storm+nonsense"} {
+		if _, known := lookup(name); known {
+			t.Errorf("%q is taken for a drill", name)
+		}
+	}
+}
+
+func TestTheTourOfPairsHasEachPairOnce(t *testing.T) {
+	d, _ := lookup("all-pairs")
+	told := map[string][]string{}
+	for _, row := range d.rows() {
+		if cells := strings.Split(row, ","); cells[2] == "leader" {
+			told[cells[0]] = append(told[cells[0]], cells[3])
+		}
+	}
+	pairs := map[string]bool{}
+	for _, lies := range told {
+		pairs[strings.Join(slices.Sorted(slices.Values(lies)), " ")] = true
+	}
+	if n := len(everyLie()); len(pairs) != n*(n-1)/2 || len(told) != len(pairs) {
+		t.Errorf("%d rounds tell %d pairs of %d lies", len(told), len(pairs), n)
 	}
 }
 

@@ -2,18 +2,19 @@
 //
 //	go run ./lab/figures [FLAGS] CAIRN-LAB NAME... [CAIRN-LAB NAME...]...
 //
-// A name may be repeated, and a second program compared with the first. With no name it lists them.
+// A name may be repeated, and a second program compared with the first. Names joined by + make one
+// drill, as in forge+creep+stolen or rate-40k+cores-2. With no name it lists them.
 // Given hosts, it plays this machine's share of each drill, and the first switch host prints the rows.
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -84,11 +85,10 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 
 // readTrials takes the first word, and any later one with a slash, for the program of the names after it.
 func readTrials(words []string, gen string) (trials []trial, err error) {
-	all := drills()
-	usage := fmt.Errorf("give the path of cairn-lab, and some of %v", slices.Sorted(maps.Keys(all)))
+	usage := fmt.Errorf("give the path of cairn-lab, and some of these, or several joined by +: %s", strings.Join(names(), " "))
 	var lab string
 	for i, word := range words {
-		d, known := all[word]
+		d, known := lookup(word)
 		switch {
 		case i == 0 || strings.ContainsRune(word, filepath.Separator):
 			lab = word
@@ -144,7 +144,7 @@ func playHere(ctx context.Context, trials []trial, to *table) error {
 		if err := t.write(ctx, network); err != nil {
 			return err
 		}
-		if to.add(t, out, nil, t.call(ctx, "--rtt 10,20,25 "+t.flags, "drill", "--out", out, network)) {
+		if to.add(t, out, nil, t.call(ctx, fmt.Sprint("--rtt 10,20,25 --controllers ", cmp.Or(t.controllers, 7), " ", t.flags, " ", t.alone), "drill", "--out", out, network)) {
 			if err := os.RemoveAll(dir); err != nil {
 				return err
 			}
@@ -156,7 +156,10 @@ func playHere(ctx context.Context, trials []trial, to *table) error {
 func playApart(ctx context.Context, m *apart.Machine, trials []trial, to *table) error {
 	var series []apart.Drill
 	for _, t := range trials {
-		series = append(series, apart.Drill{Lab: t.lab, Layout: strings.Fields(t.flags), Workload: func(dir string) error { return t.write(ctx, dir) }})
+		series = append(series, apart.Drill{
+			Lab: t.lab, Size: t.controllers, LeastLoad: t.load, Layout: strings.Fields(t.flags),
+			Workload: func(dir string) error { return t.write(ctx, dir) },
+		})
 	}
 	return m.Play(ctx, series, func(i int, o apart.Outcome) { to.add(trials[i], o.Dir, &o.Skew, errors.Join(o.Err, o.Spoiled)) })
 }

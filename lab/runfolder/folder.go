@@ -34,6 +34,8 @@ type Folder struct {
 	RoundTrips wan.RoundTrips
 	// SharedConnections says that the switches of a process share one socket to each controller.
 	SharedConnections bool
+	// Cores is as in Options.
+	Cores int
 	// Controllers are the founding ones.
 	Controllers []found.Controller
 	Faults      []workload.Fault

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/internal/found"
 	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/lab/wan"
 )
@@ -22,6 +23,22 @@ func ParseHost(text string) (Host, error) {
 		return Host{}, fmt.Errorf("%q is not SITE=HOST, with a site among %v", text, wan.Sites)
 	}
 	return Host{site, name}, nil
+}
+
+// SpreadOver returns a host for each of that many controllers. The hosts are in the sites in which as
+// many controllers would be, so seven are placed 3+2+2, and each site's controllers take its hosts in turn.
+func SpreadOver(hosts []string, controllers int) []string {
+	inSite := map[string][]string{}
+	for i, c := range found.Local(len(hosts)) {
+		inSite[c.Site] = append(inSite[c.Site], hosts[i])
+	}
+	var spread []string
+	for _, c := range found.Local(controllers) {
+		if turn := inSite[c.Site]; len(turn) > 0 {
+			spread, inSite[c.Site] = append(spread, turn[0]), append(turn[1:], turn[0])
+		}
+	}
+	return spread
 }
 
 // bySite deals the switches to the sites, in equal numbers and with few regions divided.

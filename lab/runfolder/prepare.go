@@ -34,7 +34,9 @@ const (
 // Options says how to lay a run out.
 type Options struct {
 	Controllers int
-	RoundTrips  wan.RoundTrips
+	// Cores pins each controller to that many cores of its own, unless it is 0.
+	Cores      int
+	RoundTrips wan.RoundTrips
 	// SwitchesPerProcess is chosen to fit this machine's limits if it is 0.
 	SwitchesPerProcess int
 	// SharedConnections is as in Folder.
@@ -43,7 +45,7 @@ type Options struct {
 	Stagger time.Duration
 	// ReadRate is in questions a second, or AutoReadRate.
 	ReadRate int
-	// ControllerHosts, one for each controller, and SwitchHosts place the parts on other machines,
+	// ControllerHosts, as SpreadOver takes them, and SwitchHosts place the parts on other machines,
 	// with ports from Port up. Without them all is on the loopback address, at free ports.
 	ControllerHosts []string
 	SwitchHosts     []Host
@@ -83,7 +85,7 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 	if err := o.check(w); err != nil {
 		return nil, err
 	}
-	f := &Folder{Dir: d, Format: format, RoundTrips: o.RoundTrips, SharedConnections: o.SharedConnections, Faults: w.Faults, Span: w.Span()}
+	f := &Folder{Dir: d, Format: format, Cores: o.Cores, RoundTrips: o.RoundTrips, SharedConnections: o.SharedConnections, Faults: w.Faults, Span: w.Span()}
 	members, err := f.layOut(w, o)
 	if err != nil {
 		return nil, err
@@ -119,8 +121,8 @@ func (o Options) check(w *workload.Workload) error {
 		return fmt.Errorf("a process cannot have %d switches", o.SwitchesPerProcess)
 	case o.ReadRate < AutoReadRate:
 		return fmt.Errorf("readers cannot ask %d questions a second", o.ReadRate)
-	case len(o.ControllerHosts)+len(o.SwitchHosts) > 0 && len(o.ControllerHosts) != o.Controllers:
-		return fmt.Errorf("%d controllers need as many hosts, and %d are named; a host may be named twice", o.Controllers, len(o.ControllerHosts))
+	case len(o.ControllerHosts)+len(o.SwitchHosts) > 0 && len(o.ControllerHosts) < len(wan.Sites):
+		return fmt.Errorf("the controllers need a host in each of %d sites, and %d are named; a host may be named twice", len(wan.Sites), len(o.ControllerHosts))
 	}
 	return workload.CheckTargets(w.Faults, o.Controllers)
 }
@@ -155,6 +157,7 @@ func (f *Folder) layOut(w *workload.Workload, o Options) (members [][]int, err e
 			o.SwitchHosts = append(o.SwitchHosts, Host{site, host})
 		}
 	}
+	o.ControllerHosts = SpreadOver(o.ControllerHosts, o.Controllers)
 	taken := map[string]int{}
 	take := func(host string, ports int) int {
 		taken[host] += ports

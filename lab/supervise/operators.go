@@ -24,21 +24,24 @@ import (
 // tryAgain is how long the operators wait when the cluster cannot be read, or another change came first.
 const tryAgain = 250 * time.Millisecond
 
-// witnessed is the cluster, with each change recorded before it is sent.
+// witnessed is the cluster, with each change held until it is due, and recorded before it is sent.
 type witnessed struct {
 	change.Reader
 	record *history.Writer
 	what   string
+	due    time.Time
 }
 
 func (w witnessed) SubmitChange(ctx context.Context, body []byte) error {
+	clock.Until(ctx, w.due)
 	w.record.Add(&history.Record_Change{Change: &history.Change{Entry: evidence.Wrap(evidence.KindChange, body), What: w.what}})
 	w.record.Flush()
 	return w.Reader.SubmitChange(ctx, body)
 }
 
-// change has the operators sign a change, and reports whether it committed before the supervisor stopped.
-func (s *Supervisor) change(record *history.Writer, what string, fill func(*change.Draft)) bool {
+// change has the operators sign a change, and send it no sooner than it is due. It reports whether the
+// change committed before the supervisor stopped.
+func (s *Supervisor) change(record *history.Writer, what string, due time.Time, fill func(*change.Draft)) bool {
 	s.signing.Lock()
 	defer s.signing.Unlock()
 	operators, err := install.ReadOperators(string(s.folder.Dir))
@@ -47,7 +50,7 @@ func (s *Supervisor) change(record *history.Writer, what string, fill func(*chan
 		return false
 	}
 	return clock.Poll(s.ctx, tryAgain, func() bool {
-		asOf, err := change.Commit(s.ctx, witnessed{change.Reader{Client: s.client}, record, what}, operators, fill)
+		asOf, err := change.Commit(s.ctx, witnessed{change.Reader{Client: s.client}, record, what, due}, operators, fill)
 		if err == nil {
 			s.Say(fmt.Sprintf("the operators' order to %s holds from version %d", what, asOf.Version))
 		} else if s.ctx.Err() == nil && !errors.Is(err, change.ErrEmpty) {
@@ -58,7 +61,7 @@ func (s *Supervisor) change(record *history.Writer, what string, fill func(*chan
 }
 
 func (s *Supervisor) pardon(c *controller) {
-	s.change(c.record, "pardon "+c.name, func(d *change.Draft) {
+	s.change(c.record, "pardon "+c.name, time.Time{}, func(d *change.Draft) {
 		if slices.Contains(s.client.Membership().Names, c.name) {
 			d.Pardon(c.name)
 		}
@@ -95,7 +98,7 @@ func (s *Supervisor) replace(old *controller, place found.Controller) error {
 	if err != nil {
 		return err
 	}
-	replaced := s.change(old.record, fmt.Sprintf("replace %s by %s", old.name, place.Name), func(d *change.Draft) {
+	replaced := s.change(old.record, fmt.Sprintf("replace %s by %s", old.name, place.Name), time.Time{}, func(d *change.Draft) {
 		d.RemoveController(old.name)
 		d.Add(found.Keys{Members: []found.Member{successor}})
 	})

@@ -38,6 +38,9 @@ func (s *Supervisor) Play(ctx context.Context, zero time.Time, played int) {
 		if f.Action == workload.Rollback {
 			cues = append(cues, cue{f.At - f.Back - copyAhead, played + i + 1, true})
 		}
+		if f.Action == workload.Wire {
+			s.wire(played+i+1, f, zero.Add(f.At))
+		}
 		cues = append(cues, cue{f.At, played + i + 1, false})
 	}
 	slices.SortStableFunc(cues, func(a, b cue) int { return cmp.Compare(a.at, b.at) })

@@ -28,10 +28,11 @@ const (
 	StartLie Action = "lie"    // adds Fault.Lie to the target's lies
 	Honest   Action = "honest" // ends every lie, and has the operators pardon the target
 	Evict    Action = "evict"  // has the operators replace the target by a new controller with a new key
+	Wire     Action = "wire"   // has the operators, at the target's machine, plan Fault.Links more links
 )
 
 // Actions lists every action.
-var Actions = []Action{Kill, Wipe, Rollback, Restart, Pause, Resume, Isolate, Heal, StartLie, Honest, Evict}
+var Actions = []Action{Kill, Wipe, Rollback, Restart, Pause, Resume, Isolate, Heal, StartLie, Honest, Evict, Wire}
 
 // Undoes reports whether the action ends a fault.
 func (a Action) Undoes() bool { return a == Restart || a == Resume || a == Heal || a == Honest }
@@ -47,6 +48,9 @@ const (
 )
 
 const maxControllers, sites = 31, 3
+
+// maxWired is about as many links as fit in one plan change.
+const maxWired = 30_000
 
 // Controller returns the number of the controller that t names, counted from 1.
 func (t Target) Controller() (number int, ok bool) { return t.numbered("c", maxControllers) }
@@ -73,6 +77,8 @@ func (t Target) check(a Action) error {
 		return fmt.Errorf("all goes only with restart, resume, heal and honest, not with %s", a)
 	case isSite && a == Evict:
 		return fmt.Errorf("evict replaces one controller at a time, not all of %s", t)
+	case a == Wire && !isController:
+		return fmt.Errorf("wire needs the controller at whose machine the operators work, such as c1, and not %.80q", t)
 	case t == All || t.FollowsTerm() || isController || isSite:
 		return nil
 	}
@@ -86,14 +92,19 @@ type Fault struct {
 	Target Target
 	Back   time.Duration // for Rollback
 	Lie    Lie           // for StartLie
+	Links  int           // for Wire
 }
 
 // Arg returns the fault's arg cell.
 func (f Fault) Arg() string {
-	if f.Action == Rollback {
+	switch f.Action {
+	case Rollback:
 		return formatMillis(f.Back)
+	case Wire:
+		return strconv.Itoa(f.Links)
+	default:
+		return f.Lie.String()
 	}
-	return f.Lie.String()
 }
 
 // String describes the fault without its time, as in "lie leader slow:2000".
@@ -113,6 +124,8 @@ func ReadFaults(dir string) ([]Fault, error) {
 		switch {
 		case f.Action == Rollback:
 			f.Back = readMillis(r, arg)
+		case f.Action == Wire:
+			f.Links = int(r.Uint(arg, 1, maxWired))
 		case f.Action == StartLie:
 			lie, err := ParseLie(r.Text(arg))
 			r.Check(arg, err)
