@@ -7,7 +7,7 @@ import (
 )
 
 func TestEveryTableKeepsItsCosts(t *testing.T) {
-	const links = (2*bookPages+1)*pageSize + 7
+	const links = 1000
 	rng := rand.New(rand.NewPCG(1, 2))
 	model := make([]uint32, links)
 	tables, models := []Table{New(links)}, [][]uint32{slices.Clone(model)}

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"github.com/cairn-sdn/cairn/internal/column"
 	"github.com/cairn-sdn/cairn/internal/costs"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/fact"
@@ -16,11 +17,10 @@ type Editor struct {
 	state
 	batch *merkle.Batch
 	// Both are nil in a replay that leaves the links to be derived afterwards.
-	costs      *costs.Editor
-	quarantine *merkle.Batch
-	// finished is the progress table of the newest View, which must not change.
-	finished progressTable
-	backlog  *backlog
+	costs       *costs.Editor
+	quarantine  *merkle.Batch
+	progressing column.Editor[progress]
+	backlog     *backlog
 	// last is the entry just applied, if it is a report.
 	last       *evidence.Entry
 	superseded []int
@@ -31,7 +31,7 @@ type Editor struct {
 func (v *View) Edit() *Editor { return v.edit(v.linked()) }
 
 func (v *View) edit(l *links) *Editor {
-	ed := &Editor{state: v.state, finished: v.progress, batch: v.tree.Edit()}
+	ed := &Editor{state: v.state, progressing: v.progress.edit(), batch: v.tree.Edit()}
 	if l != nil {
 		ed.costs, ed.quarantine = l.costs.Edit(), l.quarantine.Edit()
 	}
@@ -86,7 +86,7 @@ func (ed *Editor) Port(sw ident.Switch, name string) fact.Port {
 func (ed *Editor) Finish(version uint64, time int64) *View {
 	ed.flush()
 	ed.retime(time)
-	ed.tree, ed.finished = ed.batch.Commit(), ed.progress
+	ed.tree, ed.progress.Array = ed.batch.Commit(), ed.progressing.Finish()
 	v := &View{state: ed.state, version: version}
 	if ed.keepsLinks() {
 		v.links.Store(&links{ed.costs.Table(), ed.quarantine.Commit()})

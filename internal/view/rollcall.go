@@ -69,7 +69,7 @@ func (ed *Editor) callRoll(now int64) {
 func (ed *Editor) mark(sw ident.Switch, absent bool) {
 	at := ed.progress.at(sw)
 	at.absent = absent
-	ed.progress.set(ed.finished, sw, at)
+	ed.setProgress(sw, at)
 	if absent {
 		ed.batch.Put(fact.AbsentKey(sw), fact.AbsentValue())
 	} else {

@@ -36,8 +36,10 @@ func (ed *Editor) Expect(entries iter.Seq[*evidence.Entry]) {
 		}
 	}
 	for e := range entries {
-		if r := e.Report; r != nil && len(r.Links) > 0 {
-			ed.warmSwitch(ident.Switch(r.Links[0].Peer.Switch))
+		if r := e.Report; r != nil {
+			if ed.progress.PrefetchChange(uint32(r.Switch)); len(r.Links) > 0 {
+				ed.warmSwitch(ident.Switch(r.Links[0].Peer.Switch))
+			}
 		}
 	}
 }
@@ -46,9 +48,7 @@ func (s *state) warmSwitch(sw ident.Switch) {
 	if enrolled := s.plan.Switch(sw); enrolled != nil {
 		prefetch.Value(&enrolled.Generation)
 	}
-	if row := s.progress.row(sw); row != nil {
-		prefetch.Value(&row[sw%rowSize])
-	}
+	s.progress.Prefetch(uint32(sw))
 }
 
 // warmKeys fetches the reports' signatures, and finds their signers' keys.
