@@ -3,11 +3,12 @@ package agent
 import (
 	"context"
 	"crypto/tls"
-	"net"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/receipt"
 	"github.com/cairn-sdn/cairn/internal/transport"
 )
 
@@ -28,21 +29,40 @@ func (hs *homes) connect(ctx context.Context, member *cert.Member, pause func(co
 	if dial == nil {
 		dial = transport.TCP{}.Dial
 	}
-	conn, err := hs.identity.Dial(ctx, func(ctx context.Context, address string) (net.Conn, error) {
-		raw, err := transport.Insist(ctx, dial, address, pause)
-		if err != nil {
-			return nil, err
-		}
-		c.eager.Conn = transport.Watch(raw, func() bool { return !c.open.Load() || hs.agent.awaitsHome() })
-		return &c.eager, nil
-	}, member.SwitchAddress, member.Key.Public().Array())
+	raw, err := transport.Insist(ctx, dial, member.SwitchAddress, pause)
 	if err != nil {
 		return nil, err
 	}
-	c.conn = conn
+	errand := hs.errand()
+	c.eager.Conn = transport.Watch(raw, func() bool {
+		if !c.open.Load() {
+			return errand == receipt.Homeless
+		}
+		return hs.agent.awaitsHome()
+	})
+	config := hs.identity.Client(member.Key.Public().Array())
+	config.NextProtos = []string{errand.Protocol()}
+	c.conn = tls.Client(&c.eager, config)
+	if err := c.conn.HandshakeContext(ctx); err != nil {
+		c.close()
+		hs.calls.Add(-1)
+		return nil, fmt.Errorf("TLS handshake with %s: %w", member.SwitchAddress, err)
+	}
 	c.open.Store(true)
 	c.eager.Hurry()
 	return c, nil
+}
+
+// errand counts a call that has been answered, and says how pressing it is. The nearest home tends to
+// answer first, and so gets the switch's first handshake.
+func (hs *homes) errand() receipt.Errand {
+	switch {
+	case hs.calls.Add(1) > 1:
+		return receipt.Spare
+	case hs.agent.Status().Booted:
+		return receipt.Homeless
+	}
+	return receipt.Booting
 }
 
 // send writes frames, or closes the connection if the home has left too much unread.

@@ -79,6 +79,7 @@ func (h *home) complain(err error) {
 // serve reads a connection, and returns why it ended.
 func (h *home) serve(ctx context.Context, c *connection) error {
 	hs, a := h.homes, h.homes.agent
+	defer hs.calls.Add(-1)
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 	a.post(false, func(m *reporter.Machine, now time.Time) { hs.attach(m, now, h, c) })

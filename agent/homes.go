@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
@@ -21,7 +22,9 @@ type homes struct {
 	identity *transport.Identity
 	all      []*home
 	redials  redials
-	running  sync.WaitGroup
+	// calls counts the handshakes under way and the open connections.
+	calls   atomic.Int32
+	running sync.WaitGroup
 }
 
 func newHomes(r *runner) *homes {

@@ -26,7 +26,7 @@ func lastDial(t *testing.T, s Status, meanwhile func(*redials)) (last time.Durat
 
 func TestDialsAreSpreadAsFarAsTheSwitchCanWait(t *testing.T) {
 	for want, s := range map[time.Duration]Status{
-		redialLimit: {Connected: 1}, redialAlone: {Settled: true}, redialUrgent: {},
+		redialLimit: {Connected: 1}, redialAlone: {Settled: true}, redialUrgent: {Booted: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			if last := lastDial(t, s, func(*redials) {}); last > want || last < want/2 {
@@ -37,7 +37,7 @@ func TestDialsAreSpreadAsFarAsTheSwitchCanWait(t *testing.T) {
 }
 
 func TestASwitchThatLosesTwoHomesDialsItsThirdAtOnce(t *testing.T) {
-	for name, s := range map[string]Status{"they end": {}, "they fall silent": {Connected: 2, Starved: true}} {
+	for name, s := range map[string]Status{"they end": {Booted: true}, "they fall silent": {Connected: 2, Starved: true}} {
 		synctest.Test(t, func(t *testing.T) {
 			last := lastDial(t, Status{Connected: 2}, func(r *redials) {
 				time.Sleep(time.Second)
@@ -53,7 +53,7 @@ func TestASwitchThatLosesTwoHomesDialsItsThirdAtOnce(t *testing.T) {
 func TestNoHurryCutsARestShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, start := new(redials), time.Now()
-		r.setLongest(longestPause(Status{}))
+		r.setLongest(longestPause(Status{Booted: true}))
 		if r.wait(t.Context(), redialRest, redialLimit); time.Since(start) < redialRest || time.Since(start) > redialRest+redialUrgent {
 			t.Errorf("the dial came after %v", time.Since(start))
 		}

@@ -12,7 +12,7 @@ import (
 
 type listeners struct {
 	peers, switches, api, monitoring net.Listener
-	peerAddress                      string
+	peerAddress, switchAddress       string
 }
 
 // meetPeers has the mesh serve and dial a roster. It dials only once it holds the controller's address, so
@@ -20,7 +20,9 @@ type listeners struct {
 func (c *controller) meetPeers(network transport.Network, l *listeners, roster *cert.Roster, self *cert.Member) error {
 	address := cmp.Or(c.config.Listen.Peer, self.PeerAddress)
 	if l.peers == nil || address != l.peerAddress {
-		l.close()
+		if l.peers != nil {
+			_ = l.peers.Close()
+		}
 		peers, err := network.Listen(address)
 		if err != nil {
 			return fmt.Errorf("cannot listen for peers: %w", err)
@@ -32,10 +34,26 @@ func (c *controller) meetPeers(network transport.Network, l *listeners, roster *
 	return nil
 }
 
+// listenForSwitches may come before anything accepts. Their calls then wait in the kernel, and need not be repeated.
+func (l *listeners) listenForSwitches(network transport.Network, conf *config.Controller, self *cert.Member) (err error) {
+	address := cmp.Or(conf.Listen.Switch, self.SwitchAddress)
+	if l.switches != nil {
+		if address == l.switchAddress {
+			return nil
+		}
+		_ = l.switches.Close()
+	}
+	if l.switches, err = network.Listen(address); err != nil {
+		return fmt.Errorf("cannot listen for switches: %w", err)
+	}
+	l.switchAddress = address
+	return nil
+}
+
 // listen opens all but the peers' socket.
 func (l *listeners) listen(network transport.Network, conf *config.Controller, self *cert.Member) (err error) {
-	if l.switches, err = network.Listen(cmp.Or(conf.Listen.Switch, self.SwitchAddress)); err != nil {
-		return fmt.Errorf("cannot listen for switches: %w", err)
+	if err := l.listenForSwitches(network, conf, self); err != nil {
+		return err
 	}
 	if l.api, err = network.Listen(cmp.Or(conf.Listen.API, self.APIAddress)); err != nil {
 		return fmt.Errorf("cannot listen for readers: %w", err)

@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,11 +20,13 @@ import (
 )
 
 const (
-	// handshakesPerCore, a second, take about a fifth of that core, with the records that follow. More
-	// cores help only up to handshakeRate, or the rate that lets all switches in within a few seconds.
-	// The rest wait in the listener's backlog.
-	handshakesPerCore, handshakeRate = 300, 1200
-	handshakeTimeout                 = 10 * time.Second
+	// acceptRate is how many connections a second are taken from the listener's backlog, to see why they call.
+	acceptRate = 20_000
+	// helloSize is more than an agent's client hello.
+	helloSize = 512
+	// admitEvery is how often the callers are looked at while some wait.
+	admitEvery       = 2 * time.Millisecond
+	handshakeTimeout = 10 * time.Second
 	// backoffLimit is how long a switch may leave what it is sent untaken. A new connection is then quicker than TCP.
 	backoffLimit = 2 * time.Second
 	// maxStrangers bounds the connections that have yet to show a key.
@@ -39,7 +40,13 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	maxOpen := cmp.Or(int64(g.config.Connections), math.MaxInt32)
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	defer running.Wait()
+	switches := g.config.Ring.Plan().NumSwitches()
+	d := &door{ctx: ctx, knock: make(chan struct{}, 1), lobby: lobby{seats: int(max(min(maxStrangers, maxOpen/2), 1))}}
+	d.admission = newAdmission(cores.Count(), switches, int(max(min(int64(maxStrangers+switches/2), maxOpen/3), 1)), d.dismiss)
+	defer func() {
+		running.Wait()
+		d.admission.dismissBefore(time.Now().Add(time.Hour))
+	}()
 	defer cancel()
 	running.Go(func() { g.sweepUntil(ctx) })
 	running.Go(func() { g.raiseAlarms(ctx) })
@@ -60,27 +67,30 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		}
 		return nil
 	})
-	perSecond := min(handshakesPerCore*cores.Count(), max(handshakeRate, g.config.Ring.Plan().NumSwitches()/10))
-	pace, warn := rate.NewLimiter(rate.Limit(perSecond), perSecond/100), rate.Sometimes{Interval: time.Minute}
-	lobby := lobby{seats: int(max(min(maxStrangers, maxOpen/2), 1))}
-	var open atomic.Int64
+	running.Go(func() {
+		d.admit(&g.gate, func(c caller) {
+			g.begin(ctx, c, config, watches[rand.N(len(watches))], d.lobby.seat(c.conn), func() { d.open.Add(-1) })
+		})
+	})
+	pace, warn := rate.NewLimiter(acceptRate, acceptRate/100), rate.Sometimes{Interval: time.Minute}
 	transport.Accept(ctx, l, func(raw net.Conn) {
-		if open.Load() >= maxOpen {
+		if d.open.Add(1) > maxOpen {
 			warn.Do(func() { slog.Warn("turning switches away: raise the limit on open files", "connections", maxOpen) })
-			_ = raw.Close()
+			d.dismiss(raw)
 			return
 		}
-		open.Add(1)
-		transport.LimitBackoff(raw, backoffLimit)
-		g.begin(ctx, raw, config, watches[rand.N(len(watches))], lobby.seat(raw), func() { open.Add(-1) })
+		leave := d.lobby.seat(raw)
+		running.Go(func() { d.listenTo(raw, leave) })
 		_ = pace.Wait(ctx) // It fails only when ctx has ended, and Accept sees that too.
 	})
 	return nil
 }
 
 // begin starts a connection's session. It calls shaken when the handshake is over, and ended when the session is.
-func (g *Gateway) begin(ctx context.Context, raw net.Conn, config *tls.Config, w *watch, shaken, ended func()) {
-	in := &inlet{Eager: transport.Eager{Conn: raw}}
+func (g *Gateway) begin(ctx context.Context, c caller, config *tls.Config, w *watch, shaken, ended func()) {
+	raw := c.conn
+	transport.LimitBackoff(raw, backoffLimit)
+	in := &inlet{Eager: transport.Eager{Conn: raw}, hello: c.hello}
 	s := &session{gateway: g, conn: tls.Server(in, config), in: in, watch: w}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	w.running.Add(1)

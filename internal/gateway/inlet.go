@@ -30,6 +30,8 @@ func (idleError) Temporary() bool { return true }
 type inlet struct {
 	transport.Eager
 	session *session
+	// hello is what was read before the handshake began.
+	hello []byte
 	// socket is nil if the connection cannot be watched, and shell if it is the socket itself.
 	socket syscall.RawConn
 	shell  Shell
@@ -55,6 +57,12 @@ func (in *inlet) open(s *session) {
 
 func (in *inlet) Read(p []byte) (int, error) {
 	switch {
+	case in.hello != nil:
+		n := copy(p, in.hello)
+		if in.hello = in.hello[n:]; len(in.hello) == 0 {
+			in.hello = nil
+		}
+		return n, nil
 	case in.socket == nil || in.shell != nil && !in.shell.Transparent():
 	case !in.spent:
 		in.spent = true

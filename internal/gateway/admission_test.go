@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/receipt"
+)
+
+// crowdOf has that many callers of each errand wait at a 4-core home of 12,000 switches.
+func crowdOf(seats int, callers ...int) (a *admission, dismissed *int) {
+	dismissed = new(int)
+	a = newAdmission(4, 12_000, seats, func(net.Conn) { *dismissed++ })
+	for e, n := range callers {
+		for range n {
+			a.add(caller{new(net.TCPConn), []byte("\x16\x03" + receipt.Errand(e).Protocol()), start})
+		}
+	}
+	return a, dismissed
+}
+
+func admitFor(a *admission, d, gateDelay time.Duration) (in [receipt.Errands]int) {
+	for now := start; now.Sub(start) < d; now = now.Add(admitEvery) {
+		for c, _ := a.next(now, gateDelay); c.conn != nil; c, _ = a.next(now, gateDelay) {
+			in[receipt.ErrandIn(c.hello)]++
+		}
+	}
+	return in
+}
+
+func TestAfterAnOutageEverySwitchGetsOneHomeBeforeMostGetASecond(t *testing.T) {
+	a, _ := crowdOf(6000, 2000, 0, 4000)
+	if in := admitFor(a, 650*time.Millisecond, 0); in[receipt.Homeless] != 2000 || in[receipt.Spare] < 100 || in[receipt.Spare] > 500 {
+		t.Errorf("let in: %v", in)
+	}
+}
+
+func TestCallersThatAllClaimToBeHomelessRushOnlyOnce(t *testing.T) {
+	a, _ := crowdOf(50_000, 50_000)
+	if in := admitFor(a, 10*time.Second, 0); in[receipt.Homeless] > 3000+10*1500+50 {
+		t.Errorf("let in: %v", in)
+	}
+}
+
+func TestBootingSwitchesWaitWhileReportsDo(t *testing.T) {
+	for delay, want := range map[time.Duration]int{0: 1200, backlogDelay: 75} {
+		a, _ := crowdOf(6000, 10, 2000, 2000)
+		in := admitFor(a, time.Second, delay)
+		if others := in[receipt.Booting] + in[receipt.Spare]; in[receipt.Homeless] != 10 || others < want*9/10 || others > want*11/10 {
+			t.Errorf("with a delay of %v, let in: %v", delay, in)
+		}
+	}
+}
+
+func TestSpareCallersLoseTheirSeatsFirstAndNobodyWaitsForEver(t *testing.T) {
+	a, dismissed := crowdOf(100, 60, 30, 50)
+	if *dismissed != 40 || len(a.queue[receipt.Spare]) != 10 {
+		t.Errorf("%d were dismissed, and %d spare ones wait", *dismissed, len(a.queue[receipt.Spare]))
+	}
+	if a.dismissBefore(start.Add(1)); *dismissed != 140 {
+		t.Errorf("in the end %d were dismissed", *dismissed)
+	}
+}

@@ -1,0 +1,34 @@
+package receipt
+
+import "bytes"
+
+// Errand is why a switch calls. It goes in the clear, as the TLS client hello's application protocol, so
+// that a home can put its handshakes in order. It is unproved, and all that it can win is an earlier turn.
+type Errand uint8
+
+// The errands, most pressing first.
+const (
+	// Homeless switches have booted, and have no other connection or handshake.
+	Homeless Errand = iota
+	// Booting switches have none either, and will report their whole state. A caller that names no errand counts as one.
+	Booting
+	// Spare connections are a switch's second and later.
+	Spare
+	// Errands is their number.
+	Errands
+)
+
+var protocols = [Errands]string{"cairn-homeless", "cairn-booting", "cairn-spare"}
+
+// Protocol returns the errand's name in a client hello.
+func (e Errand) Protocol() string { return protocols[e] }
+
+// ErrandIn finds the errand in a connection's first bytes.
+func ErrandIn(hello []byte) Errand {
+	for e, name := range protocols {
+		if bytes.Contains(hello, []byte(name)) {
+			return Errand(e)
+		}
+	}
+	return Booting
+}
