@@ -91,7 +91,7 @@ func (g *Gateway) begin(ctx context.Context, c caller, config *tls.Config, w *wa
 	raw := c.conn
 	transport.LimitBackoff(raw, backoffLimit)
 	in := &inlet{Eager: transport.Eager{Conn: raw}, hello: c.hello}
-	s := &session{gateway: g, conn: tls.Server(in, config), in: in, watch: w}
+	s := &session{gateway: g, in: in, watch: w}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	w.running.Add(1)
 	context.AfterFunc(s.ctx, func() {
@@ -102,7 +102,7 @@ func (g *Gateway) begin(ctx context.Context, c caller, config *tls.Config, w *wa
 		g.remove(s)
 	})
 	w.running.Go(func() {
-		ok := s.handshake()
+		ok := s.handshake(config)
 		if shaken(); ok && g.add(s) {
 			s.read()
 		} else {
@@ -127,18 +127,15 @@ func (g *Gateway) sweepUntil(ctx context.Context) {
 }
 
 // handshake blames nobody when it fails, since nobody has proved who they are.
-func (s *session) handshake() bool {
-	conn := s.conn
-	if conn.SetDeadline(time.Now().Add(handshakeTimeout)) != nil || conn.Handshake() != nil || conn.SetDeadline(time.Time{}) != nil {
-		return false
-	}
-	key, err := transport.PeerKey(conn.ConnectionState())
+func (s *session) handshake(config *tls.Config) bool {
+	_ = s.in.SetDeadline(time.Now().Add(handshakeTimeout)) // If it is closed, the handshake says so.
+	conn, key, err := transport.Handshake(s.in, config)
 	p := s.gateway.config.Ring.Plan()
 	sw, ok := p.WithKey(key)
-	if err != nil || !ok {
+	if err != nil || !ok || s.in.SetDeadline(time.Time{}) != nil {
 		return false
 	}
-	s.sw, s.name, s.key = sw, p.Switch(sw).Name, key
+	s.conn, s.sw, s.name, s.key = conn, sw, p.Switch(sw).Name, key
 	s.in.open(s)
 	return true
 }

@@ -109,3 +109,27 @@ func callAll(b *testing.B, switches int) (*notary.Homes, []*caller) {
 	}
 	return homes, callers
 }
+
+// BenchmarkSessionMemory is the heap that a home keeps for each idle switch.
+func BenchmarkSessionMemory(b *testing.B) {
+	const sessions = 2000
+	heap := func() float64 {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		return float64(memory.HeapAlloc)
+	}
+	homes, callers := callAll(b, sessions)
+	var sockets []net.Conn
+	for _, c := range callers {
+		sockets = append(sockets, c.conn.NetConn())
+	}
+	with := heap()
+	for _, socket := range sockets {
+		_ = socket.Close()
+	}
+	notary.Await(b, "the sessions have ended", func() bool { return homes.Gateways[0].Connections() == 0 })
+	b.ReportMetric((with-heap())/sessions, "B/session")
+	runtime.KeepAlive(callers)
+}

@@ -55,8 +55,11 @@ func (c *crew) next(batch []*session) []*session {
 		c.busy--
 	}
 	batch = append(batch, c.queue[:n]...)
-	clear(c.queue[:n])
-	c.queue = c.queue[n:]
+	if clear(c.queue[:n]); n == len(c.queue) {
+		c.queue = c.queue[:0] // Its memory serves the next commit.
+	} else {
+		c.queue = c.queue[n:]
+	}
 	return batch
 }
 

@@ -41,9 +41,9 @@ func TestBlockedSwitchesCannotUseUpTheCrew(t *testing.T) {
 		near, far := net.Pipe()
 		jam := &jammed{Conn: near, reached: reached, done: t.Context().Done()}
 		in := &inlet{Eager: transport.Eager{Conn: jam}}
-		s := &session{gateway: g, conn: tls.Server(in, id.Server(func(transport.Key) error { return nil })), in: in, greeted: true}
+		s := &session{gateway: g, in: in, greeted: true}
 		go func() { _ = tls.Client(far, id.Client(key.Public().Array())).Handshake() }()
-		if !s.handshake() {
+		if !s.handshake(id.Server(func(transport.Key) error { return nil })) {
 			t.Fatal("no handshake")
 		}
 		jam.on = true

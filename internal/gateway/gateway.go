@@ -63,10 +63,11 @@ type Gateway struct {
 	proved  atomic.Pointer[provedVersion]
 	crowded atomic.Bool
 	// silent is the peers that the controller does not hear from, and alarm says that it has changed.
-	silent atomic.Pointer[[]uint32]
-	alarm  chan struct{}
-	gate   gate
-	crew   crew
+	silent    atomic.Pointer[[]uint32]
+	alarm     chan struct{}
+	gate      gate
+	crew      crew
+	expectant expectant
 
 	mu       sync.Mutex
 	switches map[ident.Switch]*client
@@ -133,7 +134,11 @@ func (g *Gateway) Connections() int {
 // means that any stream may have moved. It never waits for a switch.
 func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 	now := time.Now()
-	for _, r := range g.gate.committed(now, v.View.Position, switches) {
+	var own []ident.Switch
+	if switches != nil {
+		own = g.expectant.take(make([]ident.Switch, 0, 256), switches)
+	}
+	for _, r := range g.gate.committed(now, v.View.Position, own) {
 		r.session.submit(r.entry)
 	}
 	fresh, _ := g.config.Ring.Fresh()
@@ -142,7 +147,7 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 	if switches == nil {
 		g.each((*session).streamMoved)
 	}
-	for _, sw := range switches {
+	for _, sw := range own {
 		for _, s := range g.sessionsOf(sw) {
 			s.streamMoved()
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net"
 	"syscall"
 
@@ -16,15 +17,8 @@ type Shell interface {
 	Transparent() bool
 }
 
-// errIdle says that a session has been read for now. crypto/tls lets reading go on after a temporary
-// error. It does not promise to, and TestIdleSwitchesTakeNoGoroutines would fail if it stopped.
-var errIdle net.Error = idleError{}
-
-type idleError struct{}
-
-func (idleError) Error() string   { return "nothing to read" }
-func (idleError) Timeout() bool   { return true }
-func (idleError) Temporary() bool { return true }
+// errIdle says that a session has been read for now.
+var errIdle = errors.New("nothing to read")
 
 // inlet is the connection under a session's TLS. Its fields belong to whoever reads the session.
 type inlet struct {
@@ -35,6 +29,7 @@ type inlet struct {
 	// socket is nil if the connection cannot be watched, and shell if it is the socket itself.
 	socket syscall.RawConn
 	shell  Shell
+	tryReader
 	// relieve is set while the reader is a watch's goroutine.
 	relieve func(*session)
 	// between says that no byte of the next frame has been read, and spent that this turn has had its
@@ -66,7 +61,7 @@ func (in *inlet) Read(p []byte) (int, error) {
 	case in.socket == nil || in.shell != nil && !in.shell.Transparent():
 	case !in.spent:
 		in.spent = true
-		if n := tryRead(in.socket, p); n > 0 {
+		if n := in.tryRead(in.socket, p); n > 0 {
 			return n, nil
 		}
 		if in.between && in.relieve == nil {

@@ -66,12 +66,24 @@ func (p *poller) wait(ids []uint64) ([]uint64, error) {
 
 func (p *poller) close() { _ = p.file.Close() }
 
-// tryRead reads what a socket holds, without waiting. It leaves errors for the next Read to find.
-func tryRead(socket syscall.RawConn, p []byte) (read int) {
-	_ = socket.Control(func(fd uintptr) {
-		if n, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p))); errno == 0 {
-			read = int(n)
+// tryReader reads what a socket holds, without waiting. It leaves errors for the next Read to find.
+type tryReader struct {
+	// call is made once, and works on the fields below.
+	call func(fd uintptr)
+	into []byte
+	read int
+}
+
+func (r *tryReader) tryRead(socket syscall.RawConn, p []byte) int {
+	if r.call == nil {
+		r.call = func(fd uintptr) {
+			if n, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(unsafe.SliceData(r.into))), uintptr(len(r.into))); errno == 0 {
+				r.read = int(n)
+			}
 		}
-	})
-	return read
+	}
+	r.into, r.read = p, 0
+	_ = socket.Control(r.call)
+	r.into = nil
+	return r.read
 }

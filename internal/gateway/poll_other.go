@@ -15,4 +15,7 @@ func (*poller) add(syscall.RawConn, uint64) error { return errors.ErrUnsupported
 func (*poller) remove(syscall.RawConn) error      { return errors.ErrUnsupported }
 func (*poller) wait([]uint64) ([]uint64, error)   { return nil, errors.ErrUnsupported }
 func (*poller) close()                            {}
-func tryRead(syscall.RawConn, []byte) int         { return 0 }
+
+type tryReader struct{}
+
+func (*tryReader) tryRead(syscall.RawConn, []byte) int { return 0 }

@@ -150,6 +150,7 @@ func peek(raw []byte) (ident.Switch, evidence.Position) {
 func (s *session) await(a awaited) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.gateway.expectant.add(s.sw)
 	if i := slices.IndexFunc(s.awaited, func(o awaited) bool { return o.at == a.at }); i < 0 {
 		s.awaited = push(s.awaited, a, maxAwaited)
 	} else if a.ports != nil {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/evidence"
@@ -34,7 +34,8 @@ const (
 // session is one connection of a switch.
 type session struct {
 	gateway *Gateway
-	conn    *tls.Conn
+	conn    *transport.Records
+	frames  transport.FrameReader
 	in      *inlet
 	watch   *watch
 	// watchID is guarded by the watch.
@@ -77,14 +78,14 @@ type session struct {
 
 func (s *session) close() {
 	s.cancel()
-	_ = s.in.Close() // TLS's farewell could block.
+	_ = s.in.Close()
 }
 
 // read takes messages until the connection ends, the switch sends bad input, or a watch takes over.
 func (s *session) read() {
 	for s.in.spent = false; ; {
 		s.in.between = true
-		frame, err := transport.ReadFrame(s, receipt.MaxSwitchMessage)
+		frame, err := s.frames.Read(s, receipt.MaxSwitchMessage)
 		if errors.Is(err, errIdle) {
 			if s.in.relieve != nil || s.watch.take(s) {
 				return
@@ -112,9 +113,7 @@ func (s *session) read() {
 // Read reads part of a frame.
 func (s *session) Read(p []byte) (int, error) {
 	n, err := s.conn.Read(p)
-	if s.in.between = s.in.between && n == 0; n > 0 && errors.Is(err, errIdle) {
-		err = nil // TLS has looked past the bytes that it gives.
-	}
+	s.in.between = s.in.between && n == 0
 	return n, err
 }
 
@@ -128,6 +127,9 @@ func (s *session) charge(work evidence.Work) bool {
 }
 
 func (s *session) receive(frame []byte) (evidence.Work, error) {
+	if report, ok := onlyReport(frame); ok && s.greeted {
+		return s.report(report)
+	}
 	var message pb.SwitchMessage
 	if err := message.UnmarshalVTUnsafe(frame); err != nil {
 		return 0, fmt.Errorf("malformed message: %w", err)
@@ -147,6 +149,17 @@ func (s *session) receive(frame []byte) (evidence.Work, error) {
 		s.mind(kind.Mind)
 	}
 	return evidence.Work(len(frame) / 256), nil // A later release may have more to say.
+}
+
+// onlyReport decodes the usual message, which holds a report and nothing else, with no allocation.
+func onlyReport(message []byte) ([]byte, bool) {
+	const reportField = 2
+	field, kind, n := protowire.ConsumeTag(message)
+	if field != reportField || kind != protowire.BytesType {
+		return nil, false
+	}
+	report, size := protowire.ConsumeBytes(message[n:])
+	return report, n+size == len(message)
 }
 
 func (s *session) hello(h *pb.SwitchHello) error {
@@ -200,6 +213,7 @@ func (s *session) streamMoved() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.awaited) > 0 {
+		s.gateway.expectant.add(s.sw) // It may wait for later reports too.
 		s.wakeWriter()
 	}
 }

@@ -210,12 +210,23 @@ func (s *session) appendNeighbours(b []byte, v *provedVersion) []byte {
 	return b
 }
 
-var proofs = sync.Pool{New: func() any { return new([]byte) }}
+// recordMessage is a message that holds a record, with room for its proof.
+type recordMessage struct {
+	pb.HomeMessage
+	kind   pb.HomeMessage_Record
+	record pb.SwitchRecord
+}
+
+var recordMessages = sync.Pool{New: func() any {
+	m := new(recordMessage)
+	m.Kind, m.kind.Record = &m.kind, &m.record
+	return m
+}}
 
 func (s *session) appendRecord(b []byte, v *provedVersion, scope *pb.RecordScope) []byte {
-	proof := proofs.Get().(*[]byte)
-	defer proofs.Put(proof)
-	*proof = receipt.AppendProof((*proof)[:0], v.View.Tree(), s.sw, scope)
-	record := pb.SwitchRecord{Certificate: v.certificate, Switch: uint32(s.sw), Scope: scope, Proof: *proof}
-	return transport.AppendMessage(b, &pb.HomeMessage{Kind: &pb.HomeMessage_Record{Record: &record}})
+	m := recordMessages.Get().(*recordMessage)
+	defer recordMessages.Put(m)
+	r := &m.record
+	r.Certificate, r.Switch, r.Scope, r.Proof = v.certificate, uint32(s.sw), scope, receipt.AppendProof(r.Proof[:0], v.View.Tree(), s.sw, scope)
+	return transport.AppendMessage(b, &m.HomeMessage)
 }

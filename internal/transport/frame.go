@@ -37,8 +37,13 @@ func AppendMessage(b []byte, m Message) []byte {
 
 // ReadFrame returns the next payload, in new memory that the caller may keep. It returns io.EOF
 // only between frames. A tls.Conn needs no buffer in front of it, as it has its own.
-func ReadFrame(r io.Reader, limit int) ([]byte, error) {
-	var header [FrameHeaderSize]byte
+func ReadFrame(r io.Reader, limit int) ([]byte, error) { return new(FrameReader).Read(r, limit) }
+
+// FrameReader is room for a frame's header. A reader that keeps one allocates only payloads.
+type FrameReader [FrameHeaderSize]byte
+
+// Read is ReadFrame.
+func (header *FrameReader) Read(r io.Reader, limit int) ([]byte, error) {
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, err
 	}
