@@ -14,8 +14,9 @@ import (
 
 // connection writes without blocking its caller. It has a goroutine only while the socket is full.
 type connection struct {
-	conn  *tls.Conn
-	eager transport.Eager
+	conn     *tls.Conn
+	eager    transport.Eager
+	watchdog *transport.Watchdog
 	// open is set once the handshake is over.
 	open atomic.Bool
 
@@ -34,12 +35,13 @@ func (hs *homes) connect(ctx context.Context, member *cert.Member, pause func(co
 		return nil, err
 	}
 	errand := hs.errand()
-	c.eager.Conn = transport.Watch(raw, func() bool {
+	c.watchdog = transport.Watch(raw, func() bool {
 		if !c.open.Load() {
 			return errand == receipt.Homeless
 		}
 		return hs.agent.awaitsHome()
 	})
+	c.eager.Conn = c.watchdog
 	config := hs.identity.Client(member.Key.Public().Array())
 	config.NextProtos = []string{errand.Protocol()}
 	c.conn = tls.Client(&c.eager, config)

@@ -114,6 +114,9 @@ func (h *home) serve(ctx context.Context, c *connection) error {
 				hs.detach(m, now, h)
 			}
 		})
+		if !a.awaitsHome() {
+			c.watchdog.Answered()
+		}
 	}
 }
 

@@ -107,6 +107,15 @@ func (w *Watchdog) Close() error {
 	return w.Conn.Close()
 }
 
+// Answered says that the user has all that it waited for. That spares the next look, which costs as much as a write.
+func (w *Watchdog) Answered() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.armed && !w.asked && !w.brisk && w.timer.Stop() {
+		w.armed = false
+	}
+}
+
 func (w *Watchdog) sending() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
