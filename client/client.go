@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/coalesce"
 	"github.com/cairn-sdn/cairn/internal/config"
 	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/lookup"
@@ -48,6 +49,7 @@ type Client struct {
 	following sync.Mutex
 	members   atomic.Pointer[members]
 	heads     sharedHeads
+	barriers  coalesce.Group[head]
 	routes    gatherer
 	leads     atomic.Uint64
 	lastPlan  atomic.Pointer[knownPlan]

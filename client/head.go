@@ -11,6 +11,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cairn-sdn/cairn/internal/elapsed"
+	"github.com/cairn-sdn/cairn/internal/remote"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -70,7 +72,7 @@ type sharedHead struct {
 func (c *Client) currentHead(ctx context.Context) (head, error) {
 	asked := time.Now()
 	h, err := c.headSince(ctx, asked.Add(-headReuse))
-	if err == nil && !h.stale && asked.Sub(h.began) > h.lease {
+	if err == nil && !h.stale && elapsed.Between(h.began, asked) > h.lease {
 		return c.headSince(ctx, asked)
 	}
 	return h, err
@@ -98,7 +100,7 @@ func (c *Client) pollSince(since time.Time) *sharedHead {
 	c.heads.newest = shared
 	go func() {
 		defer close(shared.done)
-		shared.head, shared.err = c.pollNewestMembers()
+		shared.head, shared.err = c.pollNewestMembers(c.poll)
 		c.heads.mu.Lock()
 		defer c.heads.mu.Unlock()
 		if !shared.head.began.Before(c.heads.decided.began) {
@@ -113,7 +115,7 @@ func (c *Client) leasedHead() (h head, ok bool) {
 	c.heads.mu.Lock()
 	h = c.heads.decided
 	c.heads.mu.Unlock()
-	if h.members != c.members.Load() || h.stale || time.Since(h.began) > min(h.lease, headKept) {
+	if h.members != c.members.Load() || h.stale || elapsed.Between(h.began, time.Now()) > min(h.lease, headKept) {
 		return head{}, false
 	}
 	c.pollSince(time.Now().Add(-min(headRenewal, h.lease/2)))
@@ -121,14 +123,14 @@ func (c *Client) leasedHead() (h head, ok bool) {
 }
 
 // pollNewestMembers polls again whenever a poll brings a change of membership.
-func (c *Client) pollNewestMembers() (head, error) {
+func (c *Client) pollNewestMembers(poll func(m *members, f, quorum int) (head, error)) (head, error) {
 	for {
 		m := c.members.Load()
 		asked, f, quorum := m, m.lineage.Roster().F(), m.lineage.Roster().Quorum()
 		if c.mirror != nil {
 			asked, f, quorum = m.only(c.mirror), 0, 1
 		}
-		h, err := c.poll(asked, f, quorum)
+		h, err := poll(asked, f, quorum)
 		if c.members.Load() == m {
 			return h, err
 		}
@@ -148,10 +150,10 @@ func (c *Client) poll(m *members, f, quorum int) (head, error) {
 	incoming := make(chan headReply, len(m.peers))
 	for _, p := range m.peers {
 		go func() {
-			r := c.askHead(ctx, m, p, 0)
+			r := c.askHead(ctx, m, p, new(pb.HeadRequest))
 			// After a partition it is often the old connection that has failed, and a new one works at once.
 			if r.err != nil && connect.CodeOf(r.err) == connect.CodeUnavailable {
-				r = c.askHead(ctx, m, p, 0)
+				r = c.askHead(ctx, m, p, new(pb.HeadRequest))
 			}
 			incoming <- r
 		}()
@@ -196,9 +198,10 @@ func (c *Client) poll(m *members, f, quorum int) (head, error) {
 	return h, nil
 }
 
-func (c *Client) askHead(ctx context.Context, m *members, p *peer, hold uint64) headReply {
+func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadRequest) headReply {
+	req.Epoch = m.lineage.Roster().Epoch
 	began := time.Now()
-	reply, err := p.api.Head(ctx, &pb.HeadRequest{Epoch: m.lineage.Roster().Epoch, Hold: hold})
+	reply, err := p.api.Head(ctx, req)
 	if err != nil {
 		return headReply{err: p.failed(err)}
 	}
@@ -209,7 +212,9 @@ func (c *Client) askHead(ctx context.Context, m *members, p *peer, hold uint64) 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.heard, p.head = time.Now(), reply
-	p.measure(time.Since(began))
+	if !req.Barrier {
+		p.roundTrip = remote.Estimate(p.roundTrip, time.Since(began))
+	}
 	return headReply{HeadResponse: reply}
 }
 

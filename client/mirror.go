@@ -48,6 +48,22 @@ type Update struct {
 	Differences []*Difference
 }
 
+func updateOf(r *pb.WatchResponse, root [32]byte) Update {
+	u := Update{AsOf{Version: r.AsOf.GetVersion(), Stale: r.AsOf.GetStale(), Time: r.AsOf.GetTime().AsTime(), Root: root}, r.Differences}
+	if u.Stale {
+		u.Age = r.AsOf.GetAge().AsDuration()
+	}
+	return u
+}
+
+// knownRoot returns nil for an AsOf that names only a version.
+func (a AsOf) knownRoot() []byte {
+	if a.Root == [32]byte{} {
+		return nil
+	}
+	return a.Root[:]
+}
+
 // Watch yields every change after a version, in order and with no gap; flows only if asked for. Give
 // it the AsOf of a read or of the last update, or the zero AsOf for the newest version.
 //
@@ -96,10 +112,7 @@ func (c *Client) watchOnce(ctx context.Context, after AsOf, flows bool, take fun
 	silence := time.AfterFunc(watchSilence, cancel)
 	defer silence.Stop()
 	defer cancel()
-	request := &pb.WatchRequest{After: after.Version, Flows: flows}
-	if after.Root != [32]byte{} {
-		request.Root = after.Root[:]
-	}
+	request := &pb.WatchRequest{After: after.Version, Root: after.knownRoot(), Flows: flows}
 	stream, err := c.mirror.api.Watch(ctx, request)
 	if err != nil {
 		return c.mirror.failed(err)
@@ -115,10 +128,7 @@ func (c *Client) watchOnce(ctx context.Context, after AsOf, flows bool, take fun
 		if err != nil || version != 0 && r.After != version || r.AsOf.GetVersion() < r.After {
 			return fmt.Errorf("%w: the mirror's updates do not follow on from version %d", ErrStartAgain, version)
 		}
-		u := Update{AsOf{Version: r.AsOf.GetVersion(), Stale: r.AsOf.GetStale(), Time: r.AsOf.GetTime().AsTime(), Root: root}, r.Differences}
-		if u.Stale {
-			u.Age = r.AsOf.GetAge().AsDuration()
-		}
+		u := updateOf(r, root)
 		if version = u.Version; !take(u) {
 			return nil
 		}

@@ -82,15 +82,6 @@ type peer struct {
 	queuedTil [bulkLane + 1]time.Time
 }
 
-// measure takes in the time that a poll took. Delays pass, so the estimate rises slowly. It needs the lock.
-func (p *peer) measure(took time.Duration) {
-	const inertia = 8
-	if p.roundTrip == 0 {
-		p.roundTrip = took
-	}
-	p.roundTrip = min(took, p.roundTrip+(took-p.roundTrip)/inertia)
-}
-
 func (p *peer) distance() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -124,6 +115,11 @@ func (c *Client) follow(known *members, from *peer, changes []*pb.EpochChange) {
 		}
 		lineage = next
 	}
+	c.enter(lineage)
+}
+
+// enter takes up a lineage that has been verified, if it is newer.
+func (c *Client) enter(lineage *cert.Lineage) {
 	c.following.Lock()
 	defer c.following.Unlock()
 	old := c.members.Load()

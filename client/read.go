@@ -45,8 +45,9 @@ func (e finalError) Unwrap() error { return e.error }
 type ReadOption func(*readOptions)
 
 type readOptions struct {
-	at, atLeast uint64
-	from        string
+	at, atLeast  uint64
+	from         string
+	linearizable bool
 }
 
 // At reads the given version; 0 means the newest. Controllers keep a version
@@ -59,6 +60,9 @@ func AtLeast(version uint64) ReadOption { return func(o *readOptions) { o.atLeas
 // From asks only the named controller, in order to inspect it. Facts are still
 // proved, but routes and freshness are then that controller's word alone.
 func From(controller string) ReadOption { return func(o *readOptions) { o.from = controller } }
+
+// special reports whether a read cannot share the version, or the controllers, of those beside it.
+func (o readOptions) special() bool { return o.at != 0 || o.from != "" || o.linearizable }
 
 func gatherOptions(options []ReadOption) (o readOptions) {
 	for _, option := range options {
@@ -100,9 +104,12 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch func(context.Con
 
 // choose returns the head with the version that a read must be of.
 func (c *Client) choose(ctx context.Context, o readOptions) (h head, err error) {
-	if o.from == "" {
+	switch {
+	case o.linearizable && o.at == 0:
+		h, err = c.barrier(ctx, o.from)
+	case o.from == "":
 		h, err = c.currentHead(ctx)
-	} else {
+	default:
 		h, err = c.headOf(o.from)
 	}
 	switch {

@@ -97,7 +97,7 @@ func (c *Client) answer(ctx context.Context, q *pb.RouteQuestion, options []Read
 	}
 	ask := c.askTogether
 	// A question that may take long shares no request.
-	if o := gatherOptions(options); q.Table || q.Avoid != nil || o.at != 0 || o.from != "" || o.atLeast > c.members.Load().newest.Load() {
+	if o := gatherOptions(options); q.Table || q.Avoid != nil || o.special() || o.atLeast > c.members.Load().newest.Load() {
 		ask = func(ctx context.Context, q *pb.RouteQuestion) (*pb.RouteAnswer, AsOf, error) {
 			answers, asOf, err := c.askAll(ctx, []*pb.RouteQuestion{q}, o)
 			if err != nil {
@@ -144,7 +144,7 @@ func checkNames(q *pb.RouteQuestion) error {
 
 // askAll returns the agreed answers to questions, all at one version.
 func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o readOptions) ([]*pb.RouteAnswer, AsOf, error) {
-	if o.at == 0 && o.from == "" && laneOf(questions) == quickLane {
+	if !o.special() && laneOf(questions) == quickLane {
 		if agreed, asOf, ok := c.askNearby(ctx, questions, o.atLeast); ok {
 			return agreed, asOf, nil
 		}

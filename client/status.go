@@ -100,7 +100,7 @@ func (c *Client) hold(ctx context.Context, h head) {
 	defer cancel()
 	var asking sync.WaitGroup
 	for _, p := range h.peers {
-		asking.Go(func() { c.askHead(ctx, h.members, p, h.version) })
+		asking.Go(func() { c.askHead(ctx, h.members, p, &pb.HeadRequest{Hold: h.version}) })
 	}
 	asking.Wait()
 }

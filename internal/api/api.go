@@ -62,6 +62,8 @@ type Config struct {
 	Feed *Feed
 	// Past returns a version that the ring no longer holds. Its errors are passed on as they are.
 	Past func(ctx context.Context, version uint64) (*versions.Version, error)
+	// Barrier, unless nil, takes the place of the ring's AwaitConfirmed.
+	Barrier func(context.Context) error
 	// Anonymous lets anyone read who can connect, and tells readers apart by
 	// address. Otherwise a request must come over TLS from a key that the plan
 	// lists as a reader's. A controller's is refused: it has no need, and may be a liar's.
@@ -89,6 +91,8 @@ func New(config Config) http.Handler {
 	_, handler := pbconnect.NewViewServiceHandler(s, web.CallOptions(maxChangeRequest))
 	return s.guard(handler)
 }
+
+var errNotReader = errors.New("the plan does not list this key as a reader's")
 
 type readerKey struct{}
 
@@ -140,7 +144,7 @@ func (s *service) identify(r *http.Request) (string, error) {
 		return "", err
 	}
 	if !s.Ring.Plan().MayRead(key) {
-		return "", errors.New("the plan does not list this key as a reader's")
+		return "", errNotReader
 	}
 	return string(key[:]), nil
 }
@@ -165,9 +169,14 @@ func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadRespon
 			return nil, err
 		}
 	}
+	if req.Barrier {
+		if err := s.barrier(ctx); err != nil {
+			return nil, err
+		}
+	}
 	until := s.Ring.FreshUntil()
 	fresh, age := s.Ring.Fresh()
-	head := &pb.HeadResponse{Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}
+	head := &pb.HeadResponse{Barrier: req.Barrier, Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}
 	if v := s.Ring.Latest(); v != nil {
 		if head.Version = v.View.Version(); req.Certificate {
 			head.Certificate = v.Proof.GetCertificate()

@@ -33,7 +33,10 @@ const (
 	seatIdle             = 2 * time.Second
 )
 
-var errFeedBusy = errors.New("this controller is serving as many mirrors as it can")
+var (
+	errFeedBusy = errors.New("this controller is serving as many mirrors as it can")
+	errNoFeed   = errors.New("this server feeds no mirror; follow the controllers")
+)
 
 // Feed keeps recent blocks and views for mirrors. It is apart from what the controller keeps for its
 // peers, so that mirrors take nothing from them.
@@ -105,11 +108,11 @@ func (f *Feed) serve(who caller, req *pb.CatchupRequest) func() *pb.CatchupReply
 	return nil
 }
 
-// answer returns the reply to a request, or nil if there is no room for it.
+// answer returns the reply to a request.
 func (f *Feed) answer(who caller, req *pb.CatchupRequest) (*pb.CatchupReply, error) {
 	makeReply := f.serve(who, req)
 	if makeReply == nil {
-		return nil, nil
+		return nil, connect.NewError(connect.CodeResourceExhausted, errFeedBusy)
 	}
 	reply := makeReply()
 	if f.older == nil || reply.GetLack() != pb.CatchupLack_CATCHUP_LACK_GONE || req.GetRun() == nil || req.GetRun().Limit > 0 {
@@ -124,6 +127,11 @@ func (f *Feed) answer(who caller, req *pb.CatchupRequest) (*pb.CatchupReply, err
 
 // caller is one mirror. Several may share a key.
 type caller struct{ identity, address string }
+
+func callerOf(ctx context.Context) caller {
+	call, _ := connect.CallInfoForHandlerContext(ctx) // A handler always has it.
+	return caller{readerOf(ctx).identity, call.Peer().Addr}
+}
 
 // seats bounds how many mirrors the server keeps state for.
 type seats struct {
@@ -157,24 +165,22 @@ func (s seats) take(now time.Time, who caller) (id ident.Member, ok bool) {
 	return s.first + ident.Member(place), true
 }
 
-func (s *service) Catchup(ctx context.Context, req *pb.CatchupRequest) (*pb.CatchupReply, error) {
+func (s *service) Catchup(ctx context.Context, req *pb.CatchupRequest) (reply *pb.CatchupReply, failure error) {
 	if s.Feed == nil {
-		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("this server feeds no mirror; follow the controllers"))
+		return nil, connect.NewError(connect.CodeUnimplemented, errNoFeed)
 	}
-	reader := readerOf(ctx)
-	call, _ := connect.CallInfoForHandlerContext(ctx) // A handler always has it.
-	var reply *pb.CatchupReply
-	var failure error
-	err := reader.run(ctx, s.turns.bulk, func() { reply, failure = s.Feed.answer(caller{reader.identity, call.Peer().Addr}, req) })
+	err := readerOf(ctx).run(ctx, s.turns.bulk, func() { reply, failure = s.Feed.answer(callerOf(ctx), req) })
 	if err := cmp.Or(err, failure); err != nil {
 		return nil, err
 	}
-	if reply == nil {
-		return nil, connect.NewError(connect.CodeResourceExhausted, errFeedBusy)
-	}
+	return reply, s.Feed.pay(ctx, reply)
+}
+
+// pay waits until the reader's allowance, and that of all mirrors, cover a reply.
+func (f *Feed) pay(ctx context.Context, reply *pb.CatchupReply) error {
 	size := min(max(reply.SizeVT(), minReply), catchup.MaxReply)
-	if err := reader.charge(ctx, size/feedBytesPerRequest); err != nil {
-		return nil, err
+	if err := readerOf(ctx).charge(ctx, size/feedBytesPerRequest); err != nil {
+		return err
 	}
-	return reply, s.Feed.pace.WaitN(ctx, size)
+	return f.pace.WaitN(ctx, size)
 }

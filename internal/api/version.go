@@ -43,14 +43,9 @@ func (c Config) Version(ctx context.Context, number uint64, patience time.Durati
 	case errors.Is(err, versions.ErrGone):
 		return nil, connect.NewError(connect.CodeOutOfRange, err)
 	case err != nil:
-		return nil, NotReached(number)
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("version %d has not been reached", number))
 	}
 	return v, nil
-}
-
-// NotReached is the error for a version that has yet to come.
-func NotReached(version uint64) error {
-	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("version %d has not been reached", version))
 }
 
 // version is Version, with the versions that readers hold.

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/plan"
+	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -118,7 +119,7 @@ func (s *search) visit(r logReader, f frame, limit int) error {
 
 func (s *search) event(b block, l *pb.LinkInfo) *pb.LinkEvent {
 	event := &pb.LinkEvent{
-		Version: b.header.Version(), Time: timestamppb.New(time.UnixMicro(b.header.Time)), Link: l, Proof: Proofs(b.run)[b.place],
+		Version: b.header.Version(), Time: timestamppb.New(time.UnixMicro(b.header.Time)), Link: l, Proof: versions.Proofs(b.run)[b.place],
 	}
 	for _, id := range cert.EntryIDs(b.Entries) {
 		event.EntryIds = append(event.EntryIds, id[:])

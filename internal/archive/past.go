@@ -109,7 +109,7 @@ func (a *Archive) rebuild(ctx context.Context, number uint64) (*versions.Version
 	if markOf(head) != (mark{number, b.header.Root}) {
 		return nil, ErrMissing
 	}
-	return &versions.Version{View: head.View, Header: b.header, Block: b.Block, Proof: Proofs(b.run)[b.place]}, nil
+	return &versions.Version{View: head.View, Header: b.header, Block: b.Block, Proof: versions.Proofs(b.run)[b.place]}, nil
 }
 
 // savedView returns a version that the mirror leapt to, and so has no block of.

@@ -47,11 +47,35 @@ func above(blocks []*pb.Block, last, height uint64) []*pb.Block {
 	return blocks[len(blocks)-int(min(last-height, uint64(len(blocks)))):]
 }
 
-func (f *Follower) receiveRun(now time.Time, p *peer, r *request, run *pb.CertifiedRun) {
-	end, err := cert.ParseHeader(run.Certificate.GetHeader())
+// EndOf returns the header that a run claims to end in, unless the run is malformed or too large.
+func EndOf(run *pb.CertifiedRun) (cert.Header, error) {
 	if run.SizeVT() > MaxReply || len(run.Blocks) > MaxRunBlocks {
-		err = errors.New("the run is too large")
+		return cert.Header{}, errors.New("the run is too large")
 	}
+	return cert.ParseHeader(run.Certificate.GetHeader())
+}
+
+// Replay checks a run that ends above have, and applies those of its blocks that do. Each makes it give
+// the view after each block. A failure is one that the sender cannot be blamed for.
+func Replay(roster *cert.Roster, have durable.Head, run *pb.CertifiedRun, each bool) (_ *Advance, lie, failure error) {
+	end, lie := EndOf(run)
+	if lie == nil {
+		run, lie = checkRun(roster, &have.Header, above(run.Blocks, end.Height, have.Header.Height), run.Certificate)
+	}
+	if lie != nil {
+		return nil, lie, nil
+	}
+	a := &Advance{Blocks: run.Blocks, Head: durable.Head{Header: end, Certificate: run.Certificate}}
+	if each {
+		a.Head.View, a.Views, failure = replayEach(have.View, run.Blocks)
+	} else {
+		a.Head.View, failure = view.Replay(have.View, run.Blocks)
+	}
+	return a, nil, failure
+}
+
+func (f *Follower) receiveRun(now time.Time, p *peer, r *request, run *pb.CertifiedRun) {
+	end, err := EndOf(run)
 	if err != nil {
 		p.close(r)
 		f.blame(now, p, err)
@@ -101,17 +125,7 @@ func (f *Follower) applyRun(o *offer, have durable.Head) {
 	f.runs.applying = o
 	roster, each := f.roster, f.EachView
 	f.out.Jobs = append(f.out.Jobs, func() Result {
-		run, lie := checkRun(roster, &have.Header, above(o.run.Blocks, o.end.Height, have.Header.Height), o.run.Certificate)
-		var (
-			v       *view.View
-			views   []*view.View
-			failure error
-		)
-		if lie == nil && each {
-			v, views, failure = replayEach(have.View, run.Blocks)
-		} else if lie == nil {
-			v, failure = view.Replay(have.View, run.Blocks)
-		}
+		advance, lie, failure := Replay(roster, have, o.run, each)
 		return Result{func(f *Follower, now time.Time) {
 			if lie != nil {
 				f.blame(now, o.from, lie)
@@ -124,7 +138,7 @@ func (f *Follower) applyRun(o *offer, have durable.Head) {
 			if failure != nil {
 				f.refuseRun(now, failure)
 			} else if lie == nil {
-				f.acceptRun(now, o, run, v, views)
+				f.acceptRun(now, o, advance)
 			}
 		}}
 	})
@@ -149,13 +163,13 @@ func replayEach(v *view.View, blocks []*pb.Block) (last *view.View, views []*vie
 	return v, views, nil
 }
 
-func (f *Follower) acceptRun(now time.Time, o *offer, run *pb.CertifiedRun, v *view.View, views []*view.View) {
-	f.reached = &Advance{run.Blocks, views, durable.Head{View: v, Header: o.end, Certificate: run.Certificate}}
+func (f *Follower) acceptRun(now time.Time, o *offer, advance *Advance) {
+	f.reached = advance
 	f.gained, f.runs.holdout = now, holdout{}
 	for _, p := range f.peers {
 		p.saysGone = false
 	}
-	if o.end.Height >= f.runs.wanted || run.SizeVT() >= fullRun/2 {
+	if o.end.Height >= f.runs.wanted || (&pb.CertifiedRun{Blocks: advance.Blocks}).SizeVT() >= fullRun/2 {
 		o.from.delay = o.took
 	} else { // It lags, or it trickles.
 		o.from.delay += o.took + hedgeAfter

@@ -133,6 +133,7 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 		c.mesh.Flush()
 	}
 	c.publish(now, e.Commits, e.Status.FreshUntil)
+	c.ring.Confirm(e.Status.Confirmed)
 	for _, r := range e.Refusals {
 		c.refuse(r)
 	}

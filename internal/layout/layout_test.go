@@ -53,7 +53,9 @@ func TestOrderingAndTheViewKnowNothingOfEachOther(t *testing.T) {
 }
 
 func TestSwitchesAndReadersHoldNoneOfAControllersLogic(t *testing.T) {
-	readSource(t).forbid(t, []string{"agent", "client", "cmd/cairn-agent"}, internal("consensus controller replica store view"))
+	s := readSource(t)
+	s.forbid(t, []string{"agent", "client", "cmd/cairn-agent"}, internal("consensus controller replica store"))
+	s.forbid(t, []string{"agent", "cmd/cairn-agent"}, internal("view"))
 }
 
 func TestOnlyTheLabImportsTheLab(t *testing.T) {

@@ -22,6 +22,7 @@ type Whole interface {
 	Time() int64
 	Port(ident.Switch, string) fact.Port
 	Ports(ident.Switch) iter.Seq[fact.Port]
+	SilentOtherwiseAt(time int64) iter.Seq[ident.Switch]
 }
 
 // Differences yields what differs between two versions: the plan and its policies, new convictions, flows
@@ -44,7 +45,7 @@ func Differences(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
 		touched := suspects{[2]Whole{before, after}, map[ends]bool{}, map[ident.Switch]bool{}}
 		for c := range merkle.Diff(before.Tree(), after.Tree(), merkle.Range{From: fact.AppendStreamKey(nil, 0)}) {
 			switch sw, part, _ := fact.Owner(c.Key); {
-			case part == fact.PartStream && wasSilent(c.Old, before.Time()):
+			case part == fact.PartStream && silentAt(c.Old, before.Time()) != silentAt(c.New, after.Time()):
 				touched.switches[sw] = true
 			case part == fact.PartPort:
 				touched.addPort(sw, string(c.Key[len(fact.AppendPortKey(nil, sw, "")):]))
@@ -59,6 +60,9 @@ func Differences(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
 		for c := range merkle.Diff(before.Tree(), after.Tree(), AbsentRange()) {
 			sw, _ := fact.AbsentSwitch(c.Key)
 			touched.addSwitch(sw)
+		}
+		for sw := range after.SilentOtherwiseAt(before.Time()) {
+			touched.switches[sw] = true
 		}
 		touched.addReplanned()
 		for _, id := range slices.Sorted(maps.Keys(touched.switches)) {
@@ -89,7 +93,7 @@ func switchDifference(before, after Whole, id ident.Switch) *pb.SwitchDifference
 	return d
 }
 
-func wasSilent(stream []byte, now int64) bool {
+func silentAt(stream []byte, now int64) bool {
 	s, _ := fact.DecodeStream(stream) // A switch with no record has never reported.
 	return silent(s, now)
 }

@@ -161,3 +161,38 @@ func TestAnArchiveHasNoGapThoughEveryControllerRestartedWhileItWasDown(t *testin
 		t.Errorf("the history has %d events and the gaps %v: %v", len(h.Events), h.Missing, err)
 	}
 }
+
+func TestLinearizableReadsSeeWhatAnyControllerHasShown(t *testing.T) {
+	t.Parallel()
+	c := cluster{rig.New(t, 4), t, map[string]func() error{}, false}
+	c.start(c.Names...)
+	c.StartSwitches()
+	m := start(t, c.Dir, false)
+	m.await(1, false)
+	for round := range 12 {
+		// A read may fail on a loaded machine, but never be old.
+		c.Until(func() error {
+			shown, err := c.Client.Version(t.Context(), client.From(c.Names[round%4]))
+			if err != nil {
+				return err
+			}
+			asOf, err := []*client.Client{c.Client, m.Client, m.Client}[round%3].Version(t.Context(), client.Linearizable())
+			if err == nil && (asOf.Version < shown.Version || asOf.Stale) {
+				t.Errorf("after version %d was saved, a read gave %+v", shown.Version, asOf)
+			}
+			return err
+		})
+	}
+	// For half a second the two that are left still pass for fresh.
+	must.Pass(t, errors.Join(c.stops["c1"](), c.stops["c2"]()))
+	for _, read := range []func() (client.AsOf, error){
+		func() (client.AsOf, error) {
+			return c.Client.Version(t.Context(), client.From("c3"), client.Linearizable())
+		},
+		func() (client.AsOf, error) { return m.Version(t.Context(), client.Linearizable()) },
+	} {
+		if asOf, err := read(); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("with no quorum a read gave %+v, %v", asOf, err)
+		}
+	}
+}

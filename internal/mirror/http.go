@@ -43,7 +43,7 @@ func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, han
 
 func (m *Mirror) handler() http.Handler {
 	mux := m.monitor()
-	mux.Handle("/"+pbconnect.ViewServiceName+"/", api.New(api.Config{Ring: m.ring, Anonymous: true, Past: m.past, Status: m.status}))
+	mux.Handle("/"+pbconnect.ViewServiceName+"/", api.New(api.Config{Ring: m.ring, Anonymous: true, Past: m.past, Barrier: m.follower.Barrier, Status: m.status}))
 	path, calls := pbconnect.NewMirrorServiceHandler(&service{m, make(limit, maxWatchers), make(limit, maxSearches), make(limit, maxListings)},
 		web.CallOptions(maxRequest))
 	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) { calls.ServeHTTP(impatient{w}, r) })
@@ -56,7 +56,7 @@ func (m *Mirror) monitor() *http.ServeMux {
 }
 
 func (m *Mirror) healthy() error {
-	if idle := time.Since(m.follower.progress.Load().at); idle > stuckAfter {
+	if idle := time.Since(m.follower.Progress().At); idle > stuckAfter {
 		return fmt.Errorf("the follower has been stuck for %v", idle.Round(time.Second))
 	}
 	return nil
@@ -70,7 +70,7 @@ func (m *Mirror) ready() error {
 }
 
 func (m *Mirror) status() *pb.ServerStatus {
-	return &pb.ServerStatus{Name: "mirror", Phase: "following", Why: m.follower.progress.Load().why}
+	return &pb.ServerStatus{Name: "mirror", Phase: "following", Why: m.follower.Progress().Why}
 }
 
 // controllers asks each controller to describe itself, and leaves out those that do not.
@@ -80,12 +80,12 @@ func (m *Mirror) controllers(ctx context.Context) map[string]*pb.ServerStatus {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	statuses := map[string]*pb.ServerStatus{}
-	for _, s := range *m.follower.sources.Load() {
+	for name, controller := range m.follower.Controllers() {
 		asking.Go(func() {
-			if status, err := s.api.Status(ctx, &pb.StatusRequest{}); err == nil {
+			if status, err := controller.Status(ctx, &pb.StatusRequest{}); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				statuses[s.Name] = status
+				statuses[name] = status
 			}
 		})
 	}

@@ -1,9 +1,5 @@
 // Package mirror follows a cluster without a vote, and serves its own copy of the view to programs
 // and people who cannot check proofs themselves.
-//
-// It believes no controller. It asks all of them for their newest certificates, and fetches and
-// replays whatever the highest one vouches for. It calls itself fresh only on the word of f+1, and
-// for no longer than they would.
 package mirror
 
 import (
@@ -21,23 +17,30 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/config"
 	"github.com/cairn-sdn/cairn/internal/durable"
+	"github.com/cairn-sdn/cairn/internal/follow"
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/internal/vfs"
 	"github.com/cairn-sdn/cairn/internal/web"
 )
 
-// flushEvery is how much of the archive a crash may lose. The controllers still hold that much.
-const flushEvery = time.Second
+const (
+	// flushEvery is how much of the archive a crash may lose. The controllers still hold that much.
+	flushEvery = time.Second
+	// archivePatience is how long an archive waits for controllers that may hold the blocks that others
+	// lack. It is long enough for them to restart.
+	archivePatience = time.Minute
+	// backlog is the bytes of differences kept for watchers: a minute of a storm, or six of an ordinary day.
+	backlog = 128 << 20
+)
 
 // Mirror is a mirror that is ready to run.
 type Mirror struct {
 	config   *config.Mirror
 	log      *slog.Logger
 	ring     *versions.Ring
-	backlog  *backlog
 	archive  *archive.Archive // nil unless it is configured
-	follower *follower
+	follower *follow.Follower
 	metrics  *metrics
 
 	listener, monitoring net.Listener
@@ -46,7 +49,7 @@ type Mirror struct {
 
 // Open reads the archive, if there is one, and takes the mirror's addresses. The caller must call Run.
 func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
-	m := &Mirror{config: conf, log: log, backlog: newBacklog()}
+	m := &Mirror{config: conf, log: log}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.close())
@@ -69,10 +72,15 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	if err != nil {
 		return nil, err
 	}
-	m.ring = versions.NewRing(head.View.Plan(), conf.Lineage)
-	m.metrics = newMetrics(m.ring)
-	m.follower = newFollower(m, head)
-	m.leap(head)
+	following := follow.Config{
+		Identity: transport.NewIdentity(conf.Key), Dial: transport.TCP{}.Dial, Lineage: conf.Lineage, Head: head,
+		Flows: true, Backlog: backlog, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
+	}
+	if m.archive != nil {
+		following.Patience = archivePatience
+	}
+	m.follower = follow.New(following)
+	m.ring, m.metrics = m.follower.Ring, newMetrics(m.follower.Ring)
 	return m, nil
 }
 
@@ -101,7 +109,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 		m.log.Warn("anyone who can reach this address can read the whole view, in plain HTTP", "listen", m.Address())
 	}
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.follower.run(running) })
+	group.Go(func() error { return m.follower.Run(running) })
 	group.Go(func() error { return m.serve(running, m.listener, m.connections, m.handler()) })
 	if m.monitoring != nil {
 		group.Go(func() error { return m.serve(running, m.monitoring, web.MonitoringConnections, m.monitor()) })
@@ -113,12 +121,16 @@ func (m *Mirror) Run(ctx context.Context) error {
 }
 
 func (m *Mirror) flush(ctx context.Context) error {
-	for pause(ctx, flushEvery) {
+	for ticks := time.Tick(flushEvery); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
 		if err := m.archive.Flush(); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 func (m *Mirror) close() error {
@@ -131,14 +143,4 @@ func (m *Mirror) close() error {
 		return nil
 	}
 	return m.archive.Close()
-}
-
-// pause waits, and reports whether ctx still runs.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

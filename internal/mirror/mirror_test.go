@@ -38,7 +38,7 @@ func TestTwoLiarsNeitherStallNorMislead(t *testing.T) {
 		proven bool
 	}{
 		"silent":          {standin.Hang(""), false},
-		"sends no blocks": {standin.Hang(pbconnect.ViewServiceCatchupProcedure), false},
+		"sends no blocks": {standin.Hang(pbconnect.ViewServiceCatchupProcedure, pbconnect.ViewServiceFollowProcedure), false},
 		"claims a height": {standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) { h.Certificate.Header[16]++ }), true},
 		"invents a roster": {standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) {
 			h.Changes = []*pb.EpochChange{{Roster: []byte("mine")}}
@@ -75,6 +75,9 @@ func TestTwoLiarsNeitherStallNorMislead(t *testing.T) {
 
 func TestFreshnessNeedsAnHonestWordForAVersionThatIsHeld(t *testing.T) {
 	cluster := sample(t)
+	for _, s := range cluster.Servers {
+		s.Behave(standin.Hang(pbconnect.ViewServiceFollowProcedure)) // A stream that is open could not be held up later.
+	}
 	m := follow(t, cluster, false)
 	// A mirror that is kept from running for half a second is rightly stale for a moment.
 	until(t, func() error {
@@ -91,7 +94,7 @@ func TestFreshnessNeedsAnHonestWordForAVersionThatIsHeld(t *testing.T) {
 
 	// The honest controllers move on, and the mirror cannot get their block.
 	for _, s := range cluster.Servers[2:] {
-		s.Behave(standin.Hang(pbconnect.ViewServiceCatchupProcedure))
+		s.Behave(standin.Hang(pbconnect.ViewServiceCatchupProcedure, pbconnect.ViewServiceFollowProcedure))
 	}
 	cluster.PortDown("hub", "1")
 	if asOf := m.await(held, true); asOf.Version != held {

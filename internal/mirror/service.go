@@ -4,25 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/cairn-sdn/cairn/internal/api"
 	"github.com/cairn-sdn/cairn/internal/archive"
+	"github.com/cairn-sdn/cairn/internal/follow"
 	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
-	// heartbeat is how often a watcher hears from the mirror when nothing changes.
-	heartbeat = 250 * time.Millisecond
-	// awaitVersion is how long a request waits for a version that the mirror has not reached.
-	awaitVersion = 5 * time.Second
 	// rebuildTime bounds the rebuilding of a past version, with the wait for those asked for before it.
 	rebuildTime = 30 * time.Second
 	// searchTime bounds the search for one page of history.
@@ -79,7 +73,7 @@ func (m *Mirror) past(ctx context.Context, number uint64) (*versions.Version, er
 
 // version returns any version that the mirror has, or the newest for 0.
 func (m *Mirror) version(ctx context.Context, number uint64) (*versions.Version, error) {
-	return api.Config{Ring: m.ring, Past: m.past}.Version(ctx, number, awaitVersion)
+	return api.Config{Ring: m.ring, Past: m.past}.Version(ctx, number, follow.AwaitVersion)
 }
 
 func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, stream *connect.ServerStream[pb.WatchResponse]) error {
@@ -87,80 +81,21 @@ func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, stream *conne
 		return err
 	}
 	defer s.watchers.leave()
-	w := watcher{service: s, stream: stream, flows: req.Flows, told: req.After}
-	root := req.Root
-	if req.After == 0 {
+	after, root := req.After, req.Root
+	if after == 0 {
 		v, err := s.version(ctx, 0)
 		if err != nil {
 			return err
 		}
-		w.told, root = v.View.Version(), v.Header.Root[:]
+		after, root = v.View.Version(), v.Header.Root[:]
 	}
-	began, seen := time.Now(), w.told
-	for {
-		updates, changed, err := s.backlog.from(seen, root)
-		switch {
-		case err != nil:
-			return connect.NewError(connect.CodeOutOfRange, err)
-		case len(updates) > 0:
-			if err := w.tell(updates); err != nil {
-				return err
-			}
-			last := updates[len(updates)-1]
-			if seen, root = last.version, last.root[:]; len(updates) == maxBatch {
-				continue
-			}
-		case time.Since(began) > awaitVersion:
-			return s.ahead(seen)
-		}
-		select {
-		case <-changed:
-		case <-time.After(heartbeat):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	err := s.follower.Watch(ctx, after, root, req.Flows, stream.Send)
+	if _, gap := errors.AsType[follow.GapError](err); gap {
+		return connect.NewError(connect.CodeOutOfRange, err)
+	} else if errors.Is(err, follow.ErrNotReached) {
+		return connect.NewError(connect.CodeUnavailable, err)
 	}
-}
-
-// ahead ends a watch from a version that has not come. If the mirror is fresh, it does not exist.
-func (s *service) ahead(version uint64) error {
-	if fresh, _ := s.ring.Fresh(); fresh {
-		return connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the cluster has not reached version %d", version))
-	}
-	return api.NotReached(version)
-}
-
-type watcher struct {
-	*service
-	stream *connect.ServerStream[pb.WatchResponse]
-	flows  bool
-	// told is the version of the last response, and sent its time.
-	told uint64
-	sent time.Time
-}
-
-// tell sends the updates after the first, leaving out those with nothing in them unless a heartbeat is due.
-func (w *watcher) tell(updates []update) error {
-	updates[0].differences = nil
-	for i, u := range updates {
-		if !w.flows {
-			u.differences = slices.DeleteFunc(slices.Clone(u.differences), func(d *pb.Difference) bool { return d.GetFlow() != nil })
-		}
-		due := w.sent.IsZero() || i == len(updates)-1 && time.Since(w.sent) >= heartbeat
-		if len(u.differences) == 0 && !due {
-			continue
-		}
-		fresh, age := w.ring.Fresh()
-		asOf := &pb.AsOf{
-			Version: u.version, Stale: !fresh || !time.Now().Before(u.until),
-			Age: durationpb.New(age), Time: timestamppb.New(time.UnixMicro(u.time)),
-		}
-		if err := w.stream.Send(&pb.WatchResponse{After: w.told, AsOf: asOf, Root: u.root[:], Differences: u.differences}); err != nil {
-			return err
-		}
-		w.told, w.sent = u.version, time.Now()
-	}
-	return nil
+	return err
 }
 
 func (s *service) Diff(ctx context.Context, req *pb.DiffRequest, stream *connect.ServerStream[pb.DiffResponse]) error {

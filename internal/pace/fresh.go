@@ -19,7 +19,7 @@ const openQuestions = 20
 // too high a lock only keeps that answer from counting, as silence would.
 type Freshness struct {
 	questions []question
-	until     time.Time
+	confirmed time.Time
 }
 
 type question struct {
@@ -65,10 +65,11 @@ func (f *Freshness) Unanswered(now time.Time, quorum int) (longest time.Duration
 	return longest
 }
 
-// Until returns when answers turn stale, given the newest applied certificate and when it was applied.
-func (f *Freshness) Until(applied cert.Mark, at time.Time, quorum int, promise time.Duration) time.Time {
+// Confirmed returns when the newest ping was sent that shows the controller to have missed nothing, given the
+// newest applied certificate and when it was applied. Answers are fresh for the promised latency from then.
+func (f *Freshness) Confirmed(applied cert.Mark, at time.Time, quorum int) time.Time {
 	for _, q := range slices.Backward(f.questions) {
-		if !q.sent.Add(promise).After(f.until) {
+		if !q.sent.After(f.confirmed) {
 			break
 		}
 		covered := 1
@@ -78,10 +79,10 @@ func (f *Freshness) Until(applied cert.Mark, at time.Time, quorum int, promise t
 			}
 		}
 		if covered >= quorum && !q.own.After(applied) && !at.Before(q.sent) {
-			f.until = q.sent.Add(promise)
+			f.confirmed = q.sent
 		}
 	}
-	return f.until
+	return f.confirmed
 }
 
 // Forget drops the open pings, whose answers came from another roster, or were judged by lost memory.

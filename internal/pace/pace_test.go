@@ -187,14 +187,14 @@ func TestFreshnessNeedsAQuorumsLocksAndANewCertificate(t *testing.T) {
 	answer(6, 41, 1, true)
 	answer(7, 42, 1<<60, true)
 	later := sent.Add(30 * ms)
-	if !f.Until(at(7), later, 5, 500*ms).IsZero() {
+	if !f.Confirmed(at(7), later, 5).IsZero() {
 		t.Error("fresh on three answers")
 	}
 	answer(6, 42, 5, true)
-	if !f.Until(at(6), later, 5, 500*ms).IsZero() || !f.Until(at(7), sent.Add(-ms), 5, 500*ms).IsZero() {
+	if !f.Confirmed(at(6), later, 5).IsZero() || !f.Confirmed(at(7), sent.Add(-ms), 5).IsZero() {
 		t.Error("fresh below a peer's lock, or with no new certificate")
 	}
-	if got := f.Until(at(7), later, 5, 500*ms); !got.Equal(sent.Add(500 * ms)) {
+	if got := f.Confirmed(at(7), later, 5); !got.Equal(sent) {
 		t.Errorf("fresh until %v", got)
 	}
 }

@@ -169,6 +169,8 @@ type Status struct {
 	Doubt pace.Doubt
 	// Silent lists the peers that have said nothing for too long, unless they are more than f.
 	Silent []ident.Member
+	// Confirmed is a time before which nothing was saved that the commits so far lack.
+	Confirmed time.Time
 	// FreshUntil is when answers turn stale, unless a later status moves it.
 	FreshUntil time.Time
 	// Votes counts the prepare and commit votes sent since the start.

@@ -16,7 +16,8 @@ func (r *Replica) describe() Status {
 	s.Lineage, s.Term, s.Leader = r.lineage, r.core.Term(), r.core.Leader()
 	s.Deadline, s.Pending = r.watch.judge.Deadline(), r.pool.Len()
 	if r.core.Voting() {
-		s.FreshUntil = r.peers.freshness.Until(r.head.Header.Mark(), r.chain.committed, r.roster().Quorum(), r.timing.Promise)
+		s.Confirmed = r.peers.freshness.Confirmed(r.head.Header.Mark(), r.chain.committed, r.roster().Quorum())
+		s.FreshUntil = s.Confirmed.Add(r.timing.Promise)
 	} else {
 		s.FreshUntil = time.Time{}
 	}

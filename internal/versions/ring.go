@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/elapsed"
 	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -59,6 +60,7 @@ type Ring struct {
 	latest     atomic.Pointer[slot]
 	lineage    atomic.Pointer[cert.Lineage]
 	freshUntil atomic.Pointer[time.Time]
+	confirmed  confirmation
 
 	mu      sync.RWMutex
 	slots   []slot
@@ -186,7 +188,7 @@ func (r *Ring) Fresh() (fresh bool, age time.Duration) {
 		return false, 0
 	}
 	// The block's time covers a restart; our own clock covers a proposer whose clock runs ahead.
-	return now.Before(until), max(now.Sub(s.added), now.Sub(time.UnixMicro(s.Header.Time)), 0)
+	return elapsed.Between(until, now) < 0, max(now.Sub(s.added), now.Sub(time.UnixMicro(s.Header.Time)), 0)
 }
 
 // Lineage returns the known rosters.

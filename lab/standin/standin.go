@@ -5,12 +5,14 @@
 package standin
 
 import (
+	"context"
 	"io"
 	"log"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -122,6 +124,12 @@ func (s *Server) start(name string) {
 	s.honest = api.New(api.Config{
 		Ring: s.Ring, Feed: s.Feed, Signer: &s.Signer,
 		Status: func() *pb.ServerStatus { return &pb.ServerStatus{Name: name, Phase: "voting", Term: 1, Leader: "c1"} },
+		Barrier: func(context.Context) error {
+			if fresh, _ := s.Ring.Fresh(); !fresh {
+				return context.DeadlineExceeded
+			}
+			return nil
+		},
 		Submit: func([]byte) error {
 			s.Changes.Add(1)
 			return nil
@@ -168,11 +176,11 @@ func (s *Server) Behave(b Behaviour) {
 	s.current.Store(&handler)
 }
 
-// Hang never answers a procedure, or with "" any.
-func Hang(procedure string) Behaviour {
+// Hang never answers those procedures, or with "" any.
+func Hang(procedures ...string) Behaviour {
 	return func(honest http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if procedure != "" && r.URL.Path != procedure {
+			if !slices.Contains(procedures, "") && !slices.Contains(procedures, r.URL.Path) {
 				honest.ServeHTTP(w, r)
 				return
 			}

@@ -2364,7 +2364,10 @@ type HeadRequest struct {
 	// Keep this version readable for a minute after its last use, and ten minutes at most.
 	Hold uint64 `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Send the version's certificate too.
-	Certificate   bool `protobuf:"varint,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate bool `protobuf:"varint,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// Answer only once the server's newest version holds everything that was saved
+	// before this request, and fail with ABORTED if no quorum confirms that.
+	Barrier       bool `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2420,6 +2423,13 @@ func (x *HeadRequest) GetCertificate() bool {
 	return false
 }
 
+func (x *HeadRequest) GetBarrier() bool {
+	if x != nil {
+		return x.Barrier
+	}
+	return false
+}
+
 type HeadResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2428,8 +2438,10 @@ type HeadResponse struct {
 	// The changes of roster since the client's epoch.
 	Changes []*EpochChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	// For how much longer the version may pass for fresh.
-	FreshFor      *durationpb.Duration `protobuf:"bytes,5,opt,name=fresh_for,json=freshFor,proto3" json:"fresh_for,omitempty"`
-	Certificate   *Certificate         `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	FreshFor    *durationpb.Duration `protobuf:"bytes,5,opt,name=fresh_for,json=freshFor,proto3" json:"fresh_for,omitempty"`
+	Certificate *Certificate         `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The barrier that was asked for has been passed.
+	Barrier       bool `protobuf:"varint,7,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2504,6 +2516,13 @@ func (x *HeadResponse) GetCertificate() *Certificate {
 		return x.Certificate
 	}
 	return nil
+}
+
+func (x *HeadResponse) GetBarrier() bool {
+	if x != nil {
+		return x.Barrier
+	}
+	return false
 }
 
 // RouteQuestion asks for a route or, if at is set, for a next hop.
@@ -3702,18 +3721,20 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03dst\x18\x01 \x01(\tR\x03dst\x12#\n" +
 	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12(\n" +
-	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\"Y\n" +
+	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\"s\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x04R\x04hold\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\bR\vcertificate\"\x8d\x02\n" +
+	"\vcertificate\x18\x03 \x01(\bR\vcertificate\x12\x18\n" +
+	"\abarrier\x18\x04 \x01(\bR\abarrier\"\xa7\x02\n" +
 	"\fHeadResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12/\n" +
 	"\achanges\x18\x04 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\x126\n" +
 	"\tfresh_for\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\x127\n" +
-	"\vcertificate\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\"\xc4\x01\n" +
+	"\vcertificate\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x18\n" +
+	"\abarrier\x18\a \x01(\bR\abarrier\"\xc4\x01\n" +
 	"\rRouteQuestion\x12\x10\n" +
 	"\x03src\x18\x01 \x01(\tR\x03src\x12\x10\n" +
 	"\x03dst\x18\x02 \x01(\tR\x03dst\x12\x0e\n" +
@@ -3781,7 +3802,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\fR\x06stream\"-\n" +
 	"\x13SubmitChangeRequest\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\"\x16\n" +
-	"\x14SubmitChangeResponse2\xae\a\n" +
+	"\x14SubmitChangeResponse2\xeb\a\n" +
 	"\vViewService\x12>\n" +
 	"\x06Status\x12\x17.cairn.v1.StatusRequest\x1a\x16.cairn.v1.ServerStatus\"\x03\x90\x02\x01\x12@\n" +
 	"\x06Switch\x12\x17.cairn.v1.SwitchRequest\x1a\x18.cairn.v1.SwitchResponse\"\x03\x90\x02\x01\x12:\n" +
@@ -3796,7 +3817,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03Ask\x12\x14.cairn.v1.AskRequest\x1a\x17.cairn.v1.SignedAnswers\x128\n" +
 	"\x05Prove\x12\x16.cairn.v1.ProveRequest\x1a\x17.cairn.v1.ProveResponse\x12M\n" +
 	"\fSubmitChange\x12\x1d.cairn.v1.SubmitChangeRequest\x1a\x1e.cairn.v1.SubmitChangeResponse\x12;\n" +
-	"\aCatchup\x12\x18.cairn.v1.CatchupRequest\x1a\x16.cairn.v1.CatchupReplyB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\aCatchup\x12\x18.cairn.v1.CatchupRequest\x1a\x16.cairn.v1.CatchupReply\x12;\n" +
+	"\x06Follow\x12\x17.cairn.v1.FollowRequest\x1a\x16.cairn.v1.CertifiedRun0\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_api_proto_rawDescOnce sync.Once
@@ -3866,7 +3888,9 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*EpochChange)(nil),           // 51: cairn.v1.EpochChange
 	(*Certificate)(nil),           // 52: cairn.v1.Certificate
 	(*CatchupRequest)(nil),        // 53: cairn.v1.CatchupRequest
-	(*CatchupReply)(nil),          // 54: cairn.v1.CatchupReply
+	(*FollowRequest)(nil),         // 54: cairn.v1.FollowRequest
+	(*CatchupReply)(nil),          // 55: cairn.v1.CatchupReply
+	(*CertifiedRun)(nil),          // 56: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
 	48, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
@@ -3939,22 +3963,24 @@ var file_cairn_v1_api_proto_depIdxs = []int32{
 	39, // 67: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
 	46, // 68: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
 	53, // 69: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	2,  // 70: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	7,  // 71: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	10, // 72: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	13, // 73: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	16, // 74: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	19, // 75: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	23, // 76: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	26, // 77: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	30, // 78: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	33, // 79: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	38, // 80: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	43, // 81: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	47, // 82: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	54, // 83: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	70, // [70:84] is the sub-list for method output_type
-	56, // [56:70] is the sub-list for method input_type
+	54, // 70: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	2,  // 71: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	7,  // 72: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	10, // 73: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	13, // 74: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	16, // 75: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	19, // 76: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	23, // 77: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	26, // 78: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	30, // 79: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	33, // 80: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	38, // 81: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	43, // 82: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	47, // 83: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	55, // 84: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	56, // 85: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	71, // [71:86] is the sub-list for method output_type
+	56, // [56:71] is the sub-list for method input_type
 	56, // [56:56] is the sub-list for extension type_name
 	56, // [56:56] is the sub-list for extension extendee
 	0,  // [0:56] is the sub-list for field type_name

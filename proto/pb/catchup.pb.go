@@ -390,6 +390,59 @@ func (*CatchupReply_Piece) isCatchupReply_Kind() {}
 
 func (*CatchupReply_Lack) isCatchupReply_Kind() {}
 
+// FollowRequest asks for the final blocks after the one named, as they come.
+type FollowRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowRequest) Reset() {
+	*x = FollowRequest{}
+	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowRequest) ProtoMessage() {}
+
+func (x *FollowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
+func (*FollowRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FollowRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 // CertifiedRun is consecutive blocks, and the commit certificate of the last.
 type CertifiedRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -401,7 +454,7 @@ type CertifiedRun struct {
 
 func (x *CertifiedRun) Reset() {
 	*x = CertifiedRun{}
-	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +466,7 @@ func (x *CertifiedRun) String() string {
 func (*CertifiedRun) ProtoMessage() {}
 
 func (x *CertifiedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +479,7 @@ func (x *CertifiedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedRun.ProtoReflect.Descriptor instead.
 func (*CertifiedRun) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CertifiedRun) GetBlocks() []*Block {
@@ -466,7 +519,10 @@ const file_cairn_v1_catchup_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\v2\x16.cairn.v1.CertifiedRunH\x00R\x03run\x12\x16\n" +
 	"\x05piece\x18\x03 \x01(\fH\x00R\x05piece\x12+\n" +
 	"\x04lack\x18\x04 \x01(\x0e2\x15.cairn.v1.CatchupLackH\x00R\x04lackB\x06\n" +
-	"\x04kind\"p\n" +
+	"\x04kind\"=\n" +
+	"\rFollowRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"p\n" +
 	"\fCertifiedRun\x12'\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x0f.cairn.v1.BlockR\x06blocks\x127\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate*\\\n" +
@@ -488,24 +544,25 @@ func file_cairn_v1_catchup_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_catchup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cairn_v1_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cairn_v1_catchup_proto_goTypes = []any{
 	(CatchupLack)(0),       // 0: cairn.v1.CatchupLack
 	(*CatchupRequest)(nil), // 1: cairn.v1.CatchupRequest
 	(*RunRequest)(nil),     // 2: cairn.v1.RunRequest
 	(*PieceRequest)(nil),   // 3: cairn.v1.PieceRequest
 	(*CatchupReply)(nil),   // 4: cairn.v1.CatchupReply
-	(*CertifiedRun)(nil),   // 5: cairn.v1.CertifiedRun
-	(*Block)(nil),          // 6: cairn.v1.Block
-	(*Certificate)(nil),    // 7: cairn.v1.Certificate
+	(*FollowRequest)(nil),  // 5: cairn.v1.FollowRequest
+	(*CertifiedRun)(nil),   // 6: cairn.v1.CertifiedRun
+	(*Block)(nil),          // 7: cairn.v1.Block
+	(*Certificate)(nil),    // 8: cairn.v1.Certificate
 }
 var file_cairn_v1_catchup_proto_depIdxs = []int32{
 	2, // 0: cairn.v1.CatchupRequest.run:type_name -> cairn.v1.RunRequest
 	3, // 1: cairn.v1.CatchupRequest.piece:type_name -> cairn.v1.PieceRequest
-	5, // 2: cairn.v1.CatchupReply.run:type_name -> cairn.v1.CertifiedRun
+	6, // 2: cairn.v1.CatchupReply.run:type_name -> cairn.v1.CertifiedRun
 	0, // 3: cairn.v1.CatchupReply.lack:type_name -> cairn.v1.CatchupLack
-	6, // 4: cairn.v1.CertifiedRun.blocks:type_name -> cairn.v1.Block
-	7, // 5: cairn.v1.CertifiedRun.certificate:type_name -> cairn.v1.Certificate
+	7, // 4: cairn.v1.CertifiedRun.blocks:type_name -> cairn.v1.Block
+	8, // 5: cairn.v1.CertifiedRun.certificate:type_name -> cairn.v1.Certificate
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -534,7 +591,7 @@ func file_cairn_v1_catchup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_catchup_proto_rawDesc), len(file_cairn_v1_catchup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,9 +56,14 @@ func (a app) reading(cmd *cobra.Command, run func(call) (report, error)) *cobra.
 	version := cmd.Flags().Uint64("version", 0, "read this recent version instead of the newest")
 	from := cmd.Flags().String("from", "", "ask only this controller; routes and freshness are then its word alone")
 	cmd.Flags().String(mirrorFlag, "", "ask only the mirror at this `ADDRESS`; with an archive it has past versions too")
+	linearizable := cmd.Flags().Bool("linearizable", false, "see everything that was saved before the command began, or fail")
 	cmd.MarkFlagsMutuallyExclusive("from", mirrorFlag)
+	cmd.MarkFlagsMutuallyExclusive("version", "linearizable")
 	return a.running(cmd, func(c call) (report, error) {
 		c.options = []client.ReadOption{client.At(*version), client.From(*from)}
+		if *linearizable {
+			c.options = append(c.options, client.Linearizable())
+		}
 		return run(c)
 	})
 }

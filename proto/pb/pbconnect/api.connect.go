@@ -63,6 +63,8 @@ const (
 	ViewServiceSubmitChangeProcedure = "/cairn.v1.ViewService/SubmitChange"
 	// ViewServiceCatchupProcedure is the fully-qualified name of the ViewService's Catchup RPC.
 	ViewServiceCatchupProcedure = "/cairn.v1.ViewService/Catchup"
+	// ViewServiceFollowProcedure is the fully-qualified name of the ViewService's Follow RPC.
+	ViewServiceFollowProcedure = "/cairn.v1.ViewService/Follow"
 )
 
 // ViewServiceClient is a client for the cairn.v1.ViewService service.
@@ -86,6 +88,8 @@ type ViewServiceClient interface {
 	SubmitChange(context.Context, *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error)
 	// Catchup gives a mirror certified blocks, or a piece of a view.
 	Catchup(context.Context, *pb.CatchupRequest) (*pb.CatchupReply, error)
+	// Follow gives a mirror that is level each new block as it becomes final, for 20 seconds.
+	Follow(context.Context, *pb.FollowRequest) (*connect.ServerStreamForClient[pb.CertifiedRun], error)
 }
 
 // NewViewServiceClient constructs a client for the cairn.v1.ViewService service. By default, it
@@ -192,6 +196,12 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(viewServiceMethods.ByName("Catchup")),
 			connect.WithClientOptions(opts...),
 		),
+		follow: connect.NewClient[pb.FollowRequest, pb.CertifiedRun](
+			httpClient,
+			baseURL+ViewServiceFollowProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("Follow")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -211,6 +221,7 @@ type viewServiceClient struct {
 	prove        *connect.Client[pb.ProveRequest, pb.ProveResponse]
 	submitChange *connect.Client[pb.SubmitChangeRequest, pb.SubmitChangeResponse]
 	catchup      *connect.Client[pb.CatchupRequest, pb.CatchupReply]
+	follow       *connect.Client[pb.FollowRequest, pb.CertifiedRun]
 }
 
 // Status calls cairn.v1.ViewService.Status.
@@ -339,6 +350,11 @@ func (c *viewServiceClient) Catchup(ctx context.Context, req *pb.CatchupRequest)
 	return nil, err
 }
 
+// Follow calls cairn.v1.ViewService.Follow.
+func (c *viewServiceClient) Follow(ctx context.Context, req *pb.FollowRequest) (*connect.ServerStreamForClient[pb.CertifiedRun], error) {
+	return c.follow.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // ViewServiceHandler is an implementation of the cairn.v1.ViewService service.
 type ViewServiceHandler interface {
 	Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, error)
@@ -360,6 +376,8 @@ type ViewServiceHandler interface {
 	SubmitChange(context.Context, *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error)
 	// Catchup gives a mirror certified blocks, or a piece of a view.
 	Catchup(context.Context, *pb.CatchupRequest) (*pb.CatchupReply, error)
+	// Follow gives a mirror that is level each new block as it becomes final, for 20 seconds.
+	Follow(context.Context, *pb.FollowRequest, *connect.ServerStream[pb.CertifiedRun]) error
 }
 
 // NewViewServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -462,6 +480,12 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(viewServiceMethods.ByName("Catchup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	viewServiceFollowHandler := connect.NewServerStreamHandlerSimple(
+		ViewServiceFollowProcedure,
+		svc.Follow,
+		connect.WithSchema(viewServiceMethods.ByName("Follow")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cairn.v1.ViewService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ViewServiceStatusProcedure:
@@ -492,6 +516,8 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 			viewServiceSubmitChangeHandler.ServeHTTP(w, r)
 		case ViewServiceCatchupProcedure:
 			viewServiceCatchupHandler.ServeHTTP(w, r)
+		case ViewServiceFollowProcedure:
+			viewServiceFollowHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -555,4 +581,8 @@ func (UnimplementedViewServiceHandler) SubmitChange(context.Context, *pb.SubmitC
 
 func (UnimplementedViewServiceHandler) Catchup(context.Context, *pb.CatchupRequest) (*pb.CatchupReply, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Catchup is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) Follow(context.Context, *pb.FollowRequest, *connect.ServerStream[pb.CertifiedRun]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Follow is not implemented"))
 }

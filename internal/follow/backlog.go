@@ -1,4 +1,4 @@
-package mirror
+package follow
 
 import (
 	"fmt"
@@ -11,10 +11,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// The backlog holds about maxBacklog bytes of memory, in which a version and a difference count as so
-// many each. That is a minute of a storm, or six of an ordinary day.
+// A version and a difference count as so many bytes of memory each.
 const (
-	maxBacklog     = 128 << 20
 	updateSize     = 128
 	differenceSize = 400
 	// maxBatch bounds the versions that a watcher takes at once, and so keeps alive.
@@ -39,13 +37,15 @@ func (u *update) size() int { return updateSize + differenceSize*len(u.differenc
 
 // backlog holds the recent updates, with no gap, for watchers. It never waits for one.
 type backlog struct {
+	limit int
+
 	mu      sync.Mutex
 	updates []update // of consecutive versions; the first is only a place to start from
 	size    int
 	changed chan struct{}
 }
 
-func newBacklog() *backlog { return &backlog{changed: make(chan struct{})} }
+func newBacklog(limit int) *backlog { return &backlog{limit: limit, changed: make(chan struct{})} }
 
 func (b *backlog) restart(at update) {
 	b.mu.Lock()
@@ -61,7 +61,7 @@ func (b *backlog) add(updates []update) {
 		u.until = b.updates[len(b.updates)-1].until
 		b.updates, b.size = append(b.updates, u), b.size+u.size()
 	}
-	for b.size > maxBacklog && len(b.updates) > 1 {
+	for b.size > b.limit && len(b.updates) > 1 {
 		b.updates[0], b.updates = update{}, b.updates[1:]
 		b.size -= b.updates[0].size()
 		b.updates[0].differences = nil
@@ -88,11 +88,11 @@ func (b *backlog) from(version uint64, root []byte) (_ []update, changed <-chan 
 	defer b.mu.Unlock()
 	first := b.updates[0].version
 	if version < first {
-		return nil, nil, fmt.Errorf("this mirror holds the changes after version %d, and not those after %d", first, version)
+		return nil, nil, fmt.Errorf("the changes after version %d are held, and not those after %d", first, version)
 	}
 	rest := b.updates[min(version-first, uint64(len(b.updates))):]
 	if len(rest) > 0 && len(root) > 0 && !slices.Equal(root, rest[0].root[:]) {
-		return nil, nil, fmt.Errorf("version %d has another root on this mirror", version)
+		return nil, nil, fmt.Errorf("version %d has another root here", version)
 	}
 	return slices.Clone(rest[:min(len(rest), maxBatch)]), b.changed, nil
 }

@@ -1,4 +1,4 @@
-package mirror
+package follow
 
 import (
 	"context"
@@ -30,6 +30,7 @@ const (
 // source is one controller.
 type source struct {
 	cert.Member
+	roster  *cert.Roster
 	api     *remote.Server
 	stop    context.CancelFunc
 	fetches chan struct{}
@@ -37,6 +38,9 @@ type source struct {
 	// Only the follower's loop touches these.
 	leases  []lease
 	failure error
+	// roundTrip is 0 until it has answered.
+	roundTrip   time.Duration
+	noTailUntil time.Time
 }
 
 // lease is a controller's word that a version may pass for fresh until some time. The time counts
@@ -52,6 +56,7 @@ type offer struct {
 	// head has no view. Its certificate is nil if there was none, or it was not needed.
 	head  durable.Head
 	lease lease
+	took  time.Duration
 	// failure says why there was no answer, and lie what was false in it.
 	failure, lie error
 }
@@ -67,6 +72,7 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 		o.failure = err
 		return o
 	}
+	o.took = time.Since(sent)
 	for _, change := range reply.Changes {
 		next, err := o.lineage.Follow(change)
 		if err != nil {
@@ -95,9 +101,12 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 	return o
 }
 
-// grant records a lease, and forgets those that have run out.
-func (s *source) grant(now time.Time, l lease) {
-	s.leases = slices.DeleteFunc(append(s.leases, l), func(l lease) bool { return !l.until.After(now) })
+// note records the outcome of a poll, and forgets the leases that have run out.
+func (s *source) note(now time.Time, o offer) {
+	if s.failure = o.failure; o.failure == nil {
+		s.roundTrip = remote.Estimate(s.roundTrip, o.took)
+	}
+	s.leases = slices.DeleteFunc(append(s.leases, o.lease), func(l lease) bool { return !l.until.After(now) })
 	s.leases = s.leases[max(0, len(s.leases)-maxLeases):]
 }
 

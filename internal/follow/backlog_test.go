@@ -1,4 +1,4 @@
-package mirror
+package follow
 
 import (
 	"testing"
@@ -6,8 +6,9 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-func TestN9ATrimmedBacklogRefusesALateWatcher(t *testing.T) {
-	b, quarter := newBacklog(), make([]*pb.Difference, maxBacklog/differenceSize/4)
+func TestATrimmedBacklogRefusesALateWatcher(t *testing.T) {
+	const maxBacklog = 128 << 20
+	b, quarter := newBacklog(maxBacklog), make([]*pb.Difference, maxBacklog/differenceSize/4)
 	b.restart(update{version: 10})
 	for version := uint64(11); version <= 20; version++ {
 		b.add([]update{{version: version, differences: quarter}})

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Linearizable makes a read see everything that was saved before it began, and so everything that an
+// earlier read saw, by any client. The controllers first confirm their versions with a quorum, which takes
+// about a tenth of a second. If they cannot, the read fails with ErrUnavailable; it is never stale.
+func Linearizable() ReadOption { return func(o *readOptions) { o.linearizable = true } }
+
+// barrier returns a version that holds everything saved before the call, as the head of a fresh poll.
+func (c *Client) barrier(ctx context.Context, from string) (head, error) {
+	if from != "" {
+		m := c.members.Load()
+		p, err := m.named(from)
+		if err != nil {
+			return head{}, err
+		}
+		return c.pollBarrier(m.only(p), 0, 1)
+	}
+	return c.barriers.Do(ctx, func() (head, error) { return c.pollNewestMembers(c.pollBarrier) })
+}
+
+// pollBarrier has all of m pass a barrier, of whom f may lie. It waits for 2f+1 and takes the middle
+// version: an honest controller has reached it, and an honest one has vouched for it or an older one.
+func (c *Client) pollBarrier(m *members, f, _ int) (head, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, headTimeout)
+	defer func() { time.AfterFunc(headLinger, cancel) }()
+	h := head{members: m, need: f + 1, began: time.Now()}
+	incoming := make(chan headReply, len(m.peers))
+	for _, p := range m.peers {
+		go func() {
+			r := c.askHead(ctx, m, p, &pb.HeadRequest{Barrier: true})
+			if r.err == nil && !r.Barrier {
+				r.err = p.failed(errors.New("its release has no linearizable reads"))
+			}
+			incoming <- r
+		}()
+	}
+	var passed []*pb.HeadResponse
+	var failures []error
+	for len(passed) <= 2*f && len(m.peers)-len(failures) > 2*f && c.members.Load().lineage == m.lineage {
+		if r := <-incoming; r.err != nil {
+			failures = append(failures, r.err)
+		} else {
+			passed = append(passed, r.HeadResponse)
+		}
+	}
+	if len(passed) <= 2*f {
+		return h, finalError{fmt.Errorf("%w: a linearizable read needs %d controllers that are in touch with a quorum:\n%w", ErrUnavailable, 2*f+1, errors.Join(failures...))}
+	}
+	slices.SortFunc(passed, func(a, b *pb.HeadResponse) int { return cmp.Compare(a.Version, b.Version) })
+	h.version, h.took = passed[f].Version, time.Since(h.began)
+	return h, nil
+}

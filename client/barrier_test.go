@@ -1,0 +1,70 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/lab/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
+	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
+)
+
+func TestALinearizableReadSeesTheLastWriteWhateverTwoLiarsClaim(t *testing.T) {
+	for name, claim := range map[string]uint64{"an old version": 1, "a version to come": 1 << 40} {
+		t.Run(name, func(t *testing.T) {
+			standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+				for i, s := range cluster.Servers {
+					if s.Frozen = i < 2; s.Frozen {
+						s.Behave(standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) { h.Version = claim }))
+					} else { // A copy is sent no block early, so it lags by its polls.
+						s.Behave(func(honest http.Handler) http.Handler {
+							return after(time.Duration(i) * time.Millisecond)(standin.Hang(pbconnect.ViewServiceFollowProcedure)(honest))
+						})
+					}
+				}
+				c := open(t, cluster)
+				local := must.Get(c.Copy(t.Context()))
+				defer local.Close()
+				for cost := uint32(2); cost < 12; cost++ {
+					must.Get(c.Route(t.Context(), "w", "hub")) // Its poll is still fresh after the write.
+					cluster.LinkUp("hub", "4", "e", "1", cost)
+					saved := cluster.Head.Header.Version()
+					if cost%2 == 0 {
+						if asOf, err := local.Sync(t.Context()); err != nil || asOf.Version != saved {
+							t.Errorf("after version %d a copy is at %+v: %v", saved, asOf, err)
+						}
+					}
+					if route, err := c.Route(t.Context(), "e", "hub", client.Linearizable()); err != nil || route.Cost != uint64(cost) || route.Stale {
+						t.Errorf("after version %d the route is %+v: %v", saved, route, err)
+					}
+				}
+				time.Sleep(2 * time.Second)
+			})
+		})
+	}
+}
+
+func TestALinearizableReadFailsRatherThanGuess(t *testing.T) {
+	for cause, spoil := range map[string]func(*standin.Server){
+		"no quorum has confirmed": func(s *standin.Server) { s.SetFresh(false) },
+		"has no linearizable reads": func(s *standin.Server) {
+			s.Behave(standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) { h.Barrier = false }))
+		},
+	} {
+		standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+			for _, s := range cluster.Servers[:3] {
+				spoil(s)
+			}
+			c := open(t, cluster)
+			must.Get(c.Version(t.Context()))
+			if _, err := c.Version(t.Context(), client.Linearizable()); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), cause) {
+				t.Errorf("got %v, want %q", err, cause)
+			}
+		})
+	}
+}

@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/fact"
+	"github.com/cairn-sdn/cairn/internal/follow"
+	"github.com/cairn-sdn/cairn/internal/lookup"
+	"github.com/cairn-sdn/cairn/internal/versions"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// copyBacklog is about how many bytes of differences wait for a slow watcher: half a minute of a storm.
+	copyBacklog = 32 << 20
+	// A copy that has been loaded gets freshWithin to catch up with what committed meanwhile.
+	freshWithin, loadPoll = time.Second, 5 * time.Millisecond
+)
+
+var errEnough = errors.New("the watcher has had enough")
+
+// Copy is a local copy of the view, which keeps itself up to date. It holds only versions whose
+// certificates it has checked, and whose roots it has computed itself. Reading it asks nobody.
+//
+// It is safe for concurrent use. It holds the flows too, since they are under the same root.
+type Copy struct {
+	follower *follow.Follower
+	// ctx ends at Close, or that of the Client.
+	ctx   context.Context
+	close context.CancelFunc
+	done  chan struct{}
+}
+
+// Copy loads the whole view from the controllers, and follows them until the copy or the client is closed.
+// The context bounds only the loading. A program needs one copy, however many goroutines read it.
+func (c *Client) Copy(ctx context.Context) (*Copy, error) {
+	if c.mirror != nil {
+		return nil, errors.New("a copy follows the controllers; through a mirror, use Network and Watch")
+	}
+	local := &Copy{done: make(chan struct{}), follower: follow.New(follow.Config{
+		Identity: c.identity, Dial: c.dial, Lineage: c.members.Load().lineage, Backlog: copyBacklog, Log: slog.New(slog.DiscardHandler),
+		Caught:   func(name string, err error) { c.alarm(&LieError{Controller: name, Err: err}) },
+		Advanced: func(follow.Step) error { return nil },
+		Entered: func(lineage *cert.Lineage) error {
+			c.enter(lineage)
+			return nil
+		},
+	})}
+	local.ctx, local.close = context.WithCancel(c.ctx)
+	go func() {
+		defer close(local.done)
+		_ = local.follower.Run(local.ctx) // It fails only if Advanced or Entered does.
+	}()
+	if err := local.load(ctx); err != nil {
+		local.Close()
+		return nil, err
+	}
+	return local, nil
+}
+
+func (c *Copy) load(ctx context.Context) error {
+	for ticks, lacking := time.Tick(loadPoll), time.Now(); ; {
+		fresh, _ := c.follower.Ring.Fresh()
+		switch progress := c.follower.Progress(); {
+		case c.follower.Ring.Latest() != nil && (fresh || time.Since(lacking) > freshWithin):
+			return nil
+		case c.follower.Ring.Latest() != nil:
+		case progress.Stuck:
+			return fmt.Errorf("%w: %s", ErrUnavailable, progress.Why)
+		default:
+			lacking = time.Now()
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %s", ctx.Err(), c.follower.Progress().Why)
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		}
+	}
+}
+
+// Close stops following, and ends the watches. The last version can still be read, and soon turns stale.
+func (c *Copy) Close() {
+	c.close()
+	<-c.done
+}
+
+func (c *Copy) newest() (*versions.Version, AsOf) {
+	fresh, age := c.follower.Ring.Fresh()
+	v := c.follower.Ring.Latest()
+	h := head{version: v.View.Version(), stale: !fresh}
+	if h.stale {
+		h.age = age
+	}
+	return v, h.asOf(stamp{v.Header.Root, v.Header.Time})
+}
+
+// Version returns the newest version that the copy holds.
+func (c *Copy) Version() AsOf {
+	_, asOf := c.newest()
+	return asOf
+}
+
+// Network returns every switch, link and policy at the newest version. The result is the caller's own.
+func (c *Copy) Network() (Network, AsOf, error) {
+	v, asOf := c.newest()
+	whole, err := lookup.NetworkOf(v.View)
+	if err != nil {
+		return Network{}, asOf, err
+	}
+	return Network{whole.Switches(), whole.Links(), lookup.Policies(v.View.Plan())}, asOf, nil
+}
+
+// Switch returns the switch with that name, at the newest version.
+func (c *Copy) Switch(name string) (*Switch, AsOf, error) {
+	return lookInCopy(c, lookup.CalledSwitch(name))
+}
+
+// Link returns the link at a port, with that port as its end A, at the newest version.
+func (c *Copy) Link(sw, port string) (*Link, AsOf, error) {
+	return lookInCopy(c, lookup.CalledLink(sw, port))
+}
+
+func lookInCopy[T any](c *Copy, query lookup.Lookup[lookup.Result[T]]) (T, AsOf, error) {
+	v, asOf := c.newest()
+	result := fact.Read(v.View.Tree(), query(v.Header.Time))
+	return result.Value, asOf, result.Err
+}
+
+// Sync waits until the copy holds everything that was saved before the call, and returns its version. It
+// fails with ErrUnavailable if no quorum confirms that within two seconds.
+func (c *Copy) Sync(ctx context.Context) (AsOf, error) {
+	err := c.follower.Barrier(ctx)
+	if errors.Is(err, follow.ErrNoQuorum) {
+		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return c.Version(), err
+}
+
+// Watch yields every change of a switch, a link, a policy or the plan after a version, and each
+// conviction, in order and with no gap. Give it the AsOf of Network or of the last update, or the zero
+// AsOf for the newest version. Watchers share the differences, and must not alter them.
+//
+// It also yields four times a second if nothing changes, which tells when the copy turns stale. It ends
+// with an error: ErrStartAgain, or the context's.
+func (c *Copy) Watch(ctx context.Context, after AsOf) iter.Seq2[Update, error] {
+	return func(yield func(Update, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(c.ctx, cancel)()
+		from := after
+		if from.Version == 0 {
+			from = c.Version()
+		}
+		err := c.follower.Watch(ctx, from.Version, from.knownRoot(), false, func(r *pb.WatchResponse) error {
+			if !yield(updateOf(r, [32]byte(r.Root)), nil) {
+				return errEnough
+			}
+			return nil
+		})
+		switch {
+		case errors.Is(err, errEnough):
+		case ctx.Err() != nil:
+			yield(Update{}, ctx.Err())
+		default:
+			yield(Update{}, fmt.Errorf("%w: %w", ErrStartAgain, err))
+		}
+	}
+}

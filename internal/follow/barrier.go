@@ -1,0 +1,63 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// barrierTimeout outlasts a change of leader, and leaves a reader time for the answer.
+const barrierTimeout = 2 * time.Second
+
+// ErrNoQuorum means that too few controllers could show which version holds everything saved.
+var ErrNoQuorum = errors.New("too few controllers have confirmed with a quorum that nothing newer is saved")
+
+// Barrier returns once the newest version holds everything that was saved before the call.
+func (f *Follower) Barrier(ctx context.Context) error {
+	_, err := f.barriers.Do(ctx, func() (struct{}, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), barrierTimeout)
+		defer cancel()
+		for !f.confirm(ctx) {
+			if ctx.Err() != nil {
+				return struct{}{}, ErrNoQuorum
+			}
+		}
+		return struct{}{}, nil
+	})
+	return err
+}
+
+// confirm has every controller pass a barrier of its own, and waits until the newest version is as new
+// as f+1 of their answers, of which one is honest. It gives up when the members change.
+func (f *Follower) confirm(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sources := *f.sources.Load()
+	roster, answers := sources[0].roster, make(chan uint64, len(sources))
+	for _, s := range sources {
+		go func() {
+			// A later epoch may use a version's number again, after a recovery.
+			if r, err := s.api.Head(ctx, &pb.HeadRequest{Epoch: roster.Epoch, Barrier: true}); err == nil && r.Barrier && len(r.Changes) == 0 {
+				answers <- r.Version
+			}
+		}()
+	}
+	for confirmed := []uint64{}; f.Ring.Lineage().Roster().Epoch == roster.Epoch; slices.Sort(confirmed) {
+		changed := f.Ring.Changed()
+		if v := f.Ring.Latest(); v != nil && v.Header.Epoch == roster.Epoch && len(confirmed) > roster.F() && confirmed[roster.F()] <= v.Header.Version() {
+			return true
+		}
+		select {
+		case version := <-answers:
+			confirmed = append(confirmed, version)
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	pause(ctx, pollEvery) // The new members are being connected.
+	return false
+}

@@ -1,0 +1,54 @@
+package mirror
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/cairn-sdn/cairn/internal/archive"
+	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/config"
+	"github.com/cairn-sdn/cairn/internal/follow"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// advanced counts what the follower has checked, and gives it to the archive.
+func (m *Mirror) advanced(step follow.Step) error {
+	if step.Run == nil {
+		m.metrics.leaps.Inc()
+		m.log.Info("fetched the view without the blocks that led to it", "from", step.From.Header.Version(), "to", step.To.Header.Version())
+		return nil
+	}
+	for _, b := range step.Run.Blocks {
+		m.metrics.blocks.Inc()
+		m.metrics.entries.Add(float64(len(b.Entries)))
+	}
+	if m.archive == nil {
+		return nil
+	}
+	var links []*pb.ArchivedLink
+	for i, differences := range step.Differences {
+		for _, d := range differences {
+			if l := d.GetLink(); l != nil {
+				links = append(links, &pb.ArchivedLink{Version: step.From.Header.Version() + 1 + uint64(i), Link: linkAfter(l)})
+			}
+		}
+	}
+	return m.archive.Append(archive.Step{From: step.From, To: step.To, Lineage: m.ring.Lineage(), Run: step.Run, Links: links})
+}
+
+func linkAfter(l *pb.LinkDifference) *pb.LinkInfo {
+	return cmp.Or(l.After, &pb.LinkInfo{A: l.Before.GetA(), APort: l.Before.GetAPort(), B: l.Before.GetB(), BPort: l.Before.GetBPort(), Why: "neither planned nor up"})
+}
+
+func (m *Mirror) entered(lineage *cert.Lineage) error {
+	m.log.Info("entered a new epoch", "epoch", lineage.Roster().Epoch, "controllers", lineage.Roster().N())
+	if err := config.SaveTrust(m.config.Trust, lineage); err != nil {
+		return fmt.Errorf("cannot save the new roster: %w", err)
+	}
+	return nil
+}
+
+func (m *Mirror) caught(name string, err error) {
+	m.metrics.offences.WithLabelValues(name).Inc()
+	m.log.Warn("a controller lied", "controller", name, "error", err)
+}
