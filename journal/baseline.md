@@ -27,3 +27,24 @@ docs/performance.md has the later runs of it, alternating with the final code.
 - Three rounds of runs had the export of all 2M flows running in mid-storm, by a mistake in a script.
   Their figures, in leader-window.md, are worse than they should be, and fit only for comparing with
   each other.
+
+## The baseline for lanes
+
+Commit aecfc70 completes the repairs of stalls in the design with the leader on the data path. The ordering by lanes is measured against it, as well as against
+the commit just before lanes landed, which has the same cost for a report.
+
+These are single storms of 20 s on seven 4-core virtual machines, with the leader and its successor lying. Every update was certified, and the checker found no violation.
+
+| Commit | Drill | p50 / p99, ms | Worst 5 s | Longest gap | Leader changes |
+|---|---|---|---|---|---|
+| eb3a524 | `storm` | 46 / 192 | 214 | 40 | 0 |
+| aecfc70 | `storm` | 56 / 220 | 248 | 52 | 0 |
+| aecfc70 | `outrun` | 58 / **1,204** | 1,444 | 1,430 | 2 |
+| aecfc70 | `postdate` | 60 / 274 | 323 | 295 | 3 |
+| aecfc70 | `postdate-stolen` | 62 / 236 | 301 | 143 | 2 |
+| aecfc70 | `jam` | 54 / 210 | 219 | 57 | 0 |
+| aecfc70 | `pad` | 52 / 258 | 297 | 60 | 0 |
+
+So the smallest fix did depose both outrunning leaders, which eb3a524 never did in the simulator, but on real machines it took too long for the promise. The simulator had given 326 ms.
+No further patch was tried, since lanes remove the attack: a leader that carries no data cannot bury its voters in blocks.
+The two `storm` rows are fifteen minutes apart, and so say nothing about the code between.
