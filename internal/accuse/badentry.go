@@ -96,7 +96,7 @@ func examine(cluster ident.Cluster, e *evidence.Entry, signer uint32) fact.Query
 		switch {
 		case enrolled == nil:
 			return finding{Forged, fmt.Sprintf("%s of switch number %d, which is not enrolled", what, sw)}
-		case !enrolled.Key(generation).Verify(purpose, cluster, digest, signature):
+		case !enrolled.Key(generation).LibraryOnly().Verify(purpose, cluster, digest, signature):
 			return finding{Forged, fmt.Sprintf("%s of switch %s, which that switch did not sign", what, enrolled.Name)}
 		case signer == 0 && report.Compare(r.Stream(sw).Position) <= 0:
 			return finding{Replayed, fmt.Sprintf("%s of switch %s, whose stream had already passed it", what, enrolled.Name)}

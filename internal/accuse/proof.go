@@ -149,7 +149,7 @@ func Verify(k Keys, e *evidence.Entry) (Verdict, error) {
 	if key == nil {
 		return Verdict{}, fmt.Errorf("the proof accuses controller %d, which is unknown", c.Member)
 	}
-	lie, detail, err := p.verify(k.Cluster(), key)
+	lie, detail, err := p.verify(k.Cluster(), key.LibraryOnly())
 	if err != nil {
 		return Verdict{}, fmt.Errorf("the proof against controller %d is false: %w", c.Member, err)
 	}

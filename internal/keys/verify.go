@@ -1,73 +1,73 @@
 package keys
 
 import (
+	"slices"
 	"sync"
-	"sync/atomic"
-
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/keys/ifma"
 )
 
-var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
-
-// Verify reports whether sig is p's signature of the message whose hash is digest.
+// Verify reports whether sig is p's signature of the message whose hash is digest. It keeps no
+// tables, and asks only the library.
 func (p Public[R]) Verify(purpose Purpose[R], cluster ident.Cluster, digest ident.Hash, sig []byte) bool {
-	return !p.IsZero() && ed25519.VerifyWithOptions(p.b[:], signedBytes(purpose, cluster, digest), sig, zip215)
+	return !p.IsZero() && libraryAccepts(p.b, signedBytes(purpose, cluster, digest), sig)
 }
 
-// Verifier is a public key that is used often. On first use it builds tables of about 1.5 KiB that
-// make verification faster. It is safe for concurrent use, and a nil Verifier verifies nothing.
+// Verifier is a public key that is used often. On first use it builds tables that make verification faster:
+// 1.5 KiB, or for a controller's key up to 384 KiB that all its Verifiers share. It is safe for concurrent
+// use, and a nil Verifier verifies nothing.
 type Verifier[R Role] struct {
-	key      Public[R]
-	expanded atomic.Pointer[ed25519.ExpandedPublicKey]
+	fast        ifma.Key
+	library     libraryKey
+	libraryOnly bool
 }
 
 // NewVerifier returns a Verifier for key.
-func NewVerifier[R Role](key Public[R]) *Verifier[R] { return &Verifier[R]{key: key} }
+func NewVerifier[R Role](key Public[R]) *Verifier[R] {
+	v := new(Verifier[R])
+	_, busy := any(key).(Public[Controller])
+	v.fast.Init(key.b, busy)
+	return v
+}
 
 // Public returns the key.
-func (v *Verifier[R]) Public() Public[R] { return v.key }
+func (v *Verifier[R]) Public() Public[R] { return Public[R]{v.fast.Encoded()} }
 
-func (v *Verifier[R]) expand() *ed25519.ExpandedPublicKey {
-	if v == nil || v.key.IsZero() {
+// LibraryOnly returns a Verifier of the same key that never uses package ifma. Proofs of lies are
+// checked so, so that a fault in our own arithmetic could convict nobody.
+func (v *Verifier[R]) LibraryOnly() *Verifier[R] {
+	if v == nil {
 		return nil
 	}
-	if e := v.expanded.Load(); e != nil {
-		return e
-	}
-	e, err := ed25519.NewExpandedPublicKey(v.key.b[:])
-	if err != nil {
-		panic("keys: a checked key does not expand: " + err.Error())
-	}
-	v.expanded.Store(e)
-	return e
+	only := NewVerifier(v.Public())
+	only.libraryOnly = true
+	return only
 }
 
 // Verify gives the same verdict as Public.Verify.
 func (v *Verifier[R]) Verify(purpose Purpose[R], cluster ident.Cluster, digest ident.Hash, sig []byte) bool {
-	e := v.expand()
-	return e != nil && ed25519.VerifyExpandedWithOptions(e, signedBytes(purpose, cluster, digest), sig, zip215)
+	var b Batch[R]
+	var verdict [1]bool
+	b.Add(v, purpose, cluster, digest, sig)
+	return b.AppendVerdicts(verdict[:0])[0]
 }
 
-// Batch verifies many signatures for less than they cost one by one. One bad signature makes the
-// whole batch about 3.5 times dearer, so keep different senders' signatures apart.
-// The zero value is an empty batch.
+// Batch verifies many signatures for less than they cost one by one. With IFMA, a bad signature costs as
+// much as twenty good ones. Without, it makes the whole batch about 3.5 times dearer, so keep different
+// senders' signatures apart. The zero value is an empty batch.
 type Batch[R Role] struct{ room *room }
 
-// room is a batch's memory. Using it again saves 600 bytes of garbage for each signature.
+// room is a batch's memory, which is used again.
 type room struct {
-	claims   []claim
-	messages []byte
-	verifier *ed25519.BatchVerifier
+	claims []ifma.Claim
+	// libraryKeys has the same keys as claims.
+	libraryKeys []*libraryKey
+	libraryOnly bool
+	messages    []byte
 }
 
-var rooms = sync.Pool{New: func() any { return &room{verifier: ed25519.NewBatchVerifier()} }}
-
-type claim struct {
-	key          *ed25519.ExpandedPublicKey
-	message, sig []byte
-}
+var rooms = sync.Pool{New: func() any { return new(room) }}
 
 // Add queues a signature.
 func (b *Batch[R]) Add(v *Verifier[R], purpose Purpose[R], cluster ident.Cluster, digest ident.Hash, sig []byte) {
@@ -75,41 +75,43 @@ func (b *Batch[R]) Add(v *Verifier[R], purpose Purpose[R], cluster ident.Cluster
 		b.room = rooms.Get().(*room)
 	}
 	r, start := b.room, len(b.room.messages)
+	if v == nil || v.Public().IsZero() {
+		r.claims, r.libraryKeys = append(r.claims, ifma.Claim{}), append(r.libraryKeys, nil)
+		return
+	}
 	r.messages = appendSigned(r.messages, purpose, cluster, digest)
-	r.claims = append(r.claims, claim{v.expand(), r.messages[start:], sig})
+	r.claims = append(r.claims, ifma.Claim{Key: &v.fast, Message: r.messages[start:], Signature: sig})
+	r.libraryKeys, r.libraryOnly = append(r.libraryKeys, &v.library), r.libraryOnly || v.libraryOnly
 }
 
 // Verify returns each signature's verdict, in the order added, and empties the batch.
-func (b *Batch[R]) Verify() []bool {
-	r := b.room
+func (b *Batch[R]) Verify() []bool { return b.AppendVerdicts(nil) }
+
+// AppendVerdicts is Verify for a caller that has room for the verdicts.
+func (b *Batch[R]) AppendVerdicts(verdicts []bool) []bool {
+	r, start := b.room, len(verdicts)
 	if r == nil {
-		return nil
+		return verdicts
 	}
-	verdicts := r.verify()
+	verdicts = slices.Grow(verdicts, len(r.claims))[:start+len(r.claims)]
+	if r.libraryOnly || ifma.Available() != nil {
+		libraryVerify(r.claims, r.libraryKeys, verdicts[start:])
+	} else {
+		fastVerify(r.claims, verdicts[start:])
+	}
 	clear(r.claims)
-	r.claims, r.messages, b.room = r.claims[:0], r.messages[:0], nil
+	clear(r.libraryKeys)
+	*r, b.room = room{claims: r.claims[:0], libraryKeys: r.libraryKeys[:0], messages: r.messages[:0]}, nil
 	rooms.Put(r)
 	return verdicts
 }
 
-func (r *room) verify() []bool {
-	verdicts := make([]bool, len(r.claims))
-	if len(r.claims) == 1 {
-		c := r.claims[0]
-		verdicts[0] = c.key != nil && ed25519.VerifyExpandedWithOptions(c.key, c.message, c.sig, zip215)
-		return verdicts
-	}
-	batch := r.verifier.Reset()
-	for _, c := range r.claims {
-		if c.key != nil {
-			batch.AddExpandedWithOptions(c.key, c.message, c.sig, zip215)
+// fastVerify leaves the last word on every refusal to the library, since a refusal blames somebody.
+func fastVerify(claims []ifma.Claim, verdicts []bool) {
+	ifma.Verify(claims, verdicts)
+	for i, c := range claims {
+		if !verdicts[i] && c.Key != nil {
+			verdicts[i] = libraryAccepts(c.Key.Encoded(), c.Message, c.Signature)
 		}
 	}
-	_, valid := batch.Verify(nil)
-	for i, c := range r.claims {
-		if c.key != nil {
-			verdicts[i], valid = valid[0], valid[1:]
-		}
-	}
-	return verdicts
 }

@@ -1,0 +1,76 @@
+package ifma
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+func BenchmarkKernels(b *testing.B) {
+	needIFMA(b)
+	v := verifiers.Get().(*verifier)
+	claims := workload(8, 8, false)
+	Verify(claims, make([]bool, 8))
+	v.multiply(&v.sums[0], claims, []int{0, 1, 2, 3, 4, 5, 6, 7})
+	p, z, build := &v.sums[0], &v.z[0], new(builder)
+	*z = p.e
+	keys := []*Key{claims[0].Key, claims[1].Key, claims[2].Key, claims[3].Key, claims[4].Key, claims[5].Key, claims[6].Key, claims[7].Key}
+	for _, k := range []struct {
+		name string
+		n    int
+		run  func()
+	}{
+		{"mul", 1, func() { fieldMul(z, &p.e, &p.f) }},
+		{"square", 100, func() { fieldSquare(z, z, 100) }},
+		{"invert", 1, func() { z.invert(z) }},
+		{"double", 32, func() { pointDouble(p, 32) }},
+		{"addEntries", 32, func() { pointAddEntries(p, &v.rows[0], 32) }},
+		{"add", 1, func() { p.add(p, p) }},
+		{"hash", 1, func() { v.hasher.run(8) }},
+		{"challenge", 1, func() { v.hasher.challenge(0) }},
+		{"smallTables", 1, func() { build.smallTables(keys) }},
+		{"largeTable", 1, func() { build.largeTable(&keys[0].encoded) }},
+		{"selfTest", 1, func() { _ = selfTest() }},
+	} {
+		b.Run(k.name, func(b *testing.B) {
+			for b.Loop() {
+				k.run()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*k.n), "ns/op")
+		})
+	}
+}
+
+func workload(keys, n int, busy bool) (claims []Claim) {
+	random := rand.NewChaCha8([32]byte{})
+	for range keys {
+		seed, key := make([]byte, 32), new(Key)
+		_, _ = random.Read(seed)
+		private := ed25519.NewKeyFromSeed(seed)
+		key.Init([32]byte(private[32:]), busy)
+		for range n / keys {
+			message := make([]byte, 79)
+			_, _ = random.Read(message)
+			claims = append(claims, Claim{key, message, ed25519.Sign(private, message)})
+		}
+	}
+	rand.New(random).Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
+	return claims
+}
+
+func BenchmarkVerify(b *testing.B) {
+	needIFMA(b)
+	for _, keys := range []int{12000, 7} {
+		claims, verdicts := workload(keys, 12000, keys == 7), make([]bool, 12000)
+		Verify(claims, verdicts)
+		for _, n := range []int{1, 2, 4, 5, 8, 48, 512} {
+			b.Run(fmt.Sprintf("keys=%d/n=%d", keys, n), func(b *testing.B) {
+				for at := 0; b.Loop(); at = (at + n) % (len(claims) - n) {
+					Verify(claims[at:at+n], verdicts)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*n), "ns/sig")
+			})
+		}
+	}
+}

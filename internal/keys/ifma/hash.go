@@ -1,0 +1,68 @@
+package ifma
+
+import (
+	"encoding/binary"
+
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+)
+
+const blockSize = 128
+
+var initialHash = func() (state [8]vector) {
+	for i, w := range [...]uint64{
+		0x6a09e667f3bcc908, 0xbb67ae8584caa73b, 0x3c6ef372fe94f82b, 0xa54ff53a5f1d36f1,
+		0x510e527fade682d1, 0x9b05688c2b3e6c1f, 0x1f83d9abfb41bd6b, 0x5be0cd19137e2179,
+	} {
+		state[i] = vector{w, w, w, w, w, w, w, w}
+	}
+	return state
+}()
+
+// hasher computes SHA-512 of a text in each lane.
+type hasher struct {
+	state [8]vector
+	texts [lanes][]byte
+}
+
+// set gives a lane the text of a claim's challenge, with SHA-512's padding.
+func (h *hasher) set(lane int, c *Claim) {
+	text := append(append(append(h.texts[lane][:0], c.Signature[:32]...), c.Key.encoded[:]...), c.Message...)
+	size := len(text)
+	text = append(text, make([]byte, (size+1+16+blockSize-1)&^(blockSize-1)-size)...)
+	text[size] = 0x80
+	binary.BigEndian.PutUint64(text[len(text)-8:], 8*uint64(size))
+	h.texts[lane] = text
+}
+
+// run hashes the texts of the first n lanes.
+func (h *hasher) run(n int) {
+	h.state = initialHash
+	var blocks [lanes]*[blockSize]byte
+	for i := range blocks {
+		blocks[i] = (*[blockSize]byte)(h.texts[0])
+	}
+	for at := 0; ; at += blockSize {
+		var active laneSet
+		for i, text := range h.texts[:n] {
+			if at < len(text) {
+				blocks[i], active = (*[blockSize]byte)(text[at:]), active|1<<i
+			}
+		}
+		if active == 0 {
+			return
+		}
+		hashBlocks(&h.state, &blocks, active)
+	}
+}
+
+// challenge returns a lane's hash, modulo L.
+func (h *hasher) challenge(lane int) uint256 {
+	var b [64]byte
+	for i := range h.state {
+		binary.BigEndian.PutUint64(b[8*i:], h.state[i][lane])
+	}
+	var k scalar.Scalar
+	_, _ = k.SetBytesModOrderWide(b[:])
+	_ = k.ToBytes(b[:32])
+	return uint256Of(b[:])
+}

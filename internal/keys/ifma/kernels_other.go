@@ -1,0 +1,21 @@
+//go:build !amd64
+
+package ifma
+
+const supported = false
+
+func unsupported() { panic("ifma: not on this architecture") }
+
+func fieldAdd(_, _, _ *element)                                { unsupported() }
+func fieldSub(_, _, _ *element)                                { unsupported() }
+func fieldMul(_, _, _ *element)                                { unsupported() }
+func fieldSquare(_, _ *element, _ int)                         { unsupported() }
+func fieldPack(*packed, *element)                              { unsupported() }
+func fieldUnpack(*element, *packed)                            { unsupported() }
+func pointDouble(*point, int)                                  { unsupported() }
+func pointAdd(_, _, _ *point, _ *element)                      { unsupported() }
+func pointAddEntries(*point, *row, int)                        { unsupported() }
+func prefetchEntries(*row)                                     { unsupported() }
+func copyLanes(_, _ *element, _ laneSet)                       { unsupported() }
+func swapLanes(_, _ *element, _ int)                           { unsupported() }
+func hashBlocks(*[8]vector, *[lanes]*[blockSize]byte, laneSet) { unsupported() }

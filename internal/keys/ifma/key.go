@@ -1,0 +1,93 @@
+package ifma
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"weak"
+)
+
+// Key is a public key and its table, which is made on first use. It is safe for concurrent use.
+// A key that is no point of the curve, or has small order, verifies nothing.
+type Key struct {
+	encoded [32]byte
+	busy    bool
+	small   atomic.Pointer[smallTable]
+	large   atomic.Pointer[largeTable]
+}
+
+// Init sets a new Key. A busy key gets a table of 384 KiB in place of 1.5 KiB, which verifies two to three
+// times as fast. All busy Keys with the same encoding share it.
+func (k *Key) Init(encoded [32]byte, busy bool) { k.encoded, k.busy = encoded, busy }
+
+// Encoded returns the key's bytes.
+func (k *Key) Encoded() [32]byte { return k.encoded }
+
+func (k *Key) hasTable() bool { return k.small.Load() != nil || k.large.Load() != nil }
+
+var builders = sync.Pool{New: func() any { return new(builder) }}
+
+// makeTables gives a table to each key that lacks one and can have one. Eight small ones cost as much as one.
+func makeTables(claims []Claim) {
+	waiting := make([]*Key, 0, lanes)
+	for i := range claims {
+		switch k := claims[i].Key; {
+		case k == nil || k.hasTable():
+		case k.busy:
+			k.large.Store(sharedTable(k.encoded))
+		case !slices.Contains(waiting, k):
+			if waiting = append(waiting, k); len(waiting) == lanes {
+				makeSmallTables(waiting)
+				waiting = waiting[:0]
+			}
+		}
+	}
+	if len(waiting) > 0 {
+		makeSmallTables(waiting)
+	}
+}
+
+func makeSmallTables(keys []*Key) {
+	b := builders.Get().(*builder)
+	defer builders.Put(b)
+	tables := b.smallTables(keys)
+	for i, k := range keys {
+		k.small.CompareAndSwap(nil, tables[i]) // A table that is in use must not be replaced, and so freed.
+	}
+}
+
+// shared holds the large tables that some Key has.
+var shared = struct {
+	sync.Mutex
+	tables map[[32]byte]weak.Pointer[largeTable]
+}{tables: map[[32]byte]weak.Pointer[largeTable]{}}
+
+func sharedTable(point [32]byte) *largeTable {
+	shared.Lock()
+	defer shared.Unlock()
+	table := shared.tables[point].Value()
+	if table == nil {
+		b := builders.Get().(*builder)
+		defer builders.Put(b)
+		if table = b.largeTable(&point); table != nil {
+			shared.tables[point] = weak.Make(table)
+			runtime.AddCleanup(table, forgetTable, point)
+		}
+	}
+	return table
+}
+
+func forgetTable(point [32]byte) {
+	shared.Lock()
+	defer shared.Unlock()
+	if shared.tables[point].Value() == nil {
+		delete(shared.tables, point)
+	}
+}
+
+var baseTable = sync.OnceValue(func() *largeTable {
+	base := [32]byte(slices.Repeat([]byte{0x66}, 32))
+	base[0] = 0x58
+	return sharedTable(base)
+})

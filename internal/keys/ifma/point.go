@@ -1,0 +1,109 @@
+package ifma
+
+// point is a point of the curve in each lane, with x = e/g and y = h/f. Neither g nor f is ever 0.
+type point struct{ e, f, g, h element }
+
+var identity = &point{*zero, *one, *one, *one}
+
+func (p *point) add(a, b *point) { pointAdd(p, a, b, twoD) }
+
+func (p *point) negate() { fieldSub(&p.e, zero, &p.e) }
+
+// decode sets p as ZIP-215 says: y need not be below p, and x = 0 may have either sign.
+// It returns the lanes that hold a point. The others get the identity.
+func (p *point) decode(encoded *packed) (valid laneSet) {
+	var u, v, t element
+	x, y := &p.e, &p.h
+	p.f, p.g = *one, *one
+	fieldUnpack(y, encoded)
+
+	// x² = u/v, so x is u(uv)^((p-5)/8), or that times the root of -1.
+	fieldSquare(&u, y, 1)
+	fieldMul(&v, &u, curveD)
+	fieldSub(&u, &u, one)
+	fieldAdd(&v, &v, one)
+	fieldMul(&t, &u, &v)
+	x.powerP58(&t)
+	fieldMul(x, x, &u)
+	solves := func() laneSet {
+		fieldSquare(&t, x, 1)
+		fieldMul(&t, &t, &v)
+		return t.equals(&u)
+	}
+	missed := ^solves()
+	fieldMul(&t, x, sqrtM1)
+	copyLanes(x, &t, missed)
+	valid = solves()
+
+	var root packed
+	var wrongSign laneSet
+	fieldPack(&root, x)
+	for i := range lanes {
+		wrongSign |= laneSet(root[0][i]&1^encoded[3][i]>>63) << i
+	}
+	fieldSub(&t, zero, x)
+	copyLanes(x, &t, wrongSign)
+	p.copyLanes(identity, ^valid)
+	return valid
+}
+
+// denominator sets z to the number whose inverse affine and encode need.
+func (p *point) denominator(z *element) { fieldMul(z, &p.f, &p.g) }
+
+func (p *point) affine(x, y, inverse *element) {
+	fieldMul(x, &p.e, &p.f)
+	fieldMul(y, &p.g, &p.h)
+	fieldMul(x, x, inverse)
+	fieldMul(y, y, inverse)
+}
+
+// encode gives the canonical encodings.
+func (p *point) encode(encoded *packed, inverse *element) {
+	var x, y element
+	var sign packed
+	p.affine(&x, &y, inverse)
+	fieldPack(&sign, &x)
+	fieldPack(encoded, &y)
+	for i := range lanes {
+		encoded[3][i] |= sign[0][i] << 63
+	}
+}
+
+// smallOrder returns the lanes in which 8p is the identity. It overwrites p.
+func (p *point) smallOrder() laneSet {
+	pointDouble(p, 3)
+	// Zeros throughout are no point, but would pass the first two tests.
+	return p.e.zeros() & p.h.equals(&p.f) &^ p.f.zeros()
+}
+
+func (p *point) copyLanes(q *point, s laneSet) {
+	copyLanes(&p.e, &q.e, s)
+	copyLanes(&p.f, &q.f, s)
+	copyLanes(&p.g, &q.g, s)
+	copyLanes(&p.h, &q.h, s)
+}
+
+// lanesWithBit holds, at 1, 2 and 4, the lanes whose numbers have that bit set.
+var lanesWithBit = [...]laneSet{1: 0b10101010, 2: 0b11001100, 4: 0b11110000}
+
+// The lanes can be divided into parts of 1, 2, 4 or 8 adjacent lanes. That number is the parts' width.
+
+// stagger doubles the lanes of part i, i*n times.
+func (p *point) stagger(width, n int, room *point) {
+	for ; width < lanes; width, n = 2*width, 2*n {
+		*room = *p
+		pointDouble(room, n)
+		p.copyLanes(room, lanesWithBit[width])
+	}
+}
+
+// sumParts leaves the sum of all parts in each of them.
+func (p *point) sumParts(width int, room *point) {
+	for ; width < lanes; width *= 2 {
+		swapLanes(&room.e, &p.e, width)
+		swapLanes(&room.f, &p.f, width)
+		swapLanes(&room.g, &p.g, width)
+		swapLanes(&room.h, &p.h, width)
+		p.add(p, room)
+	}
+}

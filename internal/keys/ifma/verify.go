@@ -1,0 +1,159 @@
+// Package ifma verifies Ed25519 signatures under the ZIP-215 rule, with the 52-bit multipliers of AVX-512.
+//
+// A vector has eight lanes, and each lane computes Q = [s]B - [k]A for a signature (R, s) of its own, from
+// tables of multiples of the base point B and of the key A. When there are four signatures or fewer, each
+// is spread over several lanes. No randomness is involved, and each signature gets its own verdict.
+//
+// If Q encodes to the very bytes of R, the signature is good, and R is never decoded. That settles all that
+// honest signers make. Any other is good if R decodes and [8](Q - R) is the identity, which is the rule itself.
+//
+// Nothing here may be used unless Available says so.
+package ifma
+
+import (
+	"math/bits"
+	"runtime"
+	"sync"
+)
+
+// Claim says that Key signed Message.
+type Claim struct {
+	// Key may be nil, which verifies nothing.
+	Key                *Key
+	Message, Signature []byte
+}
+
+// groups is how many vectors of signatures share one inversion.
+const groups = 16
+
+// arithmetic holds no pointers, and is large enough to get pages of its own, which aligns its vectors.
+type arithmetic struct {
+	sums        [groups]point
+	z, products [groups]element
+	room        point
+	rows        [64 + 32 + rowsAhead]row
+}
+
+type verifier struct {
+	*arithmetic
+	hasher hasher
+	// chosen holds the positions of the claims in work.
+	chosen []int
+}
+
+var verifiers = sync.Pool{New: func() any { return &verifier{arithmetic: new(arithmetic)} }}
+
+// Verify sets verdicts[i] to whether claims[i] is true.
+func Verify(claims []Claim, verdicts []bool) {
+	clear(verdicts[:len(claims)])
+	makeTables(claims)
+	v := verifiers.Get().(*verifier)
+	for _, busy := range [...]bool{false, true} {
+		for i := range claims {
+			if c := &claims[i]; c.plausible() && c.Key.busy == busy {
+				if v.chosen = append(v.chosen, i); len(v.chosen) == groups*lanes {
+					v.decide(claims, verdicts)
+				}
+			}
+		}
+		if len(v.chosen) > 0 {
+			v.decide(claims, verdicts)
+		}
+	}
+	verifiers.Put(v)
+}
+
+func (c *Claim) plausible() bool {
+	if c.Key == nil || !c.Key.hasTable() || len(c.Signature) != 64 {
+		return false
+	}
+	s := uint256Of(c.Signature[32:])
+	return s.less(&order)
+}
+
+// decide gives the chosen claims their verdicts. Their keys have tables of one shape.
+func (v *verifier) decide(claims []Claim, verdicts []bool) {
+	n := (len(v.chosen) + lanes - 1) / lanes
+	group := func(i int) []int { return v.chosen[i*lanes : min((i+1)*lanes, len(v.chosen))] }
+	for i := range n {
+		v.multiply(&v.sums[i], claims, group(i))
+		v.sums[i].denominator(&v.z[i])
+	}
+	invertAll(v.z[:n], v.products[:])
+	for i := range n {
+		var q, r packed
+		v.sums[i].encode(&q, &v.z[i])
+		settled := true
+		for lane, at := range group(i) {
+			encoded := uint256Of(claims[at].Signature)
+			r.setLane(lane, &encoded)
+			// A damaged table is likelier to give zeros than anything else, so they settle nothing.
+			verdicts[at] = q.lane(lane) == encoded && encoded != uint256{}
+			settled = settled && verdicts[at]
+		}
+		if !settled {
+			good := v.differByTorsion(&v.sums[i], &r)
+			for lane, at := range group(i) {
+				verdicts[at] = good.has(lane)
+			}
+		}
+	}
+	v.chosen = v.chosen[:0]
+}
+
+func (v *verifier) differByTorsion(q *point, r *packed) laneSet {
+	valid := v.room.decode(r)
+	v.room.negate()
+	v.room.add(&v.room, q)
+	return valid & v.room.smallOrder()
+}
+
+// multiply leaves [s]B - [k]A of a group's claims in the first lanes of q.
+func (v *verifier) multiply(q *point, claims []Claim, group []int) {
+	// Each part of the lanes does a share of the additions, for all the claims.
+	width := 1 << bits.Len(uint(len(group)-1))
+	parts := lanes / width
+	columns, combs := small.spacing/parts, large.combs/parts
+	busy := claims[group[0]].Key.busy
+	keyRows := small.combs * columns
+	if busy {
+		keyRows = combs
+	}
+
+	for i, at := range group {
+		v.hasher.set(i, &claims[at])
+	}
+	v.hasher.run(len(group))
+	base := baseTable()
+	for i := range width {
+		filler := min(i, len(group)-1) // Spare lanes repeat the last claim.
+		c := &claims[group[filler]]
+		k, s := signsOf(v.hasher.challenge(filler)).negated(), signsOf(uint256Of(c.Signature[32:]))
+		for part := range parts {
+			lane := part*width + i
+			if busy {
+				c.Key.large.Load().choose(v.rows[:keyRows], lane, &k, part*combs)
+			} else {
+				c.Key.small.Load().choose(v.rows[:keyRows], lane, &k, part*columns)
+			}
+			base.choose(v.rows[keyRows:][:combs], lane, &s, part*combs)
+		}
+	}
+
+	prefetchEntries(&v.rows[0])
+	*q = *identity
+	if busy {
+		pointAddEntries(q, &v.rows[0], keyRows)
+	} else {
+		for i := range columns {
+			if i > 0 {
+				pointDouble(q, 1)
+			}
+			pointAddEntries(q, &v.rows[i*small.combs], small.combs)
+		}
+		q.stagger(width, columns, &v.room)
+	}
+	pointAddEntries(q, &v.rows[keyRows], combs)
+	q.sumParts(width, &v.room)
+	runtime.KeepAlive(claims)
+}
