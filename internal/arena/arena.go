@@ -1,13 +1,11 @@
 // Package arena hands out cells of memory that Go's collector neither walks nor counts.
 //
 // A cell is a whole number of cache lines, and is named by a 32-bit [Ref]. It must hold no Go pointer.
-// The process has one arena, which grows by slabs. A freed cell is kept for the next of its size, and
-// never goes back to the system.
+// The process has one arena, which grows by slabs and never gives one back to the system.
 package arena
 
 import (
 	"math/bits"
-	"sync"
 	"unsafe"
 )
 
@@ -50,63 +48,6 @@ func classOf(lines int) (class, rounded int) {
 func Rounded(lines int) int {
 	_, rounded := classOf(lines)
 	return rounded
-}
-
-// pool holds the cells that are in no Cache, and in no use.
-type pool struct {
-	mu   sync.Mutex
-	free [classes][]Ref
-	// The newest slab has left lines that were never used.
-	newest, left int
-	// out counts the lines that are in use or in a Cache.
-	out int64
-	pacer
-}
-
-var shared pool
-
-// take fills cells with free ones of a size.
-func (p *pool) take(cells []Ref, lines int) {
-	class, lines := classOf(lines)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	free := p.free[class]
-	kept := max(0, len(free)-len(cells))
-	reused := copy(cells, free[kept:])
-	p.free[class] = free[:kept]
-	for i := len(cells) - 1; i >= reused; i-- { // A Cache takes the last first.
-		cells[i] = p.carve(lines)
-	}
-	p.out += int64(lines * len(cells))
-	p.pace(int64(lines*len(cells)), p.out)
-}
-
-func (p *pool) carve(lines int) Ref {
-	if p.left < lines {
-		if p.newest++; p.newest == len(slabs) {
-			panic("arena: out of memory: all 256 GiB are in use")
-		}
-		// A process with little in the arena is spared a huge page.
-		slabs[p.newest], p.left = newSlab(p.newest > 1), slabLines
-	}
-	r := Ref(p.newest<<slabShift + slabLines - p.left)
-	p.left -= lines
-	return r
-}
-
-func (p *pool) give(cells []Ref, lines int) {
-	class, lines := classOf(lines)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.free[class] = append(p.free[class], cells...)
-	p.out -= int64(lines * len(cells))
-}
-
-// Usage returns the bytes of the cells that are in use or in a Cache, and of all the slabs.
-func Usage() (used, mapped int64) {
-	shared.mu.Lock()
-	defer shared.mu.Unlock()
-	return shared.out * Line, int64(shared.newest) * slabBytes
 }
 
 // aligned returns the slab in memory that starts at a multiple of unit.

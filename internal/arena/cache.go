@@ -29,6 +29,7 @@ func (c *Cache) Alloc(lines int) Ref {
 	if len(free) <= ahead {
 		var more [refill]Ref
 		shared.take(more[:], lines)
+		slices.Reverse(more[:])
 		free = slices.Insert(free, 0, more[:]...)
 	}
 	last := len(free) - 1
