@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,9 +27,6 @@ var (
 
 // Difference is a link, a switch, a policy, a flow, the plan or a conviction that differs between two versions.
 type Difference = pb.Difference
-
-// LinkEvent is a change of a link, with the signed entries that caused it.
-type LinkEvent = pb.LinkEvent
 
 // WithMirror reads from a mirror, at a URL or a host and port, instead of the controllers. Facts are
 // still proved, and an archiving mirror has them for past versions too. Routes, freshness, watches
@@ -165,66 +161,4 @@ func (c *Client) Diff(ctx context.Context, from, to uint64, flows bool) (diff Di
 		diff = Diff{page.From, page.To, append(diff.Differences, page.Differences...)}
 	}
 	return diff, c.mirror.failed(stream.Err())
-}
-
-// History is some of the changes of a link, newest first.
-type History struct {
-	Events []*LinkEvent
-	// Missing lists the versions that the archive lacks, among those searched.
-	Missing []*pb.VersionRange
-	// Next is 0 if there is nothing older to search, and otherwise the before of the next call.
-	Next uint64
-}
-
-// History asks an archiving mirror for up to about limit changes of the link at a port, at versions
-// below before, or at any for 0. Each event's evidence is proved to be in a certified block of its
-// version and time. That no event is left out is the mirror's word.
-func (c *Client) History(ctx context.Context, sw, port string, before uint64, limit int) (History, error) {
-	if c.mirror == nil {
-		return History{}, errNoMirror
-	}
-	// This brings the lineage up to the mirror's.
-	if _, err := c.currentHead(ctx); err != nil {
-		return History{}, err
-	}
-	for h := (History{Next: before}); ; {
-		page, err := c.mirror.api.History(ctx, &pb.HistoryRequest{Switch: sw, Port: port, Before: h.Next, Limit: uint32(max(limit-len(h.Events), 1))})
-		if err != nil {
-			return History{}, c.mirror.failed(err)
-		}
-		if h.Next != 0 && page.Next >= h.Next {
-			return History{}, c.caught(c.mirror, errors.New("its pages do not go back in time"))
-		}
-		for _, event := range page.Events {
-			if err := checkEvent(c.members.Load().lineage, event); err != nil {
-				return History{}, c.caught(c.mirror, fmt.Errorf("the event at version %d: %w", event.Version, err))
-			}
-		}
-		h = History{append(h.Events, page.Events...), append(h.Missing, page.Missing...), page.Next}
-		if h.Next == 0 || len(h.Events) >= limit {
-			return h, nil
-		}
-	}
-}
-
-func checkEvent(lineage *cert.Lineage, event *LinkEvent) error {
-	header, err := lineage.VerifyVersion(event.Proof)
-	if err != nil {
-		return err
-	}
-	ids := make([]ident.Hash, len(event.EntryIds))
-	for i, id := range event.EntryIds {
-		if ids[i], err = ident.HashOf(id); err != nil {
-			return err
-		}
-	}
-	if header.Version() != event.Version || header.Time != event.Time.AsTime().UnixMicro() || header.Entries != cert.ListHash(ids) {
-		return errors.New("its proof is of another block")
-	}
-	for _, e := range event.Evidence {
-		if !slices.Contains(ids, ident.Sum(e.Entry)) {
-			return errors.New("its evidence is not in the block")
-		}
-	}
-	return nil
 }

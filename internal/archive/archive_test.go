@@ -5,14 +5,17 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/durable"
+	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/internal/vfs"
 	"github.com/cairn-sdn/cairn/lab/chain"
 	"github.com/cairn-sdn/cairn/lab/memfs"
@@ -217,7 +220,7 @@ func FuzzLog(f *testing.F) {
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		r, _ := newLogReader(bytes.NewReader(raw), int64(len(raw)))
 		for _, f := range r.frames {
-			_, indexErr := r.mayChange(f, 0)
+			_, indexErr := r.index(f)
 			c, bodyErr := r.content(f)
 			must.Pass(t, errors.Join(unlessDamaged(indexErr), unlessDamaged(bodyErr)))
 			p := replayer{head: step.From, limit: newest}
@@ -267,6 +270,46 @@ func TestRebuildingEndsWhenItsAskerHasGone(t *testing.T) {
 		case err := <-results:
 			if ended++; !errors.Is(err, context.Canceled) {
 				t.Errorf("an abandoned read gave %v", err)
+			}
+		}
+	}
+}
+
+func TestAWalkGoesByTimeAndShowsItsGaps(t *testing.T) {
+	s := newStory()
+	a, _, err := Open(vfs.OS{}, t.TempDir(), s.Lineage, stretch)
+	must.Pass(t, err)
+	defer a.Close()
+	for _, step := range slices.Concat(s.steps[1:5], s.steps[7:]) { // It holds versions 2 to 10, and from 14 on.
+		must.Pass(t, errors.Join(a.Append(step), a.Flush()))
+	}
+	at := func(version int) time.Time { return time.UnixMicro(s.heads[version].Header.Time) }
+	for first := 1; first < last; first++ {
+		for end := max(first+1, 3); end <= last; end += 5 {
+			var got, want []string
+			start := max(first-1, 2)
+			if start > 10 && start <= 14 {
+				start = 10
+			}
+			for version := start; version < end; version++ {
+				if version == start || version == 14 {
+					want = append(want, fmt.Sprint("found ", version))
+				} else if version <= 10 || version > 14 {
+					want = append(want, fmt.Sprint(version))
+				}
+			}
+			must.Pass(t, a.Walk(t.Context(), s.Lineage, at(first), at(end), func(v *versions.Version) error {
+				text := fmt.Sprint(v.View.Version())
+				if v.Block == nil {
+					text = "found " + text
+				}
+				if got = append(got, text); v.View.Root() != s.heads[v.View.Version()].Header.Root {
+					t.Errorf("version %s is wrong", text)
+				}
+				return nil
+			}))
+			if !slices.Equal(got, want) {
+				t.Errorf("from %d up to %d: got %q, want %q", first, end, got, want)
 			}
 		}
 	}

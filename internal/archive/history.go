@@ -3,17 +3,10 @@ package archive
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"time"
-
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/evidence"
-	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/plan"
-	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -23,7 +16,7 @@ const (
 	fullPage = 8 << 20
 )
 
-// History returns a page of the changes of the link at a port, newest first. The plan gives the
+// History returns a page of the changes of the link at a port, or of the plan, newest first. The plan gives the
 // switches' names, and the lineage the versions that were given up. When ctx ends it returns what it
 // has found, and where to go on from.
 func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
@@ -88,19 +81,13 @@ func (s *search) visit(r logReader, f frame, limit int) error {
 	if f.First >= s.below || f.First > f.Last {
 		return nil
 	}
-	var c content
-	listed, err := r.mayChange(f, portTag(s.req.Switch, s.req.Port))
-	if listed {
-		c, err = r.content(f)
-	}
+	changes, c, err := s.changesIn(r, f)
 	if err != nil {
 		return err
 	}
 	s.skipTo(f.Last)
-	for _, change := range slices.Backward(c.links) {
-		l := change.Link
-		here := l.GetA() == s.req.Switch && l.GetAPort() == s.req.Port || l.GetB() == s.req.Switch && l.GetBPort() == s.req.Port
-		if !here || change.Version >= s.below {
+	for _, change := range slices.Backward(changes) {
+		if change.Version >= s.below {
 			continue
 		}
 		// A page never ends between two changes of one version.
@@ -109,7 +96,7 @@ func (s *search) visit(r logReader, f frame, limit int) error {
 			return nil
 		}
 		if b, ok := c.find(change.Version); ok {
-			event := s.event(b, l)
+			event := Event(b.version(), change.Link, s.plan)
 			s.page.Events, s.size = append(s.page.Events, event), s.size+event.SizeVT()
 		}
 	}
@@ -117,49 +104,26 @@ func (s *search) visit(r logReader, f frame, limit int) error {
 	return nil
 }
 
-func (s *search) event(b block, l *pb.LinkInfo) *pb.LinkEvent {
-	event := &pb.LinkEvent{
-		Version: b.header.Version(), Time: timestamppb.New(time.UnixMicro(b.header.Time)), Link: l, Proof: versions.Proofs(b.run)[b.place],
+// changesIn returns the changes in a frame that are searched for. Those of the plan have no link.
+func (s *search) changesIn(r logReader, f frame) (changes []*pb.ArchivedLink, c content, _ error) {
+	tags, err := r.index(f)
+	listed := slices.Contains(tags, portTag(s.req.Switch, s.req.Port))
+	if s.req.Plan {
+		listed = len(tags)%2 == 0 // Links come as pairs of tags, and an odd one out says that the plan stayed the same.
 	}
-	for _, id := range cert.EntryIDs(b.Entries) {
-		event.EntryIds = append(event.EntryIds, id[:])
+	if err != nil || !listed {
+		return nil, c, err
 	}
-	for _, raw := range b.Entries {
-		if e, err := evidence.Parse(raw); err == nil {
-			if what := s.says(e, l); what != "" {
-				event.Evidence = append(event.Evidence, &pb.LinkEvidence{Entry: raw, What: what})
-			}
+	if c, err = r.content(f); !s.req.Plan {
+		return slices.DeleteFunc(c.links, func(change *pb.ArchivedLink) bool {
+			l := change.Link
+			return (l.GetA() != s.req.Switch || l.GetAPort() != s.req.Port) && (l.GetB() != s.req.Switch || l.GetBPort() != s.req.Port)
+		}), c, err
+	}
+	for _, b := range c.blocks {
+		if changesPlan(b.Block) {
+			changes = append(changes, &pb.ArchivedLink{Version: b.header.Version()})
 		}
 	}
-	return event
-}
-
-// says tells what an entry last says of either end of a link, if anything.
-func (s *search) says(e *evidence.Entry, l *pb.LinkInfo) (what string) {
-	if e.Kind == evidence.KindChange {
-		return "a signed change of the plan"
-	}
-	r := e.Report
-	if r == nil {
-		return ""
-	}
-	name := func(sw uint32) string { return cmp.Or(s.plan.Switch(ident.Switch(sw)), new(plan.Switch)).Name }
-	isEnd := func(sw uint32, port string) bool {
-		return port == l.APort && name(sw) == l.A || port == l.BPort && name(sw) == l.B
-	}
-	links := r.Links
-	for _, o := range r.Observations() {
-		if down := o.GetPortDown(); down != nil && isEnd(uint32(r.Switch), down.Port) {
-			what = fmt.Sprintf("port %s is down", down.Port)
-		} else if o.GetLinkUp() != nil {
-			if up := links[0]; isEnd(up.Own.Switch, up.Own.Port) || isEnd(up.Peer.Switch, up.Peer.Port) {
-				what = fmt.Sprintf("port %s is up to %s port %s at %s, countersigned", up.Own.Port, name(up.Peer.Switch), up.Peer.Port, up.CostText())
-			}
-			links = links[1:]
-		}
-	}
-	if what == "" {
-		return ""
-	}
-	return fmt.Sprintf("%s signed, in boot %d, report %d: %s", name(uint32(r.Switch)), r.Boot, r.Seq, what)
+	return changes, c, err
 }

@@ -50,6 +50,9 @@ func encodeFrame(first, last uint64, content *pb.ArchiveFrame) []byte {
 	for _, l := range content.Links {
 		index = le.AppendUint32(le.AppendUint32(index, portTag(l.Link.A, l.Link.APort)), portTag(l.Link.B, l.Link.BPort))
 	}
+	if !slices.ContainsFunc(content.Runs, func(run *pb.CertifiedRun) bool { return slices.ContainsFunc(run.Blocks, changesPlan) }) {
+		index = le.AppendUint32(index, 0)
+	}
 	body, _ := content.MarshalVT() // It never fails.
 	h := header{first, last, uint32(len(index)), uint32(len(body)), crc32.ChecksumIEEE(index), crc32.ChecksumIEEE(body)}
 	raw, _ := binary.Append(nil, le, h) // Its size is fixed.
@@ -117,15 +120,13 @@ func (r logReader) read(offset int64, size, checksum uint32) ([]byte, error) {
 	return raw, nil
 }
 
-// mayChange reports whether a frame's index lists a port, or another with the same tag.
-func (r logReader) mayChange(f frame, tag uint32) (bool, error) {
+// index returns the tags of the ports whose links a frame changes. Two ports may share a tag.
+func (r logReader) index(f frame) (tags []uint32, _ error) {
 	index, err := r.read(f.offset, f.IndexSize, f.IndexChecksum)
 	for ; len(index) >= 4; index = index[4:] {
-		if le.Uint32(index) == tag {
-			return true, nil
-		}
+		tags = append(tags, le.Uint32(index))
 	}
-	return false, err
+	return tags, err
 }
 
 // content is a frame's body, with its blocks in one list.
@@ -172,4 +173,3 @@ func (c content) find(version uint64) (block, bool) {
 	}
 	return c.blocks[i], true
 }
-

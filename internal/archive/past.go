@@ -98,18 +98,25 @@ func (a *Archive) rebuild(ctx context.Context, number uint64) (*versions.Version
 	} else if err != nil {
 		return nil, err
 	}
-	files = files[:in+1]
-	head, first, err := a.newestView(files, number)
-	if err == nil {
-		head, _, err = a.replay(ctx, head, files[first:], number)
-	}
+	head, err := a.headAt(ctx, files[:in+1], number)
 	if err != nil {
 		return nil, err
 	}
 	if markOf(head) != (mark{number, b.header.Root}) {
 		return nil, ErrMissing
 	}
-	return &versions.Version{View: head.View, Header: b.header, Block: b.Block, Proof: versions.Proofs(b.run)[b.place]}, nil
+	v := b.version()
+	v.View = head.View
+	return v, nil
+}
+
+// headAt returns a version, or the last before it that the files lead to.
+func (a *Archive) headAt(ctx context.Context, files []file, number uint64) (durable.Head, error) {
+	head, first, err := a.newestView(files, number)
+	if err == nil {
+		head, _, err = a.replay(ctx, head, files[first:], number)
+	}
+	return head, err
 }
 
 // savedView returns a version that the mirror leapt to, and so has no block of.

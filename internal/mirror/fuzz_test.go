@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/cairn-sdn/cairn/lab/must"
 	"github.com/cairn-sdn/cairn/lab/standin"
@@ -23,8 +24,10 @@ func FuzzRequests(f *testing.F) {
 	m := follow(f, cluster, true)
 	cluster.PortDown("w", "1")
 	m.await(2, false)
-	procedures := []string{pbconnect.MirrorServiceWatchProcedure, pbconnect.MirrorServiceDiffProcedure, pbconnect.MirrorServiceHistoryProcedure}
-	for i, seed := range []proto.Message{&pb.WatchRequest{After: 1}, &pb.DiffRequest{From: 2, To: 1}, &pb.HistoryRequest{Switch: "w", Port: "1"}} {
+	procedures := []string{pbconnect.MirrorServiceWatchProcedure, pbconnect.MirrorServiceDiffProcedure, pbconnect.MirrorServiceHistoryProcedure,
+		pbconnect.MirrorServiceNetworkProcedure, pbconnect.MirrorServiceRouteHistoryProcedure}
+	for i, seed := range []proto.Message{&pb.WatchRequest{After: 1}, &pb.DiffRequest{From: 2, To: 1}, &pb.HistoryRequest{Switch: "w", Port: "1"},
+		&pb.NetworkRequest{Version: 1}, &pb.RouteHistoryRequest{Src: "w", Dst: "e", Since: timestamppb.New(time.UnixMicro(cluster.Head.Header.Time)), Until: timestamppb.New(time.UnixMicro(cluster.Head.Header.Time + 1))}} {
 		body, _ := proto.Marshal(seed)
 		f.Add(uint8(i), body)
 	}

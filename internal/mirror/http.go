@@ -44,7 +44,7 @@ func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, han
 func (m *Mirror) handler() http.Handler {
 	mux := m.monitor()
 	mux.Handle("/"+pbconnect.ViewServiceName+"/", api.New(api.Config{Ring: m.ring, Anonymous: true, Past: m.past, Barrier: m.follower.Barrier, Status: m.status}))
-	path, calls := pbconnect.NewMirrorServiceHandler(&service{m, make(limit, maxWatchers), make(limit, maxSearches), make(limit, maxListings)},
+	path, calls := pbconnect.NewMirrorServiceHandler(&service{Mirror: m, watchers: make(limit, maxWatchers), searches: make(limit, maxSearches), listings: make(limit, maxListings)},
 		web.CallOptions(maxRequest))
 	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) { calls.ServeHTTP(impatient{w}, r) })
 	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers, WhyStale: func() string { return m.status().Why }}))

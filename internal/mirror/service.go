@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/archive"
 	"github.com/cairn-sdn/cairn/internal/follow"
 	"github.com/cairn-sdn/cairn/internal/lookup"
+	"github.com/cairn-sdn/cairn/internal/routers"
 	"github.com/cairn-sdn/cairn/internal/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -36,6 +37,7 @@ var errNoArchive = errors.New("this mirror keeps no archive; set archive = true 
 type service struct {
 	*Mirror
 	watchers, searches, listings limit
+	pastRouters                  routers.Cache
 }
 
 // limit bounds the calls in progress.
@@ -127,19 +129,31 @@ func (s *service) Diff(ctx context.Context, req *pb.DiffRequest, stream *connect
 	return stream.Send(page)
 }
 
-func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+// enterArchive admits a search of the archive about some switches. The caller must leave s.searches.
+func (s *service) enterArchive(switches ...string) error {
 	if s.archive == nil {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errNoArchive)
+		return connect.NewError(connect.CodeFailedPrecondition, errNoArchive)
 	}
-	p := s.ring.Plan()
-	if _, known := p.Named(req.Switch); !known {
-		return nil, connect.NewError(connect.CodeNotFound, lookup.UnknownSwitch(req.Switch))
+	for _, name := range switches {
+		if _, known := s.ring.Plan().Named(name); !known {
+			return connect.NewError(connect.CodeNotFound, lookup.UnknownSwitch(name))
+		}
 	}
-	if err := s.searches.enter(); err != nil {
+	return s.searches.enter()
+}
+
+func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+	var about []string
+	if !req.Plan {
+		about = []string{req.Switch}
+	} else if req.Switch+req.Port != "" {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("ask for the history of a link or of the plan, not both"))
+	}
+	if err := s.enterArchive(about...); err != nil {
 		return nil, err
 	}
 	defer s.searches.leave()
 	ctx, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
-	return s.archive.History(ctx, p, s.ring.Lineage(), req)
+	return s.archive.History(ctx, s.ring.Plan(), s.ring.Lineage(), req)
 }

@@ -22,6 +22,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Kind says why the version is listed. Each stretch of the archive that has no
+// gap gives one FOUND, any number of CHANGED, and one LAST.
+type RouteEvent_Kind int32
+
+const (
+	RouteEvent_KIND_UNSPECIFIED RouteEvent_Kind = 0
+	// The search starts here, or goes on after a gap.
+	RouteEvent_KIND_FOUND RouteEvent_Kind = 1
+	// The route differs from that of the version before.
+	RouteEvent_KIND_CHANGED RouteEvent_Kind = 2
+	// The search ends here, or comes to a gap.
+	RouteEvent_KIND_LAST RouteEvent_Kind = 3
+)
+
+// Enum value maps for RouteEvent_Kind.
+var (
+	RouteEvent_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_FOUND",
+		2: "KIND_CHANGED",
+		3: "KIND_LAST",
+	}
+	RouteEvent_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_FOUND":       1,
+		"KIND_CHANGED":     2,
+		"KIND_LAST":        3,
+	}
+)
+
+func (x RouteEvent_Kind) Enum() *RouteEvent_Kind {
+	p := new(RouteEvent_Kind)
+	*p = x
+	return p
+}
+
+func (x RouteEvent_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RouteEvent_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_cairn_v1_mirror_proto_enumTypes[0].Descriptor()
+}
+
+func (RouteEvent_Kind) Type() protoreflect.EnumType {
+	return &file_cairn_v1_mirror_proto_enumTypes[0]
+}
+
+func (x RouteEvent_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RouteEvent_Kind.Descriptor instead.
+func (RouteEvent_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{18, 0}
+}
+
 type NetworkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 means the newest.
@@ -777,7 +834,9 @@ type HistoryRequest struct {
 	// Only changes at versions below this one. 0 means no bound.
 	Before uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
 	// At most 256, which is also the default.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// List the changes of the plan, in place of a link's.
+	Plan          bool `protobuf:"varint,5,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,6 +897,13 @@ func (x *HistoryRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *HistoryRequest) GetPlan() bool {
+	if x != nil {
+		return x.Plan
+	}
+	return false
 }
 
 type HistoryResponse struct {
@@ -955,7 +1021,7 @@ func (x *VersionRange) GetLast() uint64 {
 	return 0
 }
 
-// LinkEvent is a change of a link, and what caused it.
+// LinkEvent is a change of a link, or with no link of the plan, and what caused it.
 type LinkEvent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1049,7 +1115,9 @@ type LinkEvidence struct {
 	// As it was signed.
 	Entry []byte `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Who signed it, and what it says of the link.
-	What          string `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
+	What string `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
+	// Set if the entry is a change of the plan.
+	Change        *PlanChangeInfo `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1166,252 @@ func (x *LinkEvidence) GetWhat() string {
 	return ""
 }
 
+func (x *LinkEvidence) GetChange() *PlanChangeInfo {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+// PlanChangeInfo spells out a signed change of the plan.
+type PlanChangeInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash that its signers signed, in hexadecimal.
+	Id   string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Note string `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`
+	// One on-call key signed it, and not the operators.
+	OnCall bool `protobuf:"varint,3,opt,name=on_call,json=onCall,proto3" json:"on_call,omitempty"`
+	// Their public keys.
+	Signers []string `protobuf:"bytes,4,rep,name=signers,proto3" json:"signers,omitempty"`
+	// What it does, a line for each thing.
+	Edits         []string `protobuf:"bytes,5,rep,name=edits,proto3" json:"edits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanChangeInfo) Reset() {
+	*x = PlanChangeInfo{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanChangeInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanChangeInfo) ProtoMessage() {}
+
+func (x *PlanChangeInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanChangeInfo.ProtoReflect.Descriptor instead.
+func (*PlanChangeInfo) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PlanChangeInfo) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PlanChangeInfo) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *PlanChangeInfo) GetOnCall() bool {
+	if x != nil {
+		return x.OnCall
+	}
+	return false
+}
+
+func (x *PlanChangeInfo) GetSigners() []string {
+	if x != nil {
+		return x.Signers
+	}
+	return nil
+}
+
+func (x *PlanChangeInfo) GetEdits() []string {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+type RouteHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Src   string                 `protobuf:"bytes,1,opt,name=src,proto3" json:"src,omitempty"`
+	Dst   string                 `protobuf:"bytes,2,opt,name=dst,proto3" json:"dst,omitempty"`
+	// At most an hour apart.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteHistoryRequest) Reset() {
+	*x = RouteHistoryRequest{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteHistoryRequest) ProtoMessage() {}
+
+func (x *RouteHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteHistoryRequest.ProtoReflect.Descriptor instead.
+func (*RouteHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RouteHistoryRequest) GetSrc() string {
+	if x != nil {
+		return x.Src
+	}
+	return ""
+}
+
+func (x *RouteHistoryRequest) GetDst() string {
+	if x != nil {
+		return x.Dst
+	}
+	return ""
+}
+
+func (x *RouteHistoryRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *RouteHistoryRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+// RouteEvent is a route at a past version.
+type RouteEvent struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    RouteEvent_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=cairn.v1.RouteEvent_Kind" json:"kind,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Time    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// Unset if there is no route.
+	Route *RouteInfo `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
+	// What this version changed of the policies, and of the links and switches on the old route or the new.
+	Causes []*Difference `protobuf:"bytes,5,rep,name=causes,proto3" json:"causes,omitempty"`
+	// The signed reports or the plan change behind the causes. There is none if a
+	// drain ran out, or switches fell silent.
+	Evidence      []*LinkEvent `protobuf:"bytes,6,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteEvent) Reset() {
+	*x = RouteEvent{}
+	mi := &file_cairn_v1_mirror_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteEvent) ProtoMessage() {}
+
+func (x *RouteEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_mirror_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteEvent.ProtoReflect.Descriptor instead.
+func (*RouteEvent) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RouteEvent) GetKind() RouteEvent_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return RouteEvent_KIND_UNSPECIFIED
+}
+
+func (x *RouteEvent) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RouteEvent) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *RouteEvent) GetRoute() *RouteInfo {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *RouteEvent) GetCauses() []*Difference {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+func (x *RouteEvent) GetEvidence() []*LinkEvent {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
 // ArchiveFrame is what a mirror writes to its archive at one time.
 type ArchiveFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1109,7 +1423,7 @@ type ArchiveFrame struct {
 
 func (x *ArchiveFrame) Reset() {
 	*x = ArchiveFrame{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[16]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1435,7 @@ func (x *ArchiveFrame) String() string {
 func (*ArchiveFrame) ProtoMessage() {}
 
 func (x *ArchiveFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[16]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1448,7 @@ func (x *ArchiveFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveFrame.ProtoReflect.Descriptor instead.
 func (*ArchiveFrame) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveFrame) GetRuns() []*CertifiedRun {
@@ -1162,7 +1476,7 @@ type ArchivedLink struct {
 
 func (x *ArchivedLink) Reset() {
 	*x = ArchivedLink{}
-	mi := &file_cairn_v1_mirror_proto_msgTypes[17]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1488,7 @@ func (x *ArchivedLink) String() string {
 func (*ArchivedLink) ProtoMessage() {}
 
 func (x *ArchivedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_mirror_proto_msgTypes[17]
+	mi := &file_cairn_v1_mirror_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1501,7 @@ func (x *ArchivedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedLink.ProtoReflect.Descriptor instead.
 func (*ArchivedLink) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_mirror_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArchivedLink) GetVersion() uint64 {
@@ -1257,12 +1571,13 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\fDiffResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x126\n" +
-	"\vdifferences\x18\x03 \x03(\v2\x14.cairn.v1.DifferenceR\vdifferences\"j\n" +
+	"\vdifferences\x18\x03 \x03(\v2\x14.cairn.v1.DifferenceR\vdifferences\"~\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x84\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04plan\x18\x05 \x01(\bR\x04plan\"\x84\x01\n" +
 	"\x0fHistoryResponse\x12+\n" +
 	"\x06events\x18\x01 \x03(\v2\x13.cairn.v1.LinkEventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x120\n" +
@@ -1276,21 +1591,48 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x04link\x18\x03 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\x122\n" +
 	"\bevidence\x18\x04 \x03(\v2\x16.cairn.v1.LinkEvidenceR\bevidence\x12,\n" +
 	"\x05proof\x18\x05 \x01(\v2\x16.cairn.v1.VersionProofR\x05proof\x12\x1b\n" +
-	"\tentry_ids\x18\x06 \x03(\fR\bentryIds\"8\n" +
+	"\tentry_ids\x18\x06 \x03(\fR\bentryIds\"j\n" +
 	"\fLinkEvidence\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x12\n" +
-	"\x04what\x18\x02 \x01(\tR\x04what\"h\n" +
+	"\x04what\x18\x02 \x01(\tR\x04what\x120\n" +
+	"\x06change\x18\x03 \x01(\v2\x18.cairn.v1.PlanChangeInfoR\x06change\"}\n" +
+	"\x0ePlanChangeInfo\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\x12\x17\n" +
+	"\aon_call\x18\x03 \x01(\bR\x06onCall\x12\x18\n" +
+	"\asigners\x18\x04 \x03(\tR\asigners\x12\x14\n" +
+	"\x05edits\x18\x05 \x03(\tR\x05edits\"\x9d\x01\n" +
+	"\x13RouteHistoryRequest\x12\x10\n" +
+	"\x03src\x18\x01 \x01(\tR\x03src\x12\x10\n" +
+	"\x03dst\x18\x02 \x01(\tR\x03dst\x120\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
+	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xde\x02\n" +
+	"\n" +
+	"RouteEvent\x12-\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x19.cairn.v1.RouteEvent.KindR\x04kind\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12)\n" +
+	"\x05route\x18\x04 \x01(\v2\x13.cairn.v1.RouteInfoR\x05route\x12,\n" +
+	"\x06causes\x18\x05 \x03(\v2\x14.cairn.v1.DifferenceR\x06causes\x12/\n" +
+	"\bevidence\x18\x06 \x03(\v2\x13.cairn.v1.LinkEventR\bevidence\"M\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"KIND_FOUND\x10\x01\x12\x10\n" +
+	"\fKIND_CHANGED\x10\x02\x12\r\n" +
+	"\tKIND_LAST\x10\x03\"h\n" +
 	"\fArchiveFrame\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.cairn.v1.CertifiedRunR\x04runs\x12,\n" +
 	"\x05links\x18\x02 \x03(\v2\x16.cairn.v1.ArchivedLinkR\x05links\"P\n" +
 	"\fArchivedLink\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
-	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link2\x8b\x02\n" +
+	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link2\xd2\x02\n" +
 	"\rMirrorService\x12@\n" +
 	"\aNetwork\x12\x18.cairn.v1.NetworkRequest\x1a\x19.cairn.v1.NetworkResponse0\x01\x12:\n" +
 	"\x05Watch\x12\x16.cairn.v1.WatchRequest\x1a\x17.cairn.v1.WatchResponse0\x01\x127\n" +
 	"\x04Diff\x12\x15.cairn.v1.DiffRequest\x1a\x16.cairn.v1.DiffResponse0\x01\x12C\n" +
-	"\aHistory\x12\x18.cairn.v1.HistoryRequest\x1a\x19.cairn.v1.HistoryResponse\"\x03\x90\x02\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\aHistory\x12\x18.cairn.v1.HistoryRequest\x1a\x19.cairn.v1.HistoryResponse\"\x03\x90\x02\x01\x12E\n" +
+	"\fRouteHistory\x12\x1d.cairn.v1.RouteHistoryRequest\x1a\x14.cairn.v1.RouteEvent0\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_mirror_proto_rawDescOnce sync.Once
@@ -1304,79 +1646,95 @@ func file_cairn_v1_mirror_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_mirror_proto_rawDescData
 }
 
-var file_cairn_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cairn_v1_mirror_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cairn_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cairn_v1_mirror_proto_goTypes = []any{
-	(*NetworkRequest)(nil),        // 0: cairn.v1.NetworkRequest
-	(*NetworkResponse)(nil),       // 1: cairn.v1.NetworkResponse
-	(*Difference)(nil),            // 2: cairn.v1.Difference
-	(*PolicyDifference)(nil),      // 3: cairn.v1.PolicyDifference
-	(*SwitchDifference)(nil),      // 4: cairn.v1.SwitchDifference
-	(*LinkDifference)(nil),        // 5: cairn.v1.LinkDifference
-	(*FlowDifference)(nil),        // 6: cairn.v1.FlowDifference
-	(*WatchRequest)(nil),          // 7: cairn.v1.WatchRequest
-	(*WatchResponse)(nil),         // 8: cairn.v1.WatchResponse
-	(*DiffRequest)(nil),           // 9: cairn.v1.DiffRequest
-	(*DiffResponse)(nil),          // 10: cairn.v1.DiffResponse
-	(*HistoryRequest)(nil),        // 11: cairn.v1.HistoryRequest
-	(*HistoryResponse)(nil),       // 12: cairn.v1.HistoryResponse
-	(*VersionRange)(nil),          // 13: cairn.v1.VersionRange
-	(*LinkEvent)(nil),             // 14: cairn.v1.LinkEvent
-	(*LinkEvidence)(nil),          // 15: cairn.v1.LinkEvidence
-	(*ArchiveFrame)(nil),          // 16: cairn.v1.ArchiveFrame
-	(*ArchivedLink)(nil),          // 17: cairn.v1.ArchivedLink
-	(*AsOf)(nil),                  // 18: cairn.v1.AsOf
-	(*PolicyInfo)(nil),            // 19: cairn.v1.PolicyInfo
-	(*SwitchInfo)(nil),            // 20: cairn.v1.SwitchInfo
-	(*LinkInfo)(nil),              // 21: cairn.v1.LinkInfo
-	(*AccusationInfo)(nil),        // 22: cairn.v1.AccusationInfo
-	(*FlowInfo)(nil),              // 23: cairn.v1.FlowInfo
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 25: cairn.v1.VersionProof
-	(*CertifiedRun)(nil),          // 26: cairn.v1.CertifiedRun
+	(RouteEvent_Kind)(0),          // 0: cairn.v1.RouteEvent.Kind
+	(*NetworkRequest)(nil),        // 1: cairn.v1.NetworkRequest
+	(*NetworkResponse)(nil),       // 2: cairn.v1.NetworkResponse
+	(*Difference)(nil),            // 3: cairn.v1.Difference
+	(*PolicyDifference)(nil),      // 4: cairn.v1.PolicyDifference
+	(*SwitchDifference)(nil),      // 5: cairn.v1.SwitchDifference
+	(*LinkDifference)(nil),        // 6: cairn.v1.LinkDifference
+	(*FlowDifference)(nil),        // 7: cairn.v1.FlowDifference
+	(*WatchRequest)(nil),          // 8: cairn.v1.WatchRequest
+	(*WatchResponse)(nil),         // 9: cairn.v1.WatchResponse
+	(*DiffRequest)(nil),           // 10: cairn.v1.DiffRequest
+	(*DiffResponse)(nil),          // 11: cairn.v1.DiffResponse
+	(*HistoryRequest)(nil),        // 12: cairn.v1.HistoryRequest
+	(*HistoryResponse)(nil),       // 13: cairn.v1.HistoryResponse
+	(*VersionRange)(nil),          // 14: cairn.v1.VersionRange
+	(*LinkEvent)(nil),             // 15: cairn.v1.LinkEvent
+	(*LinkEvidence)(nil),          // 16: cairn.v1.LinkEvidence
+	(*PlanChangeInfo)(nil),        // 17: cairn.v1.PlanChangeInfo
+	(*RouteHistoryRequest)(nil),   // 18: cairn.v1.RouteHistoryRequest
+	(*RouteEvent)(nil),            // 19: cairn.v1.RouteEvent
+	(*ArchiveFrame)(nil),          // 20: cairn.v1.ArchiveFrame
+	(*ArchivedLink)(nil),          // 21: cairn.v1.ArchivedLink
+	(*AsOf)(nil),                  // 22: cairn.v1.AsOf
+	(*PolicyInfo)(nil),            // 23: cairn.v1.PolicyInfo
+	(*SwitchInfo)(nil),            // 24: cairn.v1.SwitchInfo
+	(*LinkInfo)(nil),              // 25: cairn.v1.LinkInfo
+	(*AccusationInfo)(nil),        // 26: cairn.v1.AccusationInfo
+	(*FlowInfo)(nil),              // 27: cairn.v1.FlowInfo
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 29: cairn.v1.VersionProof
+	(*RouteInfo)(nil),             // 30: cairn.v1.RouteInfo
+	(*CertifiedRun)(nil),          // 31: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_mirror_proto_depIdxs = []int32{
-	18, // 0: cairn.v1.NetworkResponse.as_of:type_name -> cairn.v1.AsOf
-	19, // 1: cairn.v1.NetworkResponse.policies:type_name -> cairn.v1.PolicyInfo
-	20, // 2: cairn.v1.NetworkResponse.switches:type_name -> cairn.v1.SwitchInfo
-	21, // 3: cairn.v1.NetworkResponse.links:type_name -> cairn.v1.LinkInfo
-	5,  // 4: cairn.v1.Difference.link:type_name -> cairn.v1.LinkDifference
-	6,  // 5: cairn.v1.Difference.flow:type_name -> cairn.v1.FlowDifference
-	22, // 6: cairn.v1.Difference.conviction:type_name -> cairn.v1.AccusationInfo
-	3,  // 7: cairn.v1.Difference.policy:type_name -> cairn.v1.PolicyDifference
-	4,  // 8: cairn.v1.Difference.switch:type_name -> cairn.v1.SwitchDifference
-	19, // 9: cairn.v1.PolicyDifference.before:type_name -> cairn.v1.PolicyInfo
-	19, // 10: cairn.v1.PolicyDifference.after:type_name -> cairn.v1.PolicyInfo
-	20, // 11: cairn.v1.SwitchDifference.before:type_name -> cairn.v1.SwitchInfo
-	20, // 12: cairn.v1.SwitchDifference.after:type_name -> cairn.v1.SwitchInfo
-	21, // 13: cairn.v1.LinkDifference.before:type_name -> cairn.v1.LinkInfo
-	21, // 14: cairn.v1.LinkDifference.after:type_name -> cairn.v1.LinkInfo
-	23, // 15: cairn.v1.FlowDifference.before:type_name -> cairn.v1.FlowInfo
-	23, // 16: cairn.v1.FlowDifference.after:type_name -> cairn.v1.FlowInfo
-	18, // 17: cairn.v1.WatchResponse.as_of:type_name -> cairn.v1.AsOf
-	2,  // 18: cairn.v1.WatchResponse.differences:type_name -> cairn.v1.Difference
-	2,  // 19: cairn.v1.DiffResponse.differences:type_name -> cairn.v1.Difference
-	14, // 20: cairn.v1.HistoryResponse.events:type_name -> cairn.v1.LinkEvent
-	13, // 21: cairn.v1.HistoryResponse.missing:type_name -> cairn.v1.VersionRange
-	24, // 22: cairn.v1.LinkEvent.time:type_name -> google.protobuf.Timestamp
-	21, // 23: cairn.v1.LinkEvent.link:type_name -> cairn.v1.LinkInfo
-	15, // 24: cairn.v1.LinkEvent.evidence:type_name -> cairn.v1.LinkEvidence
-	25, // 25: cairn.v1.LinkEvent.proof:type_name -> cairn.v1.VersionProof
-	26, // 26: cairn.v1.ArchiveFrame.runs:type_name -> cairn.v1.CertifiedRun
-	17, // 27: cairn.v1.ArchiveFrame.links:type_name -> cairn.v1.ArchivedLink
-	21, // 28: cairn.v1.ArchivedLink.link:type_name -> cairn.v1.LinkInfo
-	0,  // 29: cairn.v1.MirrorService.Network:input_type -> cairn.v1.NetworkRequest
-	7,  // 30: cairn.v1.MirrorService.Watch:input_type -> cairn.v1.WatchRequest
-	9,  // 31: cairn.v1.MirrorService.Diff:input_type -> cairn.v1.DiffRequest
-	11, // 32: cairn.v1.MirrorService.History:input_type -> cairn.v1.HistoryRequest
-	1,  // 33: cairn.v1.MirrorService.Network:output_type -> cairn.v1.NetworkResponse
-	8,  // 34: cairn.v1.MirrorService.Watch:output_type -> cairn.v1.WatchResponse
-	10, // 35: cairn.v1.MirrorService.Diff:output_type -> cairn.v1.DiffResponse
-	12, // 36: cairn.v1.MirrorService.History:output_type -> cairn.v1.HistoryResponse
-	33, // [33:37] is the sub-list for method output_type
-	29, // [29:33] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 0: cairn.v1.NetworkResponse.as_of:type_name -> cairn.v1.AsOf
+	23, // 1: cairn.v1.NetworkResponse.policies:type_name -> cairn.v1.PolicyInfo
+	24, // 2: cairn.v1.NetworkResponse.switches:type_name -> cairn.v1.SwitchInfo
+	25, // 3: cairn.v1.NetworkResponse.links:type_name -> cairn.v1.LinkInfo
+	6,  // 4: cairn.v1.Difference.link:type_name -> cairn.v1.LinkDifference
+	7,  // 5: cairn.v1.Difference.flow:type_name -> cairn.v1.FlowDifference
+	26, // 6: cairn.v1.Difference.conviction:type_name -> cairn.v1.AccusationInfo
+	4,  // 7: cairn.v1.Difference.policy:type_name -> cairn.v1.PolicyDifference
+	5,  // 8: cairn.v1.Difference.switch:type_name -> cairn.v1.SwitchDifference
+	23, // 9: cairn.v1.PolicyDifference.before:type_name -> cairn.v1.PolicyInfo
+	23, // 10: cairn.v1.PolicyDifference.after:type_name -> cairn.v1.PolicyInfo
+	24, // 11: cairn.v1.SwitchDifference.before:type_name -> cairn.v1.SwitchInfo
+	24, // 12: cairn.v1.SwitchDifference.after:type_name -> cairn.v1.SwitchInfo
+	25, // 13: cairn.v1.LinkDifference.before:type_name -> cairn.v1.LinkInfo
+	25, // 14: cairn.v1.LinkDifference.after:type_name -> cairn.v1.LinkInfo
+	27, // 15: cairn.v1.FlowDifference.before:type_name -> cairn.v1.FlowInfo
+	27, // 16: cairn.v1.FlowDifference.after:type_name -> cairn.v1.FlowInfo
+	22, // 17: cairn.v1.WatchResponse.as_of:type_name -> cairn.v1.AsOf
+	3,  // 18: cairn.v1.WatchResponse.differences:type_name -> cairn.v1.Difference
+	3,  // 19: cairn.v1.DiffResponse.differences:type_name -> cairn.v1.Difference
+	15, // 20: cairn.v1.HistoryResponse.events:type_name -> cairn.v1.LinkEvent
+	14, // 21: cairn.v1.HistoryResponse.missing:type_name -> cairn.v1.VersionRange
+	28, // 22: cairn.v1.LinkEvent.time:type_name -> google.protobuf.Timestamp
+	25, // 23: cairn.v1.LinkEvent.link:type_name -> cairn.v1.LinkInfo
+	16, // 24: cairn.v1.LinkEvent.evidence:type_name -> cairn.v1.LinkEvidence
+	29, // 25: cairn.v1.LinkEvent.proof:type_name -> cairn.v1.VersionProof
+	17, // 26: cairn.v1.LinkEvidence.change:type_name -> cairn.v1.PlanChangeInfo
+	28, // 27: cairn.v1.RouteHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	28, // 28: cairn.v1.RouteHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	0,  // 29: cairn.v1.RouteEvent.kind:type_name -> cairn.v1.RouteEvent.Kind
+	28, // 30: cairn.v1.RouteEvent.time:type_name -> google.protobuf.Timestamp
+	30, // 31: cairn.v1.RouteEvent.route:type_name -> cairn.v1.RouteInfo
+	3,  // 32: cairn.v1.RouteEvent.causes:type_name -> cairn.v1.Difference
+	15, // 33: cairn.v1.RouteEvent.evidence:type_name -> cairn.v1.LinkEvent
+	31, // 34: cairn.v1.ArchiveFrame.runs:type_name -> cairn.v1.CertifiedRun
+	21, // 35: cairn.v1.ArchiveFrame.links:type_name -> cairn.v1.ArchivedLink
+	25, // 36: cairn.v1.ArchivedLink.link:type_name -> cairn.v1.LinkInfo
+	1,  // 37: cairn.v1.MirrorService.Network:input_type -> cairn.v1.NetworkRequest
+	8,  // 38: cairn.v1.MirrorService.Watch:input_type -> cairn.v1.WatchRequest
+	10, // 39: cairn.v1.MirrorService.Diff:input_type -> cairn.v1.DiffRequest
+	12, // 40: cairn.v1.MirrorService.History:input_type -> cairn.v1.HistoryRequest
+	18, // 41: cairn.v1.MirrorService.RouteHistory:input_type -> cairn.v1.RouteHistoryRequest
+	2,  // 42: cairn.v1.MirrorService.Network:output_type -> cairn.v1.NetworkResponse
+	9,  // 43: cairn.v1.MirrorService.Watch:output_type -> cairn.v1.WatchResponse
+	11, // 44: cairn.v1.MirrorService.Diff:output_type -> cairn.v1.DiffResponse
+	13, // 45: cairn.v1.MirrorService.History:output_type -> cairn.v1.HistoryResponse
+	19, // 46: cairn.v1.MirrorService.RouteHistory:output_type -> cairn.v1.RouteEvent
+	42, // [42:47] is the sub-list for method output_type
+	37, // [37:42] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_mirror_proto_init() }
@@ -1400,13 +1758,14 @@ func file_cairn_v1_mirror_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_mirror_proto_rawDesc), len(file_cairn_v1_mirror_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   18,
+			NumEnums:      1,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_cairn_v1_mirror_proto_goTypes,
 		DependencyIndexes: file_cairn_v1_mirror_proto_depIdxs,
+		EnumInfos:         file_cairn_v1_mirror_proto_enumTypes,
 		MessageInfos:      file_cairn_v1_mirror_proto_msgTypes,
 	}.Build()
 	File_cairn_v1_mirror_proto = out.File

@@ -32,6 +32,8 @@ func linkState(l *client.Link) string {
 	switch {
 	case l == nil:
 		return "neither planned nor up"
+	case l.Unvouched:
+		return fmt.Sprint("unvouched at cost ", l.Cost)
 	case l.Usable:
 		return fmt.Sprint("usable at cost ", l.Cost)
 	}
@@ -50,9 +52,9 @@ func switchState(s *client.Switch) string {
 		return "not in the plan"
 	}
 	text := fmt.Sprintf("%s in %s with key %d", s.Role, s.Region, s.KeyGeneration)
-	for i, holds := range []bool{s.Revoked, s.Drained, s.Silent} {
+	for i, holds := range []bool{s.Revoked, s.Drained, s.Silent, s.Absent} {
 		if holds {
-			text += []string{" (revoked)", " (drained)", " (silent)"}[i]
+			text += []string{" (revoked)", " (drained)", " (silent)", " (absent)"}[i]
 		}
 	}
 	return text
@@ -168,49 +170,5 @@ func (r diffReport) print(p *printer) {
 	p.line("from version %d to %d, differences: %d", r.From, r.To, len(r.Differences))
 	for _, d := range r.Differences {
 		p.line("%s", describeDifference(d.of))
-	}
-}
-
-type historyReport struct {
-	Events  []message[*client.LinkEvent] `json:"events"`
-	Missing []message[*pb.VersionRange]  `json:"missing"`
-	Next    uint64                       `json:"next"`
-}
-
-func (a app) history() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "history SWITCH PORT",
-		Short: "Show a link's changes with their evidence, from a mirror's archive",
-		Long: `History lists the changes of the link at a port, newest first. It checks that each signed report
-was in a certified block of that version. With --json it gives the reports and their proofs.`,
-		Args: cobra.ExactArgs(2),
-	}
-	limit := cmd.Flags().Uint16("limit", 20, "how many changes to show")
-	before := cmd.Flags().Uint64("before", 0, "show only changes below this `VERSION`")
-	return a.mirrored(cmd, func(c call) (report, error) {
-		h, err := c.History(c.ctx, c.args[0], c.args[1], *before, int(*limit))
-		if err != nil {
-			return nil, err
-		}
-		return historyReport{messages(h.Events), messages(h.Missing), h.Next}, nil
-	})
-}
-
-func (r historyReport) print(p *printer) {
-	if len(r.Events) == 0 {
-		p.line("the archive holds no change of a link at this port")
-	}
-	for _, event := range r.Events {
-		e := event.of
-		p.line("%s %d %s: %s", e.Time.AsTime().Format(preciseTime), e.Version, linkName(e.Link), linkState(e.Link))
-		for _, evidence := range e.Evidence {
-			p.line("    %s", evidence.What)
-		}
-	}
-	for _, m := range r.Missing {
-		p.line("NOT SEARCHED: the archive lacks versions %d to %d", m.of.First, m.of.Last)
-	}
-	if r.Next != 0 {
-		p.line("for older changes, add --before %d", r.Next)
 	}
 }

@@ -41,6 +41,9 @@ const (
 	MirrorServiceDiffProcedure = "/cairn.v1.MirrorService/Diff"
 	// MirrorServiceHistoryProcedure is the fully-qualified name of the MirrorService's History RPC.
 	MirrorServiceHistoryProcedure = "/cairn.v1.MirrorService/History"
+	// MirrorServiceRouteHistoryProcedure is the fully-qualified name of the MirrorService's
+	// RouteHistory RPC.
+	MirrorServiceRouteHistoryProcedure = "/cairn.v1.MirrorService/RouteHistory"
 )
 
 // MirrorServiceClient is a client for the cairn.v1.MirrorService service.
@@ -52,8 +55,10 @@ type MirrorServiceClient interface {
 	Watch(context.Context, *pb.WatchRequest) (*connect.ServerStreamForClient[pb.WatchResponse], error)
 	// Diff streams what differs between two versions.
 	Diff(context.Context, *pb.DiffRequest) (*connect.ServerStreamForClient[pb.DiffResponse], error)
-	// History lists the changes of the link at a port, newest first. It needs an archive.
+	// History lists the changes of the link at a port, or of the plan, newest first. It needs an archive.
 	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
+	// RouteHistory streams the changes of a route in a span of time, and their causes. It needs an archive.
+	RouteHistory(context.Context, *pb.RouteHistoryRequest) (*connect.ServerStreamForClient[pb.RouteEvent], error)
 }
 
 // NewMirrorServiceClient constructs a client for the cairn.v1.MirrorService service. By default, it
@@ -92,15 +97,22 @@ func NewMirrorServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		routeHistory: connect.NewClient[pb.RouteHistoryRequest, pb.RouteEvent](
+			httpClient,
+			baseURL+MirrorServiceRouteHistoryProcedure,
+			connect.WithSchema(mirrorServiceMethods.ByName("RouteHistory")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // mirrorServiceClient implements MirrorServiceClient.
 type mirrorServiceClient struct {
-	network *connect.Client[pb.NetworkRequest, pb.NetworkResponse]
-	watch   *connect.Client[pb.WatchRequest, pb.WatchResponse]
-	diff    *connect.Client[pb.DiffRequest, pb.DiffResponse]
-	history *connect.Client[pb.HistoryRequest, pb.HistoryResponse]
+	network      *connect.Client[pb.NetworkRequest, pb.NetworkResponse]
+	watch        *connect.Client[pb.WatchRequest, pb.WatchResponse]
+	diff         *connect.Client[pb.DiffRequest, pb.DiffResponse]
+	history      *connect.Client[pb.HistoryRequest, pb.HistoryResponse]
+	routeHistory *connect.Client[pb.RouteHistoryRequest, pb.RouteEvent]
 }
 
 // Network calls cairn.v1.MirrorService.Network.
@@ -127,6 +139,11 @@ func (c *mirrorServiceClient) History(ctx context.Context, req *pb.HistoryReques
 	return nil, err
 }
 
+// RouteHistory calls cairn.v1.MirrorService.RouteHistory.
+func (c *mirrorServiceClient) RouteHistory(ctx context.Context, req *pb.RouteHistoryRequest) (*connect.ServerStreamForClient[pb.RouteEvent], error) {
+	return c.routeHistory.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // MirrorServiceHandler is an implementation of the cairn.v1.MirrorService service.
 type MirrorServiceHandler interface {
 	// Network streams every policy, switch and link at one version, in pages.
@@ -136,8 +153,10 @@ type MirrorServiceHandler interface {
 	Watch(context.Context, *pb.WatchRequest, *connect.ServerStream[pb.WatchResponse]) error
 	// Diff streams what differs between two versions.
 	Diff(context.Context, *pb.DiffRequest, *connect.ServerStream[pb.DiffResponse]) error
-	// History lists the changes of the link at a port, newest first. It needs an archive.
+	// History lists the changes of the link at a port, or of the plan, newest first. It needs an archive.
 	History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error)
+	// RouteHistory streams the changes of a route in a span of time, and their causes. It needs an archive.
+	RouteHistory(context.Context, *pb.RouteHistoryRequest, *connect.ServerStream[pb.RouteEvent]) error
 }
 
 // NewMirrorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -172,6 +191,12 @@ func NewMirrorServiceHandler(svc MirrorServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	mirrorServiceRouteHistoryHandler := connect.NewServerStreamHandlerSimple(
+		MirrorServiceRouteHistoryProcedure,
+		svc.RouteHistory,
+		connect.WithSchema(mirrorServiceMethods.ByName("RouteHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cairn.v1.MirrorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MirrorServiceNetworkProcedure:
@@ -182,6 +207,8 @@ func NewMirrorServiceHandler(svc MirrorServiceHandler, opts ...connect.HandlerOp
 			mirrorServiceDiffHandler.ServeHTTP(w, r)
 		case MirrorServiceHistoryProcedure:
 			mirrorServiceHistoryHandler.ServeHTTP(w, r)
+		case MirrorServiceRouteHistoryProcedure:
+			mirrorServiceRouteHistoryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -205,4 +232,8 @@ func (UnimplementedMirrorServiceHandler) Diff(context.Context, *pb.DiffRequest, 
 
 func (UnimplementedMirrorServiceHandler) History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.MirrorService.History is not implemented"))
+}
+
+func (UnimplementedMirrorServiceHandler) RouteHistory(context.Context, *pb.RouteHistoryRequest, *connect.ServerStream[pb.RouteEvent]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.MirrorService.RouteHistory is not implemented"))
 }

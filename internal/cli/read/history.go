@@ -1,0 +1,88 @@
+package read
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+type historyReport struct {
+	Events  []message[*client.LinkEvent] `json:"events"`
+	Missing []message[*pb.VersionRange]  `json:"missing"`
+	Next    uint64                       `json:"next"`
+}
+
+func (a app) history() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "history [SWITCH PORT]",
+		Short: "Show the changes of a link or of the plan, with their evidence, from a mirror's archive",
+		Long: `History lists the changes of the link at a port, newest first. With no port it lists the changes
+of the plan, each with its content, signers and note. It checks that each signed report or change was in
+a certified block of that version. With --json it gives them as they were signed, with their proofs.`,
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) != 0 && len(args) != 2 {
+				return errors.New("name a switch and a port, or neither for the plan")
+			}
+			return nil
+		},
+	}
+	limit := cmd.Flags().Uint16("limit", 20, "how many changes to show")
+	before := cmd.Flags().Uint64("before", 0, "show only changes below this `VERSION`")
+	return a.mirrored(cmd, func(c call) (report, error) {
+		var h client.History
+		var err error
+		if len(c.args) == 0 {
+			h, err = c.PlanHistory(c.ctx, *before, int(*limit))
+		} else {
+			h, err = c.History(c.ctx, c.args[0], c.args[1], *before, int(*limit))
+		}
+		if err != nil {
+			return nil, err
+		}
+		return historyReport{messages(h.Events), messages(h.Missing), h.Next}, nil
+	})
+}
+
+func (r historyReport) print(p *printer) {
+	if len(r.Events) == 0 {
+		p.line("the archive holds no such change")
+	}
+	for _, event := range r.Events {
+		e := event.of
+		what := "plan"
+		if e.Link != nil {
+			what = linkName(e.Link) + ": " + linkState(e.Link)
+		}
+		p.line("%s %d %s", e.Time.AsTime().Format(preciseTime), e.Version, what)
+		printEvidence(p, e)
+	}
+	for _, m := range r.Missing {
+		p.line("NOT SEARCHED: the archive lacks versions %d to %d", m.of.First, m.of.Last)
+	}
+	if r.Next != 0 {
+		p.line("for older changes, add --before %d", r.Next)
+	}
+}
+
+func printEvidence(p *printer, e *client.LinkEvent) {
+	for _, evidence := range e.Evidence {
+		change := evidence.Change
+		if change == nil {
+			p.line("    %s", evidence.What)
+			continue
+		}
+		p.line("    change %.16s of the plan", change.Id)
+		if change.Note != "" {
+			p.line("        note: %s", change.Note)
+		}
+		for _, signer := range change.Signers {
+			p.line("        signed by %s", signer)
+		}
+		for _, edit := range change.Edits {
+			p.line("        %s", edit)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/cairn-sdn/cairn/internal/api"
+	"github.com/cairn-sdn/cairn/internal/archive"
+	"github.com/cairn-sdn/cairn/internal/lookup"
+	"github.com/cairn-sdn/cairn/internal/versions"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// maxSpan bounds the time that one route's history covers, since every version in it is replayed.
+const maxSpan = time.Hour
+
+func (s *service) RouteHistory(ctx context.Context, req *pb.RouteHistoryRequest, stream *connect.ServerStream[pb.RouteEvent]) error {
+	since, until := req.Since.AsTime(), req.Until.AsTime()
+	if req.Since == nil || !until.After(since) || until.Sub(since) > maxSpan {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("name a span of time, of at most %v", maxSpan))
+	}
+	if err := s.enterArchive(req.Src, req.Dst); err != nil {
+		return err
+	}
+	defer s.searches.leave()
+	var (
+		before *versions.Version
+		route  *pb.RouteInfo
+	)
+	err := s.archive.Walk(ctx, s.ring.Lineage(), since, until, func(v *versions.Version) error {
+		previous, old := before, route
+		if before = v; v.Block != nil && v.Header.Root == previous.Header.Root && len(v.View.Plan().Drains()) == 0 {
+			return nil
+		}
+		route = api.RouteAt(&s.pastRouters, v.View, req.Src, req.Dst)
+		event := routeEvent(v, pb.RouteEvent_KIND_FOUND, route)
+		if v.Block != nil {
+			if proto.Equal(old, route) {
+				return nil
+			}
+			explain(event, previous, v, old)
+		} else if previous != nil {
+			if err := stream.Send(routeEvent(previous, pb.RouteEvent_KIND_LAST, old)); err != nil {
+				return err
+			}
+		}
+		return stream.Send(event)
+	})
+	if errors.Is(err, archive.ErrMissing) {
+		return connect.NewError(connect.CodeOutOfRange, err)
+	} else if err != nil {
+		return err
+	}
+	return stream.Send(routeEvent(before, pb.RouteEvent_KIND_LAST, route))
+}
+
+func routeEvent(v *versions.Version, kind pb.RouteEvent_Kind, route *pb.RouteInfo) *pb.RouteEvent {
+	return &pb.RouteEvent{Kind: kind, Version: v.Header.Version(), Time: timestamppb.New(time.UnixMicro(v.Header.Time)), Route: route}
+}
+
+// explain adds why a route differs from the old one. If the links and switches of both were as before, and
+// the policies too, the same one of them would have been chosen again. So those that differ are the causes.
+func explain(event *pb.RouteEvent, before, after *versions.Version, old *pb.RouteInfo) {
+	event.Kind = pb.RouteEvent_KIND_CHANGED
+	routes, p := []*pb.RouteInfo{old, event.Route}, after.View.Plan()
+	onRoute := func(sw string) bool {
+		return slices.ContainsFunc(routes, func(r *pb.RouteInfo) bool { return slices.Contains(r.GetPath(), sw) })
+	}
+	taken := map[[2]string]bool{}
+	for _, r := range routes {
+		for i, port := range r.GetPorts() {
+			taken[[2]string{r.Path[i], port}] = true
+		}
+	}
+	for d := range lookup.Differences(before.View, after.View, false) {
+		switch kind := d.Kind.(type) {
+		case *pb.Difference_Plan:
+			event.Evidence = append(event.Evidence, archive.Event(after, nil, p))
+		case *pb.Difference_Policy:
+			event.Causes = append(event.Causes, d)
+		case *pb.Difference_Switch:
+			if onRoute(kind.Switch.After.GetName()) {
+				event.Causes = append(event.Causes, d)
+			}
+		case *pb.Difference_Link:
+			if l := linkAfter(kind.Link); taken[[2]string{l.A, l.APort}] || taken[[2]string{l.B, l.BPort}] {
+				event.Causes = append(event.Causes, d)
+				if before.View.Plan() == p {
+					event.Evidence = append(event.Evidence, archive.Event(after, l, p))
+				}
+			}
+		}
+	}
+}
