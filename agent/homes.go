@@ -93,13 +93,20 @@ func (hs *homes) connected() bool {
 }
 
 func (hs *homes) send(envelopes []reporter.Envelope) {
-	if len(envelopes) == 0 {
-		return
-	}
+	status := hs.runner.machine.Status()
 	for _, h := range hs.all {
-		var frames []byte
+		if h.current == nil {
+			continue
+		}
+		frames := h.current.shortcut.settle(nil, status)
 		for _, e := range envelopes {
-			if e.To == h.member.ID && h.current != nil {
+			if e.To != h.member.ID {
+				continue
+			}
+			if hello := e.Message.GetHello(); hello != nil {
+				hello.Datagrams = h.current.address != nil
+			}
+			if status.Overdue || !h.current.shortcut.send(e.Message) {
 				frames = transport.AppendMessage(frames, e.Message)
 			}
 		}
