@@ -94,7 +94,7 @@ func (p *Plan) Topology() route.Topology {
 		t.Switches[id] = route.Switch{Region: region(s.Region), Role: role(s.Role)}
 	}
 	for id, l := range p.wiring.links {
-		t.Links[id] = route.Link{A: uint32(l.a), B: uint32(l.b), Floor: l.floor}
+		t.Links[id] = route.Link{A: uint32(l.a), B: uint32(l.b)}
 	}
 	for _, policy := range p.policies {
 		t.Policies = append(t.Policies, route.Policy{From: region(policy.FromRegion), To: region(policy.ToRegion), Via: role(policy.Via)})

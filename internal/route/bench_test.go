@@ -34,7 +34,7 @@ func benchmarkShapes(b *testing.B, perVersion time.Duration) {
 			s := stormOn(b, shape, o, 1200)
 			g, rng, n := layOut(b, s.Topology), rand.New(rand.NewPCG(*seed, 0)), uint32(len(s.Switches))
 			r, version := g.At(s.tables[0]), 0
-			g.Prepare(b.Context())
+			r.Prepare()
 			runtime.GC()
 			var took []time.Duration
 			began := cpuTime()

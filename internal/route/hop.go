@@ -45,15 +45,3 @@ func (r *Router) NextHop(src, dst, at uint32, past bool) (Hop, bool) {
 	}
 	return hop, true
 }
-
-// EqualSteps returns every step from a switch that starts a lightest path to a segment's target, by rising link.
-func (r *Router) EqualSteps(at, target uint32) (steps []Step) {
-	dist := r.distancesFrom(question{src: target})
-	for _, a := range r.graph.arcsOf(at) {
-		if w := r.costs.Weight(a.link); w != 0 && dist[a.to] < dist[at] && dist[a.to]+w == dist[at] {
-			steps = append(steps, Step{a.link, a.to})
-		}
-	}
-	slices.SortFunc(steps, Step.compare)
-	return steps
-}

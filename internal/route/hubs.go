@@ -2,27 +2,63 @@ package route
 
 import (
 	"cmp"
-	"context"
 	"slices"
 )
 
-// hubs holds the exact floor distance between any two switches, as pruned hub
-// labels (Akiba, Iwata and Yoshida, 2013): each switch lists its distance to a
-// few hubs, and some cheapest path between two switches passes a hub that both list.
-type hubs [][]hub
+// hubs holds the exact distance over an envelope between any two switches, as pruned hub labels (Akiba,
+// Iwata and Yoshida, 2013 and 2014): each switch lists its distance to a few hubs, and some lightest path
+// between two switches passes a hub that both list.
+type hubs struct {
+	*envelope
+	// order lists the switches by rank, the most central first, and rank is its inverse.
+	order, rank []uint32
+	// lists says where in entries each switch's list is. One that outgrows its room moves to the end.
+	lists   []extent
+	entries []hub
+	listed  int
+	// tooLong says that the labels were abandoned, and pending that they are behind. Either makes them useless.
+	tooLong bool
+	pending []shortcut
+	// begun says that the first pending shortcut has been taken in part.
+	begun bool
+	// work counts what building and repairs have cost, and built what building did.
+	work, built int64
+	wear        wear
 
-type hub struct{ rank, dist uint32 }
+	// Scratch.
+	fromRoot hubDistances
+	dist     column
+	both     [2][]hub
+}
 
-// A network with no hierarchy, such as a random mesh, needs lists so long
-// that they would be slow to build and no faster than landmarks.
-const maxMeanHubs = 200
+type hub struct {
+	rank uint32
+	dist int32
+}
+
+type extent struct {
+	first       uint32
+	count, room uint16
+}
+
+// A network with little hierarchy, such as a mesh, needs longer lists than this on average. They would
+// be slow to build, and no faster than landmarks.
+const maxMeanHubs = 100
+
+// No list is longer than maxHubs, which extent can count.
+const maxHubs = 1 << 14
+
+func (h *hubs) listOf(v uint32) []hub {
+	e := h.lists[v]
+	return h.entries[e.first : e.first+uint32(e.count)]
+}
 
 // hubDistances is one switch's distance to each hub, by rank, or far.
-type hubDistances []uint32
+type hubDistances []int32
 
 // to returns the distance to the switch that has the given list.
-func (d hubDistances) to(list []hub) uint32 {
-	least := uint32(far)
+func (d hubDistances) to(list []hub) int32 {
+	least := int32(far)
 	for _, h := range list {
 		least = min(least, d[h.rank]+h.dist)
 	}
@@ -30,7 +66,7 @@ func (d hubDistances) to(list []hub) uint32 {
 }
 
 // lower takes in the hubs of a switch that lies at the given distance.
-func (d hubDistances) lower(list []hub, dist uint32) {
+func (d hubDistances) lower(list []hub, dist int32) {
 	for _, h := range list {
 		d[h.rank] = min(d[h.rank], dist+h.dist)
 	}
@@ -42,111 +78,230 @@ func (d hubDistances) forget(list []hub) {
 	}
 }
 
-// findHubs returns nil if the lists grow too long, or ctx ends.
-func (g *Graph) findHubs(ctx context.Context) hubs {
-	n := len(g.switches)
-	lists := make(hubs, n)
-	fromRoot := slices.Repeat(hubDistances{far}, n)
-	dist := slices.Repeat([]uint64{far}, n)
-	var open queue
-	var seen []uint32
-	total := 0
-	for rank, root := range g.byTransit() {
-		fromRoot.lower(lists[root], 0)
-		open.push(entry{key: 0, node: root})
-		dist[root], seen = 0, append(seen[:0], root)
-		for len(open) > 0 {
-			next := open.pop()
-			if next.key != dist[next.node] || uint64(fromRoot.to(lists[next.node])) <= next.key {
+func findHubs(e *envelope) *hubs {
+	n := len(e.switches)
+	h := &hubs{envelope: e, order: byTransit(e), rank: make([]uint32, n), lists: make([]extent, n), fromRoot: e.newColumn().values, dist: e.newColumn()}
+	for rank, v := range h.order {
+		h.rank[v] = uint32(rank)
+	}
+	h.pack(2 * n * usualHubs)
+	for rank, root := range h.order {
+		if h.grow(uint32(rank), root, 0); h.tooLong {
+			return h
+		}
+	}
+	h.pack(0)
+	h.built = h.work
+	return h
+}
+
+const usualHubs = 32
+
+// pack lays the lists out in the order of their switches, each with a little room to grow.
+func (h *hubs) pack(spare int) {
+	const slack = 2
+	packed := make([]hub, 0, h.listed*9/8+slack*len(h.lists)+spare)
+	for v, e := range h.lists {
+		list := h.listOf(uint32(v))
+		h.lists[v] = extent{uint32(len(packed)), e.count, e.count + slack}
+		packed = append(packed, list...)[:len(packed)+len(list)+slack]
+	}
+	h.entries = packed
+}
+
+// grow lists a hub at a switch that lies so far from it, and at all the switches beyond for which no
+// higher hub does as well.
+func (h *hubs) grow(rank, start uint32, dist int32) {
+	root := h.order[rank]
+	h.fromRoot.lower(h.listOf(root), 0)
+	h.offer(h.dist, start, dist)
+	h.lowered = h.lowered[:0]
+	for next, ok := h.open.pop(); ok; next, ok = h.open.pop() {
+		v, dist := next.node, int32(next.key)
+		if dist != *h.dist.at(v) {
+			continue
+		}
+		list := h.listOf(v)
+		h.lowered, h.work = append(h.lowered, v), h.work+int64(reachWork+len(list))
+		if h.tooLong = h.tooLong || len(list) >= maxHubs; h.tooLong || h.rank[v] < rank || h.fromRoot.to(list) <= dist {
+			continue
+		}
+		h.put(v, hub{rank, dist})
+		neighbours, least := h.around(v)
+		h.work += int64(len(neighbours))
+		for i, to := range neighbours {
+			if d := dist + least[i]; d < h.dist.values[to] {
+				h.offer(h.dist, to, d)
+			}
+		}
+	}
+	for _, v := range h.lowered {
+		h.dist.values[v] = far
+	}
+	h.open.reset()
+	h.fromRoot.forget(h.listOf(root))
+	h.tooLong = h.tooLong || h.listed > maxMeanHubs*len(h.lists)
+}
+
+// put keeps a switch's list in order of rank.
+func (h *hubs) put(v uint32, entry hub) {
+	list := h.listOf(v)
+	i := len(list)
+	for i > 0 && list[i-1].rank >= entry.rank {
+		i--
+	}
+	if i < len(list) && list[i].rank == entry.rank {
+		list[i] = entry
+		return
+	}
+	e := &h.lists[v]
+	if e.count == e.room {
+		room := int(e.count + e.count/2 + 4)
+		if len(h.entries)+room > cap(h.entries) {
+			h.pack(h.listed + room)
+		} else {
+			e.first, e.room = uint32(len(h.entries)), uint16(room)
+			h.entries = append(h.entries, list...)[:len(h.entries)+room]
+		}
+	}
+	e.count++
+	h.listed++
+	list = h.listOf(v)
+	copy(list[i+1:], list[i:])
+	list[i] = entry
+}
+
+// repair takes in shortcuts one by one, and reports whether it got through them with about so much work.
+// If not, the next call goes on.
+func (h *hubs) repair(shortcuts []shortcut, work int64) bool {
+	limit := h.work + work
+	for h.pending = append(h.pending, shortcuts...); len(h.pending) > 0; h.pending, h.begun = h.pending[1:], false {
+		s := h.pending[0]
+		if h.begun = h.begun || h.lower(s) && h.between(s.ends[0], s.ends[1]) > s.least; h.begun && !h.extend(s, limit) {
+			return false
+		}
+	}
+	return true
+}
+
+// extend lets each hub of either end of a shortcut reach further by way of the other, the higher hubs first.
+func (h *hubs) extend(s shortcut, limit int64) bool {
+	for side, v := range s.ends {
+		h.both[side] = append(append(h.both[side][:0], h.listOf(v)...), hub{rank: h.size()})
+	}
+	for a, b := h.both[0], h.both[1]; len(a) > 1 || len(b) > 1; {
+		rank, dists := min(a[0].rank, b[0].rank), [2]int32{far, far}
+		if a[0].rank == rank {
+			dists[0], a = a[0].dist, a[1:]
+		}
+		if b[0].rank == rank {
+			dists[1], b = b[0].dist, b[1:]
+		}
+		for side, dist := range dists {
+			if dist+s.least >= dists[1-side] {
 				continue
 			}
-			lists[next.node] = append(lists[next.node], hub{uint32(rank), uint32(next.key)})
-			total++
-			for _, a := range g.bundlesOf(next.node) {
-				if d := next.key + uint64(a.floor); d < dist[a.to] {
-					dist[a.to], seen = d, append(seen, a.to)
-					open.push(entry{key: d, node: a.to})
+			if h.grow(rank, s.ends[1-side], dist+s.least); h.tooLong || h.work > limit {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (h *hubs) between(a, b uint32) int32 {
+	h.fromRoot.lower(h.listOf(a), 0)
+	defer h.fromRoot.forget(h.listOf(a))
+	return h.fromRoot.to(h.listOf(b))
+}
+
+// byTransit orders the switches by how many of a sample of lightest paths cross them, most first.
+func byTransit(e *envelope) []uint32 {
+	const samples = 32
+	n := len(e.switches)
+	transit, behind, order := make([]int, n), make([]int, n), make([]uint32, n)
+	for i := range min(samples, n) {
+		dist := e.newColumn()
+		e.offer(dist, uint32(i*n/min(samples, n)), 0)
+		e.spread(dist)
+		clear(behind)
+		for _, v := range slices.Backward(e.lowered) {
+			// The cap keeps the switches next to a sample's start from looking central.
+			transit[v] += min(behind[v], 1+n/20)
+			neighbours, least := e.around(v)
+			for i, up := range neighbours {
+				if dist.values[up]+least[i] == dist.values[v] {
+					behind[up] += behind[v] + 1
+					break
 				}
 			}
 		}
-		if total > n*maxMeanHubs || ctx.Err() != nil {
-			return nil
-		}
-		for _, v := range seen {
-			dist[v] = far
-		}
-		fromRoot.forget(lists[root])
 	}
-	packed := slices.Concat(lists...)
-	for v, list := range lists {
-		lists[v], packed = packed[:len(list)], packed[len(list):]
-	}
-	return lists
-}
-
-// byTransit orders the switches by how many of a sample of cheapest paths cross them, most first.
-func (g *Graph) byTransit() []uint32 {
-	const samples = 32
-	n := len(g.switches)
-	transit, order := make([]int, n), make([]uint32, n)
 	for v := range order {
 		order[v] = uint32(v)
 	}
-	for i := range min(samples, n) {
-		dist := g.distancesFrom(uint32(i * n / min(samples, n)))
-		slices.SortFunc(order, func(a, b uint32) int { return cmp.Compare(dist[b], dist[a]) })
-		behind := make([]int, n)
-		for _, v := range order {
-			// The cap keeps the switches next to a sample's start from looking central.
-			transit[v] += min(behind[v], 1+n/20)
-			bundles := g.bundlesOf(v)
-			if up := slices.IndexFunc(bundles, func(a bundle) bool { return int64(dist[a.to])+int64(a.floor) == int64(dist[v]) }); up >= 0 {
-				behind[bundles[up].to] += behind[v] + 1
-			}
-		}
-	}
-	slices.SortFunc(order, func(a, b uint32) int {
-		return cmp.Or(transit[b]-transit[a], len(g.bundlesOf(b))-len(g.bundlesOf(a)), cmp.Compare(a, b))
-	})
+	degree := func(v uint32) int { return int(e.firstArc[v+1] - e.firstArc[v]) }
+	slices.SortFunc(order, func(a, b uint32) int { return cmp.Or(transit[b]-transit[a], degree(b)-degree(a), cmp.Compare(a, b)) })
 	return order
 }
 
-// hubEstimate bounds the cost from one search's source by its exact floor distance.
-type hubEstimate struct {
-	hubs          hubs
-	before, after hubDistances // the waypoint
-	source        uint32
-	waypoints     []uint32
-}
-
 // Aiming reads every waypoint's list. With more than this many, landmarks are faster.
-const maxHubWaypoints = 2048
+const maxHubWaypoints = 256
 
-func newHubEstimate(h hubs) *hubEstimate {
-	none := slices.Repeat(hubDistances{far}, len(h))
-	return &hubEstimate{hubs: h, before: none, after: slices.Clone(none)}
+// hubGuide bounds the distance to one search's target by hub labels. The bound is so near the truth that
+// the forward half does all the work, and takes the whole potential.
+type hubGuide struct {
+	hubs *hubs
+	// plain is for a node with no waypoint ahead of it.
+	plain, crossed hubDistances
+	question
+	work int64
 }
 
-// aim sets the source, and the switches that may serve as its waypoint.
-func (e *hubEstimate) aim(source uint32, waypoints []uint32) {
-	e.before.forget(e.hubs[e.source])
-	if len(waypoints) > 0 {
-		// The same waypoints have the same hubs, so they will mostly be in the cache.
-		for _, w := range e.waypoints {
-			e.after.forget(e.hubs[w])
-		}
-		e.waypoints = waypoints
+func (g *hubGuide) aim(h *hubs, q question) {
+	if g.plain == nil {
+		g.plain, g.crossed = h.newColumn().values, h.newColumn().values
 	}
-	e.source = source
-	e.before.lower(e.hubs[source], 0)
-	for _, w := range waypoints {
-		e.after.lower(e.hubs[w], e.before.to(e.hubs[w]))
+	g.hubs, g.question, g.work = h, q, 0
+	g.plain.lower(h.listOf(q.dst), 0)
+	for _, w := range g.waypoints() {
+		list := h.listOf(w)
+		g.crossed.lower(list, g.plain.to(list))
+		g.work += int64(3 * len(list))
 	}
 }
 
-func (e *hubEstimate) to(node uint32) uint32 {
-	if n := uint32(len(e.hubs)); node >= n {
-		return e.after.to(e.hubs[node-n])
+func (g *hubGuide) waypoints() []uint32 {
+	if !g.policy {
+		return nil
 	}
-	return e.before.to(e.hubs[node])
+	return g.hubs.waypoints[g.via]
+}
+
+// release must come before the labels change.
+func (g *hubGuide) release() {
+	if g.hubs == nil {
+		return
+	}
+	g.plain.forget(g.hubs.listOf(g.dst))
+	for _, w := range g.waypoints() {
+		g.crossed.forget(g.hubs.listOf(w))
+	}
+	g.hubs = nil
+}
+
+func (g *hubGuide) potentials(labels []label, switches []uint32, after bool) {
+	toHubs := g.plain
+	if g.policy && !after {
+		toHubs = g.crossed
+	}
+	for _, v := range switches {
+		prefetchHubs(g.hubs.listOf(v))
+	}
+	read := 0
+	for _, v := range switches {
+		list := g.hubs.listOf(v)
+		labels[v].potential, read = 2*toHubs.to(list), read+len(list)
+	}
+	g.work += int64(read)
 }

@@ -1,103 +1,52 @@
 package route
 
-import (
-	"slices"
-
-	"github.com/cairn-sdn/cairn/internal/costs"
-)
-
-// A search that starts in the main body of the network would cover all of it
-// before it gave up on a source that is cut off. The checks here stop it early.
-
-// A search that has expanded this many nodes may be looking for a source that is cut off.
-const suspectAfter = 64
-
-// small is the most switches on an island that marooned finds.
-const small = 32
-
-// hopeless reports whether a search that has expanded so many nodes will find nothing. Labelling the
-// islands costs as much as expanding a sixth of the switches, but in a split network many searches gain.
-func (r *Router) hopeless(q question, expanded uint32) bool {
-	g := r.graph
-	n := uint32(len(g.switches))
-	if expanded == suspectAfter && r.marooned(q) {
-		return true
-	}
-	if expanded == suspectAfter+n/6 || expanded == suspectAfter+n/32 && g.wasSplit.Load() {
-		return r.allIslands().separate(q)
-	}
-	return false
-}
-
-// marooned reports whether the source lies on a small island without the target.
-func (r *Router) marooned(q question) bool {
-	seen := append(make([]uint32, 0, small), q.src)
-	for i := 0; i < len(seen); i++ {
-		for _, a := range r.graph.arcsOf(seen[i]) {
-			if r.costs.At(a.link) == costs.Unusable || slices.Contains(seen, a.to) {
-				continue
-			}
-			if len(seen) == small {
-				return false
-			}
-			seen = append(seen, a.to)
-		}
-	}
-	return !slices.Contains(seen, q.dst)
-}
-
-// islands are the connected parts of the usable network.
+// islands are the connected parts of an envelope, as a union-find forest. They answer at once for a
+// switch that is cut off, where a search would cover a whole island before it gave up.
 type islands struct {
-	of    []uint32 // by switch, counted from 1
-	roles map[islandRole]bool
+	parent []uint32
+	// size and roles are those of the island, at its root. Roles has a bit for each, modulo 32.
+	size, roles []uint32
 }
 
-type islandRole struct {
-	island uint32
-	role   Role
-}
-
-// separate reports whether no path can answer q.
-func (is *islands) separate(q question) bool {
-	island := is.of[q.src]
-	return island != is.of[q.dst] || q.policy && !is.roles[islandRole{island, q.via}]
-}
-
-func (r *Router) allIslands() *islands {
-	r.findIslands.Do(func() {
-		g := r.graph
-		is := &islands{of: make([]uint32, len(g.switches)), roles: map[islandRole]bool{}}
-		members, large := make([]uint32, 0, len(g.switches)), 0
-		for start := range uint32(len(g.switches)) {
-			if is.of[start] != 0 {
-				continue
-			}
-			var noted [256]bool
-			island := r.flood(is.of, append(members, start), start+1)
-			if len(island) > small {
-				large++
-			}
-			for _, v := range island {
-				if role := g.switches[v].Role; !noted[role] {
-					noted[role], is.roles[islandRole{start + 1, role}] = true, true
-				}
-			}
-		}
-		r.islands.Store(is)
-		g.wasSplit.Store(large > 1)
-	})
-	return r.islands.Load()
-}
-
-// flood marks all that members[0] can reach as one island, and returns them.
-func (r *Router) flood(of, members []uint32, island uint32) []uint32 {
-	of[members[0]] = island
-	for i := 0; i < len(members); i++ {
-		for _, a := range r.graph.arcsOf(members[i]) {
-			if of[a.to] == 0 && r.costs.At(a.link) != costs.Unusable {
-				of[a.to], members = island, append(members, a.to)
+func findIslands(e *envelope) islands {
+	n := e.size()
+	is := islands{make([]uint32, n), make([]uint32, n), make([]uint32, n)}
+	for v, sw := range e.switches {
+		is.parent[v], is.size[v], is.roles[v] = uint32(v), 1, sw.Role.bit()
+	}
+	for v := range n {
+		neighbours, least := e.around(v)
+		for i, to := range neighbours {
+			if to < v && least[i] != blocked {
+				is.join(v, to)
 			}
 		}
 	}
-	return members
+	return is
+}
+
+func (r Role) bit() uint32 { return 1 << (r % 32) }
+
+// of changes nothing, so that searches may call it together. Joining by size keeps the trees shallow.
+func (is *islands) of(v uint32) uint32 {
+	for is.parent[v] != v {
+		v = is.parent[v]
+	}
+	return v
+}
+
+func (is *islands) join(a, b uint32) {
+	if a, b = is.of(a), is.of(b); a == b {
+		return
+	}
+	if is.size[a] < is.size[b] {
+		a, b = b, a
+	}
+	is.parent[b], is.size[a], is.roles[a] = a, is.size[a]+is.size[b], is.roles[a]|is.roles[b]
+}
+
+// separate reports whether it is certain that no path answers q.
+func (is *islands) separate(q question) bool {
+	island := is.of(q.src)
+	return island != is.of(q.dst) || q.policy && is.roles[island]&q.via.bit() == 0
 }

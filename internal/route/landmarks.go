@@ -3,139 +3,205 @@ package route
 import "slices"
 
 const (
-	landmarks = 16
-	// far is where distances are cut off, so that their differences fit 32 bits.
-	// A cut-off distance still gives valid bounds, only weaker ones.
-	far = 1<<30 - 1
+	// width is the number of landmarks on each island.
+	width = 32
+	// An island with less than this share of the switches has no landmarks.
+	smallIsland = 64
 )
 
-// bounds gives each node some coordinates, none of which changes along a link
-// by more than the link's floor. So the largest difference between two nodes'
-// coordinates is a lower bound of every path between them, whatever has failed.
-type bounds struct {
-	width  uint32
-	coords []int32 // width for each node
+// landmarks gives each switch coordinates, none of which changes along an arc by more than the arc's
+// bound. So the largest difference between two switches' coordinates is a lower bound of every path
+// between them (Goldberg and Harrelson, 2005).
+type landmarks struct {
+	*envelope
+	islands islands
+	wear    wear
+	// direct holds each switch's distances from the landmarks, in rows of width.
+	direct []int32
+	via    []crossing
 }
 
-func newBounds(columns [][]int32, nodes int) *bounds {
-	b := &bounds{width: uint32(len(columns)), coords: make([]int32, 0, nodes*len(columns))}
-	for node := range nodes {
-		for _, column := range columns {
-			b.coords = append(b.coords, column[node])
+// crossing holds the coordinates that bound the paths through a switch of one role.
+type crossing struct {
+	role Role
+	// crossed is like direct, but by way of a waypoint. Nearest is the distance from any waypoint.
+	crossed, nearest []int32
+}
+
+type row = [width]int32
+
+func rowOf(rows []int32, v uint32) *row { return (*row)(rows[v*width:]) }
+
+// findLandmarks places each landmark as far as can be from those before it on its island.
+func findLandmarks(e *envelope) *landmarks {
+	g := e.Graph
+	n := int(g.size())
+	l := &landmarks{envelope: e, islands: findIslands(e), direct: make([]int32, n*width)}
+	for role, waypoints := range g.waypoints {
+		nearest := e.newColumn()
+		for _, w := range waypoints {
+			l.offer(nearest, w, 0)
+		}
+		l.spread(nearest)
+		l.via = append(l.via, crossing{role, make([]int32, n*width), nearest.values})
+	}
+	apart, scratch := e.newColumn(), e.newColumn()
+	keep := func(rows []int32, lane int) {
+		for v, d := range scratch.values {
+			rows[v*width+lane], scratch.values[v] = d, far
 		}
 	}
-	return b
-}
-
-func (b *bounds) row(node uint32) []int32 { return b.coords[int(node)*int(b.width):][:b.width] }
-
-// landmarkEstimate bounds the cost from one search's source by coordinates.
-type landmarkEstimate struct {
-	bounds *bounds
-	source []int32
-}
-
-func (e *landmarkEstimate) aim(b *bounds, source uint32) { e.bounds, e.source = b, b.row(source) }
-
-func (e *landmarkEstimate) to(node uint32) uint32 {
-	from, to := e.source, e.bounds.row(node)
-	var low, high int32
-	for i, c := range from {
-		low, high = min(low, c-to[i]), max(high, c-to[i])
-	}
-	return uint32(max(high, -low))
-}
-
-// plainBounds takes as coordinates the distances from landmarks, each as far
-// as can be from those before it.
-func (g *Graph) plainBounds() *bounds {
-	if len(g.switches) == 0 {
-		return &bounds{}
-	}
-	var busiest uint32
-	for v := range uint32(len(g.switches)) {
-		if len(g.bundlesOf(v)) > len(g.bundlesOf(busiest)) {
-			busiest = v
-		}
-	}
-	nearest := g.distancesFrom(busiest)
-	columns := make([][]int32, landmarks)
-	for i := range columns {
-		farthest := busiest
-		for v, d := range nearest {
-			if d < far && d > nearest[farthest] {
-				farthest = uint32(v)
+	l.offerFarthest(apart, apart.values)
+	l.spread(apart)
+	for lane := range width {
+		l.offerFarthest(scratch, apart.values)
+		l.spread(scratch)
+		for v, d := range scratch.values {
+			if lane == 0 || d < apart.values[v] {
+				apart.values[v] = d
 			}
 		}
-		columns[i] = g.distancesFrom(farthest)
-		for v, d := range columns[i] {
-			nearest[v] = min(nearest[v], d)
+		keep(l.direct, lane)
+		for _, c := range l.via {
+			for _, w := range g.waypoints[c.role] {
+				l.offer(scratch, w, rowOf(l.direct, w)[lane])
+			}
+			l.spread(scratch)
+			keep(c.crossed, lane)
 		}
 	}
-	return newBounds(columns, len(g.switches))
+	l.open, l.lowered = queue{}, nil
+	return l
 }
 
-// viaBounds gives coordinates to both copies of the network. Each landmark
-// stands once in each copy. One more coordinate is the distance to the nearest
-// waypoint, negative before it and positive after it.
-func (g *Graph) viaBounds(role Role) *bounds {
-	plain := g.plain()
-	// through returns the least cost to each switch from a waypoint w that starts at initial[w].
-	through := func(initial []int32) []int32 { return g.spread(g.atWaypoints(initial, role), anyLink) }
-	after := through(make([]int32, len(g.switches)))
-	before := make([]int32, len(after))
-	for v, d := range after {
-		before[v] = -d
-	}
-	columns := [][]int32{slices.Concat(before, after)}
-	for i := range plain.width {
-		direct := make([]int32, len(g.switches))
-		for v := range direct {
-			direct[v] = plain.row(uint32(v))[i]
-		}
-		crossed := through(direct)
-		columns = append(columns, slices.Concat(direct, crossed), slices.Concat(crossed, direct))
-	}
-	return newBounds(columns, 2*len(g.switches))
-}
-
-func (g *Graph) distancesFrom(v uint32) []int32 {
-	dist := slices.Repeat([]int32{far}, len(g.switches))
-	dist[v] = 0
-	return g.spread(dist, anyLink)
-}
-
-// atWaypoints returns a copy of dist in which only the switches with that role are nearer than far.
-func (g *Graph) atWaypoints(dist []int32, role Role) []int32 {
-	kept := slices.Repeat([]int32{far}, len(dist))
-	for _, v := range g.withRole[role] {
-		kept[v] = dist[v]
-	}
-	return kept
-}
-
-func anyLink(_, _ uint32) bool { return true }
-
-// spread runs Dijkstra's algorithm over the floors, in place, from every switch nearer than far.
-// It takes only the links whose ends are accepted.
-func (g *Graph) spread(dist []int32, accepts func(from, to uint32) bool) []int32 {
-	var open queue
-	for v, d := range dist {
-		if d < far {
-			open.push(entry{key: uint64(d), node: uint32(v)})
-		}
-	}
-	for len(open) > 0 {
-		next := open.pop()
-		if next.key != uint64(dist[next.node]) {
+// offerFarthest starts a column at the switch of each island that is farthest from all landmarks so far.
+// A small island gets none, or else its return would put a landmark in every column at one spot.
+func (l *landmarks) offerFarthest(c column, apart []int32) {
+	is := &l.islands
+	farthest := map[uint32]*uint32{}
+	var last *uint32
+	for v := range uint32(len(apart)) {
+		island := is.of(v)
+		if int(is.size[island]) < len(apart)/smallIsland {
 			continue
 		}
-		for _, a := range g.bundlesOf(next.node) {
-			if d := next.key + uint64(a.floor); d < uint64(dist[a.to]) && accepts(next.node, a.to) {
-				dist[a.to] = int32(d)
-				open.push(entry{key: d, node: a.to})
+		if last == nil || is.of(*last) != island {
+			if last = farthest[island]; last == nil {
+				last = new(v)
+				farthest[island] = last
 			}
 		}
+		if apart[v] > apart[*last] {
+			*last = v
+		}
 	}
-	return dist
+	for _, v := range farthest {
+		l.offer(c, *v, 0)
+	}
+}
+
+// repair lowers the distances that some arcs now shorten.
+func (l *landmarks) repair(all []shortcut) {
+	var shortcuts []shortcut
+	for _, s := range all {
+		if l.lower(s) {
+			l.islands.join(s.ends[0], s.ends[1])
+			shortcuts = append(shortcuts, s)
+		}
+	}
+	take := func(c column) {
+		for _, s := range shortcuts {
+			l.offer(c, s.ends[0], *c.at(s.ends[1])+s.least)
+			l.offer(c, s.ends[1], *c.at(s.ends[0])+s.least)
+		}
+		l.spread(c)
+	}
+	if len(shortcuts) == 0 {
+		return
+	}
+	var lowered []uint32
+	for lane := range width {
+		direct := column{l.direct[lane:], width}
+		take(direct)
+		lowered = append(lowered[:0], l.lowered...)
+		for _, c := range l.via {
+			crossed := column{c.crossed[lane:], width}
+			for _, v := range lowered {
+				if l.switches[v].Role == c.role {
+					l.offer(crossed, v, *direct.at(v))
+				}
+			}
+			take(crossed)
+		}
+	}
+	for _, c := range l.via {
+		take(column{c.nearest, 1})
+	}
+}
+
+// landmarkGuide holds what one search needs in order to bound any node's distance to its two ends.
+type landmarkGuide struct {
+	direct []int32
+	crossing
+	// ends has, for a node before the waypoint and for one after it, the rows to compare with its direct
+	// and its crossed row: the source's, and then the target's.
+	ends             [2][2][2]row
+	fromSrc, fromDst int32
+	gaps             [][2]int32 // scratch
+}
+
+func (c *landmarkGuide) aim(l *landmarks, q question) {
+	c.direct, c.crossing = nil, crossing{}
+	if l == nil {
+		return
+	}
+	c.direct = l.direct
+	src, dst := rowOf(l.direct, q.src), rowOf(l.direct, q.dst)
+	if !q.policy {
+		c.ends[0][0] = [2]row{*src, *dst}
+		return
+	}
+	c.crossing = l.via[slices.IndexFunc(l.via, func(c crossing) bool { return c.role == q.via })]
+	crossedSrc, crossedDst := rowOf(c.crossed, q.src), rowOf(c.crossed, q.dst)
+	c.ends = [2][2][2]row{{{*src, *crossedDst}, {*crossedSrc, *dst}}, {{*crossedSrc, *dst}, {*src, *crossedDst}}}
+	c.fromSrc, c.fromDst = c.nearest[q.src], c.nearest[q.dst]
+}
+
+// potentials sets the potential of some switches in one copy of the network: the bound to the target,
+// less the bound from the source. Taking many at once lets their cache misses overlap.
+func (c *landmarkGuide) potentials(labels []label, switches []uint32, after bool) {
+	if c.direct == nil {
+		return
+	}
+	c.gaps = slices.Grow(c.gaps[:0], len(switches))[:len(switches)]
+	gaps, ends := c.gaps, &c.ends[0]
+	if c.crossed == nil {
+		clear(gaps)
+	} else {
+		sign := int32(-1)
+		if after {
+			sign, ends = 1, &c.ends[1]
+		}
+		// The distance from the nearest waypoint is one more coordinate: negative before it, and positive after.
+		for i, v := range switches {
+			x := sign * c.nearest[v]
+			gaps[i] = [2]int32{max(x+c.fromSrc, -x-c.fromSrc), max(x-c.fromDst, c.fromDst-x)}
+		}
+		widenGaps(gaps, c.crossed, switches, &ends[1])
+	}
+	widenGaps(gaps, c.direct, switches, &ends[0])
+	for i, v := range switches {
+		labels[v].potential = gaps[i][1] - gaps[i][0]
+	}
+}
+
+// widenGapsPlainly raises each switch's gaps to the largest difference between its row and each of two others.
+func widenGapsPlainly(gaps [][2]int32, rows []int32, switches []uint32, ends *[2]row) {
+	for i, v := range switches {
+		first, second := gaps[i][0], gaps[i][1]
+		for lane, x := range rowOf(rows, v) {
+			first, second = max(first, x-ends[0][lane], ends[0][lane]-x), max(second, x-ends[1][lane], ends[1][lane]-x)
+		}
+		gaps[i] = [2]int32{first, second}
+	}
 }

@@ -1,44 +1,67 @@
 package route
 
+import "math/bits"
+
 type entry struct {
-	key  uint64
+	key  int64
 	node uint32
-	// by is, in a route search, the bundle by which node may be reached, or settle.
-	by uint32
+	// done is, in a route search, how many of the node's arcs have been followed already.
+	done uint32
 }
 
-// queue is a four-way min-heap. container/heap would allocate for every entry.
-type queue []entry
+// queue is a radix heap: a priority queue for keys that are never below the last one taken. Adding costs
+// one append, which matters because a search adds several times as many nodes as it takes. Of equal keys
+// the newest is taken first, so among equal paths a search follows one to its end.
+type queue struct {
+	// level is the last key taken. An entry is in the bucket of the highest bit in which its key differs.
+	level   int64
+	buckets [64][]entry
+	// filled has a bit for each bucket above the first that is not empty.
+	filled uint64
+}
 
-const fanOut = 4
+// reset empties the queue. Keys must not be negative.
+func (q *queue) reset() {
+	for q.filled |= 1; q.filled != 0; q.filled &= q.filled - 1 {
+		b := &q.buckets[bits.TrailingZeros64(q.filled)&63]
+		*b = (*b)[:0]
+	}
+	q.level = 0
+}
 
 func (q *queue) push(e entry) {
-	h := append(*q, e)
-	i := len(h) - 1
-	for i > 0 && e.key < h[(i-1)/fanOut].key {
-		h[i] = h[(i-1)/fanOut]
-		i = (i - 1) / fanOut
-	}
-	h[i], *q = e, h
+	i := bits.Len64(uint64(e.key^q.level)) & 63
+	q.buckets[i], q.filled = append(q.buckets[i], e), q.filled|1<<i
 }
 
-func (q *queue) pop() entry {
-	h := *q
-	top, last := h[0], h[len(h)-1]
-	size := len(h) - 1
-	i := 0
-	for first := 1; first < size; first = i*fanOut + 1 {
-		least := first
-		for c := first + 1; c < min(first+fanOut, size); c++ {
-			if h[c].key < h[least].key {
-				least = c
-			}
+// peek returns an entry with the least key, and makes that the level.
+func (q *queue) peek() (entry, bool) {
+	if len(q.buckets[0]) == 0 {
+		if q.filled &^= 1; q.filled == 0 {
+			return entry{}, false
 		}
-		if last.key <= h[least].key {
-			break
+		i := bits.TrailingZeros64(q.filled) & 63
+		lowest := q.buckets[i]
+		q.buckets[i], q.filled = lowest[:0], q.filled&(q.filled-1)
+		level := lowest[0].key
+		for _, e := range lowest {
+			level = min(level, e.key)
 		}
-		h[i], i = h[least], least
+		q.level = level
+		for _, e := range lowest {
+			q.push(e)
+		}
 	}
-	h[i], *q = last, h[:size]
-	return top
+	return q.buckets[0][len(q.buckets[0])-1], true
+}
+
+// drop removes the entry that peek has just returned.
+func (q *queue) drop() { q.buckets[0] = q.buckets[0][:len(q.buckets[0])-1] }
+
+func (q *queue) pop() (entry, bool) {
+	e, ok := q.peek()
+	if ok {
+		q.drop()
+	}
+	return e, ok
 }

@@ -11,7 +11,7 @@ import (
 
 const firewall route.Role = 3
 
-// randomNetwork has parallel links, self-loops, ties, raised costs, unvouched links and islands.
+// randomNetwork has parallel links, self-loops, ties, unvouched links and islands.
 func randomNetwork(rng *rand.Rand, switches int) (route.Topology, costs.Table) {
 	var t route.Topology
 	firewallOdds := []int{3, switches, 1000}[rng.IntN(3)]
@@ -27,13 +27,13 @@ func randomNetwork(rng *rand.Rand, switches int) (route.Topology, costs.Table) {
 	reach := []int{3, switches}[rng.IntN(2)]
 	for range 1 + rng.IntN(4*switches) {
 		a := rng.IntN(switches)
-		t.Links = append(t.Links, route.Link{A: uint32(a), B: uint32((a + rng.IntN(reach)) % switches), Floor: 1 + rng.Uint32N(highest)})
+		t.Links = append(t.Links, route.Link{A: uint32(a), B: uint32((a + rng.IntN(reach)) % switches)})
 	}
 	table := costs.New(len(t.Links)).Edit()
 	broken, silent := rng.Float64()*rng.Float64(), []float64{0, 0, 0.1, 0.9}[rng.IntN(4)]
-	for id, l := range t.Links {
+	for id := range t.Links {
 		if table.SetUnvouched(uint32(id), rng.Float64() < silent); rng.Float64() >= broken {
-			table.Set(uint32(id), l.Floor+rng.Uint32N(highest+1)*(rng.Uint32N(4)/3))
+			table.Set(uint32(id), 1+rng.Uint32N(highest))
 		}
 	}
 	return t, table.Table()
@@ -58,7 +58,7 @@ func TestRoutesMatchDijkstra(t *testing.T) {
 		o, r := newOracle(topology, table), g.At(table)
 		for i := range 20 {
 			if i == 10 {
-				g.Prepare(t.Context())
+				r.Prepare()
 			}
 			want, found := o.check(t, r, rng.Uint32N(switches), rng.Uint32N(switches))
 			if kinds[[3]bool{found, want.Waypoint > 0, len(want.Unvouched) > 0}]++; i%4 == 0 {
@@ -84,8 +84,8 @@ func TestRoutesAtManyVersionsMatchDijkstra(t *testing.T) {
 			editor := tables[rng.IntN(len(tables))].Edit()
 			for range 1 + rng.IntN(3) {
 				link := rng.Uint32N(uint32(len(topology.Links)))
-				floor := topology.Links[link].Floor
-				editor.Set(link, []uint32{costs.Unusable, floor, floor, floor + 1, floor + rng.Uint32N(floor+1)}[rng.IntN(5)])
+				usual := max(1, table.At(link))
+				editor.Set(link, []uint32{costs.Unusable, usual, usual + 1, 1 + rng.Uint32N(usual), usual + rng.Uint32N(usual+1)}[rng.IntN(5)])
 				editor.SetUnvouched(link, rng.IntN(8) == 0)
 			}
 			tables, routers = append(tables, editor.Table()), append(routers, g.At(editor.Table()))
@@ -94,10 +94,10 @@ func TestRoutesAtManyVersionsMatchDijkstra(t *testing.T) {
 		for reader := range uint64(3) {
 			readers.Go(func() {
 				rng := rand.New(rand.NewPCG(seed, 2+reader))
-				for range 30 {
+				for range 60 {
 					i, src := rng.IntN(len(tables)), rng.Uint32N(min(switches, 6))
-					if rng.IntN(10) == 0 {
-						g.Prepare(t.Context())
+					if rng.IntN(40) == 0 {
+						routers[i].Prepare()
 					}
 					newOracle(topology, tables[i]).check(t, routers[i], src, switches-1-src)
 				}
@@ -113,7 +113,7 @@ func TestCostsBeyond32Bits(t *testing.T) {
 	topology.Switches[switches-1].Role = firewall
 	table := costs.New(switches - 1).Edit()
 	for v := range uint32(switches - 1) {
-		topology.Links = append(topology.Links, route.Link{A: v, B: v + 1, Floor: cost})
+		topology.Links = append(topology.Links, route.Link{A: v, B: v + 1})
 		table.Set(v, cost)
 	}
 	g := layOut(t, topology)
@@ -122,7 +122,7 @@ func TestCostsBeyond32Bits(t *testing.T) {
 		if want := uint64(2*switches-3) * cost; got.Cost != want || got.Waypoint != switches-1 {
 			t.Errorf("cost %d with the waypoint at %d, want %d at %d", got.Cost, got.Waypoint, want, switches-1)
 		}
-		g.Prepare(t.Context())
+		g.At(table.Table()).Prepare()
 	}
 }
 

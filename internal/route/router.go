@@ -1,7 +1,6 @@
 package route
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/costs"
@@ -22,31 +21,49 @@ type Route struct {
 	Unvouched []uint32
 }
 
-// Router answers route questions at one version. It is safe for concurrent
-// use. Keep one per version: it remembers which parts of a broken network
-// cannot reach each other.
+// Router answers route questions at one version. It is safe for concurrent use.
 type Router struct {
 	graph *Graph
 	costs costs.Table
-
-	findIslands sync.Once
-	islands     atomic.Pointer[islands]
+	// whole is the router that this one was made from by Avoiding, or itself.
+	whole     *Router
+	admission atomic.Pointer[admission]
 }
 
-// At returns a Router for the given costs, which must cover every link of the
-// graph. A usable link must not cost less than its floor.
-func (g *Graph) At(c costs.Table) *Router { return &Router{graph: g, costs: c} }
+// At returns a Router for the given costs, which must cover every link of the graph.
+func (g *Graph) At(c costs.Table) *Router {
+	r := &Router{graph: g, costs: c}
+	r.whole = r
+	return r
+}
 
-// Route returns the route from src to dst under the plan's policies, or false
-// if there is none.
-func (r *Router) Route(src, dst uint32) (Route, bool) {
-	if role, ok := r.graph.Policy(src, dst); ok {
-		if len(r.graph.withRole[role]) == 0 {
-			return Route{}, false
-		}
-		return r.find(question{src: src, dst: dst, via: role, policy: true})
+// Avoiding returns a router for the same version, in which some switches and links are down.
+func (r *Router) Avoiding(switches, links []uint32) *Router {
+	g, table := r.graph, r.costs.Edit()
+	for _, link := range links {
+		table.Set(link, costs.Unusable)
 	}
-	return r.Segment(src, dst)
+	for _, sw := range switches {
+		for _, link := range g.linksIn(g.firstArc[sw], g.firstArc[sw+1]) {
+			table.Set(link, costs.Unusable)
+		}
+	}
+	return &Router{graph: g, costs: table.Table(), whole: r.whole}
+}
+
+// Prepare computes the lower bounds for this version and those near it. Without it the first searches
+// are slower, and have that done in the background.
+func (r *Router) Prepare() {
+	m := r.whole.hold()
+	m.mu.RUnlock()
+	m.renewLandmarks()
+	m.renewHubs()
+}
+
+// Route returns the route from src to dst under the plan's policies, or false if there is none.
+func (r *Router) Route(src, dst uint32) (Route, bool) {
+	via, covered := r.graph.Policy(src, dst)
+	return r.find(question{src, dst, via, covered})
 }
 
 // Segment returns the cheapest path from a switch to a segment's target, with
@@ -56,44 +73,54 @@ func (r *Router) Segment(from, target uint32) (Route, bool) {
 	return r.find(question{src: from, dst: target})
 }
 
-func (r *Router) find(q question) (Route, bool) {
-	found, ok := r.search(q)
-	found.Cost %= costs.Penalty
-	for i, link := range found.Links {
-		if r.costs.Unvouched(link) {
-			found.Unvouched = append(found.Unvouched, uint32(i))
-		}
-	}
+// EqualSteps returns every step from a switch that starts a lightest path to a segment's target, by rising link.
+func (r *Router) EqualSteps(at, target uint32) (steps []Step) {
+	r.search(question{src: at, dst: target}, func(s *search) { steps = s.equalSteps() })
+	return steps
+}
+
+func (r *Router) find(q question) (found Route, ok bool) {
+	r.search(q, func(s *search) { found, ok = s.route(), true })
 	return found, ok
 }
 
-// Avoiding returns a router for the same version, in which some switches and links are down.
-func (r *Router) Avoiding(switches, links []uint32) *Router {
-	table := r.costs.Edit()
-	for _, link := range links {
-		table.Set(link, costs.Unusable)
+// search calls then if the question has an answer.
+func (r *Router) search(q question, then func(*search)) {
+	s := r.begin()
+	defer s.end()
+	if s.run(q) {
+		then(s)
 	}
-	for _, sw := range switches {
-		for _, a := range r.graph.arcsOf(sw) {
-			table.Set(a.link, costs.Unusable)
-		}
-	}
-	return r.graph.At(table.Table())
 }
 
-func (r *Router) search(q question) (Route, bool) {
-	if found, ok := r.graph.memos.recall(q, r.costs); ok {
-		return found, true
+// hold returns a metric that holds at the router's version, and has locked it for reading.
+func (r *Router) hold() *metric {
+	for a := r.admission.Load(); ; a = nil {
+		if a == nil {
+			a = r.graph.metrics.choose(r.graph, r.costs)
+			r.admission.Store(a)
+		}
+		if a.metric.mu.RLock(); a.era == a.metric.era {
+			return a.metric
+		}
+		a.metric.mu.RUnlock()
 	}
-	if known := r.islands.Load(); known != nil && known.separate(q) {
-		return Route{}, false
-	}
+}
+
+// begin returns a search that holds a metric still until its end.
+func (r *Router) begin() *search {
 	s := r.graph.searches.Get().(*search)
-	defer r.graph.searches.Put(s)
-	if !s.run(r, q) {
-		return Route{}, false
+	s.metric, s.costs, s.doubt = r.whole.hold(), r.costs, 0
+	if r != r.whole {
+		s.doubt = inexact
 	}
-	found := s.trace(r.graph, q)
-	r.graph.memos.note(q, found, s.obstacles, r.costs)
-	return found, true
+	return s
+}
+
+func (s *search) end() {
+	s.byHubs.release()
+	s.metric.mu.RUnlock()
+	s.metric, s.costs = nil, costs.Table{}
+	s.byLandmarks.aim(nil, s.question)
+	s.searches.Put(s)
 }

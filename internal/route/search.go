@@ -2,243 +2,308 @@ package route
 
 import (
 	"math"
-	"runtime"
 	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/costs"
 )
 
 // question asks for a path from src to dst; under a policy, through a switch with the role via.
+//
+// A node is a switch in one copy of the network. Nodes below the number of switches are the copy before
+// the waypoint, which is the only one without a policy.
 type question struct {
 	src, dst uint32
 	via      Role
 	policy   bool
 }
 
-// A node is a switch in one copy of the network. Nodes below len(switches)
-// are the copy before the waypoint, which is the only one without a policy.
-func (q question) targetNode(g *Graph) uint32 {
+func (q question) target(g *Graph) uint32 {
 	if q.policy {
-		return q.dst + uint32(len(g.switches))
+		return q.dst + g.size()
 	}
 	return q.dst
 }
 
-func (q question) nodes(g *Graph) int {
-	if q.policy {
-		return 2 * len(g.switches)
-	}
-	return len(g.switches)
-}
-
 // turnsAt reports whether a route that comes to a node meets its policy there.
 func (q question) turnsAt(g *Graph, node uint32) bool {
-	return q.policy && int(node) < len(g.switches) && g.switches[node].Role == q.via
+	return q.policy && node < g.size() && g.switches[node].Role == q.via
 }
+
+// unreached is more than any path weighs, and small enough that a few of them add up without overflow.
+const unreached = 1 << 60
+
+// The two halves of a search.
+const forward, backward = 0, 1
 
 // label is what a search knows of a node.
 type label struct {
-	dist  uint64 // cost of the best path found from here to the target, or unreached
-	link  uint32 // the lowest link that starts such a path
-	bound uint32 // lower bound of the cost from the source to here
-	round uint32 // the label is valid only in this round
+	// dist is the weight of the best path found from the source, and of that to the target.
+	dist      [2]int64
+	potential int32
+	verdict   verdict
+	touched   bool
+}
+
+var blank = label{dist: [2]int64{unreached, unreached}}
+
+// key orders the nodes of one half. It is doubled, since each half takes half of the potential. The two
+// keys of a node add up to twice the weight of the path through it, and twice keyBias, so the halves are
+// Dijkstra's bidirectional search over reduced weights.
+func (l *label) key(half int) int64 { return l.keyAt(half, l.dist[half]) }
+
+func (l *label) keyAt(half int, dist int64) int64 {
+	return 2*dist + int64(1-2*half)*int64(l.potential) + keyBias
+}
+
+// keyBias keeps keys positive.
+const keyBias = 1 << 31
+
+// frontier holds the nodes that one half has reached, and has yet to expand.
+type frontier struct {
+	open queue
+	// next is the one with the least key, once advance has run.
+	next entry
+	work int64
+}
+
+// guide gives nodes their potentials, which along an arc change by no more than twice its weight.
+type guide interface {
+	// potentials takes some switches in one copy of the network, and that copy's labels.
+	potentials(labels []label, switches []uint32, afterWaypoint bool)
 }
 
 // search is the working memory of one route search, reused between searches.
 type search struct {
-	labels   []label
-	round    uint32
-	open     queue
-	estimate estimate
-	// obstacles are the links that were dearer than their floor, where that mattered.
-	obstacles []priced
+	*Graph
+	question
+	metric *metric
+	costs  costs.Table
+	// doubt is inexact if no arc's bound may be taken for its weight, and otherwise 0.
+	doubt       uint32
+	guide       guide
+	byLandmarks landmarkGuide
+	byHubs      hubGuide
 
-	byLandmarks landmarkEstimate
-	byHubs      *hubEstimate
-	byTrunks    trunkEstimate
+	labels  []label
+	touched []uint32
+	halves  [2]frontier
+	// best is the weight of the lightest whole path found.
+	best int64
+	// firstKey is the source's, and lastStep the least that an arc into the destination weighs.
+	firstKey, lastStep int64
+	// Scratch.
+	nearer, fresh []uint32
+	pending       []uint32
+	choices       []choice
 }
 
-// estimate gives a lower bound of the cost from a search's source to a node.
-// Along a link it changes by no more than the link's cost.
-type estimate interface{ to(node uint32) uint32 }
+func newSearch(g *Graph) *search {
+	return &search{Graph: g, labels: slices.Repeat([]label{blank}, len(g.switches)*min(2, 1+len(g.waypoints)))}
+}
 
-const (
-	unreached = math.MaxUint64
-	// settle marks an entry whose node has been reached, and is yet to be expanded.
-	settle = math.MaxUint32
-)
+// start forgets the search before.
+func (s *search) start(q question, by guide) {
+	for _, node := range s.touched {
+		s.labels[node] = blank
+	}
+	s.question, s.touched, s.best = q, s.touched[:0], unreached
+	s.guide = by
+	for half := range s.halves {
+		s.halves[half].open.reset()
+		s.halves[half].work = 0
+	}
+	s.reach(forward, q.src, 0)
+}
 
-// run labels every node that lies on a cheapest path, and reports whether there is a path.
-func (s *search) run(r *Router, q question) bool {
-	g := r.graph
-	s.obstacles = s.obstacles[:0]
-	s.start(g, q, s.aim(g, q))
-	n := uint32(len(g.switches))
-	cheapest := uint64(unreached)
-	// Nodes that tie with the cheapest path are expanded too: one may offer a lower link.
-	for expanded := uint32(0); len(s.open) > 0 && s.open[0].key <= cheapest; {
-		next := s.open.pop()
-		l := s.labels[next.node]
-		dist := next.key - uint64(l.bound)
-		switch {
-		case dist > l.dist:
-			continue
-		case next.by != settle:
-			s.cross(r, next, dist-uint64(g.bundles[next.by].floor))
-			continue
-		case next.node == q.src:
-			cheapest = dist
-			continue
+// run finds the weight of a question's route, and reports whether there is one.
+func (s *search) run(q question) bool {
+	m := s.metric
+	if m.landmarks != nil && m.landmarks.islands.separate(q) {
+		return false
+	}
+	// New landmarks serve a few searches first, to show what the labels have to beat.
+	labelled := m.hubs != nil && m.landmarks.wear.usual() > 0 && (!q.policy || len(s.waypoints[q.via]) <= maxHubWaypoints)
+	// A search that has to go round what its asker avoids says nothing about the bounds.
+	telling, work, done := s.doubt == 0, int64(0), false
+	if labelled {
+		s.byHubs.aim(m.hubs, q)
+		s.start(q, &s.byHubs)
+		done = s.dive(max(minDive, 2*m.hubs.wear.usual()))
+		work = s.work() + s.byHubs.work
+	}
+	if !done {
+		s.byLandmarks.aim(m.landmarks, q)
+		s.start(q, &s.byLandmarks)
+		s.meet()
+		if work += s.work(); telling || m.landmarks == nil {
+			m.chargeLandmarks(s.work())
 		}
-		if expanded++; expanded >= suspectAfter && r.hopeless(q, expanded) {
+	}
+	if labelled && telling {
+		m.chargeHubs(work)
+	}
+	return s.best < unreached
+}
+
+// minDive is the work after which a search by hub labels may be given up for one by landmarks.
+const minDive = 60_000
+
+func (s *search) work() int64 { return s.halves[forward].work + s.halves[backward].work }
+
+// dive is meet with the forward half alone. It gives up, and returns false, after so much work.
+func (s *search) dive(limit int64) bool {
+	for s.advanceBoth(); s.apart(); s.advance(forward) {
+		if s.expand(forward, diveArcs); s.work()+s.byHubs.work > limit {
 			return false
 		}
-		if expanded == misledAfter && s.startWithTrunks(r, q) {
-			cheapest = unreached
-			continue
-		}
-		v, base := next.node, uint32(0)
-		if v >= n {
-			v, base = v-n, n
-			if g.switches[v].Role == q.via {
-				s.reach(v, dist, 0)
-			}
-		}
-		s.warm(g.bundlesOf(v), base)
-		s.expand(g, v, base, dist)
 	}
-	return cheapest != unreached
-}
-
-func (s *search) start(g *Graph, q question, by estimate) {
-	if s.round++; s.round == 0 {
-		clear(s.labels)
-		s.round = 1
-	}
-	s.open, s.estimate = s.open[:0], by
-	s.reach(q.targetNode(g), 0, 0)
-}
-
-// startWithTrunks starts again if some trunks are not at their floor. The new bounds rest on those, so they
-// are obstacles too.
-func (s *search) startWithTrunks(r *Router, q question) bool {
-	b, met := r.graph.backbone(), len(s.obstacles)
-	if b == nil {
-		return false
-	}
-	if s.obstacles = b.raised(s.obstacles, r.costs); len(s.obstacles) == met {
-		return false
-	}
-	s.obstacles = slices.Delete(s.obstacles, 0, met)
-	s.byTrunks.aim(r, q, s.estimate)
-	s.start(r.graph, q, &s.byTrunks)
 	return true
 }
 
-// aim returns the best estimate that the graph has so far.
-func (s *search) aim(g *Graph, q question) estimate {
-	landmarks, waypoints := g.plain, []uint32(nil)
-	if q.policy {
-		landmarks, waypoints = g.via[q.via], g.withRole[q.via]
+func (s *search) advanceBoth() {
+	s.reach(backward, s.target(s.Graph), 0)
+	s.advance(forward)
+	s.advance(backward)
+	s.firstKey, s.lastStep = s.halves[forward].next.key, unreached
+	for _, a := range s.metric.arcsOf(s.dst) {
+		s.lastStep = min(s.lastStep, int64(a.bound()))
 	}
-	h := g.hubs.Load()
-	if h == nil || len(waypoints) > maxHubWaypoints {
-		s.byLandmarks.aim(landmarks(), q.src)
-		return &s.byLandmarks
-	}
-	if s.byHubs == nil {
-		s.byHubs = newHubEstimate(*h)
-	}
-	s.byHubs.aim(q.src, waypoints)
-	return s.byHubs
 }
 
-// warm reads what expand is about to need. Expand would wait for each cache miss in turn, as its
-// branches depend on them; here they overlap.
-func (s *search) warm(bundles []bundle, base uint32) {
-	if s.byHubs == nil {
+// apart reports whether a lighter path than the best may yet be found.
+func (s *search) apart() bool {
+	f, b := s.halves[forward].next.key, s.halves[backward].next.key
+	return f+b < s.bestKeys() && max(f, b) < exhausted
+}
+
+// meet expands both halves, with equal work, until the best path is the lightest. It leaves every node
+// whose key is below that of its half's next expanded.
+func (s *search) meet() {
+	for s.advanceBoth(); s.apart(); {
+		half := forward
+		if s.halves[backward].work < s.halves[forward].work {
+			half = backward
+		}
+		s.expand(half, allArcs)
+		s.advance(half)
+	}
+}
+
+// bestKeys returns what the two keys of a node on the best path add up to.
+func (s *search) bestKeys() int64 { return 2*s.best + 2*keyBias }
+
+// exhausted is the next key of a half that has no node left.
+const exhausted = 2 * unreached
+
+// advance takes a half's next node from its queue.
+func (s *search) advance(half int) {
+	half &= 1
+	f := &s.halves[half]
+	for next, ok := f.open.pop(); ok; next, ok = f.open.pop() {
+		if f.next = next; next.key == s.labels[next.node].key(half) {
+			v, _ := s.place(next.node)
+			prefetchArcs(s.metric.arcsOf(v))
+			return
+		}
+	}
+	f.next.key = exhausted
+}
+
+// A dive follows a node's arcs a few at a time, since the first to keep the key is nearly always right.
+const diveArcs, allArcs = 8, math.MaxInt32
+
+// expand follows some arcs of a half's next node, and queues the node again if it has more.
+func (s *search) expand(half int, some uint32) {
+	half &= 1
+	f, n := &s.halves[half], s.size()
+	node := f.next.node
+	dist := s.labels[node].dist[half]
+	v, base := s.place(node)
+	if half == forward && s.turnsAt(s.Graph, node) {
+		s.reach(forward, node+n, dist)
 		return
 	}
-	const hubsPerLine = 8
-	var sum uint32
-	for _, b := range bundles {
-		sum += s.labels[base+b.to].round + uint32(len(s.byHubs.hubs[b.to]))
+	if half == backward && base > 0 && s.turnsAt(s.Graph, v) {
+		s.reach(backward, v, dist)
 	}
-	for _, b := range bundles {
-		if list := s.byHubs.hubs[b.to]; s.labels[base+b.to].round != s.round {
-			for i := 0; i < len(list); i += hubsPerLine {
-				sum += list[i].rank
-			}
+	first, end := s.firstArc[v]+f.next.done, s.firstArc[v+1]
+	// Each turn takes more, so that a node with no such arc needs few.
+	if some += f.next.done; end-first > some+some/2 {
+		end = first + some
+		f.open.push(entry{f.next.key, node, f.next.done + some})
+	}
+	arcs, labels := s.metric.arcs[first:end], s.labels[base:]
+	s.nearer = slices.Grow(s.nearer[:0], len(arcs))
+	nearer := findNearer(s.nearer[:len(arcs)], arcs, labels, half, dist)
+	f.work += int64(len(arcs) + reachWork*len(nearer))
+	fresh := s.fresh[:0]
+	for _, i := range nearer {
+		if to := arcs[i].to; !labels[to].touched {
+			labels[to].touched, fresh, s.touched = true, append(fresh, to), append(s.touched, base+to)
 		}
 	}
-	runtime.KeepAlive(sum)
+	s.fresh = fresh
+	s.guide.potentials(labels, fresh, base > 0)
+	// Of equal keys the last goes first, and that should be the lowest link.
+	for _, i := range slices.Backward(nearer) {
+		a := arcs[i]
+		if l, d := &labels[a.to], dist+s.weigh(first+i, a); d < l.dist[half] {
+			l.dist[half], s.best = d, min(s.best, d+l.dist[1-half])
+			f.open.push(entry{key: l.keyAt(half, d), node: base + a.to})
+		}
+	}
 }
 
-// expand queues the bundles of a node at cost dist from the target, each at its floor.
-func (s *search) expand(g *Graph, v, base uint32, dist uint64) {
-	for i, b := range g.bundlesOf(v) {
-		if l, least := s.label(base+b.to), dist+uint64(b.floor); least <= l.dist {
-			s.open.push(entry{least + uint64(l.bound), base + b.to, g.first[v] + uint32(i)})
-		}
+// findNearer lists, in room, the arcs that may bring their neighbours nearer. It has no branch to mispredict.
+func findNearer(room []uint32, arcs []arc, labels []label, half int, dist int64) []uint32 {
+	found := 0
+	for i, a := range arcs {
+		room[found] = uint32(i)
+		found += int(uint64(dist+int64(a.bound())-labels[a.to].dist[half&1]) >> 63)
 	}
+	return room[:found]
 }
 
-// cross takes the best usable link of a queued bundle, whose near end is at cost dist from the target.
-func (s *search) cross(r *Router, e entry, dist uint64) {
-	best := priced{}
-	beats := func(link uint32, cost uint64) bool {
-		return best.cost == 0 || cost < best.cost || cost == best.cost && link < best.link
+// place returns a node's switch, and the first node of its copy of the network.
+func (s *search) place(node uint32) (v, base uint32) {
+	if n := s.size(); node >= n {
+		return node - n, n
 	}
-	for _, a := range r.graph.arcsIn(e.by, e.by+1) {
-		if !beats(a.link, uint64(a.floor)) {
-			break
-		}
-		p := priced{a.link, r.costs.Weight(a.link)}
-		if p.cost != uint64(a.floor) {
-			s.obstacles = append(s.obstacles, p)
-		}
-		if p.cost != 0 && beats(p.link, p.cost) {
-			best = p
-		}
+	return node, 0
+}
+
+// weigh returns an arc's weight at the search's version, or unreached.
+func (s *search) weigh(i uint32, a arc) int64 {
+	if (a.least|s.doubt)&inexact == 0 {
+		return int64(a.least)
 	}
-	if best.cost != 0 {
-		s.reach(e.node, dist+best.cost, best.link)
-	}
+	weight, _ := s.lightest(i, s.costs)
+	return weight
 }
 
 func (s *search) label(node uint32) *label {
 	l := &s.labels[node]
-	if l.round != s.round {
-		*l = label{dist: unreached, bound: s.estimate.to(node), round: s.round}
+	if !l.touched {
+		v, base := s.place(node)
+		l.touched, s.touched, s.fresh = true, append(s.touched, node), append(s.fresh[:0], v)
+		s.guide.potentials(s.labels[base:], s.fresh, base > 0)
 	}
 	return l
 }
 
-func (s *search) reach(node uint32, dist uint64, link uint32) {
-	if l := s.label(node); dist < l.dist {
-		l.dist, l.link = dist, link
-		s.open.push(entry{dist + uint64(l.bound), node, settle})
-	} else if dist == l.dist {
-		l.link = min(l.link, link)
+func (s *search) reach(half int, node uint32, dist int64) {
+	half &= 1
+	if dist >= s.labels[node].dist[half] {
+		return
 	}
+	l := s.label(node)
+	l.dist[half], s.best = dist, min(s.best, dist+l.dist[1-half])
+	s.halves[half].open.push(entry{key: l.key(half), node: node})
 }
 
-// trace follows the labels of a finished search from the source.
-func (s *search) trace(g *Graph, q question) Route {
-	const usualHops = 16
-	route := Route{
-		Cost:     s.labels[q.src].dist,
-		Switches: append(make([]uint32, 0, usualHops), q.src),
-		Links:    make([]uint32, 0, usualHops),
-		Waypoint: NoWaypoint,
+// flood finds the distance from the source to every node.
+func (s *search) flood() {
+	for s.advance(forward); s.halves[forward].next.key < exhausted; s.advance(forward) {
+		s.expand(forward, allArcs)
 	}
-	target := q.targetNode(g)
-	for v, base := q.src, uint32(0); base+v != target; {
-		if q.policy && base == 0 && g.switches[v].Role == q.via {
-			route.Waypoint, base = len(route.Links), uint32(len(g.switches))
-			continue
-		}
-		link := s.labels[base+v].link
-		v = g.across(link, v)
-		route.Links, route.Switches = append(route.Links, link), append(route.Switches, v)
-	}
-	return route
 }

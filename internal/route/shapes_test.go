@@ -103,7 +103,7 @@ func topologyOf(n *netfile.Network) (t route.Topology) {
 	}
 	id := n.Index()
 	for _, l := range n.Links {
-		t.Links = append(t.Links, route.Link{A: uint32(id[l.A]), B: uint32(id[l.B]), Floor: l.Cost})
+		t.Links = append(t.Links, route.Link{A: uint32(id[l.A]), B: uint32(id[l.B])})
 	}
 	for _, p := range n.Policies {
 		t.Policies = append(t.Policies, route.Policy{From: region(p.FromRegion), To: region(p.ToRegion), Via: role(p.Via)})
@@ -120,7 +120,7 @@ func TestEveryShapeMatchesDijkstraThroughAStorm(t *testing.T) {
 			for version, table := range s.tables {
 				r := g.At(table)
 				if version == 5 {
-					g.Prepare(t.Context())
+					r.Prepare()
 				}
 				if r.Route(rng.Uint32N(n), rng.Uint32N(n)); version%4 > 0 {
 					continue

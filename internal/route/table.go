@@ -42,7 +42,7 @@ func (r *Router) Table(sw uint32) []Entry {
 		}
 		if b.reached {
 			hop.Arrived, hop.Step, hop.Unvouched = b.weight == 0, b.first, b.weight >= costs.Penalty
-			e.Found, e.Hop, e.Cost = true, hop, b.weight%costs.Penalty
+			e.Found, e.Hop, e.Cost = true, hop, uint64(b.weight%costs.Penalty)
 		}
 	}
 	return table
@@ -50,7 +50,7 @@ func (r *Router) Table(sw uint32) []Entry {
 
 // branch describes the route from the root of a tree to one node.
 type branch struct {
-	weight   uint64
+	weight   int64
 	first    Step
 	waypoint uint32
 	reached  bool
@@ -60,70 +60,43 @@ type branch struct {
 // whose links come first in dictionary order, which is the one by which a depth-first walk of the
 // lightest paths, lowest link first, comes to a node.
 func (r *Router) treeFrom(q question) []branch {
-	g, dist := r.graph, r.distancesFrom(q)
-	n, tree := uint32(len(g.switches)), make([]branch, len(dist))
-	var steps []Step
-	var walk func(node uint32, b branch)
-	walk = func(node uint32, b branch) {
-		if tree[node].reached || b.weight != dist[node] {
-			return
-		}
-		tree[node] = b
-		if q.turnsAt(g, node) {
-			b.waypoint = node
-			walk(node+n, b)
-			return
-		}
-		v, base, mine := node%n, node/n*n, len(steps)
-		for _, a := range g.arcsOf(v) {
-			if w := r.costs.Weight(a.link); w != 0 && b.weight+w == dist[base+a.to] {
-				steps = append(steps, Step{a.link, a.to})
-			}
-		}
-		slices.SortFunc(steps[mine:], Step.compare)
-		for _, step := range steps[mine:] {
-			next := b
-			if next.weight = dist[base+step.Next]; b.weight == 0 {
-				next.first = step
-			}
-			walk(base+step.Next, next)
-		}
-		steps = steps[:mine]
-	}
-	walk(q.src, branch{reached: true})
+	s := r.begin()
+	defer s.end()
+	s.byLandmarks.aim(nil, q)
+	s.start(q, &s.byLandmarks)
+	s.flood()
+	tree := make([]branch, len(s.labels))
+	s.grow(tree, q.src, branch{reached: true})
 	return tree
 }
 
-func (s Step) compare(o Step) int { return cmp.Compare(s.Link, o.Link) }
-
-// distancesFrom is Dijkstra's algorithm, from a question's source to every node.
-func (r *Router) distancesFrom(q question) []uint64 {
-	g := r.graph
-	n := uint32(len(g.switches))
-	dist := slices.Repeat([]uint64{unreached}, q.nodes(g))
-	var open queue
-	reach := func(node uint32, d uint64) {
-		if d < dist[node] {
-			dist[node] = d
-			open.push(entry{key: d, node: node})
-		}
+func (s *search) grow(tree []branch, node uint32, b branch) {
+	if tree[node].reached || b.weight != s.labels[node].dist[forward] {
+		return
 	}
-	for reach(q.src, 0); len(open) > 0; {
-		switch next := open.pop(); {
-		case next.key > dist[next.node]:
-		case q.turnsAt(g, next.node):
-			reach(next.node+n, next.key)
-		default:
-			base := next.node / n * n
-			for _, a := range g.arcsOf(next.node - base) {
-				if dist[base+a.to] <= next.key {
-					continue
-				}
-				if w := r.costs.Weight(a.link); w != 0 {
-					reach(base+a.to, next.key+w)
-				}
+	if tree[node] = b; s.turnsAt(s.Graph, node) {
+		b.waypoint = node
+		s.grow(tree, node+s.size(), b)
+		return
+	}
+	v, base := s.place(node)
+	mine := len(s.choices)
+	for i, a := range s.metric.arcsOf(v) {
+		if dist := s.labels[base+a.to].dist[forward]; b.weight+int64(a.bound()) <= dist {
+			if c := s.along(s.firstArc[v]+uint32(i), b.weight); c.dist == dist && dist < unreached {
+				s.choices = append(s.choices, c)
 			}
 		}
 	}
-	return dist
+	slices.SortFunc(s.choices[mine:], func(a, b choice) int { return a.compare(b.Step) })
+	for _, c := range s.choices[mine:] {
+		next := b
+		if next.weight = c.dist; b.weight == 0 {
+			next.first = c.Step
+		}
+		s.grow(tree, base+c.Next, next)
+	}
+	s.choices = s.choices[:mine]
 }
+
+func (s Step) compare(o Step) int { return cmp.Compare(s.Link, o.Link) }

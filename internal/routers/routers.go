@@ -1,9 +1,8 @@
 // Package routers gives each version of the view its route.Router, and shares
-// the costly part, the prepared graph, among all versions with one layout.
+// the costly part, the graph and its bounds, among all versions with one layout.
 package routers
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -27,7 +26,6 @@ type Cache struct {
 type graph struct {
 	layout ident.Hash
 	get    func() *route.Graph
-	stop   context.CancelFunc
 }
 
 type router struct {
@@ -48,8 +46,8 @@ func (c *Cache) At(v *view.View) *route.Router {
 	return r.Router
 }
 
-// Graph returns the graph of a plan. The first call for a layout starts
-// preparing it in the background, so a server may call it early to warm up.
+// Graph returns the graph of a plan. The first call for a layout lays it out,
+// so a server may call it early to warm up.
 func (c *Cache) Graph(p *plan.Plan) *route.Graph {
 	layout := p.Layout()
 	c.mu.Lock()
@@ -61,7 +59,6 @@ func (c *Cache) Graph(p *plan.Plan) *route.Graph {
 		g = newGraph(layout, p)
 	}
 	if c.graphs = append(c.graphs, g); len(c.graphs) > keptGraphs {
-		c.graphs[0].stop()
 		c.graphs = slices.Delete(c.graphs, 0, 1)
 	}
 	c.mu.Unlock()
@@ -69,13 +66,11 @@ func (c *Cache) Graph(p *plan.Plan) *route.Graph {
 }
 
 func newGraph(layout ident.Hash, p *plan.Plan) graph {
-	ctx, stop := context.WithCancel(context.Background())
-	return graph{layout: layout, stop: stop, get: sync.OnceValue(func() *route.Graph {
+	return graph{layout: layout, get: sync.OnceValue(func() *route.Graph {
 		g, err := route.New(p.Topology())
 		if err != nil {
 			panic(fmt.Sprintf("routers: a checked plan has a broken topology: %v", err))
 		}
-		go g.Prepare(ctx)
 		return g
 	})}
 }

@@ -1,0 +1,173 @@
+package route
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// A link that gets heavier leaves the bounds valid, but weaker. They are built again, in the background,
+// once searches have lost as much work by that as a build takes. So upkeep follows what is asked: it
+// is a bounded share of the searches' own work, and nothing at all on a controller that nobody reads.
+
+// Work is counted in arcs scanned, or hubs read. Reaching a node counts as reachWork.
+const reachWork = 12
+
+const (
+	// However well bounds seem to serve, they are built again when their searches have done this many
+	// times the work of that. The first are built after an eagerness-th of it.
+	lifetime, eagerness = 16, 16
+	// usualSearches is how many of the first searches with new bounds show what is usual.
+	usualSearches = 64
+	// repairAtOnce is the most work on hub labels that searches wait for: a few milliseconds.
+	repairAtOnce = 500_000
+)
+
+// upkeep decides when a metric's bounds are built.
+type upkeep struct {
+	buildingLandmarks, buildingHubs atomic.Bool
+	// unguided is the work done without landmarks, and unlabelled that without hub labels. The second is
+	// set back, further each time, when labels prove useless.
+	unguided, unlabelled atomic.Int64
+	useless              int
+}
+
+func landmarksPrice(g *Graph) int64 {
+	return int64(width * (1 + len(g.waypoints)) * (len(g.neighbour) + reachWork*len(g.switches)))
+}
+
+// hubsPrice is about what it takes to build hub labels, or to find that they are too long.
+func hubsPrice(g *Graph) int64 {
+	return int64(maxMeanHubs * (len(g.neighbour) + (2*reachWork+maxMeanHubs)*len(g.switches)))
+}
+
+// chargeLandmarks notes the work of a search by landmarks, or by nothing. It needs the read lock.
+func (m *metric) chargeLandmarks(work int64) {
+	price, u := landmarksPrice(m.graph), &m.upkeep
+	if l := m.landmarks; l == nil && u.unguided.Add(work) > price/eagerness || l != nil && l.wear.add(work, price, m.admitted) {
+		inBackground(&u.buildingLandmarks, m.renewLandmarks)
+	}
+	if m.hubs == nil && m.landmarks != nil && u.unlabelled.Add(work) > hubsPrice(m.graph)/eagerness {
+		inBackground(&u.buildingHubs, m.renewHubs)
+	}
+}
+
+// chargeHubs notes the work of a search that began with hub labels. It needs the read lock.
+func (m *metric) chargeHubs(work int64) {
+	if h := m.hubs; h.wear.add(work, h.built, m.admitted) {
+		inBackground(&m.upkeep.buildingHubs, m.renewHubs)
+	}
+}
+
+func inBackground(building *atomic.Bool, build func()) {
+	if !building.Swap(true) {
+		go func() {
+			defer building.Store(false)
+			build()
+		}()
+	}
+}
+
+// snapshot returns an envelope, and how many versions the metric has admitted.
+func (m *metric) snapshot() (*envelope, uint64) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.envelope(), m.admitted
+}
+
+func (m *metric) renewLandmarks() {
+	e, admitted := m.snapshot()
+	l := findLandmarks(e)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l.repair(e.missed(m))
+	if l.wear.admitted = admitted; m.landmarks != nil {
+		l.wear.formerUsual = m.landmarks.wear.usual()
+	}
+	m.landmarks = l
+}
+
+func (m *metric) renewHubs() {
+	e, admitted := m.snapshot()
+	h := findHubs(e)
+	h.wear.admitted = admitted
+	m.attach(h)
+}
+
+// attach has labels catch up with the metric, off its lock, and then puts them to use.
+func (m *metric) attach(h *hubs) {
+	for done := false; !done; {
+		h.repair(nil, h.built+repairAtOnce)
+		m.mu.Lock()
+		switch {
+		case len(h.pending) > 0 || !m.worthKeeping(h):
+			m.giveUpHubs()
+			done = true
+		case h.repair(h.missed(m), repairAtOnce):
+			m.hubs, done = h, true
+		}
+		m.mu.Unlock()
+	}
+}
+
+// repairHubs needs the lock. A long repair goes on in the background, and landmarks serve meanwhile.
+func (m *metric) repairHubs(shortcuts []shortcut) {
+	switch h := m.hubs; {
+	case !m.worthKeeping(h):
+		m.giveUpHubs()
+	case !h.repair(shortcuts, repairAtOnce):
+		m.hubs = nil
+		inBackground(&m.upkeep.buildingHubs, func() { m.attach(h) })
+	}
+}
+
+// worthKeeping reports whether labels, with their repairs, cost less than landmarks would. It needs the lock.
+func (m *metric) worthKeeping(h *hubs) bool {
+	if h.tooLong || m.landmarks == nil {
+		return false
+	}
+	usual := m.landmarks.wear.usual()
+	return usual == 0 || h.work-h.built+h.wear.total < h.built/2+h.wear.searches*usual
+}
+
+func (m *metric) giveUpHubs() {
+	u := &m.upkeep
+	m.hubs, u.useless = nil, min(u.useless+1, 4)
+	u.unlabelled.Store(-hubsPrice(m.graph) << (2 * u.useless))
+}
+
+// wear tells how far bounds have fallen behind the network, by the work of their searches.
+type wear struct {
+	// admitted is how many versions the metric had admitted when the bounds were taken.
+	admitted uint64
+	// formerUsual is the usual work under the bounds before, or 0. It guards against a cut just after a build.
+	formerUsual int64
+
+	mu                             sync.Mutex
+	searches, early, total, excess int64
+}
+
+// usual returns the mean work of the first searches, or 0 before there have been enough.
+func (w *wear) usual() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.searches < usualSearches {
+		return 0
+	}
+	return w.early / usualSearches
+}
+
+// add notes a search, and reports whether new bounds are worth their price. The excess is the work well
+// over the usual, as a sum that never falls below zero, so that a calm past does not hide a sudden change.
+func (w *wear) add(work, price int64, admitted uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.searches++; w.searches <= usualSearches {
+		w.early += work
+	}
+	usual := w.early / min(w.searches, usualSearches)
+	if w.formerUsual > 0 {
+		usual = min(usual, w.formerUsual)
+	}
+	w.total, w.excess = w.total+work, max(0, w.excess+work-usual*5/4)
+	return admitted > w.admitted && (w.excess > price || w.total > lifetime*price)
+}
