@@ -74,13 +74,13 @@ func TestRoutesMatchDijkstra(t *testing.T) {
 
 // Versions that differ in a link or two are asked of in any order, and by several readers at once.
 func TestRoutesAtManyVersionsMatchDijkstra(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range uint64(80) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		switches := 2 + rng.Uint32N(40)
 		topology, table := randomNetwork(rng, int(switches))
 		g := layOut(t, topology)
 		tables, routers := []costs.Table{table}, []*route.Router{g.At(table)}
-		for range 20 {
+		for range 20 + 180*(seed%2) {
 			editor := tables[rng.IntN(len(tables))].Edit()
 			for range 1 + rng.IntN(3) {
 				link := rng.Uint32N(uint32(len(topology.Links)))
@@ -94,7 +94,7 @@ func TestRoutesAtManyVersionsMatchDijkstra(t *testing.T) {
 		for reader := range uint64(3) {
 			readers.Go(func() {
 				rng := rand.New(rand.NewPCG(seed, 2+reader))
-				for range 60 {
+				for range 90 {
 					i, src := rng.IntN(len(tables)), rng.Uint32N(min(switches, 6))
 					if rng.IntN(40) == 0 {
 						routers[i].Prepare()
