@@ -9,10 +9,14 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/keys/ifma"
 )
 
 // Private is a private key. It cannot be compared, and prints as its public half.
-type Private[R Role] struct{ key ed25519.PrivateKey }
+type Private[R Role] struct {
+	key  ed25519.PrivateKey
+	fast *ifma.Signer
+}
 
 // Generate makes a new key.
 func Generate[R Role]() Private[R] {
@@ -23,7 +27,8 @@ func Generate[R Role]() Private[R] {
 
 // FromSeed makes the key that a seed determines.
 func FromSeed[R Role](seed [ed25519.SeedSize]byte) Private[R] {
-	return Private[R]{ed25519.NewKeyFromSeed(seed[:])}
+	key := ed25519.NewKeyFromSeed(seed[:])
+	return Private[R]{key, ifma.NewSigner([ed25519.PrivateKeySize]byte(key))}
 }
 
 // ParsePrivate reads the text that Secret returns.
@@ -56,7 +61,11 @@ func (p Private[R]) Signer() crypto.Signer { return stded25519.PrivateKey(p.key)
 
 // Sign signs the message whose hash is digest.
 func (p Private[R]) Sign(purpose Purpose[R], cluster ident.Cluster, digest ident.Hash) []byte {
-	return ed25519.Sign(p.key, signedBytes(purpose, cluster, digest))
+	if ifma.Available() != nil {
+		return ed25519.Sign(p.key, signedBytes(purpose, cluster, digest))
+	}
+	sig := p.fast.Sign(appendSigned(make([]byte, 0, 96), purpose, cluster, digest))
+	return sig[:]
 }
 
 func signedBytes[R Role](purpose Purpose[R], cluster ident.Cluster, digest ident.Hash) []byte {

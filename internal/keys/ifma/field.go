@@ -28,6 +28,12 @@ func uint256Of(b []byte) uint256 {
 	return uint256{le.Uint64(b), le.Uint64(b[8:]), le.Uint64(b[16:]), le.Uint64(b[24:])}
 }
 
+func (r *uint256) put(b []byte) {
+	for i, w := range r {
+		binary.LittleEndian.PutUint64(b[8*i:], w)
+	}
+}
+
 // packed is a uint256 in each lane.
 type packed [4]vector
 
@@ -41,7 +47,7 @@ func constant(decimal string) *element {
 	n, _ := new(big.Int).SetString(decimal, 10)
 	var e element
 	for i := range e {
-		copy(e[i][:], slices.Repeat([]uint64{n.Uint64() & (1<<51 - 1)}, lanes))
+		copy(e[i][:], slices.Repeat([]uint64{n.Uint64() & limbMask}, lanes))
 		n.Rsh(n, 51)
 	}
 	return &e
@@ -94,31 +100,4 @@ func (e *element) powerP58(a *element) {
 	extend(&t, &t, 100, &t)
 	extend(&t, &t, 50, &ones50)
 	extend(e, &t, 2, a)
-}
-
-// invert sets e to 1/a.
-func (e *element) invert(a *element) {
-	var t, cube element
-	fieldSquare(&cube, a, 1)
-	fieldMul(&cube, &cube, a)
-	t.powerP58(a)
-	fieldSquare(&t, &t, 3)
-	fieldMul(e, &t, &cube)
-}
-
-// invertAll inverts all of z for the price of one inversion, by Montgomery's trick. It needs room for as many.
-func invertAll(z, room []element) {
-	room[0] = z[0]
-	for i := 1; i < len(z); i++ {
-		fieldMul(&room[i], &room[i-1], &z[i])
-	}
-	last := len(z) - 1
-	inverse := &room[last]
-	inverse.invert(inverse)
-	for i := last; i > 0; i-- {
-		fieldMul(&room[i-1], &room[i-1], inverse)
-		fieldMul(inverse, inverse, &z[i])
-		z[i] = room[i-1]
-	}
-	z[0] = *inverse
 }

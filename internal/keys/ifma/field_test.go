@@ -108,8 +108,16 @@ func TestInversionIsExact(t *testing.T) {
 		inverses := append([]element(nil), z...)
 		invertAll(inverses, make([]element, len(z)))
 		for i := range z {
+			var power, fromGCD element
+			power.invertSecret(&z[i])
 			for lane := range lanes {
-				expect(t, "inverse", &inverses[i], lane, reciprocal(z[i].big(lane)))
+				var n packed
+				fieldPack(&n, &z[i])
+				fromGCD.setInverse(n.lane(lane))
+				want := reciprocal(z[i].big(lane))
+				expect(t, "inverse among others", &inverses[i], lane, want)
+				expect(t, "inverse by power", &power, lane, want)
+				expect(t, "inverse by GCD", &fromGCD, lane, want)
 			}
 		}
 	}

@@ -2,8 +2,7 @@ package ifma
 
 import (
 	"encoding/binary"
-
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"math/bits"
 )
 
 const blockSize = 128
@@ -57,12 +56,9 @@ func (h *hasher) run(n int) {
 
 // challenge returns a lane's hash, modulo L.
 func (h *hasher) challenge(lane int) uint256 {
-	var b [64]byte
-	for i := range h.state {
-		binary.BigEndian.PutUint64(b[8*i:], h.state[i][lane])
+	var n uint512
+	for i := range n {
+		n[i] = bits.ReverseBytes64(h.state[i][lane])
 	}
-	var k scalar.Scalar
-	_, _ = k.SetBytesModOrderWide(b[:])
-	_ = k.ToBytes(b[:32])
-	return uint256Of(b[:])
+	return n.modOrder()
 }

@@ -47,6 +47,21 @@ func pointAdd(r, p, q *point, twoD *element)
 //go:noescape
 func pointAddEntries(p *point, rows *row, n int)
 
+// chooseSmall writes two rows for each of the n lowest columns of signs, the highest of them first.
+//
+//go:noescape
+func chooseSmall(rows *row, signs *packed, tables *row, n int)
+
+// chooseLarge writes a row for each of the n lowest bytes of signs, from as many adjacent combs.
+//
+//go:noescape
+func chooseLarge(rows *row, signs *packed, tables *row, n int)
+
+// pointAddSecret adds an entry of each of n combs, as four bits of signs choose it. It takes constant time.
+//
+//go:noescape
+func pointAddSecret(p *point, combs *secretComb, signs *vector, n int)
+
 // prefetchEntries prefetches the entries of rowsAhead rows.
 //
 //go:noescape

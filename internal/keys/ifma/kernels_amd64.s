@@ -3023,6 +3023,1392 @@ GLOBL word1fffffffffffb400<>(SB), RODATA|NOPTR, $8
 DATA word1ffffffffffffc00<>+0(SB)/8, $0x1ffffffffffffc00
 GLOBL word1ffffffffffffc00<>(SB), RODATA|NOPTR, $8
 
+// func chooseSmall(rows *byte, signs *byte, tables *byte, n int)
+// Requires: AVX, AVX512F, AVX512VBMI2
+TEXT ·chooseSmall(SB), $0-32
+	MOVQ        signs+8(FP), AX
+	VMOVDQU64   (AX), Z0
+	VMOVDQU64   64(AX), Z1
+	VMOVDQU64   128(AX), Z2
+	VMOVDQU64   192(AX), Z3
+	MOVQ        tables+16(FP), AX
+	VMOVDQU64   (AX), Z4
+	VPADDQ.BCST word300<>+0(SB), Z4, Z5
+	MOVQ        rows+0(FP), AX
+	MOVQ        n+24(FP), CX
+	IMULQ       twoRows<>+0(SB), CX
+	ADDQ        CX, AX
+	MOVQ        n+24(FP), CX
+
+again:
+	SUBQ           $0x00000080, AX
+	VPANDQ.BCST    word100000001<>+0(SB), Z0, Z6
+	VPANDQ.BCST    word100000001<>+0(SB), Z1, Z7
+	VPSLLQ         $0x02, Z7, Z7
+	VPORQ          Z6, Z7, Z6
+	VPSRLQ         $0x1f, Z6, Z7
+	VPORQ          Z6, Z7, Z6
+	VPANDQ.BCST    word7<>+0(SB), Z6, Z7
+	VPTESTNMQ.BCST word8<>+0(SB), Z6, K1
+	VPXORQ.BCST    word7<>+0(SB), Z7, K1, Z7
+	VPMULUDQ.BCST  word60<>+0(SB), Z7, Z6
+	VPADDQ         Z4, Z6, Z6
+	VPADDQ.BCST    word1<>+0(SB), Z6, K1, Z6
+	VMOVDQU64      Z6, (AX)
+	VPANDQ.BCST    word100000001<>+0(SB), Z2, Z6
+	VPANDQ.BCST    word100000001<>+0(SB), Z3, Z7
+	VPSLLQ         $0x02, Z7, Z7
+	VPORQ          Z6, Z7, Z6
+	VPSRLQ         $0x1f, Z6, Z7
+	VPORQ          Z6, Z7, Z6
+	VPANDQ.BCST    word7<>+0(SB), Z6, Z7
+	VPTESTNMQ.BCST word8<>+0(SB), Z6, K1
+	VPXORQ.BCST    word7<>+0(SB), Z7, K1, Z7
+	VPMULUDQ.BCST  word60<>+0(SB), Z7, Z6
+	VPADDQ         Z5, Z6, Z6
+	VPADDQ.BCST    word1<>+0(SB), Z6, K1, Z6
+	VMOVDQU64      Z6, 64(AX)
+	VPSHRDQ        $0x01, Z1, Z0, Z0
+	VPSHRDQ        $0x01, Z2, Z1, Z1
+	VPSHRDQ        $0x01, Z3, Z2, Z2
+	VPSRLQ         $0x01, Z3, Z3
+	DECQ           CX
+	JNZ            again
+	VZEROUPPER
+	RET
+
+DATA word300<>+0(SB)/8, $0x0000000000000300
+GLOBL word300<>(SB), RODATA|NOPTR, $8
+
+DATA twoRows<>+0(SB)/8, $0x0000000000000080
+GLOBL twoRows<>(SB), RODATA|NOPTR, $8
+
+DATA word100000001<>+0(SB)/8, $0x0000000100000001
+GLOBL word100000001<>(SB), RODATA|NOPTR, $8
+
+DATA word7<>+0(SB)/8, $0x0000000000000007
+GLOBL word7<>(SB), RODATA|NOPTR, $8
+
+DATA word8<>+0(SB)/8, $0x0000000000000008
+GLOBL word8<>(SB), RODATA|NOPTR, $8
+
+DATA word60<>+0(SB)/8, $0x0000000000000060
+GLOBL word60<>(SB), RODATA|NOPTR, $8
+
+DATA word1<>+0(SB)/8, $0x0000000000000001
+GLOBL word1<>(SB), RODATA|NOPTR, $8
+
+// func chooseLarge(rows *byte, signs *byte, tables *byte, n int)
+// Requires: AVX, AVX512F, AVX512VBMI2
+TEXT ·chooseLarge(SB), $0-32
+	MOVQ      rows+0(FP), AX
+	MOVQ      signs+8(FP), CX
+	VMOVDQU64 (CX), Z0
+	VMOVDQU64 64(CX), Z1
+	VMOVDQU64 128(CX), Z2
+	VMOVDQU64 192(CX), Z3
+	MOVQ      tables+16(FP), CX
+	VMOVDQU64 (CX), Z4
+	MOVQ      n+24(FP), CX
+
+again:
+	VPANDQ.BCST    word7f<>+0(SB), Z0, Z5
+	VPTESTNMQ.BCST word80<>+0(SB), Z0, K1
+	VPXORQ.BCST    word7f<>+0(SB), Z5, K1, Z5
+	VPMULUDQ.BCST  word60<>+0(SB), Z5, Z5
+	VPADDQ         Z4, Z5, Z5
+	VPADDQ.BCST    word1<>+0(SB), Z5, K1, Z5
+	VMOVDQU64      Z5, (AX)
+	VPSHRDQ        $0x08, Z1, Z0, Z0
+	VPSHRDQ        $0x08, Z2, Z1, Z1
+	VPSHRDQ        $0x08, Z3, Z2, Z2
+	VPSRLQ         $0x08, Z3, Z3
+	VPADDQ.BCST    word3000<>+0(SB), Z4, Z4
+	ADDQ           $0x40, AX
+	DECQ           CX
+	JNZ            again
+	VZEROUPPER
+	RET
+
+DATA word7f<>+0(SB)/8, $0x000000000000007f
+GLOBL word7f<>(SB), RODATA|NOPTR, $8
+
+DATA word80<>+0(SB)/8, $0x0000000000000080
+GLOBL word80<>(SB), RODATA|NOPTR, $8
+
+DATA word3000<>+0(SB)/8, $0x0000000000003000
+GLOBL word3000<>(SB), RODATA|NOPTR, $8
+
+// func pointAddSecret(p *byte, combs *byte, signs *byte, n int)
+// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA, AVX512VBMI2
+TEXT ·pointAddSecret(SB), $3264-32
+	MOVQ      p+0(FP), AX
+	MOVQ      combs+8(FP), CX
+	LEAQ      63(SP), DX
+	ANDQ      $-64, DX
+	MOVQ      signs+16(FP), BX
+	VMOVDQU64 (BX), Z0
+	MOVQ      n+24(FP), BX
+
+again:
+	VPANDQ.BCST      word7<>+0(SB), Z0, Z1
+	VPTESTNMQ.BCST   word8<>+0(SB), Z0, K1
+	VPXORQ.BCST      word7<>+0(SB), Z1, K1, Z1
+	VMOVDQU64        (CX), Z2
+	VMOVDQU64        64(CX), Z3
+	VMOVDQU64        128(CX), Z4
+	VMOVDQU64        192(CX), Z5
+	VPCMPEQQ.BCST    word1<>+0(SB), Z1, K2
+	VMOVDQU64        768(CX), Z6
+	VMOVDQU64        832(CX), Z7
+	VMOVDQU64        896(CX), Z8
+	VMOVDQU64        960(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word2<>+0(SB), Z1, K2
+	VMOVDQU64        1536(CX), Z6
+	VMOVDQU64        1600(CX), Z7
+	VMOVDQU64        1664(CX), Z8
+	VMOVDQU64        1728(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word3<>+0(SB), Z1, K2
+	VMOVDQU64        2304(CX), Z6
+	VMOVDQU64        2368(CX), Z7
+	VMOVDQU64        2432(CX), Z8
+	VMOVDQU64        2496(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word4<>+0(SB), Z1, K2
+	VMOVDQU64        3072(CX), Z6
+	VMOVDQU64        3136(CX), Z7
+	VMOVDQU64        3200(CX), Z8
+	VMOVDQU64        3264(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word5<>+0(SB), Z1, K2
+	VMOVDQU64        3840(CX), Z6
+	VMOVDQU64        3904(CX), Z7
+	VMOVDQU64        3968(CX), Z8
+	VMOVDQU64        4032(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word6<>+0(SB), Z1, K2
+	VMOVDQU64        4608(CX), Z6
+	VMOVDQU64        4672(CX), Z7
+	VMOVDQU64        4736(CX), Z8
+	VMOVDQU64        4800(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word7<>+0(SB), Z1, K2
+	VMOVDQU64        5376(CX), Z6
+	VMOVDQU64        5440(CX), Z7
+	VMOVDQU64        5504(CX), Z8
+	VMOVDQU64        5568(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VMOVDQU64        256(CX), Z6
+	VMOVDQU64        320(CX), Z7
+	VMOVDQU64        384(CX), Z8
+	VMOVDQU64        448(CX), Z9
+	VPCMPEQQ.BCST    word1<>+0(SB), Z1, K2
+	VMOVDQU64        1024(CX), Z10
+	VMOVDQU64        1088(CX), Z11
+	VMOVDQU64        1152(CX), Z12
+	VMOVDQU64        1216(CX), Z13
+	VPBLENDMQ        Z10, Z6, K2, Z6
+	VPBLENDMQ        Z11, Z7, K2, Z7
+	VPBLENDMQ        Z12, Z8, K2, Z8
+	VPBLENDMQ        Z13, Z9, K2, Z9
+	VPCMPEQQ.BCST    word2<>+0(SB), Z1, K2
+	VMOVDQU64        1792(CX), Z10
+	VMOVDQU64        1856(CX), Z11
+	VMOVDQU64        1920(CX), Z12
+	VMOVDQU64        1984(CX), Z13
+	VPBLENDMQ        Z10, Z6, K2, Z6
+	VPBLENDMQ        Z11, Z7, K2, Z7
+	VPBLENDMQ        Z12, Z8, K2, Z8
+	VPBLENDMQ        Z13, Z9, K2, Z9
+	VPCMPEQQ.BCST    word3<>+0(SB), Z1, K2
+	VMOVDQU64        2560(CX), Z10
+	VMOVDQU64        2624(CX), Z11
+	VMOVDQU64        2688(CX), Z12
+	VMOVDQU64        2752(CX), Z13
+	VPBLENDMQ        Z10, Z6, K2, Z6
+	VPBLENDMQ        Z11, Z7, K2, Z7
+	VPBLENDMQ        Z12, Z8, K2, Z8
+	VPBLENDMQ        Z13, Z9, K2, Z9
+	VPCMPEQQ.BCST    word4<>+0(SB), Z1, K2
+	VMOVDQU64        3328(CX), Z10
+	VMOVDQU64        3392(CX), Z11
+	VMOVDQU64        3456(CX), Z12
+	VMOVDQU64        3520(CX), Z13
+	VPBLENDMQ        Z10, Z6, K2, Z6
+	VPBLENDMQ        Z11, Z7, K2, Z7
+	VPBLENDMQ        Z12, Z8, K2, Z8
+	VPBLENDMQ        Z13, Z9, K2, Z9
+	VPCMPEQQ.BCST    word5<>+0(SB), Z1, K2
+	VMOVDQU64        4096(CX), Z10
+	VMOVDQU64        4160(CX), Z11
+	VMOVDQU64        4224(CX), Z12
+	VMOVDQU64        4288(CX), Z13
+	VPBLENDMQ        Z10, Z6, K2, Z6
+	VPBLENDMQ        Z11, Z7, K2, Z7
+	VPBLENDMQ        Z12, Z8, K2, Z8
+	VPBLENDMQ        Z13, Z9, K2, Z9
+	VPCMPEQQ.BCST    word6<>+0(SB), Z1, K2
+	VMOVDQU64        4864(CX), Z10
+	VMOVDQU64        4928(CX), Z11
+	VMOVDQU64        4992(CX), Z12
+	VMOVDQU64        5056(CX), Z13
+	VPBLENDMQ        Z10, Z6, K2, Z6
+	VPBLENDMQ        Z11, Z7, K2, Z7
+	VPBLENDMQ        Z12, Z8, K2, Z8
+	VPBLENDMQ        Z13, Z9, K2, Z9
+	VPCMPEQQ.BCST    word7<>+0(SB), Z1, K2
+	VMOVDQU64        5632(CX), Z10
+	VMOVDQU64        5696(CX), Z11
+	VMOVDQU64        5760(CX), Z12
+	VMOVDQU64        5824(CX), Z13
+	VPBLENDMQ        Z10, Z6, K2, Z6
+	VPBLENDMQ        Z11, Z7, K2, Z7
+	VPBLENDMQ        Z12, Z8, K2, Z8
+	VPBLENDMQ        Z13, Z9, K2, Z9
+	VPBLENDMQ        Z6, Z2, K1, Z10
+	VPBLENDMQ        Z7, Z3, K1, Z11
+	VPBLENDMQ        Z8, Z4, K1, Z12
+	VPBLENDMQ        Z9, Z5, K1, Z13
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z14
+	VPSHRDQ          $0x33, Z11, Z10, Z10
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z10
+	VPSHRDQ          $0x26, Z12, Z11, Z11
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z11, Z11
+	VPSHRDQ          $0x19, Z13, Z12, Z12
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z12
+	VPSRLQ           $0x0c, Z13, Z13
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z13
+	VMOVDQU64        Z14, (DX)
+	VMOVDQU64        Z10, 64(DX)
+	VMOVDQU64        Z11, 128(DX)
+	VMOVDQU64        Z12, 192(DX)
+	VMOVDQU64        Z13, 256(DX)
+	VPBLENDMQ        Z2, Z6, K1, Z2
+	VPBLENDMQ        Z3, Z7, K1, Z3
+	VPBLENDMQ        Z4, Z8, K1, Z4
+	VPBLENDMQ        Z5, Z9, K1, Z5
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z6
+	VPSHRDQ          $0x33, Z3, Z2, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
+	VPSHRDQ          $0x26, Z4, Z3, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
+	VPSHRDQ          $0x19, Z5, Z4, Z4
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
+	VPSRLQ           $0x0c, Z5, Z5
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
+	VMOVDQU64        Z6, 320(DX)
+	VMOVDQU64        Z2, 384(DX)
+	VMOVDQU64        Z3, 448(DX)
+	VMOVDQU64        Z4, 512(DX)
+	VMOVDQU64        Z5, 576(DX)
+	VMOVDQU64        512(CX), Z2
+	VMOVDQU64        576(CX), Z3
+	VMOVDQU64        640(CX), Z4
+	VMOVDQU64        704(CX), Z5
+	VPCMPEQQ.BCST    word1<>+0(SB), Z1, K2
+	VMOVDQU64        1280(CX), Z6
+	VMOVDQU64        1344(CX), Z7
+	VMOVDQU64        1408(CX), Z8
+	VMOVDQU64        1472(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word2<>+0(SB), Z1, K2
+	VMOVDQU64        2048(CX), Z6
+	VMOVDQU64        2112(CX), Z7
+	VMOVDQU64        2176(CX), Z8
+	VMOVDQU64        2240(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word3<>+0(SB), Z1, K2
+	VMOVDQU64        2816(CX), Z6
+	VMOVDQU64        2880(CX), Z7
+	VMOVDQU64        2944(CX), Z8
+	VMOVDQU64        3008(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word4<>+0(SB), Z1, K2
+	VMOVDQU64        3584(CX), Z6
+	VMOVDQU64        3648(CX), Z7
+	VMOVDQU64        3712(CX), Z8
+	VMOVDQU64        3776(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word5<>+0(SB), Z1, K2
+	VMOVDQU64        4352(CX), Z6
+	VMOVDQU64        4416(CX), Z7
+	VMOVDQU64        4480(CX), Z8
+	VMOVDQU64        4544(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word6<>+0(SB), Z1, K2
+	VMOVDQU64        5120(CX), Z6
+	VMOVDQU64        5184(CX), Z7
+	VMOVDQU64        5248(CX), Z8
+	VMOVDQU64        5312(CX), Z9
+	VPBLENDMQ        Z6, Z2, K2, Z2
+	VPBLENDMQ        Z7, Z3, K2, Z3
+	VPBLENDMQ        Z8, Z4, K2, Z4
+	VPBLENDMQ        Z9, Z5, K2, Z5
+	VPCMPEQQ.BCST    word7<>+0(SB), Z1, K2
+	VMOVDQU64        5888(CX), Z1
+	VMOVDQU64        5952(CX), Z6
+	VMOVDQU64        6016(CX), Z7
+	VMOVDQU64        6080(CX), Z8
+	VPBLENDMQ        Z1, Z2, K2, Z1
+	VPBLENDMQ        Z6, Z3, K2, Z2
+	VPBLENDMQ        Z7, Z4, K2, Z3
+	VPBLENDMQ        Z8, Z5, K2, Z4
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z5
+	VPSHRDQ          $0x33, Z2, Z1, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
+	VPSHRDQ          $0x26, Z3, Z2, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
+	VPSHRDQ          $0x19, Z4, Z3, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
+	VPSRLQ           $0x0c, Z4, Z4
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
+	VPBROADCASTQ     wordfffffffffffda<>+0(SB), Z6
+	VPSUBQ           Z5, Z6, K1, Z5
+	VPBROADCASTQ     wordffffffffffffe<>+0(SB), Z6
+	VPSUBQ           Z1, Z6, K1, Z1
+	VPBROADCASTQ     wordffffffffffffe<>+0(SB), Z6
+	VPSUBQ           Z2, Z6, K1, Z2
+	VPBROADCASTQ     wordffffffffffffe<>+0(SB), Z6
+	VPSUBQ           Z3, Z6, K1, Z3
+	VPBROADCASTQ     wordffffffffffffe<>+0(SB), Z6
+	VPSUBQ           Z4, Z6, K1, Z4
+	VMOVDQU64        Z5, 640(DX)
+	VMOVDQU64        Z1, 704(DX)
+	VMOVDQU64        Z2, 768(DX)
+	VMOVDQU64        Z3, 832(DX)
+	VMOVDQU64        Z4, 896(DX)
+	VMOVDQU64        (AX), Z1
+	VMOVDQU64        64(AX), Z2
+	VMOVDQU64        128(AX), Z3
+	VMOVDQU64        192(AX), Z4
+	VMOVDQU64        256(AX), Z5
+	VMOVDQU64        320(AX), Z6
+	VPXORQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z6, Z1, Z7
+	VPXORQ           Z8, Z8, Z8
+	VPMADD52LUQ      Z6, Z1, Z8
+	VPXORQ           Z9, Z9, Z9
+	VPMADD52HUQ      Z6, Z2, Z9
+	VPXORQ           Z10, Z10, Z10
+	VPMADD52LUQ      Z6, Z2, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPMADD52HUQ      Z6, Z3, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPMADD52LUQ      Z6, Z3, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPMADD52HUQ      Z6, Z4, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPMADD52LUQ      Z6, Z4, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPMADD52HUQ      Z6, Z5, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52LUQ      Z6, Z5, Z16
+	VMOVDQU64        384(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z9
+	VPMADD52LUQ      Z6, Z1, Z10
+	VPMADD52HUQ      Z6, Z2, Z11
+	VPMADD52LUQ      Z6, Z2, Z12
+	VPMADD52HUQ      Z6, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52HUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z6, Z4, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z6, Z5, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52LUQ      Z6, Z5, Z18
+	VMOVDQU64        448(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52HUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52LUQ      Z6, Z3, Z16
+	VPMADD52HUQ      Z6, Z4, Z17
+	VPMADD52LUQ      Z6, Z4, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z6, Z5, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPMADD52LUQ      Z6, Z5, Z20
+	VMOVDQU64        512(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52LUQ      Z6, Z1, Z14
+	VPMADD52HUQ      Z6, Z2, Z15
+	VPMADD52LUQ      Z6, Z2, Z16
+	VPMADD52HUQ      Z6, Z3, Z17
+	VPMADD52LUQ      Z6, Z3, Z18
+	VPMADD52HUQ      Z6, Z4, Z19
+	VPMADD52LUQ      Z6, Z4, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z6, Z5, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52LUQ      Z6, Z5, Z22
+	VMOVDQU64        576(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z15
+	VPMADD52LUQ      Z6, Z1, Z16
+	VPMADD52HUQ      Z6, Z2, Z17
+	VPMADD52LUQ      Z6, Z2, Z18
+	VPMADD52HUQ      Z6, Z3, Z19
+	VPMADD52LUQ      Z6, Z3, Z20
+	VPMADD52HUQ      Z6, Z4, Z21
+	VPMADD52LUQ      Z6, Z4, Z22
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52HUQ      Z6, Z5, Z1
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z6, Z5, Z2
+	VPADDQ           Z1, Z1, Z1
+	VPADDQ           Z21, Z21, Z3
+	VPADDQ           Z3, Z2, Z2
+	VPADDQ           Z19, Z19, Z3
+	VPADDQ           Z3, Z22, Z3
+	VPADDQ           Z17, Z17, Z4
+	VPADDQ           Z4, Z20, Z4
+	VPADDQ           Z15, Z15, Z5
+	VPADDQ           Z5, Z18, Z5
+	VPADDQ           Z13, Z13, Z6
+	VPADDQ           Z6, Z16, Z6
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z11, Z14, Z11
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ           Z9, Z12, Z9
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z7, Z10, Z7
+	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
+	VPADDQ           Z5, Z8, Z5
+	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
+	VPADDQ           Z4, Z7, Z4
+	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
+	VPADDQ           Z3, Z9, Z3
+	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
+	VPADDQ           Z2, Z11, Z2
+	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
+	VPADDQ           Z1, Z6, Z1
+	VMOVDQU64        Z5, 960(DX)
+	VMOVDQU64        Z4, 1024(DX)
+	VMOVDQU64        Z3, 1088(DX)
+	VMOVDQU64        Z2, 1152(DX)
+	VMOVDQU64        Z1, 1216(DX)
+	VMOVDQU64        640(AX), Z1
+	VMOVDQU64        704(AX), Z2
+	VMOVDQU64        768(AX), Z3
+	VMOVDQU64        832(AX), Z4
+	VMOVDQU64        896(AX), Z5
+	VMOVDQU64        960(AX), Z6
+	VPXORQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z6, Z1, Z7
+	VPXORQ           Z8, Z8, Z8
+	VPMADD52LUQ      Z6, Z1, Z8
+	VPXORQ           Z9, Z9, Z9
+	VPMADD52HUQ      Z6, Z2, Z9
+	VPXORQ           Z10, Z10, Z10
+	VPMADD52LUQ      Z6, Z2, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPMADD52HUQ      Z6, Z3, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPMADD52LUQ      Z6, Z3, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPMADD52HUQ      Z6, Z4, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPMADD52LUQ      Z6, Z4, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPMADD52HUQ      Z6, Z5, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52LUQ      Z6, Z5, Z16
+	VMOVDQU64        1024(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z9
+	VPMADD52LUQ      Z6, Z1, Z10
+	VPMADD52HUQ      Z6, Z2, Z11
+	VPMADD52LUQ      Z6, Z2, Z12
+	VPMADD52HUQ      Z6, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52HUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z6, Z4, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z6, Z5, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52LUQ      Z6, Z5, Z18
+	VMOVDQU64        1088(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52HUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52LUQ      Z6, Z3, Z16
+	VPMADD52HUQ      Z6, Z4, Z17
+	VPMADD52LUQ      Z6, Z4, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z6, Z5, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPMADD52LUQ      Z6, Z5, Z20
+	VMOVDQU64        1152(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52LUQ      Z6, Z1, Z14
+	VPMADD52HUQ      Z6, Z2, Z15
+	VPMADD52LUQ      Z6, Z2, Z16
+	VPMADD52HUQ      Z6, Z3, Z17
+	VPMADD52LUQ      Z6, Z3, Z18
+	VPMADD52HUQ      Z6, Z4, Z19
+	VPMADD52LUQ      Z6, Z4, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z6, Z5, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52LUQ      Z6, Z5, Z22
+	VMOVDQU64        1216(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z15
+	VPMADD52LUQ      Z6, Z1, Z16
+	VPMADD52HUQ      Z6, Z2, Z17
+	VPMADD52LUQ      Z6, Z2, Z18
+	VPMADD52HUQ      Z6, Z3, Z19
+	VPMADD52LUQ      Z6, Z3, Z20
+	VPMADD52HUQ      Z6, Z4, Z21
+	VPMADD52LUQ      Z6, Z4, Z22
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52HUQ      Z6, Z5, Z1
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z6, Z5, Z2
+	VPADDQ           Z1, Z1, Z1
+	VPADDQ           Z21, Z21, Z3
+	VPADDQ           Z3, Z2, Z2
+	VPADDQ           Z19, Z19, Z3
+	VPADDQ           Z3, Z22, Z3
+	VPADDQ           Z17, Z17, Z4
+	VPADDQ           Z4, Z20, Z4
+	VPADDQ           Z15, Z15, Z5
+	VPADDQ           Z5, Z18, Z5
+	VPADDQ           Z13, Z13, Z6
+	VPADDQ           Z6, Z16, Z6
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z11, Z14, Z11
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ           Z9, Z12, Z9
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z7, Z10, Z7
+	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
+	VPADDQ           Z5, Z8, Z5
+	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
+	VPADDQ           Z4, Z7, Z4
+	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
+	VPADDQ           Z3, Z9, Z3
+	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
+	VPADDQ           Z2, Z11, Z2
+	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
+	VPADDQ           Z1, Z6, Z1
+	VPADDQ           960(DX), Z5, Z6
+	VPADDQ           1024(DX), Z4, Z7
+	VPADDQ           1088(DX), Z3, Z8
+	VPADDQ           1152(DX), Z2, Z9
+	VPADDQ           1216(DX), Z1, Z10
+	VPSRLQ           $0x33, Z10, Z11
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z10
+	VPSRLQ           $0x33, Z9, Z12
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z9, Z9
+	VPSRLQ           $0x33, Z8, Z13
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z8
+	VPSRLQ           $0x33, Z7, Z14
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z7, Z7
+	VPSRLQ           $0x33, Z6, Z15
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z6
+	VPMADD52LUQ.BCST word13<>+0(SB), Z11, Z6
+	VPADDQ           Z15, Z7, Z7
+	VPADDQ           Z14, Z8, Z8
+	VPADDQ           Z13, Z9, Z9
+	VPADDQ           Z12, Z10, Z10
+	VMOVDQU64        Z6, 1280(DX)
+	VMOVDQU64        Z7, 1344(DX)
+	VMOVDQU64        Z8, 1408(DX)
+	VMOVDQU64        Z9, 1472(DX)
+	VMOVDQU64        Z10, 1536(DX)
+	VPADDQ.BCST      word1fffffffffffb400<>+0(SB), Z5, Z5
+	VPSUBQ           960(DX), Z5, Z5
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z4, Z4
+	VPSUBQ           1024(DX), Z4, Z4
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z3, Z3
+	VPSUBQ           1088(DX), Z3, Z3
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z2, Z2
+	VPSUBQ           1152(DX), Z2, Z2
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z1, Z1
+	VPSUBQ           1216(DX), Z1, Z1
+	VPSRLQ           $0x33, Z1, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
+	VPSRLQ           $0x33, Z2, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
+	VPSRLQ           $0x33, Z3, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
+	VPSRLQ           $0x33, Z4, Z9
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
+	VPSRLQ           $0x33, Z5, Z10
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
+	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z5
+	VPADDQ           Z10, Z4, Z4
+	VPADDQ           Z9, Z3, Z3
+	VPADDQ           Z8, Z2, Z2
+	VPADDQ           Z7, Z1, Z1
+	VMOVDQU64        Z5, 1600(DX)
+	VMOVDQU64        Z4, 1664(DX)
+	VMOVDQU64        Z3, 1728(DX)
+	VMOVDQU64        Z2, 1792(DX)
+	VMOVDQU64        Z1, 1856(DX)
+	VMOVDQU64        (AX), Z1
+	VMOVDQU64        64(AX), Z2
+	VMOVDQU64        128(AX), Z3
+	VMOVDQU64        192(AX), Z4
+	VMOVDQU64        256(AX), Z5
+	VMOVDQU64        960(AX), Z6
+	VPXORQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z6, Z1, Z7
+	VPXORQ           Z8, Z8, Z8
+	VPMADD52LUQ      Z6, Z1, Z8
+	VPXORQ           Z9, Z9, Z9
+	VPMADD52HUQ      Z6, Z2, Z9
+	VPXORQ           Z10, Z10, Z10
+	VPMADD52LUQ      Z6, Z2, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPMADD52HUQ      Z6, Z3, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPMADD52LUQ      Z6, Z3, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPMADD52HUQ      Z6, Z4, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPMADD52LUQ      Z6, Z4, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPMADD52HUQ      Z6, Z5, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52LUQ      Z6, Z5, Z16
+	VMOVDQU64        1024(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z9
+	VPMADD52LUQ      Z6, Z1, Z10
+	VPMADD52HUQ      Z6, Z2, Z11
+	VPMADD52LUQ      Z6, Z2, Z12
+	VPMADD52HUQ      Z6, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52HUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z6, Z4, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z6, Z5, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52LUQ      Z6, Z5, Z18
+	VMOVDQU64        1088(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52HUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52LUQ      Z6, Z3, Z16
+	VPMADD52HUQ      Z6, Z4, Z17
+	VPMADD52LUQ      Z6, Z4, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z6, Z5, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPMADD52LUQ      Z6, Z5, Z20
+	VMOVDQU64        1152(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52LUQ      Z6, Z1, Z14
+	VPMADD52HUQ      Z6, Z2, Z15
+	VPMADD52LUQ      Z6, Z2, Z16
+	VPMADD52HUQ      Z6, Z3, Z17
+	VPMADD52LUQ      Z6, Z3, Z18
+	VPMADD52HUQ      Z6, Z4, Z19
+	VPMADD52LUQ      Z6, Z4, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z6, Z5, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52LUQ      Z6, Z5, Z22
+	VMOVDQU64        1216(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z15
+	VPMADD52LUQ      Z6, Z1, Z16
+	VPMADD52HUQ      Z6, Z2, Z17
+	VPMADD52LUQ      Z6, Z2, Z18
+	VPMADD52HUQ      Z6, Z3, Z19
+	VPMADD52LUQ      Z6, Z3, Z20
+	VPMADD52HUQ      Z6, Z4, Z21
+	VPMADD52LUQ      Z6, Z4, Z22
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52HUQ      Z6, Z5, Z1
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z6, Z5, Z2
+	VPADDQ           Z1, Z1, Z1
+	VPADDQ           Z21, Z21, Z3
+	VPADDQ           Z3, Z2, Z2
+	VPADDQ           Z19, Z19, Z3
+	VPADDQ           Z3, Z22, Z3
+	VPADDQ           Z17, Z17, Z4
+	VPADDQ           Z4, Z20, Z4
+	VPADDQ           Z15, Z15, Z5
+	VPADDQ           Z5, Z18, Z5
+	VPADDQ           Z13, Z13, Z6
+	VPADDQ           Z6, Z16, Z6
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z11, Z14, Z11
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ           Z9, Z12, Z9
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z7, Z10, Z7
+	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
+	VPADDQ           Z5, Z8, Z5
+	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
+	VPADDQ           Z4, Z7, Z4
+	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
+	VPADDQ           Z3, Z9, Z3
+	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
+	VPADDQ           Z2, Z11, Z2
+	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
+	VPADDQ           Z1, Z6, Z1
+	VPSRLQ           $0x33, Z1, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
+	VPSRLQ           $0x33, Z2, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
+	VPSRLQ           $0x33, Z3, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
+	VPSRLQ           $0x33, Z4, Z9
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
+	VPSRLQ           $0x33, Z5, Z10
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
+	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z5
+	VPADDQ           Z10, Z4, Z4
+	VPADDQ           Z9, Z3, Z3
+	VPADDQ           Z8, Z2, Z2
+	VPADDQ           Z7, Z1, Z1
+	VMOVDQU64        Z5, 1920(DX)
+	VMOVDQU64        Z4, 1984(DX)
+	VMOVDQU64        Z3, 2048(DX)
+	VMOVDQU64        Z2, 2112(DX)
+	VMOVDQU64        Z1, 2176(DX)
+	VMOVDQU64        320(AX), Z1
+	VMOVDQU64        384(AX), Z2
+	VMOVDQU64        448(AX), Z3
+	VMOVDQU64        512(AX), Z4
+	VMOVDQU64        576(AX), Z5
+	VMOVDQU64        640(AX), Z6
+	VPXORQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z6, Z1, Z7
+	VPXORQ           Z8, Z8, Z8
+	VPMADD52LUQ      Z6, Z1, Z8
+	VPXORQ           Z9, Z9, Z9
+	VPMADD52HUQ      Z6, Z2, Z9
+	VPXORQ           Z10, Z10, Z10
+	VPMADD52LUQ      Z6, Z2, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPMADD52HUQ      Z6, Z3, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPMADD52LUQ      Z6, Z3, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPMADD52HUQ      Z6, Z4, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPMADD52LUQ      Z6, Z4, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPMADD52HUQ      Z6, Z5, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52LUQ      Z6, Z5, Z16
+	VMOVDQU64        704(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z9
+	VPMADD52LUQ      Z6, Z1, Z10
+	VPMADD52HUQ      Z6, Z2, Z11
+	VPMADD52LUQ      Z6, Z2, Z12
+	VPMADD52HUQ      Z6, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52HUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z6, Z4, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z6, Z5, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52LUQ      Z6, Z5, Z18
+	VMOVDQU64        768(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52HUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52LUQ      Z6, Z3, Z16
+	VPMADD52HUQ      Z6, Z4, Z17
+	VPMADD52LUQ      Z6, Z4, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z6, Z5, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPMADD52LUQ      Z6, Z5, Z20
+	VMOVDQU64        832(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52LUQ      Z6, Z1, Z14
+	VPMADD52HUQ      Z6, Z2, Z15
+	VPMADD52LUQ      Z6, Z2, Z16
+	VPMADD52HUQ      Z6, Z3, Z17
+	VPMADD52LUQ      Z6, Z3, Z18
+	VPMADD52HUQ      Z6, Z4, Z19
+	VPMADD52LUQ      Z6, Z4, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z6, Z5, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52LUQ      Z6, Z5, Z22
+	VMOVDQU64        896(AX), Z6
+	VPMADD52HUQ      Z6, Z1, Z15
+	VPMADD52LUQ      Z6, Z1, Z16
+	VPMADD52HUQ      Z6, Z2, Z17
+	VPMADD52LUQ      Z6, Z2, Z18
+	VPMADD52HUQ      Z6, Z3, Z19
+	VPMADD52LUQ      Z6, Z3, Z20
+	VPMADD52HUQ      Z6, Z4, Z21
+	VPMADD52LUQ      Z6, Z4, Z22
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52HUQ      Z6, Z5, Z1
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z6, Z5, Z2
+	VPADDQ           Z1, Z1, Z1
+	VPADDQ           Z21, Z21, Z3
+	VPADDQ           Z3, Z2, Z2
+	VPADDQ           Z19, Z19, Z3
+	VPADDQ           Z3, Z22, Z3
+	VPADDQ           Z17, Z17, Z4
+	VPADDQ           Z4, Z20, Z4
+	VPADDQ           Z15, Z15, Z5
+	VPADDQ           Z5, Z18, Z5
+	VPADDQ           Z13, Z13, Z6
+	VPADDQ           Z6, Z16, Z6
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z11, Z14, Z11
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ           Z9, Z12, Z9
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z7, Z10, Z7
+	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
+	VPADDQ           Z5, Z8, Z5
+	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
+	VPADDQ           Z4, Z7, Z4
+	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
+	VPADDQ           Z3, Z9, Z3
+	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
+	VPADDQ           Z2, Z11, Z2
+	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
+	VPADDQ           Z1, Z6, Z1
+	VMOVDQU64        Z5, 2240(DX)
+	VMOVDQU64        Z4, 2304(DX)
+	VMOVDQU64        Z3, 2368(DX)
+	VMOVDQU64        Z2, 2432(DX)
+	VMOVDQU64        Z1, 2496(DX)
+	VMOVDQU64        1600(DX), Z1
+	VMOVDQU64        1664(DX), Z2
+	VMOVDQU64        1728(DX), Z3
+	VMOVDQU64        1792(DX), Z4
+	VMOVDQU64        1856(DX), Z5
+	VMOVDQU64        320(DX), Z6
+	VPXORQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z6, Z1, Z7
+	VPXORQ           Z8, Z8, Z8
+	VPMADD52LUQ      Z6, Z1, Z8
+	VPXORQ           Z9, Z9, Z9
+	VPMADD52HUQ      Z6, Z2, Z9
+	VPXORQ           Z10, Z10, Z10
+	VPMADD52LUQ      Z6, Z2, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPMADD52HUQ      Z6, Z3, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPMADD52LUQ      Z6, Z3, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPMADD52HUQ      Z6, Z4, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPMADD52LUQ      Z6, Z4, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPMADD52HUQ      Z6, Z5, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52LUQ      Z6, Z5, Z16
+	VMOVDQU64        384(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z9
+	VPMADD52LUQ      Z6, Z1, Z10
+	VPMADD52HUQ      Z6, Z2, Z11
+	VPMADD52LUQ      Z6, Z2, Z12
+	VPMADD52HUQ      Z6, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52HUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z6, Z4, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z6, Z5, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52LUQ      Z6, Z5, Z18
+	VMOVDQU64        448(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52HUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52LUQ      Z6, Z3, Z16
+	VPMADD52HUQ      Z6, Z4, Z17
+	VPMADD52LUQ      Z6, Z4, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z6, Z5, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPMADD52LUQ      Z6, Z5, Z20
+	VMOVDQU64        512(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52LUQ      Z6, Z1, Z14
+	VPMADD52HUQ      Z6, Z2, Z15
+	VPMADD52LUQ      Z6, Z2, Z16
+	VPMADD52HUQ      Z6, Z3, Z17
+	VPMADD52LUQ      Z6, Z3, Z18
+	VPMADD52HUQ      Z6, Z4, Z19
+	VPMADD52LUQ      Z6, Z4, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z6, Z5, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52LUQ      Z6, Z5, Z22
+	VMOVDQU64        576(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z15
+	VPMADD52LUQ      Z6, Z1, Z16
+	VPMADD52HUQ      Z6, Z2, Z17
+	VPMADD52LUQ      Z6, Z2, Z18
+	VPMADD52HUQ      Z6, Z3, Z19
+	VPMADD52LUQ      Z6, Z3, Z20
+	VPMADD52HUQ      Z6, Z4, Z21
+	VPMADD52LUQ      Z6, Z4, Z22
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52HUQ      Z6, Z5, Z1
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z6, Z5, Z2
+	VPADDQ           Z1, Z1, Z1
+	VPADDQ           Z21, Z21, Z3
+	VPADDQ           Z3, Z2, Z2
+	VPADDQ           Z19, Z19, Z3
+	VPADDQ           Z3, Z22, Z3
+	VPADDQ           Z17, Z17, Z4
+	VPADDQ           Z4, Z20, Z4
+	VPADDQ           Z15, Z15, Z5
+	VPADDQ           Z5, Z18, Z5
+	VPADDQ           Z13, Z13, Z6
+	VPADDQ           Z6, Z16, Z6
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z11, Z14, Z11
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ           Z9, Z12, Z9
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z7, Z10, Z7
+	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
+	VPADDQ           Z5, Z8, Z5
+	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
+	VPADDQ           Z4, Z7, Z4
+	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
+	VPADDQ           Z3, Z9, Z3
+	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
+	VPADDQ           Z2, Z11, Z2
+	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
+	VPADDQ           Z1, Z6, Z1
+	VMOVDQU64        Z5, 2560(DX)
+	VMOVDQU64        Z4, 2624(DX)
+	VMOVDQU64        Z3, 2688(DX)
+	VMOVDQU64        Z2, 2752(DX)
+	VMOVDQU64        Z1, 2816(DX)
+	VMOVDQU64        1280(DX), Z1
+	VMOVDQU64        1344(DX), Z2
+	VMOVDQU64        1408(DX), Z3
+	VMOVDQU64        1472(DX), Z4
+	VMOVDQU64        1536(DX), Z5
+	VMOVDQU64        (DX), Z6
+	VPXORQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z6, Z1, Z7
+	VPXORQ           Z8, Z8, Z8
+	VPMADD52LUQ      Z6, Z1, Z8
+	VPXORQ           Z9, Z9, Z9
+	VPMADD52HUQ      Z6, Z2, Z9
+	VPXORQ           Z10, Z10, Z10
+	VPMADD52LUQ      Z6, Z2, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPMADD52HUQ      Z6, Z3, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPMADD52LUQ      Z6, Z3, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPMADD52HUQ      Z6, Z4, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPMADD52LUQ      Z6, Z4, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPMADD52HUQ      Z6, Z5, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52LUQ      Z6, Z5, Z16
+	VMOVDQU64        64(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z9
+	VPMADD52LUQ      Z6, Z1, Z10
+	VPMADD52HUQ      Z6, Z2, Z11
+	VPMADD52LUQ      Z6, Z2, Z12
+	VPMADD52HUQ      Z6, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52HUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z6, Z4, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z6, Z5, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52LUQ      Z6, Z5, Z18
+	VMOVDQU64        128(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52HUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52LUQ      Z6, Z3, Z16
+	VPMADD52HUQ      Z6, Z4, Z17
+	VPMADD52LUQ      Z6, Z4, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z6, Z5, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPMADD52LUQ      Z6, Z5, Z20
+	VMOVDQU64        192(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52LUQ      Z6, Z1, Z14
+	VPMADD52HUQ      Z6, Z2, Z15
+	VPMADD52LUQ      Z6, Z2, Z16
+	VPMADD52HUQ      Z6, Z3, Z17
+	VPMADD52LUQ      Z6, Z3, Z18
+	VPMADD52HUQ      Z6, Z4, Z19
+	VPMADD52LUQ      Z6, Z4, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z6, Z5, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52LUQ      Z6, Z5, Z22
+	VMOVDQU64        256(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z15
+	VPMADD52LUQ      Z6, Z1, Z16
+	VPMADD52HUQ      Z6, Z2, Z17
+	VPMADD52LUQ      Z6, Z2, Z18
+	VPMADD52HUQ      Z6, Z3, Z19
+	VPMADD52LUQ      Z6, Z3, Z20
+	VPMADD52HUQ      Z6, Z4, Z21
+	VPMADD52LUQ      Z6, Z4, Z22
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52HUQ      Z6, Z5, Z1
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z6, Z5, Z2
+	VPADDQ           Z1, Z1, Z1
+	VPADDQ           Z21, Z21, Z3
+	VPADDQ           Z3, Z2, Z2
+	VPADDQ           Z19, Z19, Z3
+	VPADDQ           Z3, Z22, Z3
+	VPADDQ           Z17, Z17, Z4
+	VPADDQ           Z4, Z20, Z4
+	VPADDQ           Z15, Z15, Z5
+	VPADDQ           Z5, Z18, Z5
+	VPADDQ           Z13, Z13, Z6
+	VPADDQ           Z6, Z16, Z6
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z11, Z14, Z11
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ           Z9, Z12, Z9
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z7, Z10, Z7
+	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
+	VPADDQ           Z5, Z8, Z5
+	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
+	VPADDQ           Z4, Z7, Z4
+	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
+	VPADDQ           Z3, Z9, Z3
+	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
+	VPADDQ           Z2, Z11, Z2
+	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
+	VPADDQ           Z1, Z6, Z1
+	VMOVDQU64        Z5, 2880(DX)
+	VMOVDQU64        Z4, 2944(DX)
+	VMOVDQU64        Z3, 3008(DX)
+	VMOVDQU64        Z2, 3072(DX)
+	VMOVDQU64        Z1, 3136(DX)
+	VMOVDQU64        2880(DX), Z1
+	VPADDQ.BCST      word7ffffffffffed00<>+0(SB), Z1, Z1
+	VPSUBQ           2560(DX), Z1, Z1
+	VMOVDQU64        2944(DX), Z2
+	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z2, Z2
+	VPSUBQ           2624(DX), Z2, Z2
+	VMOVDQU64        3008(DX), Z3
+	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z3, Z3
+	VPSUBQ           2688(DX), Z3, Z3
+	VMOVDQU64        3072(DX), Z4
+	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z4, Z4
+	VPSUBQ           2752(DX), Z4, Z4
+	VMOVDQU64        3136(DX), Z5
+	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z5, Z5
+	VPSUBQ           2816(DX), Z5, Z5
+	VPSRLQ           $0x33, Z5, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
+	VPSRLQ           $0x33, Z4, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
+	VPSRLQ           $0x33, Z3, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
+	VPSRLQ           $0x33, Z2, Z9
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
+	VPSRLQ           $0x33, Z1, Z10
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
+	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z1
+	VPADDQ           Z10, Z2, Z2
+	VPADDQ           Z9, Z3, Z3
+	VPADDQ           Z8, Z4, Z4
+	VPADDQ           Z7, Z5, Z5
+	VMOVDQU64        Z1, (AX)
+	VMOVDQU64        Z2, 64(AX)
+	VMOVDQU64        Z3, 128(AX)
+	VMOVDQU64        Z4, 192(AX)
+	VMOVDQU64        Z5, 256(AX)
+	VMOVDQU64        2880(DX), Z1
+	VPADDQ           2560(DX), Z1, Z1
+	VMOVDQU64        2944(DX), Z2
+	VPADDQ           2624(DX), Z2, Z2
+	VMOVDQU64        3008(DX), Z3
+	VPADDQ           2688(DX), Z3, Z3
+	VMOVDQU64        3072(DX), Z4
+	VPADDQ           2752(DX), Z4, Z4
+	VMOVDQU64        3136(DX), Z5
+	VPADDQ           2816(DX), Z5, Z5
+	VPSRLQ           $0x33, Z5, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
+	VPSRLQ           $0x33, Z4, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
+	VPSRLQ           $0x33, Z3, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
+	VPSRLQ           $0x33, Z2, Z9
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
+	VPSRLQ           $0x33, Z1, Z10
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
+	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z1
+	VPADDQ           Z10, Z2, Z2
+	VPADDQ           Z9, Z3, Z3
+	VPADDQ           Z8, Z4, Z4
+	VPADDQ           Z7, Z5, Z5
+	VMOVDQU64        Z1, 960(AX)
+	VMOVDQU64        Z2, 1024(AX)
+	VMOVDQU64        Z3, 1088(AX)
+	VMOVDQU64        Z4, 1152(AX)
+	VMOVDQU64        Z5, 1216(AX)
+	VMOVDQU64        1920(DX), Z1
+	VMOVDQU64        1984(DX), Z2
+	VMOVDQU64        2048(DX), Z3
+	VMOVDQU64        2112(DX), Z4
+	VMOVDQU64        2176(DX), Z5
+	VMOVDQU64        640(DX), Z6
+	VPXORQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z6, Z1, Z7
+	VPXORQ           Z8, Z8, Z8
+	VPMADD52LUQ      Z6, Z1, Z8
+	VPXORQ           Z9, Z9, Z9
+	VPMADD52HUQ      Z6, Z2, Z9
+	VPXORQ           Z10, Z10, Z10
+	VPMADD52LUQ      Z6, Z2, Z10
+	VPXORQ           Z11, Z11, Z11
+	VPMADD52HUQ      Z6, Z3, Z11
+	VPXORQ           Z12, Z12, Z12
+	VPMADD52LUQ      Z6, Z3, Z12
+	VPXORQ           Z13, Z13, Z13
+	VPMADD52HUQ      Z6, Z4, Z13
+	VPXORQ           Z14, Z14, Z14
+	VPMADD52LUQ      Z6, Z4, Z14
+	VPXORQ           Z15, Z15, Z15
+	VPMADD52HUQ      Z6, Z5, Z15
+	VPXORQ           Z16, Z16, Z16
+	VPMADD52LUQ      Z6, Z5, Z16
+	VMOVDQU64        704(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z9
+	VPMADD52LUQ      Z6, Z1, Z10
+	VPMADD52HUQ      Z6, Z2, Z11
+	VPMADD52LUQ      Z6, Z2, Z12
+	VPMADD52HUQ      Z6, Z3, Z13
+	VPMADD52LUQ      Z6, Z3, Z14
+	VPMADD52HUQ      Z6, Z4, Z15
+	VPMADD52LUQ      Z6, Z4, Z16
+	VPXORQ           Z17, Z17, Z17
+	VPMADD52HUQ      Z6, Z5, Z17
+	VPXORQ           Z18, Z18, Z18
+	VPMADD52LUQ      Z6, Z5, Z18
+	VMOVDQU64        768(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z11
+	VPMADD52LUQ      Z6, Z1, Z12
+	VPMADD52HUQ      Z6, Z2, Z13
+	VPMADD52LUQ      Z6, Z2, Z14
+	VPMADD52HUQ      Z6, Z3, Z15
+	VPMADD52LUQ      Z6, Z3, Z16
+	VPMADD52HUQ      Z6, Z4, Z17
+	VPMADD52LUQ      Z6, Z4, Z18
+	VPXORQ           Z19, Z19, Z19
+	VPMADD52HUQ      Z6, Z5, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPMADD52LUQ      Z6, Z5, Z20
+	VMOVDQU64        832(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z13
+	VPMADD52LUQ      Z6, Z1, Z14
+	VPMADD52HUQ      Z6, Z2, Z15
+	VPMADD52LUQ      Z6, Z2, Z16
+	VPMADD52HUQ      Z6, Z3, Z17
+	VPMADD52LUQ      Z6, Z3, Z18
+	VPMADD52HUQ      Z6, Z4, Z19
+	VPMADD52LUQ      Z6, Z4, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z6, Z5, Z21
+	VPXORQ           Z22, Z22, Z22
+	VPMADD52LUQ      Z6, Z5, Z22
+	VMOVDQU64        896(DX), Z6
+	VPMADD52HUQ      Z6, Z1, Z15
+	VPMADD52LUQ      Z6, Z1, Z16
+	VPMADD52HUQ      Z6, Z2, Z17
+	VPMADD52LUQ      Z6, Z2, Z18
+	VPMADD52HUQ      Z6, Z3, Z19
+	VPMADD52LUQ      Z6, Z3, Z20
+	VPMADD52HUQ      Z6, Z4, Z21
+	VPMADD52LUQ      Z6, Z4, Z22
+	VPXORQ           Z1, Z1, Z1
+	VPMADD52HUQ      Z6, Z5, Z1
+	VPXORQ           Z2, Z2, Z2
+	VPMADD52LUQ      Z6, Z5, Z2
+	VPADDQ           Z1, Z1, Z1
+	VPADDQ           Z21, Z21, Z3
+	VPADDQ           Z3, Z2, Z2
+	VPADDQ           Z19, Z19, Z3
+	VPADDQ           Z3, Z22, Z3
+	VPADDQ           Z17, Z17, Z4
+	VPADDQ           Z4, Z20, Z4
+	VPADDQ           Z15, Z15, Z5
+	VPADDQ           Z5, Z18, Z5
+	VPADDQ           Z13, Z13, Z6
+	VPADDQ           Z6, Z16, Z6
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z11, Z14, Z11
+	VPADDQ           Z9, Z9, Z9
+	VPADDQ           Z9, Z12, Z9
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z7, Z10, Z7
+	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
+	VPADDQ           Z5, Z8, Z5
+	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
+	VPADDQ           Z4, Z7, Z4
+	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
+	VPADDQ           Z3, Z9, Z3
+	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
+	VPADDQ           Z2, Z11, Z2
+	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
+	VPADDQ           Z1, Z6, Z1
+	VMOVDQU64        2240(DX), Z6
+	VPADDQ.BCST      wordfffffffffffda00<>+0(SB), Z6, Z6
+	VPSUBQ           Z5, Z6, Z6
+	VMOVDQU64        2304(DX), Z7
+	VPADDQ.BCST      wordffffffffffffe00<>+0(SB), Z7, Z7
+	VPSUBQ           Z4, Z7, Z7
+	VMOVDQU64        2368(DX), Z8
+	VPADDQ.BCST      wordffffffffffffe00<>+0(SB), Z8, Z8
+	VPSUBQ           Z3, Z8, Z8
+	VMOVDQU64        2432(DX), Z9
+	VPADDQ.BCST      wordffffffffffffe00<>+0(SB), Z9, Z9
+	VPSUBQ           Z2, Z9, Z9
+	VMOVDQU64        2496(DX), Z10
+	VPADDQ.BCST      wordffffffffffffe00<>+0(SB), Z10, Z10
+	VPSUBQ           Z1, Z10, Z10
+	VPSRLQ           $0x33, Z10, Z11
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z10
+	VPSRLQ           $0x33, Z9, Z12
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z9, Z9
+	VPSRLQ           $0x33, Z8, Z13
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z8
+	VPSRLQ           $0x33, Z7, Z14
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z7, Z7
+	VPSRLQ           $0x33, Z6, Z15
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z6
+	VPMADD52LUQ.BCST word13<>+0(SB), Z11, Z6
+	VPADDQ           Z15, Z7, Z7
+	VPADDQ           Z14, Z8, Z8
+	VPADDQ           Z13, Z9, Z9
+	VPADDQ           Z12, Z10, Z10
+	VMOVDQU64        Z6, 320(AX)
+	VMOVDQU64        Z7, 384(AX)
+	VMOVDQU64        Z8, 448(AX)
+	VMOVDQU64        Z9, 512(AX)
+	VMOVDQU64        Z10, 576(AX)
+	VMOVDQU64        2240(DX), Z6
+	VPADDQ           Z5, Z6, Z5
+	VMOVDQU64        2304(DX), Z6
+	VPADDQ           Z4, Z6, Z4
+	VMOVDQU64        2368(DX), Z6
+	VPADDQ           Z3, Z6, Z3
+	VMOVDQU64        2432(DX), Z6
+	VPADDQ           Z2, Z6, Z2
+	VMOVDQU64        2496(DX), Z6
+	VPADDQ           Z1, Z6, Z1
+	VPSRLQ           $0x33, Z1, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
+	VPSRLQ           $0x33, Z2, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
+	VPSRLQ           $0x33, Z3, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
+	VPSRLQ           $0x33, Z4, Z9
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
+	VPSRLQ           $0x33, Z5, Z10
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
+	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z5
+	VPADDQ           Z10, Z4, Z4
+	VPADDQ           Z9, Z3, Z3
+	VPADDQ           Z8, Z2, Z2
+	VPADDQ           Z7, Z1, Z1
+	VMOVDQU64        Z5, 640(AX)
+	VMOVDQU64        Z4, 704(AX)
+	VMOVDQU64        Z3, 768(AX)
+	VMOVDQU64        Z2, 832(AX)
+	VMOVDQU64        Z1, 896(AX)
+	VPSRLQ           $0x04, Z0, Z0
+	ADDQ             $0x00001800, CX
+	DECQ             BX
+	JNZ              again
+	VZEROUPPER
+	RET
+
+DATA word2<>+0(SB)/8, $0x0000000000000002
+GLOBL word2<>(SB), RODATA|NOPTR, $8
+
+DATA word3<>+0(SB)/8, $0x0000000000000003
+GLOBL word3<>(SB), RODATA|NOPTR, $8
+
+DATA word4<>+0(SB)/8, $0x0000000000000004
+GLOBL word4<>(SB), RODATA|NOPTR, $8
+
+DATA word5<>+0(SB)/8, $0x0000000000000005
+GLOBL word5<>(SB), RODATA|NOPTR, $8
+
+DATA word6<>+0(SB)/8, $0x0000000000000006
+GLOBL word6<>(SB), RODATA|NOPTR, $8
+
+DATA wordfffffffffffda<>+0(SB)/8, $0x000fffffffffffda
+GLOBL wordfffffffffffda<>(SB), RODATA|NOPTR, $8
+
+DATA wordffffffffffffe<>+0(SB)/8, $0x000ffffffffffffe
+GLOBL wordffffffffffffe<>(SB), RODATA|NOPTR, $8
+
+DATA wordfffffffffffda00<>+0(SB)/8, $0x0fffffffffffda00
+GLOBL wordfffffffffffda00<>(SB), RODATA|NOPTR, $8
+
+DATA wordffffffffffffe00<>+0(SB)/8, $0x0ffffffffffffe00
+GLOBL wordffffffffffffe00<>(SB), RODATA|NOPTR, $8
+
 // func pointAddEntries(p *byte, rows *byte, n int)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA, AVX512VBMI2, MMX+
 TEXT ·pointAddEntries(SB), $3264-24
@@ -4148,21 +5534,6 @@ again:
 	JNZ              again
 	VZEROUPPER
 	RET
-
-DATA word1<>+0(SB)/8, $0x0000000000000001
-GLOBL word1<>(SB), RODATA|NOPTR, $8
-
-DATA wordfffffffffffda<>+0(SB)/8, $0x000fffffffffffda
-GLOBL wordfffffffffffda<>(SB), RODATA|NOPTR, $8
-
-DATA wordffffffffffffe<>+0(SB)/8, $0x000ffffffffffffe
-GLOBL wordffffffffffffe<>(SB), RODATA|NOPTR, $8
-
-DATA wordfffffffffffda00<>+0(SB)/8, $0x0fffffffffffda00
-GLOBL wordfffffffffffda00<>(SB), RODATA|NOPTR, $8
-
-DATA wordffffffffffffe00<>+0(SB)/8, $0x0ffffffffffffe00
-GLOBL wordffffffffffffe00<>(SB), RODATA|NOPTR, $8
 
 // func prefetchEntries(rows *byte)
 // Requires: AVX, MMX+

@@ -15,6 +15,9 @@ func fieldUnpack(*element, *packed)                            { unsupported() }
 func pointDouble(*point, int)                                  { unsupported() }
 func pointAdd(_, _, _ *point, _ *element)                      { unsupported() }
 func pointAddEntries(*point, *row, int)                        { unsupported() }
+func chooseSmall(*row, *packed, *row, int)                     { unsupported() }
+func chooseLarge(*row, *packed, *row, int)                     { unsupported() }
+func pointAddSecret(*point, *secretComb, *vector, int)         { unsupported() }
 func prefetchEntries(*row)                                     { unsupported() }
 func copyLanes(_, _ *element, _ laneSet)                       { unsupported() }
 func swapLanes(_, _ *element, _ int)                           { unsupported() }

@@ -86,8 +86,6 @@ func forgetTable(point [32]byte) {
 	}
 }
 
-var baseTable = sync.OnceValue(func() *largeTable {
-	base := [32]byte(slices.Repeat([]byte{0x66}, 32))
-	base[0] = 0x58
-	return sharedTable(base)
-})
+var basePoint = [32]byte(append([]byte{0x58}, slices.Repeat([]byte{0x66}, 31)...))
+
+var baseTable = sync.OnceValue(func() *largeTable { return sharedTable(basePoint) })

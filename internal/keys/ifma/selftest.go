@@ -19,14 +19,17 @@ var Available = sync.OnceValue(func() error {
 	return selfTest()
 })
 
-// selfTest verifies true and false claims from the standard library's signer, with both shapes of table,
-// in every division of the lanes.
+// selfTest compares signatures with the standard library's. Then it verifies true and false claims,
+// with both shapes of table, in every division of the lanes.
 func selfTest() error {
 	private := ed25519.NewKeyFromSeed([]byte("any thirty-two bytes will do it."))
 	var messages, signatures [3][]byte
 	for i := range messages {
 		messages[i] = slices.Repeat([]byte{byte(i)}, 100*i)
 		signatures[i] = ed25519.Sign(private, messages[i])
+		if own := NewSigner([64]byte(private)).Sign(messages[i]); own != [64]byte(signatures[i]) {
+			return errors.New("AVX-512 IFMA failed its self-test, with a wrong signature")
+		}
 	}
 	for _, busy := range []bool{false, true} {
 		var key Key

@@ -1,7 +1,5 @@
 package ifma
 
-import "unsafe"
-
 // A table holds multiples of a point P, from which any multiple is a short sum.
 //
 // Every odd number below 2^256 is a sum of ±2^i, with one term for each i below 256: see signs. Lay these
@@ -18,9 +16,13 @@ var (
 	large = shape{spacing: 1, teeth: 8, combs: 32}
 )
 
+// row has the address of an entry for each lane, plus 1 if the entry is to be subtracted.
+// Tables are on the heap, where nothing moves, and whoever makes a row keeps them alive.
+type row [lanes]uintptr
+
 const (
+	rowsAhead            = 4
 	smallComb, largeComb = 1 << (4 - 1), 1 << (8 - 1)
-	entrySize            = unsafe.Sizeof(entry{})
 )
 
 type (
@@ -117,18 +119,24 @@ func (b *builder) smallTables(keys []*Key) (tables [lanes]*smallTable) {
 	return tables
 }
 
-// largeTable makes one point's table, or nil. Each lane makes four of its combs.
-func (b *builder) largeTable(point *[32]byte) *largeTable {
+// startShares is start for one point, of whose table each lane makes the share for 32 bits.
+func (b *builder) startShares(point *[32]byte) bool {
 	var encoded packed
 	n := uint256Of(point[:])
 	for i := range lanes {
 		encoded.setLane(i, &n)
 	}
-	if !b.start(&encoded).has(0) {
+	usable := b.start(&encoded)
+	b.tooth.stagger(1, 256/lanes, &b.sum)
+	return usable != 0
+}
+
+// largeTable makes one point's table, or nil.
+func (b *builder) largeTable(point *[32]byte) *largeTable {
+	if !b.startShares(point) {
 		return nil
 	}
 	table, each := new(largeTable), large.combs/lanes
-	b.tooth.stagger(1, each*large.teeth, &b.sum)
 	for comb := range each {
 		var entries [lanes][]entry
 		for i := range entries {

@@ -1,4 +1,4 @@
-// Package ifma verifies Ed25519 signatures under the ZIP-215 rule, with the 52-bit multipliers of AVX-512.
+// Package ifma makes Ed25519 signatures, and verifies them under the ZIP-215 rule, with the 52-bit multipliers of AVX-512.
 //
 // A vector has eight lanes, and each lane computes Q = [s]B - [k]A for a signature (R, s) of its own, from
 // tables of multiples of the base point B and of the key A. When there are four signatures or fewer, each
@@ -14,6 +14,7 @@ import (
 	"math/bits"
 	"runtime"
 	"sync"
+	"unsafe"
 )
 
 // Claim says that Key signed Message.
@@ -68,7 +69,7 @@ func (c *Claim) plausible() bool {
 		return false
 	}
 	s := uint256Of(c.Signature[32:])
-	return s.less(&order)
+	return s.subtract(&s, &order) == 1
 }
 
 // decide gives the chosen claims their verdicts. Their keys have tables of one shape.
@@ -110,50 +111,69 @@ func (v *verifier) differByTorsion(q *point, r *packed) laneSet {
 
 // multiply leaves [s]B - [k]A of a group's claims in the first lanes of q.
 func (v *verifier) multiply(q *point, claims []Claim, group []int) {
-	// Each part of the lanes does a share of the additions, for all the claims.
-	width := 1 << bits.Len(uint(len(group)-1))
-	parts := lanes / width
-	columns, combs := small.spacing/parts, large.combs/parts
-	busy := claims[group[0]].Key.busy
-	keyRows := small.combs * columns
-	if busy {
-		keyRows = combs
-	}
-
 	for i, at := range group {
 		v.hasher.set(i, &claims[at])
 	}
 	v.hasher.run(len(group))
-	base := baseTable()
+
+	// Each part of the lanes does a share of the additions, for all the claims.
+	width := 1 << bits.Len(uint(len(group)-1))
+	parts := lanes / width
+	columns, combs := small.spacing/parts, large.combs/parts
+	var key, base multiples
 	for i := range width {
-		filler := min(i, len(group)-1) // Spare lanes repeat the last claim.
-		c := &claims[group[filler]]
-		k, s := signsOf(v.hasher.challenge(filler)).negated(), signsOf(uint256Of(c.Signature[32:]))
+		source := min(i, len(group)-1) // Spare lanes repeat the last claim.
+		c := &claims[group[source]]
+		k, s := signsOf(v.hasher.challenge(source)).negated(), signsOf(uint256Of(c.Signature[32:]))
 		for part := range parts {
 			lane := part*width + i
-			if busy {
-				c.Key.large.Load().choose(v.rows[:keyRows], lane, &k, part*combs)
+			base.setLarge(lane, baseTable(), &s, part*combs)
+			if c.Key.busy {
+				key.setLarge(lane, c.Key.large.Load(), &k, part*combs)
 			} else {
-				c.Key.small.Load().choose(v.rows[:keyRows], lane, &k, part*columns)
+				key.set(lane, &c.Key.small.Load()[0], &k, part*columns)
 			}
-			base.choose(v.rows[keyRows:][:combs], lane, &s, part*combs)
 		}
 	}
 
-	prefetchEntries(&v.rows[0])
+	busy, keyRows, rows := claims[group[0]].Key.busy, combs, &v.rows
+	if busy {
+		chooseLarge(&rows[0], &key.signs, &key.tables, combs)
+	} else {
+		chooseSmall(&rows[0], &key.signs, &key.tables, columns)
+		keyRows = small.combs * columns
+	}
+	prefetchEntries(&rows[0])
+	chooseLarge(&rows[keyRows], &base.signs, &base.tables, combs)
 	*q = *identity
 	if busy {
-		pointAddEntries(q, &v.rows[0], keyRows)
+		pointAddEntries(q, &rows[0], keyRows)
 	} else {
 		for i := range columns {
 			if i > 0 {
 				pointDouble(q, 1)
 			}
-			pointAddEntries(q, &v.rows[i*small.combs], small.combs)
+			pointAddEntries(q, &rows[i*small.combs], small.combs)
 		}
 		q.stagger(width, columns, &v.room)
 	}
-	pointAddEntries(q, &v.rows[keyRows], combs)
+	pointAddEntries(q, &rows[keyRows], combs)
 	q.sumParts(width, &v.room)
 	runtime.KeepAlive(claims)
+}
+
+// multiples says, for each lane, where its share of a table begins, and its share of a scalar.
+type multiples struct {
+	signs  packed
+	tables row
+}
+
+func (m *multiples) set(lane int, first *entry, s *signs, lowestBit int) {
+	share := s.from(lowestBit)
+	m.signs.setLane(lane, &share)
+	m.tables[lane] = uintptr(unsafe.Pointer(first))
+}
+
+func (m *multiples) setLarge(lane int, t *largeTable, s *signs, firstComb int) {
+	m.set(lane, &t[firstComb*largeComb], s, firstComb*large.teeth)
 }

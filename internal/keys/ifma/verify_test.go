@@ -216,9 +216,11 @@ func TestExtremeScalarsAreRecodedExactly(t *testing.T) {
 	for _, n := range scalars {
 		b, _ := n.MarshalBinary()
 		digits, rows, p := signsOf(uint256Of(b)), make([]row, large.combs+rowsAhead), *identity
+		var m multiples
 		for lane := range lanes {
-			table.choose(rows[:large.combs], lane, &digits, 0)
+			m.setLarge(lane, table, &digits, 0)
 		}
+		chooseLarge(&rows[0], &m.signs, &m.tables, large.combs)
 		pointAddEntries(&p, &rows[0], large.combs)
 		var z [2]element
 		var got packed
@@ -226,6 +228,9 @@ func TestExtremeScalarsAreRecodedExactly(t *testing.T) {
 		invertAll(z[:1], z[1:])
 		if p.encode(&got, &z[0]); got.lane(0) != uint256Of(multiple(n, 0)) {
 			t.Fatalf("%x times the base point is %x", b, got.lane(0))
+		}
+		if secret := secretMultiple(uint256Of(b)); secret != got.lane(0) {
+			t.Fatalf("in constant time, %x times the base point is %x", b, secret)
 		}
 	}
 }

@@ -282,6 +282,21 @@ func wordsAt(m Mem) (w words) {
 	return w
 }
 
+func (w words) loaded() words {
+	for i := range w {
+		w[i] = fetch(w[i])
+	}
+	return w
+}
+
+// shiftRight works in place, on registers.
+func (w words) shiftRight(n U8) {
+	for i := range len(w) - 1 {
+		VPSHRDQ(n, w[i+1], w[i], w[i])
+	}
+	VPSRLQ(n, w[3], w[3])
+}
+
 // unpack returns the low 255 bits of w.
 func unpack(w words) element {
 	return each(func(i int) limb {
@@ -331,10 +346,6 @@ func fieldKernels() {
 		}
 	})
 	kernel("fieldUnpack", "r, a *byte", func() {
-		w := wordsAt(pointee("a"))
-		for i := range w {
-			w[i] = fetch(w[i])
-		}
-		unpack(w).output(pointee("r"))
+		unpack(wordsAt(pointee("a")).loaded()).output(pointee("r"))
 	})
 }

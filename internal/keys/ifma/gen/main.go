@@ -20,6 +20,7 @@ const (
 func main() {
 	fieldKernels()
 	pointKernels()
+	tableKernels()
 	laneKernels()
 	hashKernel()
 	Generate()

@@ -1,0 +1,129 @@
+package ifma
+
+import "math/bits"
+
+// invertSecret sets e to 1/a in constant time, as a^(p-2).
+func (e *element) invertSecret(a *element) {
+	var t, cube element
+	fieldSquare(&cube, a, 1)
+	fieldMul(&cube, &cube, a)
+	t.powerP58(a)
+	fieldSquare(&t, &t, 3)
+	fieldMul(e, &t, &cube)
+}
+
+// invertAll inverts all of z for the price of one inversion, by Montgomery's trick. It needs room for
+// as many. Its time depends on z, and one zero makes all the results zero.
+func invertAll(z, room []element) {
+	room[0] = z[0]
+	for i := 1; i < len(z); i++ {
+		fieldMul(&room[i], &room[i-1], &z[i])
+	}
+	last := len(z) - 1
+	inverse := &room[last]
+	inverse.invert(inverse)
+	for i := last; i > 0; i-- {
+		fieldMul(&room[i-1], &room[i-1], inverse)
+		fieldMul(inverse, inverse, &z[i])
+		z[i] = room[i-1]
+	}
+	z[0] = *inverse
+}
+
+// invert plays the same trick across the lanes.
+func (e *element) invert(a *element) {
+	var partner element
+	all, others := *a, *one
+	for distance := 1; distance < lanes; distance *= 2 {
+		swapLanes(&partner, &all, distance)
+		fieldMul(&all, &all, &partner)
+		fieldMul(&others, &others, &partner)
+	}
+	var n packed
+	fieldPack(&n, &all)
+	e.setInverse(n.lane(0))
+	fieldMul(e, e, &others)
+}
+
+const limbMask = 1<<51 - 1
+
+// integer has limbs 51 bits apart. The last one has the sign, and the others are below 2^51.
+type integer [5]int64
+
+// setInverse puts 1/n in every lane, by Bernstein and Yang's form of the binary GCD ("Fast constant-time gcd
+// computation and modular inversion", 2019), but in variable time. n is below p.
+func (e *element) setInverse(n uint256) {
+	f := integer{limbMask - 18, limbMask, limbMask, limbMask, limbMask}
+	var g integer
+	for i, limb := range [...]uint64{n[0], n[0]>>51 | n[1]<<13, n[1]>>38 | n[2]<<26, n[2]>>25 | n[3]<<39, n[3] >> 12} {
+		g[i] = int64(limb & limbMask)
+	}
+	// Modulo p, f is always x*n and g is y*n. At the end g is 0 and f is 1 or -1. That takes at
+	// most 15 rounds, and x and y grow by at most p in each.
+	x, y := integer{}, integer{1}
+	for delta := 1; g != (integer{}); {
+		var m matrix
+		m, delta = divisionSteps(delta, f[0], g[0])
+		f, g = combine(m.u, &f, m.v, &g), combine(m.q, &f, m.r, &g)
+		x, y = combine(m.u, &x, m.v, &y), combine(m.q, &x, m.r, &y)
+	}
+	// Adding 32 * 2^255, which is 32 * 19, makes x positive.
+	x[0], x[4] = x[0]+19*(x[4]>>51+32), x[4]&limbMask
+	for i, limb := range x {
+		w := uint64(limb)
+		e[i] = vector{w, w, w, w, w, w, w, w}
+	}
+	if f[4] < 0 {
+		fieldSub(e, thirtyTwoWraps, e)
+	} else {
+		fieldSub(e, e, thirtyTwoWraps)
+	}
+}
+
+var thirtyTwoWraps = constant("608")
+
+// matrix takes f and g to (uf + vg) / 2^51 and (qf + rg) / 2^51. Neither |u|+|v| nor |q|+|r| exceeds 2^51.
+type matrix struct{ u, v, q, r int64 }
+
+// divisionSteps takes 51 steps, which depend only on that many low bits of f and g. f is odd.
+func divisionSteps(delta int, f, g int64) (matrix, int) {
+	u, v, q, r := int64(1), int64(0), int64(0), int64(1)
+	for left := 51; ; {
+		zeros := bits.TrailingZeros64(uint64(g|1<<(left&63))) & 63
+		g, u, v, delta, left = g>>zeros, u<<zeros, v<<zeros, delta+zeros, left-zeros
+		if left == 0 {
+			return matrix{u, v, q, r}, delta
+		}
+		if delta > 0 {
+			delta, f, g, u, v, q, r = -delta, g, -f, q, r, -u, -v
+		}
+		// Until delta is positive again, steps only clear bits of g. f(f²-2) is -1/f modulo 64.
+		w := g * f * (f*f - 2) & (1<<(min(1-delta, left, 6)&63) - 1)
+		g, q, r = g+w*f, q+w*u, r+w*v
+	}
+}
+
+// combine returns (ax + by + mp) / 2^51, for the least m >= 0 that makes it whole. For f and g, m is 0.
+func combine(a int64, x *integer, b int64, y *integer) (z integer) {
+	const inverseOf19 = 0x4a1af286bca1b // Modulo 2^51.
+	m := (a*x[0] + b*y[0]) * inverseOf19 & limbMask
+	carry := -19 * m
+	for i := range x {
+		high1, low1 := signedProduct(a, x[i])
+		high2, low2 := signedProduct(b, y[i])
+		low, c := bits.Add64(low1, low2, 0)
+		high, _ := bits.Add64(high1, high2, c)
+		carry += int64(low & limbMask)
+		if i > 0 {
+			z[i-1] = carry & limbMask
+		}
+		carry = carry>>51 + int64(high<<13|low>>51)
+	}
+	z[4] = carry + m
+	return z
+}
+
+func signedProduct(a, b int64) (high, low uint64) {
+	high, low = bits.Mul64(uint64(a), uint64(b))
+	return high - uint64(a>>63&b+b>>63&a), low
+}
