@@ -26,7 +26,7 @@
 // [Tree.AppendProof] and [Tree.AppendRangeProof] give proofs that [Verify] and
 // [VerifyRange] check with nothing but the root. [Tree.Piece] and [Assembler]
 // move a tree between peers that do not trust each other, and [Tree.WriteTo]
-// and [Read] put the same pieces on a disk.
+// and [Read] put the same pieces on a disk. [Tree.WriteChanges] adds a later version.
 //
 // # Memory
 //

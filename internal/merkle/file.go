@@ -19,25 +19,35 @@ import (
 const streamFormat = 1
 
 // WriteTo writes t as its pieces, in writes of up to MaxPiece bytes.
-func (t Tree) WriteTo(w io.Writer) (written int64, err error) {
+func (t Tree) WriteTo(w io.Writer) (written int64, err error) { return t.WriteChanges(w, Tree{}) }
+
+// WriteChanges is WriteTo for a reader that has base. A subtree that base has at the same place is written
+// as a stub, for which no piece follows.
+func (t Tree) WriteChanges(w io.Writer, base Tree) (written int64, err error) {
+	defer t.pin.keep()
+	defer base.pin.keep()
 	buf := []byte{streamFormat}
 	flush := func() error {
 		n, err := w.Write(buf)
 		written, buf = written+int64(n), buf[:0]
 		return err
 	}
-	var queue, scratch []*node
-	if t.root != 0 {
-		defer t.pin.keep()
-		queue = append(queue, t.root.node())
+	var queue, scratch []counterparts
+	if t.root != 0 && t.Root() != base.Root() {
+		queue = append(queue, counterparts{t.root, base.root})
 	}
 	for ; len(queue) > 0; queue = queue[1:] {
-		scratch = warmPiece(queue[0], scratch)
-		start, open := len(buf), pieceOpener(queue[0], nil)
-		buf = appendPartial(append(buf, 0, 0, 0, 0), queue[0], func(parent *node, side int) bool {
+		piece := queue[0]
+		scratch = warmPiece(piece, scratch)
+		start, open := len(buf), pieceOpener(piece.now.node(), nil)
+		buf = appendPartial(append(buf, 0, 0, 0, 0), piece.now.node(), func(parent *node, side int) bool {
+			child := slot{parent, side}.counterparts(piece.before)
+			if child.same() {
+				return false
+			}
 			shown := open(parent, side)
 			if !shown {
-				queue = append(queue, parent.child[side].node())
+				queue = append(queue, child)
 			}
 			return shown
 		})
@@ -51,30 +61,48 @@ func (t Tree) WriteTo(w io.Writer) (written int64, err error) {
 	return written, err
 }
 
-// Read loads what WriteTo wrote, on all cores, and checks every byte against
-// root. It reads nothing from r past the tree's end.
-func Read(r io.Reader, root Hash) (Tree, error) {
-	pieces, err := readPieces(r)
+// Read loads a tree on all cores, and checks every byte against the roots. r holds what WriteTo wrote for
+// the first root, and then what WriteChanges wrote for each other on the one before. Read returns the tree
+// of the last, and reads nothing from r past its end.
+func Read(r io.Reader, roots ...Hash) (Tree, error) {
 	w := takeWorkshop()
 	defer w.leave()
-	defer func() { w.release(slices.Collect(maps.Values(pieces))...) }()
-	if err != nil {
-		return Tree{}, err
+	var base ref
+	for _, root := range roots {
+		next, err := w.readChanges(r, root, base)
+		if w.release(base); err != nil {
+			return Tree{}, err
+		}
+		base = next
 	}
-	t := pinned(pieces[root])
-	defer t.pin.keep()
-	delete(pieces, root)
-	if root != (Hash{}) && (t.root == 0 || !w.link(t.root.node(), pieces)) {
-		return Tree{}, invalid("the stored tree lacks a piece of this root")
-	}
-	if len(pieces) > 0 {
-		return Tree{}, invalid("the stored tree has a piece of another root")
-	}
-	return t, nil
+	return pinned(base), nil
 }
 
-// readPieces decodes the pieces of a stream and returns them by hash.
-func readPieces(r io.Reader) (map[Hash]ref, error) {
+// readChanges reads one stream. The caller is a holder of the result.
+func (w *workshop) readChanges(r io.Reader, root Hash, base ref) (ref, error) {
+	pieces, err := readPieces(r, base)
+	defer func() { w.release(slices.Collect(maps.Values(pieces))...) }()
+	if err != nil {
+		return 0, err
+	}
+	top := pieces[root]
+	if delete(pieces, root); top == 0 && base != 0 && base.node().hash == root {
+		top = base.hold()
+	}
+	switch {
+	case root != (Hash{}) && (top == 0 || !w.link(top.node(), pieces)):
+		err = invalid("the stored tree lacks a piece of this root")
+	case len(pieces) > 0:
+		err = invalid("the stored tree has a piece of another root")
+	default:
+		return top, nil
+	}
+	w.release(top)
+	return 0, err
+}
+
+// readPieces decodes the pieces of a stream, fills in what they share with base, and returns them by hash.
+func readPieces(r io.Reader, base ref) (map[Hash]ref, error) {
 	var format uint8
 	if err := binary.Read(r, binary.LittleEndian, &format); err != nil {
 		return nil, fmt.Errorf("read stored tree: %w", err)
@@ -97,19 +125,40 @@ func readPieces(r io.Reader) (map[Hash]ref, error) {
 			return pieces, errors.Join(group.Wait(), err)
 		}
 		group.Go(func() error {
+			defer func() { buffers <- buf }()
 			w := takeWorkshop()
 			defer w.leave()
 			piece, err := w.decodePartial(buf)
-			buffers <- buf
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				w.release(pieces[piece.node().hash])
-				pieces[piece.node().hash] = piece
+			if err != nil {
+				return err
 			}
-			return err
+			if base != 0 {
+				w.inherit(piece.node(), base)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			w.release(pieces[piece.node().hash])
+			pieces[piece.node().hash] = piece
+			return nil
 		})
 	}
+}
+
+// inherit fills each stub below n that base has at the same place.
+func (w *workshop) inherit(n *node, base ref) {
+	if n.count > 0 {
+		return
+	}
+	for side := range n.child {
+		s := slot{n, side}
+		switch child := s.counterparts(base); {
+		case child.now.node().kind() != kindStub:
+			w.inherit(child.now.node(), child.before)
+		case child.same():
+			w.fill(s, child.before.hold())
+		}
+	}
+	n.total()
 }
 
 func readPiece(r io.Reader, buf []byte) ([]byte, error) {

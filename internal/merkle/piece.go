@@ -41,6 +41,18 @@ func locate(r ref, p place) ref {
 	return r
 }
 
+// counterparts is a subtree, and what another version has at its place, if anything.
+type counterparts struct{ now, before ref }
+
+// counterparts pairs the slot's subtree with its counterpart in a subtree of another version.
+func (s slot) counterparts(within ref) counterparts {
+	return counterparts{s.parent.child[s.side], locate(within, place{s.parent.pivot(), s.side})}
+}
+
+func (c counterparts) same() bool {
+	return c.now == c.before || c.before != 0 && c.now.node().hash == c.before.node().hash
+}
+
 // A fingerprint is how a receiver says that it holds a subtree. A collision only
 // costs a round trip, since the stub that comes back has the whole hash.
 type fingerprint uint32
@@ -94,8 +106,9 @@ func (t Tree) Piece(request []byte) ([]byte, error) {
 		held[fingerprint(binary.LittleEndian.Uint32(f))] = 0
 	}
 	defer t.pin.keep()
-	n := locate(t.root, p).node()
-	warmPiece(n, nil)
+	piece := counterparts{now: locate(t.root, p)}
+	warmPiece(piece, nil)
+	n := piece.now.node()
 	room := min(n.size(), pieceBytes) * 9 / 8
 	return appendPartial(make([]byte, 0, room), n, pieceOpener(n, held)), nil
 }

@@ -85,11 +85,11 @@ func successor(t *testing.T, rng *rand.Rand, from, other version) version {
 		got, _, _ := transfer(t, from.tree, other.tree)
 		return version{got, from.m}
 	case 1:
-		data := stored(t, from.tree)
+		data := stored(t, other.tree, from.tree)
 		bad := bytes.Clone(data)
 		bad[rng.IntN(len(bad))]++
-		_, _ = Read(bytes.NewReader(bad), from.tree.Root())
-		got, err := Read(bytes.NewReader(data), from.tree.Root())
+		_, _ = Read(bytes.NewReader(bad), other.tree.Root(), from.tree.Root())
+		got, err := Read(bytes.NewReader(data), other.tree.Root(), from.tree.Root())
 		if err != nil {
 			t.Error(err)
 		}

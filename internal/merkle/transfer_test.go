@@ -42,11 +42,19 @@ func transfer(tb testing.TB, from, base Tree) (got Tree, rounds int, moved int64
 	return
 }
 
-func stored(tb testing.TB, tree Tree) []byte {
+// stored writes each tree as its changes from the one before.
+func stored(tb testing.TB, trees ...Tree) []byte {
 	tb.Helper()
-	var buf bytes.Buffer
-	if n, err := tree.WriteTo(&buf); err != nil || n != int64(buf.Len()) {
-		tb.Fatalf("wrote %d of %d bytes: %v", n, buf.Len(), err)
+	var (
+		buf  bytes.Buffer
+		base Tree
+	)
+	for _, tree := range trees {
+		before := buf.Len()
+		if n, err := tree.WriteChanges(&buf, base); err != nil || n != int64(buf.Len()-before) {
+			tb.Fatalf("wrote %d of %d bytes: %v", n, buf.Len()-before, err)
+		}
+		base = tree
 	}
 	return buf.Bytes()
 }
@@ -65,7 +73,11 @@ func TestTransferAndStoreKeepTheTree(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, got := range []Tree{fresh, patched, loaded} {
+		layered, err := Read(bytes.NewReader(stored(t, base, tree, tree, Tree{}, base, tree)), base.Root(), tree.Root(), tree.Root(), Hash{}, base.Root(), tree.Root())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, got := range []Tree{fresh, patched, loaded, layered} {
 			got, m := mutate(rng, got, m, 10)
 			checkEqual(t, got, m)
 		}
@@ -82,7 +94,17 @@ func TestTransferTakesTwoRoundsAndSkipsWhatIsHeld(t *testing.T) {
 	}
 }
 
-func TestD5WrongPiecesAreRefused(t *testing.T) {
+func TestStoredChangesHoldOnlyWhatChanged(t *testing.T) {
+	base := networkTree(400)
+	tree := applyReports(rand.New(rand.NewPCG(1, 1)), base, 400, 100)
+	data, whole := stored(t, base, tree), len(stored(t, base))
+	got, err := Read(bytes.NewReader(data), base.Root(), tree.Root())
+	if err != nil || !bytes.Equal(stored(t, got), stored(t, tree)) || got.Len() != tree.Len() || len(data)-whole > whole/20 {
+		t.Errorf("%d bytes of changes after %d give %d entries: %v", len(data)-whole, whole, got.Len(), err)
+	}
+}
+
+func TestWrongPiecesAreRefused(t *testing.T) {
 	tree := networkTree(100)
 	a := NewAssembler(tree.Root(), Tree{})
 	piece := func(from Tree, w *Want) []byte {
@@ -123,11 +145,13 @@ func TestD5WrongPiecesAreRefused(t *testing.T) {
 	}
 }
 
-func TestD5DamagedStoredTreeIsRefused(t *testing.T) {
-	tree, _ := mutate(rand.New(rand.NewPCG(2, 0)), Tree{}, nil, 40)
-	data := stored(t, tree)
+func TestDamagedStoredTreeIsRefused(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 0))
+	base, m := mutate(rng, Tree{}, nil, 40)
+	tree, _ := mutate(rng, base, m, 3)
+	data := stored(t, base, tree)
 	for bad := range damaged(data) {
-		if _, err := Read(bytes.NewReader(bad), tree.Root()); err == nil && len(bad) <= len(data) {
+		if _, err := Read(bytes.NewReader(bad), base.Root(), tree.Root()); err == nil && len(bad) <= len(data) {
 			t.Fatal("a damaged tree loads")
 		}
 	}

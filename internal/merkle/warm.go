@@ -69,20 +69,26 @@ func (h *Hints) step(walks []walk) []walk {
 	return going
 }
 
-// warmPiece fetches all that the piece of n shows, a level at a time, unless that is an outline.
-// It takes scratch for the nodes, and returns it.
-func warmPiece(n *node, nodes []*node) []*node {
-	if n.size() > pieceBytes {
-		return nodes
+// warmPiece fetches all that a piece shows and its counterpart lacks, a level at a time, unless it is an
+// outline. It takes scratch, and returns it.
+func warmPiece(piece counterparts, queue []counterparts) []counterparts {
+	if piece.now.node().size() > pieceBytes {
+		return queue
 	}
-	nodes = append(nodes[:0], n)
-	for i := 0; i < len(nodes); i++ {
-		n := nodes[i]
+	queue = append(queue[:0], piece)
+	for i := 0; i < len(queue); i++ {
+		c := queue[i]
+		if c.same() {
+			continue
+		}
+		n := c.now.node()
 		if n.prefetchBelow(); n.isBranch() {
-			nodes = append(nodes, n.child[0].node(), n.child[1].node())
+			left, right := slot{n, 0}.counterparts(c.before), slot{n, 1}.counterparts(c.before)
+			prefetch.Pair(left.before.pointer(), right.before.pointer())
+			queue = append(queue, left, right)
 		}
 	}
-	return nodes
+	return queue
 }
 
 // warmDiff fetches the paths on which two trees differ within r, a level at a time, as far as they have

@@ -1,16 +1,24 @@
-// Package snapshot writes a controller's whole state as one stream, and reads it
-// back. A data folder's snapshot and a backup are both such a stream:
+// Package snapshot writes a controller's whole state, and reads it back. A snapshot starts with
 //
-//	"CAIRNSNP" format:4 length:4 checksum:4 manifest checksum:4 view
+//	"CAIRNSNP" format:4 length:4 checksum:4 manifest checksum:4
 //
 // Integers are little-endian, and each checksum is the CRC-32 of the part before
-// it. The manifest is a pb.SnapshotManifest. The view is a stored Merkle tree,
-// every byte of which is checked against the root in the manifest. Bytes after it
-// mean nothing: a folder's snapshot is written over an older one.
+// it. The manifest is a pb.SnapshotManifest.
+//
+// In format 1 the view follows, as a stored Merkle tree. Backups have this format.
+//
+// In format 2, which a [Series] writes, the view is in another file. What follows is
+//
+//	side:1 count:1 checksum:4 root:32... checksum:4
+//
+// That file has the snapshot's name, a dot and the side, which is "a" or "b". It holds a stored tree, and
+// then the changes to each later one. The count roots are those of the trees before the last.
+//
+// Every byte of a view is checked against the roots, of which the last is the manifest's. Bytes after the
+// end of either file mean nothing: they are written over older ones.
 package snapshot
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -31,8 +39,13 @@ import (
 
 const (
 	magic       = "CAIRNSNP"
-	format      = 1
 	prefaceSize = len(magic) + 8
+)
+
+// The formats.
+const (
+	formatWhole  = 1
+	formatSeries = 2
 )
 
 var le = binary.LittleEndian
@@ -53,6 +66,14 @@ type Snapshot struct {
 
 // Write writes the snapshot to w.
 func (s *Snapshot) Write(w io.Writer) error {
+	if err := s.writeManifest(w, formatWhole); err != nil {
+		return err
+	}
+	_, err := s.Head.View.Tree().WriteTo(w)
+	return err
+}
+
+func (s *Snapshot) writeManifest(w io.Writer, format uint32) error {
 	manifest, err := (&pb.SnapshotManifest{
 		Header: s.Head.Header.Bytes(), Certificate: s.Head.Certificate,
 		Trust: s.Lineage.Bytes(), Records: s.Records(), Segment: uint64(s.Segment), Member: uint32(s.Member),
@@ -62,45 +83,24 @@ func (s *Snapshot) Write(w io.Writer) error {
 		return err
 	}
 	preface := le.AppendUint32(le.AppendUint32([]byte(magic), format), uint32(len(manifest)))
-	if _, err := w.Write(slices.Concat(withChecksum(preface), withChecksum(manifest))); err != nil {
-		return err
-	}
-	_, err = s.Head.View.Tree().WriteTo(w)
+	_, err = w.Write(slices.Concat(withChecksum(preface), withChecksum(manifest)))
 	return err
 }
 
 // Save durably creates or replaces a file with the snapshot.
 func (s *Snapshot) Save(disk vfs.FS, path string) error { return vfs.WriteFile(disk, path, s.Write) }
 
-// Load reads a file that Save wrote. See Read.
+// Load reads a file that Save or a Series wrote. See Read.
 func Load(disk vfs.FS, path string) (Snapshot, error) {
-	return LoadEarly(disk, path, func(wal.Segment) {})
-}
-
-// LoadEarly is Load, and tells early where the log carries on before it reads the view.
-func LoadEarly(disk vfs.FS, path string, early func(wal.Segment)) (Snapshot, error) {
-	f, err := disk.Open(path)
-	if err != nil {
-		return Snapshot{}, err
-	}
-	defer f.Close()
-	size, err := f.Size()
-	if err != nil {
-		return Snapshot{}, err
-	}
-	s, err := read(bufio.NewReader(io.NewSectionReader(f, 0, size)), early)
-	if err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
-	}
-	return s, err
+	return NewSeries(disk, path).Load(func(wal.Segment) {})
 }
 
 // Read reads what Write wrote. It does not check the certificates. If only the
 // view is damaged, it returns the Lineage, Segment and Member with the error.
-func Read(r io.Reader) (Snapshot, error) { return read(r, func(wal.Segment) {}) }
+func Read(r io.Reader) (Snapshot, error) { return read(r, nil, func(wal.Segment) {}) }
 
-func read(r io.Reader, early func(wal.Segment)) (Snapshot, error) {
-	m, err := readManifest(r)
+func read(r io.Reader, series *Series, early func(wal.Segment)) (Snapshot, error) {
+	m, format, err := readManifest(r)
 	if err != nil {
 		return Snapshot{}, err
 	}
@@ -113,7 +113,15 @@ func read(r io.Reader, early func(wal.Segment)) (Snapshot, error) {
 		return Snapshot{}, err
 	}
 	early(s.Segment)
-	tree, err := merkle.Read(r, h.Root)
+	var tree merkle.Tree
+	switch {
+	case format == formatWhole:
+		tree, err = merkle.Read(r, h.Root)
+	case series == nil:
+		err = errors.New("the snapshot's view is in another file of its data folder")
+	default:
+		tree, err = series.readView(r, h.Root)
+	}
 	if err != nil {
 		return s, classify(err)
 	}
@@ -126,23 +134,23 @@ func read(r io.Reader, early func(wal.Segment)) (Snapshot, error) {
 	return s, err
 }
 
-func readManifest(r io.Reader) (*pb.SnapshotManifest, error) {
+func readManifest(r io.Reader) (m *pb.SnapshotManifest, format uint32, err error) {
 	preface, err := readChecked(r, int64(prefaceSize))
 	if err != nil || !bytes.HasPrefix(preface, []byte(magic)) {
 		if err == nil || errors.Is(err, ErrDamaged) {
 			err = fmt.Errorf("%w, or the file is not a snapshot", ErrDamaged)
 		}
-		return nil, err
+		return nil, 0, err
 	}
-	if got := le.Uint32(preface[len(magic):]); got != format {
-		return nil, fmt.Errorf("snapshot format %d needs a newer release; this one reads format %d", got, format)
+	if format = le.Uint32(preface[len(magic):]); format != formatWhole && format != formatSeries {
+		return nil, 0, fmt.Errorf("snapshot format %d needs a newer release; this one reads up to format %d", format, formatSeries)
 	}
 	raw, err := readChecked(r, int64(le.Uint32(preface[len(magic)+4:])))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	m := new(pb.SnapshotManifest)
-	return m, m.UnmarshalVT(raw)
+	m = new(pb.SnapshotManifest)
+	return m, format, m.UnmarshalVT(raw)
 }
 
 func withChecksum(b []byte) []byte { return le.AppendUint32(b, crc32.ChecksumIEEE(b)) }

@@ -34,7 +34,7 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
-func TestD5EveryAlteredOrMissingByteIsRejected(t *testing.T) {
+func TestEveryAlteredOrMissingByteIsRejected(t *testing.T) {
 	_, raw := sample(t)
 	for i := range raw {
 		altered := bytes.Clone(raw)
@@ -49,7 +49,7 @@ func TestD5EveryAlteredOrMissingByteIsRejected(t *testing.T) {
 
 func TestNewerFormatIsNotDamage(t *testing.T) {
 	_, raw := sample(t)
-	raw[len(magic)]++
+	raw[len(magic)] = formatSeries + 1
 	withChecksum(raw[:prefaceSize])
 	if _, err := Read(bytes.NewReader(raw)); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "newer release") {
 		t.Fatal(err)
@@ -61,7 +61,7 @@ func FuzzRead(f *testing.F) {
 	end := prefaceSize + 4 + int(le.Uint32(raw[prefaceSize-4:]))
 	f.Add(raw[prefaceSize+4:end], raw[end+4:])
 	f.Fuzz(func(t *testing.T, manifest, tree []byte) {
-		preface := le.AppendUint32(le.AppendUint32([]byte(magic), format), uint32(len(manifest)))
+		preface := le.AppendUint32(le.AppendUint32([]byte(magic), formatWhole), uint32(len(manifest)))
 		framed := bytes.Join([][]byte{withChecksum(preface), withChecksum(bytes.Clone(manifest)), tree}, nil)
 		for _, input := range [][]byte{manifest, framed} {
 			if s, err := Read(bytes.NewReader(input)); err == nil && s.Head.View.Root() != s.Head.Header.Root {

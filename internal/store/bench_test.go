@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/must"
 )
 
-// BenchmarkFullSize times a checkpoint of 12,000 switches and 2M flows on the
+// BenchmarkFullSize times a checkpoint of 12,000 switches and 2M flows after 50,000 reports, on the
 // real disk, and the slowest restart: one with the next checkpoint due.
 func BenchmarkFullSize(b *testing.B) {
 	c := chain.New(12000, 1)
@@ -23,12 +23,16 @@ func BenchmarkFullSize(b *testing.B) {
 	must.Pass(b, err)
 	state = durable.State{Head: c.Head, Lineage: c.Lineage, Memory: state.Memory}
 	b.Run("checkpoint", func(b *testing.B) {
-		b.SetBytes(state.Head.View.Tree().Size())
 		for b.Loop() {
+			b.StopTimer()
+			for range 100 {
+				c.Next(500, 1)
+			}
+			state.Head = c.Head
+			b.StartTimer()
 			must.Pass(b, must.Get(st.Checkpoint(state))())
 		}
 	})
-	must.Pass(b, must.Get(st.Checkpoint(state))())
 	updates := 0
 	for ; !st.Due(); updates += 20 {
 		must.Pass(b, errors.Join(st.Append(c.Records(1, c.Next(20, 1))), st.Sync()))

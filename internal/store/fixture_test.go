@@ -35,15 +35,22 @@ func TestStoredFoldersOpenWhole(t *testing.T) {
 	for _, want := range fixtures {
 		path := t.TempDir()
 		must.Pass(t, os.CopyFS(path, os.DirFS(want[:len(want)-len(".want")])))
-		st, state, err := Open(vfs.OS{}, path, must.Get(ReadOwner(vfs.OS{}, path)), func() (durable.Head, *cert.Lineage, error) {
-			return durable.Head{}, nil, errors.New("the snapshot was not used")
-		})
-		must.Pass(t, err)
-		must.Pass(t, st.Close())
-		must.Get(state.Lineage.VerifyCommit(state.Head.Certificate))
-		if got := describe(state); got != string(must.Get(os.ReadFile(want))) {
-			t.Errorf("%s: got\n%s", want, got)
-		}
+		checkFixture(t, path, want) // It leaves a snapshot of this release,
+		checkFixture(t, path, want) // then adds to that,
+		checkFixture(t, path, want) // and reads both back.
+	}
+}
+
+func checkFixture(t *testing.T, path, want string) {
+	t.Helper()
+	st, state, err := Open(vfs.OS{}, path, must.Get(ReadOwner(vfs.OS{}, path)), func() (durable.Head, *cert.Lineage, error) {
+		return durable.Head{}, nil, errors.New("the snapshot was not used")
+	})
+	must.Pass(t, err)
+	must.Pass(t, errors.Join(must.Get(st.Checkpoint(state))(), st.Close()))
+	must.Get(state.Lineage.VerifyCommit(state.Head.Certificate))
+	if got := describe(state); got != string(must.Get(os.ReadFile(want))) {
+		t.Errorf("%s: got\n%s", want, got)
 	}
 }
 

@@ -32,6 +32,8 @@ func (f folder) path(name string) string { return filepath.Join(f.dir, name) }
 type contents struct {
 	// base is the state that the log follows on from.
 	base durable.State
+	// snapshots goes on from the snapshot that was read, if any.
+	snapshots *snapshot.Series
 	// first is the oldest segment that is needed.
 	first wal.Segment
 	log   logContents
@@ -100,7 +102,8 @@ func (f folder) readBase(genesis Genesis, early func(wal.Segment)) (c contents, 
 	if c.damage, err = f.checkOwner(); err != nil {
 		return c, err
 	}
-	snap, err := snapshot.LoadEarly(f.disk, f.path(snapshotFile), early)
+	c.snapshots = snapshot.NewSeries(f.disk, f.path(snapshotFile))
+	snap, err := c.snapshots.Load(early)
 	if snap.Lineage != nil {
 		if err := f.owner.admit(Owner{snap.Lineage.Cluster(), snap.Member}); err != nil {
 			return c, err
@@ -108,7 +111,8 @@ func (f folder) readBase(genesis Genesis, early func(wal.Segment)) (c contents, 
 	}
 	switch {
 	case err == nil && c.damage == "":
-		return contents{base: snap.State, first: snap.Segment}, nil
+		c.base, c.first = snap.State, snap.Segment
+		return c, nil
 	case err == nil: // The view is certified, but nothing says whose the log is.
 		c.base.Head, c.base.Lineage = snap.Head, snap.Lineage
 		return c, nil

@@ -94,6 +94,7 @@ func (s *Store) recover(genesis Genesis, segmentSize int64) (state durable.State
 	if err != nil {
 		return state, err
 	}
+	s.snapshots = c.snapshots
 	s.replayed = durable.FinalsIn(append(c.base.Records(), c.log.records...))
 	resume := func() (err error) {
 		if s.log, err = c.log.tail.Open(segmentSize); err != nil {
@@ -110,6 +111,7 @@ func (s *Store) recover(genesis Genesis, segmentSize int64) (state durable.State
 		if c.first, err = s.rewrite(state); err != nil {
 			return state, err
 		}
+		s.snapshots = snapshot.NewSeries(s.disk, s.path(snapshotFile))
 		if c.log = s.readLog(c.first); c.log.err != nil {
 			return state, c.log.err
 		}
@@ -171,13 +173,13 @@ func (f folder) refuseExisting() error {
 }
 
 // removeUnfinished deletes the store's own files that a crash left half written.
-func (f folder) removeUnfinished() error {
-	names, err := f.disk.List(f.dir)
+func (s *Store) removeUnfinished() error {
+	names, err := s.disk.List(s.dir)
 	for _, name := range names {
 		final, unfinished := strings.CutSuffix(name, vfs.TempSuffix)
 		if _, segment := wal.ParseName(final); err == nil && unfinished && segment {
-			err = f.disk.Remove(f.path(name))
+			err = s.disk.Remove(s.path(name))
 		}
 	}
-	return errors.Join(err, vfs.RemoveSpare(f.disk, f.path(snapshotFile)))
+	return errors.Join(err, s.snapshots.RemoveSpares())
 }

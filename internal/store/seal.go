@@ -47,7 +47,7 @@ func SealOf(disk vfs.FS, dir string) (string, error) {
 // Unseal lets a folder open again. It does nothing to one that is not sealed.
 func Unseal(disk vfs.FS, dir string) error {
 	f := folder{disk: disk, dir: dir}
-	if err := disk.Remove(f.path(sealFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := vfs.RemoveIfThere(disk, f.path(sealFile)); err != nil {
 		return f.explain(err)
 	}
 	return f.explain(disk.SyncDir(dir))

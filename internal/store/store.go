@@ -14,7 +14,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/snapshot"
-	"github.com/cairn-sdn/cairn/internal/vfs"
 	"github.com/cairn-sdn/cairn/internal/wal"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -22,9 +21,10 @@ import (
 // Store is an open data folder. One goroutine at a time may call its methods.
 type Store struct {
 	folder
-	lock    io.Closer
-	log     *wal.Log
-	scratch []byte
+	lock      io.Closer
+	log       *wal.Log
+	snapshots *snapshot.Series
+	scratch   []byte
 
 	replayed []durable.Final
 
@@ -55,8 +55,8 @@ func (g *growth) add(r *pb.Record, size int) {
 const (
 	minEntryBytes = 16 << 20
 	minLogBytes   = 64 << 20
-	entryShare    = 6
-	logShare      = 2
+	entryShare    = 16
+	logShare      = 4
 	// Half the entries are enough after calmBlocks, which take 5 s or more. So a start replays half as much,
 	// except when no CPU can be spared for a snapshot: at the highest rates, and just after a start.
 	calmBlocks = 1000
@@ -114,7 +114,7 @@ func (s *Store) Checkpoint(state durable.State) (write func() error, err error) 
 	snap := snapshot.Snapshot{State: state, Segment: first, Member: s.owner.Member}
 	return func() error {
 		defer s.checkpointing.Store(false)
-		if err := vfs.RewriteFile(s.disk, s.path(snapshotFile), snap.Write); err != nil {
+		if err := s.snapshots.Save(&snap); err != nil {
 			return s.explain(fmt.Errorf("cannot write a snapshot: %w", err))
 		}
 		// The first segment is never kept, so that a folder that loses its snapshot is seen to be damaged.
@@ -139,7 +139,7 @@ func (s *Store) Upkeep() func() error {
 func (s *Store) Close() error {
 	var err error
 	if s.log != nil {
-		err = errors.Join(s.log.Close(), vfs.RemoveSpare(s.disk, s.path(snapshotFile)))
+		err = errors.Join(s.log.Close(), s.snapshots.RemoveSpares())
 	}
 	return s.explain(errors.Join(err, s.lock.Close()))
 }

@@ -94,7 +94,7 @@ func same(a, b durable.State) bool {
 	return encode(a) == encode(b) && a.Head.View.Root() == b.Head.View.Root() && a.Head.View.Version() == b.Head.View.Version()
 }
 
-func TestD4PowerCutAtEveryWrite(t *testing.T) {
+func TestPowerCutAtEveryWrite(t *testing.T) {
 	s := newScript(6)
 	cuts := 0
 	for seed := range uint64(6) {
@@ -137,7 +137,9 @@ func (s *script) used(t testing.TB) *memfs.FS {
 	st, _, err := s.open(disk)
 	must.Pass(t, err)
 	half := len(s.records) * 3 / 4
-	must.Pass(t, st.Append(s.records[:half]))
+	must.Pass(t, st.Append(s.records[:half/2]))
+	must.Pass(t, must.Get(st.Checkpoint(s.states[half/2]))())
+	must.Pass(t, st.Append(s.records[half/2:half]))
 	must.Pass(t, must.Get(st.Checkpoint(s.states[half]))())
 	for i := half; i < len(s.records); i++ {
 		must.Pass(t, errors.Join(st.Append(s.records[i:i+1]), st.Sync()))
@@ -171,7 +173,7 @@ func TestDamageIsLostMemoryForGood(t *testing.T) {
 				if state.Memory.Lost == "" {
 					t.Fatalf("%s at %d, cut %d: the memory is not lost", name, at, cut)
 				}
-				if name != snapshotFile && state.Head.Header.Epoch != final.Head.Header.Epoch {
+				if !strings.HasPrefix(name, snapshotFile) && state.Head.Header.Epoch != final.Head.Header.Epoch {
 					t.Fatalf("%s at %d, cut %d: a good snapshot was thrown away", name, at, cut)
 				}
 				// A rejoin ends it.

@@ -33,17 +33,14 @@ func WriteFile(disk FS, path string, fill func(io.Writer) error) error {
 	return RenameDurably(disk, path+TempSuffix, path)
 }
 
-// RewriteFile is [WriteFile] for a large file that is often replaced, and whose content shows where it
+// RewriteFile is [WriteFile] for a file that is often replaced, and whose content shows where it
 // ends. It keeps the replaced file as a spare, and writes over that the next time, so older bytes may
 // follow the new ones. Freeing a file's blocks can hold up every sync on the disk.
 //
 // Call [RemoveSpare] before the first RewriteFile of a path, and after the last.
 func RewriteFile(disk FS, path string, fill func(io.Writer) error) error {
 	temp, kept := path+TempSuffix, path+keptSuffix
-	f, err := disk.Edit(temp)
-	if errors.Is(err, fs.ErrNotExist) {
-		f, err = disk.Create(temp)
-	}
+	f, _, err := editOrCreate(disk, temp)
 	if err != nil {
 		return err
 	}
@@ -57,27 +54,57 @@ func RewriteFile(disk FS, path string, fill func(io.Writer) error) error {
 	return disk.Rename(kept, temp)
 }
 
-// RemoveSpare deletes whatever writing a path has left beside it.
-func RemoveSpare(disk FS, path string) error {
-	for _, suffix := range []string{TempSuffix, keptSuffix} {
-		if err := disk.Remove(path + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+// WriteFrom durably writes what fill does into a file, from an offset on, and makes the file if it is
+// missing. A crash leaves the bytes before the offset as they were.
+func WriteFrom(disk FS, path string, offset int64, fill func(io.Writer) error) error {
+	f, created, err := editOrCreate(disk, path)
+	if err != nil {
+		return err
+	}
+	if err := fillFrom(f, offset, fill); err != nil || !created {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(path))
+}
+
+func editOrCreate(disk FS, path string) (f File, created bool, err error) {
+	if f, err = disk.Edit(path); errors.Is(err, fs.ErrNotExist) {
+		f, err = disk.Create(path)
+		return f, true, err
+	}
+	return f, false, err
+}
+
+// RemoveIfThere deletes a file, unless it is missing.
+func RemoveIfThere(disk FS, path string) error {
+	if err := disk.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }
 
-// fillTemp writes, syncs and closes f, the temporary file of path.
+// RemoveSpare deletes whatever writing a path has left beside it.
+func RemoveSpare(disk FS, path string) error {
+	return errors.Join(RemoveIfThere(disk, path+TempSuffix), RemoveIfThere(disk, path+keptSuffix))
+}
+
+// fillTemp fills f, the temporary file of path.
 func fillTemp(disk FS, path string, f File, fill func(io.Writer) error) error {
-	w := bufio.NewWriterSize(&syncingWriter{file: f}, syncEvery)
+	err := fillFrom(f, 0, fill)
+	if err != nil {
+		_ = disk.Remove(path + TempSuffix) // Frees the space if it can; err is the cause to report.
+	}
+	return err
+}
+
+// fillFrom writes, syncs and closes f.
+func fillFrom(f File, offset int64, fill func(io.Writer) error) error {
+	w := bufio.NewWriterSize(&syncingWriter{f, offset}, syncEvery)
 	err := fill(w)
 	if err == nil {
 		err = w.Flush()
 	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		_ = disk.Remove(path + TempSuffix) // Frees the space if it can; err is the cause to report.
-	}
-	return err
+	return errors.Join(err, f.Close())
 }
 
 // RenameDurably renames a file, and syncs its folder.
