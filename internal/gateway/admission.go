@@ -94,8 +94,16 @@ func (a *admission) dismissBefore(t time.Time) {
 	}
 }
 
+// load is what the handshakes compete with.
+type load struct {
+	// delay is the longest wait at the gate.
+	delay time.Duration
+	// busy says that the controller has a burst's worth of reports uncommitted, or no quorum yet.
+	busy bool
+}
+
 // next returns the caller whose handshake may begin now. If there is none, more says whether any waits.
-func (a *admission) next(now time.Time, gateDelay time.Duration) (c caller, more bool) {
+func (a *admission) next(now time.Time, l load) (c caller, more bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if more = a.waiting() > 0; !more || a.peak.TokensAt(now) < 1 {
@@ -106,7 +114,7 @@ func (a *admission) next(now time.Time, gateDelay time.Duration) (c caller, more
 		order = [...]receipt.Errand{receipt.Spare, receipt.Booting, receipt.Homeless}
 	}
 	for _, e := range order {
-		if q := a.queue[e]; len(q) > 0 && a.pay(now, e, gateDelay >= backlogDelay) {
+		if q := a.queue[e]; len(q) > 0 && a.pay(now, e, l) {
 			a.peak.AllowN(now, 1)
 			a.turns++
 			c, q[len(q)-1], a.queue[e] = q[len(q)-1], caller{}, q[:len(q)-1]
@@ -116,11 +124,12 @@ func (a *admission) next(now time.Time, gateDelay time.Duration) (c caller, more
 	return c, true
 }
 
-func (a *admission) pay(now time.Time, e receipt.Errand, backlog bool) bool {
+func (a *admission) pay(now time.Time, e receipt.Errand, l load) bool {
 	switch {
 	case e == receipt.Homeless:
 		return a.rush.AllowN(now, 1) || a.steady.AllowN(now, 1)
-	case backlog:
+	// A rush means that an outage has just ended, and its backlog needs the cores more than second homes do.
+	case l.delay >= backlogDelay, l.busy && e == receipt.Spare && a.rush.TokensAt(now) < 0.9*float64(a.rush.Burst()):
 		return a.trickle.AllowN(now, 1)
 	}
 	return a.steady.AllowN(now, 1)

@@ -20,9 +20,9 @@ func crowdOf(seats int, callers ...int) (a *admission, dismissed *int) {
 	return a, dismissed
 }
 
-func admitFor(a *admission, d, gateDelay time.Duration) (in [receipt.Errands]int) {
+func admitFor(a *admission, d time.Duration, l load) (in [receipt.Errands]int) {
 	for now := start; now.Sub(start) < d; now = now.Add(admitEvery) {
-		for c, _ := a.next(now, gateDelay); c.conn != nil; c, _ = a.next(now, gateDelay) {
+		for c, _ := a.next(now, l); c.conn != nil; c, _ = a.next(now, l) {
 			in[receipt.ErrandIn(c.hello)]++
 		}
 	}
@@ -31,14 +31,14 @@ func admitFor(a *admission, d, gateDelay time.Duration) (in [receipt.Errands]int
 
 func TestAfterAnOutageEverySwitchGetsOneHomeBeforeMostGetASecond(t *testing.T) {
 	a, _ := crowdOf(6000, 2000, 0, 4000)
-	if in := admitFor(a, 650*time.Millisecond, 0); in[receipt.Homeless] != 2000 || in[receipt.Spare] < 100 || in[receipt.Spare] > 500 {
+	if in := admitFor(a, time.Second, load{busy: true}); in[receipt.Homeless] != 2000 || in[receipt.Spare] < 50 || in[receipt.Spare] > 150 {
 		t.Errorf("let in: %v", in)
 	}
 }
 
 func TestCallersThatAllClaimToBeHomelessRushOnlyOnce(t *testing.T) {
 	a, _ := crowdOf(50_000, 50_000)
-	if in := admitFor(a, 10*time.Second, 0); in[receipt.Homeless] > 3000+10*1500+50 {
+	if in := admitFor(a, 10*time.Second, load{}); in[receipt.Homeless] > 3000+10*1500+50 {
 		t.Errorf("let in: %v", in)
 	}
 }
@@ -46,7 +46,7 @@ func TestCallersThatAllClaimToBeHomelessRushOnlyOnce(t *testing.T) {
 func TestBootingSwitchesWaitWhileReportsDo(t *testing.T) {
 	for delay, want := range map[time.Duration]int{0: 1200, backlogDelay: 75} {
 		a, _ := crowdOf(6000, 10, 2000, 2000)
-		in := admitFor(a, time.Second, delay)
+		in := admitFor(a, time.Second, load{delay: delay, busy: true})
 		if others := in[receipt.Booting] + in[receipt.Spare]; in[receipt.Homeless] != 10 || others < want*9/10 || others > want*11/10 {
 			t.Errorf("with a delay of %v, let in: %v", delay, in)
 		}

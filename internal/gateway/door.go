@@ -44,7 +44,7 @@ func (d *door) admit(g *gate, begin func(caller)) {
 	for d.ctx.Err() == nil {
 		now := time.Now()
 		d.admission.dismissBefore(now.Add(-callerLife))
-		switch c, more := d.admission.next(now, g.delay(now)); {
+		switch c, more := d.admission.next(now, g.load(now)); {
 		case c.conn != nil:
 			begin(c)
 		case more:

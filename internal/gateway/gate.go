@@ -274,17 +274,17 @@ func (g *gate) leave(sw ident.Switch, at evidence.Position) {
 	g.redeem(g.account(sw), func(t ticket) bool { return t.at == at })
 }
 
-// delay returns how long the oldest report has been waiting.
-func (g *gate) delay(now time.Time) (longest time.Duration) {
+func (g *gate) load(now time.Time) (l load) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.small = g.skipSpent(g.small); len(g.small) > 0 {
-		longest = now.Sub(g.small[0].since)
+		l.delay = now.Sub(g.small[0].since)
 	}
 	if len(g.large) > 0 {
-		longest = max(longest, now.Sub(g.large[0].since))
+		l.delay = max(l.delay, now.Sub(g.large[0].since))
 	}
-	return longest
+	l.busy = g.express+g.slow >= leastRoom/2 || now.Sub(g.freshAt) > 2*sweepEvery
+	return l
 }
 
 // sweep forgets old tickets, and sizes the express lane. If the controller is stale it lets large reports
