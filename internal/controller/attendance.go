@@ -19,6 +19,22 @@ func (c *controller) noteVote(from ident.Member, m *pb.PeerMessage) {
 	}
 }
 
+// withLaggards adds to the silent peers those that lag, since their switches do better elsewhere too. If that
+// makes more than f, the whole cluster is slow and moving would not help.
+func (c *controller) withLaggards(silent []ident.Member, peers []replica.Peer) []ident.Member {
+	all := slices.Clip(silent)
+	for _, p := range peers {
+		if c.attendance.Lags(p.ID) && !slices.Contains(silent, p.ID) {
+			all = append(all, p.ID)
+		}
+	}
+	if len(all) == len(silent) || len(all) > c.ring.Lineage().Roster().F() {
+		return silent
+	}
+	slices.Sort(all)
+	return all
+}
+
 // attend returns the replica's status, with nobody counted as voting whose votes do not arrive.
 func (c *controller) attend(now time.Time, e *replica.Effects) replica.Status {
 	s, self := e.Status, c.signer.ID
@@ -37,6 +53,7 @@ func (c *controller) attend(now time.Time, e *replica.Effects) replica.Status {
 	case c.attendance.Absent(self):
 		s.Phase, s.Why = health.Stalled, cmp.Or(s.Why, "its disk or its processor is too slow to vote in time")
 	}
+	s.Silent = c.withLaggards(s.Silent, s.Peers)
 	missing := func(p replica.Peer) bool {
 		return p.Voting && (c.attendance.Absent(p.ID) || now.Sub(p.Heard) > 2*promise)
 	}

@@ -56,3 +56,26 @@ func TestOnlyTimelyVotesCountAsAttendance(t *testing.T) {
 		t.Errorf("absent: %v", got)
 	}
 }
+
+func TestAMemberLagsWhileItsVotesTrailAndForASecondAfter(t *testing.T) {
+	const promise, step = 500 * time.Millisecond, 10 * time.Millisecond
+	var a Attendance
+	version := uint64(100)
+	play := func(d, behind time.Duration) bool {
+		lags := false
+		for range d / step {
+			version++
+			a.Final(time.Unix(0, int64(version)*int64(step)), version, promise)
+			a.Voted(1, version+1)
+			a.Voted(2, version-uint64(behind/step))
+			if lags = a.Lags(2); a.Lags(1) {
+				t.Fatal("a prompt member lags")
+			}
+		}
+		return lags
+	}
+	got := []bool{play(time.Second, 8*step), play(15*step, 15*step), play(15*step, 15*step), play(90*step, 0), play(20*step, 0)}
+	if !slices.Equal(got, []bool{false, false, true, true, false}) {
+		t.Errorf("lags: %v", got)
+	}
+}

@@ -186,6 +186,18 @@ func (c *Chooser) AskToMind(send func(Envelope)) {
 	}
 }
 
+// allMiss reports whether the homes that mind one, two at least, all say that it is silent or lags. It then gets
+// no copies, which would only put it further behind. If they lie, they gain the head start that a nearest home has.
+func (c *Chooser) allMiss(nearest *candidate) bool {
+	missed := 0
+	for i := range c.homes {
+		if c.homes[i].misses(nearest) {
+			missed++
+		}
+	}
+	return missed >= firstHomes-1
+}
+
 // Pick names the homes that should by now hold all the reports that wait, given the oldest. It may name
 // one twice. It returns when more homes will join them, or zero if there are none left.
 func (c *Chooser) Pick(now time.Time, o *Offer, room func(ident.Member) Room, name func(ident.Member)) (next time.Time) {
@@ -195,7 +207,9 @@ func (c *Chooser) Pick(now time.Time, o *Offer, room func(ident.Member) Room, na
 		name(favourite.id)
 		// A nearer home gets a copy, with which it can win its place back. So does one that says the favourite
 		// is silent. That needs no trust: all that a liar can get by it is more work for itself.
-		name(c.nearest(favourite).id)
+		if nearest := c.nearest(favourite); !c.allMiss(nearest) {
+			name(nearest.id)
+		}
 		for i := range c.homes {
 			if h := &c.homes[i]; h.misses(favourite) {
 				name(h.id)

@@ -277,8 +277,15 @@ func TestWordOfASilentHomeSavesTheWait(t *testing.T) {
 		t.Fatalf("a report under way took %v and %d sends", took, n.sent)
 	}
 	n.sent = 0
-	if took := w.timeTo(n.setFlow(1, "east")); took > toReceipt || n.sent != 2 {
+	if took := w.timeTo(n.setFlow(1, "east")); took > toReceipt || n.sent != 1 {
 		t.Fatalf("the next took %v and %d sends", took, n.sent)
+	}
+	// One home's word that the nearest is back is enough to give it another chance.
+	n.conn(n.savedBy).saySilent()
+	w.run(2 * hop)
+	n.sent = 0
+	if w.timeTo(n.setFlow(1, "west")); n.sent != 2 {
+		t.Fatalf("%d sends, not one to the favourite and one to the nearest", n.sent)
 	}
 }
 
