@@ -120,8 +120,9 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	defer c.mesh.Close()
 	sockets := new(listeners)
 	defer sockets.close()
-	// The peers connect while the folder is read. A failure here is met again below, after the folder's own.
+	// The peers and the switches connect while the folder is read. A failure here is met again below, after the folder's own.
 	_ = c.meetPeers(parts.Network, sockets, conf.Lineage.Roster(), self)
+	_ = sockets.listenForSwitches(parts.Network, conf, self)
 	disk, state, err := open(parts.Disk, conf, self.ID)
 	if err != nil {
 		return err
