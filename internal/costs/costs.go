@@ -21,7 +21,7 @@ const unvouched = 1 << 31
 const Penalty = 1 << 44
 
 // spacing keeps all but a few links out of the log of changes, where a search needs a second read.
-const spacing = 16
+const spacing = 8
 
 // Table maps each link id below Len to a cost. The zero Table has no links.
 type Table struct{ entries column.Array[uint32] }
