@@ -3,9 +3,14 @@ package arena
 import (
 	"math/bits"
 	"sync"
+	"unsafe"
 )
 
-const blockLines = MaxLines
+const (
+	blockLines = MaxLines
+	// smallSlabs spares a process with little in the arena any memory that it does not touch.
+	smallSlabs = 2
+)
 
 // A block is a part of a slab whose cells have one size. They are handed out in order of address, so that
 // the nodes of one edit lie near each other however they were freed.
@@ -26,6 +31,8 @@ type pool struct {
 	empty  []*block
 	// open has the head of each class's ring.
 	open [classes]block
+	// ready is the next slab, once the small ones are in use.
+	ready unsafe.Pointer
 	// out counts the lines that are in use or in a Cache.
 	out int64
 	pacer
@@ -100,7 +107,12 @@ func (p *pool) grow() {
 	if slab == len(slabs) {
 		panic("arena: out of memory: all 256 GiB are in use")
 	}
-	slabs[slab] = newSlab(slab > 1) // A process with little in the arena is spared huge pages.
+	if slabs[slab] = p.ready; slab <= smallSlabs {
+		slabs[slab] = newSlab(false)
+	}
+	if slab >= smallSlabs {
+		p.ready = newSlab(true)
+	}
 	blocks := new([perSlab]block)
 	for i := range blocks {
 		blocks[i].start = Ref(slab*slabLines + i*blockLines)

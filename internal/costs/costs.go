@@ -6,6 +6,7 @@ package costs
 
 import (
 	"iter"
+	"maps"
 
 	"github.com/cairn-sdn/cairn/internal/column"
 )
@@ -24,7 +25,11 @@ const Penalty = 1 << 44
 const spacing = 8
 
 // Table maps each link id below Len to a cost. The zero Table has no links.
-type Table struct{ entries column.Array[uint32] }
+type Table struct {
+	entries column.Array[uint32]
+	// avoided holds the links that count as unusable, whatever their entries say.
+	avoided map[uint32]bool
+}
 
 // New returns a table of n links, all unusable.
 func New(n int) Table {
@@ -37,25 +42,57 @@ func New(n int) Table {
 func (t Table) Len() int { return t.entries.Len() }
 
 // At returns the cost of a link, or Unusable.
-func (t Table) At(link uint32) uint32 { return t.entries.At(link) &^ unvouched }
+func (t Table) At(link uint32) uint32 { return t.entry(link) &^ unvouched }
 
 // Unvouched reports whether a link is usable, but neither end has been heard within the limit of silence.
-func (t Table) Unvouched(link uint32) bool { return t.entries.At(link) > unvouched }
+func (t Table) Unvouched(link uint32) bool { return t.entry(link) > unvouched }
 
 // Weight returns what routes count for a link: its cost and any Penalty, or 0 if it is unusable.
 func (t Table) Weight(link uint32) uint64 {
-	entry := t.entries.At(link)
+	entry := t.entry(link)
 	if entry > unvouched {
 		return uint64(entry-unvouched) + Penalty
 	}
 	return uint64(entry &^ unvouched)
 }
 
-// Diff yields the links whose cost or vouching differs between two tables of one length, in no set order.
-func Diff(a, b Table) iter.Seq[uint32] { return column.Diff(a.entries, b.entries) }
+func (t *Table) entry(link uint32) uint32 {
+	entry := t.entries.At(link)
+	if t.avoided != nil && t.avoided[link] {
+		return entry & unvouched
+	}
+	return entry
+}
 
-// Edit starts a batch of changes. It leaves t as it is.
-func (t Table) Edit() *Editor { return &Editor{t.entries.Edit(spacing)} }
+// Avoiding returns a table in which some more links are unusable. Its cost follows their number.
+func (t Table) Avoiding(links []uint32) Table {
+	avoided := make(map[uint32]bool, len(t.avoided)+len(links))
+	maps.Copy(avoided, t.avoided)
+	for _, link := range links {
+		avoided[link] = true
+	}
+	return Table{t.entries, avoided}
+}
+
+// Diff yields the links whose cost or vouching differs between two tables of one length, in no set order.
+func Diff(a, b Table) iter.Seq[uint32] { return column.Diff(a.plain(), b.plain()) }
+
+func (t Table) plain() column.Array[uint32] {
+	if t.avoided == nil {
+		return t.entries
+	}
+	return t.Edit().Table().entries
+}
+
+// Edit starts the next version, and leaves t as it is. A table's second editor has to copy it, so a
+// reader uses Avoiding.
+func (t Table) Edit() *Editor {
+	e := &Editor{t.entries.Edit(spacing)}
+	for link := range t.avoided {
+		e.Set(link, Unusable)
+	}
+	return e
+}
 
 // Editor gathers changes to a Table. It is not safe for concurrent use.
 type Editor struct{ entries column.Editor[uint32] }
@@ -85,4 +122,4 @@ func (e *Editor) put(link, entry uint32) {
 func (e *Editor) Prefetch(link uint32) { e.entries.Prefetch(link) }
 
 // Table returns the table with the changes so far. Later changes do not show in it.
-func (e *Editor) Table() Table { return Table{e.entries.Finish()} }
+func (e *Editor) Table() Table { return Table{entries: e.entries.Finish()} }

@@ -13,6 +13,17 @@ func TestEveryTableKeepsItsCosts(t *testing.T) {
 	tables, models := []Table{New(links)}, [][]uint32{slices.Clone(model)}
 	editor := tables[0].Edit()
 	for range 200 {
+		if rng.IntN(10) == 0 {
+			last, avoided := tables[len(tables)-1], []uint32{rng.Uint32N(links), rng.Uint32N(links)}
+			avoiding := last.Avoiding(avoided[:1]).Avoiding(avoided[1:])
+			for link := range Diff(last, avoiding) {
+				if model[link] == Unusable || !slices.Contains(avoided, link) {
+					t.Fatalf("avoiding %v changes link %d", avoided, link)
+				}
+			}
+			model[avoided[0]], model[avoided[1]] = Unusable, Unusable
+			tables, models, editor = append(tables, avoiding), append(models, slices.Clone(model)), avoiding.Edit()
+		}
 		if rng.IntN(2) == 0 {
 			editor = tables[len(tables)-1].Edit()
 		}

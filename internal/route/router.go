@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/costs"
@@ -39,16 +40,11 @@ func (g *Graph) At(c costs.Table) *Router {
 
 // Avoiding returns a router for the same version, in which some switches and links are down.
 func (r *Router) Avoiding(switches, links []uint32) *Router {
-	g, table := r.graph, r.costs.Edit()
-	for _, link := range links {
-		table.Set(link, costs.Unusable)
-	}
+	g, down := r.graph, slices.Clone(links)
 	for _, sw := range switches {
-		for _, link := range g.linksIn(g.firstArc[sw], g.firstArc[sw+1]) {
-			table.Set(link, costs.Unusable)
-		}
+		down = append(down, g.linksIn(g.firstArc[sw], g.firstArc[sw+1])...)
 	}
-	return &Router{graph: g, costs: table.Table(), whole: r.whole}
+	return &Router{graph: g, costs: r.costs.Avoiding(down), whole: r.whole}
 }
 
 // Prepare computes the lower bounds for this version and those near it. Without it the first searches
