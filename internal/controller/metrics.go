@@ -9,6 +9,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -91,6 +92,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("cairn_pending_entries", "Entries that are held and not yet final.", float64(s.Pending))
 	gauge("cairn_switch_connections", "Open connections from switches.", float64(c.gateway.Connections()))
 	gauge("cairn_leader_deadline_seconds", "The time that the leader is given.", s.Deadline.Seconds())
+	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX-512 IFMA.", number(keys.Accelerated() == nil))
 	gauge("cairn_promise_seconds", "The plan's promise for the 99th percentile of commits.", promise.Seconds())
 
 	latest := c.ring.Latest()

@@ -4,6 +4,7 @@ import (
 	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/keys/ifma"
 )
 
 var (
@@ -19,20 +21,42 @@ var (
 	digest  = ident.Sum([]byte("message"))
 )
 
-// verdicts returns what each way of verifying says, the last in a batch among good signatures.
-func verdicts(key Public[Switch], purpose Purpose[Switch], cluster ident.Cluster, sig []byte) []bool {
-	var alone, among Batch[Switch]
-	alone.Add(NewVerifier(key), purpose, cluster, digest, sig)
-	among.Add(NewVerifier(key), purpose, cluster, digest, sig)
+// withLibrary runs f as on a processor without IFMA.
+func withLibrary(f func()) {
+	defer overruled.Store(overruled.Swap(true))
+	f()
+}
+
+// verdicts returns what each way of verifying says, with the arithmetic of this processor and with the library's.
+func verdicts(key Public[Switch], purpose Purpose[Switch], cluster ident.Cluster, sig []byte) (all []bool) {
+	ask := func() {
+		all = slices.Concat(all, verdictsAs(key, purpose, cluster, sig), verdictsAs(Public[Controller](key), Purpose[Controller](purpose), cluster, sig))
+	}
+	ask()
+	withLibrary(ask)
+	if overruled.Load() {
+		panic("the library accepted what the lanes refused")
+	}
+	return all
+}
+
+func verdictsAs[R Role](key Public[R], purpose Purpose[R], cluster ident.Cluster, sig []byte) []bool {
+	var alone, among Batch[R]
+	v := NewEnrolled[R](key.Array())
+	alone.Add(v, purpose, cluster, digest, sig)
+	among.Add(v, purpose, cluster, digest, sig)
 	for i := range 3 {
-		other := FromSeed[Switch]([32]byte{9, byte(i)})
-		among.Add(NewVerifier(other.Public()), Report, cluster, digest, other.Sign(Report, cluster, digest))
+		other := FromSeed[R]([32]byte{9, byte(i)})
+		among.Add(NewVerifier(other.Public()), purpose, cluster, digest, other.Sign(purpose, cluster, digest))
 	}
 	all := among.Verify()
 	if slices.Contains(all[1:], false) {
 		panic("a good signature failed beside another")
 	}
-	return []bool{key.Verify(purpose, cluster, digest, sig), NewVerifier(key).Verify(purpose, cluster, digest, sig), alone.Verify()[0], all[0]}
+	return []bool{
+		key.Verify(purpose, cluster, digest, sig), v.Verify(purpose, cluster, digest, sig),
+		v.LibraryOnly().Verify(purpose, cluster, digest, sig), alone.Verify()[0], all[0],
+	}
 }
 
 func TestSignatureMeansOneThing(t *testing.T) {
@@ -42,11 +66,12 @@ func TestSignatureMeansOneThing(t *testing.T) {
 		t.Errorf("a good signature: %v", v)
 	}
 	for name, v := range map[string][]bool{
-		"another purpose": verdicts(key.Public(), LinkStatement, cluster, sig),
-		"another cluster": verdicts(key.Public(), Report, ident.Cluster{}, sig),
-		"another key":     verdicts(FromSeed[Switch]([32]byte{2}).Public(), Report, cluster, sig),
-		"cut short":       verdicts(key.Public(), Report, cluster, sig[:63]),
-		"missing":         verdicts(key.Public(), Report, cluster, nil),
+		"another purpose":    verdicts(key.Public(), LinkStatement, cluster, sig),
+		"another cluster":    verdicts(key.Public(), Report, ident.Cluster{}, sig),
+		"another key":        verdicts(FromSeed[Switch]([32]byte{2}).Public(), Report, cluster, sig),
+		"cut short":          verdicts(key.Public(), Report, cluster, sig[:63]),
+		"response too large": verdicts(key.Public(), Report, cluster, append(sig[:63:63], sig[63]+0x10)),
+		"missing":            verdicts(key.Public(), Report, cluster, nil),
 	} {
 		if slices.Contains(v, true) {
 			t.Errorf("%s: %v", name, v)
@@ -54,7 +79,7 @@ func TestSignatureMeansOneThing(t *testing.T) {
 	}
 }
 
-func TestA10SmallOrderPointInRGetsOneVerdict(t *testing.T) {
+func TestSmallOrderPointInRGetsOneVerdict(t *testing.T) {
 	secret, nonce := scalar.NewFromUint64(12345), scalar.NewFromUint64(67890)
 	encode := func(p *curve.EdwardsPoint) []byte { return curve.NewCompressedEdwardsY().SetEdwardsPoint(p)[:] }
 	times := func(s *scalar.Scalar) *curve.EdwardsPoint {
@@ -78,7 +103,7 @@ func TestA10SmallOrderPointInRGetsOneVerdict(t *testing.T) {
 	}
 }
 
-func TestA10ZeroKeyVerifiesNothing(t *testing.T) {
+func TestKeysThatMayNotEnrolVerifyNothing(t *testing.T) {
 	// R is the identity and S is 0, which ZIP-215 accepts for any key of small order.
 	sig := make([]byte, SignatureSize)
 	sig[0] = 1
@@ -93,6 +118,12 @@ func TestA10ZeroKeyVerifiesNothing(t *testing.T) {
 		if _, err := NewPublic[Switch](b); err == nil {
 			t.Errorf("%x may enrol", b)
 		}
+		if v := verdicts(Public[Switch]{[PublicSize]byte(b)}, Report, cluster, sig); slices.Contains(v, true) {
+			t.Errorf("%x: %v", b, v)
+		}
+	}
+	if v := verdicts(Public[Switch]{[PublicSize]byte{2}}, Report, cluster, sig); slices.Contains(v, true) {
+		t.Errorf("a key that is no point: %v", v)
 	}
 }
 
@@ -141,5 +172,73 @@ func TestABatchStartsEmptyAfterItsVerdicts(t *testing.T) {
 		if got := b.Verify(); !slices.Equal(got, want) {
 			t.Errorf("the verdicts are %v; want %v", got, want)
 		}
+	}
+}
+
+func TestSignaturesDoNotDependOnTheProcessor(t *testing.T) {
+	key := FromSeed[Controller]([32]byte{1})
+	own := key.Sign(Answer, cluster, digest)
+	withLibrary(func() {
+		if library := key.Sign(Answer, cluster, digest); !slices.Equal(own, library) {
+			t.Errorf("%x, but the library makes %x", own, library)
+		}
+	})
+}
+
+func TestAWrongRefusalIsOverruledAndEndsTheUseOfTheLanes(t *testing.T) {
+	if err := Accelerated(); err != nil {
+		t.Skip(err)
+	}
+	defer overruled.Store(false)
+	// A key that changes once its table is made stands for a damaged table.
+	key, v := FromSeed[Switch]([32]byte{1}), NewVerifier(FromSeed[Switch]([32]byte{2}).Public())
+	sig := key.Sign(Report, cluster, digest)
+	if v.Verify(Report, cluster, digest, sig) || Accelerated() != nil {
+		t.Fatal("a forgery passes, or counts as a fault")
+	}
+	v.fast.Init(key.Public().Array(), false)
+	if !v.Verify(Report, cluster, digest, sig) || Accelerated() == nil {
+		t.Error("the refusal stands, or the lanes are still in use")
+	}
+}
+
+func TestLibraryOnlyIsDeafToAWrongAcceptance(t *testing.T) {
+	if err := Accelerated(); err != nil {
+		t.Skip(err)
+	}
+	// With the thief's table in place of the victim's, the lanes take the thief's signatures for the victim's.
+	thief, victim := FromSeed[Switch]([32]byte{1}), FromSeed[Switch]([32]byte{2}).Public()
+	v := NewVerifier(thief.Public())
+	v.Verify(Report, cluster, digest, nil)
+	v.fast.Init(victim.Array(), false)
+	forged := ifma.NewSigner([64]byte(slices.Concat(thief.key.Seed(), victim.Bytes()))).Sign(signedBytes(Report, cluster, digest))
+	if !v.Verify(Report, cluster, digest, forged[:]) {
+		t.Fatal("the fault was not planted")
+	}
+	if v.LibraryOnly().Verify(Report, cluster, digest, forged[:]) {
+		t.Error("the forgery passes")
+	}
+}
+
+func TestVerifyingAllocatesNothingForEachSignature(t *testing.T) {
+	if err := Accelerated(); err != nil {
+		t.Skip(err)
+	}
+	key := FromSeed[Switch]([32]byte{1})
+	v, sig := NewVerifier(key.Public()), key.Sign(Report, cluster, digest)
+	// The least of several runs is taken, since a collection or the race detector may empty a pool.
+	least := math.Inf(1)
+	for range 20 {
+		least = min(least, testing.AllocsPerRun(1, func() {
+			var b Batch[Switch]
+			for range 200 {
+				b.Add(v, Report, cluster, digest, sig)
+			}
+			b.Verify()
+			v.Verify(Report, cluster, digest, sig)
+		}))
+	}
+	if least > 1 {
+		t.Errorf("%v allocations, where only the verdicts need one", least)
 	}
 }

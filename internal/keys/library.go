@@ -1,57 +1,93 @@
 package keys
 
 import (
+	"crypto/sha512"
 	"sync"
 	"sync/atomic"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/cairn-sdn/cairn/internal/keys/ifma"
 )
 
-var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+// rule is ZIP-215 for the keys that NewPublic accepts, and refuses all others.
+var rule = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalR: true}}
 
 func libraryAccepts(key [PublicSize]byte, message, sig []byte) bool {
-	return ed25519.VerifyWithOptions(key[:], message, sig, zip215)
+	return ed25519.VerifyWithOptions(key[:], message, sig, rule)
 }
 
-// libraryKey holds the library's tables for a key, from their first use.
-type libraryKey struct {
+// libraryTables holds one or the other for a key, from its first use.
+type libraryTables struct {
 	expanded atomic.Pointer[ed25519.ExpandedPublicKey]
+	// multiples takes 40 KiB, and is for busy keys.
+	multiples atomic.Pointer[curve.EdwardsBasepointTable]
 }
 
-func (k *libraryKey) expand(key *ifma.Key) *ed25519.ExpandedPublicKey {
-	if e := k.expanded.Load(); e != nil {
-		return e
+// expanded returns nil for a key that is no point.
+func (v *verifier) expanded() *ed25519.ExpandedPublicKey {
+	e := v.library.expanded.Load()
+	if e == nil {
+		key := v.fast.Encoded()
+		e, _ = ed25519.NewExpandedPublicKey(key[:])
+		v.library.expanded.Store(e)
 	}
-	encoded := key.Encoded()
-	e, err := ed25519.NewExpandedPublicKey(encoded[:])
-	if err != nil {
-		panic("keys: a checked key does not expand: " + err.Error())
-	}
-	k.expanded.Store(e)
 	return e
+}
+
+// encodesToR reports whether [s]B - [k]A encodes to the signature's R, as it does for every honest signer.
+// That implies the rule, and with tables for both points takes 60% of its time.
+func (v *verifier) encodesToR(message, sig []byte) bool {
+	key, table := v.fast.Encoded(), v.library.multiples.Load()
+	if table == nil {
+		point, err := decodePoint(key[:])
+		if err != nil {
+			return false
+		}
+		table = curve.NewEdwardsBasepointTable(point)
+		v.library.multiples.Store(table)
+	}
+	var s, k scalar.Scalar
+	if len(sig) != SignatureSize || !scalar.ScMinimalVartime(sig[32:]) {
+		return false
+	}
+	hash := sha512.Sum512(append(append(append(make([]byte, 0, 192), sig[:32]...), key[:]...), message...))
+	_, _ = s.SetCanonicalBytes(sig[32:])
+	_, _ = k.SetBytesModOrderWide(hash[:])
+	var sB, kA curve.EdwardsPoint
+	var r curve.CompressedEdwardsY
+	r.SetEdwardsPoint(sB.Sub(sB.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &s), kA.MulBasepoint(table, &k)))
+	return r == curve.CompressedEdwardsY(sig)
 }
 
 // Using a batch verifier again saves 600 bytes of garbage for each signature.
 var libraryBatches = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
-func libraryVerify(claims []ifma.Claim, keys []*libraryKey, verdicts []bool) {
-	if c := claims[0]; len(claims) == 1 {
-		verdicts[0] = c.Key != nil && ed25519.VerifyExpandedWithOptions(keys[0].expand(c.Key), c.Message, c.Signature, zip215)
-		return
-	}
+// batchPays is the size from which a batch is cheaper than encodesToR.
+const batchPays = 16
+
+// libraryVerify sets the verdicts of the claims that are true.
+func libraryVerify(claims []ifma.Claim, verifiers []*verifier, verdicts []bool) {
 	batch := libraryBatches.Get().(*ed25519.BatchVerifier).Reset()
 	defer libraryBatches.Put(batch)
+	batched := make([]int, 0, 64)
 	for i, c := range claims {
-		if c.Key != nil {
-			batch.AddExpandedWithOptions(keys[i].expand(c.Key), c.Message, c.Signature, zip215)
+		switch v := verifiers[i]; {
+		case v == nil:
+		case v.fast.Busy() && len(claims) < batchPays:
+			verdicts[i] = v.encodesToR(c.Message, c.Signature) || libraryAccepts(c.Key.Encoded(), c.Message, c.Signature)
+		case v.expanded() == nil:
+		case len(claims) == 1:
+			verdicts[i] = ed25519.VerifyExpandedWithOptions(v.expanded(), c.Message, c.Signature, rule)
+		default:
+			batch.AddExpandedWithOptions(v.expanded(), c.Message, c.Signature, rule)
+			batched = append(batched, i)
 		}
 	}
 	_, valid := batch.Verify(nil)
-	for i, c := range claims {
-		if verdicts[i] = false; c.Key != nil {
-			verdicts[i], valid = valid[0], valid[1:]
-		}
+	for i, at := range batched {
+		verdicts[at] = valid[i]
 	}
 }

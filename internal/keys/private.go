@@ -61,7 +61,7 @@ func (p Private[R]) Signer() crypto.Signer { return stded25519.PrivateKey(p.key)
 
 // Sign signs the message whose hash is digest.
 func (p Private[R]) Sign(purpose Purpose[R], cluster ident.Cluster, digest ident.Hash) []byte {
-	if ifma.Available() != nil {
+	if Accelerated() != nil {
 		return ed25519.Sign(p.key, signedBytes(purpose, cluster, digest))
 	}
 	sig := p.fast.Sign(appendSigned(make([]byte, 0, 96), purpose, cluster, digest))

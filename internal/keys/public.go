@@ -21,18 +21,25 @@ type Public[R Role] struct{ b [PublicSize]byte }
 // NewPublic checks that b is a key that may enrol. Keys of small order may not: under ZIP-215
 // anyone can sign for them.
 func NewPublic[R Role](b []byte) (Public[R], error) {
+	if _, err := decodePoint(b); err != nil {
+		return Public[R]{}, err
+	}
+	return Public[R]{[PublicSize]byte(b)}, nil
+}
+
+func decodePoint(b []byte) (*curve.EdwardsPoint, error) {
 	var packed curve.CompressedEdwardsY
 	if _, err := packed.SetBytes(b); err != nil {
-		return Public[R]{}, fmt.Errorf("a public key has %d bytes, not %d", PublicSize, len(b))
+		return nil, fmt.Errorf("a public key has %d bytes, not %d", PublicSize, len(b))
 	}
-	var point curve.EdwardsPoint
-	if _, err := point.SetCompressedY(&packed); err != nil || !packed.IsCanonicalVartime() {
-		return Public[R]{}, errors.New("not an Ed25519 public key")
+	point, err := new(curve.EdwardsPoint).SetCompressedY(&packed)
+	if err != nil || !packed.IsCanonicalVartime() {
+		return nil, errors.New("not an Ed25519 public key")
 	}
 	if point.IsSmallOrder() {
-		return Public[R]{}, errors.New("the public key has small order, so anyone could sign for it")
+		return nil, errors.New("the public key has small order, so anyone could sign for it")
 	}
-	return Public[R]{packed}, nil
+	return point, nil
 }
 
 // ParsePublic reads the text form of a key.

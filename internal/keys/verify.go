@@ -1,8 +1,9 @@
 package keys
 
 import (
-	"slices"
+	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys/ifma"
@@ -11,31 +12,37 @@ import (
 // Verify reports whether sig is p's signature of the message whose hash is digest. It keeps no
 // tables, and asks only the library.
 func (p Public[R]) Verify(purpose Purpose[R], cluster ident.Cluster, digest ident.Hash, sig []byte) bool {
-	return !p.IsZero() && libraryAccepts(p.b, signedBytes(purpose, cluster, digest), sig)
+	return libraryAccepts(p.b, signedBytes(purpose, cluster, digest), sig)
 }
 
 // Verifier is a public key that is used often. On first use it builds tables that make verification faster:
-// 1.5 KiB, or for a controller's key up to 384 KiB that all its Verifiers share. It is safe for concurrent
-// use, and a nil Verifier verifies nothing.
-type Verifier[R Role] struct {
+// 1.5 KiB, or for a controller's key up to 384 KiB. It is safe for concurrent use, and a nil Verifier
+// verifies nothing.
+type Verifier[R Role] struct{ verifier }
+
+type verifier struct {
 	fast        ifma.Key
-	library     libraryKey
+	library     libraryTables
 	libraryOnly bool
 }
 
 // NewVerifier returns a Verifier for key.
-func NewVerifier[R Role](key Public[R]) *Verifier[R] {
+func NewVerifier[R Role](key Public[R]) *Verifier[R] { return NewEnrolled[R](key.b) }
+
+// NewEnrolled is NewVerifier for a key that NewPublic accepted when it enrolled. It spares the
+// 5 µs of checking that again. A key that NewPublic would refuse verifies nothing.
+func NewEnrolled[R Role](key [PublicSize]byte) *Verifier[R] {
 	v := new(Verifier[R])
-	_, busy := any(key).(Public[Controller])
-	v.fast.Init(key.b, busy)
+	_, busy := any(v).(*Verifier[Controller])
+	v.fast.Init(key, busy)
 	return v
 }
 
 // Public returns the key.
 func (v *Verifier[R]) Public() Public[R] { return Public[R]{v.fast.Encoded()} }
 
-// LibraryOnly returns a Verifier of the same key that never uses package ifma. Proofs of lies are
-// checked so, so that a fault in our own arithmetic could convict nobody.
+// LibraryOnly returns a Verifier of the same key that works as Public.Verify does. Proofs of lies are
+// checked with it, so that a fault in our own arithmetic could convict nobody.
 func (v *Verifier[R]) LibraryOnly() *Verifier[R] {
 	if v == nil {
 		return nil
@@ -50,21 +57,23 @@ func (v *Verifier[R]) Verify(purpose Purpose[R], cluster ident.Cluster, digest i
 	var b Batch[R]
 	var verdict [1]bool
 	b.Add(v, purpose, cluster, digest, sig)
-	return b.AppendVerdicts(verdict[:0])[0]
+	b.decide(verdict[:])
+	return verdict[0]
 }
 
-// Batch verifies many signatures for less than they cost one by one. With IFMA, a bad signature costs as
-// much as twenty good ones. Without, it makes the whole batch about 3.5 times dearer, so keep different
-// senders' signatures apart. The zero value is an empty batch.
+// Batch verifies many signatures for less than they cost one by one. With package ifma, a bad signature
+// costs as much as twenty good ones, and leaves the cost of the others almost as it was. Without, it makes the
+// whole batch about three times dearer, so keep different senders' signatures apart.
+// The zero value is an empty batch.
 type Batch[R Role] struct{ room *room }
 
 // room is a batch's memory, which is used again.
 type room struct {
 	claims []ifma.Claim
-	// libraryKeys has the same keys as claims.
-	libraryKeys []*libraryKey
-	libraryOnly bool
+	// verifiers has the key of each claim.
+	verifiers   []*verifier
 	messages    []byte
+	libraryOnly bool
 }
 
 var rooms = sync.Pool{New: func() any { return new(room) }}
@@ -75,43 +84,65 @@ func (b *Batch[R]) Add(v *Verifier[R], purpose Purpose[R], cluster ident.Cluster
 		b.room = rooms.Get().(*room)
 	}
 	r, start := b.room, len(b.room.messages)
-	if v == nil || v.Public().IsZero() {
-		r.claims, r.libraryKeys = append(r.claims, ifma.Claim{}), append(r.libraryKeys, nil)
+	if v == nil {
+		r.claims, r.verifiers = append(r.claims, ifma.Claim{}), append(r.verifiers, nil)
 		return
 	}
 	r.messages = appendSigned(r.messages, purpose, cluster, digest)
 	r.claims = append(r.claims, ifma.Claim{Key: &v.fast, Message: r.messages[start:], Signature: sig})
-	r.libraryKeys, r.libraryOnly = append(r.libraryKeys, &v.library), r.libraryOnly || v.libraryOnly
+	r.verifiers, r.libraryOnly = append(r.verifiers, &v.verifier), r.libraryOnly || v.libraryOnly
 }
 
 // Verify returns each signature's verdict, in the order added, and empties the batch.
-func (b *Batch[R]) Verify() []bool { return b.AppendVerdicts(nil) }
-
-// AppendVerdicts is Verify for a caller that has room for the verdicts.
-func (b *Batch[R]) AppendVerdicts(verdicts []bool) []bool {
-	r, start := b.room, len(verdicts)
-	if r == nil {
-		return verdicts
+func (b *Batch[R]) Verify() []bool {
+	if b.room == nil {
+		return nil
 	}
-	verdicts = slices.Grow(verdicts, len(r.claims))[:start+len(r.claims)]
-	if r.libraryOnly || ifma.Available() != nil {
-		libraryVerify(r.claims, r.libraryKeys, verdicts[start:])
-	} else {
-		fastVerify(r.claims, verdicts[start:])
-	}
-	clear(r.claims)
-	clear(r.libraryKeys)
-	*r, b.room = room{claims: r.claims[:0], libraryKeys: r.libraryKeys[:0], messages: r.messages[:0]}, nil
-	rooms.Put(r)
+	verdicts := make([]bool, len(b.room.claims))
+	b.decide(verdicts)
 	return verdicts
 }
 
-// fastVerify leaves the last word on every refusal to the library, since a refusal blames somebody.
-func fastVerify(claims []ifma.Claim, verdicts []bool) {
-	ifma.Verify(claims, verdicts)
-	for i, c := range claims {
-		if !verdicts[i] && c.Key != nil {
-			verdicts[i] = libraryAccepts(c.Key.Encoded(), c.Message, c.Signature)
+// decide takes verdicts that are all false.
+func (b *Batch[R]) decide(verdicts []bool) {
+	r := b.room
+	switch {
+	case r.libraryOnly:
+		judge(r.claims, verdicts)
+	case Accelerated() != nil:
+		libraryVerify(r.claims, r.verifiers, verdicts)
+	default:
+		if ifma.Verify(r.claims, verdicts); judge(r.claims, verdicts) {
+			overruled.Store(true)
 		}
 	}
+	clear(r.claims)
+	clear(r.verifiers)
+	*r, b.room = room{claims: r.claims[:0], verifiers: r.verifiers[:0], messages: r.messages[:0]}, nil
+	rooms.Put(r)
+}
+
+// judge gives the library the last word on each claim that has not been accepted, since a refusal
+// blames somebody. It reports whether any verdict changed.
+func judge(claims []ifma.Claim, verdicts []bool) (changed bool) {
+	for i, c := range claims {
+		if !verdicts[i] && c.Key != nil && libraryAccepts(c.Key.Encoded(), c.Message, c.Signature) {
+			verdicts[i], changed = true, true
+		}
+	}
+	return changed
+}
+
+// overruled is set for good once package ifma has refused a signature that the library accepts. The
+// two follow one rule, so that shows a fault in the code or the machine, which might also accept too much.
+var overruled atomic.Bool
+
+var errOverruled = errors.New("AVX-512 IFMA refused a good signature")
+
+// Accelerated returns nil if package ifma makes and verifies signatures, and otherwise why the library does.
+func Accelerated() error {
+	if overruled.Load() {
+		return errOverruled
+	}
+	return ifma.Available()
 }

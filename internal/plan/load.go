@@ -100,7 +100,7 @@ func (t *switchTable) load(key, value []byte) error {
 	}
 	t.list, t.names[s.Name] = append(t.list, s), id
 	for _, k := range s.keys {
-		t.keys[k.raw] = id
+		t.keys[k.Public().Array()] = id
 	}
 	return nil
 }

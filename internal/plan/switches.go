@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
@@ -27,13 +26,7 @@ type Switch struct {
 	Generation uint32
 	Revoked    bool
 
-	keys []*switchKey
-}
-
-// switchKey is unpacked on first use: unpacking them all would double the time to load a plan.
-type switchKey struct {
-	raw      [keys.PublicSize]byte
-	verifier atomic.Pointer[keys.Verifier[keys.Switch]]
+	keys []*keys.Verifier[keys.Switch]
 }
 
 // Key returns the switch's key of a generation, or nil, which verifies nothing. s may be nil.
@@ -41,16 +34,7 @@ func (s *Switch) Key(generation uint32) *keys.Verifier[keys.Switch] {
 	if s == nil || generation == 0 || generation > s.Generation {
 		return nil
 	}
-	k := s.keys[generation-1]
-	if v := k.verifier.Load(); v != nil {
-		return v
-	}
-	public, err := keys.NewPublic[keys.Switch](k.raw[:])
-	if err != nil {
-		return nil
-	}
-	k.verifier.CompareAndSwap(nil, keys.NewVerifier(public))
-	return k.verifier.Load()
+	return s.keys[generation-1]
 }
 
 func wirePosition(p *netfile.Position) *pb.PlanPosition {
@@ -97,7 +81,7 @@ func (p *Plan) WithKey(key [keys.PublicSize]byte) (ident.Switch, bool) {
 		return 0, false
 	}
 	s := p.switches.list[id]
-	return id, !s.Revoked && s.keys[s.Generation-1].raw == key
+	return id, !s.Revoked && s.keys[s.Generation-1].Public().Array() == key
 }
 
 // SwitchKey returns a switch's present or retired key, or nil.
@@ -145,7 +129,7 @@ func (t *switchTable) edit(e *pb.PlanSwitchEdit) error {
 		if len(s.keys) == MaxGenerations {
 			return fmt.Errorf("it has had %d keys, which is the limit", MaxGenerations)
 		}
-		s.keys, s.Revoked = append(slices.Clip(s.keys), &switchKey{raw: key}), false
+		s.keys, s.Revoked = append(slices.Clip(s.keys), keys.NewEnrolled[keys.Switch](key)), false
 		t.keys[key] = id
 	}
 	s.Generation, s.Revoked = uint32(len(s.keys)), s.Revoked || e.Revoke
@@ -173,7 +157,7 @@ func checkRole(role Role) error {
 func (s *Switch) record() []byte {
 	wire := &pb.PlanSwitch{Name: s.Name, Region: s.Region, Role: string(s.Role), Position: wirePosition(s.Position), Revoked: s.Revoked}
 	for _, k := range s.keys {
-		wire.Keys = append(wire.Keys, k.raw[:]...)
+		wire.Keys = append(wire.Keys, k.Public().Bytes()...)
 	}
 	return encode(wire)
 }
@@ -192,7 +176,7 @@ func DecodeSwitch(value []byte) (*Switch, error) {
 		return nil, errors.New("malformed enrolment: its keys are cut short")
 	}
 	for raw := range slices.Chunk(wire.Keys, keys.PublicSize) {
-		s.keys = append(s.keys, &switchKey{raw: [keys.PublicSize]byte(raw)})
+		s.keys = append(s.keys, keys.NewEnrolled[keys.Switch]([keys.PublicSize]byte(raw)))
 	}
 	s.Generation, s.Revoked = uint32(len(s.keys)), wire.Revoked
 	return s, nil

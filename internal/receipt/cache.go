@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -24,7 +25,11 @@ type Certificate struct {
 
 // Cache remembers certificates that it has checked. It is safe for concurrent use, and its zero
 // value is ready. A nil Cache checks every time.
-type Cache struct{ slots [cacheSize]slot }
+type Cache struct {
+	slots [cacheSize]slot
+	// verifiers holds a Verifier for each certified key of a switch that was asked for.
+	verifiers sync.Map
+}
 
 type slot struct {
 	mu sync.Mutex
@@ -70,6 +75,16 @@ func (cache *Cache) Verify(l *cert.Lineage, c Certificate) (Certificate, error) 
 	}
 	s.roster, s.cluster, s.Certificate = l.Roster().Hash, l.Cluster(), c
 	return c, nil
+}
+
+// Verifier returns the Verifier of a switch's key. The users of one Cache share it, and so its tables.
+func (cache *Cache) Verifier(k Key) *keys.Verifier[keys.Switch] {
+	v := k.enrolment.Key(k.Generation)
+	if cache == nil {
+		return v
+	}
+	shared, _ := cache.verifiers.LoadOrStore(v.Public(), v)
+	return shared.(*keys.Verifier[keys.Switch])
 }
 
 func verify(l *cert.Lineage, c Certificate) error {

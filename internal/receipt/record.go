@@ -52,7 +52,7 @@ type Key struct {
 	enrolment  *plan.Switch
 }
 
-// Public decodes the key, which costs more than the proof of it.
+// Public returns the key.
 func (k Key) Public() keys.Public[keys.Switch] { return k.enrolment.Key(k.Generation).Public() }
 
 // Covers reports whether Ports would hold the named port's statement, if there were one.

@@ -25,19 +25,19 @@ type peerSet struct {
 
 type peerKey struct {
 	generation uint32
-	public     keys.Public[keys.Switch]
+	verifier   *keys.Verifier[keys.Switch]
 }
 
 // keyOf returns the key that an end claims to use. If that is not known yet it asks, and holds the
 // frame until the answer comes. A key that is known to be retired is never returned.
-func (m *Machine) keyOf(p *port, e fact.End, frame []byte) (keys.Public[keys.Switch], bool) {
+func (m *Machine) keyOf(p *port, e fact.End, frame []byte) (*keys.Verifier[keys.Switch], bool) {
 	known := m.peers.keys[e.Switch]
 	if known.generation < e.Generation {
 		if p.held = frame; m.atMostEvery(offerAgain/2, &p.askedAt) {
 			m.peers.wanted = append(m.peers.wanted, uint32(e.Switch))
 		}
 	}
-	return known.public, known.generation == e.Generation
+	return known.verifier, known.generation == e.Generation
 }
 
 // costOf returns the cost to sign in answer to an offer. If neither end has been told of one it is the
@@ -72,7 +72,7 @@ func (m *Machine) peersSeen(facts *receipt.Facts) (news bool) {
 			if len(m.peers.keys) == maxPeers {
 				clear(m.peers.keys)
 			}
-			m.peers.keys[k.Switch], news = peerKey{k.Generation, k.Public()}, true
+			m.peers.keys[k.Switch], news = peerKey{k.Generation, m.config.Certificates.Verifier(k)}, true
 		}
 	}
 	return news

@@ -99,8 +99,8 @@ func (s *state) screenProof(e *evidence.Entry) (accuse.Claim, error) {
 }
 
 // Verify checks every signature in the entries, and returns a verdict for each.
-// The verdicts hold for any view whose plan has the same hash. One forgery slows
-// the whole call, so keep different senders' entries apart.
+// The verdicts hold for any view whose plan has the same hash. A forgery costs many
+// times what a good signature does (see keys.Batch), so keep different senders' entries apart.
 func (v *View) Verify(entries []*evidence.Entry) []error {
 	verdicts := make([]error, len(entries))
 	cluster := v.plan.Cluster()

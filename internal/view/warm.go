@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"iter"
+	"runtime"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/fact"
@@ -51,14 +52,16 @@ func (s *state) warmSwitch(sw ident.Switch) {
 	s.progress.Prefetch(uint32(sw))
 }
 
-// warmKeys fetches the reports' signatures, and finds their signers' keys.
+// warmKeys fetches the reports' signatures and their signers' keys.
 func (v *View) warmKeys(entries []*evidence.Entry) {
 	for _, e := range entries {
 		prefetch.First(e.Signature)
 	}
 	for _, e := range entries {
 		if r := e.Report; r != nil {
-			v.plan.SwitchKey(r.Switch, r.Generation)
+			if key := v.plan.SwitchKey(r.Switch, r.Generation); key != nil {
+				runtime.KeepAlive(key.Public())
+			}
 			prefetch.First(r.Links)
 		}
 	}

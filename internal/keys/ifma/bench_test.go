@@ -2,7 +2,6 @@ package ifma
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 )
@@ -58,20 +57,4 @@ func workload(keys, n int, busy bool) (claims []Claim) {
 	}
 	rand.New(random).Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
 	return claims
-}
-
-func BenchmarkVerify(b *testing.B) {
-	needIFMA(b)
-	for _, keys := range []int{12000, 7} {
-		claims, verdicts := workload(keys, 12000, keys == 7), make([]bool, 12000)
-		Verify(claims, verdicts)
-		for _, n := range []int{1, 2, 4, 5, 8, 48, 512} {
-			b.Run(fmt.Sprintf("keys=%d/n=%d", keys, n), func(b *testing.B) {
-				for at := 0; b.Loop(); at = (at + n) % (len(claims) - n) {
-					Verify(claims[at:at+n], verdicts)
-				}
-				b.ReportMetric(float64(b.Elapsed())/float64(b.N*n), "ns/sig")
-			})
-		}
-	}
 }

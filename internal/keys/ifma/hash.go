@@ -7,6 +7,9 @@ import (
 
 const blockSize = 128
 
+// padding has a set bit, zeros up to the end of a block, and in their last 16 bytes the length.
+var padding = [blockSize + 16]byte{0x80}
+
 var initialHash = func() (state [8]vector) {
 	for i, w := range [...]uint64{
 		0x6a09e667f3bcc908, 0xbb67ae8584caa73b, 0x3c6ef372fe94f82b, 0xa54ff53a5f1d36f1,
@@ -27,8 +30,7 @@ type hasher struct {
 func (h *hasher) set(lane int, c *Claim) {
 	text := append(append(append(h.texts[lane][:0], c.Signature[:32]...), c.Key.encoded[:]...), c.Message...)
 	size := len(text)
-	text = append(text, make([]byte, (size+1+16+blockSize-1)&^(blockSize-1)-size)...)
-	text[size] = 0x80
+	text = append(text, padding[:1+16+(-size-1-16)&(blockSize-1)]...)
 	binary.BigEndian.PutUint64(text[len(text)-8:], 8*uint64(size))
 	h.texts[lane] = text
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Key is a public key and its table, which is made on first use. It is safe for concurrent use.
-// A key that is no point of the curve, or has small order, verifies nothing.
+// A key that is not the canonical encoding of a point, or has small order, verifies nothing.
 type Key struct {
 	encoded [32]byte
 	busy    bool
@@ -23,6 +23,9 @@ func (k *Key) Init(encoded [32]byte, busy bool) { k.encoded, k.busy = encoded, b
 
 // Encoded returns the key's bytes.
 func (k *Key) Encoded() [32]byte { return k.encoded }
+
+// Busy reports whether the key was set as busy.
+func (k *Key) Busy() bool { return k.busy }
 
 func (k *Key) hasTable() bool { return k.small.Load() != nil || k.large.Load() != nil }
 

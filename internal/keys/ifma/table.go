@@ -90,11 +90,19 @@ func (b *builder) store(n int, entries *[lanes][]entry) {
 	}
 }
 
-// start sets b.tooth to the points that are encoded, and returns the lanes in which they are not of small order.
+// start sets b.tooth to the points that are encoded, and returns the lanes whose keys can verify anything.
 func (b *builder) start(encoded *packed) laneSet {
+	var canonical packed
 	b.tooth.decode(encoded)
+	b.tooth.encode(&canonical, one)
 	b.sum = b.tooth
-	return ^b.sum.smallOrder()
+	usable := ^b.sum.smallOrder()
+	for i := range lanes {
+		if canonical.lane(i) != encoded.lane(i) {
+			usable &^= 1 << i
+		}
+	}
+	return usable
 }
 
 // smallTables makes a table for each of up to eight points, or nil for a key that can verify nothing.

@@ -70,11 +70,14 @@ func (s source) sign(by signer, torsion int, message []byte) Claim {
 	return by.signWith(nonce, multiple(nonce, torsion), message)
 }
 
-// libraryVerdict is the ZIP-215 rule, but for keys of small order, which cannot enrol.
+// libraryVerdict is the ZIP-215 rule, for the keys that may enrol.
 func libraryVerdict(c Claim) bool {
-	return c.Key != nil &&
-		ed25519.VerifyWithOptions(c.Key.encoded[:], c.Message, c.Signature, &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}) &&
-		!libraryDecode(c.Key.encoded[:]).IsSmallOrder()
+	if c.Key == nil {
+		return false
+	}
+	key := c.Key.encoded[:]
+	return ed25519.VerifyWithOptions(key, c.Message, c.Signature, &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}) &&
+		!libraryDecode(key).IsSmallOrder() && slices.Equal(encode(libraryDecode(key)), key)
 }
 
 // agree verifies claims in batches of each of the sizes, and returns how many are true.
@@ -173,6 +176,12 @@ func TestSmallOrderAndNonCanonicalEncodingsAgreeWithTheLibrary(t *testing.T) {
 		}
 		if good := agree(t, oddKey, 1, 8); good != 0 {
 			t.Errorf("%d keys without an owner verify", good)
+		}
+		for _, c := range oddKey {
+			key := c.Key.encoded[:]
+			if p := libraryDecode(key); c.Key.hasTable() != (p != nil && !p.IsSmallOrder() && slices.Equal(encode(p), key)) {
+				t.Errorf("whether %x has a table is %v", key, c.Key.hasTable())
+			}
 		}
 	})
 }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"math/bits"
 
-	. "github.com/mmcloughlin/avo/build"
-	. "github.com/mmcloughlin/avo/operand"
+	. "github.com/mmcloughlin/avo/build"   //nolint:revive // So that instructions read as assembly.
+	. "github.com/mmcloughlin/avo/operand" //nolint:revive // So that instructions read as assembly.
 	"github.com/mmcloughlin/avo/reg"
 )
 

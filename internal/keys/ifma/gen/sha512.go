@@ -4,8 +4,8 @@ import (
 	"math/big"
 	"slices"
 
-	. "github.com/mmcloughlin/avo/build"
-	. "github.com/mmcloughlin/avo/operand"
+	. "github.com/mmcloughlin/avo/build"   //nolint:revive // So that instructions read as assembly.
+	. "github.com/mmcloughlin/avo/operand" //nolint:revive // So that instructions read as assembly.
 )
 
 // Truth tables for VPTERNLOGQ, whose first input is its destination.
