@@ -37,7 +37,7 @@ type shortcut struct {
 // send reports whether the message has gone.
 func (s *shortcut) send(m *pb.SwitchMessage) bool {
 	report := m.GetReport()
-	if s == nil || report == nil || len(report) > maxDatagramReport {
+	if s == nil || report == nil || m.Copy || len(report) > maxDatagramReport {
 		return false
 	}
 	if s.works.Load() {

@@ -96,7 +96,7 @@ func (s *session) receiveDatagram(datagram []byte, from *net.UDPAddr) {
 		s.nudge()
 	default:
 		cut.from.Store(from)
-		if _, err := s.report(raw); err != nil {
+		if _, err := s.report(raw, false); err != nil {
 			s.gateway.config.Offence("switch "+s.name, err)
 			s.close()
 		}

@@ -21,7 +21,7 @@ const (
 	switchRoom = laneRoom / 4
 	// maxHeld bounds the small reports that wait, of all switches together.
 	maxHeld = 1 << 16
-	// While link-downs wait, one place in otherTurn goes to another small report, so that none starves.
+	// One turn in otherTurn goes to a less pressing small report, so that none starves.
 	otherTurn = 8
 	// ticketLife is how long a report is charged for if it neither commits nor is refused.
 	ticketLife = 2 * time.Second
@@ -35,17 +35,17 @@ const (
 // gate is the home's backpressure: it lets reports in as fast as earlier ones commit, and has the others
 // wait. Refusing them instead would have thousands of switches send the same reports over and over.
 //
-// Small reports wait decoded, and link-downs go first. Large ones have a lane of their own, where they
+// Small reports wait decoded, and link-downs go first, and copies of what another home has last. Large ones have a lane of their own, where they
 // wait undecoded, one for each connection, with the rest behind them in the socket.
 type gate struct {
 	mu sync.Mutex
 	// express and slow are the work that is in each lane, and room what the express lane may now take.
 	express, slow evidence.Work
 	room          congestionWindow
-	// urgent and small list the switches that hold small reports. An entry may be left over from an earlier wait.
-	urgent, small []place
-	turns, held   int
-	large         []*applicant
+	// queues lists the switches that hold small reports. An entry may be left over from an earlier wait.
+	queues      [ranks][]place
+	turns, held int
+	large       []*applicant
 	// accounts is by switch, and charged lists those that may have tickets.
 	accounts []account
 	charged  []ident.Switch
@@ -59,8 +59,10 @@ type account struct {
 	// held has its small reports that wait, in order of arrival. They go in together.
 	held []heldReport
 	// waits counts the times that held has begun to fill.
-	waits           uint32
-	urgent, charged bool
+	waits uint32
+	// rank is that of the most pressing of them.
+	rank    rank
+	charged bool
 }
 
 // ticket is a report that has been let in and has not committed.
@@ -75,6 +77,27 @@ type heldReport struct {
 	entry   *evidence.Entry
 	work    evidence.Work
 	session *session
+	copy    bool
+}
+
+// rank orders small reports, the most pressing first.
+type rank uint8
+
+const (
+	linkDown rank = iota
+	other
+	copied
+	ranks
+)
+
+func (r heldReport) rank() rank {
+	switch report := r.entry.Report; {
+	case r.copy:
+		return copied
+	case len(report.Statements) > len(report.Links):
+		return linkDown
+	}
+	return other
 }
 
 // place is a switch's place in a queue, for one of its waits.
@@ -138,13 +161,12 @@ func (g *gate) offer(now time.Time, r heldReport) verdict {
 	case len(a.held) == evidence.Window || g.held == maxHeld:
 		return noRoom
 	case len(a.held) == 0:
-		a.waits++
-		g.small = append(g.small, place{report.Switch, a.waits, now})
+		a.waits, a.rank = a.waits+1, ranks
 	}
 	a.held, g.held = append(a.held, r), g.held+1
-	// A link-down commits only after its switch's earlier reports, so it takes them along.
-	if !a.urgent && len(report.Statements) > len(report.Links) {
-		a.urgent, g.urgent = true, append(g.urgent, place{report.Switch, a.waits, now})
+	// A report commits only after its switch's earlier ones, so it takes them along.
+	if rank := r.rank(); rank < a.rank {
+		a.rank, g.queues[rank] = rank, append(g.queues[rank], place{report.Switch, a.waits, now})
 	}
 	return held
 }
@@ -174,8 +196,8 @@ func (g *gate) laneOf(t ticket) *evidence.Work {
 
 func (g *gate) issue(sw ident.Switch, t ticket) {
 	a, total := g.account(sw), t.work
-	for _, other := range a.tickets {
-		total += other.work
+	for _, earlier := range a.tickets {
+		total += earlier.work
 	}
 	if total > switchRoom || len(a.tickets) == maxAwaited {
 		return
@@ -242,11 +264,19 @@ func (g *gate) committed(now time.Time, position func(ident.Switch) evidence.Pos
 
 // nextSmall returns the switch whose turn it is. Some switch must hold a report.
 func (g *gate) nextSmall() ident.Switch {
-	g.urgent, g.small = g.skipSpent(g.urgent), g.skipSpent(g.small)
-	if g.turns++; len(g.urgent) > 0 && g.turns%otherTurn != 0 {
-		return g.urgent[0].sw
+	first := linkDown
+	switch g.turns++; g.turns % (2 * otherTurn) {
+	case 0:
+		first = copied
+	case otherTurn / 2, otherTurn * 3 / 2:
+		first = other
 	}
-	return g.small[0].sw
+	for _, rank := range [...]rank{first, linkDown, other, copied} {
+		if g.queues[rank] = g.skipSpent(g.queues[rank]); len(g.queues[rank]) > 0 {
+			return g.queues[rank][0].sw
+		}
+	}
+	panic("gateway: a held report has no place in a queue")
 }
 
 func (g *gate) skipSpent(queue []place) []place {
@@ -262,8 +292,8 @@ func (g *gate) skipSpent(queue []place) []place {
 func (g *gate) release(a *account) {
 	g.held -= len(a.held)
 	clear(a.held)
-	if a.held, a.urgent = a.held[:0], false; g.held == 0 {
-		g.urgent, g.small = g.urgent[:0], g.small[:0]
+	if a.held = a.held[:0]; g.held == 0 {
+		g.queues = [ranks][]place{}
 	}
 }
 
@@ -277,8 +307,8 @@ func (g *gate) leave(sw ident.Switch, at evidence.Position) {
 func (g *gate) load(now time.Time) (l load) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.small = g.skipSpent(g.small); len(g.small) > 0 {
-		l.delay = now.Sub(g.small[0].since)
+	if g.queues[other] = g.skipSpent(g.queues[other]); len(g.queues[other]) > 0 {
+		l.delay = now.Sub(g.queues[other][0].since)
 	}
 	if len(g.large) > 0 {
 		l.delay = max(l.delay, now.Sub(g.large[0].since))

@@ -123,6 +123,22 @@ func TestALinkDownOvertakesFlowsAndTakesItsSwitchsEarlierReportsAlong(t *testing
 	}
 }
 
+func TestCopiesWaitBehindOtherReportsButDoNotStarve(t *testing.T) {
+	g := new(gate)
+	fillExpress(g)
+	var freed []ident.Switch
+	for sw := range ident.Switch(64) {
+		r := small(sw, 0, sw < 32)
+		r.copy = sw < 32
+		if g.offer(start, r); sw < 32 {
+			freed = append(freed, 1000+sw)
+		}
+	}
+	if in := commit(g, freed...); len(in) != 32 || len(slices.DeleteFunc(slices.Clone(in), func(sw ident.Switch) bool { return sw >= 32 })) != 2 {
+		t.Errorf("let in: %v", in)
+	}
+}
+
 // The test offers twice what a pipeline can commit, with a link-down in every fourth report.
 func TestInALastingOverloadLinkDownsAreQuickAndTheLogStaysFull(t *testing.T) {
 	const switches, step, perStep, pipeline = 2000, 10 * time.Millisecond, 20, 4

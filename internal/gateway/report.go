@@ -33,7 +33,7 @@ type awaited struct {
 }
 
 // report takes a report, and returns the work that the switch is charged for it.
-func (s *session) report(raw []byte) (evidence.Work, error) {
+func (s *session) report(raw []byte, isCopy bool) (evidence.Work, error) {
 	sw, at := peek(raw)
 	if sw != s.sw || at.Boot == 0 {
 		return 0, s.check(evidence.Parse(raw))
@@ -66,7 +66,7 @@ func (s *session) report(raw []byte) (evidence.Work, error) {
 	}
 	verdict := admitted
 	if work <= expressWork {
-		verdict = g.gate.offer(now, heldReport{e, work, s})
+		verdict = g.gate.offer(now, heldReport{e, work, s, isCopy})
 	}
 	switch verdict {
 	case admitted:

@@ -135,7 +135,7 @@ func (s *session) receive(frame []byte) (evidence.Work, error) {
 		if cut := s.shortcut.Load(); cut != nil {
 			cut.from.Store(nil)
 		}
-		return s.report(report)
+		return s.report(report, false)
 	}
 	var message pb.SwitchMessage
 	if err := message.UnmarshalVTUnsafe(frame); err != nil {
@@ -149,7 +149,7 @@ func (s *session) receive(frame []byte) (evidence.Work, error) {
 	case *pb.SwitchMessage_Hello:
 		return pageWork, s.hello(kind.Hello)
 	case *pb.SwitchMessage_Report:
-		return s.report(kind.Report)
+		return s.report(kind.Report, message.Copy)
 	case *pb.SwitchMessage_Query:
 		return s.query(kind.Query)
 	case *pb.SwitchMessage_Mind:

@@ -31,6 +31,7 @@ type conn struct {
 	awaited         []*evidence.Report
 	minds           ident.Member
 	messages        int
+	copies          int
 	queries         int
 }
 
@@ -44,7 +45,9 @@ func (c *conn) close() {
 
 func (c *conn) receive(message *pb.SwitchMessage) {
 	w := c.node.world
-	c.messages++
+	if c.messages++; message.Copy {
+		c.copies++
+	}
 	switch kind := message.Kind.(type) {
 	case *pb.SwitchMessage_Mind:
 		c.minds = ident.Member(kind.Mind)

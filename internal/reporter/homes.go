@@ -204,10 +204,21 @@ func (m *Machine) sendWindow(id ident.Member) {
 	h, window := m.homes.find(id), m.stream.window
 	for ; !m.now.Before(h.pausedUntil) && h.sent < min(len(window), h.limit); h.sent++ {
 		r := window[h.sent]
+		message := r.message
+		if m.holdsFor(r, id) {
+			message = &pb.SwitchMessage{Kind: message.Kind, Copy: true}
+		}
 		r.Sent(m.now, id)
-		m.out.Send = append(m.out.Send, Envelope{id, r.message})
+		m.out.Send = append(m.out.Send, Envelope{id, message})
 		m.observer.Sent(id, r.at)
 	}
+}
+
+// holdsFor reports whether a home can leave a report to the favourite, as far as the switch knows.
+func (m *Machine) holdsFor(r *report, id ident.Member) bool {
+	c := &m.homes.choice
+	favourite := c.find(c.favourite)
+	return favourite != nil && id != favourite.id && slices.Contains(r.sentTo, favourite.id) && m.roomAt(favourite.id) == RoomForAll && !c.find(id).misses(favourite)
 }
 
 // resend sends the oldest report again, as the others may only be queued behind it, and asks

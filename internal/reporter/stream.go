@@ -22,8 +22,6 @@ const (
 	// lateAfter is when a report's receipt is late. Until it comes no more are signed, and changes merge. That
 	// begins before the report is copied to more homes, so an overload makes fewer reports before it makes more copies.
 	lateAfter = HedgeAfter - 20*time.Millisecond
-	// lateWindow is how far link-downs may fill the window all the same.
-	lateWindow = 8
 	// A stream is stuck once stuckProofs certificates, each stuckGap after the last, have passed it
 	// by. An outage makes no certificates, so it never looks like this.
 	stuckProofs, stuckGap = 3, time.Second
@@ -85,6 +83,10 @@ type report struct {
 	tags    []Tag
 }
 
+func (r *report) saysDown() bool {
+	return slices.ContainsFunc(r.ports, func(s statement) bool { return !s.up })
+}
+
 func (m *Machine) tickStream() {
 	s := &m.stream
 	m.tickBoot()
@@ -114,12 +116,13 @@ func (m *Machine) late() bool {
 }
 
 // signReports signs the waiting changes, for as long as some home would take them. What must wait
-// goes on merging, so an overloaded cluster gets fewer and fuller reports.
+// goes on merging, so an overloaded cluster gets fewer and fuller reports. A late switch still signs a
+// link-down, unless one is under way already: homes let that overtake, so the next need not wait long.
 func (m *Machine) signReports() {
 	s := &m.stream
 	late := m.late()
 	for s.booted && len(s.window) < m.homes.room(m.now) {
-		if late && (len(s.window) >= lateWindow || !slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown)) {
+		if late && (slices.ContainsFunc(s.window, (*report).saysDown) || !slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown)) {
 			return
 		}
 		var d draft

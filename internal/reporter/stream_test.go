@@ -183,7 +183,7 @@ func TestALateSwitchStillSignsALinkDownAtOnceButNotWithoutEnd(t *testing.T) {
 		f.setCut(i%2 == 1)
 		w.run(4 * hop)
 	}
-	if len(n.signed) != 8 {
+	if len(n.signed) != 2 {
 		t.Errorf("a flapping link has made %d reports", len(n.signed))
 	}
 	w.halted = false
@@ -338,6 +338,23 @@ func TestOnlyAllThreeHomesCanAskForPatience(t *testing.T) {
 		if got := sendsAfterAHedge(step.take); got != step.want {
 			t.Errorf("step %d: %d sends, not %d", i, got, step.want)
 		}
+	}
+}
+
+func TestAReportIsMarkedAsACopyOnlyIfTheFavouriteMayStillCommitIt(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	nearest, other := nearestOf(n), n.conn(n.homes[1].ID)
+	nearest.copies, other.copies, w.halted = 0, 0, true
+	n.setFlow(1, "west")
+	if w.run(2 * hedge); nearest.copies != 0 || other.copies != 1 {
+		t.Errorf("after a hedge, the nearest has %d copies and another %d", nearest.copies, other.copies)
+	}
+	w.halted = false
+	w.settle()
+	nearest.close()
+	if w.timeTo(n.setFlow(1, "east")); other.copies != 1 {
+		t.Error("with the favourite gone, a report is still a copy")
 	}
 }
 

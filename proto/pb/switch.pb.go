@@ -86,7 +86,10 @@ type SwitchMessage struct {
 	//	*SwitchMessage_Report
 	//	*SwitchMessage_Query
 	//	*SwitchMessage_Mind
-	Kind          isSwitchMessage_Kind `protobuf_oneof:"kind"`
+	Kind isSwitchMessage_Kind `protobuf_oneof:"kind"`
+	// Another home was sent the report first, and may well commit it. A home with
+	// a backlog takes such copies last.
+	Copy          bool `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +165,13 @@ func (x *SwitchMessage) GetMind() uint32 {
 		}
 	}
 	return 0
+}
+
+func (x *SwitchMessage) GetCopy() bool {
+	if x != nil {
+		return x.Copy
+	}
+	return false
 }
 
 type isSwitchMessage_Kind interface {
@@ -1348,12 +1358,13 @@ var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xa5\x01\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xb9\x01\n" +
 	"\rSwitchMessage\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.cairn.v1.SwitchHelloH\x00R\x05hello\x12\x18\n" +
 	"\x06report\x18\x02 \x01(\fH\x00R\x06report\x12-\n" +
 	"\x05query\x18\x03 \x01(\v2\x15.cairn.v1.RecordQueryH\x00R\x05query\x12\x14\n" +
-	"\x04mind\x18\x04 \x01(\rH\x00R\x04mindB\x06\n" +
+	"\x04mind\x18\x04 \x01(\rH\x00R\x04mind\x12\x12\n" +
+	"\x04copy\x18\x05 \x01(\bR\x04copyB\x06\n" +
 	"\x04kind\"\x93\x01\n" +
 	"\vSwitchHello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
