@@ -7,6 +7,8 @@ const (
 	width = 32
 	// An island with less than this share of the switches has no landmarks.
 	smallIsland = 64
+	// Bounds that account for less than this share of the distances cost a search more than they save.
+	weakBelow = 0.6
 )
 
 // landmarks gives each switch coordinates, none of which changes along an arc by more than the arc's
@@ -19,6 +21,8 @@ type landmarks struct {
 	// direct holds each switch's distances from the landmarks, in rows of width.
 	direct []int32
 	via    []crossing
+	// weak says that they are of use only under a policy, as on a random graph.
+	weak bool
 }
 
 // crossing holds the coordinates that bound the paths through a switch of one role.
@@ -45,20 +49,21 @@ func findLandmarks(e *envelope) *landmarks {
 		l.spread(nearest)
 		l.via = append(l.via, crossing{role, make([]int32, n*width), nearest.values})
 	}
-	apart, scratch := e.newColumn(), e.newColumn()
+	probe, scratch := e.newColumn(), e.newColumn()
 	keep := func(rows []int32, lane int) {
 		for v, d := range scratch.values {
 			rows[v*width+lane], scratch.values[v] = d, far
 		}
 	}
-	l.offerFarthest(apart, apart.values)
-	l.spread(apart)
+	start := l.offerFarthest(probe, probe.values)
+	l.spread(probe)
+	apart := slices.Clone(probe.values)
 	for lane := range width {
-		l.offerFarthest(scratch, apart.values)
+		l.offerFarthest(scratch, apart)
 		l.spread(scratch)
 		for v, d := range scratch.values {
-			if lane == 0 || d < apart.values[v] {
-				apart.values[v] = d
+			if lane == 0 || d < apart[v] {
+				apart[v] = d
 			}
 		}
 		keep(l.direct, lane)
@@ -70,34 +75,44 @@ func findLandmarks(e *envelope) *landmarks {
 			keep(c.crossed, lane)
 		}
 	}
+	l.weak = l.tightness(start, probe) < weakBelow
 	l.open, l.lowered = queue{}, nil
 	return l
 }
 
-// offerFarthest starts a column at the switch of each island that is farthest from all landmarks so far.
+// tightness returns the share of the distances from a switch that the bounds account for.
+func (l *landmarks) tightness(from uint32, dist column) float64 {
+	var switches []uint32
+	for v, d := range dist.values {
+		if d < far && l.islands.of(uint32(v)) == l.islands.of(from) {
+			switches = append(switches, uint32(v))
+		}
+	}
+	gaps, bounds, distances := make([][2]int32, len(switches)), 1.0, 1.0
+	widenGaps(gaps, l.direct, switches, &[2]row{*rowOf(l.direct, from)})
+	for i, v := range switches {
+		bounds, distances = bounds+float64(gaps[i][0]), distances+float64(dist.values[v])
+	}
+	return bounds / distances
+}
+
+// offerFarthest starts a column at the switch of each island that lies most apart, and returns the first of them.
 // A small island gets none, or else its return would put a landmark in every column at one spot.
-func (l *landmarks) offerFarthest(c column, apart []int32) {
-	is := &l.islands
-	farthest := map[uint32]*uint32{}
-	var last *uint32
-	for v := range uint32(len(apart)) {
-		island := is.of(v)
-		if int(is.size[island]) < len(apart)/smallIsland {
-			continue
-		}
-		if last == nil || is.of(*last) != island {
-			if last = farthest[island]; last == nil {
-				last = new(v)
-				farthest[island] = last
-			}
-		}
-		if apart[v] > apart[*last] {
-			*last = v
+func (l *landmarks) offerFarthest(c column, apart []int32) (first uint32) {
+	is, best := &l.islands, slices.Repeat([]int{-1}, len(apart))
+	for v := range apart {
+		island := is.of(uint32(v))
+		if b := &best[island]; int(is.size[island]) >= len(apart)/smallIsland && (*b < 0 || apart[v] > apart[*b]) {
+			*b = v
 		}
 	}
-	for _, v := range farthest {
-		l.offer(c, *v, 0)
+	for _, v := range slices.Backward(best) {
+		if v >= 0 {
+			first = uint32(v)
+			l.offer(c, first, 0)
+		}
 	}
+	return first
 }
 
 // repair lowers the distances that some arcs now shorten.
@@ -152,7 +167,7 @@ type landmarkGuide struct {
 
 func (c *landmarkGuide) aim(l *landmarks, q question) {
 	c.direct, c.crossing = nil, crossing{}
-	if l == nil {
+	if l == nil || l.weak && !q.policy {
 		return
 	}
 	c.direct = l.direct

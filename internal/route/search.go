@@ -81,6 +81,7 @@ type search struct {
 	// doubt is inexact if no arc's bound may be taken for its weight, and otherwise 0.
 	doubt       uint32
 	guide       guide
+	unguided    bool
 	byLandmarks landmarkGuide
 	byHubs      hubGuide
 
@@ -107,7 +108,7 @@ func (s *search) start(q question, by guide) {
 		s.labels[node] = blank
 	}
 	s.question, s.touched, s.best = q, s.touched[:0], unreached
-	s.guide = by
+	s.guide, s.unguided = by, by == &s.byLandmarks && s.byLandmarks.direct == nil
 	for half := range s.halves {
 		s.halves[half].open.reset()
 		s.halves[half].work = 0
@@ -235,6 +236,9 @@ func (s *search) expand(half int, some uint32) {
 	arcs, labels := s.metric.arcs[first:end], s.labels[base:]
 	s.nearer = slices.Grow(s.nearer[:0], len(arcs))
 	nearer := findNearer(s.nearer[:len(arcs)], arcs, labels, half, dist)
+	if s.unguided && s.best < unreached {
+		nearer = s.keepHopeful(nearer, arcs, labels, half, dist)
+	}
 	f.work += int64(len(arcs) + reachWork*len(nearer))
 	fresh := s.fresh[:0]
 	for _, i := range nearer {
@@ -252,6 +256,18 @@ func (s *search) expand(half int, some uint32) {
 			f.open.push(entry{key: l.keyAt(half, d), node: base + a.to})
 		}
 	}
+}
+
+// keepHopeful leaves out the arcs by which no path can be as light as the best. Without potentials, the
+// other half's next key tells how far it has been.
+func (s *search) keepHopeful(nearer []uint32, arcs []arc, labels []label, half int, dist int64) []uint32 {
+	other, kept := (1-half)&1, 0
+	radius, spare := (s.halves[other].next.key-keyBias)/2, s.best-dist
+	for _, i := range nearer {
+		nearer[kept] = i
+		kept += 1 - int(uint64(spare-int64(arcs[i].bound())-min(radius, labels[arcs[i].to].dist[other]))>>63)
+	}
+	return nearer[:kept]
 }
 
 // findNearer lists, in room, the arcs that may bring their neighbours nearer. It has no branch to mispredict.
