@@ -9,9 +9,11 @@ package evidence
 import (
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
+	"github.com/cairn-sdn/cairn/internal/prefetch"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -57,6 +59,9 @@ type wholeEntry struct {
 	statement   [1]Statement
 	observation [1][]byte
 }
+
+// Prefetch asks for an entry and its decoded report ahead of their use.
+func (e *Entry) Prefetch() { prefetch.Span(unsafe.Pointer(e), int(unsafe.Sizeof(wholeEntry{}))) }
 
 // Parse decodes an entry. The result refers to raw, which must not change afterwards.
 func Parse(raw []byte) (*Entry, error) {

@@ -11,9 +11,9 @@ type Groups interface {
 	Len() int
 	// Prefix returns a group's prefix. The prefixes have one length, and rise.
 	Prefix(i int) []byte
-	// Foresee adds the keys that Edit will use for the groups from lo up to hi. It is only a hint, and is
-	// called on the goroutine that edits them next.
-	Foresee(lo, hi int, hints *Hints)
+	// Prepare is called once for each run of groups, from lo up to hi, on the goroutine that edits them
+	// next. It adds the keys that Edit will use to hints.
+	Prepare(lo, hi int, hints *Hints)
 	// Edit makes a group's edits. The batch may hold little more than the keys with that prefix, and
 	// is good only during the call. Calls for different groups may run at once.
 	Edit(i int, b *Batch)
@@ -38,7 +38,7 @@ func (b *Batch) EditGroups(groups Groups, workers int) {
 	w := b.begin()
 	whole, limit := run{hi: groups.Len(), root: b.tree.root}, runGroups
 	if workers > 1 {
-		limit = min(limit, 1+groups.Len()/(3*workers))
+		limit = min(limit, 1+groups.Len()/workers)
 	}
 	if groups.Len() <= limit { // More edits may follow, so hashing can wait.
 		b.end(w, w.editRun(groups, whole))
@@ -90,7 +90,7 @@ func editRuns(groups Groups, runs []run, workers int, seal bool) {
 
 // editRun fetches all that a run needs, and edits it.
 func (w *workshop) editRun(groups Groups, r run) ref {
-	Tree{root: r.root}.Warm(func(hints *Hints) { groups.Foresee(r.lo, r.hi, hints) })
+	Tree{root: r.root}.Warm(func(hints *Hints) { groups.Prepare(r.lo, r.hi, hints) })
 	return w.rebuild(groups, r, func(r run) (ref, bool) {
 		if r.divisible(groups) {
 			return 0, false

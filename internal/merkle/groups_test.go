@@ -19,7 +19,7 @@ type randomGroups struct {
 func (g randomGroups) Len() int            { return len(g.prefixes) }
 func (g randomGroups) Prefix(i int) []byte { return g.prefixes[i] }
 
-func (g randomGroups) Foresee(lo, hi int, hints *Hints) {
+func (g randomGroups) Prepare(lo, hi int, hints *Hints) {
 	for _, prefix := range g.prefixes[lo:hi] {
 		hints.Add(prefix)
 		hints.Add(append(bytes.Clone(prefix), 0, 0x20))
@@ -79,7 +79,7 @@ type listedGroups [][]Entry
 func (g listedGroups) Len() int            { return len(g) }
 func (g listedGroups) Prefix(i int) []byte { return g[i][0].Key[:2] }
 
-func (g listedGroups) Foresee(lo, hi int, hints *Hints) {
+func (g listedGroups) Prepare(lo, hi int, hints *Hints) {
 	for _, e := range slices.Concat(g[lo:hi]...) {
 		hints.Add(e.Key)
 	}

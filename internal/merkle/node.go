@@ -3,6 +3,7 @@ package merkle
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -119,9 +120,10 @@ func (r ref) hold() ref {
 	return r
 }
 
-// appendBranch appends what a branch's hash is taken of.
-func appendBranch(dst []byte, left, right *Hash, leftSize, rightSize int64, pivot []byte) []byte {
-	dst = append(append(append(dst, 0), left[:]...), right[:]...)
+// branchMessage returns what a branch's hash is taken of, in dst if it fits.
+func branchMessage(dst []byte, left, right *Hash, leftSize, rightSize int64, pivot []byte) []byte {
+	dst = slices.Grow(dst[:0], 1+2*len(left))[:1+2*len(left)]
+	dst[0], *(*Hash)(dst[1:]), *(*Hash)(dst[1+len(left):]) = 0, *left, *right
 	dst = binary.AppendUvarint(dst, uint64(leftSize))
 	dst = binary.AppendUvarint(dst, uint64(rightSize))
 	return append(dst, pivot...)
@@ -129,5 +131,5 @@ func appendBranch(dst []byte, left, right *Hash, leftSize, rightSize int64, pivo
 
 func branchHash(left, right *Hash, leftSize, rightSize int64, pivot []byte) Hash {
 	var buf [119]byte // two SHA-256 blocks; only a long pivot outgrows it
-	return sha256.Sum256(appendBranch(buf[:0], left, right, leftSize, rightSize, pivot))
+	return sha256.Sum256(branchMessage(buf[:0], left, right, leftSize, rightSize, pivot))
 }

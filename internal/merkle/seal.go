@@ -79,7 +79,7 @@ func (s *sealer) hashWaiting() {
 		level := s.branches[i]
 		for _, n := range level {
 			l, r := n.child[0].node(), n.child[1].node()
-			s.hasher.Add(&n.hash, appendBranch(s.hasher.Buffer(), &l.hash, &r.hash, l.size(), r.size(), n.pivot()))
+			s.hasher.Add(&n.hash, branchMessage(s.hasher.Buffer(), &l.hash, &r.hash, l.size(), r.size(), n.pivot()))
 		}
 		s.hasher.Flush()
 		s.branches[i], s.waiting = level[:0], s.waiting-len(level)

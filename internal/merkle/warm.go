@@ -36,16 +36,13 @@ var spareHints = sync.Pool{New: func() any { return new(Hints) }}
 // Warm brings the paths of the keys that list adds, and their siblings, into this core's cache. One
 // path is a chain of some twenty cache misses. Many are walked in step, so that theirs overlap.
 func (t Tree) Warm(list func(*Hints)) {
-	if t.root == 0 {
-		return
-	}
 	defer t.pin.keep()
 	h := spareHints.Get().(*Hints)
 	list(h)
 	for i := range h.walks {
 		h.walks[i].at = t.root
 	}
-	for walks := h.walks; len(walks) > 0; {
+	for walks := h.walks; len(walks) > 0 && t.root != 0; {
 		walks = h.step(walks)
 	}
 	h.keys, h.walks = h.keys[:0], h.walks[:0]
@@ -118,10 +115,10 @@ func (n *node) prefetchChildren() { prefetch.Pair(n.child[0].pointer(), n.child[
 // prefetchBelow asks for the rest of a node whose first line is at hand, and for its children's first lines.
 func (n *node) prefetchBelow() {
 	if !n.isBranch() {
-		prefetch.Bytes(n.bytes(int(min(n.size(), pageBytes))))
+		prefetch.All(n.bytes(int(min(n.size(), pageBytes))))
 		return
 	}
 	if n.prefetchChildren(); n.bit() >= len(n.data)*bitsPerByte {
-		prefetch.Bytes(n.pivot())
+		prefetch.All(n.pivot())
 	}
 }

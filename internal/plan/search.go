@@ -2,6 +2,7 @@ package plan
 
 import (
 	"strings"
+	"unsafe"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/prefetch"
@@ -18,13 +19,20 @@ type LinkSearch struct {
 	candidates []uint32
 }
 
+// PrefetchSwitch asks for the first step of finding a switch's enrolment, and its links.
+func (p *Plan) PrefetchSwitch(sw ident.Switch) {
+	if int(sw) < min(len(p.switches.list), len(p.wiring.first)) {
+		prefetch.Pair(unsafe.Pointer(&p.switches.list[sw]), unsafe.Pointer(&p.wiring.first[sw]))
+	}
+}
+
 // FindLinks is LinkAt for some dozens of ports. Their searches go in step, so that the cache misses overlap.
 func (p *Plan) FindLinks(searches []LinkSearch) {
 	w := p.wiring
 	for i := range searches {
 		s := &searches[i]
 		s.ID, s.Found, s.candidates = 0, false, w.of(s.Switch)
-		prefetch.First(s.candidates[len(s.candidates)/2:])
+		prefetch.All(s.candidates[:min(len(s.candidates), 64)])
 	}
 	for open := true; open; {
 		open = false

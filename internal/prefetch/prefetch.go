@@ -9,11 +9,17 @@ package prefetch
 
 import "unsafe"
 
-// Value asks for the start of what p points to. p may be nil.
-func Value[T any](p *T) { Span(unsafe.Pointer(p), 1) }
+// Value asks for all that p points to. p may be nil.
+func Value[T any](p *T) { Span(unsafe.Pointer(p), int(unsafe.Sizeof(*p))) }
 
-// First asks for the start of s, which may be empty.
+// First asks for the first element of s, which may be empty.
 func First[T any](s []T) { Value(unsafe.SliceData(s)) }
 
-// Bytes asks for all of b.
-func Bytes(b []byte) { Span(unsafe.Pointer(unsafe.SliceData(b)), len(b)) }
+// Text asks for the start of s.
+func Text(s string) { Value(unsafe.StringData(s)) }
+
+// All asks for all of s.
+func All[T any](s []T) {
+	p := unsafe.SliceData(s)
+	Span(unsafe.Pointer(p), len(s)*int(unsafe.Sizeof(*p)))
+}

@@ -8,8 +8,8 @@ func TestReadsNeitherFaultNorAllocate(t *testing.T) {
 		Value(&local)
 		Value((*[300]byte)(nil))
 		First([]int(nil))
-		Bytes(local[:])
-		Bytes(nil)
+		All(local[:])
+		All([]byte(nil))
 	})
 	if allocations != 0 {
 		t.Errorf("%v allocations", allocations)

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/cores"
@@ -31,7 +32,8 @@ type backlog struct {
 	order  []uint64
 	groups []group
 
-	plan *plan.Plan
+	plan       *plan.Plan
+	wantsWires bool
 	// last is the report whose superseded observations are wanted, and fullFlows lists its flows that had no room.
 	last      *evidence.Entry
 	fullFlows []int
@@ -141,6 +143,46 @@ func (b *backlog) Edit(i int, batch *merkle.Batch) {
 	}
 }
 
+// ownStatements yields the statements of a task that are about its own switch.
+func (b *backlog) ownStatements(t *task) iter.Seq[*statement] {
+	return func(yield func(*statement) bool) {
+		count, next := 1, t.statement
+		if t.entry != nil {
+			count = len(t.entry.Report.Statements)
+		}
+		for ; count > 0 && yield(&b.statements[next]); count-- {
+			next += b.statements[next].span()
+		}
+	}
+}
+
+// findWires looks up the planned links at the ports that some groups speak of.
+func (b *backlog) findWires(lo, hi int) {
+	var (
+		searches [32]plan.LinkSearch
+		asking   [len(searches)]*statement
+		n        int
+	)
+	find := func() {
+		b.plan.FindLinks(searches[:n])
+		for i, s := range asking[:n] {
+			s.wire = wire{searches[i].ID, searches[i].Found}
+		}
+		n = 0
+	}
+	for _, g := range b.groups[lo:hi] {
+		for _, o := range g.order {
+			for s := range b.ownStatements(&b.tasks[uint32(o)]) {
+				asking[n], searches[n].Switch, searches[n].Port = s, g.sw, s.port.Name
+				if n++; n == len(searches) {
+					find()
+				}
+			}
+		}
+	}
+	find()
+}
+
 // superseded appends the indexes of the last report's observations that were set aside.
 func (b *backlog) superseded(list []int) []int {
 	i := len(b.tasks) - 1
@@ -182,10 +224,7 @@ func (w *writer) report(t *task) {
 		copy(stream.Nonce[:], r.Nonce)
 	}
 	stream.Position, stream.Hash, stream.Time = r.Position, evidence.Chain(stream.Hash, t.entry.Digest), t.time
-	next := t.statement
-	for range r.Statements {
-		s := &w.statements[next]
-		next += s.span()
+	for s := range w.ownStatements(t) {
 		w.restate(s)
 	}
 	for i, o := range r.FlowChanges() {

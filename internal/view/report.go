@@ -6,7 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/fact"
 	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/plan"
+	"github.com/cairn-sdn/cairn/internal/prefetch"
 )
 
 // A report is applied in three steps. It is judged in its turn, from the progress table alone, and
@@ -90,16 +90,12 @@ func (ed *Editor) flush() {
 	if b == nil {
 		return
 	}
-	ed.backlog, b.plan, b.last = nil, ed.plan, ed.last
+	ed.backlog, b.plan, b.last, b.wantsWires = nil, ed.plan, ed.last, ed.keepsLinks()
 	b.sort()
 	ed.batch.EditGroups(b, b.workers())
 	ed.changed()
-	for rest := b.statements; len(rest) > 0 && ed.keepsLinks(); {
-		found := ed.findWires(rest)
-		for some := rest[:found]; len(some) > 0; some = some[some[0].span():] {
-			ed.settle(some[:some[0].span()])
-		}
-		rest = rest[found:]
+	if ed.keepsLinks() {
+		ed.settleAll(b.statements)
 	}
 	if ed.last != nil {
 		ed.superseded = b.superseded(ed.superseded[:0])
@@ -107,24 +103,17 @@ func (ed *Editor) flush() {
 	b.release()
 }
 
-// findWires looks up the wires of the first statements, and fetches their costs. It returns how many.
-func (ed *Editor) findWires(statements []statement) int {
-	var room [64]plan.LinkSearch
-	if len(statements) > len(room) {
-		statements = statements[:len(room)+1-statements[len(room)-1].span()] // A pair stays together.
-	}
-	searches := room[:len(statements)]
-	for i := range statements {
-		searches[i].Switch, searches[i].Port = statements[i].port.Switch, statements[i].port.Name
-	}
-	ed.plan.FindLinks(searches)
-	for i := range searches {
-		s := &searches[i]
-		if statements[i].wire = (wire{s.ID, s.Found}); s.Found {
-			ed.costs.Prefetch(s.ID)
+func (ed *Editor) settleAll(statements []statement) {
+	const ahead = 16
+	for i, fetched := 0, 0; i < len(statements); i += statements[i].span() {
+		for ; fetched < min(i+ahead, len(statements)); fetched++ {
+			prefetch.First(statements[min(fetched+ahead, len(statements)):])
+			if s := &statements[fetched]; s.stored && s.wire.planned {
+				ed.costs.Prefetch(s.wire.id)
+			}
 		}
+		ed.settle(statements[i:][:statements[i].span()])
 	}
-	return len(statements)
 }
 
 // settle ends the links that an observation's statements replaced, and records the one that they make.

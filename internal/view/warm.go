@@ -28,7 +28,7 @@ const (
 // Expect makes the Apply of these entries faster, if it comes soon. It ranges over them several times.
 func (ed *Editor) Expect(entries iter.Seq[*evidence.Entry]) {
 	for e := range entries {
-		prefetch.Value(&e.Report)
+		e.Prefetch()
 	}
 	for e := range entries {
 		if r := e.Report; r != nil {
@@ -38,18 +38,27 @@ func (ed *Editor) Expect(entries iter.Seq[*evidence.Entry]) {
 	}
 	for e := range entries {
 		if r := e.Report; r != nil {
-			if ed.progress.PrefetchChange(uint32(r.Switch)); len(r.Links) > 0 {
+			if ed.warmEnrolment(r.Switch); len(r.Links) > 0 {
 				ed.warmSwitch(ident.Switch(r.Links[0].Peer.Switch))
 			}
+		}
+	}
+	for e := range entries {
+		if r := e.Report; r != nil && len(r.Links) > 0 {
+			ed.warmEnrolment(ident.Switch(r.Links[0].Peer.Switch))
 		}
 	}
 }
 
 func (s *state) warmSwitch(sw ident.Switch) {
-	if enrolled := s.plan.Switch(sw); enrolled != nil {
-		prefetch.Value(&enrolled.Generation)
-	}
+	s.plan.PrefetchSwitch(sw)
 	s.progress.Prefetch(uint32(sw))
+}
+
+// warmEnrolment follows warmSwitch.
+func (s *state) warmEnrolment(sw ident.Switch) {
+	prefetch.Value(s.plan.Switch(sw))
+	s.progress.PrefetchChange(uint32(sw))
 }
 
 // warmKeys fetches the reports' signatures and their signers' keys.
@@ -89,15 +98,25 @@ func (b *backlog) eachHinted(lo, hi int, visit func(ident.Switch, *task)) {
 	}
 }
 
-// Foresee lists the keys that some switches' tasks will write.
-func (b *backlog) Foresee(lo, hi int, hints *merkle.Hints) {
+// Prepare finds the wires of some switches' statements, and lists the keys that their tasks will write.
+func (b *backlog) Prepare(lo, hi int, hints *merkle.Hints) {
 	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) { prefetch.Value(t) })
+	b.eachHinted(lo, hi, func(sw ident.Switch, t *task) {
+		if b.plan.PrefetchSwitch(sw); t.entry != nil {
+			t.entry.Prefetch()
+		}
+		prefetch.First(b.statements[t.statement:])
+	})
 	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) {
 		if t.entry != nil {
-			prefetch.Value(&t.entry.Report.Statements)
-			prefetch.Bytes(t.entry.Body[:min(len(t.entry.Body), hintedBytes)])
+			prefetch.All(t.entry.Body[:min(len(t.entry.Body), hintedBytes)])
+		} else {
+			prefetch.Text(b.statements[t.statement].port.Name)
 		}
 	})
+	if b.wantsWires {
+		b.findWires(lo, hi)
+	}
 	var key [keyRoom]byte
 	streamed := ^ident.Switch(0)
 	b.eachHinted(lo, hi, func(sw ident.Switch, t *task) {
