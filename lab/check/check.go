@@ -6,6 +6,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -48,6 +49,9 @@ func Run(dir string, options ...Option) (*Report, error) {
 	c.signatures = startSignatures(&c.findings)
 	err := c.run(dir)
 	c.signatures.finish()
+	if c.record != nil {
+		err = cmp.Or(err, c.record.close())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -73,20 +77,21 @@ func (c *checker) run(dir string) (err error) {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(c.checkOrdering)
+	beside.Go(c.checkConvicted)
 	routes := startRoutes(c)
 	defer routes.finish()
 
 	c.replay(func(version uint64) {
 		routes.at(version)
+		var whole sync.WaitGroup
+		defer whole.Wait()
 		if version == exports.version {
-			var both sync.WaitGroup
-			both.Go(func() { c.checkWorkload(version) })
-			c.checkExports(exports, routes)
-			both.Wait()
+			whole.Go(func() { c.checkWorkload(version) })
+			whole.Go(func() { c.checkExports(exports, routes) })
 		}
+		c.checkRoot(int(version))
 	})
+	beside.Go(c.checkRefusals)
 	c.checkReads()
-	c.checkRefusals()
-	c.checkConvicted()
 	return nil
 }

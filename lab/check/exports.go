@@ -6,12 +6,14 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"unique"
 
 	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/lab/history"
@@ -84,7 +86,7 @@ func (c *checker) checkExports(e *exports, r *routes) {
 				c.violate(Equal, "%sits routes are not those of %s", whose, e.controllers[0])
 			}
 			c.checkQuestions(whose, answers)
-			r.check(Export, whose, answers, new(newSampler(len(answers), len(c.model.costs))))
+			r.check(Export, whose, answers, new(newSampler(len(answers), len(c.model.plan.links))))
 			return nil
 		},
 	}
@@ -168,15 +170,29 @@ func linkState(cost uint32) string {
 
 func (c *checker) checkExportedFlows(path, whose string) error {
 	const holder, priority, prefix, out = 0, 1, 2, 3
-	tables := flowTables{}
-	err := netfile.ReadTable(path, netfile.Schema{Required: []string{"switch", "priority", "prefix", "out_port"}}, func(row *netfile.Row) {
-		k := flowKey{priority: row.Uint(priority, 0, math.MaxUint32), prefix: row.Prefix(prefix)}
-		tables.set(c.switchIn(row, holder), k, strings.Clone(row.Text(out)))
-	})
-	if err == nil {
-		c.count("exported flows", c.compareFlows(Export, whose+"the export", tables, nil))
+	type flow struct {
+		prefix   netip.Prefix
+		priority uint32
+		out      unique.Handle[string]
 	}
-	return err
+	rows := make([][]flow, len(c.model.plan.switches))
+	err := netfile.ReadTable(path, netfile.Schema{Required: []string{"switch", "priority", "prefix", "out_port"}}, func(row *netfile.Row) {
+		f := flow{row.Prefix(prefix), row.Uint(priority, 0, math.MaxUint32), unique.Make(row.Text(out))}
+		if sw := c.switchIn(row, holder); !row.Failed() {
+			rows[sw] = append(rows[sw], f)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	c.count("exported flows", c.compareFlows(Export, whose+"the export", func(sw uint32) flowTable {
+		table := make(flowTable, len(rows[sw]))
+		for _, f := range rows[sw] {
+			table[flowKey{priority: f.priority, prefix: f.prefix}] = f.out.Value()
+		}
+		return table
+	}))
+	return nil
 }
 
 func readExportedRoutes(path string, version uint64) (answers []*history.Read, err error) {

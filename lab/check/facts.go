@@ -33,24 +33,32 @@ func numberedKey(area byte, n uint32, rest ...byte) []byte {
 	return slices.Concat([]byte{area}, fourBytes(n), rest)
 }
 
-// entries returns all that lies under the root, in format 1 and in no order.
-func (m *model) entries() []entry {
-	entries := slices.Concat([]entry{{[]byte{formatArea}, []byte{1}}}, m.plan.entries(), m.convictions, m.roll.entries())
+// commonEntries returns all that lies under the root before the switches' own entries, in format 1 and in no order.
+func (m *model) commonEntries() []entry {
+	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: []byte{1}}}, m.plan.entries(), m.convictions, m.roll.entries())
 	for member, s := range m.standings {
-		entries = append(entries, entry{numberedKey(controllerArea, member), numbers(s.incarnation, s.rejoins, s.convictions, s.convictedUnder)})
+		entries = append(entries, entry{key: numberedKey(controllerArea, member), value: numbers(s.incarnation, s.rejoins, s.convictions, s.convictedUnder)})
 	}
-	for sw, s := range m.streams {
+	return entries
+}
+
+// switchEntries returns a switch's stream and flows, and the statements of these of its ports.
+func (m *model) switchEntries(sw uint32, ports []port) []entry {
+	flows := m.flowsOf(sw)
+	entries := make([]entry, 0, len(flows)+len(ports)+1)
+	if s, reported := m.streams[sw]; reported {
 		var room int
 		var scratch []byte
-		for _, flow := range m.flowFacts[sw] {
-			entries, scratch = append(entries, flow), flow.appendTo(scratch[:0])
+		for _, flow := range flows {
+			fact := flowFact(sw, flow)
+			entries, scratch = append(entries, fact), fact.appendTo(scratch[:0])
 			room += len(scratch)
 		}
-		counts := numbers(s.boot, s.seq, uint64(s.generation), uint64(s.time), uint64(len(m.flowFacts[sw])), uint64(room))
-		entries = append(entries, entry{numberedKey(switchArea, sw, streamPart), slices.Concat(counts, s.nonce, s.chain[:])})
+		counts := numbers(s.boot, s.seq, uint64(s.generation), uint64(s.time), uint64(len(flows)), uint64(room))
+		entries = append(entries, entry{key: numberedKey(switchArea, sw, streamPart), value: slices.Concat(counts, s.nonce, s.chain[:])})
 	}
-	for at, s := range m.ports {
-		entries = append(entries, entry{append(numberedKey(switchArea, at.sw, portPart), at.name...), m.portValue(at, s)})
+	for _, at := range ports {
+		entries = append(entries, entry{key: append(numberedKey(switchArea, sw, portPart), at.name...), value: m.portValue(at, m.ports[at])})
 	}
 	return entries
 }
@@ -106,5 +114,5 @@ func (m *model) convict(member uint32, pardon uint64, proof []byte) {
 	s.convictions, s.convictedUnder = s.convictions+1, pardon
 	m.standings[member] = s
 	key := numberedKey(convictionArea, member, fourBytes(uint32(s.convictions))...)
-	m.convictions = append(m.convictions, entry{key, slices.Concat(numbers(uint64(m.time), pardon), proof)})
+	m.convictions = append(m.convictions, entry{key: key, value: slices.Concat(numbers(uint64(m.time), pardon), proof)})
 }

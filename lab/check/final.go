@@ -5,40 +5,6 @@ import (
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
-// flowTables holds each switch's flows, with their out ports.
-type flowTables map[uint32]map[flowKey]string
-
-func (t flowTables) set(sw uint32, k flowKey, out string) {
-	if t[sw] == nil {
-		t[sw] = map[flowKey]string{}
-	}
-	t[sw][k] = out
-}
-
-// compareFlows compares tables with the model's, but for excused switches and for flows that CSV
-// files cannot hold. It returns how many it compared.
-func (c *checker) compareFlows(rule Rule, source string, tables flowTables, excused map[uint32]bool) (n int) {
-	for i, s := range c.model.plan.switches {
-		sw := uint32(i)
-		if excused[sw] {
-			continue
-		}
-		logged, listed := c.model.flows[sw], tables[sw]
-		for k, out := range listed {
-			if got, ok := logged[k]; !ok || got != out {
-				c.violate(rule, "%s sends %v at priority %d out of %s, but the log does not", source, k.prefix, k.priority, c.model.plan.show(port{sw, out}))
-			}
-		}
-		for k := range logged {
-			if _, ok := listed[k]; !ok && k.rest == "" {
-				c.violate(rule, "%s lacks the log's flow for %v at priority %d on %s", source, k.prefix, k.priority, s.name)
-			}
-		}
-		n += len(listed)
-	}
-	return n
-}
-
 // checkSettled checks that the switches had nothing left to certify at a version. Until then the
 // log lags the workload, and each difference would only repeat that one cause.
 func (c *checker) checkSettled(version uint64) bool {
@@ -52,7 +18,7 @@ func (c *checker) checkSettled(version uint64) bool {
 		case unsettled[f]:
 			needed = max(needed, rec.GetReceipt().GetVersion())
 		}
-	})
+	}, history.OfMilestone, history.OfReceipt)
 	switch {
 	case len(unsettled) > 0:
 		c.violate(FinalState, "it is not checked, since %d of the switches' processes had not settled when the drill ended", len(unsettled))
@@ -76,32 +42,8 @@ func (c *checker) checkWorkload(version uint64) {
 			return
 		}
 	}
-	state, index := workload.NewState(w.Network), w.Network.Index()
-	tables, excused := flowTables{}, map[uint32]bool{}
-	for _, f := range w.Flows {
-		tables.set(p.named[f.Switch], flowKey{priority: f.Priority, prefix: f.Prefix}, f.OutPort)
-	}
-	for _, e := range w.Events {
-		state.Apply(e)
-		sw, k := p.named[e.Switch], flowKey{priority: e.Priority, prefix: e.Prefix}
-		switch {
-		case !state.Alive(index[e.Switch]):
-			continue
-		case e.Kind == workload.FlowAdd:
-			tables.set(sw, k, e.Port)
-		case e.Kind == workload.FlowDel:
-			delete(tables[sw], k)
-		case e.Kind == workload.SwitchUp:
-			delete(tables, sw)
-		default:
-			continue
-		}
-		excused[sw] = true
-	}
-	for sw := range excused {
-		excused[sw] = !state.Alive(index[p.switches[sw].name])
-	}
-	c.count("flows as the workload leaves them", c.compareFlows(FinalState, "the workload", tables, excused))
+	state := workload.NewState(w.Network)
+	c.count("flows as the workload leaves them", c.compareFlows(FinalState, "the workload", c.playWorkload(state)))
 
 	links := 0
 	for i, l := range w.Network.Links {
@@ -118,4 +60,39 @@ func (c *checker) checkWorkload(version uint64) {
 		}
 	}
 	c.count("links as the workload leaves them", links)
+}
+
+// playWorkload plays the events on state, and returns what gives the table that they leave a switch with.
+func (c *checker) playWorkload(state *workload.State) func(sw uint32) flowTable {
+	w, p, index := c.workload, c.model.plan, c.workload.Network.Index()
+	// These hold places in the workload's lists.
+	first, changes := make([][]uint32, len(p.switches)), make([][]uint32, len(p.switches))
+	for i, f := range w.Flows {
+		sw := p.named[f.Switch]
+		first[sw] = append(first[sw], uint32(i))
+	}
+	for i, e := range w.Events {
+		if state.Apply(e); (e.Kind.IsFlow() || e.Kind == workload.SwitchUp) && state.Alive(index[e.Switch]) {
+			sw := p.named[e.Switch]
+			changes[sw] = append(changes[sw], uint32(i))
+		}
+	}
+	return func(sw uint32) flowTable {
+		if len(changes[sw]) > 0 && !state.Alive(index[p.switches[sw].name]) {
+			return nil
+		}
+		table := make(flowTable, len(first[sw]))
+		for _, i := range first[sw] {
+			table[flowKey{priority: w.Flows[i].Priority, prefix: w.Flows[i].Prefix}] = w.Flows[i].OutPort
+		}
+		for _, i := range changes[sw] {
+			e := &w.Events[i]
+			if k := (flowKey{priority: e.Priority, prefix: e.Prefix}); e.Kind == workload.FlowAdd {
+				table[k] = e.Port
+			} else if delete(table, k); e.Kind == workload.SwitchUp {
+				clear(table)
+			}
+		}
+		return table
+	}
 }

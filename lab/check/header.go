@@ -67,6 +67,9 @@ func hashOf(b []byte) hash {
 
 // digestOf hashes numbers of 8 bytes each, and then a tail.
 func digestOf(numbers []uint64, tail []byte) hash {
-	raw, _ := binary.Append(nil, binary.BigEndian, numbers) // Their size is fixed.
+	raw := make([]byte, 0, 128)
+	for _, n := range numbers {
+		raw = binary.BigEndian.AppendUint64(raw, n)
+	}
 	return sha256.Sum256(append(raw, tail...))
 }

@@ -27,7 +27,7 @@ func (c *checker) finalClaims() []claim {
 			return
 		}
 		c.count("commits by honest controllers", 1)
-		b, err := parseBlock(commit.Header)
+		b, err := c.record.header(commit.Header)
 		if err != nil {
 			c.violate(Agreement, "a commit of %s: %v", f.Name, err)
 			return
@@ -42,7 +42,7 @@ func (c *checker) finalClaims() []claim {
 				claims = append(claims, claim{top, f.Name, rec.Time, true})
 			}
 		}
-	})
+	}, history.OfCommit)
 	c.record.each(history.Switches, func(f *file, rec *history.Record) {
 		if proof := rec.GetCertified(); proof != nil {
 			if top := c.certified(proof.Certificate, commitVote); top != nil {
@@ -50,7 +50,7 @@ func (c *checker) finalClaims() []claim {
 				claims = append(claims, claim{top, "a switch of share " + f.Name, rec.Time, true})
 			}
 		}
-	})
+	}, history.OfCertified)
 	return claims
 }
 
@@ -96,7 +96,7 @@ func (c *checker) recoveredFrom(epoch uint64, recovery *pb.Recovery, top *block)
 		if err == nil && b.Mark.Epoch == epoch && b.version()+1 == recovery.Version && (top == nil || b.Mark.compare(top.Mark) > 0) {
 			top = b
 		}
-	})
+	}, history.OfLock)
 	return top
 }
 

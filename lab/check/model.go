@@ -2,11 +2,7 @@ package check
 
 import (
 	"cmp"
-	"fmt"
-	"net/netip"
 	"slices"
-
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // model is the network as the log so far describes it.
@@ -17,14 +13,13 @@ type model struct {
 	streams map[uint32]stream
 	// ports holds each port's newest statement.
 	ports map[port]statement
-	flows flowTables
-	// flowFacts holds each switch's flows again, whole and by key, as they lie under the root.
-	flowFacts   map[uint32]map[string]entry
+	// aboutFlows holds the bodies of each switch's reports that change flows.
+	aboutFlows  map[uint32][][]byte
 	standings   map[uint32]standing
 	convictions []entry
 	roll        *rollCall
 
-	// costs holds the cost of each planned link, or 0 if it is not usable. With graph it is
+	// costs holds the cost of each hop of the graph, or 0 if its link is not usable. With graph it is
 	// worked out again after a plan change, or when a drain ends at the time expiry.
 	costs  []uint32
 	graph  *graph
@@ -63,25 +58,18 @@ type linkUp struct {
 	cost uint32
 }
 
-// flowKey identifies a flow in its switch. The flows of workloads and exports have no rest.
-type flowKey struct {
-	priority uint32
-	prefix   netip.Prefix
-	rest     string
-}
-
 func newModel(p *plan) *model {
-	m := &model{plan: p, streams: map[uint32]stream{}, ports: map[port]statement{}, flows: flowTables{}}
-	m.flowFacts, m.standings = map[uint32]map[string]entry{}, map[uint32]standing{}
+	m := &model{plan: p, streams: map[uint32]stream{}, ports: map[port]statement{}, aboutFlows: map[uint32][][]byte{}}
+	m.standings = map[uint32]standing{}
 	m.replan()
 	return m
 }
 
 // replan works out all that depends on the plan.
 func (m *model) replan() {
-	m.graph, m.costs, m.expiry = newGraph(m.plan), make([]uint32, len(m.plan.links)), never
-	for i := range m.costs {
-		m.costs[i] = m.usableCost(i)
+	m.graph, m.costs, m.expiry = newGraph(m.plan), make([]uint32, 2*len(m.plan.links)), never
+	for link := range m.plan.links {
+		m.reprice(link)
 	}
 	for _, d := range m.plan.drains {
 		if d.Until > m.time {
@@ -117,6 +105,11 @@ func (m *model) costOf(up *linkUp) uint32 {
 	return 1
 }
 
+func (m *model) reprice(link int) {
+	cost, places := m.usableCost(link), m.graph.places[link]
+	m.costs[places[0]], m.costs[places[1]] = cost, cost
+}
+
 func (m *model) usableCost(link int) uint32 {
 	l := m.plan.links[link]
 	cost := m.upCost(l.ends[0], l.ends[1])
@@ -139,7 +132,7 @@ func (m *model) state(at port, s statement) {
 	s.time = m.time
 	m.ports[at] = s
 	if link, planned := m.plan.linkAt[at]; planned {
-		m.costs[link] = m.usableCost(link)
+		m.reprice(link)
 	}
 }
 
@@ -154,32 +147,4 @@ func (m *model) raise(up *linkUp) {
 	for i, end := range up.ends {
 		m.state(end, statement{counter: up.counters[i], up: up})
 	}
-}
-
-func (m *model) setFlow(sw uint32, f *pb.Flow) {
-	if m.flowFacts[sw] == nil {
-		m.flowFacts[sw] = map[string]entry{}
-	}
-	fact := flowFact(sw, f)
-	m.flowFacts[sw][string(fact.key)] = fact
-	// A service's rule is no part of the workload or of the exports.
-	if f.GetCookie()>>32 == 0xca120000 {
-		delete(m.flows[sw], keyOf(f))
-		return
-	}
-	var out string
-	for _, action := range f.GetActions() {
-		out = cmp.Or(out, action.GetOutput())
-	}
-	m.flows.set(sw, keyOf(f), out)
-}
-
-func keyOf(f *pb.Flow) flowKey {
-	match := f.GetMatch()
-	k := flowKey{priority: f.GetPriority()}
-	err := k.prefix.UnmarshalBinary(match.GetPrefix())
-	if err != nil || f.GetTable() != 0 || match.GetInPort() != "" || match.GetLabel() != 0 || match.GetOther() != "" {
-		k.rest = fmt.Sprintf("%d %x %q %d %q", f.GetTable(), match.GetPrefix(), match.GetInPort(), match.GetLabel(), match.GetOther())
-	}
-	return k
 }

@@ -36,7 +36,7 @@ func (c *checker) senders() map[voteID]*file {
 				senders[idOf(v)] = f
 			}
 		}
-	})
+	}, history.OfVote)
 	return senders
 }
 
@@ -59,7 +59,7 @@ func (c *checker) checkLocks() {
 			c.violate(Voting, "there are two locks for %v", b.Mark)
 		}
 		locked[b.Mark] = b.hash
-	})
+	}, history.OfLock)
 }
 
 // checkOpening checks the first block of a term.

@@ -139,5 +139,5 @@ func (c *checker) checkConvicted() {
 				c.violate(Conviction, "%s holds that %s is convicted, which had never lied", f.Name, name)
 			}
 		}
-	})
+	}, history.OfStatus)
 }

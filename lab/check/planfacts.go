@@ -89,7 +89,7 @@ func (f *planFacts) edit(e *pb.PlanEdit) {
 // entries returns the plan's share of the tree.
 func (p *plan) entries() (entries []entry) {
 	add := func(key string, value []byte) {
-		entries = append(entries, entry{append([]byte{planArea}, key...), value})
+		entries = append(entries, entry{key: append([]byte{planArea}, key...), value: value})
 	}
 	add("h", p.headRecord())
 	for key, value := range p.facts.records {
@@ -99,14 +99,26 @@ func (p *plan) entries() (entries []entry) {
 		add("n"+name, fourBytes(sw))
 		add("e"+string(fourBytes(sw)), encoded(p.facts.enrolled[name]))
 	}
-	wiring := map[uint32][]byte{}
-	for _, at := range slices.SortedFunc(maps.Keys(p.linkAt), port.compare) {
-		l := p.links[p.linkAt[at]]
-		far := l.ends[1-slices.Index(l.ends[:], at)]
-		wiring[at.sw] = append(wiring[at.sw], slices.Concat(text(at.name), text(far.name), fourBytes(far.sw), fourBytes(l.floor))...)
+	type wire struct {
+		port  string
+		far   port
+		floor uint32
+	}
+	wiring := make([][]wire, len(p.switches))
+	for _, l := range p.links {
+		for i, at := range l.ends {
+			wiring[at.sw] = append(wiring[at.sw], wire{at.name, l.ends[1-i], l.floor})
+		}
 	}
 	for sw, wires := range wiring {
-		add("w"+string(fourBytes(sw)), wires)
+		slices.SortFunc(wires, func(a, b wire) int { return cmp.Compare(a.port, b.port) })
+		var record []byte
+		for _, w := range wires {
+			record = append(record, slices.Concat(text(w.port), text(w.far.name), fourBytes(w.far.sw), fourBytes(w.floor))...)
+		}
+		if record != nil {
+			add("w"+string(fourBytes(uint32(sw))), record)
+		}
 	}
 	return entries
 }

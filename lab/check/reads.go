@@ -1,8 +1,10 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/history"
@@ -11,42 +13,43 @@ import (
 // clockSkew is how far the clocks of a drill's machines may differ.
 const clockSkew = 5 * time.Millisecond
 
+// answer is what the order of a reader's answers depends on.
+type answer struct {
+	asked, returned int64
+	version         uint64
+	raw             history.Raw
+}
+
 // checkReads checks the versions, the roots and the stale tags that readers were given.
 func (c *checker) checkReads() {
-	type readerID struct {
-		file   *file
-		number uint32
-	}
-	readers := map[readerID][]*history.Record{}
 	applied, reached := c.commitTimes()
-	versions := c.heldVersions()
-	c.record.each(history.Readers, func(f *file, rec *history.Record) {
-		read := rec.GetRead()
-		if read == nil || read.Error != "" {
-			return
-		}
-		if read.Version < uint64(len(c.log)) && len(read.Root) > 0 && hashOf(read.Root) != c.log[read.Version].Root {
-			c.violate(Equal, "%s names another root than the log's", describe(read))
-		}
-		if read.Version < uint64(len(c.log)) && rec.Time < reached[read.Version]-clockSkew.Microseconds() {
-			c.violate(Saved, "%s was given before any controller held that version as final", describe(read))
-		}
-		if f.Name == history.MirrorReader {
-			c.count("answers from a mirror", 1)
-		}
-		id := readerID{f, read.Reader}
-		readers[id] = append(readers[id], rec)
-		if read.Stale {
-			c.count("stale answers", 1)
-			if f.Name != history.MirrorReader {
-				c.checkStale(read, rec.Time, versions)
+	versions := sync.OnceValue(c.heldVersions)
+	for _, f := range c.record.by(history.Readers) {
+		readers := map[uint32][]answer{}
+		for raw, rec := range c.record.of(f, history.OfRead) {
+			read := rec.GetRead()
+			if read == nil || read.Error != "" {
+				continue
 			}
-		} else {
-			c.checkFresh(read, rec.Time, applied)
+			if read.Version < uint64(len(c.log)) && len(read.Root) > 0 && hashOf(read.Root) != c.log[read.Version].Root {
+				c.violate(Equal, "%s names another root than the log's", describe(read))
+			}
+			if read.Version < uint64(len(c.log)) && rec.Time < reached[read.Version]-clockSkew.Microseconds() {
+				c.violate(Saved, "%s was given before any controller held that version as final", describe(read))
+			}
+			if f.Name == history.MirrorReader {
+				c.count("answers from a mirror", 1)
+			}
+			readers[read.Reader] = append(readers[read.Reader], answer{read.Asked, rec.Time, read.Version, raw})
+			if !read.Stale {
+				c.checkFresh(read, rec.Time, applied)
+			} else if c.count("stale answers", 1); f.Name != history.MirrorReader {
+				c.checkStale(read, rec.Time, versions())
+			}
 		}
-	})
-	for _, reads := range readers {
-		c.checkMonotonic(reads)
+		for _, answers := range readers {
+			c.checkMonotonic(answers)
+		}
 	}
 }
 
@@ -57,11 +60,11 @@ func (c *checker) commitTimes() (applied, reached []int64) {
 	c.record.each(history.Controller, func(_ *file, rec *history.Record) {
 		if commit := rec.GetCommit(); commit != nil {
 			applied = append(applied, rec.Time)
-			if b, err := parseBlock(commit.Header); err == nil && c.final[b.hash] != nil && b.version() < uint64(len(reached)) {
+			if b, err := c.record.header(commit.Header); err == nil && c.final[b.hash] != nil && b.version() < uint64(len(reached)) {
 				reached[b.version()] = min(reached[b.version()], rec.Time)
 			}
 		}
-	})
+	}, history.OfCommit)
 	slices.Sort(applied)
 	for v := len(reached) - 2; v >= 0; v-- {
 		reached[v] = min(reached[v], reached[v+1])
@@ -88,17 +91,16 @@ func (c *checker) checkFresh(read *history.Read, returned int64, applied []int64
 }
 
 // checkMonotonic checks that a reader gave no version older than one that it had returned before.
-func (c *checker) checkMonotonic(reads []*history.Record) {
-	slices.SortFunc(reads, byTime)
-	newest := make([]uint64, len(reads)+1)
-	for i, rec := range reads {
-		newest[i+1] = max(newest[i], rec.GetRead().Version)
+func (c *checker) checkMonotonic(answers []answer) {
+	slices.SortFunc(answers, func(a, b answer) int { return cmp.Compare(a.returned, b.returned) })
+	newest := make([]uint64, len(answers)+1)
+	for i, a := range answers {
+		newest[i+1] = max(newest[i], a.version)
 	}
-	for _, rec := range reads {
-		read := rec.GetRead()
-		before := sort.Search(len(reads), func(i int) bool { return reads[i].Time >= read.Asked })
-		if read.Version < newest[before] {
-			c.violate(Monotonic, "%s came after the same reader had returned version %d", describe(read), newest[before])
+	for _, a := range answers {
+		before := sort.Search(len(answers), func(i int) bool { return answers[i].returned >= a.asked })
+		if a.version < newest[before] {
+			c.violate(Monotonic, "%s came after the same reader had returned version %d", describe(c.record.decode(a.raw).GetRead()), newest[before])
 		}
 	}
 }

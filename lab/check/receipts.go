@@ -3,29 +3,32 @@ package check
 import "github.com/cairn-sdn/cairn/lab/history"
 
 // gatherReceipts returns the receipts by version.
-func (c *checker) gatherReceipts() map[uint64][]*history.Receipt {
-	receipts := map[uint64][]*history.Receipt{}
-	c.record.each(history.Switches, func(f *file, rec *history.Record) {
-		r := rec.GetReceipt()
-		if r == nil {
-			return
+func (c *checker) gatherReceipts() [][]history.Raw {
+	receipts := make([][]history.Raw, len(c.log))
+	for _, f := range c.record.by(history.Switches) {
+		for raw, rec := range c.record.of(f, history.OfReceipt) {
+			r := rec.GetReceipt()
+			if r == nil {
+				continue
+			}
+			if r.Version >= uint64(len(c.log)) {
+				c.violate(Saved, "switch number %d has a receipt at version %d, which the log never reaches", r.Switch, r.Version)
+				continue
+			}
+			if r.Version > f.certified && f.ended {
+				c.violate(Saved, "switch number %d has a receipt at version %d, but no certificate for it", r.Switch, r.Version)
+			}
+			receipts[r.Version] = append(receipts[r.Version], raw)
 		}
-		if r.Version >= uint64(len(c.log)) {
-			c.violate(Saved, "switch number %d has a receipt at version %d, which the log never reaches", r.Switch, r.Version)
-			return
-		}
-		if r.Version > f.certified && f.ended() {
-			c.violate(Saved, "switch number %d has a receipt at version %d, but no certificate for it", r.Switch, r.Version)
-		}
-		receipts[r.Version] = append(receipts[r.Version], r)
-	})
+	}
 	return receipts
 }
 
 // checkReceipts checks the receipts of the version that the model is at. The running hash covers
 // each report of the boot, so one comparison shows that all of them are in the log.
-func (c *checker) checkReceipts(b *block, receipts []*history.Receipt) {
-	for _, r := range receipts {
+func (c *checker) checkReceipts(b *block, receipts []history.Raw) {
+	for _, raw := range receipts {
+		r := c.record.decode(raw).GetReceipt()
 		switch s := c.model.streams[r.Switch]; {
 		case hashOf(r.Root) != b.Root:
 			c.violate(Saved, "switch number %d has a receipt at version %d with another root than the log's", r.Switch, r.Version)

@@ -3,10 +3,14 @@ package check
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"runtime"
 	"slices"
+	"sort"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,25 +21,38 @@ import (
 // never is later than any record.
 const never = math.MaxInt64
 
-// record is a whole history in memory.
+// record is an index of a history. The records stay in their files, and are decoded for each use.
 type record struct {
 	files []*file
 	// reports holds the entries that switches signed, by id.
 	reports map[hash][]byte
 	blocks  map[hash]*block
-	// faults holds each controller's faults, in order of time.
+	// faults holds each controller's faults, in order of time, and struck their times by action.
 	faults map[string][]*history.Record
+	struck map[strike][]int64
+
+	// mu guards blocks while the files are indexed, and malformed.
+	mu sync.Mutex
+	// malformed is about the first record that could not be decoded.
+	malformed error
+}
+
+type strike struct {
+	controller string
+	action     workload.Action
 }
 
 // file is one life of one party.
 type file struct {
-	history.File
+	*history.Mapped
+	// reports holds those that it signed. Once they are indexed, only counterfeits are left: the
+	// reports in a file that is not the switches'.
 	reports []signedReport
-	blocks  []*block
-	// counterfeits holds the reports in a file that is not the switches'.
-	counterfeits []signedReport
-	// records holds the other records that the checker has a use for, in order.
-	records []*history.Record
+	faults  []*history.Record
+	// records gives its votes.
+	records iter.Seq2[history.Raw, *history.Record]
+	// ended says that the party stopped in good order, so that its file is whole.
+	ended bool
 	// certified is the highest version for which a switch in the file held a commit certificate.
 	certified uint64
 }
@@ -45,96 +62,154 @@ type signedReport struct {
 	entry []byte
 }
 
+// load indexes a history. The caller must call close, also after an error.
 func load(dir string) (*record, error) {
+	r := &record{blocks: map[hash]*block{}, faults: map[string][]*history.Record{}, struck: map[strike][]int64{}}
 	list, err := history.Files(dir)
 	if err != nil {
-		return nil, err
+		return r, err
 	}
-	r := &record{reports: map[hash][]byte{}, blocks: map[hash]*block{}, faults: map[string][]*history.Record{}}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, listed := range list {
-		f := &file{File: listed}
-		r.files = append(r.files, f)
-		group.Go(func() error { return f.Scan(f.keep) })
+		f := new(file)
+		f.records, r.files = r.of(f, history.OfVote), append(r.files, f)
+		group.Go(func() (err error) {
+			if f.Mapped, err = listed.Map(); err != nil {
+				return err
+			}
+			return r.scan(f)
+		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return r, err
 	}
-	for _, f := range r.files {
-		r.index(f)
-	}
-	for _, faults := range r.faults {
-		slices.SortStableFunc(faults, byTime)
-	}
+	r.indexReports()
+	r.indexFaults()
 	return r, nil
+}
+
+func (r *record) close() error {
+	errs := []error{r.malformed}
+	for _, f := range r.files {
+		errs = append(errs, f.Close())
+	}
+	return errors.Join(errs...)
 }
 
 func byTime(a, b *history.Record) int { return cmp.Compare(a.Time, b.Time) }
 
-func (f *file) keep(rec *history.Record) error {
-	switch kind := rec.Kind.(type) {
-	case *history.Record_Sent, *history.Record_Refusal, *history.Record_Usage, *history.Record_Offence:
-	case *history.Record_Signed:
-		f.reports = append(f.reports, signedReport{sha256.Sum256(kind.Signed.GetEntry()), kind.Signed.GetEntry()})
-	case *history.Record_Block:
-		b, err := parseBlock(kind.Block.GetHeader())
-		if err != nil {
-			return fmt.Errorf("the record at %d: %w", rec.Time, err)
+func (r *record) scan(f *file) error {
+	for _, rec := range r.of(f, history.OfSigned, history.OfBlock, history.OfFault, history.OfMilestone) {
+		switch kind := rec.Kind.(type) {
+		case *history.Record_Signed:
+			f.reports = append(f.reports, signedReport{sha256.Sum256(kind.Signed.GetEntry()), kind.Signed.GetEntry()})
+		case *history.Record_Block:
+			if err := r.addBlock(kind.Block); err != nil {
+				return fmt.Errorf("%s: the record at %d: %w", f.Path, rec.Time, err)
+			}
+		case *history.Record_Fault:
+			f.faults = append(f.faults, rec)
+		case *history.Record_Milestone:
+			f.ended = kind.Milestone.GetStage() == history.Stage_STAGE_STOPPED
 		}
-		b.body = kind.Block
-		f.blocks = append(f.blocks, b)
-	default:
-		f.records = append(f.records, rec)
 	}
 	return nil
 }
 
-// ended reports whether the party stopped in good order, so that its file is whole.
-func (f *file) ended() bool {
-	return len(f.records) > 0 && f.records[len(f.records)-1].GetMilestone().GetStage() == history.Stage_STAGE_STOPPED
+func (r *record) addBlock(body *history.Block) error {
+	id := sha256.Sum256(body.GetHeader())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.blocks[id] != nil {
+		return nil
+	}
+	b, err := parseBlock(body.GetHeader())
+	if err == nil {
+		b.body, r.blocks[id] = body, b
+	}
+	return err
 }
 
-func (r *record) index(f *file) {
-	if f.Role != history.Switches {
-		f.counterfeits, f.reports = f.reports, nil
+// header returns the block with that header. All who name a recorded block share one.
+func (r *record) header(raw []byte) (*block, error) {
+	if b := r.blocks[sha256.Sum256(raw)]; b != nil {
+		return b, nil
 	}
-	for _, report := range f.reports {
-		r.reports[report.id] = report.entry
-	}
-	for _, b := range f.blocks {
-		if r.blocks[b.hash] == nil {
-			r.blocks[b.hash] = b
-		}
-	}
-	f.reports, f.blocks = nil, nil
-	for _, rec := range f.records {
-		if fault := rec.GetFault(); fault != nil {
-			r.faults[fault.Controller] = append(r.faults[fault.Controller], rec)
-		}
-	}
+	return parseBlock(raw)
 }
 
-// each visits the records of all files of a role.
-func (r *record) each(role history.Role, visit func(*file, *history.Record)) {
+func (r *record) indexReports() {
+	total := 0
 	for _, f := range r.files {
-		if f.Role == role {
-			for _, rec := range f.records {
-				visit(f, rec)
+		total += len(f.reports)
+	}
+	r.reports = make(map[hash][]byte, total)
+	for _, f := range r.files {
+		if f.Role == history.Switches {
+			for _, report := range f.reports {
+				r.reports[report.id] = report.entry
 			}
+			f.reports = nil
+		}
+	}
+}
+
+func (r *record) indexFaults() {
+	var all []*history.Record
+	for _, f := range r.files {
+		all = append(all, f.faults...)
+	}
+	slices.SortStableFunc(all, byTime)
+	for _, rec := range all {
+		s := strike{rec.GetFault().GetController(), workload.Action(rec.GetFault().GetAction())}
+		r.faults[s.controller], r.struck[s] = append(r.faults[s.controller], rec), append(r.struck[s], rec.Time)
+	}
+}
+
+// decode returns what it can of a record. If that is not all, the check ends with an error.
+func (r *record) decode(raw history.Raw) *history.Record {
+	rec, err := raw.Decode()
+	if err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.malformed = cmp.Or(r.malformed, fmt.Errorf("the record at %d is malformed: %w", rec.Time, err))
+	}
+	return rec
+}
+
+// of returns a file's records of these kinds, or of all if none is named.
+func (r *record) of(f *file, kinds ...history.Field) iter.Seq2[history.Raw, *history.Record] {
+	return func(yield func(history.Raw, *history.Record) bool) {
+		for _, raw := range f.Records(kinds...) {
+			if !yield(raw, r.decode(raw)) {
+				return
+			}
+		}
+	}
+}
+
+// by returns the files of a role.
+func (r *record) by(role history.Role) []*file {
+	return slices.DeleteFunc(slices.Clone(r.files), func(f *file) bool { return f.Role != role })
+}
+
+// each visits the records of these kinds in all files of a role.
+func (r *record) each(role history.Role, visit func(*file, *history.Record), kinds ...history.Field) {
+	for _, f := range r.by(role) {
+		for _, rec := range r.of(f, kinds...) {
+			visit(f, rec)
 		}
 	}
 }
 
 // lastFault returns when an action last hit a controller, up to a time, or -1.
 func (r *record) lastFault(name string, action workload.Action, until int64) int64 {
-	last := int64(-1)
-	for _, rec := range r.faults[name] {
-		if rec.Time <= until && rec.GetFault().Action == string(action) {
-			last = rec.Time
-		}
+	times := r.struck[strike{name, action}]
+	if i := sort.Search(len(times), func(i int) bool { return times[i] > until }); i > 0 {
+		return times[i-1]
 	}
-	return last
+	return -1
 }
 
 // lying reports whether a controller was a liar at a time.

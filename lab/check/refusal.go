@@ -1,35 +1,43 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/lab/history"
 )
 
+// moment is a record, and when it was made.
+type moment struct {
+	time int64
+	kind history.Field
+	raw  history.Raw
+}
+
 // checkRefusals checks that no honest controller went on taking writes once it had stopped committing.
 func (c *checker) checkRefusals() {
 	promise := c.model.plan.promise.Microseconds()
-	for _, f := range c.record.files {
-		if f.Role != history.Controller {
-			continue
+	for _, f := range c.record.by(history.Controller) {
+		// A stop is left out. It is recorded once the disk is closed, which may be long after the last write.
+		var moments []moment
+		for kind, raw := range f.Records(history.OfVote, history.OfLock, history.OfCommit, history.OfEpoch, history.OfStatus, history.OfBatch) {
+			time, _ := raw.Peek()
+			moments = append(moments, moment{time, kind, raw})
 		}
 		// A controller that wakes from a pause records afterwards when it had turned stale.
+		slices.SortStableFunc(moments, func(a, b moment) int { return cmp.Compare(a.time, b.time) })
 		fresh, committed := false, int64(0)
-		for _, rec := range slices.SortedStableFunc(slices.Values(f.records), byTime) {
-			if rec.GetMilestone() != nil {
-				continue // A stop is recorded once the disk is closed, which may be long after the last write.
-			}
-			if fresh && rec.Time-committed > promise && !c.record.lying(f.Name, rec.Time) {
-				c.violate(Refusal, "%s still took writes %d ms after its last commit", f.Name, (rec.Time-committed)/1000)
+		for _, m := range moments {
+			if fresh && m.time-committed > promise && !c.record.lying(f.Name, m.time) {
+				c.violate(Refusal, "%s still took writes %d ms after its last commit", f.Name, (m.time-committed)/1000)
 				fresh = false
 			}
-			if status := rec.GetStatus(); status != nil {
-				if fresh && !status.Fresh {
+			if m.kind == history.OfCommit {
+				committed = m.time
+			} else if was := fresh; m.kind == history.OfStatus {
+				if fresh = c.record.decode(m.raw).GetStatus().GetFresh(); was && !fresh {
 					c.count("times that a controller turned stale", 1)
 				}
-				fresh = status.Fresh
-			} else if rec.GetCommit() != nil {
-				committed = rec.Time
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -21,7 +20,7 @@ const signatureSize = 64
 
 // replay plays the log on the model, and calls at after each version.
 func (c *checker) replay(at func(version uint64)) {
-	receipts, others := c.gatherReceipts(), newOthers(c)
+	ahead, receipts, others := c.readAhead(), c.gatherReceipts(), newOthers(c)
 	reports := 0
 	for version, b := range c.log {
 		c.model.advance(b.Time)
@@ -36,18 +35,18 @@ func (c *checker) replay(at func(version uint64)) {
 		for _, entry := range b.body.GetOthers() {
 			whole[sha256.Sum256(entry)] = entry
 		}
-		for id := range slices.Chunk(b.body.GetIds(), sha256.Size) {
-			if entry, ok := c.record.reports[hashOf(id)]; ok {
-				c.playReport(version, entry)
+		entries := <-<-ahead
+		for i := range entries {
+			if e := &entries[i]; e.signed {
+				c.playReport(version, e)
 				reports++
-			} else if entry := whole[hashOf(id)]; len(entry) > 0 && entry[0] != reportEntry {
+			} else if entry := whole[e.id]; len(entry) > 0 && entry[0] != reportEntry {
 				others.play(b, entry)
 			} else {
-				c.violate(Evidence, "version %d holds the report %x, which no switch signed", version, id)
+				c.violate(Evidence, "version %d holds the report %x, which no switch signed", version, e.id)
 			}
 		}
-		c.checkReceipts(b, receipts[uint64(version)])
-		c.checkRoot(version)
+		c.checkReceipts(b, receipts[version])
 		at(uint64(version))
 	}
 	c.count("reports in the log", reports)
@@ -61,14 +60,9 @@ func splitSigned(entry []byte) (signature, body []byte, err error) {
 	return entry[1 : 1+signatureSize], entry[1+signatureSize:], nil
 }
 
-func (c *checker) playReport(version int, entry []byte) {
-	var r pb.Report
-	signature, body, err := splitSigned(entry)
-	if err == nil {
-		err = r.UnmarshalVTUnsafe(body)
-	}
-	m := c.model
-	if err != nil || int(r.Switch) >= len(m.plan.switches) {
+func (c *checker) playReport(version int, e *logged) {
+	m, r, digest := c.model, &e.report, e.digest
+	if e.err != nil || int(r.Switch) >= len(m.plan.switches) {
 		c.violate(Evidence, "version %d holds a report that is malformed, or by no enrolled switch", version)
 		return
 	}
@@ -79,8 +73,7 @@ func (c *checker) playReport(version int, entry []byte) {
 	if sw.revoked || r.Generation != sw.generation() || seq > 0 && was.boot > 0 && r.Generation != was.generation {
 		blame(Evidence, "under a key that may not speak")
 	}
-	digest := sha256.Sum256(body)
-	c.expectSigned(m.plan.key(r.Switch, r.Generation), "report", digest, signature, func() { blame(Evidence, "whose signature is false") })
+	c.expectSigned(m.plan.key(r.Switch, r.Generation), "report", digest, e.signature, func() { blame(Evidence, "whose signature is false") })
 
 	if starts, goesOn := seq == 0 && boot == was.boot+1, boot > 0 && boot == was.boot && seq == was.seq+1; !starts && !goesOn {
 		blame(Order, fmt.Sprintf("right after report %d of boot %d", was.seq, was.boot))
@@ -91,24 +84,22 @@ func (c *checker) playReport(version int, entry []byte) {
 	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time}
 	m.hear(r.Switch, len(r.Observations) > 0 && r.Observations[len(r.Observations)-1].GetHeartbeat() != nil)
 
+	aboutFlows := false
 	for _, o := range r.Observations {
 		switch o := o.Kind.(type) {
 		case *pb.Observation_LinkUp:
 			c.playLinkUp(r.Switch, o.LinkUp, blame)
 		case *pb.Observation_PortDown:
 			m.state(port{r.Switch, o.PortDown.GetPort()}, statement{counter: counter{r.Generation, boot, o.PortDown.GetN()}})
-		case *pb.Observation_FlowSet:
-			m.setFlow(r.Switch, o.FlowSet)
-		case *pb.Observation_FlowDelete:
-			delete(m.flows[r.Switch], keyOf(o.FlowDelete))
-			delete(m.flowFacts[r.Switch], string(flowFact(r.Switch, o.FlowDelete).key))
-		case *pb.Observation_FlowsClear:
-			delete(m.flows, r.Switch)
-			delete(m.flowFacts, r.Switch)
+		case *pb.Observation_FlowSet, *pb.Observation_FlowDelete, *pb.Observation_FlowsClear:
+			aboutFlows = true
 		case *pb.Observation_Heartbeat:
 		default:
 			blame(Evidence, "with an observation of no known kind")
 		}
+	}
+	if aboutFlows {
+		m.aboutFlows[r.Switch] = append(m.aboutFlows[r.Switch], e.body)
 	}
 }
 

@@ -15,35 +15,64 @@ const (
 )
 
 // entry is a key and its value in the Merkle tree.
-type entry struct{ key, value []byte }
+type entry struct {
+	key, value []byte
+	// whole is set if the entry stands for all of a switch's, the first of which has the key.
+	whole *node
+}
+
+// node is the hash and the size of some entries.
+type node struct {
+	hash hash
+	size uint64
+}
 
 // checkRoot builds the tree from nothing at a sample of versions, and compares its root with the log's.
 func (c *checker) checkRoot(version int) {
-	last := len(c.log) - 1
-	if every := 1 + last*len(c.model.plan.links)/rootBudget; version%every != 0 && version != last {
+	m, last := c.model, len(c.log)-1
+	if every := 1 + last*len(m.plan.links)/rootBudget; version%every != 0 && version != last {
 		return
 	}
 	c.count("roots", 1)
-	entries := c.model.entries()
-	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
-	if root, _ := subtree(entries); root != c.log[version].Root {
-		c.violate(Root, "version %d has the root %x, but the %d facts of the log so far hash to %x", version, c.log[version].Root, len(entries), root)
+	ports, switches := make([][]port, len(m.plan.switches)), make([][]entry, len(m.plan.switches))
+	for at := range m.ports {
+		ports[at.sw] = append(ports[at.sw], at)
+	}
+	m.eachSwitch(func(sw uint32) { switches[sw] = condense(sorted(m.switchEntries(sw, ports[sw]))) })
+	if root := subtree(append(sorted(m.commonEntries()), slices.Concat(switches...)...)).hash; root != c.log[version].Root {
+		c.violate(Root, "version %d has the root %x, but the facts of the log so far hash to %x", version, c.log[version].Root, root)
 	}
 }
 
-// subtree returns the hash and the size of some sorted entries.
-func subtree(entries []entry) (hash, uint64) {
-	var page []byte
+func sorted(entries []entry) []entry {
+	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
+	return entries
+}
+
+// condense replaces a switch's entries by their subtree. They have one of their own if they fill more
+// than a page, since no other key begins as theirs do.
+func condense(entries []entry) []entry {
+	if whole := subtree(entries); whole.size > pageSize {
+		return []entry{{key: entries[0].key, whole: &whole}}
+	}
+	return entries
+}
+
+// subtree returns the node of some sorted entries.
+func subtree(entries []entry) node {
+	if len(entries) == 1 && entries[0].whole != nil {
+		return *entries[0].whole
+	}
+	page := make([]byte, 0, 2*pageSize)
 	for _, e := range entries {
-		if page = e.appendTo(page); len(page) > pageSize && len(entries) > 1 {
+		if page = e.appendTo(page); e.whole != nil || len(page) > pageSize && len(entries) > 1 {
 			pivot := pivotOf(entries[0].key, entries[len(entries)-1].key)
 			split := sort.Search(len(entries), func(i int) bool { return bytes.Compare(entries[i].key, pivot) >= 0 })
-			left, leftSize := subtree(entries[:split])
-			right, rightSize := subtree(entries[split:])
-			return sha256.Sum256(slices.Concat([]byte{0}, left[:], right[:], numbers(leftSize, rightSize), pivot)), leftSize + rightSize
+			left, right := subtree(entries[:split]), subtree(entries[split:])
+			return node{sha256.Sum256(slices.Concat([]byte{0}, left.hash[:], right.hash[:], numbers(left.size, right.size), pivot)), left.size + right.size}
 		}
 	}
-	return sha256.Sum256(page), uint64(len(page))
+	return node{sha256.Sum256(page), uint64(len(page))}
 }
 
 func (e entry) appendTo(page []byte) []byte {

@@ -36,13 +36,17 @@ type roster struct {
 type voteID struct {
 	kind      pb.VoteKind
 	digest    hash
-	signature string
+	signature [signatureSize]byte
 }
 
 func idOf(v *pb.Vote) voteID {
 	s := v.Stamp
 	fields := []uint64{uint64(v.Member), v.Epoch, v.Term, v.Height, v.LockTerm, s.GetIncarnation(), s.GetCounter(), s.GetPardon()}
-	return voteID{v.Kind, digestOf(fields, v.Block), string(v.Signature)}
+	id := voteID{kind: v.Kind, digest: digestOf(fields, v.Block)}
+	if len(v.Signature) == signatureSize {
+		id.signature = [signatureSize]byte(v.Signature)
+	}
+	return id
 }
 
 func parseRoster(raw []byte) (*roster, error) {
@@ -107,7 +111,7 @@ func (c *checker) followEpochs() {
 		if rec.GetEpoch() != nil && !c.record.lying(f.Name, rec.Time) {
 			changes = append(changes, rec)
 		}
-	})
+	}, history.OfEpoch)
 	slices.SortStableFunc(changes, byTime)
 	for _, rec := range changes {
 		if err := c.followEpoch(rec.GetEpoch()); err != nil {
@@ -147,7 +151,7 @@ func (c *checker) followEpoch(change *pb.EpochChange) error {
 // A bad signature comes to light later; for any other fault the block is nil.
 func (c *checker) certified(certificate *pb.Certificate, kind pb.VoteKind) *block {
 	c.count("certificates", 1)
-	b, err := parseBlock(certificate.GetHeader())
+	b, err := c.record.header(certificate.GetHeader())
 	if err != nil {
 		c.violate(Certificate, "%v", err)
 		return nil

@@ -19,7 +19,7 @@ const searchBudget = 360_000_000
 // an even sample is also compared with a search.
 type routes struct {
 	*checker
-	answers  map[uint64][]*history.Read
+	answers  [][]history.Raw
 	sample   sampler
 	searches errgroup.Group
 }
@@ -42,28 +42,31 @@ type question struct {
 }
 
 func startRoutes(c *checker) *routes {
-	r := &routes{checker: c, answers: map[uint64][]*history.Read{}}
+	r := &routes{checker: c, answers: make([][]history.Raw, len(c.log))}
 	r.searches.SetLimit(runtime.GOMAXPROCS(0))
-	first := map[question]*history.Read{}
-	c.record.each(history.Readers, func(_ *file, rec *history.Record) {
-		read := rec.GetRead()
-		if read == nil || read.Error != "" {
-			return
-		}
-		q := question{read.Version, read.Src, read.Dst}
-		if other := first[q]; other != nil {
-			c.count("answers repeated at one version", 1)
-			if sameAnswer(read, other) {
-				return
+	first := map[question]history.Raw{}
+	for _, f := range c.record.by(history.Readers) {
+		for raw, rec := range c.record.of(f, history.OfRead) {
+			read := rec.GetRead()
+			if read == nil || read.Error != "" {
+				continue
 			}
-			c.violate(Equal, "%s has two answers, %v and %v", describe(read), other.Path, read.Path)
+			q := question{read.Version, read.Src, read.Dst}
+			if before, repeated := first[q]; repeated {
+				c.count("answers repeated at one version", 1)
+				other := c.record.decode(before).GetRead()
+				if sameAnswer(read, other) {
+					continue
+				}
+				c.violate(Equal, "%s has two answers, %v and %v", describe(read), other.Path, read.Path)
+			}
+			if read.Version >= uint64(len(c.log)) {
+				c.violate(Route, "%s is of a version that the log never reaches", describe(read))
+				continue
+			}
+			first[q], r.answers[read.Version] = raw, append(r.answers[read.Version], raw)
 		}
-		if read.Version >= uint64(len(c.log)) {
-			c.violate(Route, "%s is of a version that the log never reaches", describe(read))
-			return
-		}
-		first[q], r.answers[read.Version] = read, append(r.answers[read.Version], read)
-	})
+	}
 	r.sample = newSampler(len(first), len(c.model.plan.links))
 	return r
 }
@@ -77,13 +80,19 @@ func describe(a *history.Read) string {
 }
 
 // at checks the readers' answers of the version that the model is at.
-func (r *routes) at(version uint64) { r.check(Route, "", r.answers[version], &r.sample) }
+func (r *routes) at(version uint64) {
+	answers := make([]*history.Read, len(r.answers[version]))
+	for i, raw := range r.answers[version] {
+		answers[i] = r.record.decode(raw).GetRead()
+	}
+	r.check(Route, "", answers, &r.sample)
+}
 
 func (r *routes) finish() { _ = r.searches.Wait() } // No search fails.
 
 func (r *routes) check(rule Rule, whose string, answers []*history.Read, sample *sampler) {
 	p, g := r.model.plan, r.model.graph
-	var costs []uint64
+	var costs weights
 	for _, a := range answers {
 		src, knownSrc := p.named[a.Src]
 		dst, knownDst := p.named[a.Dst]
@@ -104,8 +113,8 @@ func (r *routes) check(rule Rule, whose string, answers []*history.Read, sample 
 		if !sample.take() {
 			continue
 		}
-		if costs == nil {
-			costs = r.model.weights()
+		if costs.costs == nil {
+			costs = r.model.weights().clone()
 		}
 		r.searches.Go(func() error {
 			r.count("routes searched", 1)
@@ -114,7 +123,7 @@ func (r *routes) check(rule Rule, whose string, answers []*history.Read, sample 
 			} else if best != claimed {
 				r.violate(rule, "%s%s misses one that costs %d", whose, describe(a), best%unvouchedWeight)
 			} else if i := g.departure(a, route); i >= 0 {
-				r.violate(rule, "%s%s breaks a tie wrongly: it should leave %s by port %q", whose, describe(a), a.Path[i], route[i].port)
+				r.violate(rule, "%s%s breaks a tie wrongly: it should leave %s by port %q", whose, describe(a), a.Path[i], g.port(route[i]))
 			}
 			return nil
 		})
@@ -124,7 +133,7 @@ func (r *routes) check(rule Rule, whose string, answers []*history.Read, sample 
 // departure returns the first hop at which an answer leaves a route of the same cost, or -1.
 func (g *graph) departure(a *history.Read, route []hop) int {
 	for i, h := range route {
-		if a.Path[i+1] != g.names[h.to] || len(a.Ports) > 0 && a.Ports[i] != h.port {
+		if a.Path[i+1] != g.names[h.to] || len(a.Ports) > 0 && a.Ports[i] != g.port(h) {
 			return i
 		}
 	}
@@ -173,12 +182,12 @@ func (m *model) walk(a *history.Read, via string) (total uint64, _ error) {
 // stands for the cheapest.
 func (m *model) hopCost(out port, to uint32) uint64 {
 	var cheapest uint64
-	for _, h := range m.graph.hops[out.sw] {
-		if h.to != to || m.costs[h.link] == 0 || out.name != "" && !slices.Contains(m.plan.links[h.link].ends[:], out) {
+	for i, h := range m.graph.hops[out.sw] {
+		if h.to != to || out.name != "" && m.graph.port(h) != out.name {
 			continue
 		}
-		if cheapest == 0 || m.weight(h.link) < cheapest {
-			cheapest = m.weight(h.link)
+		if weight := m.weights().of(m.graph.first[out.sw]+uint32(i), out.sw, to); weight > 0 && (cheapest == 0 || weight < cheapest) {
+			cheapest = weight
 		}
 	}
 	return cheapest

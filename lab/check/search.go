@@ -1,55 +1,72 @@
 package check
 
 import (
-	"container/heap"
 	"math"
 	"slices"
+	"sync"
 )
 
 // graph is the planned wiring and policies. It never changes, so searches run beside the replay.
 type graph struct {
 	// hops holds each switch's links, in the order in which they win a tie.
-	hops         [][]hop
+	hops [][]hop
+	// places holds where each link's two hops stand in a list of all hops, switch by switch, and first where each switch's begin.
+	places       [][2]uint32
+	first        []uint32
+	ends         [][2]port
 	names, roles []string
 }
 
-type hop struct {
-	to, link uint32
-	port     string
-}
+type hop struct{ to, link uint32 }
 
 func newGraph(p *plan) *graph {
-	g := &graph{hops: make([][]hop, len(p.switches))}
+	g := &graph{hops: make([][]hop, len(p.switches)), ends: make([][2]port, len(p.links))}
 	for _, s := range p.switches {
 		g.names, g.roles = append(g.names, s.name), append(g.roles, s.role)
 	}
 	for i, l := range p.links {
 		a, b := l.ends[0], l.ends[1]
-		g.hops[a.sw] = append(g.hops[a.sw], hop{b.sw, uint32(i), a.name})
-		g.hops[b.sw] = append(g.hops[b.sw], hop{a.sw, uint32(i), b.name})
+		if g.ends[i] = l.ends; b.compare(a) < 0 {
+			g.ends[i] = [2]port{b, a}
+		}
+		g.hops[a.sw] = append(g.hops[a.sw], hop{b.sw, uint32(i)})
+		g.hops[b.sw] = append(g.hops[b.sw], hop{a.sw, uint32(i)})
 	}
-	lowerEnd := func(h hop) port { return slices.MinFunc(p.links[h.link].ends[:], port.compare) }
+	g.places = make([][2]uint32, len(p.links))
+	place := uint32(0)
 	for _, hops := range g.hops {
-		slices.SortFunc(hops, func(x, y hop) int { return lowerEnd(x).compare(lowerEnd(y)) })
+		slices.SortFunc(hops, func(x, y hop) int { return g.ends[x.link][0].compare(g.ends[y.link][0]) })
+		g.first = append(g.first, place)
+		for _, h := range hops {
+			g.places[h.link], place = [2]uint32{place, g.places[h.link][0]}, place+1
+		}
 	}
 	return g
+}
+
+// port returns the name of the port by which a hop leaves.
+func (g *graph) port(h hop) string {
+	if ends := g.ends[h.link]; ends[0].sw == h.to {
+		return ends[1].name
+	}
+	return g.ends[h.link][0].name
 }
 
 const unreachable = math.MaxUint64
 
 // cheapest returns the one route that docs/routes.md allows, through a switch of the role via if there
 // is one, and its cost. The result is exact if some route costs no more than limit.
-func (g *graph) cheapest(costs []uint64, src, dst uint32, via string, limit uint64) (route []hop, cost uint64) {
-	after := g.distances(costs, frontier{{dst, 0}}, limit)
+func (g *graph) cheapest(w weights, src, dst uint32, via string, limit uint64) (route []hop, cost uint64) {
+	after := g.distances(w, []reached{{dst, 0}}, limit)
 	left := after
 	if via != "" {
-		var waypoints frontier
+		var waypoints []reached
 		for sw, role := range g.roles {
 			if role == via && after[sw] != unreachable {
 				waypoints = append(waypoints, reached{uint32(sw), after[sw]})
 			}
 		}
-		left = g.distances(costs, waypoints, limit)
+		left = g.distances(w, waypoints, limit)
 	}
 	if cost = left[src]; cost == unreachable {
 		return nil, cost
@@ -58,49 +75,37 @@ func (g *graph) cheapest(costs []uint64, src, dst uint32, via string, limit uint
 		if g.roles[at] == via {
 			left = after
 		}
-		route = append(route, g.hops[at][slices.IndexFunc(g.hops[at], func(h hop) bool {
-			return costs[h.link] > 0 && left[h.to] < left[at] && left[at]-left[h.to] == costs[h.link]
-		})])
+		for i, h := range g.hops[at] {
+			if left[h.to] < left[at] && left[at]-left[h.to] == w.of(g.first[at]+uint32(i), at, h.to) {
+				route = append(route, h)
+				break
+			}
+		}
 	}
 	return route, cost
 }
 
-// distances is Dijkstra's search, from the open switches to every switch within the limit.
-func (g *graph) distances(costs []uint64, open frontier, limit uint64) []uint64 {
-	distance := slices.Repeat([]uint64{unreachable}, len(g.hops))
-	for _, start := range open {
+var frontiers = sync.Pool{New: func() any { return new(frontier) }}
+
+// distances is Dijkstra's search, from some switches to every switch within the limit.
+func (g *graph) distances(w weights, starts []reached, limit uint64) []uint64 {
+	distance, open := slices.Repeat([]uint64{unreachable}, len(g.hops)), frontiers.Get().(*frontier)
+	defer frontiers.Put(open)
+	for _, start := range starts {
 		distance[start.sw] = start.distance
+		open.add(start)
 	}
-	for heap.Init(&open); len(open) > 0; {
-		near := heap.Pop(&open).(reached)
+	for near, more := open.take(); more; near, more = open.take() {
 		if near.distance > distance[near.sw] {
 			continue
 		}
-		for _, h := range g.hops[near.sw] {
-			if d := near.distance + costs[h.link]; costs[h.link] > 0 && d <= limit && d < distance[h.to] {
+		first := g.first[near.sw]
+		for i, h := range g.hops[near.sw] {
+			if d := near.distance + w.of(first+uint32(i), near.sw, h.to); d < distance[h.to] && d > near.distance && d <= limit {
 				distance[h.to] = d
-				heap.Push(&open, reached{h.to, d})
+				open.add(reached{h.to, d})
 			}
 		}
 	}
 	return distance
-}
-
-type reached struct {
-	sw       uint32
-	distance uint64
-}
-
-// frontier is a heap of switches, the nearest first.
-type frontier []reached
-
-func (f frontier) Len() int           { return len(f) }
-func (f frontier) Less(i, j int) bool { return f[i].distance < f[j].distance }
-func (f frontier) Swap(i, j int)      { f[i], f[j] = f[j], f[i] }
-func (f *frontier) Push(x any)        { *f = append(*f, x.(reached)) }
-
-func (f *frontier) Pop() any {
-	last := (*f)[len(*f)-1]
-	*f = (*f)[:len(*f)-1]
-	return last
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-const signatureBatch = 256
+const signatureBatch = 1024
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
@@ -54,7 +54,7 @@ type signatures struct {
 }
 
 func startSignatures(f *findings) *signatures {
-	s := &signatures{batches: make(chan []signed, 1024)}
+	s := &signatures{batches: make(chan []signed, 256)}
 	for range runtime.GOMAXPROCS(0) {
 		s.workers.Go(func() {
 			for batch := range s.batches {

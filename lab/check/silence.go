@@ -1,5 +1,10 @@
 package check
 
+import (
+	"maps"
+	"slices"
+)
+
 // Times of the roll call, in microseconds, as docs/routes.md gives them.
 const callEvery, breakAfter, silentAfter = 5e6, 65e6, 150e6
 
@@ -36,33 +41,37 @@ func (m *model) hear(sw uint32, heartbeat bool) {
 	}
 }
 
-// weight returns what routes count for a link, or 0 if it is not usable.
-func (m *model) weight(link uint32) uint64 {
-	cost := uint64(m.costs[link])
-	if cost == 0 || m.roll == nil || len(m.roll.absent) == 0 {
-		return cost
+// weights is what routes count for the links at one version.
+type weights struct {
+	costs  []uint32
+	absent map[uint32]bool
+}
+
+func (m *model) weights() weights {
+	if m.roll == nil {
+		return weights{costs: m.costs}
 	}
-	if ends := m.plan.links[link].ends; m.roll.absent[ends[0].sw] && m.roll.absent[ends[1].sw] {
+	return weights{m.costs, m.roll.absent}
+}
+
+func (w weights) clone() weights { return weights{slices.Clone(w.costs), maps.Clone(w.absent)} }
+
+// of returns the weight of the hop at a place in the graph, or 0 if its link is not usable.
+func (w weights) of(place, from, to uint32) uint64 {
+	cost := uint64(w.costs[place])
+	if len(w.absent) > 0 && cost > 0 && w.absent[from] && w.absent[to] {
 		cost += unvouchedWeight
 	}
 	return cost
-}
-
-func (m *model) weights() []uint64 {
-	all := make([]uint64, len(m.costs))
-	for link := range all {
-		all[link] = m.weight(uint32(link))
-	}
-	return all
 }
 
 func (r *rollCall) entries() []entry {
 	if r == nil {
 		return nil
 	}
-	entries := []entry{{[]byte{rollCallArea}, numbers(uint64(r.since), uint64(r.last))}}
+	entries := []entry{{key: []byte{rollCallArea}, value: numbers(uint64(r.since), uint64(r.last))}}
 	for sw := range r.absent {
-		entries = append(entries, entry{numberedKey(absentArea, sw), []byte{1}})
+		entries = append(entries, entry{key: numberedKey(absentArea, sw), value: []byte{1}})
 	}
 	return entries
 }

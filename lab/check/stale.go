@@ -23,11 +23,11 @@ func (c *checker) heldVersions() map[string][]held {
 	all := map[string][]held{}
 	c.record.each(history.Controller, func(f *file, rec *history.Record) {
 		if commit := rec.GetCommit(); commit != nil {
-			if b, err := parseBlock(commit.Header); err == nil {
+			if b, err := c.record.header(commit.Header); err == nil {
 				all[f.Name] = append(all[f.Name], held{rec.Time, b.version()})
 			}
 		}
-	})
+	}, history.OfCommit)
 	return all
 }
 

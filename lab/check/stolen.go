@@ -12,7 +12,7 @@ import (
 // true evidence, since no controller can tell them from the switch's own. No other report of a controller is.
 func (c *checker) admitCounterfeits() {
 	for _, f := range c.record.files {
-		for _, report := range f.counterfeits {
+		for _, report := range f.reports {
 			var r pb.Report
 			_, body, err := splitSigned(report.entry)
 			if err == nil && r.UnmarshalVTUnsafe(body) == nil && c.stole(f.Name, r.Switch) {

@@ -218,7 +218,7 @@ func (p *part) runCrew(ctx context.Context, begin func(context.Context, *crew) e
 }
 
 // afterwards returns a command that works on a drill's workload, run folder and outputs.
-func afterwards(use, short string, run func(*cobra.Command, *workload.Workload, *runfolder.Folder, out) error) *cobra.Command {
+func afterwards(use, short string, read func(string) (*workload.Workload, error), run func(*cobra.Command, *workload.Workload, *runfolder.Folder, out) error) *cobra.Command {
 	var runDir, outDir string
 	cmd := &cobra.Command{Use: use + " DIR --run RUN --out OUT", Short: short, Args: cobra.ExactArgs(1)}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -226,7 +226,7 @@ func afterwards(use, short string, run func(*cobra.Command, *workload.Workload, 
 		if err != nil {
 			return err
 		}
-		w, err := workload.Read(args[0])
+		w, err := read(args[0])
 		if err != nil {
 			return err
 		}
@@ -238,7 +238,7 @@ func afterwards(use, short string, run func(*cobra.Command, *workload.Workload, 
 }
 
 func exportCommand() *cobra.Command {
-	return afterwards("export", "Read the view from each controller that answers, once the switches have settled",
+	return afterwards("export", "Read the view from each controller that answers, once the switches have settled", workload.ReadOutline,
 		func(cmd *cobra.Command, w *workload.Workload, folder *runfolder.Folder, o out) error {
 			c, err := folder.Client()
 			if err != nil {
@@ -266,7 +266,7 @@ func exportCommand() *cobra.Command {
 }
 
 func mergeCommand() *cobra.Command {
-	return afterwards("merge", "Check the parts' records, gathered in OUT/history, and write the result and the report",
+	return afterwards("merge", "Check the parts' records, gathered in OUT/history, and write the result and the report", workload.Read,
 		func(cmd *cobra.Command, w *workload.Workload, folder *runfolder.Folder, o out) error {
 			var trouble []string
 			if _, err := os.Stat(o.exportedVersion()); err != nil {

@@ -62,7 +62,7 @@ type Fleet struct {
 	playing sync.Mutex
 	zero    time.Time
 	steps   []runfolder.Step
-	lag     time.Duration
+	lags    history.Usage
 }
 
 // New loads a share and its keys, and no others. The record may be nil.
@@ -99,7 +99,8 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 	go f.record.RecordUsage(ctx, func(u *history.Usage) {
 		f.playing.Lock()
 		defer f.playing.Unlock()
-		u.LagMicros, f.lag = f.lag.Microseconds(), 0
+		u.LagMicros, u.LagCounts = f.lags.LagMicros, f.lags.LagCounts
+		f.lags.Reset()
 	})
 	if !clock.Until(ctx, time.Now().Add(f.share.BootAfter)) {
 		return nil
@@ -149,7 +150,7 @@ func (f *Fleet) playDue(ctx context.Context) (next time.Time, more bool) {
 		if late < 0 {
 			return due, true
 		}
-		f.lag = max(f.lag, late)
+		f.lags.AddLag(late)
 		f.devices[step.Switch].play(ctx, step, due)
 	}
 	return time.Time{}, false

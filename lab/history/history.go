@@ -3,15 +3,10 @@
 package history
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
-
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // The files of a history folder, besides the records.
@@ -25,6 +20,8 @@ const (
 const (
 	magic     = "cairn history 1\n"
 	extension = ".rec"
+	// lengthSize is the size of the length that leads each record.
+	lengthSize = 4
 	// maxRecord is above the largest block's record.
 	maxRecord = 8 << 20
 )
@@ -78,55 +75,21 @@ func Files(dir string) ([]File, error) {
 }
 
 // Scan calls visit for each record of the file, in order, and stops at the first error. The visitor
-// may keep the records. A last record that a crash cut short is left out.
+// may keep the records.
 func (f File) Scan(visit func(*Record) error) error {
-	file, err := os.Open(f.Path)
+	m, err := f.Map()
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	if err := scan(file, visit); err != nil {
-		return fmt.Errorf("%s: %w", f.Path, err)
+	defer m.Close()
+	for _, raw := range m.Records() {
+		record, err := raw.Copy()
+		if err == nil {
+			err = visit(record)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", f.Path, err)
+		}
 	}
 	return nil
-}
-
-func scan(src io.Reader, visit func(*Record) error) error {
-	in := bufio.NewReaderSize(src, 1<<16)
-	buf := make([]byte, len(magic))
-	if _, err := io.ReadFull(in, buf); err != nil {
-		return unlessCut(err)
-	}
-	if string(buf) != magic {
-		return fmt.Errorf("it starts with %q, and not with %q", buf, magic)
-	}
-	for {
-		if _, err := io.ReadFull(in, buf[:4]); err != nil {
-			return unlessCut(err)
-		}
-		size, _ := protowire.ConsumeFixed32(buf[:4])
-		if size > maxRecord {
-			return fmt.Errorf("a record claims %d bytes, and the limit is %d", size, maxRecord)
-		}
-		if int(size) > cap(buf) {
-			buf = make([]byte, size)
-		}
-		if _, err := io.ReadFull(in, buf[:size]); err != nil {
-			return unlessCut(err)
-		}
-		record := new(Record)
-		if err := record.UnmarshalVT(buf[:size]); err != nil {
-			return err
-		}
-		if err := visit(record); err != nil {
-			return err
-		}
-	}
-}
-
-func unlessCut(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil
-	}
-	return err
 }

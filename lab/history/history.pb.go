@@ -1370,7 +1370,10 @@ type Usage struct {
 	// The size of a controller's data folder.
 	DiskBytes uint64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// How late the part played its most delayed event since the last sample.
-	LagMicros     int64 `protobuf:"varint,5,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	LagMicros int64 `protobuf:"varint,5,opt,name=lag_micros,json=lagMicros,proto3" json:"lag_micros,omitempty"`
+	// How many events it played since the last sample, by their lag. Class i ends at 100 microseconds
+	// times 2 to the power of i/4.
+	LagCounts     []uint32 `protobuf:"varint,6,rep,packed,name=lag_counts,json=lagCounts,proto3" json:"lag_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1441,13 @@ func (x *Usage) GetLagMicros() int64 {
 		return x.LagMicros
 	}
 	return 0
+}
+
+func (x *Usage) GetLagCounts() []uint32 {
+	if x != nil {
+		return x.LagCounts
+	}
+	return nil
 }
 
 // Milestone marks a stage in a part's life.
@@ -1582,7 +1592,7 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\x03arg\x18\x04 \x01(\tR\x03arg\"2\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12\x12\n" +
-	"\x04what\x18\x02 \x01(\tR\x04what\"\xa7\x01\n" +
+	"\x04what\x18\x02 \x01(\tR\x04what\"\xc6\x01\n" +
 	"\x05Usage\x12\x1d\n" +
 	"\n" +
 	"cpu_micros\x18\x01 \x01(\x03R\tcpuMicros\x12$\n" +
@@ -1591,7 +1601,9 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x1d\n" +
 	"\n" +
-	"lag_micros\x18\x05 \x01(\x03R\tlagMicros\"6\n" +
+	"lag_micros\x18\x05 \x01(\x03R\tlagMicros\x12\x1d\n" +
+	"\n" +
+	"lag_counts\x18\x06 \x03(\rR\tlagCounts\"6\n" +
 	"\tMilestone\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.cairn.lab.v1.StageR\x05stage*y\n" +
 	"\x05Stage\x12\x15\n" +

@@ -157,8 +157,8 @@ func (rec *records) lastFresh(s stretch) (last time.Duration, stale bool) {
 				fresh[l.Name] = record.GetStatus().Fresh
 			}
 		}
-		for _, record := range l.read {
-			if read, at := record.GetRead(), rec.at(record.Time); read.Error == "" && !read.Stale && at < s.end {
+		for _, read := range l.reads {
+			if at := rec.at(read.answered); !read.failed && !read.stale && at < s.end {
 				last = max(last, at)
 			}
 		}

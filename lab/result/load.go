@@ -3,6 +3,7 @@ package result
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -43,9 +44,18 @@ type height struct{ epoch, number uint64 }
 
 // life is what one file says about its own process.
 type life struct {
-	history.File
-	stages                        map[history.Stage]int64
-	usage, statuses, faults, read []*history.Record
+	*history.Mapped
+	stages                  map[history.Stage]int64
+	usage, statuses, faults []*history.Record
+	reads                   []read
+}
+
+// read is a route question.
+type read struct {
+	asked, answered int64
+	failed, stale   bool
+	// probe is the whole record of a question that follows a cut.
+	probe *history.Read
 }
 
 type signedReport struct {
@@ -53,23 +63,29 @@ type signedReport struct {
 	id              ident.Hash
 	position        evidence.Position
 	signed, receipt int64
+	// logged says that it is in the final log.
+	logged bool
 }
 
-func load(dir string) (*records, error) {
-	genesis, err := os.ReadFile(filepath.Join(dir, history.PlanFile))
-	if err != nil {
-		return nil, err
-	}
-	files, err := history.Files(dir)
-	if err != nil {
-		return nil, err
-	}
-	rec := &records{
+func newRecords() *records {
+	return &records{
 		blocks: map[ident.Hash]*history.Block{}, commits: map[ident.Hash]int64{}, names: map[ident.Member]string{},
 		locks: map[height]cert.Header{}, recoveries: map[height]int64{},
 	}
+}
+
+// load reads a history, whose files stay in use until close.
+func (rec *records) load(dir string) error {
+	genesis, err := os.ReadFile(filepath.Join(dir, history.PlanFile))
+	if err != nil {
+		return err
+	}
+	files, err := history.Files(dir)
+	if err != nil {
+		return err
+	}
 	if rec.plan, err = plan.ParseGenesis(genesis); err != nil {
-		return nil, err
+		return err
 	}
 	rec.name(rec.plan.Roster())
 	rec.switches = make([][]*signedReport, rec.plan.NumSwitches())
@@ -77,25 +93,50 @@ func load(dir string) (*records, error) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, file := range files {
-		l := &life{File: file, stages: map[history.Stage]int64{}}
+		l := &life{stages: map[history.Stage]int64{}}
 		rec.lives = append(rec.lives, l)
-		group.Go(func() error { return rec.scan(l) })
+		group.Go(func() (err error) {
+			if l.Mapped, err = file.Map(); err != nil {
+				return err
+			}
+			if err := rec.scan(l); err != nil {
+				return fmt.Errorf("%s: %w", file.Path, err)
+			}
+			return nil
+		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
 	for _, l := range rec.lives {
 		rec.zero = max(rec.zero, l.stages[history.Stage_STAGE_ZERO])
 	}
 	if rec.zero == 0 {
-		return nil, errors.New("the history ends before time 0 of the schedule")
+		return errors.New("the history ends before time 0 of the schedule")
 	}
-	return rec, nil
+	return nil
+}
+
+func (rec *records) close() {
+	for _, l := range rec.lives {
+		_ = l.Close() // It was only read.
+	}
 }
 
 func (rec *records) scan(l *life) error {
 	awaiting := map[uint32][]*signedReport{}
-	return l.Scan(func(r *history.Record) error {
+	for field, raw := range l.Records(
+		history.OfSigned, history.OfReceipt, history.OfPower, history.OfRead, history.OfStatus, history.OfFault, history.OfUsage,
+		history.OfMilestone, history.OfBlock, history.OfLock, history.OfCommit, history.OfEpoch,
+	) {
+		decode := raw.Decode
+		if field == history.OfFault || field == history.OfEpoch {
+			decode = raw.Copy // The result quotes their names.
+		}
+		r, err := decode()
+		if err != nil {
+			return err
+		}
 		switch kind := r.Kind.(type) {
 		case *history.Record_Signed:
 			if l.Role != history.Switches {
@@ -119,7 +160,11 @@ func (rec *records) scan(l *life) error {
 		case *history.Record_Power:
 			delete(awaiting, kind.Power.Switch)
 		case *history.Record_Read:
-			l.read = append(l.read, r)
+			asked := read{asked: kind.Read.Asked, answered: r.Time, failed: kind.Read.Error != "", stale: kind.Read.Stale}
+			if kind.Read.Probe > 0 {
+				asked.probe = kind.Read
+			}
+			l.reads = append(l.reads, asked)
 		case *history.Record_Status:
 			l.statuses = append(l.statuses, r)
 		case *history.Record_Fault:
@@ -129,10 +174,12 @@ func (rec *records) scan(l *life) error {
 		case *history.Record_Milestone:
 			l.stages[kind.Milestone.Stage] = r.Time
 		case *history.Record_Block, *history.Record_Lock, *history.Record_Commit, *history.Record_Epoch:
-			return rec.addToLog(r)
+			if err := rec.addToLog(r); err != nil {
+				return err
+			}
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 func (rec *records) addToLog(r *history.Record) error {
@@ -196,7 +243,7 @@ func (rec *records) loadTime() time.Duration {
 }
 
 // streams returns each switch's reports in the final log, at the switch's place in the network.
-func (rec *records) streams(n *netfile.Network, log *finalLog) [][]ledger.Report {
+func (rec *records) streams(n *netfile.Network) [][]ledger.Report {
 	streams := make([][]ledger.Report, len(n.Switches))
 	for i, sw := range n.Switches {
 		id, known := rec.plan.Named(sw.Name)
@@ -204,7 +251,7 @@ func (rec *records) streams(n *netfile.Network, log *finalLog) [][]ledger.Report
 			continue
 		}
 		for _, s := range rec.switches[id] {
-			if _, logged := log.holder[s.id]; !logged {
+			if !s.logged {
 				continue
 			}
 			report := ledger.Report{Entry: s.entry, Signed: rec.at(s.signed), Receipt: ledger.Never}

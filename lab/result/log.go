@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
@@ -12,10 +13,24 @@ import (
 	"github.com/cairn-sdn/cairn/lab/ledger"
 )
 
-// finalLog is the blocks that became final, in order, and the block that holds each entry.
+// finalLog is the blocks that became final, in order.
 type finalLog struct {
 	blocks []*finalBlock
-	holder map[ident.Hash]*finalBlock
+	// tally counts the reports that had become final, at each moment when some did.
+	tally []tally
+}
+
+type tally struct {
+	at      time.Duration
+	reports int
+}
+
+// reportsBy counts the reports that became final before a time.
+func (log *finalLog) reportsBy(at time.Duration) int {
+	if i := sort.Search(len(log.tally), func(i int) bool { return log.tally[i].at >= at }); i > 0 {
+		return log.tally[i-1].reports
+	}
+	return 0
 }
 
 type finalBlock struct {
@@ -23,11 +38,16 @@ type finalBlock struct {
 	// final is when the first controller held it as final.
 	final time.Duration
 	// oldest is when the oldest of its reports was signed, or ledger.Never if it has none.
-	oldest time.Duration
+	oldest  time.Duration
+	reports int
 }
 
 func (rec *records) finalLog() *finalLog {
-	log := &finalLog{holder: map[ident.Hash]*finalBlock{}}
+	signed := 0
+	for _, stream := range rec.switches {
+		signed += len(stream)
+	}
+	log, holder := new(finalLog), make(map[ident.Hash]*finalBlock, signed)
 	// A recovery may go on from a block that was only locked.
 	for kept, at := range rec.recoveries {
 		if lock, ok := rec.locks[kept]; ok {
@@ -42,19 +62,24 @@ func (rec *records) finalLog() *finalLog {
 			header, _ := cert.ParseHeader(rec.blocks[hash].Header) // checked on loading
 			block := &finalBlock{Header: header, final: final, oldest: ledger.Never}
 			for ids := rec.blocks[hash].Ids; len(ids) >= len(hash); ids = ids[len(hash):] {
-				log.holder[ident.Hash(ids)] = block
+				holder[ident.Hash(ids)] = block
 			}
 			log.blocks, seen[hash], hash = append(log.blocks, block), true, header.Parent
 		}
 	}
-	slices.SortFunc(log.blocks, func(a, b *finalBlock) int { return a.Mark().Compare(b.Mark()) })
 	for _, stream := range rec.switches {
 		for _, s := range stream {
-			if block := log.holder[s.id]; block != nil {
-				block.oldest = min(block.oldest, rec.at(s.signed))
+			if block := holder[s.id]; block != nil {
+				s.logged, block.oldest, block.reports = true, min(block.oldest, rec.at(s.signed)), block.reports+1
 			}
 		}
 	}
+	reports := 0
+	for _, b := range log.blocks { // They are still in order of time.
+		reports += b.reports
+		log.tally = append(log.tally, tally{b.final, reports})
+	}
+	slices.SortFunc(log.blocks, func(a, b *finalBlock) int { return a.Mark().Compare(b.Mark()) })
 	return log
 }
 

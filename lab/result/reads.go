@@ -16,21 +16,20 @@ func (r *Result) measureReads(rec *records, events []workload.Event, span time.D
 	var waits []time.Duration
 	probes := map[uint32]probe{}
 	for _, l := range rec.lives {
-		for _, record := range l.read {
-			read := record.GetRead()
-			asked, answered := rec.at(read.Asked), rec.at(record.Time)
-			if read.Probe > 0 && int(read.Probe) <= len(events) {
-				if cut := events[read.Probe-1]; !probes[read.Probe].avoided {
-					probes[read.Probe] = probe{read.Error == "" && !read.Leaves(cut.Switch, cut.Port), answered - cut.At}
+		for _, read := range l.reads {
+			asked, answered := rec.at(read.asked), rec.at(read.answered)
+			if event := read.probe.GetProbe(); event > 0 && int(event) <= len(events) {
+				if cut := events[event-1]; !probes[event].avoided {
+					probes[event] = probe{!read.failed && !read.probe.Leaves(cut.Switch, cut.Port), answered - cut.At}
 				}
 			}
 			switch {
 			case asked < 0 || asked > span:
 				continue
-			case read.Error != "":
+			case read.failed:
 				r.Reads.Failed++
 				continue
-			case read.Stale:
+			case read.stale:
 				r.Reads.Stale++
 			default:
 				r.Reads.Fresh++

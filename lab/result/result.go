@@ -17,6 +17,7 @@ import (
 type Result struct {
 	Format        int        `json:"format"`
 	Updates       Updates    `json:"updates"`
+	ReportsPerS   Throughput `json:"reports_per_s"`
 	Latency       Latency    `json:"latency_ms"`
 	CutToRoute    CutToRoute `json:"cut_to_route_ms"`
 	Services      *Services  `json:"services,omitempty"`
@@ -35,6 +36,9 @@ type Result struct {
 	Checked     map[string]int `json:"checked"`
 	Controllers []Process      `json:"controllers"`
 	Harness     Harness        `json:"harness"`
+	// Seconds and Minutes follow the schedule from time 0. A last part that is much shorter is left out.
+	Seconds []Period `json:"seconds"`
+	Minutes []Period `json:"minutes"`
 
 	// Series and Marks are what the report draws.
 	Series []Slice `json:"-"`
@@ -97,11 +101,13 @@ type Outage struct {
 
 // Process is what a controller used. PeakRSSMiB covers the whole run, the load included.
 type Process struct {
-	Name        string  `json:"name"`
-	CPUCores    float64 `json:"cpu_cores"`
-	PeakRSSMiB  float64 `json:"peak_rss_mib"`
-	StormRSSMiB float64 `json:"storm_rss_mib"`
-	DiskMiB     float64 `json:"disk_mib"`
+	Name     string  `json:"name"`
+	CPUCores float64 `json:"cpu_cores"`
+	// MicrosPerReport is all of its CPU time, reads included, over the reports that became final meanwhile.
+	MicrosPerReport float64 `json:"cpu_us_per_report"`
+	PeakRSSMiB      float64 `json:"peak_rss_mib"`
+	StormRSSMiB     float64 `json:"storm_rss_mib"`
+	DiskMiB         float64 `json:"disk_mib"`
 }
 
 // Harness is what the simulated switches and readers used, and how well they kept time.
@@ -109,6 +115,8 @@ type Harness struct {
 	SwitchCores float64 `json:"switch_cores"`
 	ReaderCores float64 `json:"reader_cores"`
 	MaxLagMS    float64 `json:"max_lag_ms"`
+	// Lag is how late the switches' agents were given their events. P50 and P99 are up to a fifth too high.
+	Lag Spread `json:"lag_ms"`
 }
 
 // Slice is the updates of a short stretch of the schedule.
@@ -128,12 +136,13 @@ type Mark struct {
 // Measure computes the figures of the drill that played w and left the history folder dir. The only
 // violations that it finds are crashes, and services' paths that loop or miss their waypoint. It does not need w's flows.
 func Measure(dir string, w *workload.Workload) (*Result, error) {
-	rec, err := load(dir)
-	if err != nil {
+	rec := newRecords()
+	defer rec.close()
+	if err := rec.load(dir); err != nil {
 		return nil, err
 	}
 	log := rec.finalLog()
-	books, err := ledger.Settle(w.Network, w.Events, rec.streams(w.Network, log))
+	books, err := ledger.Settle(w.Network, w.Events, rec.streams(w.Network))
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +154,8 @@ func Measure(dir string, w *workload.Workload) (*Result, error) {
 	r.measureLog(log, rec)
 	r.measureReads(rec, w.Events, span)
 	r.measureFaults(rec, log, books.Updates)
-	r.measureUsage(rec, span)
+	r.measureUsage(rec, log, span)
+	r.measureTimeline(rec, log, books.Updates, span)
 	r.measureServices(rec, w)
 	return r, nil
 }
@@ -155,17 +165,19 @@ func (r *Result) Passed() bool { return len(r.Violations) == 0 && r.Updates.Lost
 
 // Headline gives the main figures in a few lines.
 func (r *Result) Headline() string {
-	var cores, rss float64
+	var cores, micros, rss float64
 	for _, c := range r.Controllers {
-		cores, rss = max(cores, c.CPUCores), max(rss, c.PeakRSSMiB)
+		cores, micros, rss = max(cores, c.CPUCores), max(micros, c.MicrosPerReport), max(rss, c.PeakRSSMiB)
 	}
-	u, l := r.Updates, r.Latency
+	u, l, h := r.Updates, r.Latency, r.Harness
 	lines := []string{
 		fmt.Sprintf("updates      %d offered, %d certified, %d excused, %d lost; %.0f a second, %.2f a report", u.Offered, u.Certified, u.Excused, u.Lost, u.PerS, u.PerReport),
 		fmt.Sprintf("latency      p50 %.1f ms, p99 %.1f ms, max %.1f ms; worst window's p99 %.1f ms", l.P50, l.P99, l.Max, l.WorstWindowP99),
 		fmt.Sprintf("routes       %.0f a second, %d failed; cut to route p50 %.1f ms, p99 %.1f ms", r.RoutesPerS, r.Reads.Failed, r.CutToRoute.P50, r.CutToRoute.P99),
 		fmt.Sprintf("ordering     longest gap %.1f ms, %d leader changes; loaded in %.1f s", r.LongestGapMS, r.LeaderChanges, r.LoadS),
-		fmt.Sprintf("controllers  at most %.2f cores and %.0f MiB; harness %.1f cores, at most %.1f ms late", cores, rss, r.Harness.SwitchCores+r.Harness.ReaderCores, r.Harness.MaxLagMS),
+		fmt.Sprintf("reports      %.0f certified a second, and %.0f in the worst second", r.ReportsPerS.Mean, r.ReportsPerS.Least),
+		fmt.Sprintf("controllers  at most %.2f cores, %.0f µs a report and %.0f MiB", cores, micros, rss),
+		fmt.Sprintf("harness      %.1f cores; late by p50 %.1f ms, p99 %.1f ms, max %.1f ms", h.SwitchCores+h.ReaderCores, h.Lag.P50, h.Lag.P99, h.Lag.Max),
 	}
 	if r.Services != nil {
 		lines = append(lines, r.Services.headline())

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,6 +93,13 @@ func testMeasure(t *testing.T, recovered bool) {
 	c4(1150, &history.Record_Status{Status: &history.Status{Voted: true}})
 	readers(130, &history.Record_Read{Read: &history.Read{Asked: 1000_110_000, Probe: 1, Path: []string{"a", "b"}, Ports: []string{"1"}}})
 	readers(160, &history.Record_Read{Read: &history.Read{Asked: 1000_140_000, Probe: 1}})
+	c2(200, &history.Record_Usage{Usage: &history.Usage{CpuMicros: 100_000, RssBytes: 3 << 20}})
+	c2(1700, &history.Record_Usage{Usage: &history.Usage{CpuMicros: 400_000, RssBytes: 5 << 20, DiskBytes: 2 << 20}})
+	var late history.Usage
+	for _, lag := range slices.Concat(make([]time.Duration, 97), []time.Duration{1500e3, 1500e3, 40e6}) {
+		late.AddLag(lag)
+	}
+	switches(1000, &history.Record_Usage{Usage: &late})
 	for _, writer := range writers {
 		must(writer.Close())
 	}
@@ -107,6 +115,10 @@ func testMeasure(t *testing.T, recovered bool) {
 		"load":           {r.LoadS, 2.5},
 		"catch-up":       {r.CatchUpS, []float64{0.15}},
 		"outages":        {r.Outages, []Outage{{0.2, new(1.0), new(450.0), new(195.0), new(0.2)}}},
+		"throughput":     {r.ReportsPerS, Throughput{Mean: 1, Least: 1}},
+		"seconds":        {r.Seconds, []Period{{OfferedPerS: 2, ReportsPerS: 1, P99: 1100, RSSMiB: 3}, {AtS: 1, ReportsPerS: 1, RSSMiB: 5, DiskMiB: 2}}},
+		"cost":           {r.Controllers[0], Process{Name: "c2", CPUCores: 0.2, MicrosPerReport: 300_000, StormRSSMiB: 5, DiskMiB: 2}},
+		"lag":            {r.Harness.Lag, Spread{P50: 0.1, P99: 1.6, Max: 40}},
 		"liars":          {[][]string{r.Liars, r.Convicted}, [][]string{{"c1"}, {"c1"}}},
 	} {
 		if !reflect.DeepEqual(pair[0], pair[1]) {

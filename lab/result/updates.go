@@ -3,8 +3,11 @@ package result
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/lab/ledger"
 	"github.com/cairn-sdn/cairn/lab/workload"
@@ -45,11 +48,26 @@ func (r *Result) timeUpdates(updates []ledger.Update) {
 		return
 	}
 	r.Latency.Spread = spread(waits(updates))
-	r.Latency.LinkDownP99 = spread(waits(slices.DeleteFunc(slices.Clone(updates), func(u ledger.Update) bool { return !u.LinkDown }))).P99
-	last := updates[len(updates)-1].At
-	for from := time.Duration(0); from == 0 || from+window-windowStep <= last; from += windowStep {
-		r.Latency.WorstWindowP99 = max(r.Latency.WorstWindowP99, spread(waits(between(updates, from, from+window))).P99)
+	var downs []time.Duration
+	for _, u := range updates {
+		if u.LinkDown && u.Done != ledger.Never {
+			downs = append(downs, u.Done-u.At)
+		}
 	}
+	r.Latency.LinkDownP99 = spread(downs).P99
+	last := updates[len(updates)-1].At
+	windows := make([]float64, 1+max(0, last-window+windowStep)/windowStep)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range windows {
+		group.Go(func() error {
+			from := time.Duration(i) * windowStep
+			windows[i] = spread(waits(between(updates, from, from+window))).P99
+			return nil
+		})
+	}
+	_ = group.Wait() // None fails.
+	r.Latency.WorstWindowP99 = slices.Max(windows)
 	width := max(minSlice, (last / maxSlices).Round(minSlice))
 	for from := time.Duration(0); from <= last; from += width {
 		within := between(updates, from, from+width)

@@ -4,8 +4,11 @@
 package workload
 
 import (
+	"cmp"
 	"math"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/netfile"
@@ -36,6 +39,23 @@ type Query struct{ Src, Dst string }
 
 // Read reads and checks every file of the folder dir.
 func Read(dir string) (*Workload, error) {
+	w, err := ReadOutline(dir)
+	if err != nil {
+		return nil, err
+	}
+	var flowsErr error
+	var beside sync.WaitGroup
+	beside.Go(func() { w.Flows, flowsErr = netfile.ReadFlows(dir, w.Network) })
+	w.Events, err = ReadEvents(dir, w.Network)
+	beside.Wait()
+	if err := cmp.Or(err, flowsErr); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// ReadOutline is [Read] without the flows and the events, which are most of a workload.
+func ReadOutline(dir string) (*Workload, error) {
 	n, err := netfile.Read(dir)
 	if err != nil {
 		return nil, err
@@ -48,12 +68,6 @@ func Read(dir string) (*Workload, error) {
 		return nil, err
 	}
 	if w.Queries, err = ReadQueries(dir, n); err != nil {
-		return nil, err
-	}
-	if w.Events, err = ReadEvents(dir, n); err != nil {
-		return nil, err
-	}
-	if w.Flows, err = netfile.ReadFlows(dir, n); err != nil {
 		return nil, err
 	}
 	return w, nil
@@ -99,7 +113,12 @@ func WriteQueries(dir string, queries []Query) error {
 
 func readRows[T any](path string, schema netfile.Schema, parse func(*netfile.Row) T) ([]T, error) {
 	var rows []T
-	if err := netfile.ReadOptionalTable(path, schema, func(r *netfile.Row) { rows = append(rows, parse(r)) }); err != nil {
+	if err := netfile.ReadOptionalTable(path, schema, func(r *netfile.Row) {
+		if len(rows) == cap(rows) {
+			rows = slices.Grow(rows, len(rows)) // append's gentler growth copies millions of rows five times
+		}
+		rows = append(rows, parse(r))
+	}); err != nil {
 		return nil, err
 	}
 	return rows, nil
