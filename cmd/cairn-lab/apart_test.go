@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,11 @@ import (
 )
 
 func TestTwoMachinesPlayADrillFromTheirHostNames(t *testing.T) {
+	t.Run("at a fixed time", func(t *testing.T) { playApart(t, 5*time.Second, 1) })
+	t.Run("twice, each time as soon as it is loaded", func(t *testing.T) { playApart(t, 0, 2) })
+}
+
+func playApart(t *testing.T, load time.Duration, runs int) {
 	t.Setenv(asLab, "1")
 	b := newBench(t, 2)
 	judge, port, err := wan.FreePorts(20)
@@ -33,14 +39,14 @@ func TestTwoMachinesPlayADrillFromTheirHostNames(t *testing.T) {
 		m := &apart.Machine{
 			Self: self, Port: port, Controllers: []string{judge, other, other, other},
 			Switches: []runfolder.Host{{Site: "dc1", Name: judge}, {Site: "dc2", Name: other}, {Site: "dc3", Name: other}},
-			Disk:     b.path(self + "/disk"), Out: b.path(self + "/out"), Load: 5 * time.Second,
+			Disk:     b.path(self + "/disk"), Out: b.path(self + "/out"), Load: load,
 		}
 		machines.Go(func() error {
-			return m.Play(ctx, drills, func(_ int, o apart.Outcome) { outcomes = append(outcomes, o) })
+			return m.Play(ctx, slices.Repeat(drills, runs), func(_ int, o apart.Outcome) { outcomes = append(outcomes, o) })
 		})
 	}
 	must.Pass(t, machines.Wait())
-	if len(outcomes) != 1 || outcomes[0].Err != nil {
+	if len(outcomes) != runs || slices.ContainsFunc(outcomes, func(o apart.Outcome) bool { return o.Err != nil }) {
 		t.Fatalf("the outcomes are %+v", outcomes)
 	}
 	var r result.Result

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/runfolder"
@@ -36,7 +37,8 @@ type Machine struct {
 	Port int
 	// Disk is a folder on the disk under test. Out is for the records, on a disk that power cuts spare.
 	Disk, Out string
-	// Load is the time allowed for certifying the network, before the schedule starts.
+	// Load is the time allowed for certifying the network, before the schedule starts. If it is 0 the
+	// schedule starts as soon as the network is certified.
 	Load time.Duration
 	// Start is the earliest time 0 of the first schedule, for faults that something else plays.
 	Start time.Time
@@ -52,7 +54,7 @@ type Drill struct {
 	Workload func(dir string) error
 	// Size is the number of controllers, which are spread over their hosts. If it is 0 each host has one.
 	Size int
-	// LeastLoad raises the machine's Load, for a large network.
+	// LeastLoad raises a Load that is not 0, for a large network.
 	LeastLoad time.Duration
 	// Layout holds more flags for cairn-lab prepare.
 	Layout []string
@@ -82,8 +84,12 @@ func (m *Machine) Play(ctx context.Context, drills []Drill, judged func(int, Out
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }() // it ends when it is closed
 
-	for i, d := range drills {
-		r := &run{Machine: m, Drill: d, name: strconv.Itoa(i + 1)}
+	runs := make([]*run, len(drills)+1)
+	for i, d := range slices.Backward(drills) {
+		r := &run{Machine: m, Drill: d, name: strconv.Itoa(i + 1), next: runs[i+1]}
+		runs[i], r.founded = r, sync.OnceValues(func() (time.Duration, error) { return r.found(ctx) })
+	}
+	for i, r := range runs[:len(drills)] {
 		if err := os.MkdirAll(r.path("out"), 0o755); err != nil {
 			return err
 		}
@@ -114,6 +120,9 @@ type run struct {
 	*Machine
 	Drill
 	name string
+	next *run
+	// founded has the judge found the cluster, once, and returns the length of the schedule.
+	founded func() (time.Duration, error)
 }
 
 // placed returns the hosts of c1, c2 and so on.

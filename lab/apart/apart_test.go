@@ -26,11 +26,12 @@ func TestTheQuickestReadingGivesTheOffset(t *testing.T) {
 
 func TestALoadThatRunsIntoTheScheduleSpoilsTheRun(t *testing.T) {
 	for said, want := range map[string]string{
+		"loaded\nsettled at +20.1 s\n":           "",
 		"loaded at -3.0 s\nsettled at +20.1 s\n": "",
 		"loaded at +1.5 s\nsettled at +20.1 s\n": "the load ended 1.5 s after the schedule began; allow it more time",
 	} {
 		got := "never settled"
-		if err := follow(strings.NewReader(said), func(trouble string) error { got = trouble; return nil }); err != nil || got != want {
+		if err := follow(strings.NewReader(said), func(m mark, trouble string) error { got = string(m) + ":" + trouble; return nil }); err != nil || got != "settled:"+want {
 			t.Errorf("%q gave %q, %v", said, got, err)
 		}
 	}

@@ -23,6 +23,9 @@ import (
 // patience is how long the judge waits for a backlog after the schedule's end, or for a machine.
 const patience = 2 * time.Minute
 
+// headStart is the time from the end of the load to time 0, in which every machine learns of it.
+const headStart = 2 * time.Second
+
 // conduct is the judge's work beside its own share. It returns an error only if the series cannot go on.
 func (r *run) conduct(ctx context.Context, judged func(Outcome)) error {
 	end, before, err := r.begin(ctx)
@@ -37,6 +40,9 @@ func (r *run) conduct(ctx context.Context, judged func(Outcome)) error {
 	after, err := r.skew(ctx)
 	if err != nil {
 		return err
+	}
+	if r.next != nil {
+		go func() { _, _ = r.next.founded() }() // The next run takes the result.
 	}
 	o := Outcome{Dir: r.path("all"), Skew: max(before, after)}
 	// A liar's export rightly fails. The merge says whether an honest one did.
@@ -69,27 +75,33 @@ func (r *run) awaitLeaving(ctx context.Context) error {
 	return nil
 }
 
-// begin founds the cluster, waits until every machine has it, and names time 0. It returns the schedule's end.
-func (r *run) begin(ctx context.Context) (end time.Time, skew time.Duration, err error) {
+// found writes the workload, founds the cluster and shelves its folder. It returns the schedule's length.
+func (r *run) found(ctx context.Context) (time.Duration, error) {
 	var switchHosts []string
 	for _, h := range r.Switches {
 		switchHosts = append(switchHosts, h.Site+"="+h.Name)
 	}
 	if err := r.Workload(r.path("net")); err != nil {
-		return end, 0, err
+		return 0, err
 	}
 	prepared := r.path("prepared")
 	if err := call(ctx, r.Lab, slices.Concat([]string{
 		"prepare", r.path("net"), "--run", prepared, "--port", strconv.Itoa(r.Port + 1),
 		"--controller-hosts", strings.Join(r.placed(), ","), "--switch-hosts", strings.Join(switchHosts, ","),
 	}, r.Layout)...); err != nil {
-		return end, 0, err
+		return 0, err
 	}
 	folder, err := runfolder.Dir(prepared).Open()
 	if err != nil {
-		return end, 0, err
+		return 0, err
 	}
-	if err := cmp.Or(r.markWithFolder(ctx, founded, prepared), os.RemoveAll(prepared)); err != nil {
+	return folder.Span, cmp.Or(r.markWithFolder(ctx, founded, prepared), os.RemoveAll(prepared))
+}
+
+// begin waits until every machine has the cluster's folder, and names time 0. It returns the schedule's end.
+func (r *run) begin(ctx context.Context) (end time.Time, skew time.Duration, err error) {
+	span, err := r.founded()
+	if err != nil {
 		return end, 0, err
 	}
 	waiting, cancel := context.WithTimeout(ctx, patience)
@@ -102,8 +114,17 @@ func (r *run) begin(ctx context.Context) (end time.Time, skew time.Duration, err
 	if skew, err = r.skew(ctx); err != nil {
 		return end, 0, err
 	}
-	start := slices.MaxFunc([]time.Time{time.Now().Add(max(r.Load, r.LeastLoad)), r.Start}, time.Time.Compare)
-	return start.Add(folder.Span), skew, r.mark(started, start.Format(time.RFC3339Nano))
+	wait := max(r.Load, r.LeastLoad)
+	if r.Load == 0 {
+		wait = headStart
+		loading, cancel := context.WithTimeout(ctx, 5*patience)
+		defer cancel()
+		for _, host := range r.switchHosts() {
+			_, _ = r.awaitText(loading, host, loaded) // A load that runs into the schedule spoils the run.
+		}
+	}
+	start := slices.MaxFunc([]time.Time{time.Now().Add(wait), r.Start}, time.Time.Compare)
+	return start.Add(span), skew, r.mark(started, start.Format(time.RFC3339Nano))
 }
 
 // awaitSettling returns what spoiled the run, if anything did.

@@ -16,6 +16,9 @@ import (
 	"syscall"
 )
 
+// later has a part read time 0 from its standard input.
+const later = "-"
+
 // takePart fetches the run folder, plays this machine's parts until the judge has exported, and shelves the records.
 func (r *run) takePart(ctx context.Context) error {
 	if !r.marked(ready) {
@@ -27,7 +30,7 @@ func (r *run) takePart(ctx context.Context) error {
 			return err
 		}
 	}
-	start, err := r.awaitText(ctx, r.judge(), started)
+	start, err := r.startIfKnown(ctx)
 	if err != nil {
 		return err
 	}
@@ -37,7 +40,7 @@ func (r *run) takePart(ctx context.Context) error {
 		parts.Go(func() {
 			err := r.runPart(playing, kind, names, start)
 			if kind == "switches" && !r.marked(settled) {
-				err = errors.Join(err, r.mark(settled, fmt.Sprint("the switches stopped before they settled: ", err)))
+				err = errors.Join(err, r.mark(loaded, ""), r.mark(settled, fmt.Sprint("the switches stopped before they settled: ", err)))
 			}
 			if err != nil && playing.Err() == nil {
 				fmt.Fprintf(os.Stderr, "run %s: %s: %v\n", r.name, kind, err)
@@ -54,6 +57,20 @@ func (r *run) takePart(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(r.mark(finished, ""), os.RemoveAll(r.path("out")), os.Remove(r.path(string(recorded))))
+}
+
+// startIfKnown returns time 0, or later if that depends on a load which has not ended.
+func (r *run) startIfKnown(ctx context.Context) (string, error) {
+	if r.Load == 0 && r.get(ctx, r.judge(), "/"+r.name+"/"+string(started), func(io.Reader) error { return nil }) != nil {
+		// The parts start together, as they do when they are told of time 0.
+		for _, host := range r.hosts() {
+			if _, err := r.awaitText(ctx, host, ready); err != nil {
+				return "", err
+			}
+		}
+		return later, nil
+	}
+	return r.awaitText(ctx, r.judge(), started)
 }
 
 // parts returns the arguments of each kind of cairn-lab part that runs here.
@@ -82,23 +99,31 @@ func (r *run) runPart(ctx context.Context, kind string, names []string, start st
 		[]string{"--out", r.path("out"), "--start", start, "--profile=" + strconv.FormatBool(r.Profile)})...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
 	cmd.Stderr = os.Stderr
-	said, err := cmd.StdoutPipe()
-	if err := cmp.Or(err, cmd.Start()); err != nil {
+	told, inErr := cmd.StdinPipe()
+	said, outErr := cmd.StdoutPipe()
+	if err := cmp.Or(inErr, outErr, cmd.Start()); err != nil {
 		return err
 	}
-	err = follow(said, func(trouble string) error { return r.mark(settled, trouble) })
+	go func() {
+		if zero, err := r.awaitText(ctx, r.judge(), started); err == nil {
+			_, _ = fmt.Fprintln(told, zero) // A part that was given the time does not read it.
+		}
+	}()
+	err := follow(said, r.mark)
 	return errors.Join(err, cmd.Wait())
 }
 
-// follow reads what a part says to its end, and calls settle when its switches have all their receipts.
-func follow(said io.Reader, settle func(trouble string) error) (err error) {
+// follow reads what a part says to its end, and marks how far its switches have come.
+func follow(said io.Reader, note func(mark, string) error) (err error) {
 	var trouble string
 	for lines := bufio.NewScanner(said); lines.Scan(); {
 		if late, is := strings.CutPrefix(lines.Text(), "loaded at +"); is {
 			trouble = "the load ended " + late + " after the schedule began; allow it more time"
 		}
-		if strings.HasPrefix(lines.Text(), "settled") {
-			err = settle(trouble)
+		for _, m := range []mark{loaded, settled} {
+			if strings.HasPrefix(lines.Text(), string(m)) {
+				err = errors.Join(err, note(m, trouble))
+			}
 		}
 	}
 	return err

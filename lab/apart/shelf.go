@@ -24,6 +24,7 @@ type mark string
 const (
 	founded  mark = "run.tar"
 	ready    mark = "ready"
+	loaded   mark = "loaded"
 	started  mark = "started" // holds time 0
 	settled  mark = "settled" // holds what spoiled the run, if anything did
 	exported mark = "exported"

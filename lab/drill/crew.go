@@ -87,6 +87,8 @@ func (c *crew) start(name string, args []string, threads int, hear func([]byte))
 
 // begin tells every process when time 0 is.
 func (c *crew) begin(zero time.Time, span time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, p := range c.processes {
 		p.Tell(zero.Format(time.RFC3339Nano))
 		if c.profiles != "" {
@@ -133,12 +135,12 @@ func (c *crew) await(ctx context.Context, stage history.Stage, patience time.Dur
 // stop ends every process. It may be called again.
 func (c *crew) stop() error {
 	c.mu.Lock()
-	c.stopping = true
+	processes := c.processes
+	c.stopping, c.processes = true, nil
 	c.mu.Unlock()
 	var group errgroup.Group
-	for _, p := range c.processes {
+	for _, p := range processes {
 		group.Go(p.Stop)
 	}
-	c.processes = nil
 	return group.Wait()
 }

@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,36 +70,14 @@ func prepareCommand() *cobra.Command {
 	return cmd
 }
 
-// moment is a flag that holds seconds since 1970, or an RFC 3339 time.
-type moment struct{ time.Time }
-
-func (m *moment) Set(text string) (err error) {
-	if seconds, err := strconv.ParseFloat(text, 64); err == nil && seconds > 0 && seconds < 1e10 {
-		m.Time = time.UnixMicro(int64(seconds * 1e6))
-		return nil
-	}
-	if m.Time, err = time.Parse(time.RFC3339, text); err != nil {
-		return fmt.Errorf("%q is neither seconds since 1970 nor a time such as 2030-01-02T15:04:05Z", text)
-	}
-	return nil
-}
-
-func (m *moment) String() string {
-	if m.IsZero() {
-		return ""
-	}
-	return m.Format(time.RFC3339Nano)
-}
-
-func (*moment) Type() string { return "time" }
-
 // part is one machine's piece of a drill.
 type part struct {
-	cmd         *cobra.Command
-	folder      *runfolder.Folder
-	out         string
-	start, stop moment
-	profile     bool
+	cmd     *cobra.Command
+	folder  *runfolder.Folder
+	out     string
+	start   start
+	stop    moment
+	profile bool
 }
 
 func partCommand() *cobra.Command {
@@ -131,10 +108,18 @@ func partCommand() *cobra.Command {
 			if !p.stop.IsZero() {
 				defer time.AfterFunc(time.Until(p.stop.Time), cancel).Stop()
 			}
-			return kind.play(p, ctx, args[1:])
+			unstarted := make(chan error, 1)
+			p.start.listen(cmd.InOrStdin(), func(err error) {
+				unstarted <- err
+				cancel()
+			})
+			if err = kind.play(p, ctx, args[1:]); len(unstarted) > 0 {
+				return <-unstarted
+			}
+			return err
 		}
 		requiredFolder(p.cmd, &p.out, "out", "folder for this part's history and logs")
-		p.cmd.Flags().Var(&p.start, "start", "time 0 of the schedule: seconds since 1970, or RFC 3339")
+		p.cmd.Flags().Var(&p.start, "start", "time 0 of the schedule: seconds since 1970, RFC 3339, or - for a line of standard input")
 		p.cmd.Flags().Var(&p.stop, "stop", "when to stop (default: when interrupted)")
 		p.cmd.Flags().BoolVar(&p.profile, "profile", false, "write CPU profiles in OUT/profiles")
 		_ = p.cmd.MarkFlagRequired("start") // the flag is there
@@ -157,10 +142,12 @@ func (p *part) controllers(ctx context.Context, names []string) error {
 	if err != nil {
 		return err
 	}
-	played, err := s.Recall(p.start.Time)
+	played, err := s.Recall(p.start.given.Time)
 	if err == nil {
 		s.Start()
-		s.Play(s.Context(), p.start.Time, played)
+		if zero, known := p.start.await(s.Context()); known {
+			s.Play(s.Context(), zero, played)
+		}
 		<-s.Context().Done()
 	}
 	return cmp.Or(err, s.Stop())
@@ -180,13 +167,13 @@ func (p *part) switches(ctx context.Context, places []string) error {
 		if err := c.startSwitches(shares); err != nil {
 			return err
 		}
-		c.begin(p.start.Time, p.folder.Span)
+		p.begin(ctx, c)
 		for _, stage := range []struct {
 			history.Stage
 			word string
 		}{{history.Stage_STAGE_LOADED, "loaded"}, {history.Stage_STAGE_SETTLED, "settled"}} {
 			if clock.Poll(ctx, 50*time.Millisecond, func() bool { return c.total().Stage >= stage.Stage }) {
-				p.say(fmt.Sprintf("%s at %+.1f s", stage.word, time.Since(p.start.Time).Seconds()))
+				p.say(stage.word + p.start.since())
 			}
 		}
 		return nil
@@ -194,15 +181,24 @@ func (p *part) switches(ctx context.Context, places []string) error {
 }
 
 func (p *part) readers(ctx context.Context, sites []string) error {
-	return p.runCrew(ctx, func(_ context.Context, c *crew) error {
-		defer c.begin(p.start.Time, p.folder.Span)
+	return p.runCrew(ctx, func(ctx context.Context, c *crew) error {
+		defer p.begin(ctx, c)
 		return c.startReaders(sites)
 	})
 }
 
+// begin tells the crew of time 0, once that is known.
+func (p *part) begin(ctx context.Context, c *crew) {
+	go func() {
+		if zero, known := p.start.await(ctx); known {
+			c.begin(zero, p.folder.Span)
+		}
+	}()
+}
+
 // runCrew keeps the processes that begin starts until ctx ends, or one of them fails.
 func (p *part) runCrew(ctx context.Context, begin func(context.Context, *crew) error) error {
-	if time.Since(p.start.Time) > 0 {
+	if zero := p.start.given; !zero.IsZero() && time.Since(zero.Time) > 0 {
 		return fmt.Errorf("the start time %s has passed", &p.start)
 	}
 	running, fail := context.WithCancelCause(ctx)

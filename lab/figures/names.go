@@ -12,11 +12,12 @@ import (
 
 // families are the drills whose names hold a number.
 var families = map[string]func(n int) drill{
-	"rate-Nk":       func(n int) drill { return drill{gen: fmt.Sprint("peak --seconds 30 --rate ", 1000*n)} },
-	"overload-Nk":   func(n int) drill { return drill{gen: fmt.Sprint("peak --seconds 10 --rate ", 1000*n)} },
-	"controllers-N": func(n int) drill { return drill{controllers: n} },
-	"cores-N":       func(n int) drill { return drill{flags: fmt.Sprint("--cores ", n)} },
-	"seconds-N":     func(n int) drill { return drill{gen: fmt.Sprint("--seconds ", n)} },
+	"rate-Nk":        func(n int) drill { return drill{gen: fmt.Sprint("peak --seconds 30 --rate ", 1000*n)} },
+	"overload-Nk":    func(n int) drill { return drill{gen: fmt.Sprint("peak --seconds 10 --rate ", 1000*n)} },
+	"controllers-N":  func(n int) drill { return drill{controllers: n} },
+	"cores-N":        func(n int) drill { return drill{flags: fmt.Sprint("--cores ", n)} },
+	"seconds-N":      func(n int) drill { return drill{gen: fmt.Sprint("--seconds ", n)} },
+	"processes-of-N": func(n int) drill { return drill{flags: fmt.Sprint("--switches-per-process ", n)} },
 }
 
 var digits, length = regexp.MustCompile(`\d+`), regexp.MustCompile(`.*--seconds[ =](\d+)`)

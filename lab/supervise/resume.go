@@ -9,7 +9,8 @@ import (
 
 // Recall catches up with a run that may be under way, as after a power cut, and returns how many of
 // its faults are past. The history says whom `leader` meant, and when each controller was last seen.
-// Call it before Start. Faults that fell due while the machine was off leave their condition, but no
+// Call it before Start, with a zero time if time 0 is not yet known.
+// Faults that fell due while the machine was off leave their condition, but no
 // disk is wiped or rolled back for them.
 func (s *Supervisor) Recall(zero time.Time) (played int, err error) {
 	files, err := history.Files(s.History)
@@ -35,7 +36,7 @@ func (s *Supervisor) Recall(zero time.Time) (played int, err error) {
 		}
 	}
 	for _, f := range s.folder.Faults {
-		if len(lastSeen) == 0 || time.Since(zero) < f.At {
+		if len(lastSeen) == 0 || zero.IsZero() || time.Since(zero) < f.At {
 			break
 		}
 		played++
