@@ -31,6 +31,8 @@ type Follower struct {
 	Patience time.Duration
 	// EachView makes it give the view after each block, which costs a hash for each.
 	EachView bool
+	// SkipLinks makes it give views without their derived links, which then cost nothing to keep in step.
+	SkipLinks bool
 
 	self    ident.Member
 	roster  *cert.Roster // of the target's epoch

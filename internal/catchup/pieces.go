@@ -131,11 +131,11 @@ func (f *Follower) build(now time.Time, have durable.Head) {
 		return
 	}
 	t.building = true
-	head := t.head
+	head, derive := t.head, !f.SkipLinks
 	f.out.Jobs = append(f.out.Jobs, func() Result {
 		tree, _ := t.assembler.Tree() // Every want has been met.
 		var err error
-		if head.View, err = view.FromTree(tree, head.Header.Version(), head.Header.Time, have.View); err == nil {
+		if head.View, err = view.FromTree(tree, head.Header.Version(), head.Header.Time, have.View); err == nil && derive {
 			head.View.DeriveLinks()
 		}
 		return Result{func(f *Follower, now time.Time) {

@@ -41,7 +41,7 @@ func (f *Follower) adopt(a *catchup.Advance) error {
 		header, _ := cert.ParseHeader(a.Blocks[i].Header) // It has been checked.
 		made[i] = &versions.Version{View: after, Header: header, Block: a.Blocks[i], Proof: proof}
 		if header.Closing == 0 {
-			u := newUpdate(&header, slices.Collect(lookup.Differences(before, after, f.config.Flows)))
+			u := newUpdate(&header, slices.Collect(f.series.Next(before, after, f.config.Flows)))
 			updates, step.Differences = append(updates, u), append(step.Differences, u.differences)
 		}
 		before = after
@@ -56,6 +56,7 @@ func (f *Follower) adopt(a *catchup.Advance) error {
 
 // leap moves to a version without passing through those before it.
 func (f *Follower) leap(head durable.Head) {
+	f.series = lookup.Series{}
 	f.backlog.restart(newUpdate(&head.Header, nil))
 	if head.Certificate != nil {
 		f.Ring.Add(time.Now(), &versions.Version{View: head.View, Header: head.Header, Proof: &pb.VersionProof{Certificate: head.Certificate}})

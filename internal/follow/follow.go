@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/coalesce"
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/remote"
 	"github.com/cairn-sdn/cairn/internal/transport"
@@ -41,6 +42,8 @@ type Config struct {
 	// Patience, unless 0, makes it want every block after Head, and wait so long for the controllers that may
 	// hold what the others lack.
 	Patience time.Duration
+	// Routes makes it keep the link costs that routes are found from.
+	Routes bool
 	// Flows makes it list the flows among each version's differences.
 	Flows bool
 	// Backlog is about how many bytes of differences it keeps for watchers.
@@ -72,6 +75,7 @@ type Follower struct {
 	tail    *tail
 	have    durable.Head
 	target  durable.Head // the highest certificate seen, without its view
+	series  lookup.Series
 	fresh   bool
 
 	// These are also read by others.
@@ -88,7 +92,7 @@ func New(config Config) *Follower {
 	}
 	f.config.Head, f.have.View = durable.Head{}, cmp.Or(f.have.View, new(view.View))
 	f.Ring = versions.NewRing(f.have.View.Plan(), config.Lineage)
-	f.catchup.EachView, f.catchup.PreferBlocks = true, config.Patience > 0
+	f.catchup.EachView, f.catchup.PreferBlocks, f.catchup.SkipLinks = true, config.Patience > 0, !config.Routes
 	if f.have.Header.Version() > 0 { // Before that, a leap leaves no gap between versions that are held.
 		f.catchup.Patience = config.Patience
 	}

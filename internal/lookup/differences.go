@@ -22,12 +22,23 @@ type Whole interface {
 	Time() int64
 	Port(ident.Switch, string) fact.Port
 	Ports(ident.Switch) iter.Seq[fact.Port]
-	SilentOtherwiseAt(time int64) iter.Seq[ident.Switch]
+	LastReport(ident.Switch) int64
 }
 
 // Differences yields what differs between two versions: the plan and its policies, new convictions, flows
 // if asked for, switches, and links. Its cost follows the number of differences.
 func Differences(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
+	return new(Series).Next(before, after, flows)
+}
+
+// linksAtOnce bounds the work that is done ahead of a caller who may stop.
+const linksAtOnce = 8192
+
+// Series is Differences for one version after another, which is cheaper.
+type Series struct{ silences silences }
+
+// Next is Differences, where before is the after of the last call, whose result was read to its end.
+func (s *Series) Next(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
 	return func(yield func(*pb.Difference) bool) {
 		if hash := after.Plan().Hash(); hash != before.Plan().Hash() && !yield(&pb.Difference{Kind: &pb.Difference_Plan{Plan: hash[:]}}) {
 			return
@@ -48,7 +59,7 @@ func Differences(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
 			case part == fact.PartStream && silentAt(c.Old, before.Time()) != silentAt(c.New, after.Time()):
 				touched.switches[sw] = true
 			case part == fact.PartPort:
-				touched.addPort(sw, string(c.Key[len(fact.AppendPortKey(nil, sw, "")):]))
+				touched.addChange(c)
 			case part == fact.PartFlow && flows:
 				name := cmp.Or(after.Plan().Switch(sw), before.Plan().Switch(sw)).Name
 				flow := &pb.FlowDifference{Switch: name, Before: flowAt(c.Key, c.Old), After: flowAt(c.Key, c.New)}
@@ -61,19 +72,20 @@ func Differences(before, after Whole, flows bool) iter.Seq[*pb.Difference] {
 			sw, _ := fact.AbsentSwitch(c.Key)
 			touched.addSwitch(sw)
 		}
-		for sw := range after.SilentOtherwiseAt(before.Time()) {
-			touched.switches[sw] = true
-		}
+		s.silences.turned(before, after, func(sw ident.Switch) { touched.switches[sw] = true })
 		touched.addReplanned()
 		for _, id := range slices.Sorted(maps.Keys(touched.switches)) {
 			if sw := switchDifference(before, after, id); sw != nil && !yield(&pb.Difference{Kind: &pb.Difference_Switch{Switch: sw}}) {
 				return
 			}
 		}
-		for _, e := range slices.SortedFunc(maps.Keys(touched.links), ends.compare) {
-			link := &pb.LinkDifference{Before: e.describe(before), After: e.describe(after)}
-			if !proto.Equal(link.Before, link.After) && !yield(&pb.Difference{Kind: &pb.Difference_Link{Link: link}}) {
-				return
+		for some := range slices.Chunk(slices.SortedFunc(maps.Keys(touched.links), ends.compare), linksAtOnce) {
+			links := make([]*pb.Difference, len(some))
+			forEach(len(some), func(i int) { links[i] = some[i].difference(before, after) })
+			for _, link := range links {
+				if link != nil && !yield(link) {
+					return
+				}
 			}
 		}
 	}
@@ -108,8 +120,7 @@ func switchAt(v Whole, id ident.Switch) *pb.SwitchInfo {
 }
 
 func absentAt(v Whole, id ident.Switch) bool {
-	_, marked := v.Tree().Get(fact.AbsentKey(id))
-	return marked
+	return v.Tree().Has(fact.AbsentKey(id))
 }
 
 func sourceOf(v Whole) source {
@@ -146,6 +157,15 @@ func (e ends) compare(o ends) int {
 	return cmp.Or(cmp.Compare(e.a, o.a), cmp.Compare(e.aPort, o.aPort), cmp.Compare(e.b, o.b), cmp.Compare(e.bPort, o.bPort))
 }
 
+// difference returns nil if the link is the same at both versions.
+func (e ends) difference(before, after Whole) *pb.Difference {
+	link := &pb.LinkDifference{Before: e.describe(before), After: e.describe(after)}
+	if link.Before.GetWhy() == link.After.GetWhy() && proto.Equal(link.Before, link.After) {
+		return nil
+	}
+	return &pb.Difference{Kind: &pb.Difference_Link{Link: link}}
+}
+
 // describe returns nil if the link is neither planned nor up.
 func (e ends) describe(v Whole) *pb.LinkInfo {
 	p := v.Plan()
@@ -171,18 +191,24 @@ type suspects struct {
 	switches map[ident.Switch]bool
 }
 
-// addPort adds what is planned at a port, and what the port says it is cabled to, at either version.
-func (s suspects) addPort(sw ident.Switch, name string) {
-	for _, v := range s.versions {
-		if int(sw) >= v.Plan().NumSwitches() {
-			continue
-		}
-		if id, planned := v.Plan().LinkAt(sw, name); planned {
-			s.links[endsOf(v.Plan().Link(id))] = true
-		}
-		if p := v.Port(sw, name); p.SaysUp() {
-			s.links[endsOf(plan.Wire{Port: name, Peer: p.Peer.Switch, PeerPort: p.Peer.Name}.Link(sw))] = true
-		}
+// addChange adds the links of a port whose record has changed.
+func (s suspects) addChange(c merkle.Change) {
+	for i, record := range [...][]byte{c.Old, c.New} {
+		p, _ := fact.DecodePort(c.Key, record) // A view that is held whole has no bad record.
+		s.addPort(s.versions[i].Plan(), p)
+	}
+}
+
+// addPort adds what is planned at a port, and what the port says it is cabled to.
+func (s suspects) addPort(in *plan.Plan, p fact.Port) {
+	if int(p.Switch) >= in.NumSwitches() {
+		return
+	}
+	if id, planned := in.LinkAt(p.Switch, p.Name); planned {
+		s.links[endsOf(in.Link(id))] = true
+	}
+	if p.SaysUp() {
+		s.links[endsOf(plan.Wire{Port: p.Name, Peer: p.Peer.Switch, PeerPort: p.Peer.Name}.Link(p.Switch))] = true
 	}
 }
 
@@ -196,7 +222,7 @@ func (s suspects) addSwitch(sw ident.Switch) {
 			s.links[endsOf(v.Plan().Link(id))] = true
 		}
 		for p := range v.Ports(sw) {
-			s.addPort(sw, p.Name)
+			s.addPort(v.Plan(), p)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -24,13 +25,13 @@ type Network struct {
 	source
 	plan    *plan.Plan
 	streams []fact.Stream
-	absent  map[ident.Switch]bool
+	absent  []bool
 	ports   [][]fact.Port // by switch, in the order of their names
 }
 
 // NewNetwork returns a network in which no switch has reported yet.
 func NewNetwork(p *plan.Plan, now int64) *Network {
-	n := &Network{plan: p, absent: map[ident.Switch]bool{}, streams: make([]fact.Stream, p.NumSwitches()), ports: make([][]fact.Port, p.NumSwitches())}
+	n := &Network{plan: p, absent: make([]bool, p.NumSwitches()), streams: make([]fact.Stream, p.NumSwitches()), ports: make([][]fact.Port, p.NumSwitches())}
 	n.source = source{enrolment: p.Switch, port: n.findPort, drains: p.Drains(), now: now}
 	return n
 }
@@ -38,20 +39,20 @@ func NewNetwork(p *plan.Plan, now int64) *Network {
 // NetworkOf returns the network of a version that is held whole.
 func NetworkOf(v Whole) (*Network, error) {
 	n := NewNetwork(v.Plan(), v.Time())
-	for sw := range ident.Switch(len(n.streams)) {
+	failures := make([]error, len(n.streams))
+	forEach(len(n.streams), func(id int) {
+		sw := ident.Switch(id)
 		n.absent[sw] = absentAt(v, sw)
 		for key, value := range v.Tree().Scan(StateRange(sw)) {
-			if err := n.Add(merkle.Entry{Key: key, Value: value}); err != nil {
-				return nil, err
-			}
+			failures[sw] = cmp.Or(failures[sw], n.Add(merkle.Entry{Key: key, Value: value}))
 		}
-	}
-	return n, nil
+	})
+	return n, cmp.Or(failures...)
 }
 
 // Add takes in a record from a StateRange or the AbsentRange of the same version as the plan. Records must come in order.
 func (n *Network) Add(e merkle.Entry) (err error) {
-	if sw, marked := fact.AbsentSwitch(e.Key); marked {
+	if sw, marked := fact.AbsentSwitch(e.Key); marked && int(sw) < len(n.absent) {
 		n.absent[sw] = true
 		return nil
 	}
@@ -81,7 +82,7 @@ func (n *Network) Switches() []*pb.SwitchInfo {
 	all := make([]*pb.SwitchInfo, len(n.streams))
 	for id, stream := range n.streams {
 		all[id] = n.describeSwitch(ident.Switch(id), stream)
-		all[id].Absent = n.absent[ident.Switch(id)]
+		all[id].Absent = n.absent[id]
 	}
 	return all
 }
@@ -89,13 +90,14 @@ func (n *Network) Switches() []*pb.SwitchInfo {
 // Links returns the planned links by id, and then those that are up against the plan.
 func (n *Network) Links() []*pb.LinkInfo {
 	all := make([]*pb.LinkInfo, n.plan.NumLinks())
-	for id := range all {
+	forEach(len(all), func(id int) {
 		l := n.plan.Link(uint32(id))
 		all[id] = n.wire(n.findPort(l.A, l.APort), l.From(l.A))
 		all[id].Unvouched = all[id].Usable && n.absent[l.A] && n.absent[l.B]
-	}
-	for _, ports := range n.ports {
-		for _, p := range ports {
+	})
+	unplanned := make([][]*pb.LinkInfo, len(n.ports))
+	forEach(len(n.ports), func(sw int) {
+		for _, p := range n.ports[sw] {
 			if p.Peer.Switch < p.Switch {
 				continue
 			}
@@ -104,9 +106,9 @@ func (n *Network) Links() []*pb.LinkInfo {
 				planned = n.plan.Link(id).From(p.Switch)
 			}
 			if link := n.unplanned(p, planned); link != nil {
-				all = append(all, link)
+				unplanned[sw] = append(unplanned[sw], link)
 			}
 		}
-	}
-	return all
+	})
+	return append(all, slices.Concat(unplanned...)...)
 }

@@ -74,7 +74,7 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	}
 	following := follow.Config{
 		Identity: transport.NewIdentity(conf.Key), Dial: transport.TCP{}.Dial, Lineage: conf.Lineage, Head: head,
-		Flows: true, Backlog: backlog, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
+		Routes: true, Flows: true, Backlog: backlog, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
 	}
 	if m.archive != nil {
 		following.Patience = archivePatience

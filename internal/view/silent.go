@@ -1,20 +1,6 @@
 package view
 
-import (
-	"iter"
+import "github.com/cairn-sdn/cairn/internal/ident"
 
-	"github.com/cairn-sdn/cairn/internal/fact"
-	"github.com/cairn-sdn/cairn/internal/ident"
-)
-
-// SilentOtherwiseAt yields the switches that, given their last reports, are silent at the view's time and
-// not at another, or the reverse.
-func (v *View) SilentOtherwiseAt(time int64) iter.Seq[ident.Switch] {
-	return func(yield func(ident.Switch) bool) {
-		for sw := range ident.Switch(v.plan.NumSwitches()) {
-			if last := v.progress.at(sw).time; fact.Silent(last, time) != fact.Silent(last, v.time) && !yield(sw) {
-				return
-			}
-		}
-	}
-}
+// LastReport returns the time of the block with a switch's newest report, or 0.
+func (v *View) LastReport(sw ident.Switch) int64 { return v.progress.at(sw).time }
