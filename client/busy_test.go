@@ -160,3 +160,30 @@ func askOf(r *http.Request) *pb.AskRequest {
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	return ask
 }
+
+func TestAReaderThatAsksTooMuchGetsWhatTheControllersCanGive(t *testing.T) {
+	const perRoute, every, lasting = 1400 * time.Microsecond, 200 * time.Microsecond, 12 * time.Second
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		busy := &crew{perRoute: perRoute}
+		for _, s := range cluster.Servers {
+			s.Behave(busy.member(make(chan struct{}, 1), 0))
+		}
+		var asking sync.WaitGroup
+		var answered atomic.Int64
+		c := open(t, cluster)
+		for range lasting / every {
+			time.Sleep(every)
+			asking.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				defer cancel()
+				if _, err := c.Route(ctx, "w", "e"); err == nil {
+					answered.Add(1)
+				}
+			})
+		}
+		asking.Wait()
+		if possible := int64(7 * lasting / perRoute / 3); answered.Load() < possible*2/3 {
+			t.Errorf("%d questions were answered in time, of a possible %d, and cost %d routes", answered.Load(), possible, busy.routes.Load())
+		}
+	})
+}

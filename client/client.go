@@ -120,7 +120,6 @@ func newClient(key keys.Private[keys.Reader], lineage *cert.Lineage, options []O
 		dial:      transport.TCP{}.Dial,
 		saveTrust: func(*cert.Lineage) error { return nil },
 		alarm:     func(error) {},
-		routes:    gatherer{slots: make(chan struct{}, maxBatches)},
 	}
 	for _, option := range options {
 		option(c)

@@ -14,13 +14,11 @@ const (
 	batchGap = 12 * time.Millisecond
 	// Callers who ask again this soon after their answers were waiting for them.
 	comeBack = time.Millisecond
-	// maxBatches bounds the requests under way. Beyond it, batches wait.
-	maxBatches = 32
 )
 
 // gatherer collects concurrent questions into batches.
 type gatherer struct {
-	slots chan struct{}
+	slots slots
 
 	mu   sync.Mutex
 	open *batch
@@ -33,7 +31,7 @@ type gatherer struct {
 // allBack reports whether, with nothing under way, as many have just asked as were just answered.
 // Such callers ask in a loop, and nobody more would come if they waited. It needs the lock.
 func (g *gatherer) allBack(b *batch) bool {
-	return len(b.questions) >= g.callers && len(g.slots) == 0 && time.Since(g.answered) < comeBack
+	return len(b.questions) >= g.callers && g.slots.idle() && time.Since(g.answered) < comeBack
 }
 
 type batch struct {
@@ -113,8 +111,9 @@ func (c *Client) send(ctx context.Context, b *batch, previous time.Time) {
 	case <-time.After(time.Until(previous.Add(batchGap))):
 	}
 	g.keepSmall(b)
-	g.slots <- struct{}{}
-	defer func() { <-g.slots }()
+	if g.slots.take(ctx) == nil {
+		defer g.slots.release()
+	}
 	g.mu.Lock()
 	g.shut(b)
 	g.sent = time.Now()

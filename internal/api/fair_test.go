@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -157,6 +159,47 @@ func TestManyKeysGetNoMoreRequestsThanOne(t *testing.T) {
 			if took := time.Since(start).Round(10 * time.Millisecond); took != seconds*time.Second-requestBurst*requestCost {
 				t.Errorf("with pressed=%t, %d seconds' requests took %v", pressed, seconds, took)
 			}
+		}
+	})
+}
+
+// Three controllers each get three times the work that they can do, at slightly different moments.
+func TestSwampedControllersAnswerTheSameRequestsInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requests, turns, perTurn, patience = 1500, 4, 3 * time.Millisecond, 500 * time.Millisecond
+		rng := rand.New(rand.NewPCG(1, 1))
+		answers := make([]atomic.Int32, requests)
+		var readers [3]*reader
+		for i := range readers {
+			readers[i] = admit(t, newScheduler(1), "a")
+		}
+		var all sync.WaitGroup
+		for i := range answers {
+			lot := rng.Uint32()
+			for _, r := range readers {
+				delay := time.Duration(rng.Int64N(int64(20 * time.Millisecond)))
+				all.Go(func() {
+					ctx, cancel := context.WithTimeout(t.Context(), patience)
+					defer cancel()
+					time.Sleep(delay)
+					ctx = withTicket(ctx, lot)
+					for range turns {
+						_ = r.run(ctx, r.quick, func() { time.Sleep(perTurn) })
+					}
+					if ctx.Err() == nil {
+						answers[i].Add(1)
+					}
+				})
+			}
+			time.Sleep(turns * perTurn / 3)
+		}
+		all.Wait()
+		agreed := 0
+		for i := range answers {
+			agreed += int(answers[i].Load() / 3)
+		}
+		if agreed < requests/3*8/10 {
+			t.Errorf("%d requests were answered in time by all three; there was time for %d", agreed, requests/3)
 		}
 	})
 }

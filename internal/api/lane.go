@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,7 +24,41 @@ type lane struct {
 // queued is one reader's turns that are to come.
 type queued struct {
 	reader *reader
-	turns  []chan struct{}
+	turns  []*turn
+}
+
+type turn struct {
+	ticket
+	given chan struct{}
+}
+
+// ticket gives a request its place among those of the same reader. The oldest goes first, so one that
+// has begun is finished before the next begins.
+//
+// Once the oldest has waited for swampedAfter, there is more work than time, and the lowest lot goes
+// first. A route needs the same answer from several controllers. As they all draw the same lot for a
+// request, they answer the same ones, in time, and the rest wait until their askers give up.
+type ticket struct {
+	since time.Time
+	lot   uint32
+}
+
+const swampedAfter = 200 * time.Millisecond
+
+type ticketKey struct{}
+
+// withTicket keeps one place for all the turns of a request. Without it each has a new place, and lot 0.
+func withTicket(ctx context.Context, lot uint32) context.Context {
+	return context.WithValue(ctx, ticketKey{}, ticket{time.Now(), lot})
+}
+
+// next returns the index of the turn that should come first.
+func (q *queued) next() int {
+	first := slices.MinFunc(q.turns, func(a, b *turn) int { return a.since.Compare(b.since) })
+	if time.Since(first.since) > swampedAfter {
+		first = slices.MinFunc(q.turns, func(a, b *turn) int { return cmp.Or(cmp.Compare(a.lot, b.lot), a.since.Compare(b.since)) })
+	}
+	return slices.Index(q.turns, first)
 }
 
 // newLane returns a lane that, if it rests, works for share of the time on each slot, after a first burst.
@@ -46,15 +81,38 @@ func (l *lane) acquire(ctx context.Context, r *reader) error {
 	if i < 0 {
 		i, l.waiting = len(l.waiting), append(l.waiting, queued{reader: r})
 	}
-	turn := make(chan struct{})
-	l.waiting[i].turns = append(l.waiting[i].turns, turn)
-	l.mu.Unlock()
-	<-turn
-	if err := ctx.Err(); err != nil {
-		l.release()
-		return err
+	t := &turn{ticket{since: time.Now()}, make(chan struct{})}
+	if own, ok := ctx.Value(ticketKey{}).(ticket); ok {
+		t.ticket = own
 	}
-	return nil
+	l.waiting[i].turns = append(l.waiting[i].turns, t)
+	l.mu.Unlock()
+	select {
+	case <-t.given:
+	case <-ctx.Done():
+	}
+	err := ctx.Err()
+	if err != nil && !l.withdraw(r, t) {
+		l.release()
+	}
+	return err
+}
+
+// withdraw takes a turn out of the queue, unless it has been given.
+func (l *lane) withdraw(r *reader, t *turn) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range l.waiting {
+		q := &l.waiting[i]
+		if q.reader != r || !slices.Contains(q.turns, t) {
+			continue
+		}
+		if q.turns = slices.DeleteFunc(q.turns, func(other *turn) bool { return other == t }); len(q.turns) == 0 {
+			l.waiting = slices.Delete(l.waiting, i, i+1)
+		}
+		return true
+	}
+	return false
 }
 
 func (l *lane) release() {
@@ -64,11 +122,12 @@ func (l *lane) release() {
 		l.free++
 		return
 	}
-	next := l.waiting[0]
+	q := l.waiting[0]
 	l.waiting = slices.Delete(l.waiting, 0, 1)
-	close(next.turns[0])
-	if next.turns = slices.Delete(next.turns, 0, 1); len(next.turns) > 0 {
-		l.waiting = append(l.waiting, next)
+	i := q.next()
+	close(q.turns[i].given)
+	if q.turns = slices.Delete(q.turns, i, i+1); len(q.turns) > 0 {
+		l.waiting = append(l.waiting, q)
 	}
 }
 

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -108,7 +109,7 @@ func (s *service) answer(ctx context.Context, v *versions.Version, questions []*
 	if len(questions) > quickQuestions || len(questions) == 1 && questions[0].Table {
 		lane = s.turns.bulk
 	}
-	a := &answerer{plan: v.View.Plan()}
+	a, ctx := &answerer{plan: v.View.Plan()}, withTicket(ctx, lotOf(v, questions))
 	for some := range slices.Chunk(questions, questionsPerTurn) {
 		err := readerOf(ctx).run(ctx, lane, func() {
 			if a.router == nil {
@@ -123,4 +124,14 @@ func (s *service) answer(ctx context.Context, v *versions.Version, questions []*
 		}
 	}
 	return nil
+}
+
+// lotOf draws a lot that is the same at every controller.
+func lotOf(v *versions.Version, questions []*pb.RouteQuestion) uint32 {
+	seed := binary.BigEndian.AppendUint64(nil, v.View.Version())
+	if len(questions) > 0 {
+		seed = appendEncoded(seed, questions[0])
+	}
+	sum := ident.Sum(seed)
+	return binary.BigEndian.Uint32(sum[:])
 }

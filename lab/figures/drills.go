@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"time"
+
+	"github.com/cairn-sdn/cairn/lab/gen"
 )
 
 // drill is a named measurement: the arguments of gen and of drill, and the rows of faults.csv.
@@ -93,6 +95,9 @@ func drills() map[string]drill {
 		"jam":             faulty("3000,lie,c6,jam", "3000,lie,c7,jam"),
 		"pad":             faulty("3000,kill,c4,", "3200,lie,leader,pad", "6000,restart,c4,"),
 		"quiet-lies":      lying(3000, "dark", "accuse", "bad-route", "stale-read"),
+	}
+	for _, shape := range gen.Shapes {
+		all[shape.Name] = drill{gen: shape.Name + " --seconds 20"}
 	}
 	for _, lie := range everyLie() {
 		if _, named := all[lie]; !named && lie != "slow:2000" {

@@ -16,6 +16,7 @@ var families = map[string]func(n int) drill{
 	"overload-Nk":    func(n int) drill { return drill{gen: fmt.Sprint("peak --seconds 10 --rate ", 1000*n)} },
 	"controllers-N":  func(n int) drill { return drill{controllers: n} },
 	"cores-N":        func(n int) drill { return drill{flags: fmt.Sprint("--cores ", n)} },
+	"reads-Nk":       func(n int) drill { return drill{flags: fmt.Sprint("--reads ", 1000*n)} },
 	"seconds-N":      func(n int) drill { return drill{gen: fmt.Sprint("--seconds ", n)} },
 	"processes-of-N": func(n int) drill { return drill{flags: fmt.Sprint("--switches-per-process ", n)} },
 }
