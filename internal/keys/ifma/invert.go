@@ -61,11 +61,11 @@ func (e *element) setInverse(n uint256) {
 	// Modulo p, f is always x*n and g is y*n. At the end g is 0 and f is 1 or -1. That takes at
 	// most 15 rounds, and x and y grow by at most p in each.
 	x, y := integer{}, integer{1}
-	for delta := 1; g != (integer{}); {
+	for delta := 1; g[0]|g[1]|g[2]|g[3]|g[4] != 0; {
 		var m matrix
 		m, delta = divisionSteps(delta, f[0], g[0])
-		f, g = combine(m.u, &f, m.v, &g), combine(m.q, &f, m.r, &g)
-		x, y = combine(m.u, &x, m.v, &y), combine(m.q, &x, m.r, &y)
+		m.apply(&f, &g)
+		m.apply(&x, &y)
 	}
 	// Adding 32 * 2^255, which is 32 * 19, makes x positive.
 	x[0], x[4] = x[0]+19*(x[4]>>51+32), x[4]&limbMask
@@ -103,24 +103,27 @@ func divisionSteps(delta int, f, g int64) (matrix, int) {
 	}
 }
 
-// combine returns (ax + by + mp) / 2^51, for the least m >= 0 that makes it whole. For f and g, m is 0.
-func combine(a int64, x *integer, b int64, y *integer) (z integer) {
+// apply adds to each sum the least multiple of p that lets it be divided. For f and g that is 0.
+func (m *matrix) apply(x, y *integer) {
 	const inverseOf19 = 0x4a1af286bca1b // Modulo 2^51.
-	m := (a*x[0] + b*y[0]) * inverseOf19 & limbMask
-	carry := -19 * m
-	for i := range x {
-		high1, low1 := signedProduct(a, x[i])
-		high2, low2 := signedProduct(b, y[i])
-		low, c := bits.Add64(low1, low2, 0)
-		high, _ := bits.Add64(high1, high2, c)
-		carry += int64(low & limbMask)
-		if i > 0 {
-			z[i-1] = carry & limbMask
-		}
-		carry = carry>>51 + int64(high<<13|low>>51)
+	timesX, timesY := (m.u*x[0]+m.v*y[0])*inverseOf19&limbMask, (m.q*x[0]+m.r*y[0])*inverseOf19&limbMask
+	_, carryX := limbOfSum(-19*timesX, m.u, x[0], m.v, y[0])
+	_, carryY := limbOfSum(-19*timesY, m.q, x[0], m.r, y[0])
+	for i := 1; i < len(x); i++ {
+		x[i-1], carryX = limbOfSum(carryX, m.u, x[i], m.v, y[i])
+		y[i-1], carryY = limbOfSum(carryY, m.q, x[i], m.r, y[i])
 	}
-	z[4] = carry + m
-	return z
+	x[4], y[4] = carryX+timesX, carryY+timesY
+}
+
+// limbOfSum splits carry + ax + by at bit 51.
+func limbOfSum(carry, a, x, b, y int64) (limb, rest int64) {
+	high1, low1 := signedProduct(a, x)
+	high2, low2 := signedProduct(b, y)
+	low, c := bits.Add64(low1, low2, 0)
+	high, _ := bits.Add64(high1, high2, c)
+	carry += int64(low & limbMask)
+	return carry & limbMask, carry>>51 + int64(high<<13|low>>51)
 }
 
 func signedProduct(a, b int64) (high, low uint64) {

@@ -113,7 +113,12 @@ func (v *verifier) differByTorsion(q *point, r *packed) laneSet {
 func (v *verifier) multiply(q *point, claims []Claim, group []int) {
 	for i, at := range group {
 		v.hasher.set(i, &claims[at])
+		// A small table is seldom in any cache, and can be fetched during the hashing.
+		for j := range rowsAhead {
+			v.rows[j][i] = uintptr(unsafe.Pointer(claims[at].Key.small.Load())) + uintptr(j)*unsafe.Sizeof(smallTable{})/rowsAhead
+		}
 	}
+	prefetchEntries(&v.rows[0])
 	v.hasher.run(len(group))
 
 	// Each part of the lanes does a share of the additions, for all the claims.

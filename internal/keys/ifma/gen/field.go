@@ -19,8 +19,8 @@ import (
 //
 //	an argument or result of a kernel      below 2^52
 //	a product                              below 267 * 2^52, which is under 2^60.1
-//	the largest sum of products            below 2^62.5
-//	anything after carry                   below 2^51 + 2^17
+//	any sum or difference of products      below 2^61.7
+//	anything after carry                   below 2^51 + 2^15
 const (
 	limbs       = 5
 	radix       = 51
@@ -182,6 +182,9 @@ func carry(e element) (low element) {
 	for i := 1; i < limbs; i++ {
 		low[i] = low[i].plus(high[i-1])
 	}
+	for _, l := range low {
+		require(l.max < 1<<radix+1<<15, "%#x is left after a carry", l.max)
+	}
 	return low
 }
 
@@ -251,10 +254,7 @@ func square(a element) element {
 
 // canonical returns the limbs of the least non-negative number that e stands for.
 func canonical(e element) element {
-	e = carry(e)
-	for _, l := range e {
-		require(l.max < 1<<radix+1<<20, "%#x is too large for the number to be below 2p", l.max)
-	}
+	e = carry(e) // This leaves it below 2p.
 	// The number is at least p exactly if adding 19 carries out of bit 254.
 	over := limb{ZMM(), 19}
 	VPBROADCASTQ(word(19), over.at)
