@@ -53,10 +53,11 @@ func verdictsAs[R Role](key Public[R], purpose Purpose[R], cluster ident.Cluster
 	if slices.Contains(all[1:], false) {
 		panic("a good signature failed beside another")
 	}
-	return []bool{
-		key.Verify(purpose, cluster, digest, sig), v.Verify(purpose, cluster, digest, sig),
-		v.LibraryOnly().Verify(purpose, cluster, digest, sig), alone.Verify()[0], all[0],
+	all = []bool{all[0], alone.Verify()[0], key.Verify(purpose, cluster, digest, sig), v.LibraryOnly().Verify(purpose, cluster, digest, sig)}
+	for range tablePays {
+		all = append(all, v.Verify(purpose, cluster, digest, sig))
 	}
+	return all
 }
 
 func TestSignatureMeansOneThing(t *testing.T) {

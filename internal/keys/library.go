@@ -19,11 +19,12 @@ func libraryAccepts(key [PublicSize]byte, message, sig []byte) bool {
 	return ed25519.VerifyWithOptions(key[:], message, sig, rule)
 }
 
-// libraryTables holds one or the other for a key, from its first use.
+// libraryTables are a key's tables, each made when it is first needed.
 type libraryTables struct {
 	expanded atomic.Pointer[ed25519.ExpandedPublicKey]
-	// multiples takes 40 KiB, and is for busy keys.
+	// multiples takes 40 KiB, and is for a busy key that has had enough uses.
 	multiples atomic.Pointer[curve.EdwardsBasepointTable]
+	uses      atomic.Int32
 }
 
 // expanded returns nil for a key that is no point.
@@ -65,8 +66,17 @@ func (v *verifier) encodesToR(message, sig []byte) bool {
 // Using a batch verifier again saves 600 bytes of garbage for each signature.
 var libraryBatches = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
-// batchPays is the size from which a batch is cheaper than encodesToR.
-const batchPays = 16
+const (
+	// batchPays is the size from which a batch is cheaper than encodesToR.
+	batchPays = 16
+	// tablePays is the number of uses in which encodesToR saves as much as its table costs.
+	tablePays = 10
+)
+
+// deservesTable counts a use of a busy key, and reports whether there have been enough for a table.
+func (v *verifier) deservesTable() bool {
+	return v.fast.Busy() && (v.library.multiples.Load() != nil || v.library.uses.Add(1) > tablePays)
+}
 
 // libraryVerify sets the verdicts of the claims that are true.
 func libraryVerify(claims []ifma.Claim, verifiers []*verifier, verdicts []bool) {
@@ -76,7 +86,7 @@ func libraryVerify(claims []ifma.Claim, verifiers []*verifier, verdicts []bool) 
 	for i, c := range claims {
 		switch v := verifiers[i]; {
 		case v == nil:
-		case v.fast.Busy() && len(claims) < batchPays:
+		case len(claims) < batchPays && v.deservesTable():
 			verdicts[i] = v.encodesToR(c.Message, c.Signature) || libraryAccepts(c.Key.Encoded(), c.Message, c.Signature)
 		case v.expanded() == nil:
 		case len(claims) == 1:

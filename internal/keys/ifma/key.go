@@ -13,8 +13,9 @@ import (
 type Key struct {
 	encoded [32]byte
 	busy    bool
-	small   atomic.Pointer[smallTable]
-	large   atomic.Pointer[largeTable]
+	// Only one of these is ever set, and it never changes.
+	small atomic.Pointer[smallTable]
+	large atomic.Pointer[largeTable]
 }
 
 // Init sets a new Key. A busy key gets a table of 384 KiB in place of 1.5 KiB, which verifies two to three
@@ -27,7 +28,9 @@ func (k *Key) Encoded() [32]byte { return k.encoded }
 // Busy reports whether the key was set as busy.
 func (k *Key) Busy() bool { return k.busy }
 
-func (k *Key) hasTable() bool { return k.small.Load() != nil || k.large.Load() != nil }
+func (k *Key) hasTable() bool { return k.small.Load() != nil || k.hasLargeTable() }
+
+func (k *Key) hasLargeTable() bool { return k.large.Load() != nil }
 
 var builders = sync.Pool{New: func() any { return new(builder) }}
 
@@ -38,7 +41,7 @@ func makeTables(claims []Claim) {
 		switch k := claims[i].Key; {
 		case k == nil || k.hasTable():
 		case k.busy:
-			k.large.Store(sharedTable(k.encoded))
+			k.shareTable()
 		case !slices.Contains(waiting, k):
 			if waiting = append(waiting, k); len(waiting) == lanes {
 				makeSmallTables(waiting)
@@ -60,25 +63,38 @@ func makeSmallTables(keys []*Key) {
 	}
 }
 
+// maxLargeTables keeps a long history of controllers, true or made up, from taking over 48 MiB.
+// Further busy keys get small tables.
+const maxLargeTables = 128
+
 // shared holds the large tables that some Key has.
 var shared = struct {
 	sync.Mutex
 	tables map[[32]byte]weak.Pointer[largeTable]
 }{tables: map[[32]byte]weak.Pointer[largeTable]{}}
 
-func sharedTable(point [32]byte) *largeTable {
+func (k *Key) shareTable() {
 	shared.Lock()
 	defer shared.Unlock()
-	table := shared.tables[point].Value()
-	if table == nil {
-		b := builders.Get().(*builder)
-		defer builders.Put(b)
-		if table = b.largeTable(&point); table != nil {
-			shared.tables[point] = weak.Make(table)
-			runtime.AddCleanup(table, forgetTable, point)
+	switch table := shared.tables[k.encoded].Value(); {
+	case k.hasTable():
+	case table != nil:
+		k.large.Store(table)
+	case len(shared.tables) >= maxLargeTables:
+		makeSmallTables([]*Key{k})
+	default:
+		if table = makeLargeTable(k.encoded); table != nil {
+			shared.tables[k.encoded] = weak.Make(table)
+			runtime.AddCleanup(table, forgetTable, k.encoded)
+			k.large.Store(table)
 		}
 	}
-	return table
+}
+
+func makeLargeTable(point [32]byte) *largeTable {
+	b := builders.Get().(*builder)
+	defer builders.Put(b)
+	return b.largeTable(&point)
 }
 
 func forgetTable(point [32]byte) {
@@ -91,4 +107,4 @@ func forgetTable(point [32]byte) {
 
 var basePoint = [32]byte(append([]byte{0x58}, slices.Repeat([]byte{0x66}, 31)...))
 
-var baseTable = sync.OnceValue(func() *largeTable { return sharedTable(basePoint) })
+var baseTable = sync.OnceValue(func() *largeTable { return makeLargeTable(basePoint) })

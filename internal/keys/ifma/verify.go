@@ -49,9 +49,9 @@ func Verify(claims []Claim, verdicts []bool) {
 	clear(verdicts[:len(claims)])
 	makeTables(claims)
 	v := verifiers.Get().(*verifier)
-	for _, busy := range [...]bool{false, true} {
+	for _, isLarge := range [...]bool{false, true} {
 		for i := range claims {
-			if c := &claims[i]; c.plausible() && c.Key.busy == busy {
+			if c := &claims[i]; c.plausible() && c.Key.hasLargeTable() == isLarge {
 				if v.chosen = append(v.chosen, i); len(v.chosen) == groups*lanes {
 					v.decide(claims, verdicts)
 				}
@@ -111,14 +111,13 @@ func (v *verifier) differByTorsion(q *point, r *packed) laneSet {
 
 // multiply leaves [s]B - [k]A of a group's claims in the first lanes of q.
 func (v *verifier) multiply(q *point, claims []Claim, group []int) {
+	isLarge := claims[group[0]].Key.hasLargeTable()
+	if !isLarge {
+		v.prefetchSmallTables(claims, group)
+	}
 	for i, at := range group {
 		v.hasher.set(i, &claims[at])
-		// A small table is seldom in any cache, and can be fetched during the hashing.
-		for j := range rowsAhead {
-			v.rows[j][i] = uintptr(unsafe.Pointer(claims[at].Key.small.Load())) + uintptr(j)*unsafe.Sizeof(smallTable{})/rowsAhead
-		}
 	}
-	prefetchEntries(&v.rows[0])
 	v.hasher.run(len(group))
 
 	// Each part of the lanes does a share of the additions, for all the claims.
@@ -133,7 +132,7 @@ func (v *verifier) multiply(q *point, claims []Claim, group []int) {
 		for part := range parts {
 			lane := part*width + i
 			base.setLarge(lane, baseTable(), &s, part*combs)
-			if c.Key.busy {
+			if isLarge {
 				key.setLarge(lane, c.Key.large.Load(), &k, part*combs)
 			} else {
 				key.set(lane, &c.Key.small.Load()[0], &k, part*columns)
@@ -141,8 +140,8 @@ func (v *verifier) multiply(q *point, claims []Claim, group []int) {
 		}
 	}
 
-	busy, keyRows, rows := claims[group[0]].Key.busy, combs, &v.rows
-	if busy {
+	keyRows, rows := combs, &v.rows
+	if isLarge {
 		chooseLarge(&rows[0], &key.signs, &key.tables, combs)
 	} else {
 		chooseSmall(&rows[0], &key.signs, &key.tables, columns)
@@ -151,7 +150,7 @@ func (v *verifier) multiply(q *point, claims []Claim, group []int) {
 	prefetchEntries(&rows[0])
 	chooseLarge(&rows[keyRows], &base.signs, &base.tables, combs)
 	*q = *identity
-	if busy {
+	if isLarge {
 		pointAddEntries(q, &rows[0], keyRows)
 	} else {
 		for i := range columns {
@@ -165,6 +164,17 @@ func (v *verifier) multiply(q *point, claims []Claim, group []int) {
 	pointAddEntries(q, &rows[keyRows], combs)
 	q.sumParts(width, &v.room)
 	runtime.KeepAlive(claims)
+}
+
+// prefetchSmallTables asks for parts of tables that are seldom in any cache, so that they arrive during the hashing.
+func (v *verifier) prefetchSmallTables(claims []Claim, group []int) {
+	for lane, at := range group {
+		table := uintptr(unsafe.Pointer(claims[at].Key.small.Load()))
+		for i := range uintptr(rowsAhead) {
+			v.rows[i][lane] = table + i*unsafe.Sizeof(smallTable{})/rowsAhead
+		}
+	}
+	prefetchEntries(&v.rows[0])
 }
 
 // multiples says, for each lane, where its share of a table begins, and its share of a scalar.

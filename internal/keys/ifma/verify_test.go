@@ -105,10 +105,20 @@ func agree(t *testing.T, claims []Claim, sizes ...int) (good int) {
 
 var everyDivision = []int{1, 2, 3, 4, 5, 8, 9, groups*lanes + 1}
 
+// forgetLargeTables keeps earlier tests from using up the limit.
+func forgetLargeTables() {
+	shared.Lock()
+	defer shared.Unlock()
+	clear(shared.tables)
+}
+
 func eachShape(t *testing.T, test func(t *testing.T, s source, busy bool)) {
 	needIFMA(t)
 	for _, busy := range []bool{false, true} {
-		t.Run(fmt.Sprint("busy=", busy), func(t *testing.T) { test(t, newSource(5), busy) })
+		t.Run(fmt.Sprint("busy=", busy), func(t *testing.T) {
+			forgetLargeTables()
+			test(t, newSource(5), busy)
+		})
 	}
 }
 
@@ -271,6 +281,7 @@ func (s source) mixed(n int) (claims []Claim) {
 
 func TestMixedBatchesAgreeWithTheLibraryOnManyGoroutines(t *testing.T) {
 	needIFMA(t)
+	forgetLargeTables()
 	claims := newSource(7).mixed(2000)
 	var all sync.WaitGroup
 	for _, size := range append(everyDivision, len(claims)) {
@@ -302,9 +313,25 @@ func TestBusyKeysShareATable(t *testing.T) {
 	needIFMA(t)
 	encoded := multiple(newSource(8).scalar(), 0)
 	a, b := newKey(encoded, true), newKey(encoded, true)
+	forgetLargeTables()
 	makeTables([]Claim{{Key: a}, {Key: b}})
 	if a.large.Load() == nil || a.large.Load() != b.large.Load() {
 		t.Error("they do not")
+	}
+}
+
+func TestBusyKeysPastTheLimitGetSmallTables(t *testing.T) {
+	needIFMA(t)
+	forgetLargeTables()
+	s, claims := newSource(11), make([]Claim, maxLargeTables+10)
+	for i := range claims {
+		claims[i] = s.sign(s.signer(0, true), 0, nil)
+	}
+	if good := agree(t, claims, 20); good != len(claims) {
+		t.Errorf("%d of %d are good", good, len(claims))
+	}
+	if i := slices.IndexFunc(claims, func(c Claim) bool { return !c.Key.hasLargeTable() }); i != maxLargeTables {
+		t.Errorf("the first small table is number %d", i)
 	}
 }
 
@@ -315,6 +342,7 @@ func FuzzVerify(f *testing.F) {
 	f.Add(byte(1), byte(0x3b), []byte{}, make([]byte, 48))
 	f.Add(byte(2), byte(0x40), append(make([]byte, 63), 0x80), []byte{})
 	f.Fuzz(func(t *testing.T, seed, torsion byte, damage, message []byte) {
+		forgetLargeTables()
 		s, busy := newSource(seed), torsion&0x40 != 0
 		c := s.sign(s.signer(int(torsion&7), busy), int(torsion>>3&7), message)
 		b := slices.Concat(c.Signature, c.Key.encoded[:], message)
