@@ -67,12 +67,11 @@ func TestSignatureMeansOneThing(t *testing.T) {
 		t.Errorf("a good signature: %v", v)
 	}
 	for name, v := range map[string][]bool{
-		"another purpose":    verdicts(key.Public(), LinkStatement, cluster, sig),
-		"another cluster":    verdicts(key.Public(), Report, ident.Cluster{}, sig),
-		"another key":        verdicts(FromSeed[Switch]([32]byte{2}).Public(), Report, cluster, sig),
-		"cut short":          verdicts(key.Public(), Report, cluster, sig[:63]),
-		"response too large": verdicts(key.Public(), Report, cluster, append(sig[:63:63], sig[63]+0x10)),
-		"missing":            verdicts(key.Public(), Report, cluster, nil),
+		"another purpose": verdicts(key.Public(), LinkStatement, cluster, sig),
+		"another cluster": verdicts(key.Public(), Report, ident.Cluster{}, sig),
+		"another key":     verdicts(FromSeed[Switch]([32]byte{2}).Public(), Report, cluster, sig),
+		"cut short":       verdicts(key.Public(), Report, cluster, sig[:63]),
+		"missing":         verdicts(key.Public(), Report, cluster, nil),
 	} {
 		if slices.Contains(v, true) {
 			t.Errorf("%s: %v", name, v)
@@ -80,27 +79,54 @@ func TestSignatureMeansOneThing(t *testing.T) {
 	}
 }
 
-func TestSmallOrderPointInRGetsOneVerdict(t *testing.T) {
-	secret, nonce := scalar.NewFromUint64(12345), scalar.NewFromUint64(67890)
-	encode := func(p *curve.EdwardsPoint) []byte { return curve.NewCompressedEdwardsY().SetEdwardsPoint(p)[:] }
-	times := func(s *scalar.Scalar) *curve.EdwardsPoint {
-		return curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, s)
-	}
-	key, err := NewPublic[Switch](encode(times(secret)))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for i, torsion := range curve.EIGHT_TORSION {
-		r := encode(curve.NewEdwardsPoint().Add(times(nonce), torsion))
-		hash := sha512.Sum512(slices.Concat(r, key.Bytes(), signedBytes(Report, cluster, digest)))
-		k, _ := scalar.NewFromBytesModOrderWide(hash[:])
-		s, _ := scalar.New().Add(nonce, k.Mul(k, secret)).MarshalBinary()
-		// Batches use random weights, under which a cofactorless rule would pass now and then.
-		for range 8 {
-			if v := verdicts(key, Report, cluster, slices.Concat(r, s)); slices.Contains(v, false) {
-				t.Fatalf("torsion point %d: %v", i, v)
+func encodePoint(p *curve.EdwardsPoint) []byte {
+	return curve.NewCompressedEdwardsY().SetEdwardsPoint(p)[:]
+}
+
+func timesBase(n uint64) *curve.EdwardsPoint {
+	return curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, scalar.NewFromUint64(n))
+}
+
+// signWith returns a key, and its signature with r taken for the nonce's multiple of the base point.
+func signWith(nonce uint64, r []byte) (Public[Switch], []byte) {
+	const secret = 12345
+	key := Public[Switch]{[PublicSize]byte(encodePoint(timesBase(secret)))}
+	hash := sha512.Sum512(slices.Concat(r, key.Bytes(), signedBytes(Report, cluster, digest)))
+	k, _ := scalar.NewFromBytesModOrderWide(hash[:])
+	s, _ := scalar.New().Add(scalar.NewFromUint64(nonce), k.Mul(k, scalar.NewFromUint64(secret))).MarshalBinary()
+	return key, slices.Concat(r, s)
+}
+
+func TestEveryRThatZIP215AllowsGetsOneVerdict(t *testing.T) {
+	identityPlusP := slices.Concat([]byte{0xee}, slices.Repeat([]byte{0xff}, 30), []byte{0x7f})
+	negativeZero := slices.Concat([]byte{1}, make([]byte, 30), []byte{0x80})
+	byNonce := map[uint64][][]byte{0: {identityPlusP, negativeZero}}
+	for _, nonce := range []uint64{0, 67890} {
+		for _, torsion := range curve.EIGHT_TORSION {
+			byNonce[nonce] = append(byNonce[nonce], encodePoint(curve.NewEdwardsPoint().Add(timesBase(nonce), torsion)))
+		}
+		for _, r := range byNonce[nonce] {
+			key, sig := signWith(nonce, r)
+			// The library's batches use random weights, under which a cofactorless rule would pass now and then.
+			for range 4 {
+				if v := verdicts(key, Report, cluster, sig); slices.Contains(v, false) {
+					t.Fatalf("R = %x: %v", r, v)
+				}
 			}
 		}
+	}
+}
+
+func TestAResponseThatIsNotReducedIsRefused(t *testing.T) {
+	key, sig := signWith(1, encodePoint(timesBase(1)))
+	order, _ := scalar.BASEPOINT_ORDER.MarshalBinary()
+	carry := 0
+	for i, b := range order {
+		carry += int(sig[32+i]) + int(b)
+		sig[32+i], carry = byte(carry), carry>>8
+	}
+	if v := verdicts(key, Report, cluster, sig); slices.Contains(v, true) {
+		t.Error(v)
 	}
 }
 
@@ -115,7 +141,7 @@ func TestKeysThatMayNotEnrolVerifyNothing(t *testing.T) {
 		t.Error("a missing key verifies")
 	}
 	for _, torsion := range curve.EIGHT_TORSION {
-		b := curve.NewCompressedEdwardsY().SetEdwardsPoint(torsion)[:]
+		b := encodePoint(torsion)
 		if _, err := NewPublic[Switch](b); err == nil {
 			t.Errorf("%x may enrol", b)
 		}

@@ -51,11 +51,13 @@ func (v *verifier) encodesToR(message, sig []byte) bool {
 		v.library.multiples.Store(table)
 	}
 	var s, k scalar.Scalar
-	if len(sig) != SignatureSize || !scalar.ScMinimalVartime(sig[32:]) {
+	if len(sig) != SignatureSize {
+		return false
+	}
+	if _, err := s.SetCanonicalBytes(sig[32:]); err != nil {
 		return false
 	}
 	hash := sha512.Sum512(append(append(append(make([]byte, 0, 192), sig[:32]...), key[:]...), message...))
-	_, _ = s.SetCanonicalBytes(sig[32:])
 	_, _ = k.SetBytesModOrderWide(hash[:])
 	var sB, kA curve.EdwardsPoint
 	var r curve.CompressedEdwardsY

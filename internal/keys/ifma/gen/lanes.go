@@ -14,7 +14,7 @@ func laneKernels() {
 	}
 	kernel("copyLanes", "r, a *byte, lanes uint8", func() {
 		k := laneMask()
-		eachLimb(func(r, a Op) { VMOVDQU64(blend(k, a, fetch(r)), r) })
+		eachLimb(func(r, a Op) { VMOVDQU64(blend(k, fetch(a), fetch(r)), r) })
 	})
 	kernel("swapLanes", "r, a *byte, distance int", func() {
 		distance := ZMM()
