@@ -148,6 +148,9 @@ func newWiringBuilder(links int) *wiringBuilder {
 }
 
 func (b *wiringBuilder) add(l Link) {
+	if len(b.links) == cap(b.links) { // Append would grow a long list by a quarter, and so copy it five times over.
+		b.links = slices.Grow(b.links, len(b.links))
+	}
 	b.links = append(b.links, packedLink{l.A, l.B, b.number(l.APort), b.number(l.BPort), l.Floor})
 }
 
