@@ -63,28 +63,25 @@ type wholeEntry struct {
 // Prefetch asks for an entry and its decoded report ahead of their use.
 func (e *Entry) Prefetch() { prefetch.Span(unsafe.Pointer(e), int(unsafe.Sizeof(wholeEntry{}))) }
 
-// Parse decodes an entry. The result refers to raw, which must not change afterwards.
-func Parse(raw []byte) (*Entry, error) {
+func (p *parser) parse(e *wholeEntry, raw []byte) error {
 	if len(raw) == 0 || len(raw) > MaxEntrySize {
-		return nil, fmt.Errorf("an entry has 1 to %d bytes, not %d", MaxEntrySize, len(raw))
+		return fmt.Errorf("an entry has 1 to %d bytes, not %d", MaxEntrySize, len(raw))
 	}
-	whole := new(wholeEntry)
-	e := &whole.Entry
 	e.Raw, e.Kind, e.Body = raw, Kind(raw[0]), raw[1:]
 	switch e.Kind {
 	case KindChange, KindProof:
 	case KindReport, KindRejoin:
-		if err := whole.parseSigned(); err != nil {
-			return nil, err
+		if err := p.parseSigned(e); err != nil {
+			return err
 		}
 	default:
-		return nil, fmt.Errorf("unknown kind of entry %d", e.Kind)
+		return fmt.Errorf("unknown kind of entry %d", e.Kind)
 	}
-	e.ID = ident.Sum(raw)
-	return e, nil
+	p.hash(&e.ID, raw)
+	return nil
 }
 
-func (e *wholeEntry) parseSigned() error {
+func (p *parser) parseSigned(e *wholeEntry) error {
 	if len(e.Raw) > MaxReportSize {
 		return fmt.Errorf("the report has %d bytes; the limit is %d", len(e.Raw), MaxReportSize)
 	}
@@ -92,10 +89,10 @@ func (e *wholeEntry) parseSigned() error {
 		return errors.New("the entry is too short to hold a signature")
 	}
 	e.Signature, e.Body = e.Body[:keys.SignatureSize], e.Body[keys.SignatureSize:]
-	e.Digest = ident.Sum(e.Body)
+	p.hash(&e.Digest, e.Body)
 	if e.Kind == KindReport {
 		e.Report, e.report.Statements, e.report.observations = &e.report, e.statement[:0], e.observation[:0]
-		return e.report.parse(e.Body)
+		return e.report.parse(e.Body, p)
 	}
 	e.Rejoin = new(pb.Rejoin)
 	if err := e.Rejoin.UnmarshalVT(e.Body); err != nil {

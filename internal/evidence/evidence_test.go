@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"net/netip"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -88,6 +89,43 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if e, err := Parse(raw); err == nil && (e.Work() < SignatureWork || e.Work() > MaxBlockWork/4 || e.ID != ident.Sum(raw)) {
 			t.Errorf("work %d, id %v", e.Work(), e.ID)
+		}
+	})
+}
+
+func FuzzParseAllEqualsParseAndTheLibrarysHashes(f *testing.F) {
+	// These link-ups start as another kind, so no room is made for them beforehand.
+	disguised := &pb.ReportOutline{Switch: 2, Boot: 1, Seq: 1}
+	for cost := range uint32(5) {
+		first, _ := down("p").MarshalVT()
+		then, _ := linkUp(1, 2, cost).MarshalVT()
+		disguised.Observations = append(disguised.Observations, append(first, then...))
+	}
+	body, _ := disguised.MarshalVT()
+	f.Add(Wrap(KindReport, make([]byte, keys.SignatureSize), body), sample[:90], uint8(70))
+	f.Add(report(down("p")), report(slices.Repeat([]*pb.Observation{linkUp(1, 2, 1)}, 20)...), uint8(33))
+	f.Fuzz(func(t *testing.T, a, b []byte, count uint8) {
+		raws, next := slices.Repeat([][]byte{a, sample, b}, 100)[:count], 0
+		for i, got := range ParseAll(raws) {
+			want, err := Parse(raws[next])
+			if next++; i+1 != next || !reflect.DeepEqual(got, Parsed{want, err}) {
+				t.Fatalf("entry %d: got %+v; want %+v, %v", i, got, want, err)
+			}
+			if e := got.Entry; e != nil && e.Report != nil {
+				digests, links := []ident.Hash{e.ID, e.Digest}, e.Report.Links
+				wanted := []ident.Hash{ident.Sum(e.Raw), ident.Sum(e.Body)}
+				for _, o := range e.Report.Observations() {
+					if up := o.GetLinkUp(); up != nil {
+						digests, wanted, links = append(digests, links[0].Digest), append(wanted, ident.Sum(up.Statement)), links[1:]
+					}
+				}
+				if !slices.Equal(digests, wanted) {
+					t.Fatalf("entry %d has the hashes %v; want %v", i, digests, wanted)
+				}
+			}
+		}
+		if next != len(raws) {
+			t.Errorf("%d of %d entries were yielded", next, len(raws))
 		}
 	})
 }

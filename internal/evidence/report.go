@@ -104,8 +104,9 @@ func (l *Link) CostText() string {
 	return fmt.Sprint("cost ", l.Cost)
 }
 
-func (r *Report) parse(body []byte) error {
-	wire := pb.ReportOutline{Observations: r.observations}
+func (r *Report) parse(body []byte, p *parser) error {
+	wire := pb.ReportOutline{Observations: p.observations}
+	defer func() { clear(p.observations[:min(len(wire.Observations), cap(p.observations))]) }()
 	if err := wire.UnmarshalVTUnsafe(body); err != nil {
 		return fmt.Errorf("malformed report: %w", err)
 	}
@@ -120,16 +121,14 @@ func (r *Report) parse(body []byte) error {
 		return fmt.Errorf("the report has %d observations; the limit is %d", len(wire.Observations), MaxObservations)
 	}
 	r.Switch, r.Generation, r.Position = ident.Switch(wire.Switch), wire.Generation, Position{wire.Boot, wire.Seq}
-	r.Nonce, r.observations = wire.Nonce, wire.Observations
+	r.Nonce, r.observations = wire.Nonce, append(r.observations, wire.Observations...)
 	r.makeRoom()
-	d := decoders.Get().(*decoder)
-	defer d.release()
 	for i, raw := range r.observations {
-		o, err := d.decode(raw)
+		o, err := p.decode(raw)
 		if err != nil {
 			return fmt.Errorf("malformed report: %w", err)
 		}
-		if err := r.check(i, o, d); err != nil {
+		if err := r.check(i, o, p); err != nil {
 			return fmt.Errorf("observation %d: %w", i+1, err)
 		}
 	}
@@ -152,11 +151,11 @@ func (r *Report) makeRoom() {
 	r.Statements, r.Links = slices.Grow(r.Statements, ups+downs), slices.Grow(r.Links, min(ups, MaxLinkUps))
 }
 
-func (r *Report) check(index int, o *pb.Observation, d *decoder) error {
+func (r *Report) check(index int, o *pb.Observation, p *parser) error {
 	switch o := o.Kind.(type) {
 	case *pb.Observation_LinkUp:
 		r.Statements = append(r.Statements, Statement{Index: index})
-		return r.addLink(o.LinkUp, d.emptyStatement())
+		return r.addLink(o.LinkUp, p)
 	case *pb.Observation_PortDown:
 		r.Statements = append(r.Statements, Statement{index, o.PortDown.GetPort(), o.PortDown.GetN()})
 		return CheckPort(o.PortDown.GetPort())
@@ -175,7 +174,8 @@ func (r *Report) check(index int, o *pb.Observation, d *decoder) error {
 	return errors.New("unknown kind of observation")
 }
 
-func (r *Report) addLink(up *pb.LinkUp, s *pb.LinkStatement) error {
+func (r *Report) addLink(up *pb.LinkUp, p *parser) error {
+	s := p.emptyStatement()
 	if len(r.Links) == MaxLinkUps {
 		return fmt.Errorf("a report holds at most %d link-ups", MaxLinkUps)
 	}
@@ -192,7 +192,11 @@ func (r *Report) addLink(up *pb.LinkUp, s *pb.LinkStatement) error {
 	if ident.Switch(own.Switch) != r.Switch {
 		return errors.New("the reporter is not an end of the link")
 	}
-	r.Links = append(r.Links, Link{endOf(own), endOf(peer), s.Cost, ident.Sum(up.Statement), up.Countersignature})
+	if len(r.Links) == cap(r.Links) { // The links are about to move, and their digests with them.
+		p.hasher.Flush()
+	}
+	r.Links = append(r.Links, Link{Own: endOf(own), Peer: endOf(peer), Cost: s.Cost, Countersignature: up.Countersignature})
+	p.hash(&r.Links[len(r.Links)-1].Digest, up.Statement)
 	return nil
 }
 

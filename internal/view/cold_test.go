@@ -156,20 +156,26 @@ func BenchmarkCold(b *testing.B) {
 		})
 	}
 	const each = 25
-	b.Run("Parse", func(b *testing.B) {
-		var c cold
-		block, twin := n.storm(100*each), 0
-		n.View = applyAll(b, n.View, block)
-		for b.Loop() {
-			twin = (twin + each) % len(block)
-			c.run(func() {
-				for _, e := range block[twin:][:each] {
-					n.Entry(e.Raw)
-				}
-			})
-		}
-		c.report(b, each)
-	})
+	block, raws := n.storm(100*each), [][]byte{}
+	n.View = applyAll(b, n.View, block)
+	for _, e := range block {
+		raws = append(raws, e.Raw)
+	}
+	for _, together := range []int{1, each} {
+		b.Run(fmt.Sprint("Parse", together), func(b *testing.B) {
+			var c cold
+			for next := 0; b.Loop(); next = (next + each) % len(raws) {
+				c.run(func() {
+					for some := range slices.Chunk(raws[next:][:each], together) {
+						for _, parsed := range evidence.ParseAll(some) {
+							must.Get(parsed.Entry, parsed.Err)
+						}
+					}
+				})
+			}
+			c.report(b, each)
+		})
+	}
 	for _, warm := range []bool{false, true} {
 		b.Run(fmt.Sprint("Prove/warmed=", warm), func(b *testing.B) {
 			var c cold

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/evidence"
-	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -23,7 +22,7 @@ func Replay(v *View, blocks []*pb.Block) (*View, error) {
 	ed := v.edit(v.links.Load())
 	ed.batch.HashLast()
 	var last cert.Header
-	for b := range v.parseBlocks(blocks) {
+	for b := range parseBlocks(blocks) {
 		if b.err != nil {
 			return nil, fmt.Errorf("replay block %d: %w", b.header.Height, b.err)
 		}
@@ -48,22 +47,21 @@ type parsedBlock struct {
 	err     error
 }
 
-// parseBlock also unpacks the countersigners' keys, which applying would otherwise do on one core.
-func (v *View) parseBlock(b *pb.Block) (p parsedBlock) {
-	p.header, p.err = cert.ParseHeader(b.GetHeader())
+func parseBlock(b *pb.Block) (p parsedBlock) {
+	if p.header, p.err = cert.ParseHeader(b.GetHeader()); p.err != nil {
+		return p
+	}
 	p.entries = make([]*evidence.Entry, len(b.GetEntries()))
-	for i := 0; i < len(p.entries) && p.err == nil; i++ {
-		if p.entries[i], p.err = evidence.Parse(b.Entries[i]); p.err == nil && p.entries[i].Report != nil {
-			for _, l := range p.entries[i].Report.Links {
-				v.plan.SwitchKey(ident.Switch(l.Peer.Switch), l.Peer.Generation)
-			}
+	for i, parsed := range evidence.ParseAll(b.GetEntries()) {
+		if p.entries[i], p.err = parsed.Entry, parsed.Err; p.err != nil {
+			break
 		}
 	}
 	return p
 }
 
 // parseBlocks yields the blocks in order. It decodes a long run on other cores.
-func (v *View) parseBlocks(blocks []*pb.Block) iter.Seq[parsedBlock] {
+func parseBlocks(blocks []*pb.Block) iter.Seq[parsedBlock] {
 	return func(yield func(parsedBlock) bool) {
 		var ahead []chan parsedBlock
 		for i, b := range blocks {
@@ -71,12 +69,12 @@ func (v *View) parseBlocks(blocks []*pb.Block) iter.Seq[parsedBlock] {
 			if len(ahead) > 0 {
 				p, ahead = <-ahead[0], ahead[1:]
 			} else {
-				p = v.parseBlock(b)
+				p = parseBlock(b)
 			}
 			for next := i + 1 + len(ahead); next < len(blocks) && len(ahead) < parseAhead; next++ {
 				done := make(chan parsedBlock, 1)
 				ahead = append(ahead, done)
-				go func() { done <- v.parseBlock(blocks[next]) }()
+				go func() { done <- parseBlock(blocks[next]) }()
 			}
 			if !yield(p) {
 				return
