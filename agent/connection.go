@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 
@@ -20,9 +19,6 @@ type connection struct {
 	watchdog *transport.Watchdog
 	// open is set once the handshake is over.
 	open atomic.Bool
-	// address is where datagrams may go, if the connection is plain TCP. The runner's turns set shortcut.
-	address  *net.UDPAddr
-	shortcut *shortcut
 
 	mu        sync.Mutex
 	finishing bool
@@ -37,9 +33,6 @@ func (hs *homes) connect(ctx context.Context, member *cert.Member, pause func(co
 	raw, err := transport.Insist(ctx, dial, member.SwitchAddress, pause)
 	if err != nil {
 		return nil, err
-	}
-	if tcp, ok := raw.(*net.TCPConn); ok {
-		c.address = net.UDPAddrFromAddrPort(tcp.RemoteAddr().(*net.TCPAddr).AddrPort())
 	}
 	errand := hs.errand()
 	c.watchdog = transport.Watch(raw, func() bool {

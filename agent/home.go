@@ -85,8 +85,6 @@ func (h *home) serve(ctx context.Context, c *connection) error {
 	a.post(false, func(m *reporter.Machine, now time.Time) { hs.attach(m, now, h, c) })
 	defer a.post(false, func(m *reporter.Machine, now time.Time) { hs.detach(m, now, h) })
 
-	closed := make(chan struct{})
-	defer close(closed)
 	limiter := rate.NewLimiter(readRate, 2*receipt.MaxHomeMessage)
 	var measuredAt time.Time
 	for {
@@ -107,12 +105,6 @@ func (h *home) serve(ctx context.Context, c *connection) error {
 			if h.current != c {
 				return
 			}
-			if offer := message.GetChannel(); len(offer.GetKey()) == transport.ChannelKeySize && c.shortcut == nil && c.address != nil {
-				c.shortcut = &shortcut{
-					channel: transport.NewChannel(offer.Id, [transport.ChannelKeySize]byte(offer.Key), false), address: c.address, closed: closed,
-					receive: func(frame []byte) { h.takeDatagram(c, limiter, frame) },
-				}
-			}
 			if now.Sub(measuredAt) > measureEvery {
 				measuredAt = now
 				m.Measured(h.member.ID, transport.RoundTrip(c.eager.Conn))
@@ -126,19 +118,6 @@ func (h *home) serve(ctx context.Context, c *connection) error {
 			c.watchdog.Answered()
 		}
 	}
-}
-
-// takeDatagram takes a receipt. One that fails its check counts as lost, since it may have overtaken a change of epoch.
-func (h *home) takeDatagram(c *connection, limiter *rate.Limiter, frame []byte) {
-	message, err := decodeHomeMessage(frame)
-	if err != nil || message.GetRecord() == nil || !limiter.AllowN(time.Now(), max(len(frame), minMessage)) {
-		return
-	}
-	h.homes.runner.turn(func(_ *reporter.Machine, now time.Time) {
-		if h.current == c {
-			_ = h.homes.runner.receive(now, h.member.ID, message)
-		}
-	})
 }
 
 func decodeHomeMessage(frame []byte) (*pb.HomeMessage, error) {

@@ -93,20 +93,13 @@ func (hs *homes) connected() bool {
 }
 
 func (hs *homes) send(envelopes []reporter.Envelope) {
-	status := hs.runner.machine.Status()
+	if len(envelopes) == 0 {
+		return
+	}
 	for _, h := range hs.all {
-		if h.current == nil {
-			continue
-		}
-		frames := h.current.shortcut.settle(nil, status)
+		var frames []byte
 		for _, e := range envelopes {
-			if e.To != h.member.ID {
-				continue
-			}
-			if hello := e.Message.GetHello(); hello != nil {
-				hello.Datagrams = h.current.address != nil
-			}
-			if status.Overdue || !h.current.shortcut.send(e.Message) {
+			if e.To == h.member.ID && h.current != nil {
 				frames = transport.AppendMessage(frames, e.Message)
 			}
 		}

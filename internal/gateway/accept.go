@@ -48,13 +48,6 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		d.admission.dismissBefore(time.Now().Add(time.Hour))
 	}()
 	defer cancel()
-	if d, err := listenForDatagrams(l); err != nil {
-		slog.Warn("cannot listen for datagrams: switches will use TLS alone", "error", err)
-	} else {
-		g.datagrams = d
-		defer d.socket.Close()
-		running.Go(d.read)
-	}
 	running.Go(func() { g.sweepUntil(ctx) })
 	running.Go(func() { g.raiseAlarms(ctx) })
 	watches := make([]*watch, g.crew.size)

@@ -25,8 +25,6 @@ type crew struct {
 	wake chan struct{}
 	// prepare is called with the sessions whose turn comes next.
 	prepare func([]*session)
-	// flush sends a batch's datagrams.
-	flush func(*outbox)
 
 	mu    sync.Mutex
 	queue []*session
@@ -67,7 +65,6 @@ func (c *crew) next(batch []*session) []*session {
 
 func (c *crew) work() {
 	var buffer []byte
-	var out outbox
 	batch, idle := make([]*session, 0, writeBatch), time.NewTicker(idleFor)
 	defer idle.Stop()
 	for {
@@ -81,7 +78,7 @@ func (c *crew) work() {
 		}
 		c.prepare(batch)
 		for _, s := range batch {
-			if written := s.send(buffer, &out); cap(written) <= keptBuffer {
+			if written := s.send(buffer); cap(written) <= keptBuffer {
 				buffer = written
 			}
 			if s.in.Behind() {
@@ -90,7 +87,7 @@ func (c *crew) work() {
 				s.finishTurn()
 			}
 		}
-		if c.flush(&out); len(batch) == writeBatch {
+		if len(batch) == writeBatch {
 			runtime.Gosched()
 		}
 	}

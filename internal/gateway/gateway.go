@@ -68,8 +68,6 @@ type Gateway struct {
 	gate      gate
 	crew      crew
 	expectant expectant
-	// datagrams is nil until Serve, and if the port is taken.
-	datagrams *datagrams
 
 	mu       sync.Mutex
 	switches map[ident.Switch]*client
@@ -120,7 +118,6 @@ func New(config Config) *Gateway {
 		parked:   map[*session]struct{}{}, refused: map[*session]struct{}{},
 		untold: round{pace: rate.NewLimiter(newsRate, newsBurst)}, unwarned: round{pace: rate.NewLimiter(crowdNewsRate, crowdNewsBurst)},
 	}
-	g.crew.flush = func(out *outbox) { out.flush(g.datagrams) }
 	g.crew.prepare, g.alarm = g.warm, make(chan struct{}, 1)
 	g.silent.Store(new([]uint32))
 	return g

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -34,12 +33,11 @@ const (
 
 // session is one connection of a switch.
 type session struct {
-	gateway  *Gateway
-	conn     *transport.Records
-	frames   transport.FrameReader
-	in       *inlet
-	watch    *watch
-	shortcut atomic.Pointer[shortcut]
+	gateway *Gateway
+	conn    *transport.Records
+	frames  transport.FrameReader
+	in      *inlet
+	watch   *watch
 	// watchID is guarded by the watch.
 	watchID uint64
 	// listed is guarded by the gateway.
@@ -74,8 +72,6 @@ type session struct {
 	told     news
 	crowded  bool
 	fences   bool
-	// loneReceipt is the length of what is being written, if a receipt is all of it.
-	loneReceipt int
 	// plan is the one that the switch's news of its links is up to date with.
 	plan *plan.Plan
 }
@@ -132,9 +128,6 @@ func (s *session) charge(work evidence.Work) bool {
 
 func (s *session) receive(frame []byte) (evidence.Work, error) {
 	if report, ok := onlyReport(frame); ok && s.greeted {
-		if cut := s.shortcut.Load(); cut != nil {
-			cut.from.Store(nil)
-		}
 		return s.report(report, false)
 	}
 	var message pb.SwitchMessage
@@ -176,9 +169,6 @@ func (s *session) hello(h *pb.SwitchHello) error {
 	s.epoch, s.told.epoch, s.fences = h.Epoch, h.Epoch, h.Fences
 	for _, id := range h.Convicted {
 		s.told.convicted = append(s.told.convicted, ident.Member(id))
-	}
-	if d := s.gateway.datagrams; d != nil && h.Datagrams {
-		s.notify(d.open(s))
 	}
 	s.owe(func() { s.greeted, s.installs = true, h.Installs })
 	return nil

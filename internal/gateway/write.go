@@ -69,12 +69,11 @@ func (g *Gateway) warm(sessions []*session) {
 }
 
 // send writes what the switch is owed, and returns the buffer, which may have grown.
-func (s *session) send(buffer []byte, out *outbox) []byte {
+func (s *session) send(buffer []byte) []byte {
 	s.mu.Lock()
 	s.again = false
 	s.mu.Unlock()
-	s.loneReceipt = -1
-	if buffer = s.appendOwed(buffer[:0]); !s.sendByDatagram(out, buffer, len(buffer) == s.loneReceipt) && len(buffer) > 0 {
+	if buffer = s.appendOwed(buffer[:0]); len(buffer) > 0 {
 		if _, err := s.conn.Write(buffer); err != nil {
 			s.close()
 		}
@@ -115,10 +114,7 @@ func (s *session) appendOwed(b []byte) []byte {
 	}
 	b = s.appendPlanNews(b, v)
 	if scope, owed := s.takeReceipt(v.View.Position(s.sw)); owed {
-		first := len(b) == 0
-		if b = s.appendRecord(b, v, scope); first {
-			s.loneReceipt = len(b)
-		}
+		b = s.appendRecord(b, v, scope)
 	}
 	for {
 		q, early := s.takeQuery(v.Header.Version())

@@ -116,7 +116,7 @@ func (m *Machine) Status() Status {
 	s := &m.stream
 	return Status{
 		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.homes.connected(),
-		Starved: m.due(m.starvedAt()), Overdue: len(s.window) > 0 && m.homes.hedgeAt.IsZero(),
+		Starved: m.due(m.starvedAt()),
 		Settled: s.booted && len(s.window) == 0 && m.ports.unsettled == 0 && m.flows.idle() && !m.survey.active(),
 	}
 }

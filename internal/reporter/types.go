@@ -38,6 +38,4 @@ type Status struct {
 	Connected int
 	// Starved is whether a report has waited long while some homes are out of reach.
 	Starved bool
-	// Overdue is whether a report waits, and no home has it to itself any more.
-	Overdue bool
 }

@@ -80,7 +80,7 @@ func (h *Host) Listen(addr string) (net.Listener, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	l := &listener{Listener: raw, admitted: make(chan net.Conn), done: ctx.Done(), stop: stop, outside: &h.outside}
+	l := &listener{Listener: raw, admitted: make(chan net.Conn), done: ctx.Done(), stop: stop}
 	if addr == h.peerListen {
 		go transport.Accept(ctx, raw, func(raw net.Conn) { go h.admit(l, raw) })
 		return l, nil
@@ -122,11 +122,7 @@ type listener struct {
 	admitted chan net.Conn
 	done     <-chan struct{}
 	stop     func()
-	outside  *Blackhole
 }
-
-// Accompany has the listener's cuts apply to a socket for datagrams too.
-func (l *listener) Accompany(socket net.PacketConn) { l.outside.Add(socket) }
 
 func (l *listener) pass(c net.Conn) {
 	select {

@@ -217,9 +217,7 @@ type SwitchHello struct {
 	Convicted []uint32 `protobuf:"varint,3,rep,packed,name=convicted,proto3" json:"convicted,omitempty"`
 	// Whether the switch fences its ports, and so has to know its wiring and which
 	// of its neighbours are revoked.
-	Fences bool `protobuf:"varint,8,opt,name=fences,proto3" json:"fences,omitempty"`
-	// Whether the switch wants a DatagramChannel.
-	Datagrams     bool `protobuf:"varint,9,opt,name=datagrams,proto3" json:"datagrams,omitempty"`
+	Fences        bool `protobuf:"varint,8,opt,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,13 +276,6 @@ func (x *SwitchHello) GetConvicted() []uint32 {
 func (x *SwitchHello) GetFences() bool {
 	if x != nil {
 		return x.Fences
-	}
-	return false
-}
-
-func (x *SwitchHello) GetDatagrams() bool {
-	if x != nil {
-		return x.Datagrams
 	}
 	return false
 }
@@ -553,7 +544,6 @@ type HomeMessage struct {
 	//	*HomeMessage_Decision
 	//	*HomeMessage_Crowded
 	//	*HomeMessage_Silent
-	//	*HomeMessage_Channel
 	Kind          isHomeMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -659,15 +649,6 @@ func (x *HomeMessage) GetSilent() *SilentPeers {
 	return nil
 }
 
-func (x *HomeMessage) GetChannel() *DatagramChannel {
-	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_Channel); ok {
-			return x.Channel
-		}
-	}
-	return nil
-}
-
 type isHomeMessage_Kind interface {
 	isHomeMessage_Kind()
 }
@@ -705,10 +686,6 @@ type HomeMessage_Silent struct {
 	Silent *SilentPeers `protobuf:"bytes,7,opt,name=silent,proto3,oneof"`
 }
 
-type HomeMessage_Channel struct {
-	Channel *DatagramChannel `protobuf:"bytes,9,opt,name=channel,proto3,oneof"`
-}
-
 func (*HomeMessage_Record) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Refusal) isHomeMessage_Kind() {}
@@ -723,62 +700,6 @@ func (*HomeMessage_Crowded) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Silent) isHomeMessage_Kind() {}
 
-func (*HomeMessage_Channel) isHomeMessage_Kind() {}
-
-// DatagramChannel lets small reports and their receipts go by UDP, at the same
-// address and port, for as long as the connection lasts.
-type DatagramChannel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DatagramChannel) Reset() {
-	*x = DatagramChannel{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DatagramChannel) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DatagramChannel) ProtoMessage() {}
-
-func (x *DatagramChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DatagramChannel.ProtoReflect.Descriptor instead.
-func (*DatagramChannel) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *DatagramChannel) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *DatagramChannel) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
 // SilentPeers asks for a copy of every report that goes to one of these
 // controllers, which the home does not hear from. It lists at most f, and is
 // empty unless one of them is the controller that the home was asked to mind.
@@ -792,7 +713,7 @@ type SilentPeers struct {
 
 func (x *SilentPeers) Reset() {
 	*x = SilentPeers{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[8]
+	mi := &file_cairn_v1_switch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +725,7 @@ func (x *SilentPeers) String() string {
 func (*SilentPeers) ProtoMessage() {}
 
 func (x *SilentPeers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[8]
+	mi := &file_cairn_v1_switch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +738,7 @@ func (x *SilentPeers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilentPeers.ProtoReflect.Descriptor instead.
 func (*SilentPeers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SilentPeers) GetMembers() []uint32 {
@@ -850,7 +771,7 @@ type SwitchRecord struct {
 
 func (x *SwitchRecord) Reset() {
 	*x = SwitchRecord{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[9]
+	mi := &file_cairn_v1_switch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +783,7 @@ func (x *SwitchRecord) String() string {
 func (*SwitchRecord) ProtoMessage() {}
 
 func (x *SwitchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[9]
+	mi := &file_cairn_v1_switch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +796,7 @@ func (x *SwitchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRecord.ProtoReflect.Descriptor instead.
 func (*SwitchRecord) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SwitchRecord) GetCertificate() []byte {
@@ -919,7 +840,7 @@ type ReportRefusal struct {
 
 func (x *ReportRefusal) Reset() {
 	*x = ReportRefusal{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[10]
+	mi := &file_cairn_v1_switch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +852,7 @@ func (x *ReportRefusal) String() string {
 func (*ReportRefusal) ProtoMessage() {}
 
 func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[10]
+	mi := &file_cairn_v1_switch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +865,7 @@ func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
 func (*ReportRefusal) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportRefusal) GetReason() RefusalReason {
@@ -991,7 +912,7 @@ type LinkFrame struct {
 
 func (x *LinkFrame) Reset() {
 	*x = LinkFrame{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[11]
+	mi := &file_cairn_v1_switch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +924,7 @@ func (x *LinkFrame) String() string {
 func (*LinkFrame) ProtoMessage() {}
 
 func (x *LinkFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[11]
+	mi := &file_cairn_v1_switch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +937,7 @@ func (x *LinkFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkFrame.ProtoReflect.Descriptor instead.
 func (*LinkFrame) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkFrame) GetKind() isLinkFrame_Kind {
@@ -1102,7 +1023,7 @@ type SignedLinkOffer struct {
 
 func (x *SignedLinkOffer) Reset() {
 	*x = SignedLinkOffer{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[12]
+	mi := &file_cairn_v1_switch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1035,7 @@ func (x *SignedLinkOffer) String() string {
 func (*SignedLinkOffer) ProtoMessage() {}
 
 func (x *SignedLinkOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[12]
+	mi := &file_cairn_v1_switch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1048,7 @@ func (x *SignedLinkOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedLinkOffer.ProtoReflect.Descriptor instead.
 func (*SignedLinkOffer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SignedLinkOffer) GetOffer() []byte {
@@ -1165,7 +1086,7 @@ type LinkOffer struct {
 
 func (x *LinkOffer) Reset() {
 	*x = LinkOffer{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[13]
+	mi := &file_cairn_v1_switch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1098,7 @@ func (x *LinkOffer) String() string {
 func (*LinkOffer) ProtoMessage() {}
 
 func (x *LinkOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[13]
+	mi := &file_cairn_v1_switch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1111,7 @@ func (x *LinkOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkOffer.ProtoReflect.Descriptor instead.
 func (*LinkOffer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkOffer) GetFrom() *End {
@@ -1248,7 +1169,7 @@ type LinkSaved struct {
 
 func (x *LinkSaved) Reset() {
 	*x = LinkSaved{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[14]
+	mi := &file_cairn_v1_switch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1181,7 @@ func (x *LinkSaved) String() string {
 func (*LinkSaved) ProtoMessage() {}
 
 func (x *LinkSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[14]
+	mi := &file_cairn_v1_switch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1194,7 @@ func (x *LinkSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkSaved.ProtoReflect.Descriptor instead.
 func (*LinkSaved) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkSaved) GetTo() *End {
@@ -1305,7 +1226,7 @@ type LinkKeepAlive struct {
 
 func (x *LinkKeepAlive) Reset() {
 	*x = LinkKeepAlive{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[15]
+	mi := &file_cairn_v1_switch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1238,7 @@ func (x *LinkKeepAlive) String() string {
 func (*LinkKeepAlive) ProtoMessage() {}
 
 func (x *LinkKeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[15]
+	mi := &file_cairn_v1_switch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1251,7 @@ func (x *LinkKeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkKeepAlive.ProtoReflect.Descriptor instead.
 func (*LinkKeepAlive) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkKeepAlive) GetNonce() uint64 {
@@ -1365,13 +1286,12 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05query\x18\x03 \x01(\v2\x15.cairn.v1.RecordQueryH\x00R\x05query\x12\x14\n" +
 	"\x04mind\x18\x04 \x01(\rH\x00R\x04mind\x12\x12\n" +
 	"\x04copy\x18\x05 \x01(\bR\x04copyB\x06\n" +
-	"\x04kind\"\x93\x01\n" +
+	"\x04kind\"u\n" +
 	"\vSwitchHello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\binstalls\x18\x02 \x01(\bR\binstalls\x12\x1c\n" +
 	"\tconvicted\x18\x03 \x03(\rR\tconvicted\x12\x16\n" +
-	"\x06fences\x18\b \x01(\bR\x06fences\x12\x1c\n" +
-	"\tdatagrams\x18\t \x01(\bR\tdatagrams\"{\n" +
+	"\x06fences\x18\b \x01(\bR\x06fences\"{\n" +
 	"\vRecordQuery\x12\x1f\n" +
 	"\vmin_version\x18\x01 \x01(\x04R\n" +
 	"minVersion\x12+\n" +
@@ -1392,7 +1312,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\x88\x03\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xd1\x02\n" +
 	"\vHomeMessage\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.cairn.v1.SwitchRecordH\x00R\x06record\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.cairn.v1.ReportRefusalH\x00R\arefusal\x12\x18\n" +
@@ -1400,12 +1320,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\fepoch_change\x18\x04 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\vepochChange\x120\n" +
 	"\bdecision\x18\x05 \x01(\v2\x12.cairn.v1.DecisionH\x00R\bdecision\x12\x1a\n" +
 	"\acrowded\x18\x06 \x01(\bH\x00R\acrowded\x12/\n" +
-	"\x06silent\x18\a \x01(\v2\x15.cairn.v1.SilentPeersH\x00R\x06silent\x125\n" +
-	"\achannel\x18\t \x01(\v2\x19.cairn.v1.DatagramChannelH\x00R\achannelB\x06\n" +
-	"\x04kind\"3\n" +
-	"\x0fDatagramChannel\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"'\n" +
+	"\x06silent\x18\a \x01(\v2\x15.cairn.v1.SilentPeersH\x00R\x06silentB\x06\n" +
+	"\x04kind\"'\n" +
 	"\vSilentPeers\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\"\x8b\x01\n" +
 	"\fSwitchRecord\x12 \n" +
@@ -1462,7 +1378,7 @@ func file_cairn_v1_switch_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_switch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cairn_v1_switch_proto_goTypes = []any{
 	(RefusalReason)(0),      // 0: cairn.v1.RefusalReason
 	(*SwitchMessage)(nil),   // 1: cairn.v1.SwitchMessage
@@ -1472,19 +1388,18 @@ var file_cairn_v1_switch_proto_goTypes = []any{
 	(*FlowSpan)(nil),        // 5: cairn.v1.FlowSpan
 	(*PortSpan)(nil),        // 6: cairn.v1.PortSpan
 	(*HomeMessage)(nil),     // 7: cairn.v1.HomeMessage
-	(*DatagramChannel)(nil), // 8: cairn.v1.DatagramChannel
-	(*SilentPeers)(nil),     // 9: cairn.v1.SilentPeers
-	(*SwitchRecord)(nil),    // 10: cairn.v1.SwitchRecord
-	(*ReportRefusal)(nil),   // 11: cairn.v1.ReportRefusal
-	(*LinkFrame)(nil),       // 12: cairn.v1.LinkFrame
-	(*SignedLinkOffer)(nil), // 13: cairn.v1.SignedLinkOffer
-	(*LinkOffer)(nil),       // 14: cairn.v1.LinkOffer
-	(*LinkSaved)(nil),       // 15: cairn.v1.LinkSaved
-	(*LinkKeepAlive)(nil),   // 16: cairn.v1.LinkKeepAlive
-	(*EpochChange)(nil),     // 17: cairn.v1.EpochChange
-	(*Decision)(nil),        // 18: cairn.v1.Decision
-	(*LinkUp)(nil),          // 19: cairn.v1.LinkUp
-	(*End)(nil),             // 20: cairn.v1.End
+	(*SilentPeers)(nil),     // 8: cairn.v1.SilentPeers
+	(*SwitchRecord)(nil),    // 9: cairn.v1.SwitchRecord
+	(*ReportRefusal)(nil),   // 10: cairn.v1.ReportRefusal
+	(*LinkFrame)(nil),       // 11: cairn.v1.LinkFrame
+	(*SignedLinkOffer)(nil), // 12: cairn.v1.SignedLinkOffer
+	(*LinkOffer)(nil),       // 13: cairn.v1.LinkOffer
+	(*LinkSaved)(nil),       // 14: cairn.v1.LinkSaved
+	(*LinkKeepAlive)(nil),   // 15: cairn.v1.LinkKeepAlive
+	(*EpochChange)(nil),     // 16: cairn.v1.EpochChange
+	(*Decision)(nil),        // 17: cairn.v1.Decision
+	(*LinkUp)(nil),          // 18: cairn.v1.LinkUp
+	(*End)(nil),             // 19: cairn.v1.End
 }
 var file_cairn_v1_switch_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.SwitchMessage.hello:type_name -> cairn.v1.SwitchHello
@@ -1492,25 +1407,24 @@ var file_cairn_v1_switch_proto_depIdxs = []int32{
 	4,  // 2: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
 	6,  // 3: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
 	5,  // 4: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
-	10, // 5: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
-	11, // 6: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	17, // 7: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
-	18, // 8: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
-	9,  // 9: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
-	8,  // 10: cairn.v1.HomeMessage.channel:type_name -> cairn.v1.DatagramChannel
-	4,  // 11: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
-	0,  // 12: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
-	13, // 13: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
-	19, // 14: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
-	16, // 15: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
-	15, // 16: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
-	20, // 17: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
-	20, // 18: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 5: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
+	10, // 6: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
+	16, // 7: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
+	17, // 8: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
+	8,  // 9: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
+	4,  // 10: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
+	0,  // 11: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
+	12, // 12: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
+	18, // 13: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
+	15, // 14: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
+	14, // 15: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
+	19, // 16: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
+	19, // 17: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_switch_proto_init() }
@@ -1535,9 +1449,8 @@ func file_cairn_v1_switch_proto_init() {
 		(*HomeMessage_Decision)(nil),
 		(*HomeMessage_Crowded)(nil),
 		(*HomeMessage_Silent)(nil),
-		(*HomeMessage_Channel)(nil),
 	}
-	file_cairn_v1_switch_proto_msgTypes[11].OneofWrappers = []any{
+	file_cairn_v1_switch_proto_msgTypes[10].OneofWrappers = []any{
 		(*LinkFrame_Offer)(nil),
 		(*LinkFrame_Accept)(nil),
 		(*LinkFrame_KeepAlive)(nil),
@@ -1549,7 +1462,7 @@ func file_cairn_v1_switch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_switch_proto_rawDesc), len(file_cairn_v1_switch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
