@@ -91,7 +91,7 @@ func findHubs(e *envelope) *hubs {
 		}
 	}
 	h.pack(0)
-	h.built = h.work
+	h.built, h.open, h.lowered = h.work, queue{}, nil
 	return h
 }
 
@@ -243,65 +243,4 @@ func byTransit(e *envelope) []uint32 {
 	degree := func(v uint32) int { return int(e.firstArc[v+1] - e.firstArc[v]) }
 	slices.SortFunc(order, func(a, b uint32) int { return cmp.Or(transit[b]-transit[a], degree(b)-degree(a), cmp.Compare(a, b)) })
 	return order
-}
-
-// Aiming reads every waypoint's list. With more than this many, landmarks are faster.
-const maxHubWaypoints = 256
-
-// hubGuide bounds the distance to one search's target by hub labels. The bound is so near the truth that
-// the forward half does all the work, and takes the whole potential.
-type hubGuide struct {
-	hubs *hubs
-	// plain is for a node with no waypoint ahead of it.
-	plain, crossed hubDistances
-	question
-	work int64
-}
-
-func (g *hubGuide) aim(h *hubs, q question) {
-	if g.plain == nil {
-		g.plain, g.crossed = h.newColumn().values, h.newColumn().values
-	}
-	g.hubs, g.question, g.work = h, q, 0
-	g.plain.lower(h.listOf(q.dst), 0)
-	for _, w := range g.waypoints() {
-		list := h.listOf(w)
-		g.crossed.lower(list, g.plain.to(list))
-		g.work += int64(3 * len(list))
-	}
-}
-
-func (g *hubGuide) waypoints() []uint32 {
-	if !g.policy {
-		return nil
-	}
-	return g.hubs.waypoints[g.via]
-}
-
-// release must come before the labels change.
-func (g *hubGuide) release() {
-	if g.hubs == nil {
-		return
-	}
-	g.plain.forget(g.hubs.listOf(g.dst))
-	for _, w := range g.waypoints() {
-		g.crossed.forget(g.hubs.listOf(w))
-	}
-	g.hubs = nil
-}
-
-func (g *hubGuide) potentials(labels []label, switches []uint32, after bool) {
-	toHubs := g.plain
-	if g.policy && !after {
-		toHubs = g.crossed
-	}
-	for _, v := range switches {
-		prefetchHubs(g.hubs.listOf(v))
-	}
-	read := 0
-	for _, v := range switches {
-		list := g.hubs.listOf(v)
-		labels[v].potential, read = 2*toHubs.to(list), read+len(list)
-	}
-	g.work += int64(read)
 }

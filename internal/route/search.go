@@ -66,12 +66,6 @@ type frontier struct {
 	work int64
 }
 
-// guide gives nodes their potentials, which along an arc change by no more than twice its weight.
-type guide interface {
-	// potentials takes some switches in one copy of the network, and that copy's labels.
-	potentials(labels []label, switches []uint32, afterWaypoint bool)
-}
-
 // search is the working memory of one route search, reused between searches.
 type search struct {
 	*Graph
@@ -115,39 +109,6 @@ func (s *search) start(q question, by guide) {
 	}
 	s.reach(forward, q.src, 0)
 }
-
-// run finds the weight of a question's route, and reports whether there is one.
-func (s *search) run(q question) bool {
-	m := s.metric
-	if m.landmarks != nil && m.landmarks.islands.separate(q) {
-		return false
-	}
-	// New landmarks serve a few searches first, to show what the labels have to beat.
-	labelled := m.hubs != nil && m.landmarks.wear.usual() > 0 && (!q.policy || len(s.waypoints[q.via]) <= maxHubWaypoints)
-	// A search that has to go round what its asker avoids says nothing about the bounds.
-	telling, work, done := s.doubt == 0, int64(0), false
-	if labelled {
-		s.byHubs.aim(m.hubs, q)
-		s.start(q, &s.byHubs)
-		done = s.dive(max(minDive, 2*m.hubs.wear.usual()))
-		work = s.work() + s.byHubs.work
-	}
-	if !done {
-		s.byLandmarks.aim(m.landmarks, q)
-		s.start(q, &s.byLandmarks)
-		s.meet()
-		if work += s.work(); telling || m.landmarks == nil {
-			m.chargeLandmarks(s.work())
-		}
-	}
-	if labelled && telling {
-		m.chargeHubs(work)
-	}
-	return s.best < unreached
-}
-
-// minDive is the work after which a search by hub labels may be given up for one by landmarks.
-const minDive = 60_000
 
 func (s *search) work() int64 { return s.halves[forward].work + s.halves[backward].work }
 

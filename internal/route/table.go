@@ -62,6 +62,7 @@ type branch struct {
 func (r *Router) treeFrom(q question) []branch {
 	s := r.begin()
 	defer s.end()
+	s.goAlone()
 	s.byLandmarks.aim(nil, q)
 	s.start(q, &s.byLandmarks)
 	s.flood()
@@ -100,3 +101,11 @@ func (s *search) grow(tree []branch, node uint32, b branch) {
 }
 
 func (s Step) compare(o Step) int { return cmp.Compare(s.Link, o.Link) }
+
+// goAlone moves a long search to a copy of its metric's arcs, so that it keeps no newer version waiting.
+func (s *search) goAlone() {
+	own := &metric{graph: s.Graph, arcs: slices.Clone(s.metric.arcs)}
+	own.mu.RLock()
+	s.metric.mu.RUnlock()
+	s.metric = own
+}
