@@ -2,7 +2,7 @@ package route
 
 import "golang.org/x/sys/cpu"
 
-var hasAVX2 = cpu.X86.HasAVX2
+var hasAVX2 = cpu.X86.HasAVX2 //nolint:unused // The assembly reads it.
 
 // widenGaps is widenGapsPlainly, which it calls on a processor without AVX2.
 //

@@ -42,6 +42,8 @@ func timeCalls(ctx context.Context, s *subject, to io.Writer) error {
 		{"Controllers", func() error { return s.Controllers(ctx)[0].Err }},
 		{"Route", func() error { return errorOf(s.Route(ctx, s.anySwitch(), s.anySwitch())) }},
 		{"NextHop", func() error { return errorOf(s.NextHop(ctx, client.Packet{Src: s.anySwitch(), Dst: s.anySwitch()})) }},
+		{"NextHops", func() error { return errorOf(s.NextHops(ctx, client.Packet{Src: s.anySwitch(), Dst: s.anySwitch()})) }},
+		{"NextHopTable", func() error { return errorOfRead(s.NextHopTable(ctx, s.anySwitch(), nil)) }},
 		{"Routes of 1000", func() error { return errorOf(s.Routes(ctx, s.anyPairs(1000))) }},
 		{"Switch", func() error { return errorOfRead(s.Switch(ctx, s.anySwitch())) }},
 		{"Link", func() error {
