@@ -18,8 +18,8 @@ func (b bench) install(program string) {
 	must.Pass(b, os.Rename(b.program+".next", b.program))
 }
 
-// A part starts its controllers from its own path, so once that holds this release, each restart is an
-// upgrade. The switches and readers of dc2 are of this release throughout, and the others of the earlier one.
+// A part starts its controllers from its own path, so once that holds this release, a restart of all is the
+// upgrade. The readers of dc2 are of this release throughout, and the others and all switches of the earlier one.
 func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	programs := os.Getenv("CAIRN_EARLIER")
 	if programs == "" {
@@ -27,13 +27,13 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	}
 	faults, at := []string(nil), 0
 	for _, step := range [][3]string{
-		{"kill", "c3", "restart"}, {"kill", "c5", "restart"},
-		{"pause", "leader", "resume"}, {"kill", "leader", "restart"}, // These are c1 and c2, of the earlier release.
-		{"pause", "leader", "resume"}, {"isolate", "dc3", "heal"}, {"isolate", "dc1", "heal"},
-		{"kill", "leader", "restart"}, {"kill", "c1", "restart"}, {"kill", "c2", "restart"}, {"kill", "c4", "restart"},
-		{"kill", "c6", "restart"}, {"kill", "c7", "restart"},
+		{"kill", "dc1 dc2 dc3", "restart"}, // This is the upgrade.
+		{"pause", "leader", "resume"}, {"kill", "leader", "restart"}, {"isolate", "dc3", "heal"}, {"isolate", "dc1", "heal"},
 	} {
-		faults = append(faults, fmt.Sprintf("%d,%s,%s", at+1000, step[0], step[1]), fmt.Sprintf("%d,%s,all", at+3000, step[2]))
+		for target := range strings.FieldsSeq(step[1]) {
+			faults = append(faults, fmt.Sprintf("%d,%s,%s", at+1000, step[0], target))
+		}
+		faults = append(faults, fmt.Sprintf("%d,%s,all", at+3000, step[2]))
 		at += 3000
 	}
 	b := newBench(t, at/1000+2, faults...)
@@ -45,16 +45,14 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	zero := time.Now().Add(5 * time.Second)
 	names := []string{"c1", "c2", "c3", "c4", "c5", "c6", "c7"}
 	controllers, _ := upgraded.part(zero, "controller", names...)
-	oldSwitches, awaitOld := earlier.part(zero, "switches", "dc1", "dc3")
-	newSwitches, awaitNew := b.part(zero, "switches", "dc2")
+	oldSwitches, awaitOld := earlier.part(zero, "switches", "dc1", "dc2", "dc3")
 	oldReaders, _ := earlier.part(zero, "readers", "dc1", "dc3")
 	newReaders, _ := b.part(zero, "readers", "dc2")
 	awaitOld("loaded")
 	upgraded.install(b.program)
 
 	awaitOld("settled")
-	awaitNew("settled")
-	for _, part := range []*exec.Cmd{oldSwitches, newSwitches, oldReaders, newReaders} {
+	for _, part := range []*exec.Cmd{oldSwitches, oldReaders, newReaders} {
 		b.interrupt(part)
 	}
 	b.run("export", "net", "--run", "run", "--out", "out")

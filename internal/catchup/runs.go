@@ -9,7 +9,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/merkle"
 	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -182,9 +181,9 @@ func checkRun(roster *cert.Roster, from *cert.Header, blocks []*pb.Block, c *pb.
 	if _, err := roster.VerifyCommit(c); err != nil {
 		return nil, err
 	}
-	var proposals keys.Batch[keys.Controller]
+	checked := make([]*pb.Block, len(blocks))
 	parent := from.Hash()
-	for _, b := range blocks {
+	for i, b := range blocks {
 		h, err := cert.ParseHeader(b.GetHeader())
 		if err != nil {
 			return nil, err
@@ -196,13 +195,10 @@ func checkRun(roster *cert.Roster, from *cert.Header, blocks []*pb.Block, c *pb.
 			return nil, err
 		}
 		parent = ident.Sum(b.Header)
-		proposals.Add(roster.Key(h.Proposer), keys.Proposal, roster.Cluster, parent, b.Signature)
+		checked[i] = &pb.Block{Header: b.Header, Entries: b.Entries, Opening: b.Opening}
 	}
 	if parent != ident.Sum(c.Header) {
 		return nil, errors.New("the certificate is not for the last block")
 	}
-	if slices.Contains(proposals.Verify(), false) {
-		return nil, fmt.Errorf("a block's proposer: %w", cert.ErrSignature)
-	}
-	return cert.Bare(&pb.CertifiedRun{Blocks: blocks, Certificate: c}), nil
+	return &pb.CertifiedRun{Blocks: checked, Certificate: cert.Bare(c)}, nil
 }

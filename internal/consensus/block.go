@@ -9,113 +9,96 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// onBlock admits the present leader's proposals, and blocks that were asked for.
+// onBlock takes a block that was asked for. Its hash came from a lock, or from an honest member's vote.
 func (c *Core[S]) onBlock(from ident.Member, b *pb.Block) error {
-	n, err := newNode[S](b)
+	// No hash covers the signature that blocks once had.
+	n, err := newNode[S](&pb.Block{Header: b.GetHeader(), Entries: b.GetEntries(), Opening: b.GetOpening()})
 	if err != nil {
 		return err
 	}
-	h := &n.Header
-	if h.Epoch != c.roster.Epoch || h.Term > c.term {
+	if c.fetcher.wants[n.Hash] == nil && !c.fetcher.expects(n.Hash) || n.Header.Epoch != c.roster.Epoch || !c.tree.lacks(n) {
 		return nil
-	}
-	asked := c.fetcher.wants[n.Hash] != nil || c.fetcher.expects(n.Hash)
-	proposal := from == h.Proposer && h.Term == c.term
-	if !c.tree.lacks(n) {
-		return c.compareWithFinal(n, asked || proposal)
-	}
-	if !asked && !proposal {
-		return nil
-	}
-	if err := c.authenticate(n); err != nil {
-		return err
-	}
-	if rival := c.tree.rival(n); rival != nil {
-		c.doubleProposal(rival.Block, n)
-		if !asked {
-			return nil
-		}
 	}
 	if err := n.matchBody(); err != nil {
 		return err
 	}
-	if proposal {
-		c.learnFromOpening(b.Opening)
-	}
-	// Making room must not drop a locked block before trace has seen it.
-	n.locked = c.underLock(n.Hash)
-	if c.tree.makeRoom(c.lock.mark.Height); c.tree.full() && !c.spare(n, proposal) {
-		return nil
-	}
 	n.from = from
 	c.tree.add(n)
-	c.admitted++
-	c.fetcher.arrived(n.Hash, h)
+	c.fetcher.arrived(n.Hash, &n.Header)
 	return nil
 }
 
-// learnFromOpening takes the lock that a term's first block builds on, which keeps the blocks below it
-// in a crowded tree while they are fetched. If the lock is false, the check of the opening says so.
-func (c *Core[S]) learnFromOpening(raw []byte) {
-	var opening pb.Opening
-	if c.learned < c.term && opening.UnmarshalVT(raw) == nil && opening.Lock != nil {
-		c.learned = c.term
-		_ = c.Learn(cert.Bare(opening.Lock))
-	}
+// Content is the host's part of a block.
+type Content[S State] struct {
+	Entries [][]byte
+	// EntriesHash is the cert.ListHash of the entries' ids.
+	EntriesHash, Root, NextRoster ident.Hash
+	Time                          int64
+	State                         S
 }
 
-func (c *Core[S]) underLock(hash ident.Hash) bool {
-	return hash == c.lock.hash || hash == c.target.hash ||
-		slices.ContainsFunc(c.tree.order, func(child *Node[S]) bool { return child.locked && child.Header.Parent == hash })
+// child returns the header of the block with that content. After the epoch's end the content is ignored.
+func (c *Core[S]) child(parent *Node[S], term uint64, cut ident.Hash, content *Content[S]) cert.Header {
+	p := &parent.Header
+	h := cert.Header{
+		Epoch: c.roster.Epoch, Term: term, Height: p.Height + 1, Proposer: c.roster.Leader(term),
+		Parent: parent.Hash, ParentRoot: p.Root, Opening: cut,
+	}
+	if parent.Ends() {
+		h.Closing = p.Closing + 1
+		*content = Content[S]{EntriesHash: cert.ListHash(nil), Time: p.Time, Root: p.Root, NextRoster: p.NextRoster, State: parent.State}
+	}
+	h.Time, h.Entries, h.Root, h.NextRoster = content.Time, content.EntriesHash, content.Root, content.NextRoster
+	h.Incarnation, h.Pardon = parent.judge.Stamp(h.Proposer)
+	return h
 }
 
-// spare reports whether a full tree must take a block all the same. Checked blocks leave the tree only
-// when a certificate rules them out, so it takes what leads to one: locked blocks, and one empty first
-// block in each term. Without that, a leader could fill every tree and so stop the cluster for good.
-func (c *Core[S]) spare(n *Node[S], proposal bool) bool {
-	if n.locked {
-		return true
+// Newest returns the highest checked block of the present term, or nil.
+func (c *Core[S]) Newest() *Node[S] {
+	for _, n := range slices.Backward(c.tree.order) {
+		if n.checked && n.Header.Term == c.term {
+			return n
+		}
 	}
-	if !proposal || c.spared == c.term || n.Header.Opening.IsZero() || n.Block.SizeVT() > 2*maxOpeningSize {
-		return false
-	}
-	c.spared = c.term
-	return true
-}
-
-func (c *Core[S]) authenticate(n *Node[S]) error {
-	h := &n.Header
-	if h.Term == 0 || h.Proposer != c.roster.Leader(h.Term) {
-		return fmt.Errorf("block %d is not by the leader of term %d", h.Height, h.Term)
-	}
-	if err := cert.VerifyHeader(c.roster.Cluster, c.roster.Key(h.Proposer), n.Block.Header, n.Block.Signature); err != nil {
-		return fmt.Errorf("block %d: %w", h.Height, err)
+	if base := c.tree.base; base.checked && base.Header.Term == c.term {
+		return base
 	}
 	return nil
 }
 
-// compareWithFinal catches a leader whose second block for a height comes after the first is final.
-func (c *Core[S]) compareWithFinal(n *Node[S], expected bool) error {
-	i := slices.IndexFunc(c.tree.recent, func(f keptBlock) bool { return f.height == n.Header.Height })
-	if !expected || i < 0 || c.tree.recent[i].hash == n.Hash {
-		return nil
+// Checked returns the base or a block above it, if that has been checked, or else nil.
+func (c *Core[S]) Checked(hash ident.Hash) *Node[S] {
+	if n := c.tree.get(hash); n != nil && n.checked {
+		return n
 	}
-	if err := c.authenticate(n); err != nil {
-		return err
-	}
-	c.doubleProposal(c.tree.recent[i].block, n)
 	return nil
 }
 
-func (c *Core[S]) doubleProposal(first *pb.Block, second *Node[S]) {
-	a, err := cert.ParseHeader(first.Header)
-	if b := &second.Header; err == nil && a.Epoch == b.Epoch && a.Term == b.Term && a.Incarnation == b.Incarnation {
-		c.out.DoubleProposals = append(c.out.DoubleProposals, [2]*pb.Block{first, second.Block})
+// HasRoom reports whether the host may make a child of a checked block in the present term. A full tree
+// still takes each term's first block, so that a certificate can be made, which clears it.
+func (c *Core[S]) HasRoom(parent *Node[S]) bool {
+	return parent.Header.Term < c.term || !c.tree.full() && parent.Header.Height < c.lock.mark.Height+Reach
+}
+
+// Add takes the block that the host has made of a leader's cut, on top of a checked block.
+func (c *Core[S]) Add(parent *Node[S], term uint64, cut []byte, content Content[S]) {
+	if parent = c.Checked(parent.Hash); parent == nil {
+		return
+	}
+	h := c.child(parent, term, ident.Sum(cut), &content)
+	b := &pb.Block{Header: h.Bytes(), Entries: content.Entries, Opening: cut}
+	n := &Node[S]{Block: b, Header: h, Hash: ident.Sum(b.Header), from: h.Proposer}
+	if c.tree.lacks(n) {
+		c.tree.add(n)
+	}
+	if n = c.tree.nodes[n.Hash]; n != nil && !n.checked {
+		n.parent = parent
+		c.accept(n, content.State)
 	}
 }
 
-// Unchecked returns the blocks that the host should check, parents first. It may start on their
-// signatures at once, and calls Accept or Reject on those that have a Parent.
+// Unchecked returns the blocks that came whole and that the host should check, parents first. It may start
+// on their signatures at once, and calls Check on those that have a Parent.
 func (c *Core[S]) Unchecked() []*Node[S] {
 	c.settle()
 	var list []*Node[S]
@@ -123,14 +106,9 @@ func (c *Core[S]) Unchecked() []*Node[S] {
 		if n.checked || n.invalid || !n.needed {
 			continue
 		}
-		parent := c.tree.get(n.Header.Parent)
-		switch {
-		case parent == nil:
-		case parent.checked && n.parent == nil:
-			if c.attach(n, parent) {
-				list = append(list, n)
-			}
-		case parent.checked || slices.Contains(list, parent):
+		if parent := c.tree.get(n.Header.Parent); parent != nil && parent.checked {
+			n.parent, list = parent, append(list, n)
+		} else if slices.Contains(list, parent) {
 			list = append(list, n)
 		}
 		if len(list) == Reach {
@@ -140,41 +118,29 @@ func (c *Core[S]) Unchecked() []*Node[S] {
 	return list
 }
 
-// attach joins a block to its checked parent, and reports whether the host has to check it.
-func (c *Core[S]) attach(n, parent *Node[S]) bool {
-	if err := n.extends(parent); err != nil {
-		c.Reject(n, err)
-		return false
+// Check takes what the host has made of the entries of a block that came whole. An error says that
+// this is another block, which takes more than f liars to bring about.
+func (c *Core[S]) Check(n *Node[S], content Content[S]) error {
+	if c.tree.nodes[n.Hash] != n || n.checked {
+		return nil
 	}
-	n.parent = parent
-	if n.Header.Closing > 0 {
-		c.Accept(n, parent.State)
-		return false
+	if c.child(n.parent, n.Header.Term, n.Header.Opening, &content) != n.Header {
+		n.invalid = true
+		return fmt.Errorf("block %d of term %d is invalid", n.Header.Height, n.Header.Term)
 	}
-	return true
+	c.accept(n, content.State)
+	return nil
 }
 
-// Awaits reports whether a block that Unchecked returned still needs its verdict.
-func (c *Core[S]) Awaits(n *Node[S]) bool {
-	return c.tree.nodes[n.Hash] == n && !n.checked && !n.invalid
-}
-
-// Accept says that a block is valid, and gives the state after it.
-func (c *Core[S]) Accept(n *Node[S], state S) {
+func (c *Core[S]) accept(n *Node[S], state S) {
 	n.State, n.judge, n.checked, c.tree.changed = state, state, true, true
-	if !n.Header.NextRoster.IsZero() {
+	if n.Ends() {
 		n.judge = n.parent.judge
 	}
 	if !n.stored {
 		n.stored = true
 		c.store(&pb.Record{Kind: &pb.Record_Block{Block: n.Block}})
 	}
-}
-
-// Reject says that a block is invalid.
-func (c *Core[S]) Reject(n *Node[S], why error) {
-	n.invalid = true
-	c.blame(n.Header.Proposer, fmt.Errorf("block %d of term %d is invalid: %w", n.Header.Height, n.Header.Term, why))
 }
 
 // Rebase gives the state after the base, or after a later final block that the host got by other means.

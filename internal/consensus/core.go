@@ -8,12 +8,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-const (
-	// Window is how many blocks a leader proposes ahead of the last commit.
-	Window = 32
-	// horizon is how far above the base, or a checked lock, votes are kept: about two seconds of blocks under load.
-	horizon = 512
-)
+// horizon is how far above the base, or a checked lock, votes are kept: about two seconds of blocks under load.
+const horizon = 512
 
 // State is the host's state after a block.
 type State interface {
@@ -49,9 +45,8 @@ type Output[S State] struct {
 	Promises []Message
 	// Final lists the blocks that became final, oldest first. The last has a certificate.
 	Final []*Node[S]
-	// DoubleVotes and DoubleProposals are signed pairs that contradict each other.
-	DoubleVotes     [][2]*pb.Vote
-	DoubleProposals [][2]*pb.Block
+	// DoubleVotes are signed pairs that contradict each other.
+	DoubleVotes [][2]*pb.Vote
 	// Offences is bad input that came to light after Receive had returned.
 	Offences []Offence
 }
@@ -82,14 +77,13 @@ type Core[S State] struct {
 	tallies  map[round]tally
 	fetcher  fetcher
 	turnover turnover
-	office   office[S]
+	office   office
 	// committed is the newest commit vote, kept to be sent again.
 	committed *pb.Vote
-	// spared is the newest term whose first block was let into a full tree, and learned the newest
-	// whose opening's lock was looked at.
-	spared, learned uint64
-	// admitted counts the blocks from peers that were let into the tree.
-	admitted uint64
+	// opened is the lock that the present term's first cut follows, once that is known.
+	opened proven
+	// voided is the newest term whose first block was not justified.
+	voided uint64
 	// ripe is set when a checked block may have a quorum of votes that have not been counted.
 	ripe bool
 	// moved is set when the base moves, and cleared by Retry.
@@ -130,7 +124,7 @@ func New[S State](signer cert.Signer, roster *cert.Roster, base cert.Header, cer
 		c.term = max(c.term, c.termEnd.Term+1)
 	}
 	c.turnover = newTurnover()
-	c.office = office[S]{barred: c.term}
+	c.office = office{barred: c.term}
 	for _, b := range memory.Blocks {
 		switch n, err := newNode[S](cert.Bare(b)); {
 		case err != nil:
@@ -176,7 +170,6 @@ func (c *Core[S]) Take() Output[S] {
 func (c *Core[S]) Retry() {
 	c.fetcher.retry()
 	c.turnover.age()
-	c.office.waited++
 	c.tree.changed = true
 	if !c.moved && c.voting {
 		for _, v := range []*pb.Vote{c.prepared, c.committed} {
@@ -196,7 +189,7 @@ func (c *Core[S]) Enfranchise(incarnation uint64) {
 		c.incarnation, c.prepared, c.committed, c.turnover.own = incarnation, nil, nil, nil
 	}
 	c.voting, c.tree.changed = true, true
-	c.office = office[S]{barred: c.term}
+	c.office = office{barred: c.term}
 	c.handOver()
 }
 
@@ -226,9 +219,6 @@ func (c *Core[S]) Target() (*pb.Certificate, cert.Mark) { return c.target.cert, 
 
 // TermEnd returns the complaints that ended the latest term known to have ended so, or nil.
 func (c *Core[S]) TermEnd() *pb.TermEnd { return c.termEnd }
-
-// Admitted returns how many of the blocks that peers sent were wanted and new.
-func (c *Core[S]) Admitted() uint64 { return c.admitted }
 
 // Counter returns the counter of the controller's newest vote or handover.
 func (c *Core[S]) Counter() uint64 { return c.counter }

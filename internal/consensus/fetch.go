@@ -11,15 +11,15 @@ import (
 )
 
 const (
-	// Reach is how many blocks one Fetch returns. A host that is further behind catches up by other means.
-	Reach = 2 * Window
+	// Reach is how many blocks one Fetch returns, and how far past its lock a controller makes blocks.
+	// A host that is further behind catches up by other means.
+	Reach = 64
 	// maxFetchSize bounds the bytes that one Fetch returns, past its first block.
 	maxFetchSize = 4 << 20
 )
 
 // want is a block that is needed and missing.
 type want struct {
-	// height is 0 if it is not known.
 	height uint64
 	// holders are the members most likely to have it.
 	holders []ident.Member
@@ -35,6 +35,8 @@ type fetcher struct {
 	// retries varies who is asked.
 	retries int
 	paused  bool
+	// The host is making the blocks above the height made, up to the height making.
+	made, making uint64
 	// stale is set when wants has changed since the last fetch.
 	stale bool
 }
@@ -63,6 +65,14 @@ func (f *fetcher) arrived(hash ident.Hash, h *cert.Header) {
 // PauseFetching is for a host that is catching up by other means.
 func (c *Core[S]) PauseFetching(paused bool) { c.fetcher.paused = paused }
 
+// Making says that the host holds all that it takes to make the blocks above one height, up to another.
+// Those are not fetched.
+func (c *Core[S]) Making(above, through uint64) {
+	if f := &c.fetcher; f.made != above || f.making != through {
+		f.made, f.making, f.stale = above, through, true
+	}
+}
+
 // trace works out which blocks matter, and which of those are missing.
 func (c *Core[S]) trace() {
 	clear(c.fetcher.wants)
@@ -70,7 +80,10 @@ func (c *Core[S]) trace() {
 	for _, n := range c.tree.order {
 		n.needed = false
 	}
-	for _, goal := range []*proven{&c.target, &c.lock} {
+	for _, goal := range []*proven{&c.target, &c.lock, &c.opened} {
+		if goal.cert == nil {
+			continue
+		}
 		for n := c.tree.nodes[goal.hash]; n != nil; n = c.tree.nodes[n.Header.Parent] {
 			n.locked, n.certified = true, n.certified || goal == &c.target
 		}
@@ -82,7 +95,6 @@ func (c *Core[S]) trace() {
 		}
 	}
 	c.needVotedBlocks()
-	c.needHandedOverBlocks()
 }
 
 // need marks a block and its unchecked ancestors, and wants the first of them that is missing.
@@ -90,7 +102,7 @@ func (c *Core[S]) need(hash ident.Hash, w want) {
 	for hash != c.tree.base.Hash {
 		n := c.tree.nodes[hash]
 		if n == nil {
-			if c.fetcher.wants[hash] == nil && (w.height == 0 || w.height > c.tree.base.Header.Height) {
+			if c.fetcher.wants[hash] == nil && w.height > c.tree.base.Header.Height {
 				c.fetcher.wants[hash] = &w
 			}
 			return
@@ -120,10 +132,13 @@ func (c *Core[S]) fetch() {
 	}
 	f.stale = false
 	for _, hash := range slices.SortedFunc(maps.Keys(f.wants), func(a, b ident.Hash) int { return bytes.Compare(a[:], b[:]) }) {
-		if f.expects(hash) || len(f.asked) >= 4*horizon {
+		w, above := f.wants[hash], c.tree.base.Header.Height
+		if f.expects(hash) || len(f.asked) >= 4*horizon || w.height > f.made && w.height <= f.making {
 			continue
 		}
-		w, above := f.wants[hash], c.tree.base.Header.Height
+		if w.height > f.making {
+			above = max(above, f.making)
+		}
 		switch {
 		case w.alone:
 			above = w.height - 1

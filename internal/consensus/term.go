@@ -137,8 +137,8 @@ func (c *Core[S]) leave(end *pb.TermEnd) {
 }
 
 func (c *Core[S]) enter(term uint64) {
-	c.term, c.turnover.own, c.tree.changed = term, nil, true
-	c.office = office[S]{barred: c.office.barred}
+	c.term, c.turnover.own, c.opened, c.tree.changed = term, nil, proven{}, true
+	c.office = office{barred: c.office.barred}
 	c.dropTallies()
 	c.handOver()
 }
@@ -151,7 +151,7 @@ func (c *Core[S]) handOver() {
 	if c.turnover.own == nil {
 		lock := c.lock
 		vote := c.sign(&pb.Vote{Kind: cert.Handover, Term: c.term, LockTerm: lock.mark.Term, Height: lock.mark.Height, Block: lock.hash[:]}, 0)
-		c.turnover.own = &pb.Handover{Vote: vote, Lock: lock.cert, Prepared: c.prepared.GetBlock()}
+		c.turnover.own = &pb.Handover{Vote: vote, Lock: lock.cert}
 	}
 	c.promise([]ident.Member{c.Leader()}, &pb.PeerMessage{Kind: &pb.PeerMessage_Handover{Handover: c.turnover.own}})
 }

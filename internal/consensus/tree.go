@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -13,14 +12,13 @@ import (
 
 // Limits on blocks. The host bounds the work of their entries.
 const (
-	maxEntries     = 4096
-	maxBlockSize   = 3 << 20
-	maxOpeningSize = 16 << 10
-	// The tree holds this many blocks and bytes that nobody has vouched for, and twice as much in all.
+	maxEntries   = 4096
+	maxBlockSize = 3 << 20
+	// The tree is full at this many blocks or bytes.
 	maxNodes    = 2 * horizon
-	maxTreeSize = 32 << 20
+	maxTreeSize = 64 << 20
 	// recentFinal is how many final blocks are kept for peers that are a little behind.
-	recentFinal = 4 * Window
+	recentFinal = 2 * Reach
 )
 
 // Node is a block in the tree.
@@ -28,8 +26,6 @@ type Node[S State] struct {
 	Block  *pb.Block
 	Header cert.Header
 	Hash   ident.Hash
-	// IDs are the hashes of the block's entries.
-	IDs []ident.Hash
 	// State is the host's state after the block, once it is checked.
 	State S
 	// Certificate is set if the block became final through a certificate of its own.
@@ -50,6 +46,9 @@ type Node[S State] struct {
 
 // Parent returns the block's parent if that has been checked, or else nil.
 func (n *Node[S]) Parent() *Node[S] { return n.parent }
+
+// Ends reports whether the block, or one before it, has ended the epoch. Its children then take no entries.
+func (n *Node[S]) Ends() bool { return !n.Header.NextRoster.IsZero() }
 
 // Checked reports whether State is set.
 func (n *Node[S]) Checked() bool { return n.checked }
@@ -72,11 +71,10 @@ func newNode[S State](b *pb.Block) (*Node[S], error) {
 // matchBody checks that the rest of the block is what its header names.
 func (n *Node[S]) matchBody() error {
 	b := n.Block
-	if len(b.Entries) > maxEntries || len(b.Opening) > maxOpeningSize || b.SizeVT() > maxBlockSize {
+	if len(b.Entries) > maxEntries || b.SizeVT() > maxBlockSize {
 		return fmt.Errorf("block %d is over the size limits", n.Header.Height)
 	}
-	n.IDs = cert.EntryIDs(b.Entries)
-	if cert.ListHash(n.IDs) != n.Header.Entries || openingHash(b.Opening) != n.Header.Opening {
+	if cert.ListHash(cert.EntryIDs(b.Entries)) != n.Header.Entries || openingHash(b.Opening) != n.Header.Opening {
 		return fmt.Errorf("block %d does not match its header", n.Header.Height)
 	}
 	return nil
@@ -87,37 +85,6 @@ func openingHash(opening []byte) ident.Hash {
 		return ident.Hash{}
 	}
 	return ident.Sum(opening)
-}
-
-// extends checks all that the header alone says about the block's place after its parent.
-func (n *Node[S]) extends(parent *Node[S]) error {
-	h, p := &n.Header, &parent.Header
-	incarnation, pardon := parent.judge.Stamp(h.Proposer)
-	switch {
-	case h.Height != p.Height+1 || h.Term < p.Term || h.Time < p.Time && h.Term == p.Term || h.ParentRoot != p.Root:
-		return errors.New("it does not follow its parent")
-	case h.Opening.IsZero() != (h.Term == p.Term):
-		return errors.New("a term's first block, and no other, has an opening")
-	case h.Incarnation != incarnation || h.Pardon != pardon:
-		return errors.New("it names the wrong incarnation or pardon")
-	case p.NextRoster.IsZero() && h.Closing != 0:
-		return errors.New("it closes an epoch that has not ended")
-	case p.NextRoster.IsZero():
-		return nil
-	case h.Closing != p.Closing+1 || len(n.IDs) > 0 || h.Root != p.Root || h.Time != p.Time || h.NextRoster != p.NextRoster:
-		return errors.New("it goes on after the epoch has ended")
-	}
-	return nil
-}
-
-// setsTimeBack reports whether a checked block, or an ancestor above that one, is earlier than its parent.
-func (n *Node[S]) setsTimeBack(since *Node[S]) bool {
-	for ; n != since && n.parent != nil; n = n.parent {
-		if n.Header.Time < n.parent.Header.Time {
-			return true
-		}
-	}
-	return false
 }
 
 // descends reports whether a checked block is, or descends from, the one above the base with that hash.
@@ -175,28 +142,12 @@ func (t *tree[S]) mayFollowBase(n *Node[S]) bool {
 	return h.Height > base.Height && h.Term >= base.Term && (h.Height > base.Height+1 || h.Parent == t.base.Hash)
 }
 
-// rival returns a block of n's term and height, or nil.
-func (t *tree[S]) rival(n *Node[S]) *Node[S] {
-	for _, o := range t.order[t.firstAt(n.Header.Height):] {
-		if o.Header.Height > n.Header.Height {
-			break
-		}
-		if o.Header.Term == n.Header.Term {
-			return o
-		}
-	}
-	return nil
-}
-
 func (t *tree[S]) firstAt(height uint64) int {
 	i, _ := slices.BinarySearchFunc(t.order, height, func(n *Node[S], h uint64) int { return cmp.Compare(n.Header.Height, h) })
 	return i
 }
 
 func (t *tree[S]) add(n *Node[S]) {
-	if n.IDs == nil {
-		n.IDs = cert.EntryIDs(n.Block.Entries)
-	}
 	n.size = n.Block.SizeVT()
 	i := t.firstAt(n.Header.Height)
 	for i < len(t.order) && t.order[i].Header.Height == n.Header.Height {
@@ -207,28 +158,7 @@ func (t *tree[S]) add(n *Node[S]) {
 	t.changed = true
 }
 
-// makeRoom drops unchecked blocks that nobody has vouched for, lowest first, until the tree is within
-// its bounds. A controller that is far behind so keeps the newest proposals, which it will need next.
-// Unless the tree is full it also keeps those just above the highest lock: they arrive newest first,
-// and each would push out the one before.
-func (t *tree[S]) makeRoom(lock uint64) {
-	if !t.crowded() {
-		return
-	}
-	count, full := len(t.order), t.full()
-	t.keep(func(n *Node[S]) bool {
-		inFlight := !full && n.Header.Height > lock && n.Header.Height <= lock+Reach
-		if n.checked || n.stored || n.locked || inFlight || (count < maxNodes*7/8 && t.size < maxTreeSize*7/8) {
-			return true
-		}
-		count--
-		return false
-	})
-}
-
-func (t *tree[S]) crowded() bool { return len(t.order) >= maxNodes || t.size >= maxTreeSize }
-
-func (t *tree[S]) full() bool { return len(t.order) >= 2*maxNodes || t.size >= 2*maxTreeSize }
+func (t *tree[S]) full() bool { return len(t.order) >= maxNodes || t.size >= maxTreeSize }
 
 // keep drops the nodes that fail a test, which sees parents before their children.
 func (t *tree[S]) keep(test func(*Node[S]) bool) {

@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -63,6 +64,9 @@ func (c *controller) serverStatus() *pb.ServerStatus {
 		Name: c.config.Name, Phase: string(s.Phase), Why: s.Why, Term: s.Term, Leader: c.nameOf(s.Leader),
 		Votes: s.Votes, Pending: uint32(s.Pending), Deadline: durationpb.New(s.Deadline), Offences: c.tally.records(),
 	}
+	if names := c.mismatched(); names != "" {
+		out.Why = fmt.Sprintf("it cannot work with %s, whose release has another peer protocol; all controllers must be upgraded together", names)
+	}
 	out.CommitLatency = c.metrics.commitLatency()
 	for _, p := range s.Peers {
 		peer := &pb.PeerStatus{Name: c.nameOf(p.ID), RoundTrip: durationpb.New(p.RoundTrip), Voting: p.Voting}
@@ -74,8 +78,19 @@ func (c *controller) serverStatus() *pb.ServerStatus {
 	return out
 }
 
-// pressedAt is the pending entries that show a burst. A steady 5,000 a second leave about half as many.
-const pressedAt = 500
+// mismatched lists the peers that refuse this release's protocol.
+func (c *controller) mismatched() string {
+	var names []string
+	for _, l := range c.mesh.Links() {
+		if l.Mismatched {
+			names = append(names, l.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+// pressedAt is a home's pending entries that show a burst. A steady 5,000 a second leave about a third as many.
+const pressedAt = 80
 
 // pressed reports whether the controller has a backlog that more CPU would help to commit.
 func (c *controller) pressed() bool {

@@ -140,7 +140,7 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	for _, o := range e.Offences {
 		if o.Doubtful {
 			o.Err = fmt.Errorf("%w: %w", errDoubtful, o.Err)
-		} else if !o.Contained {
+		} else {
 			c.mesh.Penalize(now, o.Member)
 		}
 		c.tally.record(c.nameOf(o.Member), o.Err)

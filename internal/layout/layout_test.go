@@ -8,7 +8,7 @@ import (
 )
 
 // pure are the packages that the simulator replays from a seed.
-var pure = internal("accuse blocktime catchup cert consensus costs durable evidence fact intake merkle pace plan replica reporter route view")
+var pure = internal("accuse blocktime catchup cert consensus costs durable evidence fact derive home lanes merkle pace plan replica reporter route view")
 
 func internal(names string) (packages []string) {
 	for name := range strings.FieldsSeq(names) {
@@ -49,7 +49,7 @@ func TestPurePackagesUseNoClockSocketDiskOrGlobalRandomness(t *testing.T) {
 func TestOrderingAndTheViewKnowNothingOfEachOther(t *testing.T) {
 	s := readSource(t)
 	s.forbid(t, internal("consensus"), internal("evidence fact plan route view"))
-	s.forbid(t, internal("view"), internal("consensus intake pace replica"))
+	s.forbid(t, internal("view"), internal("consensus derive home lanes pace replica"))
 }
 
 func TestSwitchesAndReadersHoldNoneOfAControllersLogic(t *testing.T) {

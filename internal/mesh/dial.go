@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"time"
 
@@ -27,6 +28,11 @@ const (
 	// quietFor keeps a short outage out of the log.
 	quietFor = 2 * time.Second
 )
+
+// ErrProtocol says that a peer does not speak this release's protocol.
+var ErrProtocol = errors.New("it runs a release with another peer protocol; all controllers must run releases with the same one")
+
+const noApplicationProtocol tls.AlertError = 120
 
 var heartbeat = []byte{0}
 
@@ -110,6 +116,7 @@ func (m *Mesh) connect(p *peer, lane Lane) *tls.Conn {
 
 func (m *Mesh) attempt(ctx context.Context, p *peer, lane Lane, answered chan<- struct{}, connected chan<- *tls.Conn, failed chan<- error) {
 	conn, err := m.dial(ctx, p, lane, answered)
+	p.mismatched.Store(errors.Is(err, ErrProtocol))
 	if err != nil {
 		offer(ctx, failed, err)
 	} else if !offer(ctx, connected, conn) {
@@ -146,6 +153,10 @@ func (m *Mesh) dial(ctx context.Context, p *peer, lane Lane, answered chan<- str
 	}
 	if err != nil {
 		_ = raw.Close()
+		// Package tls has no other way to tell which alert the peer sent.
+		if alert := new(net.OpError); errors.As(err, &alert) && alert.Err.Error() == noApplicationProtocol.Error() {
+			return nil, ErrProtocol
+		}
 		return nil, err
 	}
 	return conn, nil

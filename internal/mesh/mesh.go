@@ -32,7 +32,7 @@ const (
 )
 
 // protocols names the lanes in the TLS handshake. The number is the version of the peer protocol.
-var protocols = [lanes]string{"cairn-peer/1", "cairn-bulk/1"}
+var protocols = [lanes]string{"cairn-peer/2", "cairn-bulk/2"}
 
 // Config is what a mesh needs.
 type Config struct {
@@ -67,6 +67,9 @@ type peer struct {
 	ban  ban
 	// asked is when the peer was last sent a catch-up request.
 	asked atomic.Pointer[time.Time]
+
+	// mismatched is set while the peer refuses this release's protocol.
+	mismatched atomic.Bool
 
 	received, dropped atomic.Uint64
 }
@@ -211,6 +214,8 @@ type Link struct {
 	Connected bool
 	// Banned is set while the peer is not read, for an offence.
 	Banned bool
+	// Mismatched is set while the peer runs a release with another peer protocol.
+	Mismatched bool
 	// Sent and Received count bytes; Dropped counts messages that were never written.
 	Sent, Received, Dropped uint64
 }
@@ -220,7 +225,7 @@ func (m *Mesh) Links() []Link {
 	var links []Link
 	for _, p := range *m.peers.Load() {
 		sent := p.out[Normal].sent.Load() + p.out[Bulk].sent.Load()
-		links = append(links, Link{p.name, p.out[Normal].connected.Load(), p.ban.holds(time.Now()), sent, p.received.Load(), p.dropped.Load()})
+		links = append(links, Link{p.name, p.out[Normal].connected.Load(), p.ban.holds(time.Now()), p.mismatched.Load(), sent, p.received.Load(), p.dropped.Load()})
 	}
 	return links
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/transport"
+	"github.com/cairn-sdn/cairn/lab/must"
 	"github.com/cairn-sdn/cairn/lab/wan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -398,4 +399,22 @@ func TestSendingNeverWaitsForAPeerThatHasStoppedReading(t *testing.T) {
 		next++
 		return next == count
 	})
+}
+
+func TestAPeerWithAnotherProtocolIsNamed(t *testing.T) {
+	roster, listener := new(cert.Roster), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	own, other := keys.Generate[keys.Controller](), keys.Generate[keys.Controller]()
+	for i, key := range []keys.Private[keys.Controller]{own, other} {
+		roster.Members = append(roster.Members, cert.Member{ID: ident.Member(i + 1), Key: keys.NewVerifier(key.Public()), PeerAddress: listener.Addr().String()})
+	}
+	config := transport.NewIdentity(other).Server(func(transport.Key) error { return nil })
+	config.NextProtos = []string{"cairn-peer/1", "cairn-bulk/1"}
+	go transport.Accept(t.Context(), listener, func(raw net.Conn) {
+		defer raw.Close()
+		_ = tls.Server(raw, config).HandshakeContext(t.Context())
+	})
+	m := New(Config{1, transport.NewIdentity(own), transport.TCP{}.Dial, func(string, error) {}, func() {}, slog.New(slog.DiscardHandler)}, roster)
+	defer m.Close()
+	until(t, func() bool { return m.Links()[0].Mismatched })
 }

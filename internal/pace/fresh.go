@@ -54,17 +54,6 @@ func (f *Freshness) Answer(now time.Time, from ident.Member, nonce uint64, lock 
 	return 0, false
 }
 
-// Unanswered returns how long the controller has been waiting for a quorum to answer a ping.
-func (f *Freshness) Unanswered(now time.Time, quorum int) (longest time.Duration) {
-	for _, q := range slices.Backward(f.questions) {
-		if 1+len(q.answers) >= quorum {
-			break
-		}
-		longest = now.Sub(q.sent)
-	}
-	return longest
-}
-
 // Confirmed returns when the newest ping was sent that shows the controller to have missed nothing, given the
 // newest applied certificate and when it was applied. Answers are fresh for the promised latency from then.
 func (f *Freshness) Confirmed(applied cert.Mark, at time.Time, quorum int) time.Time {

@@ -9,19 +9,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/ident"
 )
 
-// Timing derives every interval from the promised commit latency, 500 ms by default.
-type Timing struct{ Promise time.Duration }
-
-// Heartbeat is the time between idle blocks, pings and retries.
-func (t Timing) Heartbeat() time.Duration { return t.Promise / 10 }
-
-// The bounds of the deadline leave room for two bad leaders in a row within the promise.
-func (t Timing) minDeadline() time.Duration { return t.Promise / 5 }
-func (t Timing) maxDeadline() time.Duration { return t.Promise * 3 / 10 }
-
-// quiet is how long a term must last before a doubled deadline is halved.
-func (t Timing) quiet() time.Duration { return 20 * t.Promise }
-
 // Clock measures the time that a controller was awake to see. A controller that was paused or
 // starved cannot tell whether the leader was late meanwhile, so a long gap counts as a short one.
 type Clock struct {
@@ -57,7 +44,7 @@ func (t Trips) To(peer ident.Member) time.Duration {
 	return slices.Sorted(slices.Values(t[peer]))[len(t[peer])/2]
 }
 
-// Quorum returns D, the time in which enough peers answer to make a quorum with this controller.
+// Quorum returns the time in which enough peers answer to make a quorum with this controller.
 // With f liars among the peers it lies between two honest peers' times.
 func (t Trips) Quorum(peers []ident.Member, quorum int) time.Duration {
 	var times []time.Duration

@@ -10,8 +10,6 @@ import (
 
 const ms = time.Millisecond
 
-var timing = Timing{Promise: 500 * ms}
-
 func TestTwoLiarsCannotMoveTheQuorumTripPastHonestOnes(t *testing.T) {
 	peers := []ident.Member{1, 2, 3, 4, 5, 6}
 	for _, lie := range []time.Duration{1, time.Hour} {
@@ -34,141 +32,90 @@ func TestClockDiscountsAPause(t *testing.T) {
 	}
 }
 
+const least = 75 * ms
+
+// endTerms ends so many terms, each of that length, and returns the time.
+func endTerms(j *Judge, now time.Duration, terms int, length time.Duration, during func(now time.Duration)) time.Duration {
+	for range terms {
+		now += length
+		during(now)
+		j.Begin(now, least, true)
+	}
+	return now
+}
+
+func begun() *Judge {
+	j := NewJudge(7, 2)
+	j.Begin(0, least, true)
+	return j
+}
+
 func TestDeadlineDoublesOnlyAfterAnHonestLeaderFailed(t *testing.T) {
-	j := NewJudge(timing, 7, 2)
-	var now time.Duration
-	for leader, want := range []time.Duration{100 * ms, 100 * ms, 100 * ms, 200 * ms} {
-		j.Begin(now, ident.Member(leader+1))
-		if j.Deadline() != want {
-			t.Errorf("after %d short terms the deadline is %v, not %v", leader, j.Deadline(), want)
-		}
-		now += 130 * ms
+	j := begun()
+	now := endTerms(j, 0, 2, least, j.Certified)
+	if j.Deadline(least) != least {
+		t.Error("two liars have doubled the deadline")
 	}
-	if j.Certified(now + 10*time.Second); j.Deadline() != 100*ms {
-		t.Errorf("after ten quiet seconds the deadline is %v", j.Deadline())
+	if endTerms(j, now, 1, least, j.Certified); j.Deadline(least) != 2*least {
+		t.Error("three short terms have not doubled the deadline")
 	}
 }
 
-func TestOnlyTheLeaderAfterFDeposedOnesHasLongerToOpenInABurst(t *testing.T) {
+func TestLongAndSkippedTermsDoNotDoubleTheDeadline(t *testing.T) {
+	j := begun()
+	now := endTerms(j, 0, 2, least, j.Certified)
+	now = endTerms(j, now, 1, 10*least, j.Certified)
+	now = endTerms(j, now, 2, least, j.Certified)
+	if endTerms(j, now, 5, ms, func(time.Duration) { j.Skip() }); j.Deadline(least) != least {
+		t.Errorf("the deadline is %v", j.Deadline(least))
+	}
+}
+
+func TestTermsWithoutACertificateDoubleTheDeadlineHoweverLongTheyLast(t *testing.T) {
+	j := begun()
+	if endTerms(j, 0, 3, 10*least, func(time.Duration) {}); j.Deadline(least) != 2*least {
+		t.Errorf("the deadline is %v", j.Deadline(least))
+	}
+}
+
+func TestDeadlineHalvesAfterAQuietTimeUnlessTheNetworkIsSlow(t *testing.T) {
+	j := begun()
+	now := endTerms(j, 0, 3, least, j.Certified)
+	j.Relax(now+9*time.Second, 10*time.Second, 25*ms, 25*ms)
+	if j.Relax(now+10*time.Second, 10*time.Second, 50*ms, 25*ms); j.Deadline(least) != 2*least {
+		t.Error("it was halved too soon, or with round trips that need it")
+	}
+	if j.Relax(now+10*time.Second, 10*time.Second, 25*ms, 25*ms); j.Deadline(least) != least {
+		t.Error("it was not halved")
+	}
+}
+
+func TestTheLeaderHasOneDeadlineForACutAndTenForACertificate(t *testing.T) {
+	j := begun()
 	for _, c := range []struct {
-		deposed int
-		surge   bool
-		want    Doubt
-	}{{1, true, Stalled}, {2, false, Stalled}, {2, true, ""}} {
-		j, now := NewJudge(timing, 7, 2), time.Minute
-		j.Begin(0, 1)
-		for i := range c.deposed {
-			now += j.Deadline()
-			j.Begin(now, ident.Member(i+2))
+		now, owed time.Duration
+		want      Doubt
+	}{{least - 1, 0, ""}, {least, 0, Late}, {10*least - 1, 10 * least, ""}, {10 * least, 10 * least, Stalled}} {
+		if got := j.Doubts(c.now, least, c.owed); got != c.want {
+			t.Errorf("at %v, with a cut owed since %v, the doubt is %q", c.now, c.owed, got)
 		}
-		e := Evidence{Service: Service{Surge: c.surge}}
-		if got := j.Doubts(now+2*j.Deadline(), e); got != c.want {
-			t.Errorf("%+v: %q", c, got)
-		}
-		if got := j.Doubts(now+3*j.Deadline(), e); got != Stalled {
-			t.Errorf("%+v, after three deadlines: %q", c, got)
-		}
+	}
+	if j.Worked(10*least, least); j.Doubts(10*least, least, 10*least) != "" || j.Doubts(10*least, least, 0) != Late {
+		t.Error("its own work must put off the certificate, and must not put off the cut")
 	}
 }
 
-func TestSkippedTermsLeaveNoMark(t *testing.T) {
-	j := NewJudge(timing, 7, 2)
-	j.Begin(0, 1)
-	j.Certified(0)
-	for leader := range ident.Member(9) {
-		j.Begin(ms, leader+2)
-		if skipped, want := j.Doubts(ms, Evidence{Silent: true}) == Silent, leader < 7; skipped != want {
-			t.Errorf("barren term %d: skipped is %t", leader+1, skipped)
-		}
+func TestReasonsToSkipLapseOnceEveryLeaderHasBeenTried(t *testing.T) {
+	j := begun()
+	now := endTerms(j, 0, 6, ms, func(time.Duration) { j.Skip() })
+	if !j.Heeds() {
+		t.Error("they lapsed before every leader was tried")
 	}
-	if j.Deadline() != 100*ms {
-		t.Errorf("the deadline is %v", j.Deadline())
+	if now = endTerms(j, now, 1, ms, func(time.Duration) { j.Skip() }); j.Heeds() {
+		t.Error("they did not lapse")
 	}
-}
-
-func TestDeposedLeaderIsSkippedNextTime(t *testing.T) {
-	j := NewJudge(timing, 7, 2)
-	j.Begin(0, 1)
-	if j.Doubts(120*ms, Evidence{}) != "" || j.Doubts(130*ms, Evidence{}) != Stalled {
-		t.Error("a leader has 125 ms for a certificate")
-	}
-	j.Begin(140*ms, 2)
-	j.Begin(time.Minute, 1)
-	if j.Doubts(time.Minute, Evidence{}) != Deposed {
-		t.Error("the deposed leader is waited for again")
-	}
-}
-
-func TestSlowerTestTellsAHabitFromABurst(t *testing.T) {
-	for name, c := range map[string]struct {
-		slowUntil      time.Duration
-		backlog, doubt bool
-	}{"creep": {time.Hour, false, true}, "burst": {300 * ms, false, false}, "overload": {time.Hour, true, false}} {
-		j, doubt := NewJudge(timing, 7, 2), false
-		j.SetTrip(10 * ms)
-		j.Begin(0, 1)
-		for now := time.Duration(0); now < 3*time.Second; now += 5 * ms {
-			j.Certified(now)
-			if j.Timed(35 * ms); now < c.slowUntil {
-				j.Timed(90 * ms)
-			}
-			doubt = j.Doubts(now, Evidence{Service: Service{Backlog: c.backlog}}) == Dawdling || doubt
-		}
-		if doubt != c.doubt {
-			t.Errorf("%s: doubt is %t", name, doubt)
-		}
-	}
-}
-
-func TestSpellsAddUpButBurstsDoNot(t *testing.T) {
-	for name, c := range map[string]struct {
-		slow, every time.Duration
-		doubt       bool
-	}{"spells": {400 * ms, 2 * time.Second, true}, "bursts": {800 * ms, 10 * time.Second, false}} {
-		j, doubt := NewJudge(timing, 7, 2), false
-		j.SetTrip(10 * ms)
-		j.Begin(0, 1)
-		for now := time.Duration(0); now < time.Minute; now += 5 * ms {
-			if j.Certified(now); now%c.every < c.slow {
-				j.Timed(90 * ms)
-			}
-			doubt = j.Doubts(now, Evidence{}) == Dawdling || doubt
-		}
-		if doubt != c.doubt {
-			t.Errorf("%s: doubt is %t", name, doubt)
-		}
-	}
-}
-
-func TestOnlyUnusualRoundTripsAreCongestion(t *testing.T) {
-	j := NewJudge(timing, 7, 2)
-	j.SetTrip(10 * ms)
-	if j.SetTrip(25 * ms); j.Congested(10*ms, 30*ms) != 0 {
-		t.Error("liars that slow the quorum to the farthest site are an excuse")
-	}
-	if j.SetTrip(75 * ms); j.Congested(10*ms, 0) != 5*ms || j.Congested(10*ms, 150*ms) != 7500*time.Microsecond {
-		t.Error("the leader does not get four round trips")
-	}
-	for range 400 {
-		j.SetTrip(75 * ms)
-	}
-	if j.Congested(10*ms, 75*ms) != 0 {
-		t.Error("distance passes for congestion for ever")
-	}
-}
-
-func TestIdleLeaderIsGivenUpEarlyOnlyWhileAllIsCalm(t *testing.T) {
-	j, idle := NewJudge(timing, 7, 2), Evidence{Service: Service{Calm: true, Idle: 75 * ms, Ignored: 35 * ms}}
-	j.Begin(0, 1)
-	j.Certified(0)
-	if j.Doubts(50*ms, Evidence{Service: Service{Calm: true, Idle: time.Hour}}) != "" {
-		t.Error("it has nothing to propose")
-	}
-	if j.Doubts(60*ms, Evidence{Service: Service{Idle: time.Hour, Ignored: 35 * ms}}) != "" {
-		t.Error("the controller has just lagged itself")
-	}
-	if j.Certified(140 * ms); j.Doubts(150*ms, idle) != Idle {
-		t.Error("it is waited for")
+	if j.Certified(now); !j.Heeds() {
+		t.Error("a certificate did not restore them")
 	}
 }
 

@@ -33,10 +33,10 @@ func (r *Replica) catchUp() {
 	base := r.core.Base()
 	certificate, target := r.core.Target()
 	// A controller that has blocks to check is slow, not stuck.
-	if base.Checked() && (target.Height <= base.Header.Height || r.chain.working()) {
+	if base.Checked() && (target.Height <= base.Header.Height || r.chain.busy) {
 		c.moved = r.awake
 	}
-	far := !base.Checked() || target.Height > base.Header.Height+consensus.Reach || r.awake-c.moved > 3*r.timing.Heartbeat()
+	far := !base.Checked() || target.Height > base.Header.Height+consensus.Reach || r.awake-c.moved > 3*r.limits.Heartbeat
 	if far && (target != c.wanted || !c.follower.Active()) {
 		header := base.Header
 		if certificate != nil {
@@ -86,7 +86,6 @@ func (r *Replica) advance(a *catchup.Advance) {
 		r.core.Suspend()
 	}
 	r.core.Rebase(head.Header, head.Certificate, emptyBlock(head.View))
-	r.pool.Jump(head.View)
 	r.publish(Commit{Head: head, Blocks: a.Blocks, CaughtUp: true})
 	r.reached()
 }

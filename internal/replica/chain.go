@@ -1,27 +1,26 @@
 package replica
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/blocktime"
+	"github.com/cairn-sdn/cairn/internal/consensus"
+	"github.com/cairn-sdn/cairn/internal/derive"
 	"github.com/cairn-sdn/cairn/internal/durable"
-	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/intake"
 	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+// lookAhead is how many blocks have their signatures checked first, while an earlier one is being made.
+const lookAhead = 4
+
 // applied is the state after a block.
 type applied struct {
-	view    *view.View
-	content *intake.Content
-	// proposed is when this controller began on the block, if it is its own.
-	proposed time.Time
-	arrived  blocktime.Arrival
+	view *view.View
+	// switches lists the block's reporters.
+	switches []ident.Switch
 }
 
 // Stamp implements consensus.State.
@@ -30,144 +29,134 @@ func (a applied) Stamp(m ident.Member) (incarnation, pardon uint64) {
 	return s.Incarnation, s.Pardon
 }
 
-func emptyBlock(v *view.View) applied { return applied{view: v, content: &intake.Content{}} }
+func emptyBlock(v *view.View) applied { return applied{view: v} }
 
-// chain tracks the checking of proposed blocks.
+// chain tracks the making and checking of blocks.
 type chain struct {
-	checks map[ident.Hash]*check
+	checker *derive.Checker
+	// whole holds the entries of the unchecked blocks that came whole.
+	whole map[ident.Hash][]*derive.Parcel
+	// busy is set while a block is being made on another goroutine.
+	busy bool
+	// sweep is set at each heartbeat, when even a little is checked that no cut has named.
+	sweep bool
 	// committed is when the newest certificate was applied.
 	committed time.Time
 }
 
-// check is a block that is being checked.
-type check struct {
-	content *intake.Content
-	arrived blocktime.Arrival
-	// final is set once the content has been told of the block's certificate.
-	final, applying bool
+// makeBlocks goes on with the next block, and has signatures checked for those after it.
+func (r *Replica) makeBlocks() {
+	c := &r.chain
+	if r.behind() {
+		c.checker.Clear()
+		return
+	}
+	for more := true; more; {
+		more = r.checkWhole() || r.deriveNext()
+	}
+	for job := c.checker.Next(c.sweep); job != nil; job = c.checker.Next(c.sweep) {
+		r.start(Urgent, func() finished {
+			job.Run()
+			return func(r *Replica) { r.chargeFlaws(c.checker.Done(job)) }
+		})
+	}
+	c.sweep = false
 }
 
-func (c *chain) working() bool {
-	for _, check := range c.checks {
-		if check.applying {
+// checkWhole goes on with the blocks that were fetched or read from the disk. It reports whether it has finished one.
+func (r *Replica) checkWhole() bool {
+	c, core, unchecked := &r.chain, r.core, r.core.Unchecked()
+	maps.DeleteFunc(c.whole, func(hash ident.Hash, _ []*derive.Parcel) bool {
+		return !slices.ContainsFunc(unchecked, func(n *node) bool { return n.Hash == hash })
+	})
+	for _, n := range unchecked[:min(len(unchecked), lookAhead)] {
+		parcels, known := c.whole[n.Hash]
+		if !known {
+			parcels = derive.Split(n.Block.Entries, n.Certified())
+			c.whole[n.Hash] = parcels
+		}
+		if c.checker.Hurry(parcels); n.Parent() != nil && r.build(n.Parent(), parcels, n.Header.Time, func(content consensus.Content[applied]) {
+			if err := core.Check(n, content); err != nil {
+				r.doubt(n.Header.Proposer, err)
+			}
+		}) {
 			return true
 		}
 	}
 	return false
 }
 
-// checkBlocks starts on the signatures of every block that matters, and applies those that are ready.
-func (r *Replica) checkBlocks() {
-	for more := true; more; {
-		more = false
-		unchecked := r.core.Unchecked()
-		maps.DeleteFunc(r.chain.checks, func(hash ident.Hash, _ *check) bool {
-			return !slices.ContainsFunc(unchecked, func(n *node) bool { return n.Hash == hash })
-		})
-		for _, n := range unchecked {
-			if r.misdated(n) {
-				continue
-			}
-			if c := r.examine(n); c != nil && !c.applying && r.mayApply(n, c.content) {
-				more = r.apply(n, c) || more
-			}
+// deriveNext goes on with the block of the next admitted cut. It reports whether it has finished it.
+func (r *Replica) deriveNext() bool {
+	r.followTerm()
+	core, parent := r.core, r.core.Newest()
+	if opening := r.lanes.Opening(); parent == nil && opening != nil {
+		parent = core.Checked(opening.Parent)
+	}
+	if parent == nil {
+		core.Making(0, 0)
+		return false
+	}
+	height, term := parent.Header.Height, core.Term()
+	cut, ready := r.lanes.Ready(height + 1)
+	follows := ready && (cut.Opens() && cut.Parent == parent.Hash || !cut.Opens() && cut.Parent == parent.Header.Opening && parent.Header.Term == term)
+	if !follows || !core.HasRoom(parent) {
+		core.Making(height, height)
+		return false
+	}
+	through := r.lanes.ReadyThrough(height, height+consensus.Reach)
+	core.Making(height, through)
+	if parent.Ends() {
+		cut.Records = nil
+	}
+	r.chain.checker.Hurry(cut.Records)
+	for h := height + 2; h <= min(through, height+lookAhead); h++ {
+		later, _ := r.lanes.Ready(h)
+		r.chain.checker.Hurry(later.Records)
+	}
+	return r.build(parent, cut.Records, cut.Wire.Time, func(content consensus.Content[applied]) { core.Add(parent, term, cut.Encoded, content) })
+}
+
+// build applies parcels on top of a block, as soon as their signatures and the block before allow. It does that
+// off the loop unless there are none, and reports whether it is done.
+func (r *Replica) build(parent *node, parcels []*derive.Parcel, time int64, take func(consensus.Content[applied])) bool {
+	c := &r.chain
+	if c.busy {
+		return false
+	}
+	check := c.checker.Finish(parcels)
+	if check == nil {
+		return false
+	}
+	before, header := parent.State.view, parent.Header
+	work := func() finished {
+		check.Run()
+		made := derive.Block(before, parcels, header.Height+1, time)
+		content := consensus.Content[applied]{
+			Entries: made.Entries, EntriesHash: made.Hash, Root: made.View.Root(), NextRoster: derive.NextRoster(made.View, header.Epoch),
+			Time: time, State: applied{made.View, made.Switches},
 		}
-	}
-	r.drain()
-}
-
-func (r *Replica) examine(n *node) *check {
-	if c := r.chain.checks[n.Hash]; c != nil {
-		if !c.final && n.Certified() {
-			c.final = true
-			c.content.Certified()
-		}
-		return c
-	}
-	content, err := r.pool.Examine(r.awake, n.Header.Term, n.Block.Entries, n.IDs, n.Certified())
-	switch {
-	case err == nil:
-		r.chain.checks[n.Hash] = &check{content: content, arrived: r.arrival()}
-	case n.Parent() != nil:
-		r.reject(n, err)
-	}
-	return r.chain.checks[n.Hash]
-}
-
-func (r *Replica) mayApply(n *node, content *intake.Content) bool {
-	parent := n.Parent()
-	if parent == nil || n.Certified() {
-		return parent != nil
-	}
-	return content.Verified()
-}
-
-// misdated reports whether a block's time keeps the controller from voting for it. It is not looked at
-// meanwhile, so its entries do not count as proposed, and the wait is the leader's.
-func (r *Replica) misdated(n *node) bool {
-	parent := r.wall().UnixMicro()
-	if p := n.Parent(); p != nil {
-		parent = p.Header.Time
-	}
-	return !blocktime.Admits(r.wall(), parent, n.Header.Time) && !n.Locked() && !n.Certified()
-}
-
-// apply finishes a block's check, and reports whether that is done already.
-func (r *Replica) apply(n *node, c *check) bool {
-	parent, final, core := n.Parent().State.view, n.Certified(), r.core
-	c.applying = true
-	return r.serially(c.content, func() finished {
-		v, err := c.content.Apply(parent, &n.Header, final)
 		return func(r *Replica) {
-			switch {
-			case r.core != core || r.chain.checks[n.Hash] != c || !core.Awaits(n):
-			case err != nil:
-				r.reject(n, err)
-			default:
-				core.Accept(n, applied{view: v, content: c.content, arrived: c.arrived})
-			}
+			c.busy = false
+			r.chargeFlaws(c.checker.Done(check))
+			take(content)
 		}
-	})
-}
-
-// serially does a block's work off the loop, so that votes and pings do not wait for it, or at once
-// if there is too little to be worth another goroutine. It reports whether the work is done.
-func (r *Replica) serially(content *intake.Content, work func() finished) bool {
-	small := content.Work <= 16*evidence.ReportWork && !slices.ContainsFunc(content.Items, func(it *intake.Item) bool { return it.Report == nil })
-	if small {
-		work()(r)
-	} else {
+	}
+	if c.busy = len(parcels) > 0; c.busy {
 		r.start(Serial, work)
+		return false
 	}
-	return small
-}
-
-func (r *Replica) reject(n *node, err error) {
-	r.core.Reject(n, err)
-	if bad := new(intake.EntryError); errors.As(err, &bad) {
-		r.chargeBlock(n, bad.Index)
-	}
+	work()(r)
+	return true
 }
 
 // finalize makes versions of the blocks that the core has committed.
 func (r *Replica) finalize(blocks []*node) {
 	for _, n := range blocks {
-		var items []*intake.Item
+		c := Commit{Head: durable.Head{View: n.State.view, Header: n.Header, Certificate: n.Certificate}, Blocks: []*pb.Block{n.Block}, Switches: []ident.Switch{}}
 		if n.Header.Closing == 0 {
-			items = n.State.content.Items
+			c.Switches = n.State.switches
 		}
-		c := Commit{
-			Head:   durable.Head{View: n.State.view, Header: n.Header, Certificate: n.Certificate},
-			Blocks: []*pb.Block{n.Block}, Switches: make([]ident.Switch, 0, len(items)),
-		}
-		for _, it := range items {
-			if it.Report != nil {
-				c.Switches = append(c.Switches, it.Report.Switch)
-			}
-		}
-		r.office.window.certified(r.now, n.State, r.pool.Busy(), r.watch.judge.Deadline())
-		r.observeDate(n)
-		r.pool.Commit(r.awake, c.Head.View, items)
 		r.publish(c)
 	}
 	r.reached()
@@ -175,9 +164,16 @@ func (r *Replica) finalize(blocks []*node) {
 
 // publish makes a final version the head.
 func (r *Replica) publish(c Commit) {
-	r.head = c.Head
+	replanned := c.Head.View.Plan() != r.head.View.Plan()
+	if r.head = c.Head; replanned {
+		r.setLimits()
+	}
+	if c.CaughtUp {
+		r.home.Jump(c.Head.View)
+	} else {
+		r.home.Commit(c.Head.View, c.Switches)
+	}
 	r.recovery.server.Add(r.now, c.Blocks, c.Head)
-	r.allowFor(c.Blocks)
 	r.charges.remember(r.now, c.Head.View)
 	if !c.CaughtUp || c.Head.Certificate != nil {
 		r.out.Commits = append(r.out.Commits, c)
@@ -188,10 +184,7 @@ func (r *Replica) publish(c Commit) {
 func (r *Replica) reached() {
 	r.chain.committed = r.now
 	r.recovery.moved = r.awake
-	r.followTerm()
-	if r.head.Header.Term == r.core.Term() {
-		r.watch.judge.Certified(r.awake)
-	}
+	r.retryCharges()
 	if !r.head.Header.NextRoster.IsZero() {
 		r.endEpoch()
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,10 +9,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/accuse"
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/consensus"
+	"github.com/cairn-sdn/cairn/internal/derive"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/intake"
 	"github.com/cairn-sdn/cairn/internal/view"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // viewLife is how long a view is kept for judging the batches that name it.
@@ -25,6 +25,8 @@ type charges struct {
 	views []datedView
 	// waiting holds, for each peer, one bad entry under a version that is not final here yet.
 	waiting []suspicion
+	// proving lists the peers against which a proof is being built.
+	proving []ident.Member
 }
 
 type datedView struct {
@@ -33,8 +35,7 @@ type datedView struct {
 }
 
 type suspicion struct {
-	intake.Offer
-	err   error
+	derive.Flaw
 	since time.Time
 }
 
@@ -48,52 +49,56 @@ func (c *charges) remember(now time.Time, v *view.View) {
 	c.views = append(c.views, datedView{View: v})
 }
 
+// views implements derive.Views.
+type views struct{ *Replica }
+
+func (v views) Head() *view.View { return v.head.View }
+
+func (v views) Named(b *pb.Batch) *view.View { return v.charges.named(b) }
+
 // named returns the view that a batch names, or nil.
-func (c *charges) named(offer intake.Offer) *view.View {
-	i, found := slices.BinarySearchFunc(c.views, offer.Batch.Version, func(v datedView, version uint64) int {
-		return cmp.Compare(v.Version(), version)
-	})
-	if root, err := ident.HashOf(offer.Batch.Root); !found || err != nil || c.views[i].Root() != root {
+func (c *charges) named(b *pb.Batch) *view.View {
+	i, found := slices.BinarySearchFunc(c.views, b.Version, func(v datedView, version uint64) int { return cmp.Compare(v.Version(), version) })
+	if !found || c.views[i].Root() != ident.Hash(b.Root) {
 		return nil
 	}
 	return c.views[i].View
 }
 
-// chargeBatch looks at an entry of a peer's batch that was refused. Most are honest copies of a report
-// that has committed since; it is a lie only if the view that the batch names refuses it too, or if
-// the caller is certain.
-func (r *Replica) chargeBatch(offer intake.Offer, err error, certain bool) {
-	c := &r.charges
-	named := c.named(offer)
-	switch {
-	case named != nil && (certain || refuses(named, offer)):
-		certain = true
-		r.prove(accuse.BadBatch(named, offer.Batch, offer.Index))
-	case named != nil:
-	case offer.Batch.Version > r.head.View.Version():
-		if !slices.ContainsFunc(c.waiting, func(s suspicion) bool { return s.From == offer.From }) {
-			c.waiting = append(c.waiting, suspicion{offer, err, r.now})
+// chargeFlaws deals with the entries of peers' batches that were refused.
+func (r *Replica) chargeFlaws(flaws []derive.Flaw) {
+	for _, f := range flaws {
+		if owner := ident.Member(f.Batch.Member); f.Certain && owner != r.self.ID {
+			r.offence(owner, fmt.Errorf("it sent an invalid entry: %w", f.Err))
 		}
-	case !certain:
-		r.doubt(offer, err)
-	}
-	if certain {
-		r.contain(offer.From, fmt.Errorf("it forwarded an invalid entry: %w", err))
+		r.charge(suspicion{f, r.now})
 	}
 }
 
-func refuses(v *view.View, offer intake.Offer) bool {
-	e, err := evidence.Parse(offer.Batch.Entries[offer.Index])
-	return err != nil || v.Screen(e) != nil
-}
-
-// doubt records an entry that was refused under a root that is old or unknown, once a heartbeat.
-// Its sender may just be late, but nothing tells that from a replay.
-func (r *Replica) doubt(offer intake.Offer, err error) {
-	if p := r.peer(offer.From); !p.doubted {
-		p.doubted = true
-		err = fmt.Errorf("it forwarded an entry under an old or unknown root: %w", err)
-		r.out.Offences = append(r.out.Offences, Offence{Member: offer.From, Err: err, Doubtful: true})
+// charge proves what it can of a flaw, under the view that its batch names.
+func (r *Replica) charge(s suspicion) {
+	c, owner := &r.charges, ident.Member(s.Batch.Member)
+	named := c.named(s.Batch)
+	switch {
+	case owner == r.self.ID || slices.Contains(c.proving, owner):
+	case named != nil && !r.convicted(owner):
+		c.proving = append(c.proving, owner)
+		r.start(Normal, func() finished {
+			proof, err := accuse.BadBatch(named, s.Batch, s.Index)
+			return func(r *Replica) {
+				c.proving = slices.DeleteFunc(c.proving, func(m ident.Member) bool { return m == owner })
+				if err == nil {
+					r.prove(proof)
+				}
+			}
+		})
+	case named != nil:
+	case s.Batch.Version > r.head.View.Version() && r.now.Sub(s.since) < viewLife:
+		if !slices.ContainsFunc(c.waiting, func(o suspicion) bool { return o.Batch.Member == s.Batch.Member }) {
+			c.waiting = append(c.waiting, s)
+		}
+	case !s.Certain:
+		r.doubt(owner, fmt.Errorf("it sent an entry under an old or unknown root: %w", s.Err))
 	}
 }
 
@@ -102,68 +107,31 @@ func (r *Replica) retryCharges() {
 	waiting := r.charges.waiting
 	r.charges.waiting = nil
 	for _, s := range waiting {
-		switch {
-		case s.Batch.Version <= r.head.View.Version():
-			r.chargeBatch(s.Offer, s.err, errors.Is(s.err, view.ErrForged))
-		case r.now.Sub(s.since) < viewLife:
-			r.charges.waiting = append(r.charges.waiting, s)
-		default:
-			r.doubt(s.Offer, s.err)
-		}
+		r.charge(s)
 	}
 }
 
-// chargeBlock proves a block's invalid entry against its proposer, if that can be done.
-func (r *Replica) chargeBlock(n *node, index int) {
-	r.prove(accuse.BadBlock(n.Parent().State.view, n.Block, index))
+// chargeRivals deals with two cuts that the leader signed for one height.
+func (r *Replica) chargeRivals(a, b *pb.Block) {
+	r.prove(accuse.DoubleProposal(a, b))
+	if h, err := cert.ParseHeader(a.Header); err == nil && h.Proposer != r.self.ID {
+		r.offence(h.Proposer, fmt.Errorf("it signed two rival cuts in term %d", h.Term))
+	}
 }
 
 // chargeLies deals with all that the core holds against its peers.
 func (r *Replica) chargeLies(out *consensus.Output[applied]) {
 	for _, o := range out.Offences {
-		if bad := new(intake.EntryError); errors.As(o.Err, &bad) {
-			r.contain(o.Member, o.Err)
-		} else {
-			r.offence(o.Member, o.Err)
-		}
+		r.offence(o.Member, o.Err)
 	}
 	for _, pair := range out.DoubleVotes {
-		r.prove(accuse.DoubleVote(pair[0], pair[1]), nil)
+		r.prove(accuse.DoubleVote(pair[0], pair[1]))
 		r.offence(ident.Member(pair[0].Member), fmt.Errorf("it voted for two blocks at height %d of term %d", pair[0].Height, pair[0].Term))
 	}
-	for _, pair := range out.DoubleProposals {
-		r.prove(accuse.DoubleProposal(pair[0], pair[1]), nil)
-		if h, err := cert.ParseHeader(pair[0].Header); err == nil {
-			r.offence(h.Proposer, fmt.Errorf("it proposed two blocks at height %d of term %d", h.Height, h.Term))
-		}
-	}
 }
 
-// prove sends a proof to the log, if there is one. The pool refuses it if the liar is convicted already.
-func (r *Replica) prove(proof *evidence.Entry, err error) {
-	if err == nil {
-		_ = r.pool.Submit(r.awake, proof)
-	}
-}
-
-// offence records something that no honest peer does, and stops listening to that peer for a while.
-// So a liar can make a controller do costly work in vain only about once a second. Unless the peer is
-// convicted, its connection is read for a little longer, in case it also sends what can be proved.
-func (r *Replica) offence(member ident.Member, err error) {
-	p := r.peer(member)
-	if !r.shunsWholly(p) {
-		if r.shun(p, true); !r.convicted(p) {
-			p.shunned.grounds, p.shunned.hearingEnds = err, r.awake+r.timing.Promise/2
-		}
-	}
-	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err, Contained: p.shunned.grounds != nil})
-}
-
-// contain is offence for an invalid entry. It goes on counting the peer's votes, which cost little to
-// check: without them the slowest of the others would set the pace.
-func (r *Replica) contain(member ident.Member, err error) {
-	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err, Contained: true})
-	if p := r.peer(member); !r.shuns(p) {
-		r.shun(p, false)
-	}
+// prove sends a proof to the log. The home refuses it if it shows no lie, or the liar is convicted already.
+func (r *Replica) prove(proof *evidence.Entry) {
+	_ = r.home.Submit(r.awake, proof)
+	r.wakeAt(r.now)
 }

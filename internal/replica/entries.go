@@ -2,11 +2,13 @@ package replica
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/derive"
 	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/home"
 	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/intake"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -15,118 +17,62 @@ import (
 func (r *Replica) submit(e *evidence.Entry) {
 	err := ErrStale
 	if r.now.Before(r.status.FreshUntil) {
-		err = r.pool.Submit(r.awake, e)
-	}
-	if errors.Is(err, intake.ErrFull) {
-		err = ErrBusy
+		err = r.home.Submit(r.awake, e)
 	}
 	// A switch that sends a report again is owed its receipt, not a refusal.
 	if err != nil && (e.Report == nil || !errors.Is(err, view.ErrReplayed)) {
-		r.out.Refusals = append(r.out.Refusals, Refusal{e, err})
+		r.refuse(e, err)
 	}
 }
 
-// onBatch takes a peer's entries, fresh or not. The batch's signature matters only as proof of a lie.
-func (r *Replica) onBatch(from ident.Member, p *peer, b *pb.Batch) error {
-	if ident.Member(b.GetMember()) != from || len(b.Entries) > evidence.MaxBlockEntries {
-		return fmt.Errorf("a batch comes from its signer and holds at most %d entries", evidence.MaxBlockEntries)
+func (r *Replica) refuse(e *evidence.Entry, err error) {
+	if errors.Is(err, home.ErrFull) {
+		err = ErrBusy
 	}
-	if r.behind() {
-		return nil
-	}
-	for i := range b.Entries {
-		if p.entries--; p.entries < 0 || p.copies < 0 || r.shuns(p) {
+	r.out.Refusals = append(r.out.Refusals, Refusal{e, err})
+}
+
+// fillLane sends what the home has verified, as far as the lane has room, and has more verified.
+func (r *Replica) fillLane() {
+	r.followTerm()
+	r.order.passed = slices.DeleteFunc(r.order.passed, func(p lanes.Passed[*derive.Parcel]) bool {
+		applied := p.Height <= r.core.Base().Header.Height
+		if applied {
+			r.home.Passed(p.Batch.Entries())
+		}
+		return applied
+	})
+	for !r.behind() && r.home.Len() > 0 {
+		entries, length := r.home.Fill(r.lanes.Room())
+		if entries == nil {
 			break
 		}
-		offer, held := intake.Offer{From: from, Batch: b, Index: i}, r.pool.Len()
-		err := r.pool.Receive(r.awake, offer)
-		if err != nil && !errors.Is(err, intake.ErrFull) {
-			p.entries -= refusedEntryCost
-			r.chargeBatch(offer, err, false)
-		}
-		if r.pool.Len() <= held {
-			r.countCopy(p, offer, err != nil)
-		}
+		b := r.signBatch(entries)
+		r.lanes.Offer(r.awake, b, length, derive.Own(b, entries))
 	}
-	return nil
-}
-
-// verify starts the signature checks that are due.
-func (r *Replica) verify() {
-	// A leader verifies once for each block. A home forwards twice, as it cannot tell when that is.
-	gather := r.interval()
-	if r.core.Leader() != r.self.ID {
-		gather /= 2
-	}
-	jobs, wait := r.pool.Jobs(r.awake, gather)
-	for _, j := range jobs {
-		priority := Normal
-		if j.Urgent {
-			priority = Urgent
+	for {
+		job, again := r.home.Next(r.awake, r.limits.Tick)
+		if job == nil {
+			r.wakeWhen(again)
+			break
 		}
-		r.start(priority, func() finished {
-			j.Run()
-			return func(r *Replica) { r.pool.Done(r.awake, j) }
+		r.start(Normal, func() finished {
+			job.Run()
+			return func(r *Replica) { r.home.Done(job) }
 		})
 	}
-	if wait > 0 {
-		r.wakeAt(r.now.Add(wait))
+	for _, refusal := range r.home.Refusals() {
+		r.refuse(refusal.Entry, refusal.Err)
 	}
 }
 
-// settleRejections tells the senders of invalid entries, or holds it against them.
-func (r *Replica) settleRejections() {
-	for _, rejection := range r.pool.Rejections() {
-		if rejection.Home {
-			r.out.Refusals = append(r.out.Refusals, Refusal{rejection.Entry, rejection.Err})
-		}
-		if rejection.Offer.Batch != nil && rejection.Lie && !r.overtaken(rejection) {
-			r.chargeBatch(rejection.Offer, rejection.Err, true)
-		}
+// signBatch names the head, under which the home has screened every entry.
+func (r *Replica) signBatch(entries []*evidence.Entry) *pb.Batch {
+	root := r.head.View.Root()
+	b := &pb.Batch{Version: r.head.View.Version(), Root: root[:], Stamp: r.stamp(), Entries: make([][]byte, len(entries))}
+	ids := make([]ident.Hash, len(entries))
+	for i, e := range entries {
+		b.Entries[i], ids[i] = e.Raw, e.ID
 	}
-	r.retryCharges()
-}
-
-// overtaken reports whether a peer's plan change was checked under an earlier plan, to which it may apply.
-func (r *Replica) overtaken(rejection intake.Rejection) bool {
-	named := r.charges.named(rejection.Offer)
-	return rejection.Entry.Kind == evidence.KindChange && named != nil && named.Plan().Hash() != r.head.View.Plan().Hash()
-}
-
-// forward sends the leader what this controller's switches have reported.
-func (r *Replica) forward() { r.sendEntries(r.toLeader(), r.pool.Forwards(), false) }
-
-// toLeader returns the leader as a list of receivers, which is empty if there is none but this controller.
-func (r *Replica) toLeader() []ident.Member {
-	if leader := r.core.Leader(); leader != 0 && leader != r.self.ID {
-		return []ident.Member{leader}
-	}
-	return nil
-}
-
-// sendEntries signs and sends batches. The pool has screened every item against the head, which they name.
-func (r *Replica) sendEntries(to []ident.Member, items []*intake.Item, overdue bool) {
-	for len(items) > 0 && len(to) > 0 {
-		n, size := 0, 0
-		for ; n < min(len(items), evidence.MaxBlockEntries) && size < evidence.MaxBlockSize; n++ {
-			size += len(items[n].Raw)
-		}
-		root, standing := r.head.View.Root(), r.head.View.Standing(r.self.ID)
-		b := &pb.Batch{
-			Version: r.head.View.Version(), Root: root[:], Overdue: overdue,
-			Stamp: &pb.Stamp{Incarnation: standing.Incarnation, Pardon: standing.Pardon},
-		}
-		var ids []ident.Hash
-		b.Entries, ids = encoded(items[:n])
-		r.send(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Batch{Batch: r.self.SignBatch(b, ids)}})
-		items = items[n:]
-	}
-}
-
-func encoded(items []*intake.Item) (entries [][]byte, ids []ident.Hash) {
-	entries, ids = make([][]byte, len(items)), make([]ident.Hash, len(items))
-	for i, it := range items {
-		entries[i], ids[i] = it.Raw, it.ID
-	}
-	return entries, ids
+	return r.self.SignBatch(b, ids)
 }

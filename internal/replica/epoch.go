@@ -23,7 +23,10 @@ func (r *Replica) startEpoch(memory consensus.Memory) {
 		anchor, _ := r.lineage.Anchor()
 		r.core = consensus.New[applied](r.self, roster, anchor, nil, memory)
 	}
-	r.watch = watch{judge: pace.NewJudge(r.timing, roster.N(), roster.F()), reviewed: r.awake}
+	r.setLimits()
+	r.watch, r.order, r.lanes = watch{judge: pace.NewJudge(roster.N(), roster.F())}, order{}, nil
+	r.chain.checker.Clear()
+	r.home.Restart()
 	r.beginTerm()
 }
 
@@ -64,11 +67,9 @@ func (r *Replica) enterEpoch() {
 
 	stored := durable.PoolOf(memory.Blocks)
 	if last, blocks := stored.Reach(r.head, changes[0].GetCertificate()); blocks != nil {
-		r.pool.Jump(last.View)
 		r.publish(Commit{Head: last, Blocks: blocks, CaughtUp: true})
 	}
 	if anchor := stored.Enter(r.head, next); anchor.Header != r.head.Header {
-		r.pool.Jump(anchor.View)
 		r.publish(Commit{Head: anchor, CaughtUp: true})
 	}
 	r.startEpoch(consensus.Memory{Incarnation: r.restart.incarnation, Counter: memory.Counter, Blocks: memory.Blocks})
@@ -99,7 +100,7 @@ func (r *Replica) onEpochChange(change *pb.EpochChange) error {
 		return nil
 	}
 	if !r.behind() {
-		c.nextBy += 2 * r.timing.Heartbeat()
+		c.nextBy += 2 * r.limits.Heartbeat
 	}
 	return r.core.Learn(change.GetCertificate())
 }

@@ -134,14 +134,13 @@ type Refusal struct {
 	Err   error
 }
 
-// Offence is bad input from a peer, to be recorded against it.
+// Offence is bad input from a peer, to be recorded against it. Unless it is doubtful, the driver may stop
+// reading that peer for a while.
 type Offence struct {
 	Member ident.Member
 	Err    error
 	// Doubtful is set if an honest peer that lags far behind might have sent it too.
 	Doubtful bool
-	// Contained is set if the peer's other messages are still wanted.
-	Contained bool
 }
 
 // Phase says whether a controller votes, and if not, why.
@@ -177,7 +176,7 @@ type Status struct {
 	Votes uint64
 	// Deadline is the time that the leader is given, T.
 	Deadline time.Duration
-	// Pending counts the entries that are held and not yet final.
+	// Pending counts the entries that it has taken as a home, and that are not yet final.
 	Pending int
 	Peers   []Peer
 }

@@ -16,11 +16,6 @@ import (
 const (
 	requestAllowance = 128
 	fetchAllowance   = 8 << 20
-	entryAllowance   = 32 << 10
-	// sampleAllowance is how many entries are verified that would otherwise be dropped unchecked.
-	sampleAllowance = 4
-	// refusedEntryCost counts an entry that had to be parsed and looked up in vain as this many more.
-	refusedEntryCost = 4
 )
 
 // peers holds what a controller knows of the others.
@@ -30,37 +25,33 @@ type peers struct {
 	freshness pace.Freshness
 	// settled is a certificate that every peer in good touch has had time to apply, and settling the next.
 	settled, settling cert.Mark
-	// drained is when the backlog of the last outage is over.
-	drained time.Duration
 }
 
 type peer struct {
 	id    ident.Member
 	heard time.Time
-	// heardAwake is when it last said anything, and answered when it last answered a ping.
+	// heardAwake is the same by the awake clock, and answered is when it last answered a ping.
 	heardAwake, answered time.Duration
 	voting               bool
 	// gone is set from when it closes its connection until it is heard again.
-	gone    bool
-	shunned shunning
-	// doubted is set once a doubt has been recorded in this heartbeat, and sampling while a batch is looked into.
-	doubted, sampling bool
+	gone bool
+	ban  ban
+	// doubted is set once a doubt has been recorded in this heartbeat.
+	doubted bool
 	// What is left of its allowances.
-	requests, fetched, entries, samples int
-	allowance
+	requests, fetched int
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 }
 
 func (p *peer) refill() {
-	p.requests, p.fetched, p.entries, p.doubted = requestAllowance, fetchAllowance, entryAllowance, false
-	p.samples = sampleAllowance
+	p.requests, p.fetched, p.doubted = requestAllowance, fetchAllowance, false
 }
 
 func (r *Replica) peer(id ident.Member) *peer {
 	p := r.peers.known[id]
 	if p == nil {
-		p = &peer{id: id, heardAwake: r.awake, answered: r.awake, allowance: newAllowance()}
+		p = &peer{id: id, heardAwake: r.awake, answered: r.awake}
 		p.refill()
 		r.peers.known[id] = p
 	}
@@ -72,20 +63,12 @@ func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
 		return
 	}
 	p := r.peer(from)
-	if r.ignores(p, m) {
-		r.countTraffic(p, m, m.SizeVT())
-		r.hear(p, m.GetBatch())
+	if r.banned(p) {
 		return
 	}
-	if from == r.core.Leader() {
-		r.watch.judge.Hiccup(r.awake, r.mute())
-	}
 	p.heard, p.heardAwake, p.gone = r.now, r.awake, false
-	admitted := r.core.Admitted()
-	if err := r.dispatch(from, p, cert.Bare(m)); err != nil {
+	if err := r.dispatch(from, p, m); err != nil {
 		r.offence(from, err)
-	} else if r.core.Admitted() == admitted {
-		r.countTraffic(p, m, max(m.SizeVT()-cost(m.GetBatch().GetEntries()), 0))
 	}
 }
 
@@ -94,19 +77,20 @@ func (r *Replica) hungUp(from ident.Member) {
 	if r.roster().Member(from) == nil {
 		return
 	}
-	r.peer(from).gone, r.watch.next = true, time.Time{}
+	r.peer(from).gone = true
 }
 
 // dispatch handles the messages that come with every block, and rations the others.
 func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error {
-	switch k := m.GetKind().(type) {
+	if lane := m.GetLane(); lane != nil {
+		r.followTerm()
+		return r.lanes.Receive(r.awake, from, lane)
+	}
+	switch m = cert.Bare(m); k := m.GetKind().(type) {
 	case nil:
 		return errors.New("unknown kind of message")
 	case *pb.PeerMessage_Block:
 		return r.core.Receive(from, m)
-	case *pb.PeerMessage_Batch:
-		defer r.overdraw(p, k.Batch)
-		return r.onBatch(from, p, k.Batch)
 	case *pb.PeerMessage_CatchupReply:
 		r.recovery.follower.Receive(r.now, from, k.CatchupReply)
 		return nil
@@ -125,7 +109,7 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 func (r *Replica) dispatchRationed(from ident.Member, p *peer, m *pb.PeerMessage) error {
 	switch k := m.Kind.(type) {
 	case *pb.PeerMessage_Ping:
-		r.onPing(from, p, k.Ping)
+		r.onPing(from, k.Ping)
 	case *pb.PeerMessage_Pong:
 		r.onPong(from, p, k.Pong)
 	case *pb.PeerMessage_Probe:
@@ -169,23 +153,17 @@ func (r *Replica) ping() {
 	for _, p := range r.peers.known {
 		p.refill()
 	}
-	r.allow(allowancePerBeat)
-	// A controller that has just started may be what ends an outage, unless the cluster is only being founded.
-	if r.now.After(r.status.FreshUntil) && r.head.View.Version() > 0 {
-		r.peers.drained = r.awake + drainTime
-	}
 	_, target := r.core.Target()
 	_, lock := r.core.Lock()
 	r.peers.settled, r.peers.settling = r.peers.settling, target
 	nonce := r.random.Uint64()
 	r.peers.freshness.Ask(r.now, nonce, lock)
 	r.send(r.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Ping{Ping: &pb.Ping{Nonce: nonce, Term: r.core.Term(), Committed: wireMark(target)}}})
-	r.watch.judge.SetTrip(r.peers.trips.Quorum(r.core.Others(), r.roster().Quorum()))
-	r.watch.toLeader = r.peers.trips.To(r.core.Leader())
+	r.watch.trip = r.peers.trips.Quorum(r.core.Others(), r.roster().Quorum())
 }
 
 // onPing brings a peer that has fallen behind up to date, and tells it this controller's lock.
-func (r *Replica) onPing(from ident.Member, p *peer, ping *pb.Ping) {
+func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
 	switch theirs := markOf(ping.GetCommitted()); {
 	case theirs.Epoch < r.roster().Epoch:
 		r.showEpochs(from, theirs.Epoch)
@@ -193,7 +171,7 @@ func (r *Replica) onPing(from ident.Member, p *peer, ping *pb.Ping) {
 		r.core.Update(from, ping.Term, r.peers.settled.After(theirs))
 	}
 	_, lock := r.core.Lock()
-	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting() && !r.onProbation(p)}
+	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting()}
 	r.afterPendingSync(consensus.Message{To: []ident.Member{from}, Body: &pb.PeerMessage{Kind: &pb.PeerMessage_Pong{Pong: pong}}})
 }
 

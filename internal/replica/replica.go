@@ -1,6 +1,7 @@
 // Package replica is a whole controller as a pure state machine: events in, effects out, with no
-// clock, socket, disk or goroutine. It joins the order of blocks (consensus), the pending entries
-// (intake), the view, the leader's deadlines (pace) and catch-up, and adds the rules for restarting.
+// clock, socket, disk or goroutine. It joins its own pending entries (home), the order of everyone's
+// batches (lanes), the making of blocks (derive), agreement on them (consensus), the leader's deadline
+// (pace) and catch-up, and adds the rules for restarting.
 // The server and the simulator both drive it through Machine.
 package replica
 
@@ -12,9 +13,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/catchup"
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/consensus"
+	"github.com/cairn-sdn/cairn/internal/derive"
 	"github.com/cairn-sdn/cairn/internal/durable"
+	"github.com/cairn-sdn/cairn/internal/home"
 	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/intake"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/pace"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -25,16 +28,18 @@ type node = consensus.Node[applied]
 type Replica struct {
 	self   cert.Signer
 	random *rand.ChaCha8
-	timing pace.Timing
+	limits lanes.Limits
 
 	lineage *cert.Lineage
 	// head is the newest final version. It is of an older epoch while the anchor is being fetched.
-	head durable.Head
-	core *consensus.Core[applied]
-	pool *intake.Pool
+	head  durable.Head
+	core  *consensus.Core[applied]
+	lanes *lanes.Term[*derive.Parcel]
+	home  *home.Home
 
 	// now is the driver's time, and awake the reading of the clock that deadlines are kept by.
 	now       time.Time
+	wallAt    func(time.Time) time.Time
 	clock     pace.Clock
 	awake     time.Duration
 	heartbeat time.Time
@@ -43,12 +48,10 @@ type Replica struct {
 	chain    chain
 	peers    peers
 	watch    watch
-	backlog  backlog
 	restart  restart
 	recovery recovery
 	charges  charges
-	office   office
-	dates    dates
+	order    order
 
 	status Status
 	out    Effects
@@ -56,17 +59,17 @@ type Replica struct {
 
 // New returns a replica that starts from what its disk held.
 func New(now time.Time, config Config, state durable.State) *Replica {
-	promise, rate := state.Head.View.Plan().Promise()
 	r := &Replica{
-		self: config.Signer, random: rand.NewChaCha8(config.Seed), timing: pace.Timing{Promise: promise},
-		lineage: state.Lineage, head: state.Head, pool: intake.New(state.Head.View, config.Workers, rate),
-		chain:    chain{checks: map[ident.Hash]*check{}},
+		self: config.Signer, random: rand.NewChaCha8(config.Seed),
+		lineage: state.Lineage, head: state.Head, home: home.New(state.Head.View, config.Workers),
 		peers:    peers{known: map[ident.Member]*peer{}, trips: pace.Trips{}},
 		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost()},
-		dates:    dates{wall: config.Wall},
+		wallAt:   config.Wall,
 		recovery: recovery{server: catchup.NewServer()},
 	}
 	r.recovery.follower = catchup.NewFollower(config.Signer.ID, r.random.Uint64())
+	r.chain = chain{checker: derive.NewChecker(views{r}, config.Workers), whole: map[ident.Hash][]*derive.Parcel{}}
+	r.setLimits()
 	r.tick(now)
 	r.startEpoch(consensus.Memory{
 		Incarnation: r.restart.incarnation, Counter: state.Memory.GetCounter(),
@@ -108,7 +111,6 @@ func (finished) event() {}
 
 // start has work done on another goroutine, which must leave the replica alone.
 func (r *Replica) start(priority Priority, work func() finished) {
-	work = r.track(priority, work)
 	r.out.Jobs = append(r.out.Jobs, Job{Priority: priority, Run: func() Event { return work() }})
 }
 
@@ -124,14 +126,14 @@ func (r *Replica) Flush(now time.Time) Effects {
 		r.beat()
 	}
 	r.catchUp()
-	r.checkBlocks()
 	r.advanceRestart()
-	r.settleRejections()
+	r.fillLane()
+	r.runLanes()
+	r.makeBlocks()
 	r.review()
-	r.lead()
-	r.forward()
-	r.verify()
-	r.drain()
+	if r.drain() {
+		r.wakeAt(now) // The lanes have moved.
+	}
 	r.persist()
 	r.wakeAt(r.heartbeat)
 
@@ -141,14 +143,22 @@ func (r *Replica) Flush(now time.Time) Effects {
 	return out
 }
 
+// tick reads the clock. The watch has the replica woken four times in a heartbeat, so a longer gap is a pause.
 func (r *Replica) tick(now time.Time) {
-	r.now, r.awake = now, r.clock.Advance(now, r.timing.Heartbeat()/2)
+	r.now, r.awake = now, r.clock.Advance(now, r.limits.Heartbeat*3/10)
+}
+
+func (r *Replica) setLimits() {
+	promise, rate := r.head.View.Plan().Promise()
+	if r.limits = lanes.NewLimits(promise, rate, r.roster().N()); r.lanes != nil {
+		r.lanes.SetLimits(r.limits)
+	}
 }
 
 // beatDue lets a beat come a little early if a vote is going out, so that its pings share the packets.
 func (r *Replica) beatDue() bool {
 	wait := r.heartbeat.Sub(r.now)
-	return wait <= 0 || wait < r.timing.Heartbeat()/5 && slices.ContainsFunc(r.out.Send, func(e Envelope) bool { return e.Message.GetVote() != nil })
+	return wait <= 0 || wait < r.limits.Heartbeat/5 && slices.ContainsFunc(r.out.Send, func(e Envelope) bool { return e.Message.GetVote() != nil })
 }
 
 // beat does all that is periodic, and so makes up for any lost message.
@@ -156,20 +166,18 @@ func (r *Replica) beat() {
 	if r.heartbeat.Before(r.now) {
 		r.heartbeat = r.now
 	}
-	r.heartbeat = r.heartbeat.Add(r.timing.Heartbeat())
+	r.heartbeat = r.heartbeat.Add(r.limits.Heartbeat)
 	r.ping()
 	r.probe()
 	r.core.Retry()
-	if r.doubtsDates() {
-		r.core.Complain(false)
-	}
-	r.pool.Sweep(r.awake)
-	r.watch.repeat = true
+	r.lanes.Retry(r.awake)
+	r.home.Sweep(r.awake)
+	r.watch.repeat, r.chain.sweep = true, true
 	r.status.Peers = r.describePeers()
 }
 
-// drain carries out what the core asks for.
-func (r *Replica) drain() {
+// drain carries out what the core asks for, and reports whether there is a new certificate.
+func (r *Replica) drain() bool {
 	out := r.core.Take()
 	r.store(out.Store...)
 	for _, m := range out.Send {
@@ -183,6 +191,7 @@ func (r *Replica) drain() {
 		r.finalize(out.Final)
 	}
 	r.followTerm()
+	return r.followCertificates()
 }
 
 func (r *Replica) roster() *cert.Roster { return r.lineage.Roster() }
@@ -190,7 +199,6 @@ func (r *Replica) roster() *cert.Roster { return r.lineage.Roster() }
 func (r *Replica) member() bool { return r.roster().Member(r.self.ID) != nil }
 
 func (r *Replica) send(to []ident.Member, m *pb.PeerMessage) {
-	r.invite(to, m)
 	r.out.Send = append(r.out.Send, Envelope{To: to, Message: m})
 }
 
@@ -199,5 +207,12 @@ func (r *Replica) sendTo(to ident.Member, m *pb.PeerMessage) { r.send([]ident.Me
 func (r *Replica) wakeAt(t time.Time) {
 	if !t.IsZero() && (r.out.Wake.IsZero() || t.Before(r.out.Wake)) {
 		r.out.Wake = t
+	}
+}
+
+// wakeWhen is wakeAt for a reading of the awake clock.
+func (r *Replica) wakeWhen(awake time.Duration) {
+	if awake != lanes.Never {
+		r.wakeAt(r.now.Add(awake - r.awake))
 	}
 }

@@ -119,7 +119,6 @@ func (r *Replica) advanceRestart() {
 	if s.lost == "" && !s.open && !r.belowShown() && !r.core.Voting() {
 		r.peers.freshness.Forget()
 		r.core.Enfranchise(s.incarnation)
-		r.watch.judge.Excuse(r.awake)
 		r.heartbeat = r.now
 	}
 }
@@ -135,13 +134,13 @@ func (r *Replica) rejoin(named uint64) {
 		}
 		return
 	}
-	if r.behind() || r.now.Sub(r.chain.committed) > r.timing.Promise {
+	if r.behind() || r.now.Sub(r.chain.committed) > r.limits.Promise {
 		return
 	}
 	if s.rejoin == nil || s.rejoin.Rejoin.Replaces != named {
 		raw := evidence.SignRejoin(r.self.Cluster, r.self.Key, &pb.Rejoin{Member: uint32(r.self.ID), Replaces: named, Incarnation: r.random.Uint64()})
 		s.rejoin, _ = evidence.Parse(raw) // It was just made.
 	}
-	// The pool holds it already, unless another request took its place or there was no room.
-	_ = r.pool.Submit(r.awake, s.rejoin)
+	// The home holds it already, unless another request took its place or there was no room.
+	_ = r.home.Submit(r.awake, s.rejoin)
 }

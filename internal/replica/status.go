@@ -6,7 +6,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/blocktime"
 	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/intake"
 )
 
 // describe brings the status up to date.
@@ -14,18 +13,14 @@ func (r *Replica) describe() Status {
 	s := &r.status
 	s.Phase, s.Why = r.phase()
 	s.Lineage, s.Term, s.Leader = r.lineage, r.core.Term(), r.core.Leader()
-	s.Deadline, s.Pending = r.watch.judge.Deadline(), r.pool.Len()
+	s.Deadline, s.Pending = r.deadline(), r.home.Len()
 	if r.core.Voting() {
 		s.Confirmed = r.peers.freshness.Confirmed(r.head.Header.Mark(), r.chain.committed, r.roster().Quorum())
-		s.FreshUntil = s.Confirmed.Add(r.timing.Promise)
+		s.FreshUntil = s.Confirmed.Add(r.limits.Promise)
 	} else {
 		s.FreshUntil = time.Time{}
 	}
-	status := *s
-	if status.Doubt == "" && r.doubtsDates() {
-		status.Doubt = mistimed
-	}
-	return status
+	return *s
 }
 
 func (r *Replica) phase() (Phase, string) {
@@ -51,14 +46,17 @@ func (r *Replica) phase() (Phase, string) {
 		return CatchingUp, "fetching the blocks that its peers have certified"
 	case r.head.Header.Time > r.wall().Add(blocktime.MaxSkew).UnixMicro():
 		return Voting, fmt.Sprintf("its clock is over %v behind the certified blocks, and it prepares none from that far ahead", blocktime.MaxSkew)
+	case r.watch.trip > r.limits.RoundTrip*3/2:
+		return Voting, fmt.Sprintf("a quorum answers it in %v, and the promise of %v allows round trips of %v",
+			r.watch.trip.Round(time.Millisecond), r.limits.Promise, r.limits.RoundTrip)
 	}
 	return Voting, ""
 }
 
 // silentPeers names none if they are more than f: the fault may then be this controller's own.
-func (r *Replica) silentPeers(review *intake.Review) (silent []ident.Member) {
+func (r *Replica) silentPeers() (silent []ident.Member) {
 	for _, id := range r.core.Others() {
-		if r.silent(r.peer(id), review) {
+		if r.silent(r.peer(id)) {
 			silent = append(silent, id)
 		}
 	}

@@ -114,7 +114,7 @@ func (c *Chain) Commit(entries ...[]byte) Step {
 		h.NextRoster = next.Hash
 	}
 	c.Head = durable.Head{View: v, Header: h, Certificate: Certify(c.Cluster, roster, cert.Commit, &h)}
-	block := &pb.Block{Header: h.Bytes(), Signature: c.Signer(h.Proposer).SignHeader(h.Bytes()), Entries: entries}
+	block := &pb.Block{Header: h.Bytes(), Entries: entries}
 	return Step{block, Certify(c.Cluster, roster, cert.Prepare, &h), c.Head}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/history"
@@ -101,9 +102,34 @@ var doctored = []struct {
 		d.open(2, d.propose(d.tip.Root))
 		d.commit()
 	}},
-	{"dropped block", check.InFlight, "dropped", func(d *drill) {
-		d.voteFor(2, cert.Prepare, d.propose(d.tip.Root))
+	{"a cut of another height", check.Cut, "another block's", withCut(func(c *pb.Cut) { c.Height++ })},
+	{"a cut that follows another", check.Cut, "does not follow", withCut(func(c *pb.Cut) { c.Parent = make([]byte, 32) })},
+	{"a cut that moves a lane", check.Cut, "left the lanes", withCut(func(c *pb.Cut) { c.From[6].Count++ })},
+	{"a cut longer than a block", check.Cut, "longer than", func(d *drill) {
+		d.editCut = func(c *pb.Cut) { c.Batches[0].Length = 1 << 20 }
+		d.commit(d.report(0))
+	}},
+	{"entries out of the cut's order", check.Cut, "in their order", func(d *drill) {
+		first, second := d.report(0), d.report(1)
+		d.named = []lanes.ID{d.batch(3, first), d.batch(4, second)}
+		d.commit(second, first)
+	}},
+	{"a new leader that swaps a lane's batches", check.Lane, "before its earlier batch", func(d *drill) {
+		first, second := d.batch(3), d.batch(3)
 		d.open(2)
+		d.named = []lanes.ID{second, first}
+		d.commit()
+	}},
+	{"a batch lost in a change of leader", check.Lane, "before its earlier batch", func(d *drill) {
+		d.batch(3)
+		d.open(2)
+		d.named = []lanes.ID{d.batch(3)}
+		d.commit()
+	}},
+	{"a lane's last batch lost", check.Lane, "never named", func(d *drill) {
+		d.batch(3)
+		d.open(2)
+		d.wait(time.Minute)
 		d.commit()
 	}},
 	{"unsigned report", check.Evidence, "no switch signed", func(d *drill) {
@@ -323,4 +349,37 @@ func TestDoctoredExportsAreCaught(t *testing.T) {
 		must(0, os.WriteFile(path, []byte(c.edit(string(must(os.ReadFile(path))))), 0o600))
 		expectViolation(t, d.checkIn(out), check.Export, c.says)
 	}
+}
+
+func withCut(edit func(*pb.Cut)) func(*drill) {
+	return func(d *drill) {
+		d.editCut = edit
+		d.commit()
+	}
+}
+
+func TestBatchesMayBeNamedAgainInTheNextTerm(t *testing.T) {
+	d := smallDrill(t, 1, 1)
+	report := d.report(0)
+	first, second := d.batch(3, report), d.batch(3)
+	d.named = []lanes.ID{first}
+	d.commit(report)
+	d.open(2)
+	d.named = []lanes.ID{first, second}
+	d.commit()
+	checked := d.checkIn(d.write())
+	if d.expectClean(checked); checked.Checked["batches carried across a change of leader"] != 1 {
+		t.Error(checked)
+	}
+}
+
+func TestARestartedControllerMayMakeTheSameBatchAgain(t *testing.T) {
+	d := smallDrill(t, 1, 1)
+	d.batch(3)
+	d.named = []lanes.ID{d.batch(3)}
+	records := d.files[controller(3)]
+	d.restart(3)
+	d.add(controller(3), records[len(records)-1].Kind)
+	d.commit()
+	d.expectClean(d.checkIn(d.write()))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/found"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/internal/routers"
 	"github.com/cairn-sdn/cairn/internal/view"
@@ -35,7 +36,13 @@ type drill struct {
 	epoch, term, counter uint64
 	tip                  cert.Header
 	certificate          *pb.Certificate
-	opening              []byte
+	// handovers open the next block's term.
+	handovers []*pb.Vote
+	// lanes holds the positions after the tip, and named the batches for the next cut.
+	lanes []lanes.Position
+	named []lanes.ID
+	// editCut, if set, doctors the next cut.
+	editCut func(*pb.Cut)
 	// edit, if set, doctors the next block's header.
 	edit func(*cert.Header)
 
@@ -124,31 +131,59 @@ func (d *drill) handover(member int, lock cert.Header) *pb.Vote {
 // open starts a term with handovers that name the tip, after any that are given.
 func (d *drill) open(term uint64, locks ...cert.Header) {
 	d.term = term
-	var opening pb.Opening
+	d.handovers, d.lanes = nil, make([]lanes.Position, 7)
 	for i, lock := range append(locks, slices.Repeat([]cert.Header{d.tip}, 5-len(locks))...) {
-		opening.Handovers = append(opening.Handovers, d.handover(i+1, lock))
+		d.handovers = append(d.handovers, d.handover(i+1, lock))
 	}
-	d.opening = must(opening.MarshalVT())
 }
 
-// propose records a child of the tip.
+// batch has a controller put entries in its lane.
+func (d *drill) batch(member int, entries ...[]byte) lanes.ID {
+	d.counter++
+	id := lanes.ID{Owner: ident.Member(member), Length: lanes.MinLength, Digest: ident.Sum(fmt.Append(nil, d.counter))}
+	ids := history.Outline(&pb.Block{Entries: entries}).Ids
+	d.add(controller(member), &history.Record_Batch{Batch: &history.Batch{Epoch: d.epoch, Term: d.term, Digest: id.Digest[:], Ids: ids}})
+	return id
+}
+
+// cut encodes the cut for a child of the tip, and returns the lanes' positions after it.
+func (d *drill) cut(h *cert.Header) ([]byte, []lanes.Position) {
+	c := &pb.Cut{Handovers: d.handovers, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Time: h.Time, Parent: d.tip.Opening[:], From: lanes.WirePositions(d.lanes)}
+	if d.handovers != nil {
+		c.Parent = h.Parent[:]
+	}
+	for _, id := range d.named {
+		c.Batches = append(c.Batches, &pb.CutBatch{Owner: uint32(id.Owner), Length: uint32(id.Length), Digest: id.Digest[:]})
+	}
+	after := must(lanes.ParseCut(d.Plan.Roster(), must(c.MarshalVT()))).To
+	if d.editCut != nil {
+		d.editCut(c)
+	}
+	d.handovers, d.named, d.editCut = nil, nil, nil
+	return must(c.MarshalVT()), after
+}
+
+// propose records a child of the tip. Unless batches have been named for it, its entries are one batch of c7's.
 func (d *drill) propose(root ident.Hash, entries ...[]byte) cert.Header {
 	d.wait(time.Millisecond)
 	h := cert.Header{
 		Epoch: d.epoch, Term: d.term, Height: d.tip.Height + 1, Time: d.now, Proposer: d.Plan.Roster().Leader(d.term),
 		Parent: d.tip.Hash(), ParentRoot: d.tip.Root, Entries: cert.ListHash(cert.EntryIDs(entries)), Root: root,
 	}
-	if d.opening != nil {
-		h.Opening = ident.Sum(d.opening)
+	if d.named == nil && len(entries) > 0 {
+		d.named = []lanes.ID{d.batch(7, entries...)}
 	}
 	if d.edit != nil {
 		d.edit(&h)
 	}
-	b := &pb.Block{Header: h.Bytes(), Signature: d.Signer(h.Proposer).SignHeader(h.Bytes()), Entries: entries, Opening: d.opening}
+	b := &pb.Block{Entries: entries}
+	b.Opening, d.lanes = d.cut(&h)
+	h.Opening = ident.Sum(b.Opening)
+	b.Header = h.Bytes()
 	for member := 1; member <= 7; member++ {
 		d.add(controller(member), &history.Record_Block{Block: history.Outline(b)})
 	}
-	d.opening, d.edit = nil, nil
+	d.edit = nil
 	return h
 }
 

@@ -38,6 +38,8 @@ type block struct {
 	header
 	hash hash
 	body *history.Block
+	// cut is what a final block was made from, unless that is malformed.
+	cut *cut
 	// saved is when a party first held the block, or one after it, as final.
 	saved int64
 }

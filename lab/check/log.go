@@ -167,7 +167,7 @@ func (c *checker) checkBlock(r *roster, parent, b *block) {
 	must(b.Mark.Term >= max(parent.Mark.Term, 1), "is of an older term than its parent")
 	must(b.Time >= parent.Time || b.Mark.Term > parent.Mark.Term, "is earlier than its parent, in one term")
 	must(b.ParentRoot == parent.Root, "misstates its parent's root")
-	must(b.Proposer == r.leader(b.Mark.Term), "is not by that term's leader")
+	must(b.Proposer == r.leader(b.Mark.Term), "does not name that term's leader")
 	must(b.Entries == sha256.Sum256(b.body.Ids), "has other entries than its header names")
 	must(len(b.body.Ids) > 0 || b.Root == parent.Root, "is empty, but changes the root")
 	if parent.NextRoster == (hash{}) {
@@ -175,7 +175,5 @@ func (c *checker) checkBlock(r *roster, parent, b *block) {
 	} else {
 		must(b.Closing == parent.Closing+1 && len(b.body.Ids) == 0 && b.NextRoster == parent.NextRoster, "goes on after its epoch ended")
 	}
-	c.expectSigned(r.keys[b.Proposer], "proposal", b.hash, b.body.Signature, func() {
-		c.violate(Chain, "%v is not signed by its proposer", b.Mark)
-	})
+	c.checkCut(r, parent, b)
 }

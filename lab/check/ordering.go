@@ -18,6 +18,7 @@ func (c *checker) checkOrdering() {
 			c.checkOpening(parent, b)
 		}
 	}
+	c.checkLanes()
 	voters, senders := map[voterID]*voter{}, c.senders()
 	for _, f := range c.record.files {
 		if f.Role == history.Controller {
@@ -65,8 +66,8 @@ func (c *checker) checkLocks() {
 // checkOpening checks the first block of a term.
 func (c *checker) checkOpening(parent, b *block) {
 	c.count("term openings", 1)
-	var opening pb.Opening
-	if err := opening.UnmarshalVT(b.body.Opening); err != nil || b.Opening != sha256.Sum256(b.body.Opening) {
+	var opening pb.Opening // A cut reads as one.
+	if opening.UnmarshalVT(b.body.Opening) != nil || b.Opening != sha256.Sum256(b.body.Opening) || len(opening.Handovers) == 0 {
 		c.violate(Opening, "%v starts its term without an opening", b.Mark)
 		return
 	}
@@ -77,9 +78,7 @@ func (c *checker) checkOpening(parent, b *block) {
 		return
 	}
 	highest := slices.MaxFunc(handovers, func(x, y *pb.Vote) int { return lockOf(x).compare(lockOf(y)) })
-	if lock := c.final[hashOf(highest.Block)]; lock != nil && lock.Mark.Height <= parent.Mark.Height {
-		c.count("in-flight blocks kept by a new leader", int(parent.Mark.Height-lock.Mark.Height))
-	} else if lockOf(highest).compare(parent.Mark) > 0 {
+	if lock := c.final[hashOf(highest.Block)]; (lock == nil || lock.Mark.Height > parent.Mark.Height) && lockOf(highest).compare(parent.Mark) > 0 {
 		c.violate(Opening, "%v does not descend from the highest lock handed over, %v", b.Mark, lockOf(highest))
 	}
 }
@@ -102,7 +101,6 @@ type voter struct {
 // so only those that were published bind later lives, and none does after a rollback.
 func (c *checker) checkLife(f *file, published map[voterID]*voter, senders map[voteID]*file) {
 	voters := map[voterID]*voter{}
-	var prepared *pb.Vote
 	for _, rec := range f.records {
 		v := rec.GetVote()
 		if v == nil || c.rosters[v.Epoch] == nil {
@@ -117,12 +115,6 @@ func (c *checker) checkLife(f *file, published map[voterID]*voter, senders map[v
 		}
 		if !c.record.lying(f.Name, rec.Time) {
 			c.checkVote(f.Name, voters[id], v)
-		}
-		if v.Kind == prepareVote {
-			if !c.record.hasLied(f.Name, rec.Time) && prepared != nil && prepared.Epoch == v.Epoch && prepared.Term < v.Term {
-				c.checkKept(prepared, v)
-			}
-			prepared = v
 		}
 		voters[id].promise(v)
 		if senders[idOf(v)] == f {
@@ -171,26 +163,4 @@ func (c *checker) mayFollow(earlier, later *pb.Vote) bool {
 		at = b.Parent
 	}
 	return true
-}
-
-// checkKept checks that a leader, opening its term, did not cut off a block that it had prepared.
-// It may do without blocks that only others hold, and must step back over a rejoin. It need not keep a
-// liar's blocks, since a liar may have more in flight than the voters have room for.
-func (c *checker) checkKept(before, first *pb.Vote) {
-	prepared, opening := c.record.blocks[hashOf(before.Block)], c.record.blocks[hashOf(first.Block)]
-	if prepared == nil || opening == nil || opening.Proposer != first.Member || opening.Opening == (hash{}) {
-		return
-	}
-	if c.record.hasLied(c.name(prepared.Proposer), never) {
-		return
-	}
-	c.count("leader changes with blocks traced", 1)
-	for b := prepared; b != nil && b.Mark.Height >= opening.Mark.Height; b = c.record.blocks[b.Parent] {
-		if slices.ContainsFunc(b.body.Others, func(e []byte) bool { return len(e) > 0 && e[0] == rejoinEntry }) {
-			return
-		}
-		if b.Parent == opening.Parent {
-			c.violate(InFlight, "%s opened term %d at height %d, and so dropped %v, which it had prepared", c.name(first.Member), first.Term, opening.Mark.Height, prepared.Mark)
-		}
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/lab/history"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -27,13 +26,4 @@ func TestALiarMaySignOnlyWithTheKeyThatItStole(t *testing.T) {
 			t.Errorf("%s:\n%s", name, text)
 		}
 	}
-}
-
-func TestANewLeaderMayDropTheBlocksThatALiarHadInFlight(t *testing.T) {
-	d := smallDrill(t, 1, 1)
-	d.fault("c1", workload.StartLie)
-	d.voteFor(2, cert.Prepare, d.propose(d.tip.Root))
-	d.open(2)
-	d.commit()
-	d.expectClean(d.checkIn(d.write()))
 }

@@ -107,6 +107,7 @@ type Record struct {
 	//	*Record_Epoch
 	//	*Record_Status
 	//	*Record_Offence
+	//	*Record_Batch
 	//	*Record_Fault
 	//	*Record_Change
 	//	*Record_Usage
@@ -286,6 +287,15 @@ func (x *Record) GetOffence() *Offence {
 	return nil
 }
 
+func (x *Record) GetBatch() *Batch {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetFault() *Fault {
 	if x != nil {
 		if x, ok := x.Kind.(*Record_Fault); ok {
@@ -388,6 +398,10 @@ type Record_Offence struct {
 	Offence *Offence `protobuf:"bytes,15,opt,name=offence,proto3,oneof"`
 }
 
+type Record_Batch struct {
+	Batch *Batch `protobuf:"bytes,20,opt,name=batch,proto3,oneof"`
+}
+
 type Record_Fault struct {
 	// By the supervisors of controllers, and by operators.
 	Fault *Fault `protobuf:"bytes,16,opt,name=fault,proto3,oneof"`
@@ -433,6 +447,8 @@ func (*Record_Epoch) isRecord_Kind() {}
 func (*Record_Status) isRecord_Kind() {}
 
 func (*Record_Offence) isRecord_Kind() {}
+
+func (*Record_Batch) isRecord_Kind() {}
 
 func (*Record_Fault) isRecord_Kind() {}
 
@@ -945,10 +961,12 @@ func (x *Read) GetUnvouched() []uint32 {
 // Block is a block that a controller stored. Reports
 // stand in it by id alone: their bytes are in the switches' Signed records.
 type Block struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Header    []byte                 `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	Opening   []byte                 `protobuf:"bytes,3,opt,name=opening,proto3" json:"opening,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header []byte                 `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// Only a block from before there were cuts has one.
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The encoded cut that the block was made from.
+	Opening []byte `protobuf:"bytes,3,opt,name=opening,proto3" json:"opening,omitempty"`
 	// The SHA-256 hash of each entry, in order, 32 bytes each.
 	Ids []byte `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
 	// The entries that are not reports, whole and in order.
@@ -1022,6 +1040,77 @@ func (x *Block) GetOthers() [][]byte {
 	return nil
 }
 
+// Batch is a batch that a controller put in its own lane, recorded when it was first sent.
+type Batch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// What a cut names it by.
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The SHA-256 hash of each entry, in order, 32 bytes each.
+	Ids           []byte `protobuf:"bytes,4,opt,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Batch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Batch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Batch) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Batch) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // Commit says that a controller holds a version as final, and so all before it.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1037,7 +1126,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1138,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1151,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Commit) GetHeader() []byte {
@@ -1105,7 +1194,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1206,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1219,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Status) GetPhase() string {
@@ -1193,7 +1282,7 @@ type Offence struct {
 
 func (x *Offence) Reset() {
 	*x = Offence{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1294,7 @@ func (x *Offence) String() string {
 func (*Offence) ProtoMessage() {}
 
 func (x *Offence) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1307,7 @@ func (x *Offence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offence.ProtoReflect.Descriptor instead.
 func (*Offence) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offence) GetMember() uint32 {
@@ -1251,7 +1340,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1352,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1365,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fault) GetRow() uint32 {
@@ -1319,7 +1408,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1420,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1433,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetEntry() []byte {
@@ -1380,7 +1469,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1481,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1494,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{13}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Usage) GetCpuMicros() int64 {
@@ -1460,7 +1549,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1561,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1574,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{14}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Milestone) GetStage() Stage {
@@ -1499,7 +1588,7 @@ var File_cairn_lab_v1_history_proto protoreflect.FileDescriptor
 
 const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1acairn/lab/v1/history.proto\x12\fcairn.lab.v1\x1a\x13cairn/v1/cert.proto\"\xf8\x06\n" +
+	"\x1acairn/lab/v1/history.proto\x12\fcairn.lab.v1\x1a\x13cairn/v1/cert.proto\"\xa5\a\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12.\n" +
 	"\x06signed\x18\x02 \x01(\v2\x14.cairn.lab.v1.SignedH\x00R\x06signed\x12(\n" +
@@ -1517,6 +1606,7 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\x05epoch\x18\r \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\x05epoch\x12.\n" +
 	"\x06status\x18\x0e \x01(\v2\x14.cairn.lab.v1.StatusH\x00R\x06status\x121\n" +
 	"\aoffence\x18\x0f \x01(\v2\x15.cairn.lab.v1.OffenceH\x00R\aoffence\x12+\n" +
+	"\x05batch\x18\x14 \x01(\v2\x13.cairn.lab.v1.BatchH\x00R\x05batch\x12+\n" +
 	"\x05fault\x18\x10 \x01(\v2\x13.cairn.lab.v1.FaultH\x00R\x05fault\x12.\n" +
 	"\x06change\x18\x11 \x01(\v2\x14.cairn.lab.v1.ChangeH\x00R\x06change\x12+\n" +
 	"\x05usage\x18\x12 \x01(\v2\x13.cairn.lab.v1.UsageH\x00R\x05usage\x127\n" +
@@ -1567,7 +1657,12 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x18\n" +
 	"\aopening\x18\x03 \x01(\fR\aopening\x12\x10\n" +
 	"\x03ids\x18\x04 \x01(\fR\x03ids\x12\x16\n" +
-	"\x06others\x18\x05 \x03(\fR\x06others\"v\n" +
+	"\x06others\x18\x05 \x03(\fR\x06others\"[\n" +
+	"\x05Batch\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x10\n" +
+	"\x03ids\x18\x04 \x01(\fR\x03ids\"v\n" +
 	"\x06Commit\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x127\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x1b\n" +
@@ -1628,7 +1723,7 @@ func file_cairn_lab_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_lab_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_lab_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cairn_lab_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cairn_lab_v1_history_proto_goTypes = []any{
 	(Stage)(0),              // 0: cairn.lab.v1.Stage
 	(*Record)(nil),          // 1: cairn.lab.v1.Record
@@ -1639,17 +1734,18 @@ var file_cairn_lab_v1_history_proto_goTypes = []any{
 	(*Power)(nil),           // 6: cairn.lab.v1.Power
 	(*Read)(nil),            // 7: cairn.lab.v1.Read
 	(*Block)(nil),           // 8: cairn.lab.v1.Block
-	(*Commit)(nil),          // 9: cairn.lab.v1.Commit
-	(*Status)(nil),          // 10: cairn.lab.v1.Status
-	(*Offence)(nil),         // 11: cairn.lab.v1.Offence
-	(*Fault)(nil),           // 12: cairn.lab.v1.Fault
-	(*Change)(nil),          // 13: cairn.lab.v1.Change
-	(*Usage)(nil),           // 14: cairn.lab.v1.Usage
-	(*Milestone)(nil),       // 15: cairn.lab.v1.Milestone
-	(*pb.VersionProof)(nil), // 16: cairn.v1.VersionProof
-	(*pb.Vote)(nil),         // 17: cairn.v1.Vote
-	(*pb.Certificate)(nil),  // 18: cairn.v1.Certificate
-	(*pb.EpochChange)(nil),  // 19: cairn.v1.EpochChange
+	(*Batch)(nil),           // 9: cairn.lab.v1.Batch
+	(*Commit)(nil),          // 10: cairn.lab.v1.Commit
+	(*Status)(nil),          // 11: cairn.lab.v1.Status
+	(*Offence)(nil),         // 12: cairn.lab.v1.Offence
+	(*Fault)(nil),           // 13: cairn.lab.v1.Fault
+	(*Change)(nil),          // 14: cairn.lab.v1.Change
+	(*Usage)(nil),           // 15: cairn.lab.v1.Usage
+	(*Milestone)(nil),       // 16: cairn.lab.v1.Milestone
+	(*pb.VersionProof)(nil), // 17: cairn.v1.VersionProof
+	(*pb.Vote)(nil),         // 18: cairn.v1.Vote
+	(*pb.Certificate)(nil),  // 19: cairn.v1.Certificate
+	(*pb.EpochChange)(nil),  // 20: cairn.v1.EpochChange
 }
 var file_cairn_lab_v1_history_proto_depIdxs = []int32{
 	2,  // 0: cairn.lab.v1.Record.signed:type_name -> cairn.lab.v1.Signed
@@ -1657,26 +1753,27 @@ var file_cairn_lab_v1_history_proto_depIdxs = []int32{
 	4,  // 2: cairn.lab.v1.Record.receipt:type_name -> cairn.lab.v1.Receipt
 	5,  // 3: cairn.lab.v1.Record.refusal:type_name -> cairn.lab.v1.Refusal
 	6,  // 4: cairn.lab.v1.Record.power:type_name -> cairn.lab.v1.Power
-	16, // 5: cairn.lab.v1.Record.certified:type_name -> cairn.v1.VersionProof
+	17, // 5: cairn.lab.v1.Record.certified:type_name -> cairn.v1.VersionProof
 	7,  // 6: cairn.lab.v1.Record.read:type_name -> cairn.lab.v1.Read
 	8,  // 7: cairn.lab.v1.Record.block:type_name -> cairn.lab.v1.Block
-	17, // 8: cairn.lab.v1.Record.vote:type_name -> cairn.v1.Vote
-	18, // 9: cairn.lab.v1.Record.lock:type_name -> cairn.v1.Certificate
-	9,  // 10: cairn.lab.v1.Record.commit:type_name -> cairn.lab.v1.Commit
-	19, // 11: cairn.lab.v1.Record.epoch:type_name -> cairn.v1.EpochChange
-	10, // 12: cairn.lab.v1.Record.status:type_name -> cairn.lab.v1.Status
-	11, // 13: cairn.lab.v1.Record.offence:type_name -> cairn.lab.v1.Offence
-	12, // 14: cairn.lab.v1.Record.fault:type_name -> cairn.lab.v1.Fault
-	13, // 15: cairn.lab.v1.Record.change:type_name -> cairn.lab.v1.Change
-	14, // 16: cairn.lab.v1.Record.usage:type_name -> cairn.lab.v1.Usage
-	15, // 17: cairn.lab.v1.Record.milestone:type_name -> cairn.lab.v1.Milestone
-	18, // 18: cairn.lab.v1.Commit.certificate:type_name -> cairn.v1.Certificate
-	0,  // 19: cairn.lab.v1.Milestone.stage:type_name -> cairn.lab.v1.Stage
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 8: cairn.lab.v1.Record.vote:type_name -> cairn.v1.Vote
+	19, // 9: cairn.lab.v1.Record.lock:type_name -> cairn.v1.Certificate
+	10, // 10: cairn.lab.v1.Record.commit:type_name -> cairn.lab.v1.Commit
+	20, // 11: cairn.lab.v1.Record.epoch:type_name -> cairn.v1.EpochChange
+	11, // 12: cairn.lab.v1.Record.status:type_name -> cairn.lab.v1.Status
+	12, // 13: cairn.lab.v1.Record.offence:type_name -> cairn.lab.v1.Offence
+	9,  // 14: cairn.lab.v1.Record.batch:type_name -> cairn.lab.v1.Batch
+	13, // 15: cairn.lab.v1.Record.fault:type_name -> cairn.lab.v1.Fault
+	14, // 16: cairn.lab.v1.Record.change:type_name -> cairn.lab.v1.Change
+	15, // 17: cairn.lab.v1.Record.usage:type_name -> cairn.lab.v1.Usage
+	16, // 18: cairn.lab.v1.Record.milestone:type_name -> cairn.lab.v1.Milestone
+	19, // 19: cairn.lab.v1.Commit.certificate:type_name -> cairn.v1.Certificate
+	0,  // 20: cairn.lab.v1.Milestone.stage:type_name -> cairn.lab.v1.Stage
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_cairn_lab_v1_history_proto_init() }
@@ -1699,6 +1796,7 @@ func file_cairn_lab_v1_history_proto_init() {
 		(*Record_Epoch)(nil),
 		(*Record_Status)(nil),
 		(*Record_Offence)(nil),
+		(*Record_Batch)(nil),
 		(*Record_Fault)(nil),
 		(*Record_Change)(nil),
 		(*Record_Usage)(nil),
@@ -1710,7 +1808,7 @@ func file_cairn_lab_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_lab_v1_history_proto_rawDesc), len(file_cairn_lab_v1_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,10 +16,10 @@ import (
 const accuseEvery = 50 * time.Millisecond
 
 // accuser complains about every honest leader, and builds false proofs from honest members' true
-// votes and blocks.
+// votes and cuts.
 type accuser struct {
 	next time.Time
-	// votes are one honest member's two newest, and block the newest honest proposal.
+	// votes are one honest member's two newest, and block the signed header of an honest cut.
 	votes [2]*pb.Vote
 	block *pb.Block
 }
@@ -29,8 +29,10 @@ func (a *accuser) hear(s *scene, e replica.Event) replica.Event {
 		if v := r.Message.GetVote(); len(v.GetBlock()) > 0 && (a.votes[1] == nil || a.votes[1].Member == v.Member) {
 			a.votes = [2]*pb.Vote{a.votes[1], v}
 		}
-		if b := r.Message.GetBlock(); b != nil && r.From == s.out.Status.Leader {
-			a.block = b
+		if signed := s.inTerm(r.Message).GetCut(); signed != nil && r.From == s.out.Status.Leader && a.block == nil {
+			if cut := s.cutIn(r.Message); cut != nil {
+				a.block = s.signedHeader(cut, signed.Signature)
+			}
 		}
 	}
 	return e
@@ -46,8 +48,7 @@ func (a *accuser) speak(s *scene) {
 			s.acted(workload.Accuse, "complaint")
 		}
 	}
-	if proof := a.falseProof(s); proof != nil {
-		s.send(s.signBatch(s.view, true, proof))
+	if proof := a.falseProof(s); proof != nil && s.extend(s.honest(), s.signBatch(s.view, proof)) {
 		s.acted(workload.Accuse, "proof")
 		a.votes, a.block = [2]*pb.Vote{}, nil
 	}
@@ -61,10 +62,10 @@ func (a *accuser) falseProof(s *scene) []byte {
 		altered, other := proto.CloneOf(a.votes[1]), ident.Sum(a.votes[1].Block)
 		altered.Block = other[:]
 		return accuse.DoubleVote(a.votes[1], altered).Raw
-	case a.block != nil: // A true proposal, and a rival that the liar has signed itself.
+	case a.block != nil: // A true cut, and a rival that the liar has signed itself.
 		if h, err := cert.ParseHeader(a.block.Header); err == nil {
 			h.Time++
-			return accuse.DoubleProposal(a.block, s.signBlock(h, nil, nil).GetBlock()).Raw
+			return accuse.DoubleProposal(a.block, &pb.Block{Header: h.Bytes(), Signature: s.Signer.SignHeader(h.Bytes())}).Raw
 		}
 	}
 	return nil

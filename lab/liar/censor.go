@@ -4,10 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -15,8 +14,8 @@ import (
 // censusEvery is how often the busiest switch is looked for, until the victim is one that speaks.
 const censusEvery = 500 * time.Millisecond
 
-// censor keeps some switches' reports from its replica, which therefore neither forwards nor
-// proposes them. It still votes for other leaders' blocks that hold them.
+// censor keeps some switches' reports from its replica, which therefore puts none in its lane. As leader it
+// hides the acks for every batch that holds one, and so names neither that nor the rest of its lane.
 type censor struct {
 	// one narrows the victims from every tenth switch to the busiest. Fellows count the same
 	// blocks, so they mostly agree on it.
@@ -25,6 +24,8 @@ type censor struct {
 	spoke   bool
 	reports map[ident.Switch]int
 	census  time.Time
+	// banned holds the digests of those batches, while it leads.
+	banned map[ident.Hash]bool
 }
 
 func (a *censor) drops(s *scene, e *evidence.Entry, how string) bool {
@@ -47,19 +48,30 @@ func (a *censor) hear(s *scene, event replica.Event) replica.Event {
 			return nil
 		}
 	case replica.Received:
-		if b := e.Message.GetBatch(); b != nil {
-			kept := slices.DeleteFunc(slices.Clone(b.Entries), func(raw []byte) bool {
-				entry, _ := evidence.Parse(raw)
-				return a.drops(s, entry, "batch")
-			})
-			if len(kept) < len(b.Entries) {
-				b = proto.CloneOf(b)
-				b.Entries = kept
-				return replica.Received{From: e.From, Message: batchMessage(b)}
-			}
+		if s.leading() {
+			return a.screen(s, e)
 		}
+		a.banned = nil
 	}
 	return event
+}
+
+func (a *censor) screen(s *scene, e replica.Received) replica.Event {
+	offends := func(raw []byte) bool {
+		entry, _ := evidence.Parse(raw)
+		return a.drops(s, entry, "batch")
+	}
+	if id, ok := s.batchID(e.Message); ok && slices.ContainsFunc(e.Message.GetLane().GetBatch().GetBatch().GetEntries(), offends) {
+		if a.banned == nil {
+			a.banned = map[ident.Hash]bool{}
+		}
+		a.banned[id.Digest] = true
+	}
+	if ids := s.acked(e.Message); len(ids) > 0 {
+		ids = slices.DeleteFunc(ids, func(id lanes.ID) bool { return a.banned[id.Digest] })
+		e.Message = lanes.AcksMessage(s.roster.Epoch, s.term(), ids, nil, false)
+	}
+	return e
 }
 
 func (a *censor) speak(s *scene) {

@@ -7,8 +7,8 @@ import (
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
-// dark hides blocks from f honest peers while a liar leads: its own proposals, and its answers to
-// their fetches. The rest are just a quorum.
+// dark hides cuts, batches and blocks from f honest peers while a liar leads, even when they
+// ask. The rest are just a quorum.
 type dark struct{ deaf }
 
 func (dark) speak(s *scene) {
@@ -18,13 +18,13 @@ func (dark) speak(s *scene) {
 	honest := s.honest()
 	victims := honest[:min(s.roster.F(), len(honest))]
 	for i, e := range s.out.Send {
-		if e.Message.GetBlock() == nil {
+		if lane := e.Message.GetLane(); e.Message.GetBlock() == nil && lane.GetCut() == nil && lane.GetBatch() == nil {
 			continue
 		}
 		to := slices.DeleteFunc(slices.Clone(e.To), func(m ident.Member) bool { return slices.Contains(victims, m) })
 		if len(to) < len(e.To) {
 			s.out.Send[i].To = to
-			s.acted(workload.Dark, "block")
+			s.acted(workload.Dark, "message")
 		}
 	}
 }

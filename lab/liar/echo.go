@@ -4,27 +4,28 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
-	// An echo offers each peer about 130,000 reports a second, which its connection's allowance lets through.
-	echoEvery, echoCount = 15 * time.Millisecond, evidence.MaxBlockEntries
+	// An echo offers about 130,000 reports a second, or as many as its lane takes.
+	echoEvery, echoCount = 2 * time.Millisecond, 256
 	echoRenew            = 200 * time.Millisecond
 )
 
-// echo forwards reports that have just committed, again and again, under a root from before they did.
+// echo fills its lane with reports that have just committed, again and again, under a root from before they did.
 // An honest peer that is a little late does the same once, so it proves nothing. The aim is to keep the
-// receivers behind with their work, which they do not hold against a slow leader.
+// receivers behind with their work.
 type echo struct {
 	deaf
 	next, renew time.Time
 	// entries have committed since before.
 	before  *view.View
 	entries [][]byte
-	batch   *pb.PeerMessage
+	batch   batch
 }
 
 func (a *echo) speak(s *scene) {
@@ -38,16 +39,15 @@ func (a *echo) speak(s *scene) {
 		}
 	}
 	if s.every(echoRenew, &a.renew) {
-		if a.batch = nil; a.before != nil && len(a.entries) > 0 {
+		if a.batch = (batch{}); a.before != nil && len(a.entries) > 0 {
 			for i := 0; len(a.entries) < count; i++ {
 				a.entries = append(a.entries, a.entries[i])
 			}
-			a.batch = s.signBatch(a.before, false, a.entries...)
+			a.batch = s.signBatch(a.before, a.entries...)
 		}
 		a.before, a.entries = s.view, nil
 	}
-	if a.batch != nil && s.every(every, &a.next) {
-		s.send(a.batch)
+	if a.batch.Batch != nil && s.every(every, &a.next) && s.extend(s.honest(), a.batch) {
 		s.acted(workload.Echo, "batch")
 	}
 }
@@ -58,7 +58,7 @@ func (a *echo) keep(b *pb.Block, count int) {
 		if len(a.entries) == count {
 			return
 		}
-		if e, err := evidence.Parse(raw); err == nil && e.Report != nil && len(raw)*count < evidence.MaxBlockSize {
+		if e, err := evidence.Parse(raw); err == nil && e.Report != nil && lanes.Length(e) <= lanes.BlockLength/echoCount {
 			a.entries = append(a.entries, raw)
 		}
 	}

@@ -12,17 +12,13 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// equivocate splits the honest members in two. As leader it gives one half a rival of each block,
+// equivocate splits the honest members in two. As leader it gives one half a rival of each cut,
 // which is valid too. Whoever leads, it gives that half votes for a rival. One member in turn gets
 // both votes, since a split that nobody sees whole is no more than a missing vote.
 type equivocate struct {
 	deaf
-	// rivals maps the blocks that it has lately proposed to their rivals.
-	rivals  map[ident.Hash]ident.Hash
 	witness int
 }
-
-const maxRivals = 4096
 
 func (a *equivocate) speak(s *scene) {
 	honest := s.honest()
@@ -40,11 +36,12 @@ func (a *equivocate) speak(s *scene) {
 				truth.To = append(truth.To, m)
 			}
 		}
-		h, proposes := s.proposal(e.Message)
 		switch v := e.Message.GetVote(); {
-		case len(lie.To) > 0 && proposes && h.NextRoster.IsZero():
-			lie.Message = a.rivalBlock(s, h, e.Message.GetBlock())
-			s.acted(workload.Equivocate, "block")
+		case len(lie.To) > 0 && s.isProposal(e.Message):
+			rival := proto.CloneOf(s.cutIn(e.Message).Wire)
+			rival.Time++
+			lie.Message = s.signCut(rival)
+			s.acted(workload.Equivocate, "cut")
 		case len(lie.To) > 0 && (v.GetKind() == cert.Prepare || v.GetKind() == cert.Commit):
 			lie.Message = a.rivalVote(s, v)
 			a.witness++
@@ -57,25 +54,8 @@ func (a *equivocate) speak(s *scene) {
 	})
 }
 
-// rivalBlock is empty, and so leaves the root as it was.
-func (a *equivocate) rivalBlock(s *scene, h cert.Header, b *pb.Block) *pb.PeerMessage {
-	h.Root = h.ParentRoot
-	if len(b.Entries) == 0 {
-		h.Time++
-	}
-	rival := s.signBlock(h, b.Opening, nil)
-	if a.rivals == nil || len(a.rivals) == maxRivals {
-		a.rivals = map[ident.Hash]ident.Hash{}
-	}
-	a.rivals[ident.Sum(b.Header)] = ident.Sum(rival.GetBlock().Header)
-	return rival
-}
-
 func (a *equivocate) rivalVote(s *scene, v *pb.Vote) *pb.PeerMessage {
-	rival, known := a.rivals[ident.Hash(v.Block)]
-	if !known {
-		rival = ident.Sum(v.Block)
-	}
+	rival := ident.Sum(v.Block)
 	v = proto.CloneOf(v)
 	v.Block = rival[:]
 	return voteMessage(s.Signer.SignVote(v))

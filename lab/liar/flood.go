@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -37,7 +38,7 @@ func (a *flood) speak(s *scene) {
 		every, burst, count = gentleEvery, gentleBurst, gentleCount
 	}
 	if s.every(floodRenew, &a.renew) {
-		a.junk = slices.Concat(s.junkProofs(count), s.junkRequests(), s.junkBatch(count))
+		a.junk = slices.Concat(s.junkProofs(count), s.junkRequests(), s.junkLanes(count))
 	}
 	if !s.every(every, &a.next) {
 		return
@@ -68,7 +69,7 @@ func (s *scene) junkProofs(count int) []*pb.PeerMessage {
 		voteMessage(s.Signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: epoch, Term: far})),
 		voteMessage(s.Signer.SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: epoch, Term: far, Height: far, Block: hash[:], Stamp: s.stamp(s.view)})),
 		voteMessage(&pb.Vote{Kind: cert.Complaint, Member: uint32(s.Signer.ID), Epoch: epoch, Term: term + 1, Signature: signature}),
-		s.signBlock(future, nil, nil),
+		s.signCut(&pb.Cut{Epoch: epoch, Term: far, Height: far}),
 	}
 }
 
@@ -86,14 +87,15 @@ func (s *scene) junkRequests() []*pb.PeerMessage {
 	}
 }
 
-// junkBatch returns a full batch of unsigned reports, under a root that nobody knows.
-func (s *scene) junkBatch(count int) []*pb.PeerMessage {
+// junkLanes returns a long batch of unsigned reports, under a root that nobody knows, and acks and
+// fetches of batches that do not exist.
+func (s *scene) junkLanes(count int) []*pb.PeerMessage {
 	p := s.view.Plan()
-	if p.NumSwitches() == 0 {
+	if p.NumSwitches() == 0 || len(s.lane.branch) == 0 {
 		return nil
 	}
 	signature, unknown := s.Signer.SignHeader(nil), ident.Sum(nil)
-	b := &pb.Batch{Version: s.view.Version(), Root: unknown[:], Stamp: s.stamp(s.view), Overdue: true}
+	b := &pb.Batch{Version: s.view.Version(), Root: unknown[:], Stamp: s.stamp(s.view)}
 	for range count {
 		sw := ident.Switch(s.rand.IntN(p.NumSwitches()))
 		at := s.view.Position(sw)
@@ -101,5 +103,12 @@ func (s *scene) junkBatch(count int) []*pb.PeerMessage {
 		body, _ := report.MarshalVT() // It never fails.
 		b.Entries = append(b.Entries, evidence.Wrap(evidence.KindReport, signature, body))
 	}
-	return []*pb.PeerMessage{batchMessage(s.Signer.SignBatch(b, cert.EntryIDs(b.Entries)))}
+	s.Signer.SignBatch(b, cert.EntryIDs(b.Entries))
+	id := lanes.ID{Owner: s.Signer.ID, From: s.lane.branch[0], Length: lanes.BlockLength, Digest: lanes.Digest(b, lanes.BlockLength)}
+	var ids []lanes.ID
+	for range count {
+		ids = append(ids, lanes.ID{Owner: s.roster.Leader(1 + s.rand.Uint64N(math.MaxUint32)), From: lanes.Position{Count: s.rand.Uint64N(math.MaxInt64)}, Length: lanes.MinLength})
+	}
+	epoch, term := s.roster.Epoch, s.term()
+	return []*pb.PeerMessage{lanes.BatchMessage(epoch, term, id, b), lanes.AcksMessage(epoch, term, ids, nil, false), lanes.FetchMessage(epoch, term, ids)}
 }

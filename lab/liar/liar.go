@@ -51,55 +51,47 @@ func (deaf) hear(_ *scene, e replica.Event) replica.Event { return e }
 
 // order is that in which lies get their turn: first those that make up messages, then those that
 // alter them, and last those that withhold them.
-var order = []workload.LieKind{
-	workload.Outrun, workload.Jam, workload.Postdate,
-	workload.Censor, workload.Hoard, workload.Echo, workload.Accuse, workload.Forge, workload.Replay, workload.BadSnapshot,
-	workload.Equivocate, workload.Pad, workload.Mute, workload.Dark, workload.Tease, workload.Creep, workload.Slow,
-	workload.Flood, workload.BadRoute, workload.StaleRead,
+var order = []struct {
+	kind workload.LieKind
+	cast func(workload.Lie) actor
+}{
+	{workload.Outrun, zero[outrun]},
+	{workload.Rush, zero[rush]},
+	{workload.Shuffle, zero[shuffle]},
+	{workload.Freeze, zero[freeze]},
+	{workload.Jam, zero[jam]},
+	{workload.Postdate, zero[postdate]},
+	{workload.Censor, func(lie workload.Lie) actor { return &censor{one: lie.OneSwitch} }},
+	{workload.Hoard, zero[hoard]},
+	{workload.Accuse, zero[accuser]},
+	{workload.Forge, func(lie workload.Lie) actor { return &smuggle{kind: lie.Kind, source: new(forge)} }},
+	{workload.Replay, func(lie workload.Lie) actor { return &smuggle{kind: lie.Kind, source: new(replay)} }},
+	{workload.Echo, zero[echo]},
+	{workload.Rival, zero[rival]},
+	{workload.Gaps, zero[gaps]},
+	{workload.Stuff, zero[stuff]},
+	{workload.Phantom, zero[phantom]},
+	{workload.Behind, zero[behind]},
+	{workload.BadSnapshot, zero[badSnapshot]},
+	{workload.Equivocate, zero[equivocate]},
+	{workload.Pad, zero[pad]},
+	{workload.Partial, zero[partial]},
+	{workload.Mute, zero[mute]},
+	{workload.Dark, zero[dark]},
+	{workload.Tease, zero[tease]},
+	{workload.Creep, zero[creep]},
+	{workload.Slow, func(lie workload.Lie) actor { return &slow{every: lie.Every} }},
+	{workload.Flood, zero[flood]},
+	{workload.BadRoute, zero[falseReceipts]},
+	{workload.StaleRead, zero[staleRead]},
 }
 
-func newActor(lie workload.Lie) actor {
-	switch lie.Kind {
-	case workload.Slow:
-		return &slow{every: lie.Every}
-	case workload.Creep:
-		return new(creep)
-	case workload.Censor:
-		return &censor{one: lie.OneSwitch}
-	case workload.Equivocate:
-		return new(equivocate)
-	case workload.Forge:
-		return &smuggle{kind: lie.Kind, source: new(forge)}
-	case workload.Replay:
-		return &smuggle{kind: lie.Kind, source: new(replay)}
-	case workload.Dark:
-		return dark{}
-	case workload.Mute:
-		return mute{}
-	case workload.BadSnapshot:
-		return new(badSnapshot)
-	case workload.Flood:
-		return new(flood)
-	case workload.BadRoute:
-		return new(falseReceipts)
-	case workload.Accuse:
-		return new(accuser)
-	case workload.Hoard:
-		return new(hoard)
-	case workload.Tease:
-		return new(tease)
-	case workload.Echo:
-		return new(echo)
-	case workload.Outrun:
-		return new(outrun)
-	case workload.Jam:
-		return new(jam)
-	case workload.Postdate:
-		return new(postdate)
-	case workload.Pad:
-		return new(pad)
-	}
-	return new(staleRead)
+// zero casts an actor that starts from its zero value.
+func zero[T any, P interface {
+	*T
+	actor
+}](workload.Lie) actor {
+	return P(new(T))
 }
 
 // New wraps a replica whose newest stored view is v.
@@ -113,10 +105,12 @@ func New(honest replica.Machine, config Config, v *view.View) *Liar {
 func (l *Liar) Lie(lie workload.Lie) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lies[lie.Kind] = newActor(lie)
-	l.casting = []actor{collude{}}
-	for _, kind := range order {
-		if a := l.lies[kind]; a != nil {
+	l.casting = []actor{new(collude)}
+	for _, part := range order {
+		if part.kind == lie.Kind {
+			l.lies[lie.Kind] = part.cast(lie)
+		}
+		if a := l.lies[part.kind]; a != nil {
 			l.casting = append(l.casting, a)
 		}
 	}
@@ -134,7 +128,7 @@ func (l *Liar) Honest() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	clear(l.lies)
-	l.casting, l.scene.frozen, l.scene.loot = nil, false, nil
+	l.casting, l.scene.lane, l.scene.loot = nil, ownLane{}, nil
 }
 
 // Acts counts how often each kind of lie has really changed, made up or withheld something. A key
@@ -172,6 +166,9 @@ func (l *Liar) hear(now time.Time, event replica.Event) replica.Event {
 		return event
 	}
 	l.scene.now = now
+	if r, ok := event.(replica.Received); ok && len(l.casting) > 0 && r.From == l.scene.out.Status.Leader {
+		l.scene.follow(r.Message)
+	}
 	for _, a := range l.casting {
 		if event = a.hear(&l.scene, event); event == nil {
 			break
@@ -180,23 +177,17 @@ func (l *Liar) hear(now time.Time, event replica.Event) replica.Event {
 	return event
 }
 
-func (l *Liar) takeBelated() (events []replica.Event, frozen bool) {
+func (l *Liar) takeBelated() (events []replica.Event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.scene.frozen {
-		events, l.scene.belated = l.scene.belated, nil
-	}
-	return events, l.scene.frozen
+	events, l.scene.belated = l.scene.belated, nil
+	return events
 }
 
 // flushReplica returns the replica's effects, with their times put back on the driver's clock.
 func (l *Liar) flushReplica(now time.Time) replica.Effects {
-	belated, frozen := l.takeBelated()
-	if frozen {
-		return replica.Effects{Status: l.scene.out.Status}
-	}
 	ahead := l.scene.ahead
-	for _, event := range belated {
+	for _, event := range l.takeBelated() {
 		l.honest.Step(now.Add(ahead), event)
 	}
 	effects := l.honest.Flush(now.Add(ahead))
@@ -216,6 +207,11 @@ func (l *Liar) Flush(now time.Time) replica.Effects {
 	l.scene.observe(now, effects)
 	if len(l.casting) > 0 {
 		l.scene.out.Send = slices.Clone(effects.Send)
+		l.scene.follow(nil)
+		for _, e := range effects.Send {
+			l.scene.follow(e.Message)
+		}
+		l.scene.withhold(l.scene.forks)
 	}
 	for _, a := range l.casting {
 		a.speak(&l.scene)

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/lab/workload"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
@@ -17,9 +17,9 @@ const (
 	padField = 15
 )
 
-// pad, as leader, adds a megabyte of unknown fields to a block now and then. No signature covers them, so
-// the block stays valid. The aim is that honest controllers store it as it came, and are blamed when they
-// serve it to a peer that is catching up.
+// pad adds a megabyte of unknown fields to one of its cuts or batches now and then. No signature covers
+// them, so it stays valid. The aim is that honest controllers store it as it came, and are blamed when they
+// pass it on.
 type pad struct {
 	deaf
 	next time.Time
@@ -31,13 +31,17 @@ func (a *pad) speak(s *scene) {
 		size = gentlePadSize
 	}
 	for i, e := range s.out.Send {
-		if len(e.To) < 2 || !s.isProposal(e.Message) || !s.every(padEvery, &a.next) {
+		if len(e.To) < 2 || !s.isProposal(e.Message) && e.Message.GetLane().GetBatch().GetBatch() == nil || !s.every(padEvery, &a.next) {
 			continue
 		}
-		b, field := e.Message.GetBlock(), protowire.AppendVarint(protowire.AppendTag(nil, padField, protowire.VarintType), 0)
-		padded := &pb.Block{Header: b.Header, Signature: b.Signature, Entries: b.Entries, Opening: b.Opening}
-		padded.ProtoReflect().SetUnknown(slices.Repeat(field, size/len(field)))
-		s.out.Send[i].Message = blockMessage(padded)
-		s.acted(workload.Pad, "block")
+		padded := proto.CloneOf(e.Message)
+		part, how := padded.GetLane().GetBatch().GetBatch().ProtoReflect(), "batch"
+		if cut := padded.GetLane().GetCut(); cut != nil {
+			part, how = cut.ProtoReflect(), "cut"
+		}
+		field := protowire.AppendVarint(protowire.AppendTag(nil, padField, protowire.VarintType), 0)
+		part.SetUnknown(slices.Repeat(field, size/len(field)))
+		s.out.Send[i].Message = padded
+		s.acted(workload.Pad, how)
 	}
 }

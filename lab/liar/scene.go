@@ -34,8 +34,7 @@ type scene struct {
 	complaints uint64
 	// belated holds events that were kept from the replica, and that it gets before its next Flush.
 	belated []replica.Event
-	// frozen is set while an actor stands in for the replica, which then does not run.
-	frozen bool
+	lane    ownLane
 	// ahead is how far the replica's clock is ahead, as of flushed. Only the driver's goroutine touches them.
 	ahead   time.Duration
 	flushed time.Time
@@ -69,6 +68,18 @@ func (s *scene) acted(kind workload.LieKind, how string) {
 func (s *scene) lies(m ident.Member) bool { return m == s.Signer.ID || slices.Contains(s.fellows, m) }
 
 func (s *scene) leading() bool { return s.out.Status.Leader == s.Signer.ID }
+
+func (s *scene) term() uint64 { return s.out.Status.Term }
+
+func (s *scene) others() []ident.Member {
+	var list []ident.Member
+	for _, m := range s.roster.Members {
+		if m.ID != s.Signer.ID {
+			list = append(list, m.ID)
+		}
+	}
+	return list
+}
 
 // honest lists the members who do not lie. Fellows work out the same list.
 func (s *scene) honest() []ident.Member {
@@ -131,44 +142,6 @@ func (s *scene) every(interval time.Duration, next *time.Time) bool {
 	return due
 }
 
-// proposal returns the header of a block that the liar proposes in the present term.
-func (s *scene) proposal(m *pb.PeerMessage) (cert.Header, bool) {
-	b := m.GetBlock()
-	if b == nil {
-		return cert.Header{}, false
-	}
-	h, err := cert.ParseHeader(b.Header)
-	return h, err == nil && h.Proposer == s.Signer.ID && h.Epoch == s.roster.Epoch && h.Term == s.out.Status.Term
-}
-
-func (s *scene) isProposal(m *pb.PeerMessage) bool {
-	_, ok := s.proposal(m)
-	return ok
-}
-
-// signBlock returns a properly signed block with these entries.
-func (s *scene) signBlock(h cert.Header, opening []byte, entries [][]byte) *pb.PeerMessage {
-	h.Entries = cert.ListHash(cert.EntryIDs(entries))
-	b := &pb.Block{Header: h.Bytes(), Opening: opening, Entries: entries}
-	b.Signature = s.Signer.SignHeader(b.Header)
-	return blockMessage(b)
-}
-
-// signBatch returns a properly signed batch that claims to have checked the entries against v.
-func (s *scene) signBatch(v *view.View, overdue bool, entries ...[]byte) *pb.PeerMessage {
-	root := v.Root()
-	b := &pb.Batch{Version: v.Version(), Root: root[:], Stamp: s.stamp(v), Entries: entries, Overdue: overdue}
-	return batchMessage(s.Signer.SignBatch(b, cert.EntryIDs(entries)))
-}
-
-func blockMessage(b *pb.Block) *pb.PeerMessage {
-	return &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: b}}
-}
-
-func batchMessage(b *pb.Batch) *pb.PeerMessage {
-	return &pb.PeerMessage{Kind: &pb.PeerMessage_Batch{Batch: b}}
-}
-
 func voteMessage(v *pb.Vote) *pb.PeerMessage {
 	return &pb.PeerMessage{Kind: &pb.PeerMessage_Vote{Vote: v}}
 }
@@ -183,11 +156,8 @@ func messageOf(e replica.Event) *pb.PeerMessage {
 	return received.Message
 }
 
-// bringsReports reports whether an event comes from a switch, or is a peer's batch.
-func bringsReports(e replica.Event) bool {
-	_, submitted := e.(replica.Submitted)
-	return submitted || messageOf(e).GetBatch() != nil
-}
+// bringsAcks reports whether an event is what tells a leader that batches are due.
+func bringsAcks(e replica.Event) bool { return messageOf(e).GetLane().GetAcks() != nil }
 
 // delayLine holds envelopes, in order, each until its time.
 type delayLine []delayed

@@ -6,7 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
-// slow, as leader, lets its valid blocks out only every so often.
+// slow, as leader, lets its valid cuts out only every so often.
 type slow struct {
 	deaf
 	every time.Duration
@@ -16,13 +16,13 @@ type slow struct {
 
 func (a *slow) speak(s *scene) {
 	if !s.leading() {
-		// The first block of its next term goes out at once, so that the others settle in.
+		// The first cut of its next term goes out at once, so that the others settle in.
 		a.next, a.held = s.now, nil
 		return
 	}
 	if proposals := s.withhold(s.isProposal); len(proposals) > 0 {
 		if s.now.Before(a.next) {
-			s.acted(workload.Slow, "block")
+			s.acted(workload.Slow, "cut")
 			a.held.hold(a.next, proposals...)
 		} else {
 			a.held.hold(s.now, proposals...)

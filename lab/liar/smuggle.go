@@ -1,10 +1,8 @@
 package liar
 
 import (
-	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -19,7 +17,7 @@ type contraband interface {
 	entry(s *scene, v *view.View) []byte
 }
 
-// smuggle forwards bad entries to everyone and, as leader, puts one in each block. It signs them
+// smuggle puts bad entries in its lane. It signs them
 // under its own stamp and a true root, just as it would honest ones.
 type smuggle struct {
 	deaf
@@ -32,22 +30,11 @@ type smuggle struct {
 
 func (a *smuggle) speak(s *scene) {
 	a.source.learn(s)
-	s.rewrite(func(e replica.Envelope) []replica.Envelope {
-		if h, ok := s.proposal(e.Message); ok && h.NextRoster.IsZero() {
-			if bad := a.source.entry(s, s.view); bad != nil {
-				b := e.Message.GetBlock()
-				e.Message = s.signBlock(h, b.Opening, append(slices.Clip(b.Entries), bad))
-				s.acted(a.kind, "block")
-			}
-		}
-		return []replica.Envelope{e}
-	})
 	if !s.every(smuggleEvery, &a.next) {
 		return
 	}
 	if a.settled != nil {
-		if bad := a.source.entry(s, a.settled); bad != nil {
-			s.send(s.signBatch(a.settled, s.rand.IntN(2) == 0, bad))
+		if bad := a.source.entry(s, a.settled); bad != nil && s.extend(s.honest(), s.signBatch(a.settled, bad)) {
 			s.acted(a.kind, "batch")
 		}
 	}

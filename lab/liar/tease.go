@@ -12,9 +12,8 @@ import (
 // The delay grows by this share of passing time, so that no gap shows, up to so many deadlines.
 const teaseRate, teaseDeadlines = 3, 6
 
-// tease shows a liar's blocks at once to f honest peers, and to the others ever later. The f see every
-// report proposed in time, and no term ends without them. Their votes are too few to make the others
-// fetch a block, so the liars' own votes wait with it.
+// tease shows a liar's cuts at once to f honest peers, and to the others ever later. The liars' votes and blocks
+// wait with them. The aim is that the f see every batch named in time, since no term ends without them.
 type tease struct {
 	deaf
 	term  uint64
@@ -34,7 +33,7 @@ func (a *tease) speak(s *scene) {
 	others := honest[min(s.roster.F(), len(honest)):]
 	due := s.now.Add(min(s.now.Sub(a.began)/teaseRate, teaseDeadlines*status.Deadline))
 	s.rewrite(func(e replica.Envelope) []replica.Envelope {
-		if e.Message.GetBlock() == nil && e.Message.GetVote() == nil {
+		if e.Message.GetLane().GetCut() == nil && e.Message.GetBlock() == nil && e.Message.GetVote() == nil {
 			return []replica.Envelope{e}
 		}
 		late := e

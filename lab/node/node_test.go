@@ -179,33 +179,39 @@ func TestProvableLiesConvictFollowers(t *testing.T) {
 	}
 }
 
-func TestAForgerThatFloodsIsConvicted(t *testing.T) {
-	c := newCluster(t)
-	line := c.inLine()
-	c.order(wire.Lie, "flood", line[6])
-	c.order(wire.Lie, "forge", line[6])
-	c.await("its conviction", func() bool { return slices.Equal(c.convicted(), line[6:]) })
-	c.checkPromises(line[:6])
-}
-
 func TestTwoBadLeadersInARow(t *testing.T) {
 	for lie, act := range map[string]string{
-		"forge": "forge/block", "replay": "replay/block", "equivocate": "equivocate/block",
+		"forge": "forge", "replay": "replay", "equivocate": "equivocate/cut",
 		"slow:2000": "slow", "creep": "creep", "censor": "censor", "censor:one": "censor", "dark": "dark", "mute": "mute",
 		"tease": "tease", "hoard": "hoard", "echo": "echo",
-		"outrun": "outrun/certificate", "postdate": "postdate/block", "jam:w1": "jam/resignation", "pad": "pad/block",
+		"outrun": "outrun/run", "postdate": "postdate/cut", "jam:w1": "jam/resignation", "pad": "pad/cut",
+		"rush": "rush", "shuffle": "shuffle", "freeze": "freeze",
 	} {
 		t.Run(lie, func(t *testing.T) {
 			c := newCluster(t)
 			liars, honest := c.lieAsLeaders(lie, act)
 			switch lie {
-			case "dark", "mute", "hoard", "echo", "pad": // They need not cost a leader its term.
-			case "creep": // The second one learns from the first how to keep its term.
-				c.AwaitStatus(honest[0], func(s *pb.ServerStatus) bool { return s.Leader != liars[0] })
+			case "dark", "mute", "hoard", "echo", "pad", "creep", "tease": // They need not cost a leader its term.
 			default:
 				c.AwaitStatus(honest[0], func(s *pb.ServerStatus) bool { return !slices.Contains(liars, s.Leader) })
 			}
 			c.checkPromises(honest)
+		})
+	}
+}
+
+func TestLyingLanesStopNothingAndConvictNobody(t *testing.T) {
+	for _, lies := range [][]string{{"partial", "phantom"}, {"rival"}, {"gaps"}, {"stuff:w1", "behind"}} {
+		t.Run(strings.Join(lies, "+"), func(t *testing.T) {
+			c := newCluster(t)
+			line := c.inLine()
+			for _, lie := range lies {
+				c.order(wire.Lie, lie, line[5:]...)
+			}
+			// Only a liar that is a switch's home has batches of its own to keep back.
+			act, _, _ := strings.Cut(lies[len(lies)-1], ":")
+			c.awaitAct(line[5], act)
+			c.checkPromises(c.Names)
 		})
 	}
 }

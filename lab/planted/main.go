@@ -99,7 +99,7 @@ func (b bug) catch(ctx context.Context, dir string, seeds uint64) (string, error
 // failingScenario returns the name of a test of the simulator that fails under an overlay.
 func failingScenario(ctx context.Context, overlay string) (string, error) {
 	// Its exit status is 1 for a failed build too, so only its output tells.
-	out, _ := exec.CommandContext(ctx, "go", "test", "-vet=off", "-failfast", "-skip=Chaos|Seeds", "-overlay", overlay, "./lab/sim").CombinedOutput() //nolint:gosec // The path is this program's own.
+	out, _ := exec.CommandContext(ctx, "go", "test", "-vet=off", "-failfast", "-skip=Chaos|Seeds|NoPlot", "-overlay", overlay, "./lab/sim").CombinedOutput() //nolint:gosec // The path is this program's own.
 	_, failure, found := strings.Cut(string(out), "--- FAIL: ")
 	if !found {
 		return "", fmt.Errorf("no scenario fails: %s", out)

@@ -8,6 +8,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/lab/history"
@@ -23,6 +25,8 @@ type recorder struct {
 	convicted  []uint32
 	status     *history.Status
 	freshUntil time.Time
+	// batches holds the digests that were recorded lately, the newer ones first.
+	batches [2]map[ident.Hash]bool
 }
 
 // Wrap returns a machine that behaves as m does, and records it.
@@ -50,6 +54,9 @@ func (r *recorder) Flush(now time.Time) replica.Effects {
 			r.record.AddAt(now, &history.Record_Epoch{Epoch: kind.Epoch})
 		}
 	}
+	for _, e := range effects.Send {
+		r.noteBatch(now, e)
+	}
 	for _, c := range effects.Commits {
 		r.record.AddAt(now, &history.Record_Commit{Commit: &history.Commit{Header: c.Head.Header.Bytes(), Certificate: c.Head.Certificate, CaughtUp: c.CaughtUp}})
 	}
@@ -66,6 +73,28 @@ func (r *recorder) Flush(now time.Time) replica.Effects {
 		r.record.Flush()
 	}
 	return effects
+}
+
+// noteBatch records a batch once. Only its owner sends one to several peers, and it may do so again
+// for as long as the batch is in its lane's window.
+func (r *recorder) noteBatch(now time.Time, e replica.Envelope) {
+	lane := e.Message.GetLane()
+	if lane.GetBatch().GetBatch() == nil || len(e.To) < 2 {
+		return
+	}
+	ids, err := lanes.ParseIDs(lane.GetBatch().Id)
+	if err != nil || r.batches[0][ids[0].Digest] || r.batches[1][ids[0].Digest] {
+		return
+	}
+	if r.batches[0] == nil || len(r.batches[0]) == 2*lanes.WindowBatches {
+		r.batches = [2]map[ident.Hash]bool{{}, r.batches[0]}
+	}
+	r.batches[0][ids[0].Digest] = true
+	b := &history.Batch{Epoch: lane.Epoch, Term: lane.Term, Digest: ids[0].Digest[:]}
+	for _, id := range cert.EntryIDs(lane.GetBatch().Batch.Entries) {
+		b.Ids = append(b.Ids, id[:]...)
+	}
+	r.record.AddAt(now, &history.Record_Batch{Batch: b})
 }
 
 func (r *recorder) noteStatus(now time.Time, s replica.Status) (changed bool) {

@@ -35,7 +35,7 @@ type speaker struct {
 // utterance is something that an honest controller says about one block at most.
 type utterance struct {
 	speaker
-	kind pb.VoteKind // It is unset for a proposal.
+	kind pb.VoteKind // It is unset for a cut.
 	at   cert.Mark
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // replayEvery is how often a campaign plays a seed twice, to show that it replays exactly.
@@ -27,6 +28,8 @@ type Tally struct {
 	Convictions     int `json:"convictions"`
 	Rejoins         int `json:"rejoins"`
 	UnseenRollbacks int `json:"unseen_rollbacks"`
+	// Longest is the longest wait of a report that a search for delays found.
+	Longest time.Duration `json:"longest_wait_ns,omitempty"`
 	// Resumed counts the schedules by the time in which the healed quorum saved everything.
 	Resumed map[int]int `json:"resumed_within_ms"`
 	// Faults counts each kind of fault that was played, and Lies how often each lie really took effect.
@@ -40,6 +43,7 @@ func newTally() Tally {
 
 func (t *Tally) add(o Tally) {
 	t.Schedules += o.Schedules
+	t.Longest = max(t.Longest, o.Longest)
 	t.Blocks += o.Blocks
 	t.Reports += o.Reports
 	t.LeaderChanges += o.LeaderChanges
@@ -75,6 +79,8 @@ type Result struct {
 type Campaign struct {
 	First, Seeds uint64
 	Workers      int
+	// Delays has each seed search for long delays, in place of playing a schedule of faults.
+	Delays bool
 	// MaxFailures, unless 0, ends the campaign early.
 	MaxFailures int
 	// Transcript, if set, gets the schedules' transcripts. Use it with one worker.
@@ -117,9 +123,13 @@ func (c Campaign) Run(ctx context.Context) Result {
 }
 
 func (c Campaign) play(seed uint64) (Tally, error) {
-	tally, digest, err := Chaos(seed, c.Transcript)
+	play := Chaos
+	if c.Delays {
+		play = Delays
+	}
+	tally, digest, err := play(seed, c.Transcript)
 	if err == nil && seed%replayEvery == 0 {
-		if _, again, _ := Chaos(seed, nil); again != digest {
+		if _, again, _ := play(seed, nil); again != digest {
 			err = fmt.Errorf("seed %d does not replay: one run hashes to %.12s, and the next to %.12s", seed, digest, again)
 		}
 	}

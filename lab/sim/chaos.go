@@ -14,7 +14,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/rescue"
 	"github.com/cairn-sdn/cairn/lab/memfs"
 	"github.com/cairn-sdn/cairn/lab/workload"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
@@ -33,6 +32,7 @@ type chaos struct {
 	tolerated  int
 	reshuffled bool
 	over       bool
+	forkers    bool
 	backups    map[*Node]*memfs.FS
 	tally      Tally
 }
@@ -63,6 +63,9 @@ func (c *chaos) play() {
 	repertoire = append(repertoire, pick(c.World, strikes))
 	if slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.twin }) {
 		repertoire = append(repertoire, twinSplit) // Twins that are never apart do little harm.
+	}
+	if c.forkers {
+		repertoire = append(repertoire, ambush, ambush) // A fork needs a certificate that the voters have missed.
 	}
 	pace := 20*time.Millisecond + c.Within(300*time.Millisecond)
 	for c.Run(c.Within(pace)) == nil && c.now < chaosTime {
@@ -96,8 +99,9 @@ func (c *chaos) cast() {
 			n.Twin()
 			acted("twins")
 		case 1, 2:
+			c.forkers = true
 			n.corrupt(func(m replica.Machine, _ durable.State) replica.Machine {
-				return &forker{Machine: m, node: n, acted: acted, blocks: map[ident.Hash]*pb.Block{}}
+				return &forker{Machine: m, node: n, acted: acted}
 			})
 		case 3, 4:
 			kinds, rarity := c.someKinds(), 1+c.Rand.IntN(12)
@@ -117,6 +121,9 @@ func (c *chaos) cast() {
 		}
 	}
 	c.gang = NewGang(liars...)
+	if len(liars) > 0 && c.oneIn(3) {
+		c.gang.Steal(pick(c.World, c.Switches))
+	}
 	lie := c.someLie()
 	for _, n := range liars {
 		for again := true; again; again = c.oneIn(3) {
@@ -143,7 +150,7 @@ func (c *chaos) someLie() workload.Lie {
 }
 
 func (c *chaos) someKinds() Kinds {
-	return Kinds(c.Rand.Uint32()&c.Rand.Uint32()|1<<c.Rand.IntN(5)) & AllKinds //nolint:gosec // Only the low bits count.
+	return Kinds(c.Rand.Uint32()&c.Rand.Uint32()|1<<c.Rand.IntN(6)) & AllKinds //nolint:gosec // Only the low bits count.
 }
 
 func sound(n *Node) bool { return !n.Faulty && !n.Forgetful }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestChaos(t *testing.T) {
@@ -19,6 +20,16 @@ func TestChaos(t *testing.T) {
 	}
 	if result.LeaderChanges == 0 || result.Epochs == 0 || result.Convictions == 0 || result.Rejoins == 0 || len(result.Sizes) != 4 {
 		t.Errorf("the sample reaches too little: %+v", result.Tally)
+	}
+}
+
+func TestNoPlotDelaysAReportPastTheBound(t *testing.T) {
+	result := Campaign{First: 1, Seeds: 4, Workers: 4, Delays: true}.Run(t.Context())
+	for _, f := range result.Failures {
+		t.Error(f.Error)
+	}
+	if result.Longest < 100*time.Millisecond {
+		t.Errorf("the search found no wait over %v", result.Longest)
 	}
 }
 

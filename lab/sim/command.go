@@ -56,6 +56,7 @@ func Command() *cobra.Command {
 	flags.Uint64Var(&campaign.Seeds, "seeds", 1000, "how many seeds to play")
 	flags.IntVar(&campaign.Workers, "workers", runtime.GOMAXPROCS(0), "how many to play at once")
 	flags.IntVar(&campaign.MaxFailures, "max-failures", 0, "stop after this many failing seeds (0: never)")
+	flags.BoolVar(&campaign.Delays, "delays", false, "search for lies that delay a report past the protocol's bound")
 	flags.BoolVar(&asJSON, "json", false, "print the result as JSON")
 	flags.BoolVar(&transcript, "transcript", false, "print every fault, message and commit")
 	cmd.MarkFlagsMutuallyExclusive("json", "transcript")
@@ -78,6 +79,10 @@ func progress(w io.Writer, seeds uint64) func(*Result) {
 func (r *Result) write(w io.Writer, asJSON bool) error {
 	if asJSON {
 		return json.NewEncoder(w).Encode(r)
+	}
+	if r.Longest > 0 {
+		_, err := fmt.Fprintf(w, "%d searches, %d failed\nlongest wait: %v\n", r.Schedules, len(r.Failures), r.Longest.Round(time.Millisecond))
+		return err
 	}
 	_, err := fmt.Fprintf(w, "%d schedules, %d failed\ncontrollers: %s\n"+
 		"reached: %d commits, %d reports, %d leader changes, %d epoch changes, %d convictions, %d rejoins, %d unseen rollbacks\n"+

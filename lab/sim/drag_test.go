@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/workload"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // storm returns a cluster at a little over its promised rate. The leader and the last controller tell that lie, if any.
@@ -58,10 +57,11 @@ func (s scene) wantNoWaitOver(limit time.Duration) {
 	s.t.Log(s.slowest())
 }
 
-func TestShowingBlocksToOnlyFDoesNotKeepATerm(t *testing.T) {
+// Those f forward each cut, so the leader may keep its term, but holds nothing up.
+func TestShowingCutsToOnlyFDelaysNothing(t *testing.T) {
 	t.Parallel()
 	s := storm(t, workload.Tease)
-	s.awaitTerm(2, time.Second)
+	s.run(time.Second)
 	s.wantNoWaitOver(200 * time.Millisecond)
 }
 
@@ -75,25 +75,13 @@ func TestHoardsDoNotPassForBursts(t *testing.T) {
 	s.wantNoWaitOver(400 * time.Millisecond)
 }
 
-func TestLaggingHomesCannotBeThrottled(t *testing.T) {
+func TestLeaderThatGetsNoBatchesHoldsNothingUp(t *testing.T) {
 	t.Parallel()
-	// A home opens up by one rule until it is strained, and by another from then on.
-	for name, lagged := range map[string]time.Duration{"newly lagging": 0, "strained": time.Second} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := storm(t)
-			s.starve(s.Nodes[1:6], 28*time.Millisecond)
-			s.run(lagged)
-			s.Network.Filter = func(_, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
-				if b := m.GetBatch(); b != nil && !b.Overdue && to == s.Nodes[0] {
-					return nil
-				}
-				return m
-			}
-			s.run(1500 * time.Millisecond)
-			s.wantNoWaitOver(400 * time.Millisecond)
-		})
-	}
+	s := storm(t)
+	s.starve(s.Nodes[1:6], 28*time.Millisecond)
+	s.Network.Impose(Rule{Kinds: Batches, To: s.Nodes[:1], For: time.Hour})
+	s.run(1500 * time.Millisecond)
+	s.wantNoWaitOver(400 * time.Millisecond)
 }
 
 func TestStarvedClusterKeepsAnHonestLeaderThroughABurst(t *testing.T) {
@@ -111,7 +99,7 @@ func TestAControllerThatIsCutOffPilesUpFewCopies(t *testing.T) {
 	s := storm(t)
 	s.Network.Impose(Rule{Kinds: ^Kinds(0), To: s.Nodes[3:4], For: time.Hour})
 	s.run(700 * time.Millisecond)
-	copies := s.escalations()
+	copies := s.copies(s.Nodes[3])
 	if s.run(500 * time.Millisecond); *copies > 6*10*20 {
 		t.Errorf("%d copies were sent in ten heartbeats", *copies)
 	}

@@ -36,7 +36,7 @@ func TestEvictionThatOnlyTheLiarsSeeCertifiedLosesNothing(t *testing.T) {
 			liars, honest := s.Nodes[:2], s.Nodes[2:7]
 			liars[0].Faulty, liars[1].Faulty = true, true
 			s.Network.Impose(Rule{Kinds: Commits | Certificates | Probes | EpochChanges, To: honest, For: time.Hour})
-			s.Network.Impose(Rule{Kinds: Blocks | Transfers, To: honest[3:], For: time.Hour})
+			s.Network.Impose(Rule{Kinds: Cuts | Blocks | Transfers, To: honest[3:], For: time.Hour})
 			joiner := s.Operators.Reshuffle(liars[1:], 1)[0]
 			s.await("a liar has the certificate", time.Second, func() bool { return liars[0].Status.Lineage.Roster().Epoch == 2 })
 			change := liars[0].Status.Lineage.Since(1)[0]

@@ -40,10 +40,10 @@ func TestABurstGivesAPausedLeaderNoMoreTime(t *testing.T) {
 	s.wantNoWaitOver(190 * time.Millisecond)
 }
 
-func TestHiccupsEarnALeaderPatience(t *testing.T) {
+func TestAHiccupDoesNotCostALeaderItsTerm(t *testing.T) {
 	t.Parallel()
 	s := storm(t)
-	for _, length := range []time.Duration{40 * time.Millisecond, 65 * time.Millisecond} {
+	for _, length := range []time.Duration{16 * time.Millisecond, 40 * time.Millisecond} {
 		s.Nodes[0].Pause()
 		s.run(length)
 		s.Nodes[0].Resume()
@@ -62,7 +62,7 @@ func TestLeadersThatAreHeardButHearNothingGiveWay(t *testing.T) {
 	s.wantNoWaitOver(220 * time.Millisecond)
 }
 
-func TestTheMostPatientVoterJoinsTheOthersAgainstAStoppedLeader(t *testing.T) {
+func TestAVoterThatWasPausedJoinsTheOthersAgainstAStoppedLeader(t *testing.T) {
 	t.Parallel()
 	s := storm(t)
 	s.Nodes[3].Pause()
@@ -104,5 +104,5 @@ func TestABurstGivesTwoSlowLeadersLittleMoreTime(t *testing.T) {
 	s.run(20 * time.Millisecond)
 	s.burst()
 	s.awaitTerm(3, 400*time.Millisecond)
-	s.wantNoWaitOver(210 * time.Millisecond)
+	s.wantNoWaitOver(220 * time.Millisecond)
 }

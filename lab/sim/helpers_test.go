@@ -77,14 +77,7 @@ func (s scene) save(limit time.Duration) {
 }
 
 // slowest returns the longest that a report has waited, or has been waiting.
-func (s scene) slowest() (longest time.Duration) {
-	for _, sw := range s.Switches {
-		if longest = max(longest, sw.Slowest); sw.Pending() > 0 {
-			longest = max(longest, s.Now()-sw.pending[0].since)
-		}
-	}
-	return longest
-}
+func (s scene) slowest() time.Duration { return longestWait(s.Switches) }
 
 func (s scene) convicted() []*Node {
 	return where(s.Members(), func(n *Node) bool { return s.Oracle.Top.View.Standing(n.Signer.ID).Convicted })

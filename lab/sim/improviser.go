@@ -30,8 +30,9 @@ type improviser struct {
 	cues   Kinds
 	rarity int
 
-	seen map[protoreflect.Name][]protoreflect.Value
-	out  []replica.Envelope
+	seen   map[protoreflect.Name][]protoreflect.Value
+	out    []replica.Envelope
+	status replica.Status
 }
 
 func newImproviser(m replica.Machine, n *Node, cues Kinds, rarity int, acted func(string)) *improviser {
@@ -47,6 +48,7 @@ func (a *improviser) Step(now time.Time, event replica.Event) {
 
 func (a *improviser) Flush(now time.Time) replica.Effects {
 	effects := a.Machine.Flush(now)
+	a.status = effects.Status
 	for _, e := range effects.Send {
 		junk := a.improvise(e.To, e.Message)
 		a.out = append(a.out, slices.Insert(junk, a.node.world.Rand.IntN(len(junk)/2+1), e)...)
@@ -71,6 +73,9 @@ func (a *improviser) improvise(to []ident.Member, cue *pb.PeerMessage) (junk []r
 			kind = kinds.Fields().Get(w.Rand.IntN(kinds.Fields().Len()))
 		}
 		m.ProtoReflect().Set(kind, a.value(m.ProtoReflect().NewField(kind), kind))
+		if lane := m.GetLane(); lane != nil && !w.oneIn(4) {
+			lane.Epoch, lane.Term = a.status.Lineage.Roster().Epoch, a.status.Term
+		}
 		if w.oneIn(2) {
 			resign(a.node.Signer, m)
 		}

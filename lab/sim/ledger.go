@@ -22,6 +22,8 @@ type ledger struct {
 	// sent is the stamp of the node's newest vote or handover, and proposed its newest term as leader.
 	sent     *pb.Stamp
 	proposed cert.Mark
+	// batch is the newest that the process has put in its lane.
+	batch *sentBatch
 	// relapse is set if the process started from an old disk that does not show it.
 	relapse *relapse
 }
@@ -43,7 +45,7 @@ func (o *Oracle) ledger(n *Node) *ledger {
 func (o *Oracle) started(n *Node, state *durable.State) {
 	l, memory := o.ledger(n), state.Memory
 	l.written, l.synced, l.heard, l.relapse = memory.GetCounter(), memory.GetCounter(), map[ident.Member]*pb.Stamp{}, nil
-	if n.Faulty {
+	if l.batch = nil; n.Faulty {
 		return
 	}
 	if state.Head.Certificate != nil {
@@ -145,10 +147,11 @@ func (o *Oracle) relapsed(n *Node, incarnation uint64) bool {
 }
 
 // hear checks what an honest node sends, given its newest final block.
-func (o *Oracle) hear(n *Node, m *pb.PeerMessage, base *cert.Header) {
+func (o *Oracle) hear(n *Node, e replica.Envelope, base *cert.Header) {
+	m := e.Message
 	l, v := o.ledger(n), stamped(m)
-	if h, err := cert.ParseHeader(m.GetBlock().GetHeader()); err == nil && h.Proposer == n.Signer.ID {
-		o.hearBlock(n, &h)
+	if lane := m.GetLane(); lane != nil {
+		o.hearLane(n, lane, len(e.To) > 1)
 	}
 	if v == nil || n.Faulty || o.relapsed(n, v.Stamp.Incarnation) {
 		return
@@ -169,14 +172,4 @@ func (o *Oracle) hear(n *Node, m *pb.PeerMessage, base *cert.Header) {
 	// A handover does not show that the cluster takes the incarnation for the node's own.
 	l.sent, n.Forgetful = v.Stamp, n.Forgetful && v.Kind == cert.Handover
 	o.checkVote(n, v, base)
-}
-
-// hearBlock checks a block that a node has signed, and proposes or serves.
-func (o *Oracle) hearBlock(n *Node, h *cert.Header) {
-	u := utterance{speaker{h.Proposer, h.Incarnation}, 0, h.Mark()}
-	if o.ballots.said[u] == h.Hash() || n.Faulty || o.relapsed(n, h.Incarnation) {
-		return
-	}
-	o.once(n, u, h.Hash())
-	o.ledger(n).proposed = cert.Mark{Epoch: h.Epoch, Term: h.Term}
 }

@@ -2,10 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -85,7 +86,6 @@ func TestBadLeadersAreReplacedInTime(t *testing.T) {
 		"slow":             {[]workload.Lie{slow}, 600 * time.Millisecond, 250 * time.Millisecond},
 		"censor":           {[]workload.Lie{censor}, time.Second, 250 * time.Millisecond},
 		"censor one":       {[]workload.Lie{{Kind: workload.Censor, OneSwitch: true}}, 1500 * time.Millisecond, 250 * time.Millisecond},
-		"creep":            {[]workload.Lie{lieOf(workload.Creep)}, 5 * time.Second, 250 * time.Millisecond},
 		"two slow":         {[]workload.Lie{slow, slow}, time.Second, 400 * time.Millisecond},
 		"slow then censor": {[]workload.Lie{slow, censor}, time.Second, 400 * time.Millisecond},
 	} {
@@ -112,27 +112,25 @@ func TestA8StarvedOrMisledPeersKeepUp(t *testing.T) {
 	}
 }
 
-func TestBlocksInFlightKeepTheirPlace(t *testing.T) {
+// The oracle checks each lane's order. No switch has to send a report again, and no controller its batch.
+func TestChangeOfLeaderLosesNoBatchAndMovesNoData(t *testing.T) {
 	t.Parallel()
-	s := stage(t, Config{Seed: 1}).boot()
-	s.Network.Impose(Rule{Kinds: Prepares, For: 100 * time.Millisecond})
-	inFlight := map[ident.Hash]bool{}
-	s.sent(Blocks, func(m *pb.PeerMessage) bool { inFlight[ident.Sum(m.GetBlock().Header)] = true; return true })
-	s.Load(200)
-	s.run(60 * time.Millisecond)
-	s.Network.Filter = nil
-	s.Network.Impose(Rule{Kinds: Prepares, From: s.Nodes[2:], For: time.Hour})
-	s.Nodes[0].Kill()
-	s.await("the term ends", time.Second, func() bool { return every(s.Nodes[1:], func(n *Node) bool { return n.Status.Term == 2 }) })
-	s.Network.Heal()
-	s.await("the next leader commits", time.Second, func() bool { return s.Oracle.Top.Header.Term == 2 })
-	if len(inFlight) < 5 {
-		t.Errorf("only %d blocks were in flight", len(inFlight))
-	}
-	for hash := range inFlight {
-		if h := s.Oracle.ballots.blocks[hash]; s.Oracle.final[place{h.Epoch, h.Height}] != hash {
-			t.Errorf("block %d lost its place", h.Height)
+	s := stage(t, Config{Seed: 1, Switches: 30}).boot()
+	s.Network.Impose(Rule{Kinds: Prepares, For: 70 * time.Millisecond})
+	copies, stop := s.copies(nil), s.Load(500)
+	s.run(40 * time.Millisecond)
+	stop()
+	s.run(15 * time.Millisecond)
+	s.Nodes[0].Crash()
+	inFlight := 0
+	for _, b := range s.Oracle.batches {
+		if !b.named {
+			inFlight++
 		}
+	}
+	s.await("all is saved before any is sent again", resendEvery-55*time.Millisecond, s.Saved)
+	if s.wantTerm(2); inFlight < 10 || *copies > 0 {
+		t.Errorf("%d batches were in flight, and %d entries were sent again", inFlight, *copies)
 	}
 }
 
@@ -154,35 +152,50 @@ func TestPardonedControllerLeadsAgainUntilItLiesAgain(t *testing.T) {
 	s.wantTerm(3)
 }
 
-func TestFloodingIsNoShelterForAForger(t *testing.T) {
+// It is not listened to, so there may be no proof. Its forgeries stay out, and all know who sent the junk.
+func TestAForgerThatFloodsIsRecordedByEveryone(t *testing.T) {
 	t.Parallel()
 	s, gang := attack(t, 3, 100*time.Millisecond, lieOf(workload.Flood))
-	s.wantConvicted()
 	gang.Lie(s.Nodes[3], lieOf(workload.Forge))
-	s.run(400 * time.Millisecond)
-	s.wantConvicted(s.Nodes[3])
+	var counts []*int
+	for _, n := range where(s.Nodes, sound) {
+		counts = append(counts, offences(n))
+	}
+	if s.run(3 * promise); slices.ContainsFunc(counts, func(count *int) bool { return *count == 0 }) {
+		t.Error("a controller holds nothing against it")
+	}
 }
 
-func TestAReplayUnderAnOldRootIsRecordedThoughItsSenderNeverVotes(t *testing.T) {
+// Nothing removes a leader that stays inside the deadline, so that must cost little however long it lasts.
+func TestALeaderThatCreepsStaysWithinTheTarget(t *testing.T) {
+	t.Parallel()
+	s, _ := attack(t, 0, 10*time.Second, lieOf(workload.Creep), lieOf(workload.Creep))
+	if t.Log(s.slowest(), s.Nodes[6].Status.Term); s.slowest() < 75*time.Millisecond {
+		t.Error("it never came near the deadline")
+	}
+	s.wantNoWaitOver(250 * time.Millisecond)
+}
+
+func TestAReplayUnderAnOldRootIsRecordedAndConvictsNobody(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1}).boot()
-	s.Load(300)
-	leader, late := s.Nodes[0], s.Nodes[3]
-	var old *pb.PeerMessage
+	stop, late, witness := s.Load(300), s.Nodes[3], s.Nodes[1]
+	var old lanes.ID
+	var batch *pb.Batch
 	s.sent(Batches, func(m *pb.PeerMessage) bool {
-		if ident.Member(m.GetBatch().Member) == late.Signer.ID {
-			old = m
+		if ids, _ := lanes.ParseIDs(m.GetLane().GetBatch().Id); ids[0].Owner == late.Signer.ID {
+			old, batch = ids[0], m.GetLane().GetBatch().Batch
 		}
 		return true
 	})
 	s.run(100 * time.Millisecond)
-	replayed := replica.Received{From: late.Signer.ID, Message: old}
-	s.Network.Impose(Rule{Kinds: ^Kinds(0), From: []*Node{late}, To: []*Node{leader}, For: time.Minute})
+	stop()
 	s.run(2500 * time.Millisecond)
 	// The oracle fails the run if the record is more than doubtful, as the sender is honest.
-	count := offences(leader)
-	leader.Deliver(replayed)
-	if s.run(time.Millisecond); *count != 1 {
+	count := offences(witness)
+	old.From = old.To()
+	witness.Deliver(replica.Received{From: late.Signer.ID, Message: lanes.BatchMessage(1, 1, old, batch)})
+	if s.run(100 * time.Millisecond); *count != 1 {
 		t.Errorf("it is recorded %d times", *count)
 	}
 	s.wantConvicted()

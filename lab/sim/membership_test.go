@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/plan"
@@ -30,15 +29,14 @@ func TestRemovedMemberHelpsToCloseItsEpoch(t *testing.T) {
 	s.save(2 * time.Second)
 }
 
-// Closing blocks share their terms and heights with the next epoch's first blocks.
-func TestBlocksOfTwoEpochsAreNoDoubleProposal(t *testing.T) {
+// An epoch's closing cuts share their terms and heights with the next epoch's first.
+func TestCutsOfTwoEpochsAreNoDoubleProposal(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1, Controllers: 4}).boot()
 	ended := s.Oracle.Top.Header.Epoch
 	var next []*pb.PeerMessage
 	s.Network.Filter = func(_, _ *Node, m *pb.PeerMessage) *pb.PeerMessage {
-		h, err := cert.ParseHeader(m.GetBlock().GetHeader())
-		if err == nil && h.Epoch > ended {
+		if KindOf(m) == Cuts && m.GetLane().Epoch > ended {
 			next = append(next, m)
 		}
 		if KindOf(m) == Commits {

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -13,11 +15,13 @@ type Kinds uint16
 
 // The kinds of message. Requests go with their answers.
 const (
-	Blocks Kinds = 1 << iota
+	Cuts Kinds = 1 << iota
 	Prepares
 	Commits
 	Complaints
 	Handovers
+	Acks
+	Blocks
 	Certificates
 	TermEnds
 	EpochChanges
@@ -47,14 +51,28 @@ func KindOf(m *pb.PeerMessage) Kinds {
 		return EpochChanges
 	case *pb.PeerMessage_Fetch:
 		return Fetches
-	case *pb.PeerMessage_Batch:
-		return Batches
+	case *pb.PeerMessage_Lane:
+		return kindOfLane(k.Lane)
 	case *pb.PeerMessage_Ping, *pb.PeerMessage_Pong:
 		return Pings
 	case *pb.PeerMessage_Probe, *pb.PeerMessage_ProbeReply:
 		return Probes
 	case *pb.PeerMessage_CatchupRequest, *pb.PeerMessage_CatchupReply:
 		return Transfers
+	}
+	return 0
+}
+
+func kindOfLane(m *pb.LaneMessage) Kinds {
+	switch m.GetKind().(type) {
+	case *pb.LaneMessage_Batch:
+		return Batches
+	case *pb.LaneMessage_Acks:
+		return Acks
+	case *pb.LaneMessage_Cut, *pb.LaneMessage_Rival:
+		return Cuts
+	case *pb.LaneMessage_Fetch:
+		return Fetches
 	}
 	return 0
 }
@@ -69,8 +87,18 @@ func stamped(m *pb.PeerMessage) *pb.Vote {
 	return m.GetHandover().GetVote()
 }
 
-func blockMessage(b *pb.Block) *pb.PeerMessage {
-	return &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: b}}
+func cutMark(c *pb.Cut) cert.Mark { return cert.Mark{Epoch: c.Epoch, Term: c.Term, Height: c.Height} }
+
+func childOf(parent *lanes.Cut, time int64, batches ...*pb.CutBatch) *pb.Cut {
+	p := parent.Wire
+	return &pb.Cut{
+		Epoch: p.Epoch, Term: p.Term, Height: p.Height + 1, Parent: parent.Hash[:], Time: max(time, p.Time), Stamp: p.Stamp,
+		From: lanes.WirePositions(parent.To), Batches: batches,
+	}
+}
+
+func signedCut(s cert.Signer, c *pb.Cut) *pb.PeerMessage {
+	return lanes.CutMessage(c.Epoch, c.Term, lanes.SignCut(s, c))
 }
 
 func voteMessage(v *pb.Vote) *pb.PeerMessage {
@@ -98,8 +126,36 @@ func Describe(m *pb.PeerMessage) string {
 		return fmt.Sprintf("end of term %d", k.TermEnd.GetTerm())
 	case *pb.PeerMessage_Fetch:
 		return fmt.Sprintf("fetch %.3x above %d", k.Fetch.GetBlock(), k.Fetch.GetAbove())
-	case *pb.PeerMessage_Batch:
-		return fmt.Sprintf("batch of %d, overdue %t", len(k.Batch.GetEntries()), k.Batch.GetOverdue())
+	case *pb.PeerMessage_Lane:
+		return describeLane(k.Lane)
 	}
 	return strings.ToLower(strings.TrimPrefix(fmt.Sprintf("%T", m.GetKind()), "*pb.PeerMessage_"))
+}
+
+func describeLane(m *pb.LaneMessage) string {
+	ids := func(raw []byte) (names []string) {
+		list, _ := lanes.ParseIDs(raw)
+		for _, id := range list {
+			names = append(names, fmt.Sprintf("c%d#%d:%.4s", id.Owner, id.From.Count+1, id.Digest))
+		}
+		return names
+	}
+	cut := func(what string, signed *pb.SignedCut) string {
+		var c pb.Cut
+		_ = c.UnmarshalVTUnsafe(signed.GetCut()) // What does not decode shows as empty.
+		return fmt.Sprintf("%s %d/%d %.6s of %d batches", what, c.Term, c.Height, ident.Sum(signed.GetCut()), len(c.Batches))
+	}
+	switch k := m.GetKind().(type) {
+	case *pb.LaneMessage_Batch:
+		return fmt.Sprintf("batch %v in term %d with %d entries", ids(k.Batch.GetId()), m.Term, len(k.Batch.GetBatch().GetEntries()))
+	case *pb.LaneMessage_Acks:
+		return fmt.Sprintf("acks in term %d, held %v, echoed %v", m.Term, ids(k.Acks.GetHeld()), ids(k.Acks.GetEchoed()))
+	case *pb.LaneMessage_Cut:
+		return cut("cut", k.Cut)
+	case *pb.LaneMessage_Rival:
+		return cut("rival", k.Rival)
+	case *pb.LaneMessage_Fetch:
+		return fmt.Sprintf("want %v", ids(k.Fetch))
+	}
+	return "lane"
 }

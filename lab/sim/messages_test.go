@@ -11,6 +11,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -30,7 +31,11 @@ func TestA1ReplicaRejectsEachAlteredField(t *testing.T) {
 		cause          func(scene)
 		acted          func(s scene, victim *Node, height uint64) bool
 	}{
-		{"block", Blocks, Transfers, nil, certified},
+		{"cut", Cuts, Blocks | Transfers, nil, certified},
+		{"block", Blocks, Cuts | Transfers, nil, certified},
+		{"batch", Batches, Blocks | Transfers, func(s scene) { s.Load(200) }, func(_ scene, victim *Node, _ uint64) bool {
+			return victim.Head.View.Position(0).Seq > 3
+		}},
 		{"prepare", Prepares, relayed | Commits, nil, func(s scene, victim *Node, before uint64) bool {
 			return s.Oracle.ballots.promisesOf(speaker{2, victim.Head.View.Standing(2).Incarnation}).committed.Height > before+2
 		}},
@@ -85,8 +90,8 @@ func TestA1ReplicaRejectsEachAlteredField(t *testing.T) {
 				t.Fatalf("with nothing altered, acted is %t and the fields are %v", acted, paths)
 			}
 			for _, path := range paths {
-				// A handover's newest prepared block is only a hint of what to fetch.
-				if strings.HasSuffix(path, "/prepared") {
+				// These are no longer in use, and are dropped unread.
+				if slices.Contains([]string{"/block/signature", "/lane/batch/batch/overdue", "/lane/batch/batch/stamp/counter"}, path) {
 					continue
 				}
 				if acted, _ := play(path); acted {
@@ -167,11 +172,15 @@ func TestA5FloodsLeaveMemoryFlat(t *testing.T) {
 		for range rounds {
 			serial++
 			h := cert.Header{Epoch: 1, Term: 1 + serial%2*serial, Height: 1000 + serial, Proposer: 1}
-			b := &pb.Block{Entries: [][]byte{make([]byte, 2000)}}
-			seal(liar.Signer, &h, b)
 			hash := h.Hash()
+			batch := &pb.Batch{Member: 1, Root: hash[:], Entries: [][]byte{make([]byte, 2000)}, Signature: make([]byte, 64)}
+			id := lanes.ID{Owner: 1, From: lanes.Position{Count: 1000 + serial}, Length: 64, Digest: lanes.Digest(batch, 64)}
 			for _, m := range []*pb.PeerMessage{
-				blockMessage(b),
+				{Kind: &pb.PeerMessage_Block{Block: &pb.Block{Header: h.Bytes(), Entries: batch.Entries}}},
+				lanes.BatchMessage(1, 1, id, batch),
+				lanes.AcksMessage(1, 1, []lanes.ID{id}, nil, false),
+				lanes.FetchMessage(1, 1, []lanes.ID{id}),
+				signedCut(liar.Signer, &pb.Cut{Epoch: 1, Term: h.Term, Height: 100 + serial, Parent: hash[:], From: lanes.WirePositions(make([]lanes.Position, 4))}),
 				voteMessage(&pb.Vote{Kind: cert.Prepare, Member: 1, Epoch: 1, Term: 1 + serial, Height: 100, Block: hash[:]}),
 				voteMessage(&pb.Vote{Kind: cert.Commit, Member: 1, Epoch: 1, Term: 1, Height: h.Height, Block: hash[:]}),
 				voteMessage(&pb.Vote{Kind: cert.Complaint, Member: 1, Epoch: 1, Term: 10 + serial<<32}),
@@ -189,7 +198,7 @@ func TestA5FloodsLeaveMemoryFlat(t *testing.T) {
 		return int64(stats.HeapAlloc) //nolint:gosec // No heap is that large.
 	}
 	before := flood(4000)
-	// The flood that follows offers 32 MB.
+	// The flood that follows offers 64 MB.
 	if grown := flood(16000) - before; grown > 1<<20 || *blamed > 0 {
 		t.Errorf("the heap grew by %d bytes, with %d offences", grown, *blamed)
 	}
@@ -218,11 +227,11 @@ func FuzzPeerMessage(f *testing.F) {
 	s.run(100 * time.Millisecond)
 	s.Nodes[0].Wipe()
 	s.Nodes[0].Start()
-	s.Network.Impose(Rule{Kinds: Blocks, To: s.Nodes[:1], For: 400 * time.Millisecond})
+	s.Network.Impose(Rule{Kinds: Cuts | Blocks | Batches, To: s.Nodes[:1], For: 400 * time.Millisecond})
 	s.run(600 * time.Millisecond)
 	s.Operators.Reshuffle(nil, 1)[0].Start()
 	s.run(time.Second)
-	if len(seen) < 15 {
+	if len(seen) < 17 {
 		f.Fatalf("the corpus has only %v", seen)
 	}
 	f.Fuzz(func(t *testing.T, wire []byte, signed bool) {

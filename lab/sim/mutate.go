@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"reflect"
@@ -14,7 +15,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -26,7 +27,7 @@ type field struct {
 	alter func(how uint64)
 }
 
-// fieldsOf lists every place in a message, those within encoded headers, openings and rosters too.
+// fieldsOf lists every place in a message, those within encoded headers, cuts and rosters too.
 func fieldsOf(m protoreflect.Message, path string) (fields []field) {
 	for i := range m.Descriptor().Fields().Len() {
 		fd := m.Descriptor().Fields().Get(i)
@@ -110,8 +111,8 @@ func fieldsOfValue(v protoreflect.Value, fd protoreflect.FieldDescriptor, path s
 // encodedIn returns an empty message of the kind that a field holds as bytes, or nil.
 func encodedIn(fd protoreflect.FieldDescriptor) proto.Message {
 	switch fd.Name() {
-	case "opening":
-		return new(pb.Opening)
+	case "opening", "cut":
+		return new(pb.Cut)
 	case "roster":
 		return new(pb.Roster)
 	}
@@ -177,22 +178,16 @@ func resign(s cert.Signer, m *pb.PeerMessage) {
 			s.SignVote(v)
 		}
 	}
-	if b := m.GetBatch(); b != nil {
-		s.SignBatch(b, cert.EntryIDs(b.Entries))
+	lane, cut := m.GetLane(), new(pb.Cut)
+	if ids, _ := lanes.ParseIDs(lane.GetBatch().GetId()); len(ids) == 1 && lane.GetBatch().Batch != nil {
+		b := lane.GetBatch()
+		ids[0].Digest = lanes.Digest(s.SignBatch(b.Batch, cert.EntryIDs(b.Batch.Entries)), ids[0].Length)
+		b.Id = ids[0].Append(nil)
 	}
-	if h, err := cert.ParseHeader(m.GetBlock().GetHeader()); err == nil {
-		seal(s, &h, m.GetBlock())
+	if signed := cmp.Or(lane.GetCut(), lane.GetRival()); signed != nil && cut.UnmarshalVT(signed.Cut) == nil {
+		again := lanes.SignCut(s, cut)
+		signed.Cut, signed.Signature = again.Cut, again.Signature
 	}
-}
-
-// seal gives a block a signed header that matches its body.
-func seal(s cert.Signer, h *cert.Header, b *pb.Block) {
-	h.Entries, h.Opening = cert.ListHash(cert.EntryIDs(b.Entries)), ident.Hash{}
-	if len(b.Opening) > 0 {
-		h.Opening = ident.Sum(b.Opening)
-	}
-	b.Header = h.Bytes()
-	b.Signature = s.SignHeader(b.Header)
 }
 
 // mutator changes one field in some of a faulty node's messages, and mostly signs them again. It

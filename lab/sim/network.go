@@ -35,8 +35,9 @@ type Rule struct {
 	// From and To are the senders and receivers. Nil means all.
 	From, To []*Node
 	For      time.Duration
-	// Hold has the messages arrive when the rule ends. Otherwise they are lost.
+	// Hold has the messages arrive when the rule ends. By delays each by that much. With neither they are lost.
 	Hold bool
+	By   time.Duration
 
 	until time.Duration
 }
@@ -48,7 +49,7 @@ func (r *Rule) covers(from, to *Node, kind Kinds) bool {
 // Impose adds a rule.
 func (nw *Network) Impose(r Rule) {
 	w := nw.world
-	w.log("kinds %013b from %v to %v are stopped for %v, hold %t", r.Kinds, r.From, r.To, r.For, r.Hold)
+	w.log("kinds %015b from %v to %v are stopped for %v, hold %t", r.Kinds, r.From, r.To, r.For, r.Hold)
 	r.until = w.now + r.For
 	nw.rules = append(slices.DeleteFunc(nw.rules, func(r Rule) bool { return r.until <= w.now }), r)
 }
@@ -130,10 +131,14 @@ func (nw *Network) carry(from, to *Node, m *pb.PeerMessage) {
 	var held time.Duration
 	for _, r := range nw.rules {
 		if r.until > w.now && r.covers(from, to, KindOf(m)) {
-			if !r.Hold {
+			switch {
+			case r.Hold:
+				held = max(held, r.until-w.now)
+			case r.By > 0:
+				held = max(held, r.By)
+			default:
 				return
 			}
-			held = max(held, r.until-w.now)
 		}
 	}
 	for again := true; again; again = nw.Duplication > 0 && w.Rand.Float64() < nw.Duplication {

@@ -36,6 +36,7 @@ type Oracle struct {
 	views   map[ident.Hash]*view.View
 	ballots ballots
 	ledgers map[*Node]*ledger
+	batches map[ident.Hash]*sentBatch
 	// padded is set once a faulty node may have padded something. Looking for that is slow.
 	padded bool
 }
@@ -52,6 +53,7 @@ func newOracle(w *World) Oracle {
 	return Oracle{
 		Top: head, world: w, lineage: lineage, final: map[place]ident.Hash{}, signed: map[ident.Hash]bool{},
 		streams: map[ident.Switch]evidence.Position{}, views: map[ident.Hash]*view.View{}, ballots: newBallots(), ledgers: map[*Node]*ledger{},
+		batches: map[ident.Hash]*sentBatch{},
 	}
 }
 
@@ -86,7 +88,7 @@ func (o *Oracle) observe(n *Node, effects *replica.Effects) {
 	}
 	o.checkFreshness(n, head, effects.Status.FreshUntil)
 	for _, e := range effects.Send {
-		o.hear(n, e.Message, &head.Header)
+		o.hear(n, e, &head.Header)
 	}
 	if o.padded {
 		for _, r := range effects.Store {
@@ -113,7 +115,11 @@ func (o *Oracle) commit(n *Node, c *replica.Commit) {
 		header, _ := cert.ParseHeader(b.Header)
 		o.agree(n, &header)
 		if durable.Compare(&header, &o.newest) > 0 {
+			if header.Version() > o.newest.Version()+1 {
+				o.missBlocks()
+			}
 			o.newest = header
+			o.checkNamed(b, &header)
 			o.checkEntries(b)
 		}
 	}

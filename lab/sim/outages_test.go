@@ -6,9 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -56,7 +54,7 @@ func TestN1SplitsChangeNoLink(t *testing.T) {
 func TestD1RestartAtEachStepOfALeaderChange(t *testing.T) {
 	t.Parallel()
 	for victim := 1; victim <= 5; victim++ {
-		for _, step := range []Kinds{Complaints, TermEnds, Handovers, Blocks, Prepares, Commits} {
+		for _, step := range []Kinds{Complaints, TermEnds, Handovers, Cuts, Prepares, Commits} {
 			s := stage(t, Config{Seed: uint64(step)}).boot()
 			n, struck := s.Nodes[victim], false
 			s.Nodes[0].Kill()
@@ -79,18 +77,22 @@ func TestD1RestartAtEachStepOfALeaderChange(t *testing.T) {
 func TestD2VoterForARivalFollowsTheOthers(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 2}).boot()
-	leader, victim, rival := s.Nodes[0], s.Nodes[3], cert.Header{}
+	leader, victim, rival := s.Nodes[0], s.Nodes[3], new(pb.Cut)
 	leader.Faulty = true
+	s.Network.Impose(Rule{Kinds: Cuts, From: s.Nodes[1:], To: []*Node{victim}, For: 70 * time.Millisecond})
+	s.Network.Impose(Rule{Kinds: Cuts, From: []*Node{victim}, For: 70 * time.Millisecond})
 	s.Network.Filter = func(from, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
-		if from == leader && to == victim && KindOf(m) == Blocks && rival.Height == 0 {
-			m = proto.CloneOf(m)
-			rival, _ = cert.ParseHeader(m.GetBlock().Header)
+		if from == leader && to == victim && KindOf(m) == Cuts && rival.Height == 0 {
+			s.must(rival.UnmarshalVT(m.GetLane().GetCut().GetCut()))
 			rival.Time++
-			seal(leader.Signer, &rival, m.GetBlock())
+			return signedCut(leader.Signer, rival)
 		}
 		return m
 	}
-	s.await("it votes for the rival", promise, func() bool { return len(s.Oracle.ballots.voters[motion{cert.Prepare, rival.Hash()}]) > 0 })
+	s.await("it votes for the rival", promise, func() bool {
+		vote := s.Oracle.ballots.promisesOf(speaker{4, victim.Head.View.Standing(4).Incarnation}).prepared
+		return rival.Height > 0 && vote.GetHeight() == rival.Height && s.Oracle.ballots.blocks[ident.Hash(vote.Block)].Time == rival.Time
+	})
 	victim.CutPower()
 	s.await("the others certify the true block", promise, func() bool { return s.Oracle.Top.Header.Height >= rival.Height })
 	victim.Start()
@@ -219,8 +221,8 @@ func TestD7EachUpdateAppliesOnceWheneverCatchUpStarts(t *testing.T) {
 		}
 	}
 	s.boot().Load(50)
-	for lag := 150 * time.Millisecond; lag < 250*time.Millisecond; lag += 4 * time.Millisecond {
-		s.Network.Impose(Rule{Kinds: Blocks, To: []*Node{victim}, For: lag, Hold: true})
+	for lag := 250 * time.Millisecond; lag < 350*time.Millisecond; lag += 4 * time.Millisecond {
+		s.Network.Impose(Rule{Kinds: Cuts | Blocks, To: []*Node{victim}, For: lag, Hold: true})
 		s.run(lag + 40*time.Millisecond)
 	}
 	if s.awaitVote(victim, promise); caughtUp < 5 {

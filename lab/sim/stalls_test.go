@@ -105,7 +105,7 @@ func TestALeaderThatKeepsPeersInCatchUpIsDeposed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := besiege(t, liars...)
-			s.endure(workload.Outrun, "run", "certificate")
+			s.endure(workload.Outrun, "run")
 			s.wantHonestLeader()
 		})
 	}
@@ -122,7 +122,7 @@ func TestAStolenKeyDeposesNoHonestLeader(t *testing.T) {
 	}
 }
 
-func TestRivalsDoNotExcuseALeaderThatPostdatesItsBlocks(t *testing.T) {
+func TestRivalsDoNotExcuseALeaderThatPostdatesItsCuts(t *testing.T) {
 	t.Parallel()
 	for name, liars := range map[string][]int{"with its successor": {0, 1}, "with a follower": {0, 4}} {
 		for _, rivals := range []string{"rejoin", "report"} {
@@ -135,7 +135,7 @@ func TestRivalsDoNotExcuseALeaderThatPostdatesItsBlocks(t *testing.T) {
 				if rivals == "report" {
 					s.gang.Steal(s.Switches[0])
 				}
-				s.endure(workload.Postdate, "block", rivals)
+				s.endure(workload.Postdate, "cut", rivals)
 				s.wantHonestLeader()
 			})
 		}
@@ -143,12 +143,50 @@ func TestRivalsDoNotExcuseALeaderThatPostdatesItsBlocks(t *testing.T) {
 }
 
 // The oracle fails the run if the restarted controller blames an honest peer.
-func TestPaddedBlocksGetNoHonestControllerBlamed(t *testing.T) {
+func TestPaddingGetsNoHonestControllerBlamed(t *testing.T) {
 	t.Parallel()
 	s := besiege(t, 0)
 	absent := s.Nodes[3]
 	absent.Kill()
-	s.endure(workload.Pad, "block")
+	s.endure(workload.Pad, "cut", "batch")
 	absent.Start()
 	s.awaitVote(absent, 2*time.Second)
+}
+
+func TestLyingLanesDeposeNoHonestLeader(t *testing.T) {
+	t.Parallel()
+	for kind, act := range map[workload.LieKind]string{
+		workload.Partial: "batch", workload.Rival: "batch", workload.Phantom: "ack", workload.Gaps: "batch",
+		workload.Echo: "batch", workload.Stuff: "empty", workload.Behind: "ack",
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			s := besiege(t, 3, 6)
+			s.endure(kind, act)
+			s.wantTerm(1)
+			s.wantConvicted()
+		})
+	}
+}
+
+func TestALeaderThatCutsTooFastOrOutOfOrderOrFreezesTimeIsDeposed(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []workload.LieKind{workload.Rush, workload.Shuffle, workload.Freeze} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			s := besiege(t, 0, 1)
+			s.endure(kind, "cut")
+			s.wantHonestLeader()
+			s.wantConvicted()
+		})
+	}
+}
+
+// While a liar says that it is behind, each lane is held to the promised rate, and a thief can use that up in honest lanes.
+func TestAStolenKeyCannotClogHonestLanes(t *testing.T) {
+	t.Parallel()
+	s := besiege(t, 5, 6)
+	s.Switches[0].flood(s.Nodes)
+	s.endure(workload.Behind, "ack")
+	s.wantTerm(1)
 }

@@ -19,7 +19,10 @@ func always(play func(*chaos, *Node)) func(*chaos, *Node) bool {
 	return func(c *chaos, n *Node) bool { play(c, n); return true }
 }
 
-var twinSplit = strike{"split twins", (*chaos).splitTwins}
+var (
+	twinSplit = strike{"split twins", (*chaos).splitTwins}
+	ambush    = strike{"ambush", always((*chaos).ambush)}
+)
 
 var strikes = []strike{
 	{"kill", always(func(c *chaos, n *Node) { n.Kill(); c.later(n.Start) })},
@@ -33,6 +36,7 @@ var strikes = []strike{
 	{"slow disk", always(func(c *chaos, n *Node) { n.SyncTime = time.Millisecond + c.Within(60*time.Millisecond) })},
 	{"slow jobs", always((*chaos).starve)},
 	{"burst", always(func(c *chaos, _ *Node) { c.later(c.burst); c.later(c.burst) })},
+	{"full lanes", always((*chaos).fillLanes)},
 	{"failing disk", always((*chaos).failDisk)},
 	{"wipe", forgetting(func(_ *chaos, n *Node) { n.Wipe() })},
 	{"bit rot", forgetting(func(_ *chaos, n *Node) { n.Rot() })},
@@ -42,7 +46,7 @@ var strikes = []strike{
 	{"one-way cut", always(func(c *chaos, n *Node) { c.Network.Cut(n, pick(c.World, c.Nodes)); c.later(c.Network.Heal) })},
 	{"bad network", always((*chaos).degrade)},
 	{"sieve", always((*chaos).sieve)},
-	{"ambush", always((*chaos).ambush)},
+	ambush,
 	{"stolen key", always((*chaos).steal)},
 	{"plan change", changing((*chaos).changePlan)},
 	{"pardon", changing((*chaos).pardon)},
@@ -93,6 +97,15 @@ func (c *chaos) starve(victim *Node) {
 func (c *chaos) burst() {
 	for range 3 {
 		pick(c.World, c.Switches).ReportFlows(c.Rand.Uint32N(100), 60+c.Rand.IntN(100))
+	}
+}
+
+// fillLanes has every switch send enough of the longest reports to fill windows, and cuts, between them.
+func (c *chaos) fillLanes(*Node) {
+	for _, s := range c.Switches {
+		for range c.Rand.IntN(12) {
+			s.offer(longestReport())
+		}
 	}
 }
 
@@ -189,7 +202,7 @@ func (c *chaos) ambush(n *Node) {
 		impose(AllKinds, []*Node{n}, nil)
 	}
 	if c.oneIn(2) {
-		impose(Blocks, nil, c.some(0.3))
+		impose(Cuts|Blocks|Batches&c.someKinds(), nil, c.some(0.3))
 	}
 }
 

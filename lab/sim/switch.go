@@ -74,6 +74,13 @@ func flowReport(first uint32, count int) *pb.Report {
 	return r
 }
 
+// longestReport takes as much of a lane as a report can, at little cost to apply.
+func longestReport() *pb.Report {
+	r := flowReport(0, 1)
+	r.ProtoReflect().SetUnknown(padding(evidence.MaxReportSize - 256))
+	return r
+}
+
 func (s *Switch) offer(r *pb.Report) {
 	if len(s.pending) < evidence.Window && s.Saved.Boot >= s.signed.Boot {
 		s.signed.Seq++

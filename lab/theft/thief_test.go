@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/mesh"
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/lab/rig"
@@ -137,7 +138,7 @@ func (b *box) report(o *pb.Observation) []byte {
 	return entry
 }
 
-// forward has a stolen controller's key send entries to the others, under the newest root.
+// forward has a stolen controller's key put entries first in its lane, under the newest root.
 func (s *scene) forward(id ident.Member) func(entries ...[]byte) {
 	signer := s.Signer(id)
 	m := mesh.New(mesh.Config{
@@ -149,8 +150,11 @@ func (s *scene) forward(id ident.Member) func(entries ...[]byte) {
 	return func(entries ...[]byte) {
 		route, err := s.Client.Route(s.t.Context(), "w1", "w1")
 		s.must(err)
-		batch := signer.SignBatch(&pb.Batch{Version: route.Version, Root: route.Root[:], Entries: entries, Overdue: true}, cert.EntryIDs(entries))
-		m.Send(time.Now(), []ident.Member{3, 4, 5, 6, 7}, mesh.Normal, &pb.PeerMessage{Kind: &pb.PeerMessage_Batch{Batch: batch}})
+		batch := signer.SignBatch(&pb.Batch{Version: route.Version, Root: route.Root[:], Entries: entries}, cert.EntryIDs(entries))
+		place := lanes.ID{Owner: id, Length: lanes.BatchLength, Digest: lanes.Digest(batch, lanes.BatchLength)}
+		for term := range uint64(20) { // It does not know which term it is.
+			m.Send(time.Now(), []ident.Member{3, 4, 5, 6, 7}, mesh.Normal, lanes.BatchMessage(1, term, place, batch))
+		}
 		m.Flush()
 	}
 }

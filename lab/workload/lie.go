@@ -13,32 +13,41 @@ type LieKind string
 
 // The kinds of lie.
 const (
-	Slow        LieKind = "slow"         // as leader, proposes only every Lie.Every
+	Slow        LieKind = "slow"         // as leader, lets its cuts out only every Lie.Every
 	Creep       LieKind = "creep"        // as leader, is as slow as it can be without being deposed
 	Censor      LieKind = "censor"       // drops the reports of a tenth of the switches, or of one
-	Equivocate  LieKind = "equivocate"   // sends different blocks and votes to different peers
+	Equivocate  LieKind = "equivocate"   // sends different cuts and votes to different peers
 	Forge       LieKind = "forge"        // passes on reports that no switch signed
 	Replay      LieKind = "replay"       // passes on old true reports
-	Dark        LieKind = "dark"         // as leader, hides its blocks from two honest peers
-	Mute        LieKind = "mute"         // stays connected and never votes
+	Dark        LieKind = "dark"         // as leader, hides its cuts and batches from two honest peers
+	Mute        LieKind = "mute"         // stays connected, and never acks or votes
 	BadSnapshot LieKind = "bad-snapshot" // overclaims its height and serves wrong pieces
 	BadRoute    LieKind = "bad-route"    // signs wrong answers
 	StaleRead   LieKind = "stale-read"   // serves old versions as fresh
 	Flood       LieKind = "flood"        // sends costly junk
 	Accuse      LieKind = "accuse"       // complains about honest leaders and submits false proofs
-	Hoard       LieKind = "hoard"        // as leader, sits on reports and then proposes them as a burst
-	Tease       LieKind = "tease"        // as leader, shows its blocks in time to only f honest peers
-	Echo        LieKind = "echo"         // forwards committed reports over and over, to keep its peers behind
-	Outrun      LieKind = "outrun"       // as leader, keeps f honest peers in catch-up with runs of empty blocks
-	Jam         LieKind = "jam"          // uses a stolen key to have a report timed that the leader has no place for
-	Postdate    LieKind = "postdate"     // as leader, dates its blocks ahead, while its fellows keep the voters lagging
-	Pad         LieKind = "pad"          // as leader, adds unsigned fields to its blocks
+	Hoard       LieKind = "hoard"        // as leader, sits on batches and then names them as a burst
+	Tease       LieKind = "tease"        // as leader, shows its cuts in time to only f honest peers
+	Echo        LieKind = "echo"         // fills its lane with committed reports, to keep its peers behind
+	Outrun      LieKind = "outrun"       // as leader, keeps f honest peers in catch-up with runs of empty cuts
+	Jam         LieKind = "jam"          // uses a stolen key to have a report timed that the leader lacks
+	Postdate    LieKind = "postdate"     // as leader, dates its cuts ahead, while its fellows keep the voters lagging
+	Pad         LieKind = "pad"          // adds unsigned fields to its cuts and batches
+	Partial     LieKind = "partial"      // sends its batches to only some
+	Rival       LieKind = "rival"        // gives each peer another batch for one place
+	Phantom     LieKind = "phantom"      // acks data that it never serves
+	Gaps        LieKind = "gaps"         // fills its lane with batches that follow nothing
+	Stuff       LieKind = "stuff"        // fills its lane with a stolen key's reports
+	Behind      LieKind = "behind"       // always says that it is behind
+	Rush        LieKind = "rush"         // as leader, signs cuts too fast
+	Shuffle     LieKind = "shuffle"      // as leader, names a lane's batches out of order
+	Freeze      LieKind = "freeze"       // as leader, holds block time still
 )
 
 // LieKinds lists every kind of lie.
 var LieKinds = []LieKind{
 	Slow, Creep, Censor, Equivocate, Forge, Replay, Dark, Mute, BadSnapshot, BadRoute, StaleRead, Flood, Accuse, Hoard, Tease, Echo,
-	Outrun, Jam, Postdate, Pad,
+	Outrun, Jam, Postdate, Pad, Partial, Rival, Phantom, Gaps, Stuff, Behind, Rush, Shuffle, Freeze,
 }
 
 // Lie is the arg of a "lie" fault.
@@ -46,7 +55,7 @@ type Lie struct {
 	Kind      LieKind
 	Every     time.Duration // "slow:MS": the time between proposals
 	OneSwitch bool          // "censor:one" or "censor:1": a single victim
-	Stolen    string        // "jam:SWITCH" or "postdate:SWITCH": the switch whose key the liar has
+	Stolen    string        // "jam:SWITCH", "stuff:SWITCH" or "postdate:SWITCH": the switch whose key the liar has
 }
 
 // ParseLie reads the form that [Lie.String] writes.
@@ -64,10 +73,10 @@ func ParseLie(text string) (Lie, error) {
 		lie.Every = fromMillis(ms)
 	case lie.Kind == Censor && (strings.EqualFold(detail, "one") || detail == "1"):
 		lie.OneSwitch = true
-	case (lie.Kind == Jam || lie.Kind == Postdate) && detail != "":
+	case (lie.Kind == Jam || lie.Kind == Stuff || lie.Kind == Postdate) && detail != "":
 		lie.Stolen = detail
 	case detailed:
-		return Lie{}, fmt.Errorf("%.80q: only slow:MS, censor:one, jam:SWITCH and postdate:SWITCH have a part after the colon", text)
+		return Lie{}, fmt.Errorf("%.80q: only slow:MS, censor:one, jam:SWITCH, stuff:SWITCH and postdate:SWITCH have a part after the colon", text)
 	}
 	return lie, nil
 }

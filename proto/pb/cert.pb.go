@@ -671,10 +671,12 @@ func (x *TermEnd) GetVotes() []*Endorsement {
 type Block struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header []byte                 `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	// The proposer's signature of the header.
+	// The leader's signature of the header. Only proofs of lies have one, and
+	// blocks from before there were cuts.
 	Signature []byte   `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	Entries   [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
-	// An encoded Opening, in the first block of a term only.
+	// The encoded Cut that the block was made from. A block from before there
+	// were cuts has an Opening here if it is its term's first, and else nothing.
 	Opening       []byte `protobuf:"bytes,4,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -802,7 +804,7 @@ type Batch struct {
 	Stamp     *Stamp   `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Entries   [][]byte `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	Signature []byte   `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The entries are overdue: the receiver times them, or as leader takes them first.
+	// It is no longer set, but the signature in an older proof covers it.
 	Overdue       bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

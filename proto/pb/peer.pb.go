@@ -33,7 +33,6 @@ type PeerMessage struct {
 	//	*PeerMessage_TermEnd
 	//	*PeerMessage_EpochChange
 	//	*PeerMessage_Fetch
-	//	*PeerMessage_Batch
 	//	*PeerMessage_Ping
 	//	*PeerMessage_Pong
 	//	*PeerMessage_Probe
@@ -41,6 +40,7 @@ type PeerMessage struct {
 	//	*PeerMessage_CatchupRequest
 	//	*PeerMessage_CatchupReply
 	//	*PeerMessage_DecisionSeal
+	//	*PeerMessage_Lane
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -146,15 +146,6 @@ func (x *PeerMessage) GetFetch() *Fetch {
 	return nil
 }
 
-func (x *PeerMessage) GetBatch() *Batch {
-	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_Batch); ok {
-			return x.Batch
-		}
-	}
-	return nil
-}
-
 func (x *PeerMessage) GetPing() *Ping {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_Ping); ok {
@@ -218,12 +209,21 @@ func (x *PeerMessage) GetDecisionSeal() *DecisionSeal {
 	return nil
 }
 
+func (x *PeerMessage) GetLane() *LaneMessage {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Lane); ok {
+			return x.Lane
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
 
 type PeerMessage_Block struct {
-	// A proposal, or a block that was asked for.
+	// A block that was asked for.
 	Block *Block `protobuf:"bytes,1,opt,name=block,proto3,oneof"`
 }
 
@@ -251,10 +251,6 @@ type PeerMessage_EpochChange struct {
 
 type PeerMessage_Fetch struct {
 	Fetch *Fetch `protobuf:"bytes,7,opt,name=fetch,proto3,oneof"`
-}
-
-type PeerMessage_Batch struct {
-	Batch *Batch `protobuf:"bytes,8,opt,name=batch,proto3,oneof"`
 }
 
 type PeerMessage_Ping struct {
@@ -286,6 +282,10 @@ type PeerMessage_DecisionSeal struct {
 	DecisionSeal *DecisionSeal `protobuf:"bytes,15,opt,name=decision_seal,json=decisionSeal,proto3,oneof"`
 }
 
+type PeerMessage_Lane struct {
+	Lane *LaneMessage `protobuf:"bytes,16,opt,name=lane,proto3,oneof"`
+}
+
 func (*PeerMessage_Block) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Vote) isPeerMessage_Kind() {}
@@ -299,8 +299,6 @@ func (*PeerMessage_TermEnd) isPeerMessage_Kind() {}
 func (*PeerMessage_EpochChange) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Fetch) isPeerMessage_Kind() {}
-
-func (*PeerMessage_Batch) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Ping) isPeerMessage_Kind() {}
 
@@ -316,14 +314,14 @@ func (*PeerMessage_CatchupReply) isPeerMessage_Kind() {}
 
 func (*PeerMessage_DecisionSeal) isPeerMessage_Kind() {}
 
+func (*PeerMessage_Lane) isPeerMessage_Kind() {}
+
 // Handover goes to the leader of a new term.
 type Handover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vote  *Vote                  `protobuf:"bytes,1,opt,name=vote,proto3" json:"vote,omitempty"`
 	// The lock that the vote names, unless that is the epoch's anchor.
-	Lock *Certificate `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
-	// The hash of the newest block that the sender prepared.
-	Prepared      []byte `protobuf:"bytes,3,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	Lock          *Certificate `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,13 +366,6 @@ func (x *Handover) GetVote() *Vote {
 func (x *Handover) GetLock() *Certificate {
 	if x != nil {
 		return x.Lock
-	}
-	return nil
-}
-
-func (x *Handover) GetPrepared() []byte {
-	if x != nil {
-		return x.Prepared
 	}
 	return nil
 }
@@ -559,7 +550,7 @@ type Pong struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Lock  *Mark                  `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
-	// False while the sender is probing, catching up or rejoining, or has just caught the asker lying.
+	// False while the sender is probing, catching up or rejoining.
 	Voting        bool `protobuf:"varint,3,opt,name=voting,proto3" json:"voting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -760,7 +751,7 @@ var File_cairn_v1_peer_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/peer.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\"\x80\x06\n" +
+	"\x13cairn/v1/peer.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x14cairn/v1/lanes.proto\"\x8a\x06\n" +
 	"\vPeerMessage\x12'\n" +
 	"\x05block\x18\x01 \x01(\v2\x0f.cairn.v1.BlockH\x00R\x05block\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.cairn.v1.VoteH\x00R\x04vote\x120\n" +
@@ -768,8 +759,7 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\vcertificate\x18\x04 \x01(\v2\x15.cairn.v1.CertificateH\x00R\vcertificate\x12.\n" +
 	"\bterm_end\x18\x05 \x01(\v2\x11.cairn.v1.TermEndH\x00R\atermEnd\x12:\n" +
 	"\fepoch_change\x18\x06 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\vepochChange\x12'\n" +
-	"\x05fetch\x18\a \x01(\v2\x0f.cairn.v1.FetchH\x00R\x05fetch\x12'\n" +
-	"\x05batch\x18\b \x01(\v2\x0f.cairn.v1.BatchH\x00R\x05batch\x12$\n" +
+	"\x05fetch\x18\a \x01(\v2\x0f.cairn.v1.FetchH\x00R\x05fetch\x12$\n" +
 	"\x04ping\x18\t \x01(\v2\x0e.cairn.v1.PingH\x00R\x04ping\x12$\n" +
 	"\x04pong\x18\n" +
 	" \x01(\v2\x0e.cairn.v1.PongH\x00R\x04pong\x12'\n" +
@@ -778,12 +768,12 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"probeReply\x12C\n" +
 	"\x0fcatchup_request\x18\r \x01(\v2\x18.cairn.v1.CatchupRequestH\x00R\x0ecatchupRequest\x12=\n" +
 	"\rcatchup_reply\x18\x0e \x01(\v2\x16.cairn.v1.CatchupReplyH\x00R\fcatchupReply\x12=\n" +
-	"\rdecision_seal\x18\x0f \x01(\v2\x16.cairn.v1.DecisionSealH\x00R\fdecisionSealB\x06\n" +
-	"\x04kind\"u\n" +
+	"\rdecision_seal\x18\x0f \x01(\v2\x16.cairn.v1.DecisionSealH\x00R\fdecisionSeal\x12+\n" +
+	"\x04lane\x18\x10 \x01(\v2\x15.cairn.v1.LaneMessageH\x00R\x04laneB\x06\n" +
+	"\x04kindJ\x04\b\b\x10\t\"_\n" +
 	"\bHandover\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.cairn.v1.VoteR\x04vote\x12)\n" +
-	"\x04lock\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x04lock\x12\x1a\n" +
-	"\bprepared\x18\x03 \x01(\fR\bprepared\"3\n" +
+	"\x04lock\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x04lockJ\x04\b\x03\x10\x04\"3\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\x04R\x05above\"H\n" +
@@ -838,10 +828,10 @@ var file_cairn_v1_peer_proto_goTypes = []any{
 	(*Certificate)(nil),    // 10: cairn.v1.Certificate
 	(*TermEnd)(nil),        // 11: cairn.v1.TermEnd
 	(*EpochChange)(nil),    // 12: cairn.v1.EpochChange
-	(*Batch)(nil),          // 13: cairn.v1.Batch
-	(*CatchupRequest)(nil), // 14: cairn.v1.CatchupRequest
-	(*CatchupReply)(nil),   // 15: cairn.v1.CatchupReply
-	(*DecisionSeal)(nil),   // 16: cairn.v1.DecisionSeal
+	(*CatchupRequest)(nil), // 13: cairn.v1.CatchupRequest
+	(*CatchupReply)(nil),   // 14: cairn.v1.CatchupReply
+	(*DecisionSeal)(nil),   // 15: cairn.v1.DecisionSeal
+	(*LaneMessage)(nil),    // 16: cairn.v1.LaneMessage
 }
 var file_cairn_v1_peer_proto_depIdxs = []int32{
 	8,  // 0: cairn.v1.PeerMessage.block:type_name -> cairn.v1.Block
@@ -851,14 +841,14 @@ var file_cairn_v1_peer_proto_depIdxs = []int32{
 	11, // 4: cairn.v1.PeerMessage.term_end:type_name -> cairn.v1.TermEnd
 	12, // 5: cairn.v1.PeerMessage.epoch_change:type_name -> cairn.v1.EpochChange
 	2,  // 6: cairn.v1.PeerMessage.fetch:type_name -> cairn.v1.Fetch
-	13, // 7: cairn.v1.PeerMessage.batch:type_name -> cairn.v1.Batch
-	4,  // 8: cairn.v1.PeerMessage.ping:type_name -> cairn.v1.Ping
-	5,  // 9: cairn.v1.PeerMessage.pong:type_name -> cairn.v1.Pong
-	6,  // 10: cairn.v1.PeerMessage.probe:type_name -> cairn.v1.Probe
-	7,  // 11: cairn.v1.PeerMessage.probe_reply:type_name -> cairn.v1.ProbeReply
-	14, // 12: cairn.v1.PeerMessage.catchup_request:type_name -> cairn.v1.CatchupRequest
-	15, // 13: cairn.v1.PeerMessage.catchup_reply:type_name -> cairn.v1.CatchupReply
-	16, // 14: cairn.v1.PeerMessage.decision_seal:type_name -> cairn.v1.DecisionSeal
+	4,  // 7: cairn.v1.PeerMessage.ping:type_name -> cairn.v1.Ping
+	5,  // 8: cairn.v1.PeerMessage.pong:type_name -> cairn.v1.Pong
+	6,  // 9: cairn.v1.PeerMessage.probe:type_name -> cairn.v1.Probe
+	7,  // 10: cairn.v1.PeerMessage.probe_reply:type_name -> cairn.v1.ProbeReply
+	13, // 11: cairn.v1.PeerMessage.catchup_request:type_name -> cairn.v1.CatchupRequest
+	14, // 12: cairn.v1.PeerMessage.catchup_reply:type_name -> cairn.v1.CatchupReply
+	15, // 13: cairn.v1.PeerMessage.decision_seal:type_name -> cairn.v1.DecisionSeal
+	16, // 14: cairn.v1.PeerMessage.lane:type_name -> cairn.v1.LaneMessage
 	9,  // 15: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
 	10, // 16: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
 	3,  // 17: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
@@ -882,6 +872,7 @@ func file_cairn_v1_peer_proto_init() {
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_decision_proto_init()
+	file_cairn_v1_lanes_proto_init()
 	file_cairn_v1_peer_proto_msgTypes[0].OneofWrappers = []any{
 		(*PeerMessage_Block)(nil),
 		(*PeerMessage_Vote)(nil),
@@ -890,7 +881,6 @@ func file_cairn_v1_peer_proto_init() {
 		(*PeerMessage_TermEnd)(nil),
 		(*PeerMessage_EpochChange)(nil),
 		(*PeerMessage_Fetch)(nil),
-		(*PeerMessage_Batch)(nil),
 		(*PeerMessage_Ping)(nil),
 		(*PeerMessage_Pong)(nil),
 		(*PeerMessage_Probe)(nil),
@@ -898,6 +888,7 @@ func file_cairn_v1_peer_proto_init() {
 		(*PeerMessage_CatchupRequest)(nil),
 		(*PeerMessage_CatchupReply)(nil),
 		(*PeerMessage_DecisionSeal)(nil),
+		(*PeerMessage_Lane)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,32 @@
+// Package lanes spreads batches of entries and puts them in order, for one term. The leader carries
+// no data: its duty is of constant size, so one clock can time it whatever the load. The package is
+// a pure state machine, and does not know what entries mean. Agreement on the blocks that come of
+// this order is the business of package consensus, and does not depend on anything here.
+//
+// # Rules
+//
+// The numbers are for seven controllers: five is a quorum, and three is f+1.
+//
+//  1. Lanes. Each controller sends its own batches to everyone. They form a chain, its lane, which may
+//     reach a window past the lane's final position. A lying or restarted owner may fork its lane. That
+//     is no offence: the cuts choose one branch, and an owner whose branch loses starts again from there.
+//  2. Acks. A controller acks a batch that it holds, within the window. It also acks any id that three
+//     have acked, so five acks anywhere become five everywhere within two hops. A batch with five acks is
+//     due, and at least one honest controller holds it.
+//  3. Cuts. The leader signs cuts, each naming the next due batches, up to one block's length. After a
+//     heartbeat without any, it signs an empty one.
+//  4. Admission. A voter admits the next cut once its batches are due, its time is acceptable and a token
+//     pays for it. It then forwards the cut to everyone, which is its ack. Three acks admit a cut and its
+//     ancestors regardless, so local tests cannot split the voters. Five acks confirm it: every honest
+//     voter can then make the block without the leader.
+//  5. The clock. The leader owes a confirmed cut from when a batch falls due, or a heartbeat after the last
+//     one. [Term.Owed] says since when.
+//
+// Every lane starts empty in a new term, and each owner puts back the batches that are not final. So
+// nothing here is stored, and whatever was lost or stuck in one term is gone in the next.
+//
+// # Bounds
+//
+// A controller holds two windows of each owner's batches, a fixed number of acks from each peer for each
+// lane, and one cut for each height up to a horizon. Errors from Receive are things that no honest peer does.
+package lanes

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/blocktime"
+	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/derive"
+	"github.com/cairn-sdn/cairn/internal/evidence"
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// order is what joins the lanes to the rest, within one epoch.
+type order struct {
+	// certified is the highest certificate that the lanes have been told of.
+	certified cert.Mark
+	// The head has been short of the height awaited since awaitedAt.
+	awaited   uint64
+	awaitedAt time.Duration
+	// passed lists the controller's own final batches until the head has come that far.
+	passed []lanes.Passed[*derive.Parcel]
+}
+
+// followTerm starts over if the core has entered a new term.
+func (r *Replica) followTerm() {
+	if r.core.Term() != r.lanes.Number() {
+		r.beginTerm()
+	}
+}
+
+func (r *Replica) beginTerm() {
+	config := lanes.Config[*derive.Parcel]{Signer: r.self, Roster: r.roster(), Term: r.core.Term(), Limits: r.limits, Host: laneHost{r}}
+	r.lanes = lanes.NewTerm(r.awake, config, r.lanes)
+	r.order.certified = cert.Mark{}
+	r.followCertificates()
+	r.watchTerm()
+	r.wakeAt(r.now)
+}
+
+// followCertificates tells the lanes how far the log has come, and reports whether there is a new certificate.
+func (r *Replica) followCertificates() bool {
+	o, applied := &r.order, r.core.Base().Header.Height
+	_, target := r.core.Target()
+	r.lanes.Applied(applied)
+	if applied >= o.awaited {
+		o.awaited, o.awaitedAt = target.Height, r.awake
+	}
+	if target == o.certified {
+		return false
+	}
+	o.certified = target
+	if r.lanes.Certified(r.awake, target.Height); target.Term == r.core.Term() {
+		r.watch.judge.Certified(r.awake)
+	}
+	return true
+}
+
+// runLanes opens the term if this controller can, and carries out what the lanes ask for.
+func (r *Replica) runLanes() {
+	r.followTerm()
+	if o, ok := r.core.Open(); ok {
+		barren := r.core.Term() - 1 - r.order.certified.Term
+		at := blocktime.Opening(r.wall(), o.Header.Time, r.limits.Promise, barren > uint64(r.roster().F())) //nolint:gosec // F is not negative.
+		r.lanes.Open(r.awake, lanes.Opening{Handovers: o.Handovers, Lock: o.Lock, Block: o.Header.Hash(), Height: o.Header.Height, Time: at})
+	}
+	if r.core.Barred() {
+		r.lanes.Resign()
+	}
+	out := r.lanes.Flush(r.awake, slices.ContainsFunc(r.out.Send, func(e Envelope) bool { return len(e.To) > 1 }))
+	for _, m := range out.Send {
+		r.out.Send = append(r.out.Send, Envelope{To: m.To, Message: m.Body, Bulk: m.Bulk})
+	}
+	for _, p := range out.Acked {
+		r.chain.checker.Add(p)
+	}
+	for _, c := range out.Admitted {
+		r.watch.dates.Observe(blocktime.Arrival{Awake: r.awake, Wall: r.wall()}, c.Wire.Time)
+	}
+	if out.Rivals != nil {
+		r.chargeRivals(out.Rivals[0], out.Rivals[1])
+	}
+	r.order.passed = append(r.order.passed, out.Passed...)
+	r.wakeWhen(out.Wake)
+}
+
+func (r *Replica) wall() time.Time {
+	if r.wallAt == nil {
+		return r.now
+	}
+	return r.wallAt(r.now)
+}
+
+// laneHost implements lanes.Host.
+type laneHost struct{ *Replica }
+
+func (laneHost) Unpack(b *pb.Batch, length evidence.Work) *derive.Parcel {
+	return derive.NewParcel(b, length)
+}
+
+func (h laneHost) CheckOpening(c *lanes.Cut) (int64, error) {
+	return h.core.CheckOpening(&pb.Opening{Handovers: c.Wire.Handovers, Lock: c.Wire.Lock}, c.Parent, c.Wire.Height-1)
+}
+
+func (h laneHost) Timely(parent, cut int64) bool { return blocktime.Admits(h.wall(), parent, cut) }
+
+func (h laneHost) Date(parent int64) int64 { return blocktime.Next(h.wall(), parent) }
+
+func (h laneHost) Stamp() *pb.Stamp { return h.stamp() }
+
+func (h laneHost) Convicted(m ident.Member) bool { return h.convicted(m) }
+
+func (h laneHost) Behind() bool { return h.awake-h.order.awaitedAt > h.limits.Deadline }
+
+func (r *Replica) stamp() *pb.Stamp {
+	standing := r.head.View.Standing(r.self.ID)
+	return &pb.Stamp{Incarnation: standing.Incarnation, Pardon: standing.Pardon}
+}

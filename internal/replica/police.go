@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/ident"
+)
+
+// ban is what a peer has earned by an offence.
+type ban struct {
+	until time.Duration
+	// pardon is the peer's at the time. A new one ends the ban.
+	pardon uint64
+}
+
+// offence records something that no honest peer does, and stops listening to that peer for two promises.
+// So a liar can make a controller do costly work in vain only about once a second. Getting no answers,
+// it also turns stale, and its switches use other homes.
+func (r *Replica) offence(member ident.Member, err error) {
+	if p := r.peer(member); !r.banned(p) {
+		p.ban = ban{r.awake + 2*r.limits.Promise, r.head.View.Plan().Pardon(member)}
+	}
+	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err})
+}
+
+func (r *Replica) banned(p *peer) bool {
+	return r.awake < p.ban.until && p.ban.pardon == r.head.View.Plan().Pardon(p.id)
+}
+
+// doubt records what may be a lie, once a heartbeat. Its sender may just be late, but nothing tells which.
+func (r *Replica) doubt(member ident.Member, err error) {
+	if p := r.peer(member); !p.doubted {
+		p.doubted = true
+		r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err, Doubtful: true})
+	}
+}
+
+func (r *Replica) convicted(member ident.Member) bool { return r.head.View.Standing(member).Convicted }

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
+	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
+
+// record starts a transcript just after a block, and compares it with the file of that name when the test ends.
+func record(t *testing.T, name string, n int, story string) *cluster {
+	t.Parallel()
+	c := newCluster(t, n, 2)
+	height := c.member(1).head.Header.Height
+	c.await("a block", func() bool { return c.member(1).head.Header.Height > height })
+	c.run(hop)
+	c.script, c.zero = new(strings.Builder), c.now
+	fmt.Fprintf(c.script, "# %s\n# There are %d controllers, and c1 leads. A message takes %v and a sync %v. Times are in ms. Pings are left out.\n\n",
+		story, n, hop, syncTime)
+	t.Cleanup(func() {
+		path := filepath.Join("testdata", name+".txt")
+		if *update {
+			must.Pass(t, os.WriteFile(path, []byte(c.script.String()), 0o644))
+		}
+		if got := c.script.String(); got != string(must.Get(os.ReadFile(path))) {
+			t.Errorf("the transcript is not that in %s; -update rewrites it:\n%s", path, got)
+		}
+	})
+	return c
+}
+
+func (c *cluster) say(format string, args ...any) {
+	if c.script != nil {
+		fmt.Fprintf(c.script, "%6.1f  %s\n", float64(c.now-c.zero)/float64(ms), fmt.Sprintf(format, args...))
+	}
+}
+
+func (c *cluster) narrate(m *member, e *Effects) {
+	if c.script == nil {
+		return
+	}
+	s := &e.Status
+	for _, o := range e.Offences {
+		c.say("c%d holds against c%d: %v", m.id, o.Member, o.Err)
+	}
+	for _, commit := range e.Commits {
+		if len(commit.Blocks) > 0 {
+			c.say("c%d commits block %d with %d entries", m.id, commit.Head.Header.Height, len(commit.Blocks[0].Entries))
+		}
+	}
+	if s.Doubt != "" && s.Doubt != m.last.Doubt {
+		c.say("c%d doubts: %s", m.id, s.Doubt)
+	}
+	if s.Phase != m.last.Phase {
+		c.say("c%d is %s", m.id, s.Phase)
+	}
+	for _, envelope := range e.Send {
+		if text := describe(s.Lineage.Roster(), m.id, envelope.Message); text != "" {
+			to := "all"
+			if len(envelope.To) < s.Lineage.Roster().N()-1 {
+				to = strings.ReplaceAll(strings.Trim(fmt.Sprint(envelope.To), "[]"), " ", ",c")
+				to = "c" + to
+			}
+			c.say("c%d -> %s: %s", m.id, to, text)
+		}
+	}
+}
+
+func describe(roster *cert.Roster, from ident.Member, m *pb.PeerMessage) string {
+	switch k := m.Kind.(type) {
+	case *pb.PeerMessage_Lane:
+		return describeLane(roster, from, k.Lane)
+	case *pb.PeerMessage_Vote:
+		if k.Vote.Kind == cert.Complaint {
+			return fmt.Sprint("complaint about term ", k.Vote.Term)
+		}
+		return fmt.Sprintf("%s block %d", strings.ToLower(strings.TrimPrefix(k.Vote.Kind.String(), "VOTE_KIND_")), k.Vote.Height)
+	case *pb.PeerMessage_Handover:
+		return fmt.Sprintf("handover for term %d, with the lock of block %d", k.Handover.Vote.Term, k.Handover.Vote.Height)
+	case *pb.PeerMessage_TermEnd:
+		return fmt.Sprintf("term %d has ended", k.TermEnd.Term)
+	case *pb.PeerMessage_Certificate:
+		return fmt.Sprint("certificate of block ", must.Get(cert.ParseHeader(k.Certificate.Header)).Height)
+	case *pb.PeerMessage_Block:
+		return fmt.Sprint("block ", must.Get(cert.ParseHeader(k.Block.Header)).Height)
+	case *pb.PeerMessage_Ping, *pb.PeerMessage_Pong:
+		return ""
+	}
+	kind := m.ProtoReflect().WhichOneof(m.ProtoReflect().Descriptor().Oneofs().Get(0))
+	return strings.ReplaceAll(string(kind.Name()), "_", " ")
+}
+
+func describeLane(roster *cert.Roster, from ident.Member, m *pb.LaneMessage) string {
+	switch k := m.Kind.(type) {
+	case *pb.LaneMessage_Batch:
+		if k.Batch.Batch == nil {
+			return "batch" + names(must.Get(lanes.ParseIDs(k.Batch.Id))) + ", as in the term before"
+		}
+		return fmt.Sprintf("batch%s with %d entries", names(must.Get(lanes.ParseIDs(k.Batch.Id))), len(k.Batch.Batch.Entries))
+	case *pb.LaneMessage_Acks:
+		return "ack" + names(must.Get(lanes.ParseIDs(slices.Concat(k.Acks.Held, k.Acks.Echoed))))
+	case *pb.LaneMessage_Fetch:
+		return "fetch" + names(must.Get(lanes.ParseIDs(k.Fetch)))
+	case *pb.LaneMessage_Rival:
+		return fmt.Sprint("one of two rival cuts ", must.Get(lanes.ParseCut(roster, k.Rival.Cut)).Wire.Height)
+	}
+	cut := must.Get(lanes.ParseCut(roster, m.GetCut().Cut))
+	switch {
+	case from != roster.Leader(m.Term):
+		return fmt.Sprint("ack cut ", cut.Wire.Height)
+	case cut.Opens():
+		return fmt.Sprintf("cut %d, which opens term %d", cut.Wire.Height, m.Term)
+	case len(cut.Batches) == 0:
+		return fmt.Sprintf("cut %d, empty", cut.Wire.Height)
+	}
+	return fmt.Sprintf("cut %d of%s", cut.Wire.Height, names(cut.Batches))
+}
+
+// names calls the third batch of c2's lane c2.3.
+func names(ids []lanes.ID) (text string) {
+	for _, id := range ids {
+		text += fmt.Sprintf(" c%d.%d", id.Owner, id.From.Count+1)
+	}
+	return text
+}
+
+func (c *cluster) report() {
+	const home = 3
+	c.say("a switch reports to c%d", home)
+	c.submit(home, c.S[0].Report())
+}
+
+func (c *cluster) finish() {
+	c.tb.Helper()
+	c.await("the report is saved", c.saved)
+}
+
+func TestTranscriptOfANormalBlock(t *testing.T) {
+	c := record(t, "normal", 4, "A report goes from its home to everyone, and the leader only names its batch.")
+	c.report()
+	c.finish()
+}
+
+func TestTranscriptOfASlowLeader(t *testing.T) {
+	c := record(t, "slow-leader", 4, "The leader's cuts do not arrive. The batch is due, the clock runs out, and the next term takes it up.")
+	c.intercept = func(from, _ ident.Member, m *pb.PeerMessage) *pb.PeerMessage {
+		if from == 1 && m.GetLane().GetTerm() == 1 && m.GetLane().GetCut() != nil {
+			return nil
+		}
+		return m
+	}
+	c.report()
+	c.finish()
+}
+
+func TestTranscriptOfAnEquivocation(t *testing.T) {
+	c := record(t, "equivocation", 4, "The leader gives c4 a cut with another time. The voters' acks expose it, and it is deposed and convicted.")
+	c.intercept = func(from, to ident.Member, m *pb.PeerMessage) *pb.PeerMessage {
+		if l := m.GetLane(); from == 1 && to == 4 && l.GetTerm() == 1 && l.GetCut() != nil {
+			rival := must.Get(lanes.ParseCut(c.Plan.Roster(), l.GetCut().Cut)).Wire
+			rival.Time++
+			return lanes.CutMessage(l.Epoch, l.Term, lanes.SignCut(c.Signer(1), rival))
+		}
+		return m
+	}
+	c.report()
+	c.await("c1 is convicted", func() bool { return c.member(2).convicted(1) })
+	c.script.WriteString("\n")
+	c.say("c1 is convicted")
+}
+
+func TestTranscriptOfARestartInMidVote(t *testing.T) {
+	c := record(t, "restart", 4, "c2 is down for good. c4 loses power between its two votes for a block, and the block waits for it.")
+	c.member(2).Replica = nil
+	c.report()
+	votes := c.member(4).last.Votes
+	c.await("c4 prepares", func() bool { return c.member(4).last.Votes > votes })
+	c.say("c4 loses power, and starts again")
+	c.start(4)
+	c.finish()
+}
+
+func TestTranscriptOfAChangeOfMembers(t *testing.T) {
+	c := record(t, "members", 5, "The operators remove c5. A report that was sent too late for the old epoch commits in the new one.")
+	roster := c.Plan.NextRoster()
+	roster.Members = roster.Members[:4]
+	c.say("the operators give c2 the change")
+	c.submit(2, c.Change(&pb.PlanEdit{Roster: must.Get(roster.MarshalVT())}))
+	c.run(2 * hop)
+	c.report()
+	c.await("c5 is out", func() bool { return c.member(5).last.Phase == Outside })
+	c.member(5).Replica = nil
+	c.finish()
+}

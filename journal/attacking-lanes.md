@@ -1,0 +1,59 @@
+# Attacking the lanes
+
+## The problem
+
+The lanes were written in one go, and had been reviewed only on paper. The lab's liars, oracle and checker all assumed that a
+leader signs whole blocks. They had to be carried over without losing their aim, and the new rules needed attacks of their own.
+
+## Lying from outside the replica
+
+A liar is an honest replica with actors round it. That is harder with lanes, because batches and cuts are hash chains, and one
+changed link spoils all later ones.
+
+| Option | Verdict |
+|---|---|
+| Hooks inside the replica | Lying code in a deployed program. |
+| The liar runs its whole lane itself | Its switches would get no service, which changes every lie into a censor. |
+| **Add batches at the tip, and withhold the replica's rivals** | Chosen. The replica takes them for an earlier process's branch, and puts its own back after them. |
+
+At first the replica's rivals were not withheld. They mostly won the race, and `jam` got two boots through in 3 s where it tried
+sixty. For cuts, a `ghostwriter` signs its own chain, and hides it from the replica, which would otherwise prove the lie itself.
+
+## What reading found
+
+| Attack | Effect | Mend |
+|---|---|---|
+| Ids that follow nothing, other ones to each voter, acked by both liars | All echo 1,280 ids for each lying lane, and repeat them at every heartbeat: about 27 MB/s, by estimate | A direct ack needs the batch to continue its lane, and repeats back off |
+| Each batch to a different honest voter | One honest ack and two lying ones make an echo, so a lane got five times its rate | Echoes are charged too |
+| None: an owner that has not heard that its batch is final | After a change of leader it sent only the id of a batch that its peers had dropped | Batches are kept a little longer, and a bare id is fetched at once |
+
+## What running found
+
+| Attack | p99 | Mend |
+|---|---|---|
+| A liar says that it is behind, and a thief keeps its eighth of every honest lane full. The plan promises 500 reports a second. | 1,184 ms, simulated | The rate that lanes are held to has a floor |
+| The same at 5,000 a second, with liars that ack the flood for a second and then stop | 669 ms, simulated; 123 ms once mended | A lane's tokens cannot go into debt |
+| Two lanes of the longest reports, given to one honest holder only | 989 ms, on real processes that shared a busy machine | Every lane's bytes are capped, whether or not anyone is behind |
+| The leader and its successor are heard, but hear nothing | Two deadlines, where one had been enough | A successor that answers no ping is passed over |
+
+The second row was caused by the second mend of the table before. Charging echoes into debt looked like the strict choice, but
+liars can make an honest lane's batches echo. It was not needed either: a direct ack waits for its predecessor's, and by then
+that predecessor has emptied every voter's bucket.
+
+The first attempt at the first row showed nothing, with a p99 of 44 ms. The liars' own replicas were acking the honest batches,
+which lifted the limit that the lie was meant to impose. A lie that does no harm should be suspected before it is believed.
+
+## Showing that a change of leader loses nothing
+
+The old rule, that a leader keeps the blocks which it had prepared, has no meaning now that unlocked cuts are dropped. Checking
+each switch's stream is not enough either, since a switch sends a lost report again and hides the loss. So each controller
+records its own batches, and the checker and the oracle demand that they are first named in the order sent, with none left out.
+
+One seed in 1,100 broke that rule and was innocent. A restarted controller had signed a batch equal, byte for byte, to one from
+its earlier life. A batch now counts as in turn if it is so in any life that sent it.
+
+## The search for delays
+
+Schedules allow 30 s, so none of the attacks above would fail one. The search climbs over lists of moves, and holds the slowest
+report to the protocol's bound. It is a weak optimiser: each plot costs over a second, so it tries twelve for each seed. The
+attacks that passed the bound were found by reading the limits and writing the scenario, and were then added to its moves.

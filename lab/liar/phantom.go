@@ -1,0 +1,45 @@
+package liar
+
+import (
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/lab/workload"
+)
+
+const phantomEvery = 25 * time.Millisecond
+
+// phantom says that it holds every batch that it hears of, and serves none when asked. It also acks batches of
+// its own that it sends to nobody. The aim is a cut that names data which nobody can get.
+type phantom struct {
+	heard []lanes.ID
+	next  time.Time
+}
+
+func (a *phantom) hear(s *scene, e replica.Event) replica.Event {
+	r, _ := e.(replica.Received)
+	if s.inTerm(r.Message).GetFetch() != nil {
+		s.acted(workload.Phantom, "fetch")
+		return nil
+	}
+	for _, id := range s.acked(r.Message) {
+		if id.Owner == r.From {
+			a.heard = append(a.heard, id)
+		}
+	}
+	return e
+}
+
+func (a *phantom) speak(s *scene) {
+	if branch := s.lane.branch; s.every(phantomEvery, &a.next) && len(branch) > 0 {
+		digest := ident.Sum([]byte(s.now.String()))
+		a.heard = append(a.heard, lanes.ID{Owner: s.Signer.ID, From: branch[0], Length: lanes.MinLength, Digest: digest})
+	}
+	if len(a.heard) > 0 {
+		s.ack(a.heard...)
+		s.acted(workload.Phantom, "ack")
+	}
+	a.heard = nil
+}
