@@ -1,0 +1,85 @@
+# A view that the collector does not walk
+
+## The problem
+
+At eb3a524 the tree was 505,000 Go objects, and a report made about 20 more, in 2.9 KB. On separate 4-core machines at
+20,000 reports a second a controller spent 15.4 µs a report applying and 12.2 µs collecting. Worse than the mean was the
+tail: a collection walked the whole view for a few hundred milliseconds, and five workarounds had grown round that
+([runtime.md](runtime.md)). A prototype had shown that the same tree can live in slabs without pointers. It had no readers
+and no forks, and those are the hard part: a node that is reused while someone reads it is a wrong answer.
+
+## Who says that a version is dead
+
+About twenty places hold views: the chain of blocks that are not final, signature jobs, the ring for readers, the gateway, catch-up
+on both sides, checkpoints, the services' index, mirrors, and the lab's liars and oracle. Their reads also returned slices of nodes.
+
+| Option | Verdict |
+|---|---|
+| `Pin` and `Release` in every holder, with a check at each use | One missing `Pin` is at best a crash of the controller, and only under rare timing. Catching it needs an atomic or a second look around every read, and cannot cover a slice that was handed out. Not built. |
+| Free whatever is older than the oldest pin | One stale pin, such as a 30 s transfer or the founding view kept in a field, stops all reclaiming. Forks have no one order. Not built. |
+| Slabs as Go objects, packed again when they loosen | Safe, but it makes the garbage that it should remove ([view-memory.md](view-memory.md)). Not built. |
+| The `Tree` value is the pin, and Go's collector says when the last copy has gone | **Chosen.** It walks one small object for each version, and no node. |
+
+So there is no release to forget or to call too soon, and no holder changed. The rules that are left are inside one package: keep
+the pin alive while reading, and hand out copies. Copying costs one object for each page of a scan, and 190 bytes a report in a diff.
+
+The price is that nodes wait for a collection. The arena starts one for every 64 MiB that it hands out, as runtimes do
+for memory outside their heap. In a storm its 130 MiB of live nodes take 216 MiB of slabs. I first thought of putting the slabs on Go's heap, so that
+Go would pace itself. That does not settle: free cells count as live, which lengthens the time between collections, which needs more cells.
+
+## Which nodes a dead version frees
+
+| Option | Verdict |
+|---|---|
+| Each version lists the nodes that it replaced | Nearly free, and what the prototype did. It is right only for one chain that dies oldest first. Forks, and a transfer that borrows from an old tree, break it. |
+| Mark from the live roots, and sweep | By arithmetic 10 cache lines a report against about 30, and 20 at ten times the network. It must run beside edits that are under way. Not built. |
+| A count of holders in each node | **Chosen.** It is exact for any graph of versions, and a test can check every count. |
+
+Counts change only when a node is sealed, so an edit does no atomic write. Releasing costs 1.7 µs a report at 20,000 a second, off
+the commit path. That is three times what I had guessed, and it is the first thing to attack next.
+
+One trap was found by thought. A dropped batch and the version under it can die in the same collection, in either order. So a batch
+holds its base's root by count, and not by a Go pointer, or its cleanup could walk into cells that had been reused.
+
+## What each step gained
+
+`BenchmarkCold` on one core, side by side on a busy machine, in µs a report. Compare only within a row.
+
+| Step | Blocks of 25 | 250 | 2,000 | Garbage in blocks of 25 |
+|---|---|---|---|---|
+| Nodes in the arena, hashed in lanes | 15.8 → 13.4 | 10.8 → 8.5 | 8.2 → 6.2 | 2,880 → 770 B |
+| Costs and positions share a log of changes | not timed apart | | | 770 → 36 B, and about 150 for the occasional copy |
+| Cells in order of address (medians of three) | 16.3 → 12.6 | 8.9 → 7.1 | 8.2 → 7.8 | |
+| Wires found on all cores; entries fetched whole (medians of three) | 12.3 → 11.8 | 7.5 → 6.9 | 6.1 → 5.5 | |
+
+**Free lists were a mistake.** After one collection they gave cells in random order, so that each new node missed the TLB, which in a
+virtual machine costs as much as the cache miss. Blocks with a bitmap hand them out in rising order. They also catch a double free,
+and let an empty block serve another size.
+
+**New slabs stalled the edit that touched them.** In the first storm's profile a tenth of applying was the first write to a node. The
+next slab is now faulted in by another thread.
+
+**Lanes.** An 80-byte branch takes 68 ns in sixteen lanes against 175 in Go's library, and a 300-byte page 146 against 383, both on the busy machine. The
+library already uses the processor's SHA instructions, but one message is one chain of dependent rounds. `minio/sha256-simd` has lanes only behind
+a server goroutine, which costs more than a node's hash. So ours come from a generator of 170 lines.
+The prefetch instruction, which [view-memory.md](view-memory.md) removed, is back: unlike a read it cannot race, or hold up the instructions behind it.
+
+**The arrays beside the tree.** Copy-on-write pages made 700 bytes a report. In the arena each would have had to count 32 children. A flat array
+with a log of changes needs neither. Its weakness is a second editor of one version, which must copy the array. A route that avoids
+links was such an editor, so each of those questions would have cost the commit path a copy. It now lays a set over the table.
+Route searches were no slower: 45,000, 40,900 and 31,500 a CPU-second against 46,100, 43,300 and 27,300.
+
+**Parsing** a run of 25 entries into one object, with its hashes in lanes, took 2.0 µs an entry against 2.5. An entry still takes about 400 bytes.
+Reusing those needs to know when every job has finished with a batch, which is the problem above again, for about 0.3 µs.
+
+## On separate machines
+
+One run each, with the same signature code and runtime settings, from the profiles of three controllers, in µs a report. The checker passed on all four.
+The arena is that of 1570206, before the last step above.
+
+| | Applying | Releasing | Collecting | p50 / p99, ms |
+|---|---|---|---|---|
+| Storm, before | 17.2 | | 8.2 | 49 / 220 |
+| Storm, arena | 15.9 | 2.3 | 5.1 | 48 / 227 |
+| 20,000 a second, before | 15.4 | | 12.2 | 127 / 468 |
+| 20,000 a second, arena | 10.6 | 1.7 | 2.9 | 72 / 149 |
