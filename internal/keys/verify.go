@@ -2,6 +2,7 @@ package keys
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -71,9 +72,8 @@ type Batch[R Role] struct{ room *room }
 type room struct {
 	claims []ifma.Claim
 	// verifiers has the key of each claim.
-	verifiers   []*verifier
-	messages    []byte
-	libraryOnly bool
+	verifiers []*verifier
+	messages  []byte
 }
 
 var rooms = sync.Pool{New: func() any { return new(room) }}
@@ -90,7 +90,7 @@ func (b *Batch[R]) Add(v *Verifier[R], purpose Purpose[R], cluster ident.Cluster
 	}
 	r.messages = appendSigned(r.messages, purpose, cluster, digest)
 	r.claims = append(r.claims, ifma.Claim{Key: &v.fast, Message: r.messages[start:], Signature: sig})
-	r.verifiers, r.libraryOnly = append(r.verifiers, &v.verifier), r.libraryOnly || v.libraryOnly
+	r.verifiers = append(r.verifiers, &v.verifier)
 }
 
 // Verify returns each signature's verdict, in the order added, and empties the batch.
@@ -107,7 +107,8 @@ func (b *Batch[R]) Verify() []bool {
 func (b *Batch[R]) decide(verdicts []bool) {
 	r := b.room
 	switch {
-	case r.libraryOnly:
+	// This short loop is the first to read the keys, so their cache misses overlap.
+	case slices.ContainsFunc(r.verifiers, func(v *verifier) bool { return v != nil && v.libraryOnly }):
 		judge(r.claims, verdicts)
 	case Accelerated() != nil:
 		libraryVerify(r.claims, r.verifiers, verdicts)

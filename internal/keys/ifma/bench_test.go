@@ -11,7 +11,7 @@ func BenchmarkKernels(b *testing.B) {
 	v := verifiers.Get().(*verifier)
 	claims := workload(8, 8, false)
 	Verify(claims, make([]bool, 8))
-	v.multiply(&v.sums[0], claims, []int{0, 1, 2, 3, 4, 5, 6, 7})
+	v.multiply(&v.sums[0], claims, []int{0, 1, 2, 3, 4, 5, 6, 7}, new(upcoming))
 	p, z, build := &v.sums[0], &v.z[0], new(builder)
 	*z = p.e
 	keys := []*Key{claims[0].Key, claims[1].Key, claims[2].Key, claims[3].Key, claims[4].Key, claims[5].Key, claims[6].Key, claims[7].Key}

@@ -62,6 +62,11 @@ func chooseLarge(rows *row, signs *packed, tables *row, n int)
 //go:noescape
 func pointAddSecret(p *point, combs *secretComb, signs *vector, n int)
 
+// prefetchLine prefetches the cache line at an offset in each lane's table.
+//
+//go:noescape
+func prefetchLine(tables *row, offset int)
+
 // prefetchEntries prefetches the entries of rowsAhead rows.
 //
 //go:noescape

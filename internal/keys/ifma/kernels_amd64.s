@@ -5535,6 +5535,30 @@ again:
 	VZEROUPPER
 	RET
 
+// func prefetchLine(tables *byte, offset int)
+// Requires: AVX, MMX+
+TEXT ·prefetchLine(SB), $0-16
+	MOVQ       offset+8(FP), AX
+	MOVQ       tables+0(FP), CX
+	MOVQ       (CX), DX
+	MOVQ       8(CX), BX
+	MOVQ       16(CX), SI
+	MOVQ       24(CX), DI
+	MOVQ       32(CX), R8
+	MOVQ       40(CX), R9
+	MOVQ       48(CX), R10
+	MOVQ       56(CX), CX
+	PREFETCHT1 (DX)(AX*1)
+	PREFETCHT1 (BX)(AX*1)
+	PREFETCHT1 (SI)(AX*1)
+	PREFETCHT1 (DI)(AX*1)
+	PREFETCHT1 (R8)(AX*1)
+	PREFETCHT1 (R9)(AX*1)
+	PREFETCHT1 (R10)(AX*1)
+	PREFETCHT1 (CX)(AX*1)
+	VZEROUPPER
+	RET
+
 // func prefetchEntries(rows *byte)
 // Requires: AVX, MMX+
 TEXT ·prefetchEntries(SB), $0-8

@@ -18,6 +18,7 @@ func pointAddEntries(*point, *row, int)                        { unsupported() }
 func chooseSmall(*row, *packed, *row, int)                     { unsupported() }
 func chooseLarge(*row, *packed, *row, int)                     { unsupported() }
 func pointAddSecret(*point, *secretComb, *vector, int)         { unsupported() }
+func prefetchLine(*row, int)                                   { unsupported() }
 func prefetchEntries(*row)                                     { unsupported() }
 func copyLanes(_, _ *element, _ laneSet)                       { unsupported() }
 func swapLanes(_, _ *element, _ int)                           { unsupported() }

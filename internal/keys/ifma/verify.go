@@ -75,9 +75,14 @@ func (c *Claim) plausible() bool {
 // decide gives the chosen claims their verdicts. Their keys have tables of one shape.
 func (v *verifier) decide(claims []Claim, verdicts []bool) {
 	n := (len(v.chosen) + lanes - 1) / lanes
-	group := func(i int) []int { return v.chosen[i*lanes : min((i+1)*lanes, len(v.chosen))] }
+	group := func(i int) []int { return v.chosen[min(i*lanes, len(v.chosen)):min((i+1)*lanes, len(v.chosen))] }
+	next := smallTablesOf(claims, group(0))
+	for next.missing > 0 {
+		next.fetchMore()
+	}
 	for i := range n {
-		v.multiply(&v.sums[i], claims, group(i))
+		next = smallTablesOf(claims, group(i+1))
+		v.multiply(&v.sums[i], claims, group(i), &next)
 		v.sums[i].denominator(&v.z[i])
 	}
 	invertAll(v.z[:n], v.products[:])
@@ -110,11 +115,8 @@ func (v *verifier) differByTorsion(q *point, r *packed) laneSet {
 }
 
 // multiply leaves [s]B - [k]A of a group's claims in the first lanes of q.
-func (v *verifier) multiply(q *point, claims []Claim, group []int) {
+func (v *verifier) multiply(q *point, claims []Claim, group []int, next *upcoming) {
 	isLarge := claims[group[0]].Key.hasLargeTable()
-	if !isLarge {
-		v.prefetchSmallTables(claims, group)
-	}
 	for i, at := range group {
 		v.hasher.set(i, &claims[at])
 	}
@@ -135,7 +137,7 @@ func (v *verifier) multiply(q *point, claims []Claim, group []int) {
 			if isLarge {
 				key.setLarge(lane, c.Key.large.Load(), &k, part*combs)
 			} else {
-				key.set(lane, &c.Key.small.Load()[0], &k, part*columns)
+				key.set(lane, unsafe.Pointer(c.Key.small.Load()), &k, part*columns)
 			}
 		}
 	}
@@ -158,6 +160,7 @@ func (v *verifier) multiply(q *point, claims []Claim, group []int) {
 				pointDouble(q, 1)
 			}
 			pointAddEntries(q, &rows[i*small.combs], small.combs)
+			next.fetchMore()
 		}
 		q.stagger(width, columns, &v.room)
 	}
@@ -166,15 +169,31 @@ func (v *verifier) multiply(q *point, claims []Claim, group []int) {
 	runtime.KeepAlive(claims)
 }
 
-// prefetchSmallTables asks for parts of tables that are seldom in any cache, so that they arrive during the hashing.
-func (v *verifier) prefetchSmallTables(claims []Claim, group []int) {
-	for lane, at := range group {
-		table := uintptr(unsafe.Pointer(claims[at].Key.small.Load()))
-		for i := range uintptr(rowsAhead) {
-			v.rows[i][lane] = table + i*unsafe.Sizeof(smallTable{})/rowsAhead
-		}
+// upcoming are the small tables of a group. They are seldom in any cache, so they are fetched
+// during the work on the group before, a little at a time so that the processor never waits.
+type upcoming struct {
+	tables  row
+	missing int
+}
+
+func smallTablesOf(claims []Claim, group []int) (u upcoming) {
+	if len(group) == 0 || claims[group[0]].Key.hasLargeTable() {
+		return u
 	}
-	prefetchEntries(&v.rows[0])
+	for lane := range u.tables {
+		u.tables[lane] = uintptr(unsafe.Pointer(claims[group[min(lane, len(group)-1)]].Key.small.Load()))
+	}
+	u.missing = int(unsafe.Sizeof(smallTable{}))
+	return u
+}
+
+// fetchMore asks for one more cache line of each table.
+func (u *upcoming) fetchMore() {
+	const cacheLine = 64
+	if u.missing > 0 {
+		u.missing -= cacheLine
+		prefetchLine(&u.tables, u.missing)
+	}
 }
 
 // multiples says, for each lane, where its share of a table begins, and its share of a scalar.
@@ -183,12 +202,12 @@ type multiples struct {
 	tables row
 }
 
-func (m *multiples) set(lane int, first *entry, s *signs, lowestBit int) {
+func (m *multiples) set(lane int, first unsafe.Pointer, s *signs, lowestBit int) {
 	share := s.from(lowestBit)
 	m.signs.setLane(lane, &share)
-	m.tables[lane] = uintptr(unsafe.Pointer(first))
+	m.tables[lane] = uintptr(first)
 }
 
 func (m *multiples) setLarge(lane int, t *largeTable, s *signs, firstComb int) {
-	m.set(lane, &t[firstComb*largeComb], s, firstComb*large.teeth)
+	m.set(lane, unsafe.Pointer(&t[firstComb*largeComb]), s, firstComb*large.teeth)
 }

@@ -62,7 +62,7 @@ func TestVectorsDecideNoBranchAndNoAddress(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	scalar := regexp.MustCompile(`^(MOVQ|MOVBLZX|LEAQ|ANDQ|ADDQ|SUBQ|IMULQ|DECQ|JNZ|PREFETCHT0|KMOVB|VZEROUPPER|RET)\b[^Z]*$`)
+	scalar := regexp.MustCompile(`^(MOVQ|MOVBLZX|LEAQ|ANDQ|ADDQ|SUBQ|IMULQ|DECQ|JNZ|PREFETCHT[01]|KMOVB|VZEROUPPER|RET)\b[^Z]*$`)
 	vector := regexp.MustCompile(`^V\S+ .*, (Z\d+|K\d|-?\d*\(\w+\))$`)
 	leak := regexp.MustCompile(`^(KMOVB +K|V\S*(GATHER|SCATTER))|\([A-Z]\w[0-9]?\), (Z\d+, )?K\d, `)
 	for line := range strings.Lines(string(text)) {

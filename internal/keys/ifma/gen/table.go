@@ -158,6 +158,12 @@ func tableKernels() {
 			ADDQ(U8(vectorSize), row.Base)
 		})
 	})
+	kernel("prefetchLine", "tables *byte, offset int", func() {
+		offset := argument("offset")
+		for _, table := range addressesAt(pointee("tables")) {
+			PREFETCHT1(Mem{Base: table, Index: offset, Scale: 1})
+		}
+	})
 	kernel("prefetchEntries", "rows *byte", func() {
 		rows := pointee("rows")
 		for i := range rowsAhead {
