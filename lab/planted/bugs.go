@@ -28,7 +28,6 @@ var bugs = []bug{
 	{"an opening that need not follow the lock that it shows", "internal/consensus/opening.go", " || lock.Height != height || lock.Hash() != parent", ""},
 	{"handovers left unchecked", "internal/consensus/opening.go", "c.roster.VerifyQuorum(opening.Handovers); err != nil", "c.roster.VerifyQuorum(opening.Handovers); false"},
 	{"a batch's signatures left unchecked", "internal/derive/block.go", "if valid {", "if true {"},
-	{"a batch that need not match its id", "internal/lanes/id.go", " || Digest(b, id.Length) != id.Digest", ""},
 	{"a cut's signature left unchecked", "internal/lanes/admit.go", "signed.Signature); err != nil {", "signed.Signature); false {"},
 	{"a fetched block that need not match its header", "internal/consensus/block.go", "n.matchBody(); err != nil", "n.matchBody(); false"},
 	{"batches that are not put back in a new term", "internal/lanes/spread.go", "t.place(b.content, b.Digest, b.holders)", "_ = b"},
@@ -44,6 +43,8 @@ var bugs = []bug{
 
 // delays are bugs that only cost time. A schedule allows too much of that to show them, so the scenarios must.
 var delays = []bug{
+	{"a batch that need not match its id", "internal/lanes/id.go", " || Digest(b, id.Length) != id.Digest", ""},
+	{"lanes that go into debt", "internal/lanes/acks.go", "b.Length, Window, t.rate(l))", "b.Length, 3*Window, t.rate(l))"},
 	{"acks that are not echoed", "internal/lanes/acks.go", "b.ackers.count() >= t.weak {", "false {"},
 	{"a clock that times only empty cuts", "internal/lanes/clock.go", "owed = min(owed, max(l.since, b.dueAt))", "_ = b"},
 	{"batches that are never fetched", "internal/lanes/term.go", "\tt.fetch()\n", ""},
