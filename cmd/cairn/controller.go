@@ -5,7 +5,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/config"
 	"github.com/cairn-sdn/cairn/internal/controller"
-	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/internal/program"
 )
@@ -26,7 +25,6 @@ func controllerCommand() *cobra.Command {
 		}
 		log, closeLog := openLog()
 		defer closeLog()
-		cores.KeepSpareThreads()
 		go memory.Tune(cmd.Context())
 		return controller.Run(cmd.Context(), conf, controller.Standard(), log.With("controller", conf.Name))
 	}

@@ -11,13 +11,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/routers"
 	"github.com/cairn-sdn/cairn/internal/transport"
@@ -82,7 +82,7 @@ func New(config Config) http.Handler {
 		config.Routers = new(routers.Cache)
 	}
 	go config.Routers.Graph(config.Ring.Plan())
-	slots := cores.Count() / 2
+	slots := runtime.GOMAXPROCS(0) / 2
 	if config.Pressed != nil {
 		slots /= 2
 	}

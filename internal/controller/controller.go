@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/blocklog"
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/dispatch"
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/evidence"
@@ -178,7 +178,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, state durable.Stat
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
 	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record, Connections: files.switches})
 
-	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers)}
+	settings := replica.Config{Signer: c.signer, Workers: min(runtime.GOMAXPROCS(0), maxWorkers)}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post)

@@ -44,7 +44,6 @@ func newLoop(turn func() (time.Time, error)) *loop {
 
 // run lets turns be taken until ctx ends or one fails.
 func (l *loop) run(ctx context.Context) error {
-	defer l.alarm.Close()
 	defer context.AfterFunc(ctx, l.wake)()
 	for l.err == nil {
 		if l.wanted.Store(false); ctx.Err() != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/cairn-sdn/cairn/internal/arena"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/replica"
@@ -93,6 +94,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("cairn_switch_connections", "Open connections from switches.", float64(c.gateway.Connections()))
 	gauge("cairn_leader_deadline_seconds", "The time that the leader is given.", s.Deadline.Seconds())
 	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX-512 IFMA.", number(keys.Accelerated() == nil))
+	used, mapped := arena.Usage()
+	gauge("cairn_view_used_bytes", "Memory in the nodes of all versions of the view that are held, or not yet freed.", float64(used))
+	gauge("cairn_view_memory_bytes", "Memory taken from the system for those nodes, outside Go's heap.", float64(mapped))
 	gauge("cairn_promise_seconds", "The plan's promise for the 99th percentile of commits.", promise.Seconds())
 
 	latest := c.ring.Latest()

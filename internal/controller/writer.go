@@ -86,7 +86,6 @@ func (w *writer) busyFor(now time.Time) time.Duration {
 
 // run returns when ctx ends, or with the disk's first error. Slow work goes to background.
 func (w *writer) run(ctx context.Context, background *errgroup.Group) error {
-	defer w.alarm.Close()
 	defer context.AfterFunc(ctx, w.alarm.Ring)()
 	for ctx.Err() == nil {
 		if upkeep := w.store.Upkeep(); upkeep != nil {

@@ -9,6 +9,7 @@ package gateway
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/keys"
@@ -113,7 +113,7 @@ type client struct {
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		config: config, crew: crew{size: min(max(cores.Count()/2, 1), maxWriters), wake: make(chan struct{})},
+		config: config, crew: crew{size: min(max(runtime.GOMAXPROCS(0)/2, 1), maxWriters), wake: make(chan struct{})},
 		switches: map[ident.Switch]*client{},
 		parked:   map[*session]struct{}{}, refused: map[*session]struct{}{},
 		untold: round{pace: rate.NewLimiter(newsRate, newsBurst)}, unwarned: round{pace: rate.NewLimiter(crowdNewsRate, crowdNewsBurst)},

@@ -2,8 +2,7 @@ package merkle
 
 import (
 	"fmt"
-
-	"github.com/cairn-sdn/cairn/internal/cores"
+	"runtime"
 )
 
 // editsPerWorker is the fewest edits whose hashing repays waking another core.
@@ -92,7 +91,7 @@ func (b *Batch) Commit() Tree {
 	if b.drafting {
 		w := takeWorkshop()
 		defer w.leave()
-		b.tree.root = w.sealOn(b.tree.root, min(b.edits/editsPerWorker, 2*cores.Count()))
+		b.tree.root = w.sealOn(b.tree.root, min(b.edits/editsPerWorker, 2*runtime.GOMAXPROCS(0)))
 		b.tree.pin.settle(w, b.tree.root)
 		b.drafting, b.edits = false, 0
 	}

@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/cairn-sdn/cairn/internal/cores"
 )
 
 // streamFormat starts a stored tree. Pieces follow, each after its length as
@@ -115,7 +114,7 @@ func readPieces(r io.Reader, base ref) (map[Hash]ref, error) {
 		pieces = map[Hash]ref{}
 		group  errgroup.Group
 	)
-	buffers := make(chan []byte, cores.Count()+1)
+	buffers := make(chan []byte, runtime.GOMAXPROCS(0)+1)
 	for range cap(buffers) {
 		buffers <- nil
 	}

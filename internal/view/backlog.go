@@ -2,9 +2,9 @@ package view
 
 import (
 	"iter"
+	"runtime"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/fact"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -97,7 +97,7 @@ func (b *backlog) workers() int {
 	if b.work < 2*workPerWorker {
 		return 1
 	}
-	return min(int(b.work/workPerWorker), cores.Count())
+	return min(int(b.work/workPerWorker), runtime.GOMAXPROCS(0))
 }
 
 // spareBacklogs saves making a backlog for each block. A sync.Pool would keep one for each core, and

@@ -1,11 +1,11 @@
 package view
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/costs"
 	"github.com/cairn-sdn/cairn/internal/fact"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -33,7 +33,7 @@ func (v *View) linked() *links {
 func (v *View) deriveLinks() *links {
 	switches := v.plan.NumSwitches()
 	usable := make([]uint32, v.plan.NumLinks())
-	quarantined := make([][]fact.Link, min(cores.Count(), 1+switches/switchesPerWorker))
+	quarantined := make([][]fact.Link, min(runtime.GOMAXPROCS(0), 1+switches/switchesPerWorker))
 	var (
 		wg    sync.WaitGroup
 		taken atomic.Int64

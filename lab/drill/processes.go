@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/child"
@@ -64,7 +63,6 @@ func controllerProcess() *cobra.Command {
 		if shared {
 			o.Adapt = trunk.Adapt
 		}
-		cores.KeepSpareThreads()
 		go memory.Tune(cmd.Context())
 		o.In, o.Out, o.Log = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 		return node.Run(cmd.Context(), o)

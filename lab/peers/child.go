@@ -9,8 +9,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
-	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/lab/child"
 	"github.com/cairn-sdn/cairn/lab/peers/load"
@@ -56,7 +56,11 @@ func runChild(role, text string) error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	go memory.Tune(ctx) // Every system gets the collector's settings that Cairn has.
+	if role == "cairn" {
+		go memory.Tune(ctx)
+	} else {
+		debug.SetGCPercent(400) // The others are given speed at the cost of memory.
+	}
 	if role == fleetRole {
 		return runFleet(ctx, s)
 	}
@@ -67,7 +71,6 @@ func runChild(role, text string) error {
 	if role == proxyRole {
 		return proxy.Run(ctx, s)
 	}
-	cores.KeepSpareThreads()
 	if s.Profile != "" {
 		defer child.AwaitProfile(s.Profile)()
 	}

@@ -16,7 +16,8 @@ const courierIdle = 200 * time.Millisecond
 type courier struct {
 	mu    sync.Mutex
 	alarm *alarm.Alarm // It is nil while there is no goroutine.
-	calls []call       // They are in order of time.
+	nudge nudge
+	calls []call // They are in order of time.
 	// busy is set while the goroutine is awake, and will set the alarm itself.
 	busy bool
 }
@@ -32,17 +33,17 @@ func (k *courier) expect(c *conn, due time.Time) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.alarm == nil {
-		k.alarm = alarm.New()
+		k.alarm, k.nudge = alarm.New(), newNudge()
 		go k.run(k.alarm)
 	}
 	i, _ := slices.BinarySearchFunc(k.calls, due, func(c call, t time.Time) int { return c.due.Compare(t) })
-	if k.calls = slices.Insert(k.calls, i, call{c, due}); !k.busy {
-		k.alarm.By(k.calls[0].due)
+	if k.calls = slices.Insert(k.calls, i, call{c, due}); i == 0 && !k.busy {
+		k.alarm.By(due)
+		k.nudge.at(due)
 	}
 }
 
 func (k *courier) run(a *alarm.Alarm) {
-	defer a.Close()
 	for a.Wait(); k.deliver(); {
 		a.Wait()
 	}
@@ -54,6 +55,7 @@ func (k *courier) deliver() bool {
 	defer k.mu.Unlock()
 	if len(k.calls) == 0 {
 		k.alarm = nil
+		k.nudge.close()
 		return false
 	}
 	k.busy = true
@@ -66,6 +68,7 @@ func (k *courier) deliver() bool {
 	}
 	if k.busy = false; len(k.calls) > 0 {
 		k.alarm.Set(k.calls[0].due)
+		k.nudge.at(k.calls[0].due)
 	} else {
 		k.alarm.Set(time.Now().Add(courierIdle))
 	}

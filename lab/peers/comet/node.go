@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +23,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/cores"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/plan"
 	"github.com/cairn-sdn/cairn/internal/transport"
@@ -50,7 +50,7 @@ func Run(ctx context.Context, s stage.Stage) error {
 	peers := slices.DeleteFunc(slices.Clone(roster.Members), func(m cert.Member) bool { return m.ID == s.Self })
 
 	pool := newPool(view.Genesis(p))
-	for range cores.Count() {
+	for range runtime.GOMAXPROCS(0) {
 		go pool.verify(ctx)
 	}
 	h := &home{pool: pool, relay: new(relay), latest: pool.genesis, ways: map[ident.Switch]*front.Pipe{}}

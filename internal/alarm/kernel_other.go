@@ -1,7 +1,0 @@
-//go:build !linux
-
-package alarm
-
-import "errors"
-
-func newKernelTimer() (timer, error) { return nil, errors.ErrUnsupported }
