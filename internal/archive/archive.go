@@ -29,9 +29,6 @@ const (
 	maxQueued = 128 << 20
 	// fullFrame bounds what a search must decode to see one version.
 	fullFrame = 1 << 20
-	// On a quiet day a certificate for each block would be a quarter of the log. So joinedBlocks share one,
-	// and a version's proof has up to so many headers.
-	joinedBlocks = 32
 
 	viewKind, logKind = ".view", ".log"
 )
@@ -194,7 +191,7 @@ func (a *Archive) write(steps []queued) error {
 	}
 	body := new(pb.ArchiveFrame)
 	for _, s := range steps {
-		body.Runs, body.Links = appendRun(body.Runs, s.run), append(body.Links, s.links...)
+		body.Runs, body.Links = append(body.Runs, s.run), append(body.Links, s.links...)
 	}
 	raw := encodeFrame(steps[0].after+1, steps[len(steps)-1].last, body)
 	if _, err := a.log.WriteAt(raw, a.offset); err != nil {
@@ -202,17 +199,6 @@ func (a *Archive) write(steps []queued) error {
 	}
 	a.offset += int64(len(raw))
 	return a.log.Sync()
-}
-
-// appendRun adds a run to a list. If it can, it joins it to the last, whose certificate is then not needed.
-func appendRun(runs []*pb.CertifiedRun, run *pb.CertifiedRun) []*pb.CertifiedRun {
-	if n := len(runs); n > 0 && len(runs[n-1].Blocks)+len(run.Blocks) <= joinedBlocks {
-		last := runs[n-1]
-		if first, _ := cert.ParseHeader(run.Blocks[0].Header); first.Parent == ident.Sum(last.Certificate.Header) {
-			return append(runs[:n-1], &pb.CertifiedRun{Blocks: slices.Concat(last.Blocks, run.Blocks), Certificate: run.Certificate})
-		}
-	}
-	return append(runs, run)
 }
 
 func (a *Archive) startLog(first queued) (err error) {

@@ -314,19 +314,3 @@ func TestAWalkGoesByTimeAndShowsItsGaps(t *testing.T) {
 		}
 	}
 }
-
-func TestBlocksThatAreWrittenTogetherShareACertificate(t *testing.T) {
-	s := newStory()
-	a, _, err := Open(vfs.OS{}, t.TempDir(), s.Lineage, DefaultStretch)
-	must.Pass(t, err)
-	defer a.Close()
-	for _, step := range s.steps {
-		must.Pass(t, a.Append(step))
-	}
-	if missing := s.lacking(t, a); len(missing) > 0 {
-		t.Errorf("it lacks %v", missing)
-	}
-	if proof := must.Get(a.Version(t.Context(), 1)).Proof; len(proof.Ancestors) != last-1 {
-		t.Errorf("the first version is proved through %d headers", len(proof.Ancestors))
-	}
-}
