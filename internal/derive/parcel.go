@@ -102,8 +102,8 @@ func (in *inspection) note(index int, err error, certain bool) {
 func (in *inspection) parse(head *view.View) {
 	in.entries, in.indexes = make([]*evidence.Entry, 0, len(in.raw)), make([]int, 0, len(in.raw))
 	left := in.length
-	for i, raw := range in.raw {
-		e, err := evidence.Parse(raw)
+	for i, parsed := range evidence.ParseAll(in.raw) {
+		e, err := parsed.Entry, parsed.Err
 		if err != nil {
 			in.note(i, err, true)
 			left -= lanes.MinLength
