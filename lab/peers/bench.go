@@ -18,7 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/wan"
 )
 
-// bench is what outlives the clusters: the founded network, the proxy and a fleet for each site.
+// bench is what outlives the clusters: the founded network, the proxy and the fleets.
 type bench struct {
 	options
 	stage   stage.Stage
@@ -77,10 +77,10 @@ func (b *bench) start() error {
 		return err
 	}
 	b.harness = append(b.harness, proxy)
-	for site, name := range wan.Sites {
+	for number := range stage.Fleets {
 		f := fleet{stage: b.stage, done: make(chan struct{}, 1)}
-		f.stage.Site = site
-		if f.Process, err = startChild(fleetRole, f.stage, name, cpus, func([]byte) { f.done <- struct{}{} }); err != nil {
+		f.stage.Fleet = number
+		if f.Process, err = startChild(fleetRole, f.stage, fmt.Sprint(fleetRole, number), cpus, func([]byte) { f.done <- struct{}{} }); err != nil {
 			return err
 		}
 		b.harness, b.fleets = append(b.harness, f.Process), append(b.fleets, f)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/cairn-sdn/cairn/internal/memory"
@@ -21,6 +22,12 @@ import (
 // A child is this program with the arguments childWord, its role and its stage. A role is
 // fleetRole, proxyRole or the name of a system.
 const childWord, fleetRole, proxyRole = "child", "fleet", "proxy"
+
+// fleetThreads keeps the fleets, which share their cores, from all looking for work on each of them.
+const fleetThreads = 4
+
+// fleetHeap is about what a fleet needs at the highest rates, garbage included.
+const fleetHeap = 1 << 30
 
 // order is a line to a fleet. With no field set it disconnects.
 type order struct {
@@ -38,7 +45,7 @@ type reply struct {
 	Error string
 }
 
-func replyPath(s stage.Stage) string { return filepath.Join(s.Dir, fmt.Sprint("reply", s.Site)) }
+func replyPath(s stage.Stage) string { return filepath.Join(s.Dir, fmt.Sprint("reply", s.Fleet)) }
 
 func startChild(role string, s stage.Stage, name string, cpus []int, hear func([]byte)) (*child.Process, error) {
 	text, err := json.Marshal(s)
@@ -62,6 +69,8 @@ func runChild(role, text string) error {
 		debug.SetGCPercent(400) // The others are given speed at the cost of memory.
 	}
 	if role == fleetRole {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), fleetThreads))
+		child.ExpectHeap(fleetHeap)
 		return runFleet(ctx, s)
 	}
 	go func() {

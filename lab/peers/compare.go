@@ -13,6 +13,9 @@ import (
 // promise is the p99 within which a rate counts as held.
 const promise = 500 * time.Millisecond
 
+// firstClimb times the rate of the latency figures is where the first search begins.
+const firstClimb = 12
+
 // compare measures the systems in turn, as often as asked. Each run starts with another system.
 func (b *bench) compare(ctx context.Context) (map[string][]run, error) {
 	runs := map[string][]run{}
@@ -46,9 +49,9 @@ func (b *bench) measure(ctx context.Context, system string, guess int) (r run, e
 		r.P99, r.TwoFaultsP99 = r.Trials[0].P99, r.Trials[1].P99
 		return nil
 	})
-	s := search{next: cmp.Or(guess, 4*b.Rate), stride: 2, left: b.Steps}
+	s := search{next: cmp.Or(guess, firstClimb*b.Rate), stride: 2, left: b.Steps}
 	if guess > 0 {
-		s.stride = 1.2
+		s.stride = 1.09
 	}
 	for err == nil && !s.over() {
 		err = b.withCluster(ctx, system, true, func(c *cluster) error {
@@ -68,7 +71,7 @@ func (b *bench) measure(ctx context.Context, system string, guess int) (r run, e
 	return r, err
 }
 
-// search looks for the highest rate that is held. It strides until it has a rate held and a rate
+// search looks for the highest rate that is held. It strides, ever further, until it has a rate held and a rate
 // lost, and then halves the gap until that is a tenth.
 type search struct {
 	held, lost, next int
@@ -95,4 +98,5 @@ func (s *search) note(held bool) {
 	default:
 		s.next = (s.held + s.lost) / 2
 	}
+	s.stride = min(2, s.stride*s.stride)
 }

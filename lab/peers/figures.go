@@ -35,8 +35,8 @@ func (t trial) String() string {
 	if t.Terms > 0 {
 		terms = fmt.Sprint("  terms +", t.Terms)
 	}
-	return fmt.Sprintf("%-10s %6d/s  p50 %6.1f  p99 %6.1f  max %6.1f ms  sent %3d%%  cores: node %.2f, harness %.1f%s",
-		t.Kind, t.Rate, t.P50, t.P99, t.Max, 100*t.Answered/t.Offered, t.NodeCores, t.HarnessCores, terms)
+	return fmt.Sprintf("%-10s %6d/s  p50 %6.1f  p99 %6.1f  max %6.1f ms  sent %3d%%  cores: node %.2f, harness %.1f, %.0f ms late%s",
+		t.Kind, t.Rate, t.P50, t.P99, t.Max, 100*t.Answered/t.Offered, t.NodeCores, t.HarnessCores, t.Lag, terms)
 }
 
 // figures are what systems are compared by.

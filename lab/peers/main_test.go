@@ -57,7 +57,7 @@ func TestEverySystemAnswersEveryReport(t *testing.T) {
 }
 
 func TestSearchEndsWithinATenth(t *testing.T) {
-	for _, capacity := range []int{900, 19_999, 20_000, 47_000, 300_000} {
+	for _, capacity := range []int{900, 200_000, 19_999, 20_000, 47_000, 300_000} {
 		s := search{next: 20_000, stride: 2, left: 20}
 		for !s.over() {
 			s.note(s.next <= capacity)

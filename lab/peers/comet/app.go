@@ -39,7 +39,7 @@ type execution struct {
 }
 
 func newApp(p *pool, saved func(*view.View, []*evidence.Entry)) *app {
-	first := &execution{done: make(chan struct{}), view: p.genesis}
+	first := &execution{done: make(chan struct{}), view: p.latest.Load()}
 	close(first.done)
 	return &app{pool: p, saved: saved, last: first, proposed: map[string]*execution{}}
 }

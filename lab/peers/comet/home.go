@@ -28,16 +28,15 @@ type home struct {
 	pool  *pool
 	relay *relay
 
-	mu     sync.Mutex
-	latest *view.View
-	ways   map[ident.Switch]*front.Pipe
+	mu   sync.Mutex
+	ways map[ident.Switch]*front.Pipe
 }
 
 func (h *home) take(e *evidence.Entry, back *front.Pipe) {
 	sw := e.Report.Switch
 	h.mu.Lock()
 	h.ways[sw] = back
-	v := h.latest
+	v := h.pool.latest.Load()
 	h.mu.Unlock()
 	switch _, isNew, err := h.pool.add(e); {
 	case isNew: // Otherwise another home has sent it to everyone.
@@ -54,8 +53,8 @@ func (h *home) saved(v *view.View, block []*evidence.Entry) {
 	}
 	var debts []debt
 	h.mu.Lock()
-	if v.Version() > h.latest.Version() {
-		h.latest = v
+	if v.Version() > h.pool.latest.Load().Version() {
+		h.pool.latest.Store(v)
 	}
 	for i, e := range block {
 		// A proposer keeps a switch's reports together, and one receipt serves them all.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -16,8 +17,8 @@ import (
 const (
 	maxBatch      = 256
 	maxUnverified = 1 << 16
-	// maxBlockReports is half a second at 64,000 a second.
-	maxBlockReports = 1 << 15
+	// maxBlockReports is half a second at 260,000 a second.
+	maxBlockReports = 1 << 17
 )
 
 // item is a pending report. Its verdict is set when checked is closed.
@@ -39,7 +40,8 @@ func (it *item) good() bool {
 // pool takes the place of CometBFT's mempool, whose CheckTx sees one report at a time. It parses
 // and verifies each report once, in batches, on every core, and ahead of the block that holds it.
 type pool struct {
-	genesis    *view.View // It has the switches' keys, which never change here.
+	// latest is the newest committed view. No older one is kept, as that would keep its pages from being reused.
+	latest     atomic.Pointer[view.View]
 	unverified chan *item
 
 	mu    sync.Mutex
@@ -50,10 +52,12 @@ type pool struct {
 }
 
 func newPool(genesis *view.View) *pool {
-	return &pool{
-		genesis: genesis, unverified: make(chan *item, maxUnverified), known: map[string]*item{},
+	p := &pool{
+		unverified: make(chan *item, maxUnverified), known: map[string]*item{},
 		streams: map[ident.Switch][]*item{}, decided: make([]evidence.Position, genesis.Plan().NumSwitches()),
 	}
+	p.latest.Store(genesis)
+	return p
 }
 
 // addRaw is add for a report that is parsed only if it is new.
@@ -109,7 +113,7 @@ func (p *pool) verify(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for i, verdict := range p.genesis.Verify(entries(batch)) {
+		for i, verdict := range p.latest.Load().Verify(entries(batch)) {
 			batch[i].verdict = verdict
 			close(batch[i].checked)
 		}

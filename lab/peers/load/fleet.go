@@ -1,5 +1,5 @@
 // Package load is the one load generator and latency clock for every system. A Fleet stands for
-// the switches of one site. It sends signed reports on a schedule that nothing delays, and times
+// some switches of one site. It sends signed reports on a schedule that nothing delays, and times
 // each from when it was due until an answer for it has been checked.
 package load
 
@@ -36,11 +36,11 @@ type Style struct {
 	Checker func(*cert.Lineage) Checker
 	// Chooser makes a switch's rule for which homes get its reports, and when.
 	Chooser func(*cert.Roster) Chooser
-	// Shared has all of a site's switches share one connection to each node.
+	// Shared has all of a fleet's switches share one connection to each node.
 	Shared bool
 }
 
-// Fleet is one site's switches.
+// Fleet is some of one site's switches.
 type Fleet struct {
 	tape    *tape
 	lineage *cert.Lineage
@@ -94,7 +94,7 @@ type line struct {
 	distance time.Duration
 }
 
-// NewFleet reads the switches' keys, and takes a third of the switches.
+// NewFleet reads the switches' keys, and takes its share of the switches.
 func NewFleet(s stage.Stage) (*Fleet, error) {
 	p, err := s.Plan()
 	if err != nil {
@@ -106,11 +106,11 @@ func NewFleet(s stage.Stage) (*Fleet, error) {
 		if secrets[i], err = config.ReadKey[keys.Switch](install.SwitchKeyPath(s.Dir, p.Switch(ident.Switch(i)).Name)); err != nil {
 			return nil, err
 		}
-		if i%len(wan.Sites) == s.Site {
+		if i%stage.Fleets == s.Fleet {
 			own = append(own, ident.Switch(i))
 		}
 	}
-	return &Fleet{tape: newTape(p, secrets, own), lineage: cert.NewLineage(p.Roster()), sites: s.Sites(p.Roster()), site: wan.Sites[s.Site]}, nil
+	return &Fleet{tape: newTape(p, secrets, own), lineage: cert.NewLineage(p.Roster()), sites: s.Sites(p.Roster()), site: wan.Sites[s.Fleet%len(wan.Sites)]}, nil
 }
 
 // Connect connects every switch to its homes in a new cluster, and waits until all have booted.
@@ -123,7 +123,7 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 	f.tape.extend(len(f.tape.switches))
 
 	var dials errgroup.Group
-	dials.SetLimit(256)
+	dials.SetLimit(128)
 	shared := map[ident.Member]func() (line, error){}
 	for _, sw := range f.tape.switches {
 		id := sync.OnceValue(func() *transport.Identity { return transport.NewIdentity(f.tape.keys[sw]) })
@@ -153,7 +153,7 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 		return context.Cause(s.ctx)
 	}
 	s.busy.Go(f.resend)
-	const bootsPerSecond = 4000
+	const bootsPerSecond = 12_000 / time.Duration(stage.Fleets)
 	boots := len(f.tape.switches)
 	_, err := f.Play(Storm{Start: time.Now(), Reports: boots, Length: time.Duration(boots) * time.Second / bootsPerSecond})
 	return err
@@ -196,6 +196,7 @@ func (f *Fleet) Prepare(reports int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.tape.extend(len(f.fates) + reports)
+	f.fates = slices.Grow(f.fates, reports)
 }
 
 // Term returns the highest term that an answer has named, or 1.

@@ -25,7 +25,7 @@ type report struct {
 	digest, hash ident.Hash
 }
 
-// tape is the reports of one site's switches: a boot for each, and then one update at a time from
+// tape is the reports of one fleet's switches: a boot for each, and then one update at a time from
 // a switch drawn at random. Every cluster is played the same tape from its start. Reports are signed
 // before they are due, so the generator's cores are left for sending and checking.
 type tape struct {

@@ -17,6 +17,9 @@ import (
 // Nodes is the size of every cluster.
 const Nodes = 7
 
+// Fleets is the number of load generators. Each has one lock and one sender, so a site needs two for the highest rates.
+const Fleets = 2 * len(wan.Sites)
+
 // Ports is how many ports a stage takes: three for each node, and one for each pair of them.
 const Ports = 3*Nodes + Nodes*Nodes
 
@@ -31,9 +34,9 @@ type Stage struct {
 	Timeout time.Duration
 	// Profile, unless empty, is what the names of a node's CPU profiles begin with.
 	Profile string
-	// Self is a node's member number, and Site is where a load generator stands.
-	Self ident.Member
-	Site int
+	// Self is a node's member number, and Fleet a load generator's, from 0.
+	Self  ident.Member
+	Fleet int
 }
 
 // Config reads the node's own configuration.
