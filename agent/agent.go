@@ -32,6 +32,9 @@ type Agent struct {
 	config  Config
 	started atomic.Bool
 	wake    chan struct{}
+	// scheduled says that Config.Schedule owes a call of turn, or that Run has yet to set that.
+	scheduled atomic.Bool
+	turn      func()
 
 	mu      sync.Mutex
 	events  []event
@@ -55,7 +58,9 @@ func New(config Config) (*Agent, error) {
 	if config.Seals == nil {
 		config.Seals = new(SealCache)
 	}
-	return &Agent{config: config, wake: make(chan struct{}, 1), frames: map[string]int{}}, nil
+	a := &Agent{config: config, wake: make(chan struct{}, 1), frames: map[string]int{}}
+	a.scheduled.Store(true)
+	return a, nil
 }
 
 // Run works until ctx ends, and returns nil once its connections are closed. It signs nothing after
@@ -73,7 +78,12 @@ func (a *Agent) Run(ctx context.Context) error {
 	r := newRunner(ctx, a, reporter.New(time.Now(), config))
 	defer r.homes.wait()
 	defer a.stop()
-	defer context.AfterFunc(ctx, a.poke)()
+	defer context.AfterFunc(ctx, a.rouse)()
+	a.turn = func() {
+		a.scheduled.Store(false)
+		r.turn(nil)
+	}
+	a.scheduled.Store(false)
 	for r.turn(nil) {
 		<-a.wake
 	}
@@ -154,8 +164,17 @@ func (a *Agent) post(change bool, e event) {
 	a.poke()
 }
 
-// poke has the goroutine of Run take a turn.
+// poke has some goroutine take a turn.
 func (a *Agent) poke() {
+	if a.config.Schedule == nil {
+		a.rouse()
+	} else if !a.scheduled.Swap(true) {
+		a.config.Schedule(a.turn)
+	}
+}
+
+// rouse has the goroutine of Run take a turn.
+func (a *Agent) rouse() {
 	select {
 	case a.wake <- struct{}{}:
 	default:

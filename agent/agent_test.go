@@ -24,9 +24,10 @@ import (
 // ring is real agents and real gateways. Port "+k" of switch i is wired to port "-k" of switch i+k.
 type ring struct {
 	*notary.Homes
-	t     testing.TB
-	boxes []*box
-	cache agent.CertificateCache
+	t        testing.TB
+	boxes    []*box
+	cache    agent.CertificateCache
+	schedule func(turn func())
 }
 
 // box is a switch, its driver and its observer.
@@ -102,7 +103,7 @@ func (r *ring) settle() {
 func (b *box) start() {
 	t := b.ring.t
 	a, err := agent.New(agent.Config{
-		Key: b.key, Trust: b.trust.Load(), Driver: b, Observer: b, Certificates: &b.ring.cache, Dial: b.dial,
+		Key: b.key, Trust: b.trust.Load(), Driver: b, Observer: b, Certificates: &b.ring.cache, Dial: b.dial, Schedule: b.ring.schedule,
 		SaveTrust: func(trust *agent.Trust) error { b.trust.Store(trust); return nil },
 	})
 	if err != nil {

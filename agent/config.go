@@ -47,6 +47,10 @@ type Config struct {
 	KeepAlive time.Duration
 	// Dial opens a connection to a controller's address. The default is TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Schedule lets the agents of one process share a few goroutines. It must have turn called once,
+	// soon, on another goroutine, and must not block. An agent asks for one turn at a time. By default
+	// the turns are taken on the goroutine of Run.
+	Schedule func(turn func())
 	// Certificates lets the agents of one process check each certificate once between them.
 	Certificates *CertificateCache
 	// Seals does the same for the signatures on decisions: give all the agents one *SealCache.

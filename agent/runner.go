@@ -30,7 +30,7 @@ type runner struct {
 func newRunner(ctx context.Context, a *Agent, m *reporter.Machine) *runner {
 	r := &runner{agent: a, ctx: ctx, machine: m}
 	r.homes = newHomes(r)
-	r.timer = time.AfterFunc(time.Hour, func() { r.turn(nil) })
+	r.timer = time.AfterFunc(time.Hour, a.poke)
 	return r
 }
 

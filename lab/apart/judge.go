@@ -33,6 +33,9 @@ func (r *run) conduct(ctx context.Context, judged func(Outcome)) error {
 		return err
 	}
 	spoiled := r.awaitSettling(ctx, end.Add(patience))
+	if err := r.mark(over, ""); err != nil {
+		return err
+	}
 	exportErr := r.afterwards(ctx, "export")
 	if err := errors.Join(r.mark(exported, ""), r.gather(ctx)); err != nil {
 		return err

@@ -34,9 +34,14 @@ func (r *run) takePart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	playing, stop := context.WithCancel(ctx)
+	serving, stop := context.WithCancel(ctx)
+	offering, stopOffering := context.WithCancel(serving)
 	var parts sync.WaitGroup
 	for kind, names := range r.parts() {
+		playing := offering
+		if kind == "controller" {
+			playing = serving
+		}
 		parts.Go(func() {
 			err := r.runPart(playing, kind, names, start)
 			if kind == "switches" && !r.marked(settled) {
@@ -47,6 +52,8 @@ func (r *run) takePart(ctx context.Context) error {
 			}
 		})
 	}
+	_, _ = r.awaitText(ctx, r.judge(), over) // If it fails, so does the next.
+	stopOffering()
 	_, err = r.awaitText(ctx, r.judge(), exported)
 	stop()
 	parts.Wait()

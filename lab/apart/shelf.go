@@ -20,13 +20,14 @@ import (
 // mark is a file that a machine puts on its shelf once it has done a step.
 type mark string
 
-// The steps, in their order. The judge alone marks founded, started, exported and gathered.
+// The steps, in their order. The judge alone marks founded, started, over, exported and gathered.
 const (
 	founded  mark = "run.tar"
 	ready    mark = "ready"
 	loaded   mark = "loaded"
 	started  mark = "started" // holds time 0
 	settled  mark = "settled" // holds what spoiled the run, if anything did
+	over     mark = "over"    // the switches and readers may stop
 	exported mark = "exported"
 	recorded mark = "out.tar"
 	gathered mark = "gathered"

@@ -101,7 +101,7 @@ type voter struct {
 // so only those that were published bind later lives, and none does after a rollback.
 func (c *checker) checkLife(f *file, published map[voterID]*voter, senders map[voteID]*file) {
 	voters := map[voterID]*voter{}
-	for _, rec := range f.records {
+	for _, rec := range c.record.of(f, history.OfVote) {
 		v := rec.GetVote()
 		if v == nil || c.rosters[v.Epoch] == nil {
 			continue

@@ -49,8 +49,6 @@ type file struct {
 	// reports in a file that is not the switches'.
 	reports []signedReport
 	faults  []*history.Record
-	// records gives its votes.
-	records iter.Seq2[history.Raw, *history.Record]
 	// ended says that the party stopped in good order, so that its file is whole.
 	ended bool
 	// certified is the highest version for which a switch in the file held a commit certificate.
@@ -73,7 +71,7 @@ func load(dir string) (*record, error) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, listed := range list {
 		f := new(file)
-		f.records, r.files = r.of(f, history.OfVote), append(r.files, f)
+		r.files = append(r.files, f)
 		group.Go(func() (err error) {
 			if f.Mapped, err = listed.Map(); err != nil {
 				return err

@@ -34,7 +34,7 @@ func layoutFlags(flags *pflag.FlagSet, o *runfolder.Options) {
 	flags.IntVar(&o.Controllers, "controllers", defaultControllers, "number of controllers, 4 to 31")
 	flags.IntVar(&o.Cores, "cores", 0, "pin each controller to this many cores of its own")
 	flags.Var(&o.RoundTrips, "rtt", "round trips to add between dc1-dc2, dc1-dc3 and dc2-dc3, such as 10,20,25")
-	flags.IntVar(&o.SwitchesPerProcess, "switches-per-process", 0, "most switches in one process (default: 1,000, or what the limit on open files allows)")
+	flags.IntVar(&o.SwitchesPerProcess, "switches-per-process", 0, "most switches in one process (default: 4,000, or what the limit on open files allows)")
 	flags.BoolVar(&o.SharedConnections, "shared-connections", false, "carry the TLS sessions of a process's switches in one socket to each controller")
 	flags.DurationVar(&o.Stagger, "stagger", 0, "boot the switches one process at a time, this long apart (default: all at once)")
 	flags.IntVar(&o.ReadRate, "reads", runfolder.AutoReadRate, "verified route questions a second; -1 is two for each switch, up to 2,000")

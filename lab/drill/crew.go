@@ -41,12 +41,14 @@ func (c *crew) startSwitches(shares []int) error {
 	// Real switches each have a processor, and a burst falls on a few of these processes. But many
 	// that each took every core would spend their time looking for work.
 	threads := min(cores, 8, 1+8*cores/max(len(shares), 1))
+	// The switches leave half of the memory for controllers, and for the export.
+	limit := fmt.Sprint("GOMEMLIMIT=", child.Memory()/2/int64(max(len(shares), 1)))
 	c.progress = map[int]fleet.Progress{}
 	for _, number := range shares {
 		c.progress[number] = fleet.Progress{}
 	}
 	for _, number := range shares {
-		err := c.start("switches-"+strconv.Itoa(number), []string{"switches", string(c.run), strconv.Itoa(number)}, threads, func(line []byte) {
+		err := c.start("switches-"+strconv.Itoa(number), []string{"switches", string(c.run), strconv.Itoa(number)}, threads, limit, func(line []byte) {
 			var p fleet.Progress
 			if json.Unmarshal(line, &p) == nil {
 				c.mu.Lock()
@@ -62,12 +64,12 @@ func (c *crew) startSwitches(shares []int) error {
 }
 
 func (c *crew) startReaders(sites []string) error {
-	return c.start("readers", append([]string{"readers", string(c.run)}, sites...), min(runtime.GOMAXPROCS(0), 4), func([]byte) {})
+	return c.start("readers", append([]string{"readers", string(c.run)}, sites...), min(runtime.GOMAXPROCS(0), 4), "GOMEMLIMIT=off", func([]byte) {})
 }
 
-func (c *crew) start(name string, args []string, threads int, hear func([]byte)) error {
+func (c *crew) start(name string, args []string, threads int, limit string, hear func([]byte)) error {
 	p, err := child.Start(child.Spec{
-		Args: append(args, "--history", c.history, "--profiles", c.profiles), Env: []string{"GOMAXPROCS=" + strconv.Itoa(threads), "GOGC=300"},
+		Args: append(args, "--history", c.history, "--profiles", c.profiles), Env: []string{"GOMAXPROCS=" + strconv.Itoa(threads), "GOGC=300", limit, "GODEBUG=gcshrinkstackoff=1"},
 		Log: filepath.Join(c.logs, name+".log"), CPUs: c.cpus, Hear: hear,
 	})
 	if err != nil {

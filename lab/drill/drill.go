@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cairn-sdn/cairn/lab/child"
 	"github.com/cairn-sdn/cairn/lab/export"
 	"github.com/cairn-sdn/cairn/lab/history"
 	"github.com/cairn-sdn/cairn/lab/result"
@@ -94,6 +95,7 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trou
 		return nil, err
 	}
 
+	child.Hurry()
 	r.controllers.Relent()
 	note(r.awaitControllers())
 	var running []string

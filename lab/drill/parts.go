@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/found"
+	"github.com/cairn-sdn/cairn/lab/child"
 	"github.com/cairn-sdn/cairn/lab/clock"
 	"github.com/cairn-sdn/cairn/lab/export"
 	"github.com/cairn-sdn/cairn/lab/history"
@@ -218,6 +219,7 @@ func afterwards(use, short string, read func(string) (*workload.Workload, error)
 	var runDir, outDir string
 	cmd := &cobra.Command{Use: use + " DIR --run RUN --out OUT", Short: short, Args: cobra.ExactArgs(1)}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		child.Hurry()
 		folder, err := runfolder.Dir(runDir).Open()
 		if err != nil {
 			return err

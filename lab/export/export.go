@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/netfile"
@@ -28,6 +29,12 @@ var (
 	routeColumns = []string{"src", "dst", "cost", "path"}
 )
 
+const (
+	// linksAtOnce bounds the memory, at about a kilobyte for each. Flows stream, and take none.
+	linksAtOnce = 4_000_000
+	holdEvery   = 10 * time.Second
+)
+
 const up, down = "up", "down"
 
 // Write makes a folder in dir for each named controller, all at the newest version. It returns that
@@ -38,9 +45,10 @@ func Write(ctx context.Context, c *client.Client, names []string, w *workload.Wo
 	}
 	errs := make([]error, len(names))
 	var reading sync.WaitGroup
+	rowOf, room := rowsOf(w.Network), make(chan struct{}, max(1, linksAtOnce/(1+len(w.Network.Links))))
 	for i, name := range names {
 		reading.Go(func() {
-			s := source{c, []client.ReadOption{client.At(version), client.From(name)}, filepath.Join(dir, name)}
+			s := source{c, []client.ReadOption{client.At(version), client.From(name)}, filepath.Join(dir, name), rowOf, room}
 			if err := s.write(ctx, w, version); err != nil {
 				errs[i] = errors.Join(fmt.Errorf("%s could not be exported: %w", name, err), os.RemoveAll(s.dir))
 			}
@@ -71,6 +79,32 @@ type source struct {
 	*client.Client
 	from []client.ReadOption
 	dir  string
+	// rowOf numbers the input's links, without their costs. A source has a place in room while it holds a whole network.
+	rowOf map[netfile.Link]int
+	room  chan struct{}
+}
+
+func rowsOf(input *netfile.Network) map[netfile.Link]int {
+	rowOf := make(map[netfile.Link]int, len(input.Links))
+	for i, l := range input.Links {
+		l.Cost = 0
+		rowOf[l] = i
+	}
+	return rowOf
+}
+
+// awaitRoom keeps the version held for as long as other sources are ahead.
+func (s source) awaitRoom(ctx context.Context) error {
+	for {
+		select {
+		case s.room <- struct{}{}:
+			return nil
+		case <-time.After(holdEvery):
+			if _, err := s.Hold(ctx, s.from...); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 func (s source) write(ctx context.Context, w *workload.Workload, version uint64) error {
@@ -81,7 +115,7 @@ func (s source) write(ctx context.Context, w *workload.Workload, version uint64)
 	if err := os.WriteFile(filepath.Join(s.dir, versionFile), fmt.Appendln(nil, version), 0o644); err != nil {
 		return err
 	}
-	if err := s.writeLinks(ctx, w.Network); err != nil {
+	if err := s.writeLinks(ctx); err != nil {
 		return err
 	}
 	if err := s.writeRoutes(ctx, w.Queries); err != nil {
@@ -100,23 +134,22 @@ func (s source) write(ctx context.Context, w *workload.Workload, version uint64)
 }
 
 // writeLinks keeps the order of the input's rows and ends. A link that is down has its planned cost.
-func (s source) writeLinks(ctx context.Context, input *netfile.Network) error {
+func (s source) writeLinks(ctx context.Context) error {
+	if err := s.awaitRoom(ctx); err != nil {
+		return err
+	}
+	defer func() { <-s.room }()
 	network, _, err := s.Network(ctx, s.from...)
 	if err != nil {
 		return err
 	}
-	rowOf := make(map[netfile.Link]int, len(input.Links))
-	for i, l := range input.Links {
-		l.Cost = 0
-		rowOf[l] = i
-	}
 	byRow := make(map[int]*client.Link, len(network.Links))
 	for i, l := range network.Links {
-		row, planned := rowOf[netfile.Link{A: l.B, APort: l.BPort, B: l.A, BPort: l.APort}]
+		row, planned := s.rowOf[netfile.Link{A: l.B, APort: l.BPort, B: l.A, BPort: l.APort}]
 		if planned {
 			l.A, l.APort, l.B, l.BPort = l.B, l.BPort, l.A, l.APort
-		} else if row, planned = rowOf[netfile.Link{A: l.A, APort: l.APort, B: l.B, BPort: l.BPort}]; !planned {
-			row = len(input.Links) + i
+		} else if row, planned = s.rowOf[netfile.Link{A: l.A, APort: l.APort, B: l.B, BPort: l.BPort}]; !planned {
+			row = len(s.rowOf) + i
 		}
 		byRow[row] = l
 	}

@@ -44,7 +44,7 @@ func atBursts(r round) drill { return drill{gen: "--seconds 120", rounds: []roun
 func tenfold(seconds int, flags string) drill {
 	return drill{
 		gen: fmt.Sprint("tenfold --seconds ", seconds), load: 150 * time.Second,
-		flags: "--shared-connections --switches-per-process 5000 " + flags, alone: "--patience 5m",
+		flags: "--shared-connections --switches-per-process 40000 " + flags, alone: "--patience 5m",
 	}
 }
 
@@ -59,7 +59,7 @@ func drills() map[string]drill {
 		"tenth":        {gen: "tenth --seconds 20"},
 		"tenfold-boot": tenfold(5, ""),
 		"tenfold":      tenfold(20, ""),
-		"waves":        {flags: "--stagger 7s", load: 300 * time.Second},
+		"waves":        {flags: "--switches-per-process 5000 --stagger 7s", load: 300 * time.Second},
 
 		"kill-bursts":    atBursts(aimed("kill", "restart")),
 		"pause-bursts":   atBursts(aimed("pause", "resume")),

@@ -40,6 +40,8 @@ type device struct {
 
 	mu    sync.Mutex
 	ports []agent.Port
+	// dues holds the times of the events that the agent has been told of since its last turn began.
+	dues  []time.Time
 	flows map[flowKey]int32
 	// rules holds what the agent has installed, by its key in the view.
 	rules map[string]*pb.Flow
@@ -65,6 +67,9 @@ func (d *device) play(ctx context.Context, step runfolder.Step, due time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var err error
+	if d.agent != nil && step.Deed != runfolder.PowerOff {
+		d.dues = append(d.dues, due)
+	}
 	switch step.Deed {
 	case runfolder.Darken, runfolder.Light:
 		port := &d.ports[step.Port]
@@ -84,7 +89,7 @@ func (d *device) play(ctx context.Context, step runfolder.Step, due time.Time) {
 		if d.agent != nil {
 			d.stop()
 		}
-		d.agent, d.flows = nil, map[flowKey]int32{}
+		d.agent, d.flows, d.dues = nil, map[flowKey]int32{}, nil
 		d.loseRules()
 	case runfolder.PowerOn:
 		d.boot(ctx)
@@ -99,7 +104,7 @@ func (d *device) boot(fleetCtx context.Context) {
 	ctx, stop := context.WithCancel(fleetCtx)
 	a, err := agent.New(agent.Config{
 		Key: d.key, Trust: f.sites.Lineage(), SaveTrust: f.sites.Follow, Dial: f.dial, Certificates: &f.certificates,
-		Driver: driver{d, ctx.Err}, Installer: driver{d, ctx.Err}, Seals: &f.seals, Observer: &observer{device: d},
+		Driver: driver{d, ctx.Err}, Installer: driver{d, ctx.Err}, Seals: &f.seals, Schedule: d.schedule, Observer: &observer{device: d},
 	})
 	if err != nil {
 		panic(err) // the key, trust and driver are all there

@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/install"
 	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/internal/transport"
+	"github.com/cairn-sdn/cairn/lab/child"
 	"github.com/cairn-sdn/cairn/lab/clock"
 	"github.com/cairn-sdn/cairn/lab/history"
 	"github.com/cairn-sdn/cairn/lab/runfolder"
@@ -26,6 +27,9 @@ import (
 // surveyEvery is how often the agents are asked whether they have settled. A process with few of them
 // asks less often, since it is one of thousands.
 const surveyEvery = 50 * time.Millisecond
+
+// heapPerSwitch is about the most that a usual switch adds to the heap, garbage included.
+const heapPerSwitch = 800 << 10
 
 // Progress is how far a share has come.
 type Progress struct {
@@ -59,10 +63,11 @@ type Fleet struct {
 	problems rate.Sometimes
 	agents   sync.WaitGroup
 
+	turns turns
+
 	playing sync.Mutex
 	zero    time.Time
 	steps   []runfolder.Step
-	lags    history.Usage
 }
 
 // New loads a share and its keys, and no others. The record may be nil.
@@ -71,6 +76,7 @@ func New(dir runfolder.Dir, number int, record *history.Writer) (*Fleet, error) 
 	if err != nil {
 		return nil, err
 	}
+	child.ExpectHeap(len(share.Switches) * heapPerSwitch)
 	f := &Fleet{share: share, record: record, steps: share.Steps, problems: rate.Sometimes{First: 20, Interval: time.Second}}
 	if f.sites, err = dir.Sites(share.RoundTrips); err != nil {
 		return nil, err
@@ -96,12 +102,8 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 		return fmt.Errorf("share %d: %w", f.share.Number, err)
 	}
 	f.record.Reach(time.Now(), history.Stage_STAGE_STARTED)
-	go f.record.RecordUsage(ctx, func(u *history.Usage) {
-		f.playing.Lock()
-		defer f.playing.Unlock()
-		u.LagMicros, u.LagCounts = f.lags.LagMicros, f.lags.LagCounts
-		f.lags.Reset()
-	})
+	f.turns.start(ctx, len(f.devices))
+	go f.record.RecordUsage(ctx, f.turns.handOverLags)
 	if !clock.Until(ctx, time.Now().Add(f.share.BootAfter)) {
 		return nil
 	}
@@ -146,11 +148,9 @@ func (f *Fleet) playDue(ctx context.Context) (next time.Time, more bool) {
 	for ; len(f.steps) > 0 && !f.zero.IsZero(); f.steps = f.steps[1:] {
 		step := f.steps[0]
 		due := f.zero.Add(step.At)
-		late := time.Since(due)
-		if late < 0 {
+		if time.Since(due) < 0 {
 			return due, true
 		}
-		f.lags.AddLag(late)
 		f.devices[step.Switch].play(ctx, step, due)
 	}
 	return time.Time{}, false

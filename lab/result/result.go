@@ -115,7 +115,7 @@ type Harness struct {
 	SwitchCores float64 `json:"switch_cores"`
 	ReaderCores float64 `json:"reader_cores"`
 	MaxLagMS    float64 `json:"max_lag_ms"`
-	// Lag is how late the switches' agents were given their events. P50 and P99 are up to a fifth too high.
+	// Lag is how late the switches' agents began to work on their events. P50 and P99 are up to a fifth too high.
 	Lag Spread `json:"lag_ms"`
 }
 

@@ -10,8 +10,9 @@ import (
 const (
 	// spareFiles is what a process needs besides its switches' connections.
 	spareFiles = 200
-	// switchesPerProcess keeps a process's heap, and so its pauses, small.
-	switchesPerProcess = 1000
+	// switchesPerProcess is a site of the reference network. Processes that share cores cost far more,
+	// as they take them from each other in the middle of holding locks.
+	switchesPerProcess = 4000
 	// switchesPerSharingProcess keeps the processes of a very large network few.
 	switchesPerSharingProcess = 10_000
 )

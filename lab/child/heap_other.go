@@ -1,0 +1,11 @@
+//go:build !linux
+
+package child
+
+import "math"
+
+// Memory is unbounded where it is not known.
+func Memory() int64 { return math.MaxInt64 }
+
+// ExpectHeap does nothing, since only Linux takes such advice.
+func ExpectHeap(int) {}
