@@ -61,7 +61,7 @@ next slab is now faulted in by another thread.
 
 **Lanes.** An 80-byte branch takes 68 ns in sixteen lanes against 175 in Go's library, and a 300-byte page 146 against 383, both on the busy machine. The
 library already uses the processor's SHA instructions, but one message is one chain of dependent rounds. `minio/sha256-simd` has lanes only behind
-a server goroutine, which costs more than a node's hash. So ours come from a generator of 170 lines.
+a server goroutine, which costs more than a node's hash. So ours come from a small generator.
 The prefetch instruction, which [view-memory.md](view-memory.md) removed, is back: unlike a read it cannot race, or hold up the instructions behind it.
 
 **The arrays beside the tree.** Copy-on-write pages made 700 bytes a report. In the arena each would have had to count 32 children. A flat array

@@ -44,12 +44,11 @@ func (c *Cache) Free(r Ref, lines int) {
 		shared.give([]Ref{r}, lines)
 		return
 	}
-	free := append(c.free[lines], r)
-	if len(free) >= 4*refill {
+	c.free[lines] = append(c.free[lines], r)
+	if free := c.free[lines]; len(free) >= 4*refill {
 		shared.give(free[refill:], lines)
-		free = free[:refill]
+		c.free[lines] = free[:refill]
 	}
-	c.free[lines] = free
 }
 
 // Drain gives all the cached cells back to the arena.

@@ -45,7 +45,6 @@ func generate() []byte {
 	p.op("MOVQ state+0(FP), DI")
 	p.op("MOVQ in+8(FP), SI")
 	p.op("MOVQ counts+16(FP), DX")
-	p.op("LEAQ rounds<>(SB), AX")
 	p.op("XORL BX, BX")
 	for w := range 8 {
 		p.op("VPBROADCASTD initial<>+%d(SB), Z0", 4*w)
@@ -116,27 +115,30 @@ func (p *program) load() {
 	pass(other, 8, "VSHUFI32X4 $0x88,", "VSHUFI32X4 $0xdd,", func(r register) (register, register) { return r, r + 8 })
 }
 
-// compress runs the 64 rounds, and adds the result to the state of each lane that has this block.
+// variable returns the register of working variable i in a round. They take turns, so that none has to move.
+func variable(i, round int) register { return register(16 + (i-round)&7) }
+
+// word returns the register of a round's word of the message schedule.
+func word(round int) register { return register(round & 15) }
+
+// compress runs the 64 rounds, sixteen in each turn of a loop, and adds the result to the state of each
+// lane that has this block.
 func (p *program) compress() {
-	variable := func(i, round int) register { return register(16 + (i-round)&7) }
 	for i := range 8 {
 		p.op("VMOVDQU32 %d(DI), %v", 64*i, variable(i, 0))
 	}
-	for t := range 64 {
-		word := func(back int) register { return register((t - back) & 15) }
-		if t >= 16 {
-			p.addSigma(word(16), word(15), 7, 18, "VPSRLD", 3)
-			p.add(word(16), word(7))
-			p.addSigma(word(16), word(2), 17, 19, "VPSRLD", 10)
-		}
-		a, d, e, h := variable(0, t), variable(3, t), variable(4, t), variable(7, t)
-		p.op("VPADDD.BCST %d(AX), %v, Z27", 4*t, word(0))
-		p.add(h, 27)
-		p.addLogic(h, choose, e, variable(5, t), variable(6, t))
-		p.addSigma(h, e, 6, 11, "VPRORD", 25)
-		p.add(d, h)
-		p.addLogic(h, majority, a, variable(1, t), variable(2, t))
-		p.addSigma(h, a, 2, 13, "VPRORD", 22)
+	p.op("LEAQ rounds<>(SB), AX")
+	p.op("MOVL $3, CX")
+	p.line("\nsixteen:")
+	for t := range 16 {
+		p.round(t)
+		p.extend(t)
+	}
+	p.op("ADDQ $64, AX")
+	p.op("DECL CX")
+	p.op("JNE sixteen")
+	for t := range 16 {
+		p.round(t)
 	}
 	p.op("VPBROADCASTD BX, Z24")
 	p.op("VPCMPUD $1, (DX), Z24, K1")
@@ -144,6 +146,24 @@ func (p *program) compress() {
 		p.op("VPADDD %d(DI), %v, Z24", 64*i, variable(i, 0))
 		p.op("VMOVDQU32 Z24, K1, %d(DI)", 64*i)
 	}
+}
+
+func (p *program) round(t int) {
+	a, d, e, h := variable(0, t), variable(3, t), variable(4, t), variable(7, t)
+	p.op("VPADDD.BCST %d(AX), %v, Z27", 4*t, word(t))
+	p.add(h, 27)
+	p.addLogic(h, choose, e, variable(5, t), variable(6, t))
+	p.addSigma(h, e, 6, 11, "VPRORD", 25)
+	p.add(d, h)
+	p.addLogic(h, majority, a, variable(1, t), variable(2, t))
+	p.addSigma(h, a, 2, 13, "VPRORD", 22)
+}
+
+// extend turns round t's word into that of sixteen rounds later.
+func (p *program) extend(t int) {
+	p.addSigma(word(t), word(t+1), 7, 18, "VPSRLD", 3)
+	p.add(word(t), word(t+9))
+	p.addSigma(word(t), word(t+14), 17, 19, "VPSRLD", 10)
 }
 
 func (p *program) add(sum, x register) { p.op("VPADDD %v, %v, %v", x, sum, sum) }
