@@ -29,7 +29,6 @@ var bugs = []bug{
 	{"handovers left unchecked", "internal/consensus/opening.go", "c.roster.VerifyQuorum(opening.Handovers); err != nil", "c.roster.VerifyQuorum(opening.Handovers); false"},
 	{"a batch's signatures left unchecked", "internal/derive/block.go", "if valid {", "if true {"},
 	{"a cut's signature left unchecked", "internal/lanes/admit.go", "signed.Signature); err != nil {", "signed.Signature); false {"},
-	{"a fetched block that need not match its header", "internal/consensus/block.go", "n.matchBody(); err != nil", "n.matchBody(); false"},
 	{"batches that are not put back in a new term", "internal/lanes/spread.go", "t.place(b.content, b.Digest, b.holders)", "_ = b"},
 	{"batches that are put back last first", "internal/lanes/spread.go", "for _, b := range before.own.batches {", "for _, b := range slices.Backward(before.own.batches) {"},
 	{"an owner that stays on a branch that lost", "internal/lanes/spread.go", "n); n == 0 {", "n); false {"},
@@ -41,8 +40,9 @@ var bugs = []bug{
 	{"block time that cannot come back", "internal/blocktime/blocktime.go", "if wary || ", "if true || "},
 }
 
-// delays are bugs that only cost time. A schedule allows too much of that to show them, so the scenarios must.
-var delays = []bug{
+// subtle are bugs that a scenario must catch. Most only cost time, of which a schedule allows too much to show them.
+var subtle = []bug{
+	{"a fetched block that need not match its header", "internal/consensus/block.go", "n.matchBody(); err != nil", "n.matchBody(); false"},
 	{"a batch that need not match its id", "internal/lanes/id.go", " || Digest(b, id.Length) != id.Digest", ""},
 	{"lanes that go into debt", "internal/lanes/acks.go", "b.Length, Window, t.rate(l))", "b.Length, 3*Window, t.rate(l))"},
 	{"acks that are not echoed", "internal/lanes/acks.go", "b.ackers.count() >= t.weak {", "false {"},

@@ -38,7 +38,7 @@ func run(ctx context.Context, seeds uint64, names []string) error {
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	tried, missed := 0, 0
-	for _, b := range slices.Concat(bugs, delays) {
+	for _, b := range slices.Concat(bugs, subtle) {
 		if ctx.Err() != nil || len(names) > 0 && !slices.ContainsFunc(names, func(s string) bool { return strings.Contains(b.name, s) }) {
 			continue
 		}
@@ -88,7 +88,7 @@ func (b bug) catch(ctx context.Context, dir string, seeds uint64) (string, error
 	if err != nil {
 		return "", err
 	}
-	if slices.Contains(delays, b) {
+	if slices.Contains(subtle, b) {
 		return failingScenario(ctx, overlay)
 	}
 	failure, err := hunt(ctx, overlay, seeds)
