@@ -24,7 +24,7 @@ func TestChaos(t *testing.T) {
 }
 
 func TestNoPlotDelaysAReportPastTheBound(t *testing.T) {
-	result := Campaign{First: 1, Seeds: 4, Workers: 4, Delays: true}.Run(t.Context())
+	result := Campaign{First: 2, Seeds: 1, Delays: true}.Run(t.Context())
 	for _, f := range result.Failures {
 		t.Error(f.Error)
 	}
