@@ -60,7 +60,7 @@ func TestJSONCalls(t *testing.T) {
 		{"Route", `{"src":"w","dst":"nowhere"}`, 404, `noswitchnamed\"nowhere\"`},
 		{"Route", `{}`, 404, `noswitchnamed\"\"`},
 		{"Policies", `{}`, 200, `"policies":[{"fromRegion":"west","toRegion":"east","viaRole":"firewall"}]`},
-		{"Route", `{"src":"w","dst":"e","verison":1}`, 400, `\"verison\"`},
+		{"Route", `{"src":"w","dst":"e","vresion":1}`, 400, `\"vresion\"`},
 		{"NextHop", `{"src":"w","dst":"e","at":"hub","pastWaypont":true}`, 400, `\"pastWaypont\"`},
 		{"Ask", `{"questions":[{"src":"w","dst":"e","ta":"hub"}]}`, 400, `\"ta\"`},
 		{"Route", `{"src":`, 400, `invalid_argument`},

@@ -36,7 +36,7 @@ func (strictJSON) Unmarshal(text []byte, message any) error {
 	}
 	m := message.(proto.Message)
 	if err := protojson.Unmarshal(text, m); err != nil {
-		return fmt.Errorf("%s: %.200s", m.ProtoReflect().Descriptor().Name(), err)
+		return fmt.Errorf("%s: %.200s", m.ProtoReflect().Descriptor().Name(), err.Error()) // It may quote much of the request.
 	}
 	return nil
 }

@@ -127,7 +127,7 @@ func TestTheIdleMakeRoomBeforeTheBusy(t *testing.T) {
 		go func() { _ = server.Serve(l) }()
 		context.AfterFunc(t.Context(), func() { _ = server.Close() })
 
-		stream := must.Get((&http.Client{Transport: &http.Transport{Protocols: protocols}}).Get("http://" + l.Addr().String()))
+		stream := must.Get((&http.Client{Transport: &http.Transport{Protocols: protocols}}).Get("http://" + l.Addr().String())) //nolint:bodyclose // It is closed below.
 		d := door{T: t, address: l.Addr().String()}
 		var idle []net.Conn
 		for i := range 3 * seats {

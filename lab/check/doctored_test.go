@@ -236,6 +236,16 @@ var doctored = []struct {
 		read.Asked = d.now
 		d.give(read)
 	}},
+	{"old answer as linearizable", check.Freshness, "is not linearizable", func(d *drill) {
+		read := d.answerLong()
+		d.commit()
+		d.wait(10 * time.Millisecond)
+		read.Asked, read.Linearizable = d.now, true
+		d.give(read)
+	}},
+	{"false copy", check.Equal, "a local copy has another root", func(d *drill) {
+		d.add(readerFile, &history.Record_Copied{Copied: &history.Copied{Version: d.view.Version(), Root: make([]byte, 32)}})
+	}},
 	{"fresh in an outage", check.Freshness, "nothing had committed", func(d *drill) { d.wait(time.Second); d.longRoute() }},
 	{"writes in an outage", check.Refusal, "c1 still took writes", func(d *drill) {
 		d.add(controller(1), &history.Record_Status{Status: &history.Status{Fresh: true}})

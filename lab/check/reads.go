@@ -25,6 +25,7 @@ func (c *checker) checkReads() {
 	applied, reached := c.commitTimes()
 	versions := sync.OnceValue(c.heldVersions)
 	for _, f := range c.record.by(history.Readers) {
+		c.checkCopies(f)
 		readers := map[uint32][]answer{}
 		for raw, rec := range c.record.of(f, history.OfRead) {
 			read := rec.GetRead()
@@ -36,6 +37,11 @@ func (c *checker) checkReads() {
 			}
 			if read.Version < uint64(len(c.log)) && rec.Time < reached[read.Version]-clockSkew.Microseconds() {
 				c.violate(Saved, "%s was given before any controller held that version as final", describe(read))
+			}
+			if next := read.Version + 1; read.Linearizable {
+				if c.count("linearizable answers", 1); read.Stale || next < uint64(len(c.log)) && reached[next] < read.Asked-clockSkew.Microseconds() {
+					c.violate(Freshness, "%s is not linearizable: a later version was final before it was asked", describe(read))
+				}
 			}
 			if f.Name == history.MirrorReader {
 				c.count("answers from a mirror", 1)
@@ -49,6 +55,17 @@ func (c *checker) checkReads() {
 		}
 		for _, answers := range readers {
 			c.checkMonotonic(answers)
+		}
+	}
+}
+
+// checkCopies checks the roots that a reader's local copies held.
+func (c *checker) checkCopies(f *file) {
+	for _, rec := range c.record.of(f, history.OfCopied) {
+		if copied := rec.GetCopied(); copied != nil && copied.Error == "" {
+			if c.count("versions in local copies", 1); copied.Version < uint64(len(c.log)) && hashOf(copied.Root) != c.log[copied.Version].Root {
+				c.violate(Equal, "a local copy has another root than the log's at version %d", copied.Version)
+			}
 		}
 	}
 }

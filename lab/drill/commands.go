@@ -37,6 +37,7 @@ func layoutFlags(flags *pflag.FlagSet, o *runfolder.Options) {
 	flags.IntVar(&o.SwitchesPerProcess, "switches-per-process", 0, "most switches in one process (default: 4,000, or what the limit on open files allows)")
 	flags.BoolVar(&o.SharedConnections, "shared-connections", false, "carry the TLS sessions of a process's switches in one socket to each controller")
 	flags.DurationVar(&o.Stagger, "stagger", 0, "boot the switches one process at a time, this long apart (default: all at once)")
+	flags.BoolVar(&o.Copies, "copies", false, "have each site's reader also keep a local copy of the view, and ask linearizable questions")
 	flags.IntVar(&o.ReadRate, "reads", runfolder.AutoReadRate, "verified route questions a second; -1 is two for each switch, up to 2,000")
 }
 

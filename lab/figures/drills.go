@@ -53,6 +53,7 @@ func drills() map[string]drill {
 		"storm":        {gen: storm},
 		"long":         {gen: "--seconds 120"},
 		"pinned":       {gen: storm, flags: "--cores 3"},
+		"copies":       {flags: "--copies"},
 		"normal":       {gen: "normal --seconds 20"},
 		"no-bursts":    {gen: "--bursts=false"},
 		"services":     {gen: "--services 10000"},

@@ -100,6 +100,7 @@ type Record struct {
 	//	*Record_Power
 	//	*Record_Certified
 	//	*Record_Read
+	//	*Record_Copied
 	//	*Record_Block
 	//	*Record_Vote
 	//	*Record_Lock
@@ -219,6 +220,15 @@ func (x *Record) GetRead() *Read {
 	if x != nil {
 		if x, ok := x.Kind.(*Record_Read); ok {
 			return x.Read
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetCopied() *Copied {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Copied); ok {
+			return x.Copied
 		}
 	}
 	return nil
@@ -367,6 +377,10 @@ type Record_Read struct {
 	Read *Read `protobuf:"bytes,8,opt,name=read,proto3,oneof"`
 }
 
+type Record_Copied struct {
+	Copied *Copied `protobuf:"bytes,21,opt,name=copied,proto3,oneof"`
+}
+
 type Record_Block struct {
 	// By controllers.
 	Block *Block `protobuf:"bytes,9,opt,name=block,proto3,oneof"`
@@ -433,6 +447,8 @@ func (*Record_Power) isRecord_Kind() {}
 func (*Record_Certified) isRecord_Kind() {}
 
 func (*Record_Read) isRecord_Kind() {}
+
+func (*Record_Copied) isRecord_Kind() {}
 
 func (*Record_Block) isRecord_Kind() {}
 
@@ -825,7 +841,9 @@ type Read struct {
 	// The root of the version, as the signed answers give it.
 	Root []byte `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
 	// The index in ports of each link that the answer calls unvouched.
-	Unvouched     []uint32 `protobuf:"varint,14,rep,packed,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Unvouched []uint32 `protobuf:"varint,14,rep,packed,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// It was to see everything saved before it was asked.
+	Linearizable  bool `protobuf:"varint,15,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +976,92 @@ func (x *Read) GetUnvouched() []uint32 {
 	return nil
 }
 
+func (x *Read) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
+}
+
+// Copied is a version that a reader's local copy has listed whole, or given the changes of.
+type Copied struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reader uint32                 `protobuf:"varint,1,opt,name=reader,proto3" json:"reader,omitempty"`
+	// For a whole listing, when the reader began to load it.
+	Asked int64 `protobuf:"varint,2,opt,name=asked,proto3" json:"asked,omitempty"`
+	// Why the copy could not be loaded, or watched any further.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Root          []byte `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copied) Reset() {
+	*x = Copied{}
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copied) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copied) ProtoMessage() {}
+
+func (x *Copied) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copied.ProtoReflect.Descriptor instead.
+func (*Copied) Descriptor() ([]byte, []int) {
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Copied) GetReader() uint32 {
+	if x != nil {
+		return x.Reader
+	}
+	return 0
+}
+
+func (x *Copied) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+func (x *Copied) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *Copied) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Copied) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
 // Block is a block that a controller stored. Reports
 // stand in it by id alone: their bytes are in the switches' Signed records.
 type Block struct {
@@ -977,7 +1081,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[7]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1093,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[7]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1106,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Block) GetHeader() []byte {
@@ -1055,7 +1159,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1171,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[8]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1184,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{8}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Batch) GetEpoch() uint64 {
@@ -1126,7 +1230,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1242,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[9]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1255,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{9}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Commit) GetHeader() []byte {
@@ -1194,7 +1298,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1310,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[10]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1323,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{10}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Status) GetPhase() string {
@@ -1282,7 +1386,7 @@ type Offence struct {
 
 func (x *Offence) Reset() {
 	*x = Offence{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1398,7 @@ func (x *Offence) String() string {
 func (*Offence) ProtoMessage() {}
 
 func (x *Offence) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[11]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1411,7 @@ func (x *Offence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offence.ProtoReflect.Descriptor instead.
 func (*Offence) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Offence) GetMember() uint32 {
@@ -1340,7 +1444,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1456,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[12]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1469,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fault) GetRow() uint32 {
@@ -1408,7 +1512,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1524,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[13]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1537,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{13}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Change) GetEntry() []byte {
@@ -1469,7 +1573,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1585,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[14]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1598,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{14}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Usage) GetCpuMicros() int64 {
@@ -1549,7 +1653,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[15]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1665,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_lab_v1_history_proto_msgTypes[15]
+	mi := &file_cairn_lab_v1_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1678,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{15}
+	return file_cairn_lab_v1_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Milestone) GetStage() Stage {
@@ -1588,7 +1692,7 @@ var File_cairn_lab_v1_history_proto protoreflect.FileDescriptor
 
 const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1acairn/lab/v1/history.proto\x12\fcairn.lab.v1\x1a\x13cairn/v1/cert.proto\"\xa5\a\n" +
+	"\x1acairn/lab/v1/history.proto\x12\fcairn.lab.v1\x1a\x13cairn/v1/cert.proto\"\xd5\a\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12.\n" +
 	"\x06signed\x18\x02 \x01(\v2\x14.cairn.lab.v1.SignedH\x00R\x06signed\x12(\n" +
@@ -1597,7 +1701,8 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\v2\x15.cairn.lab.v1.RefusalH\x00R\arefusal\x12+\n" +
 	"\x05power\x18\x06 \x01(\v2\x13.cairn.lab.v1.PowerH\x00R\x05power\x126\n" +
 	"\tcertified\x18\a \x01(\v2\x16.cairn.v1.VersionProofH\x00R\tcertified\x12(\n" +
-	"\x04read\x18\b \x01(\v2\x12.cairn.lab.v1.ReadH\x00R\x04read\x12+\n" +
+	"\x04read\x18\b \x01(\v2\x12.cairn.lab.v1.ReadH\x00R\x04read\x12.\n" +
+	"\x06copied\x18\x15 \x01(\v2\x14.cairn.lab.v1.CopiedH\x00R\x06copied\x12+\n" +
 	"\x05block\x18\t \x01(\v2\x13.cairn.lab.v1.BlockH\x00R\x05block\x12$\n" +
 	"\x04vote\x18\n" +
 	" \x01(\v2\x0e.cairn.v1.VoteH\x00R\x04vote\x12+\n" +
@@ -1635,7 +1740,7 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\"/\n" +
 	"\x05Power\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\rR\x06switch\x12\x0e\n" +
-	"\x02on\x18\x02 \x01(\bR\x02on\"\xba\x02\n" +
+	"\x02on\x18\x02 \x01(\bR\x02on\"\xde\x02\n" +
 	"\x04Read\x12\x16\n" +
 	"\x06reader\x18\x01 \x01(\rR\x06reader\x12\x14\n" +
 	"\x05asked\x18\x02 \x01(\x03R\x05asked\x12\x10\n" +
@@ -1651,7 +1756,14 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\x05ports\x18\v \x03(\tR\x05ports\x12\x14\n" +
 	"\x05probe\x18\f \x01(\rR\x05probe\x12\x12\n" +
 	"\x04root\x18\r \x01(\fR\x04root\x12\x1c\n" +
-	"\tunvouched\x18\x0e \x03(\rR\tunvouched\"\x81\x01\n" +
+	"\tunvouched\x18\x0e \x03(\rR\tunvouched\x12\"\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"z\n" +
+	"\x06Copied\x12\x16\n" +
+	"\x06reader\x18\x01 \x01(\rR\x06reader\x12\x14\n" +
+	"\x05asked\x18\x02 \x01(\x03R\x05asked\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04root\x18\x05 \x01(\fR\x04root\"\x81\x01\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x18\n" +
@@ -1723,7 +1835,7 @@ func file_cairn_lab_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_lab_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_lab_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cairn_lab_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cairn_lab_v1_history_proto_goTypes = []any{
 	(Stage)(0),              // 0: cairn.lab.v1.Stage
 	(*Record)(nil),          // 1: cairn.lab.v1.Record
@@ -1733,19 +1845,20 @@ var file_cairn_lab_v1_history_proto_goTypes = []any{
 	(*Refusal)(nil),         // 5: cairn.lab.v1.Refusal
 	(*Power)(nil),           // 6: cairn.lab.v1.Power
 	(*Read)(nil),            // 7: cairn.lab.v1.Read
-	(*Block)(nil),           // 8: cairn.lab.v1.Block
-	(*Batch)(nil),           // 9: cairn.lab.v1.Batch
-	(*Commit)(nil),          // 10: cairn.lab.v1.Commit
-	(*Status)(nil),          // 11: cairn.lab.v1.Status
-	(*Offence)(nil),         // 12: cairn.lab.v1.Offence
-	(*Fault)(nil),           // 13: cairn.lab.v1.Fault
-	(*Change)(nil),          // 14: cairn.lab.v1.Change
-	(*Usage)(nil),           // 15: cairn.lab.v1.Usage
-	(*Milestone)(nil),       // 16: cairn.lab.v1.Milestone
-	(*pb.VersionProof)(nil), // 17: cairn.v1.VersionProof
-	(*pb.Vote)(nil),         // 18: cairn.v1.Vote
-	(*pb.Certificate)(nil),  // 19: cairn.v1.Certificate
-	(*pb.EpochChange)(nil),  // 20: cairn.v1.EpochChange
+	(*Copied)(nil),          // 8: cairn.lab.v1.Copied
+	(*Block)(nil),           // 9: cairn.lab.v1.Block
+	(*Batch)(nil),           // 10: cairn.lab.v1.Batch
+	(*Commit)(nil),          // 11: cairn.lab.v1.Commit
+	(*Status)(nil),          // 12: cairn.lab.v1.Status
+	(*Offence)(nil),         // 13: cairn.lab.v1.Offence
+	(*Fault)(nil),           // 14: cairn.lab.v1.Fault
+	(*Change)(nil),          // 15: cairn.lab.v1.Change
+	(*Usage)(nil),           // 16: cairn.lab.v1.Usage
+	(*Milestone)(nil),       // 17: cairn.lab.v1.Milestone
+	(*pb.VersionProof)(nil), // 18: cairn.v1.VersionProof
+	(*pb.Vote)(nil),         // 19: cairn.v1.Vote
+	(*pb.Certificate)(nil),  // 20: cairn.v1.Certificate
+	(*pb.EpochChange)(nil),  // 21: cairn.v1.EpochChange
 }
 var file_cairn_lab_v1_history_proto_depIdxs = []int32{
 	2,  // 0: cairn.lab.v1.Record.signed:type_name -> cairn.lab.v1.Signed
@@ -1753,27 +1866,28 @@ var file_cairn_lab_v1_history_proto_depIdxs = []int32{
 	4,  // 2: cairn.lab.v1.Record.receipt:type_name -> cairn.lab.v1.Receipt
 	5,  // 3: cairn.lab.v1.Record.refusal:type_name -> cairn.lab.v1.Refusal
 	6,  // 4: cairn.lab.v1.Record.power:type_name -> cairn.lab.v1.Power
-	17, // 5: cairn.lab.v1.Record.certified:type_name -> cairn.v1.VersionProof
+	18, // 5: cairn.lab.v1.Record.certified:type_name -> cairn.v1.VersionProof
 	7,  // 6: cairn.lab.v1.Record.read:type_name -> cairn.lab.v1.Read
-	8,  // 7: cairn.lab.v1.Record.block:type_name -> cairn.lab.v1.Block
-	18, // 8: cairn.lab.v1.Record.vote:type_name -> cairn.v1.Vote
-	19, // 9: cairn.lab.v1.Record.lock:type_name -> cairn.v1.Certificate
-	10, // 10: cairn.lab.v1.Record.commit:type_name -> cairn.lab.v1.Commit
-	20, // 11: cairn.lab.v1.Record.epoch:type_name -> cairn.v1.EpochChange
-	11, // 12: cairn.lab.v1.Record.status:type_name -> cairn.lab.v1.Status
-	12, // 13: cairn.lab.v1.Record.offence:type_name -> cairn.lab.v1.Offence
-	9,  // 14: cairn.lab.v1.Record.batch:type_name -> cairn.lab.v1.Batch
-	13, // 15: cairn.lab.v1.Record.fault:type_name -> cairn.lab.v1.Fault
-	14, // 16: cairn.lab.v1.Record.change:type_name -> cairn.lab.v1.Change
-	15, // 17: cairn.lab.v1.Record.usage:type_name -> cairn.lab.v1.Usage
-	16, // 18: cairn.lab.v1.Record.milestone:type_name -> cairn.lab.v1.Milestone
-	19, // 19: cairn.lab.v1.Commit.certificate:type_name -> cairn.v1.Certificate
-	0,  // 20: cairn.lab.v1.Milestone.stage:type_name -> cairn.lab.v1.Stage
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	8,  // 7: cairn.lab.v1.Record.copied:type_name -> cairn.lab.v1.Copied
+	9,  // 8: cairn.lab.v1.Record.block:type_name -> cairn.lab.v1.Block
+	19, // 9: cairn.lab.v1.Record.vote:type_name -> cairn.v1.Vote
+	20, // 10: cairn.lab.v1.Record.lock:type_name -> cairn.v1.Certificate
+	11, // 11: cairn.lab.v1.Record.commit:type_name -> cairn.lab.v1.Commit
+	21, // 12: cairn.lab.v1.Record.epoch:type_name -> cairn.v1.EpochChange
+	12, // 13: cairn.lab.v1.Record.status:type_name -> cairn.lab.v1.Status
+	13, // 14: cairn.lab.v1.Record.offence:type_name -> cairn.lab.v1.Offence
+	10, // 15: cairn.lab.v1.Record.batch:type_name -> cairn.lab.v1.Batch
+	14, // 16: cairn.lab.v1.Record.fault:type_name -> cairn.lab.v1.Fault
+	15, // 17: cairn.lab.v1.Record.change:type_name -> cairn.lab.v1.Change
+	16, // 18: cairn.lab.v1.Record.usage:type_name -> cairn.lab.v1.Usage
+	17, // 19: cairn.lab.v1.Record.milestone:type_name -> cairn.lab.v1.Milestone
+	20, // 20: cairn.lab.v1.Commit.certificate:type_name -> cairn.v1.Certificate
+	0,  // 21: cairn.lab.v1.Milestone.stage:type_name -> cairn.lab.v1.Stage
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_cairn_lab_v1_history_proto_init() }
@@ -1789,6 +1903,7 @@ func file_cairn_lab_v1_history_proto_init() {
 		(*Record_Power)(nil),
 		(*Record_Certified)(nil),
 		(*Record_Read)(nil),
+		(*Record_Copied)(nil),
 		(*Record_Block)(nil),
 		(*Record_Vote)(nil),
 		(*Record_Lock)(nil),
@@ -1808,7 +1923,7 @@ func file_cairn_lab_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_lab_v1_history_proto_rawDesc), len(file_cairn_lab_v1_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

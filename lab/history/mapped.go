@@ -37,6 +37,7 @@ const (
 	OfUsage
 	OfMilestone
 	OfBatch
+	OfCopied
 )
 
 // Raw is one record as its file holds it.

@@ -27,10 +27,11 @@ const (
 // reader is the client of one site, which has a third of the questions and probes.
 type reader struct {
 	*runfolder.Questions
-	number int
-	client *client.Client
-	record *history.Writer
-	asking *sync.WaitGroup
+	number       int
+	client       *client.Client
+	record       *history.Writer
+	asking       *sync.WaitGroup
+	linearizable bool
 }
 
 // Run plays the readers of those sites from the time that zero gives, until ctx ends.
@@ -68,6 +69,10 @@ func Run(ctx context.Context, dir runfolder.Dir, sites []string, zero <-chan tim
 		for _, r := range readers {
 			asking.Go(func() { r.load(ctx, at) })
 			asking.Go(func() { r.probe(ctx, at) })
+			if questions.Copies {
+				asking.Go(func() { r.keepCopy(ctx, at) })
+				asking.Go(func() { r.askLinearizably(ctx, at) })
+			}
 		}
 	case <-ctx.Done():
 	}
@@ -108,10 +113,14 @@ func (r reader) follow(ctx context.Context, p runfolder.Probe, zero time.Time) {
 }
 
 func (r reader) ask(ctx context.Context, src, dst string, probe uint32) *history.Read {
-	read := &history.Read{Reader: uint32(r.number), Asked: time.Now().UnixMicro(), Src: src, Dst: dst, Probe: probe}
+	read := &history.Read{Reader: uint32(r.number), Asked: time.Now().UnixMicro(), Src: src, Dst: dst, Probe: probe, Linearizable: r.linearizable}
+	var options []client.ReadOption
+	if r.linearizable {
+		options = append(options, client.Linearizable())
+	}
 	limited, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if route, err := r.client.Route(limited, src, dst); err != nil {
+	if route, err := r.client.Route(limited, src, dst, options...); err != nil {
 		read.Error = err.Error()
 	} else {
 		read.Version, read.Root, read.Stale = route.Version, route.Root[:], route.Stale

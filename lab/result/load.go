@@ -45,15 +45,15 @@ type height struct{ epoch, number uint64 }
 // life is what one file says about its own process.
 type life struct {
 	*history.Mapped
-	stages                  map[history.Stage]int64
-	usage, statuses, faults []*history.Record
-	reads                   []read
+	stages                          map[history.Stage]int64
+	usage, statuses, faults, copied []*history.Record
+	reads                           []read
 }
 
 // read is a route question.
 type read struct {
-	asked, answered int64
-	failed, stale   bool
+	asked, answered             int64
+	failed, stale, linearizable bool
 	// probe is the whole record of a question that follows a cut.
 	probe *history.Read
 }
@@ -127,7 +127,7 @@ func (rec *records) scan(l *life) error {
 	awaiting := map[uint32][]*signedReport{}
 	for field, raw := range l.Records(
 		history.OfSigned, history.OfReceipt, history.OfPower, history.OfRead, history.OfStatus, history.OfFault, history.OfUsage,
-		history.OfMilestone, history.OfBlock, history.OfLock, history.OfCommit, history.OfEpoch,
+		history.OfMilestone, history.OfBlock, history.OfLock, history.OfCommit, history.OfEpoch, history.OfCopied,
 	) {
 		decode := raw.Decode
 		if field == history.OfFault || field == history.OfEpoch {
@@ -160,11 +160,13 @@ func (rec *records) scan(l *life) error {
 		case *history.Record_Power:
 			delete(awaiting, kind.Power.Switch)
 		case *history.Record_Read:
-			asked := read{asked: kind.Read.Asked, answered: r.Time, failed: kind.Read.Error != "", stale: kind.Read.Stale}
+			asked := read{asked: kind.Read.Asked, answered: r.Time, failed: kind.Read.Error != "", stale: kind.Read.Stale, linearizable: kind.Read.Linearizable}
 			if kind.Read.Probe > 0 {
 				asked.probe = kind.Read
 			}
 			l.reads = append(l.reads, asked)
+		case *history.Record_Copied:
+			l.copied = append(l.copied, r)
 		case *history.Record_Status:
 			l.statuses = append(l.statuses, r)
 		case *history.Record_Fault:

@@ -12,34 +12,44 @@ type probe struct {
 	wait    time.Duration
 }
 
-func (r *Result) measureReads(rec *records, events []workload.Event, span time.Duration) {
+// countReads sums up the questions of one kind that were asked during the schedule.
+func countReads(rec *records, span time.Duration, linearizable bool) (reads Reads) {
 	var waits []time.Duration
+	for _, l := range rec.lives {
+		for _, read := range l.reads {
+			asked := rec.at(read.asked)
+			switch {
+			case asked < 0 || asked > span || read.linearizable != linearizable:
+				continue
+			case read.failed:
+				reads.Failed++
+				continue
+			case read.stale:
+				reads.Stale++
+			default:
+				reads.Fresh++
+			}
+			waits = append(waits, rec.at(read.answered)-asked)
+		}
+	}
+	reads.Latency = spread(waits)
+	return reads
+}
+
+func (r *Result) measureReads(rec *records, events []workload.Event, span time.Duration) {
+	r.Reads = countReads(rec, span, false)
+	r.RoutesPerS = ratio(float64(r.Reads.Fresh+r.Reads.Stale), span.Seconds())
+
 	probes := map[uint32]probe{}
 	for _, l := range rec.lives {
 		for _, read := range l.reads {
-			asked, answered := rec.at(read.asked), rec.at(read.answered)
-			if event := read.probe.GetProbe(); event > 0 && int(event) <= len(events) {
-				if cut := events[event-1]; !probes[event].avoided {
-					probes[event] = probe{!read.failed && !read.probe.Leaves(cut.Switch, cut.Port), answered - cut.At}
-				}
+			if event := read.probe.GetProbe(); event > 0 && int(event) <= len(events) && !probes[event].avoided {
+				cut := events[event-1]
+				probes[event] = probe{!read.failed && !read.probe.Leaves(cut.Switch, cut.Port), rec.at(read.answered) - cut.At}
 			}
-			switch {
-			case asked < 0 || asked > span:
-				continue
-			case read.failed:
-				r.Reads.Failed++
-				continue
-			case read.stale:
-				r.Reads.Stale++
-			default:
-				r.Reads.Fresh++
-			}
-			waits = append(waits, answered-asked)
 		}
 	}
-	r.Reads.Latency, r.RoutesPerS = spread(waits), ratio(float64(len(waits)), span.Seconds())
-
-	waits = waits[:0]
+	var waits []time.Duration
 	for _, p := range probes {
 		if waits = append(waits, p.wait); !p.avoided {
 			r.CutToRoute.Unanswered++

@@ -21,6 +21,7 @@ type Result struct {
 	Latency       Latency    `json:"latency_ms"`
 	CutToRoute    CutToRoute `json:"cut_to_route_ms"`
 	Services      *Services  `json:"services,omitempty"`
+	Copies        *Copies    `json:"copies,omitempty"`
 	RoutesPerS    float64    `json:"routes_per_s"`
 	Reads         Reads      `json:"reads"`
 	LongestGapMS  float64    `json:"longest_gap_ms"`
@@ -153,6 +154,7 @@ func Measure(dir string, w *workload.Workload) (*Result, error) {
 	r.timeUpdates(books.Updates)
 	r.measureLog(log, rec)
 	r.measureReads(rec, w.Events, span)
+	r.measureCopies(rec, span)
 	r.measureFaults(rec, log, books.Updates)
 	r.measureUsage(rec, log, span)
 	r.measureTimeline(rec, log, books.Updates, span)
@@ -181,6 +183,9 @@ func (r *Result) Headline() string {
 	}
 	if r.Services != nil {
 		lines = append(lines, r.Services.headline())
+	}
+	if r.Copies != nil {
+		lines = append(lines, r.Copies.headline())
 	}
 	if len(r.CatchUpS) > 0 {
 		lines = append(lines, fmt.Sprintf("catch-up     %v s", r.CatchUpS))

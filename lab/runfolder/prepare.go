@@ -45,6 +45,8 @@ type Options struct {
 	Stagger time.Duration
 	// ReadRate is in questions a second, or AutoReadRate.
 	ReadRate int
+	// Copies has each site's reader also keep a local copy of the view, and ask linearizable questions.
+	Copies bool
 	// ControllerHosts, as SpreadOver takes them, and SwitchHosts place the parts on other machines,
 	// with ports from Port up. Without them all is on the loopback address, at free ports.
 	ControllerHosts []string
@@ -101,7 +103,7 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 		}
 		return install.Trial(string(d), cluster)
 	})
-	group.Go(func() error { return save(d.Path(questionsFile), chooseQuestions(w, o.ReadRate, o.RoundTrips)) })
+	group.Go(func() error { return save(d.Path(questionsFile), chooseQuestions(w, o)) })
 	group.Go(func() error { return f.writeShares(w, members, o.Stagger) })
 	if err := group.Wait(); err != nil {
 		return nil, err

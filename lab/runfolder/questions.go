@@ -27,6 +27,8 @@ type Questions struct {
 	// Rate is the questions a second of all sites together, besides the probes.
 	Rate   int
 	Probes []Probe
+	// Copies is as in Options.
+	Copies bool
 }
 
 // Probe is a cut to be timed, by asking for the route between the link's ends.
@@ -37,8 +39,8 @@ type Probe struct {
 	Src, Port, Dst string
 }
 
-func chooseQuestions(w *workload.Workload, rate int, trips wan.RoundTrips) *Questions {
-	q := &Questions{RoundTrips: trips, Queries: w.Queries, Rate: rate}
+func chooseQuestions(w *workload.Workload, o Options) *Questions {
+	q := &Questions{RoundTrips: o.RoundTrips, Queries: w.Queries, Rate: o.ReadRate, Copies: o.Copies}
 	rng := rand.New(rand.NewPCG(1, 1))
 	if switches := w.Network.Switches; len(q.Queries) == 0 && len(switches) > 0 {
 		for range madeUpQueries {
@@ -47,7 +49,7 @@ func chooseQuestions(w *workload.Workload, rate int, trips wan.RoundTrips) *Ques
 	}
 	// Every lasting cut is as likely to be probed as any other, so bursts get their share.
 	cuts := lastingCuts(w)
-	chance := float64(rate) / readsPerProbe * max(w.Span().Seconds(), 1) / float64(len(cuts))
+	chance := float64(q.Rate) / readsPerProbe * max(w.Span().Seconds(), 1) / float64(len(cuts))
 	q.Probes = slices.DeleteFunc(cuts, func(Probe) bool { return rng.Float64() >= chance })
 	return q
 }

@@ -1,0 +1,56 @@
+package readers
+
+import (
+	"context"
+	"time"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/clock"
+	"github.com/cairn-sdn/cairn/lab/history"
+)
+
+const (
+	// The sites load their copies in the storm, one after another, since they share a key and its allowance.
+	firstCopy, copyEvery = time.Second / 2, 5 * time.Second
+	// linearizableEvery is the time between two linearizable questions from one site.
+	linearizableEvery = 70 * time.Millisecond
+)
+
+// keepCopy loads a local copy, and records each version that it is told of.
+func (r reader) keepCopy(ctx context.Context, zero time.Time) {
+	if !clock.Until(ctx, zero.Add(firstCopy+time.Duration(r.number)*copyEvery)) {
+		return
+	}
+	asked := time.Now()
+	local, err := r.client.Copy(ctx)
+	note := func(asOf client.AsOf, copied *history.Copied, err error) {
+		if copied.Reader, copied.Version, copied.Root = uint32(r.number), asOf.Version, asOf.Root[:]; err != nil {
+			copied.Error = err.Error()
+		}
+		if ctx.Err() == nil {
+			r.record.Add(&history.Record_Copied{Copied: copied})
+		}
+	}
+	if err != nil {
+		note(client.AsOf{}, new(history.Copied), err)
+		return
+	}
+	defer local.Close()
+	for ; ctx.Err() == nil; asked = time.Now() {
+		_, asOf, err := local.Network()
+		note(asOf, &history.Copied{Asked: asked.UnixMicro()}, err)
+		for u, err := range local.Watch(ctx, asOf) {
+			if err != nil || len(u.Differences) > 0 {
+				note(u.AsOf, new(history.Copied), err)
+			}
+		}
+	}
+}
+
+func (r reader) askLinearizably(ctx context.Context, zero time.Time) {
+	r.linearizable = true
+	for i := 0; clock.Until(ctx, zero.Add(time.Duration(i)*linearizableEvery)); i++ {
+		q := r.Queries[i%len(r.Queries)]
+		r.asking.Go(func() { r.ask(ctx, q.Src, q.Dst, 0) })
+	}
+}
