@@ -314,3 +314,31 @@ func TestAWalkGoesByTimeAndShowsItsGaps(t *testing.T) {
 		}
 	}
 }
+
+// counting is a disk that counts the views that are opened.
+type counting struct {
+	vfs.FS
+	views *int
+}
+
+func (d counting) Open(path string) (vfs.File, error) {
+	if strings.HasSuffix(path, viewKind) {
+		*d.views++
+	}
+	return d.FS.Open(path)
+}
+
+func TestAskingAgainGoesOnFromWhereTheLastAskerLeft(t *testing.T) {
+	s, views := newStory(), 0
+	a, _, _, err := s.resume(counting{vfs.OS{}, &views}, t.TempDir())
+	must.Pass(t, err)
+	defer a.Close()
+	gone, leave := context.WithCancel(t.Context())
+	leave()
+	if _, err := a.headAt(gone, must.Get(a.flushed()), last); !errors.Is(err, context.Canceled) {
+		t.Fatalf("an abandoned replay gave %v", err)
+	}
+	if v, err := a.Version(t.Context(), last); err != nil || v.View.Root() != s.heads[last].Header.Root || views != 1 {
+		t.Errorf("%d views were read: %v", views, err)
+	}
+}

@@ -34,9 +34,13 @@ type past struct {
 	// rebuilding lets one version be rebuilt at a time.
 	rebuilding *semaphore.Weighted
 
-	mu     sync.Mutex
-	kept   []*versions.Version
-	expiry *time.Timer
+	mu   sync.Mutex
+	kept []*versions.Version
+	// furthest is where the last replay got to from the view in base, even if its asker left. So asking
+	// again makes headway, however long a stretch takes.
+	furthest durable.Head
+	base     file
+	expiry   *time.Timer
 }
 
 func (p *past) find(number uint64) *versions.Version {
@@ -55,13 +59,32 @@ func (p *past) keep(v *versions.Version) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.kept = append([]*versions.Version{v}, p.kept[:min(len(p.kept), keptVersions-1)]...)
+	p.renew()
+}
+
+// resume returns where to go on from, in place of a view, on the way to a version.
+func (p *past) resume(base file, number uint64) (durable.Head, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.furthest, p.base == base && p.furthest.Header.Version() <= number
+}
+
+func (p *past) reach(base file, head durable.Head) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.base, p.furthest = base, head
+	p.renew()
+}
+
+// renew needs the lock.
+func (p *past) renew() {
 	if p.expiry != nil {
 		p.expiry.Stop()
 	}
 	p.expiry = time.AfterFunc(keptFor, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.kept = nil
+		p.kept, p.furthest, p.base = nil, durable.Head{}, file{}
 	})
 }
 
@@ -112,11 +135,22 @@ func (a *Archive) rebuild(ctx context.Context, number uint64) (*versions.Version
 
 // headAt returns a version, or the last before it that the files lead to.
 func (a *Archive) headAt(ctx context.Context, files []file, number uint64) (durable.Head, error) {
-	head, first, err := a.newestView(files, number)
-	if err == nil {
-		head, _, err = a.replay(ctx, head, files[first:], number)
+	for i, f := range slices.Backward(files) {
+		if f.kind != viewKind || f.version > number {
+			continue
+		}
+		head, resumed := a.past.resume(f, number)
+		if !resumed {
+			var err error
+			if head, i, err = a.newestView(files[:i+1], number); err != nil {
+				return head, err
+			}
+		}
+		head, _, err := a.replay(ctx, head, files[i:], number)
+		a.past.reach(files[i], head)
+		return head, err
 	}
-	return head, err
+	return durable.Head{}, ErrMissing
 }
 
 // savedView returns a version that the mirror leapt to, and so has no block of.
@@ -168,9 +202,9 @@ func (a *Archive) newestView(files []file, limit uint64) (durable.Head, int, err
 }
 
 // replay applies the blocks in the logs that follow on from head, up to a version. It also returns
-// how many bytes it read.
+// how many bytes it read. After an error it returns the last version that it had applied.
 func (a *Archive) replay(ctx context.Context, head durable.Head, files []file, limit uint64) (_ durable.Head, size int64, _ error) {
-	p := replayer{head: head, limit: limit}
+	p := replayer{head: head, applied: head, limit: limit}
 	for _, f := range files {
 		if f.kind != logKind {
 			continue
@@ -193,11 +227,11 @@ func (a *Archive) replay(ctx context.Context, head durable.Head, files []file, l
 			return nil
 		})
 		if err != nil {
-			return head, size, err
+			return p.applied, size, err
 		}
 	}
 	err := p.apply()
-	return p.head, size, err
+	return p.applied, size, err
 }
 
 // replayer applies many blocks at a time, since the tree is hashed after each lot.
@@ -205,6 +239,7 @@ type replayer struct {
 	// head has the header of the last block added, but the view from before those that are pending.
 	// It has a certificate only if that block ends a run.
 	head    durable.Head
+	applied durable.Head
 	limit   uint64
 	pending []*pb.Block
 	size    int
@@ -231,7 +266,9 @@ func (p *replayer) add(blocks []block) error {
 
 func (p *replayer) apply() (err error) {
 	p.head.View, err = view.Replay(p.head.View, p.pending)
-	p.pending, p.size = nil, 0
+	if p.pending, p.size = nil, 0; err == nil {
+		p.applied = p.head
+	}
 	return err
 }
 
