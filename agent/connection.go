@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -17,6 +18,7 @@ type connection struct {
 	conn     *tls.Conn
 	eager    transport.Eager
 	watchdog *transport.Watchdog
+	call     *call
 	// open is set once the handshake is over.
 	open atomic.Bool
 
@@ -30,14 +32,21 @@ func (hs *homes) connect(ctx context.Context, member *cert.Member, pause func(co
 	if dial == nil {
 		dial = transport.TCP{}.Dial
 	}
-	raw, err := transport.Insist(ctx, dial, member.SwitchAddress, pause)
+	dialling, stop := context.WithTimeout(ctx, dialTimeout)
+	raw, err := transport.Insist(dialling, dial, member.SwitchAddress, pause)
+	stop()
 	if err != nil {
 		return nil, err
 	}
-	errand := hs.errand()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c.call = hs.calls.begin(hs.agent.Status().Booted, cancel)
+	errand := c.call.errand
+	ctx, stop = context.WithTimeout(ctx, errand.Wait()+handshakeTimeout)
+	defer stop()
 	c.watchdog = transport.Watch(raw, func() bool {
 		if !c.open.Load() {
-			return errand == receipt.Homeless
+			return errand != receipt.Spare
 		}
 		return hs.agent.awaitsHome()
 	})
@@ -47,24 +56,13 @@ func (hs *homes) connect(ctx context.Context, member *cert.Member, pause func(co
 	c.conn = tls.Client(&c.eager, config)
 	if err := c.conn.HandshakeContext(ctx); err != nil {
 		c.close()
-		hs.calls.Add(-1)
-		return nil, fmt.Errorf("TLS handshake with %s: %w", member.SwitchAddress, err)
+		hs.calls.end(c.call)
+		return nil, fmt.Errorf("TLS handshake with %s: %w", member.SwitchAddress, cmp.Or(context.Cause(ctx), err))
 	}
+	hs.calls.opened(c.call)
 	c.open.Store(true)
 	c.eager.Hurry()
 	return c, nil
-}
-
-// errand counts a call that has been answered, and says how pressing it is. The nearest home tends to
-// answer first, and so gets the switch's first handshake.
-func (hs *homes) errand() receipt.Errand {
-	switch {
-	case hs.calls.Add(1) > 1:
-		return receipt.Spare
-	case hs.agent.Status().Booted:
-		return receipt.Homeless
-	}
-	return receipt.Booting
 }
 
 // send writes frames, or closes the connection if the home has left too much unread.

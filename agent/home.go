@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 
 const (
 	dialTimeout = 15 * time.Second
+	// handshakeTimeout is on top of the time that a home may keep a caller waiting.
+	handshakeTimeout = 5 * time.Second
 	// steady is how long a connection must last for the pause to start again from redialFirst.
 	steady = 10 * time.Second
 	// A home is read at readRate bytes a second, so its proofs take a few percent of a core at most.
@@ -47,12 +50,14 @@ func (h *home) run(ctx context.Context, spread time.Duration) {
 			return
 		}
 		began, bound := time.Now(), spread
-		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-		c, err := h.homes.connect(dialCtx, h.member, func(ctx context.Context) {
+		c, err := h.homes.connect(ctx, h.member, func(ctx context.Context) {
 			bound = min(max(2*bound, redialFirst), redialLimit)
 			h.homes.redials.wait(ctx, redialFirst, bound)
 		})
-		cancel()
+		if errors.Is(err, errNoLongerSpare) {
+			rest, spread = 0, 0
+			continue
+		}
 		if rest = 0; err == nil {
 			err = h.serve(ctx, c)
 		} else if h.homes.agent.Status().Connected == 0 {
@@ -79,7 +84,7 @@ func (h *home) complain(err error) {
 // serve reads a connection, and returns why it ended.
 func (h *home) serve(ctx context.Context, c *connection) error {
 	hs, a := h.homes, h.homes.agent
-	defer hs.calls.Add(-1)
+	defer hs.calls.end(c.call)
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 	a.post(false, func(m *reporter.Machine, now time.Time) { hs.attach(m, now, h, c) })

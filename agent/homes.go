@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
@@ -22,9 +21,8 @@ type homes struct {
 	identity *transport.Identity
 	all      []*home
 	redials  redials
-	// calls counts the handshakes under way and the open connections.
-	calls   atomic.Int32
-	running sync.WaitGroup
+	calls    calls
+	running  sync.WaitGroup
 }
 
 func newHomes(r *runner) *homes {

@@ -10,7 +10,6 @@ import (
 const (
 	// The pause before dialling again is random up to a bound, which doubles from redialFirst to
 	// redialLimit. A switch with no home at all is in more of a hurry, and more so with changes to report.
-	// One that has yet to boot is not, since all of a network's switches may be calling.
 	redialFirst, redialLimit  = 250 * time.Millisecond, 6 * time.Second
 	redialAlone, redialUrgent = 2 * time.Second, 500 * time.Millisecond
 	// redialRest is added after a dial that fails while the switch has no home. If all the controllers
@@ -31,7 +30,7 @@ func spreadOf(s Status) time.Duration {
 // longestPause returns the most that a switch in this state can wait between two dials of a home.
 func longestPause(s Status) time.Duration {
 	switch {
-	case s.Starved, s.Connected == 0 && s.Booted && !s.Settled:
+	case s.Starved, s.Connected == 0 && !s.Settled:
 		return redialUrgent
 	case s.Connected == 0:
 		return redialAlone

@@ -45,7 +45,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	d.admission = newAdmission(runtime.GOMAXPROCS(0), switches, int(max(min(int64(maxStrangers+switches/2), maxOpen/3), 1)), d.dismiss)
 	defer func() {
 		running.Wait()
-		d.admission.dismissBefore(time.Now().Add(time.Hour))
+		d.admission.expire(time.Now().Add(time.Hour))
 	}()
 	defer cancel()
 	running.Go(func() { g.sweepUntil(ctx) })

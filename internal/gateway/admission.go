@@ -21,8 +21,6 @@ const (
 	backlogDelay, backlogShare = time.Second, 16
 	// One turn in spareTurn goes to a spare connection, whose switch may have only a liar for a home.
 	spareTurn = 8
-	// callerLife is how long a caller waits for its handshake. An agent gives up after 15 s, and calls again.
-	callerLife = 10 * time.Second
 )
 
 // caller is a connection that has sent its first bytes.
@@ -83,12 +81,12 @@ func (a *admission) dismissOldest(e receipt.Errand) {
 	a.queue[e][0], a.queue[e] = caller{}, a.queue[e][1:]
 }
 
-// dismissBefore sends away the callers that came before a time.
-func (a *admission) dismissBefore(t time.Time) {
+// expire sends away the callers that have waited as long as their errands allow.
+func (a *admission) expire(now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for e := range receipt.Errands {
-		for len(a.queue[e]) > 0 && a.queue[e][0].since.Before(t) {
+		for len(a.queue[e]) > 0 && now.Sub(a.queue[e][0].since) > e.Wait() {
 			a.dismissOldest(e)
 		}
 	}

@@ -43,7 +43,7 @@ func (d *door) listenTo(raw net.Conn, leaveLobby func()) {
 func (d *door) admit(g *gate, begin func(caller)) {
 	for d.ctx.Err() == nil {
 		now := time.Now()
-		d.admission.dismissBefore(now.Add(-callerLife))
+		d.admission.expire(now)
 		switch c, more := d.admission.next(now, g.load(now)); {
 		case c.conn != nil:
 			begin(c)

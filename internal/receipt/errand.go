@@ -1,6 +1,9 @@
 package receipt
 
-import "bytes"
+import (
+	"bytes"
+	"time"
+)
 
 // Errand is why a switch calls. It goes in the clear, as the TLS client hello's application protocol, so
 // that a home can put its handshakes in order. It is unproved, and all that it can win is an earlier turn.
@@ -22,6 +25,15 @@ var protocols = [Errands]string{"cairn-homeless", "cairn-booting", "cairn-spare"
 
 // Protocol returns the errand's name in a client hello.
 func (e Errand) Protocol() string { return protocols[e] }
+
+// Wait returns how long a home may keep a caller waiting for its handshake. Each call costs both ends a little,
+// so one that is not pressing is seldom made again.
+func (e Errand) Wait() time.Duration {
+	if e == Spare {
+		return time.Minute
+	}
+	return 10 * time.Second
+}
 
 // ErrandIn finds the errand in a connection's first bytes.
 func ErrandIn(hello []byte) Errand {

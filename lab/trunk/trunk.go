@@ -30,7 +30,7 @@ const (
 	// backlog is how many of one socket's streams may wait to be accepted. Further dials wait on their
 	// own side and try again, as TCP's do. With no bound, a paced listener would come to each stream
 	// only after its dialler had given up.
-	backlog    = 128
+	backlog    = 1024
 	retryEvery = time.Second
 )
 

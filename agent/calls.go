@@ -1,0 +1,82 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/receipt"
+)
+
+// spareGrace is how long a spare handshake may still take once the switch depends on it.
+const spareGrace = 100 * time.Millisecond
+
+var errNoLongerSpare = errors.New("the switch has lost its other homes while it waited its turn")
+
+// calls decides the errand of each of a switch's handshakes. One at a time is pressing, and only while the switch
+// has no home. The nearest home tends to answer a dial first, and so gets that one.
+type calls struct {
+	mu sync.Mutex
+	// leads counts the open connections, and the pressing handshake if there is one.
+	leads int
+	// spares has the other handshakes that are under way.
+	spares []*call
+}
+
+// call is one handshake, and then its connection.
+type call struct {
+	errand receipt.Errand
+	cancel context.CancelCauseFunc
+}
+
+// begin notes a handshake, which cancel would end.
+func (cs *calls) begin(booted bool, cancel context.CancelCauseFunc) *call {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c := &call{receipt.Booting, cancel}
+	if cs.leads > 0 {
+		c.errand, cs.spares = receipt.Spare, append(cs.spares, c)
+		return c
+	}
+	if cs.leads++; booted {
+		c.errand = receipt.Homeless
+	}
+	return c
+}
+
+// opened notes that a handshake has succeeded.
+func (cs *calls) opened(c *call) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.dropSpare(c) {
+		cs.leads++
+	}
+}
+
+// end notes that a handshake has failed, or a connection ended. If that leaves only spare handshakes, which a busy
+// home may keep waiting for long, one of them is given up so that it can be made again as a pressing one.
+func (cs *calls) end(c *call) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if !cs.dropSpare(c) {
+		cs.leads--
+	}
+	if cs.leads > 0 || len(cs.spares) == 0 {
+		return
+	}
+	time.AfterFunc(spareGrace, func() {
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		if cs.leads == 0 && len(cs.spares) > 0 {
+			cs.spares[0].cancel(errNoLongerSpare)
+		}
+	})
+}
+
+func (cs *calls) dropSpare(c *call) bool {
+	before := len(cs.spares)
+	cs.spares = slices.DeleteFunc(cs.spares, func(o *call) bool { return o == c })
+	return len(cs.spares) < before
+}

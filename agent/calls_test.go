@@ -1,0 +1,40 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/receipt"
+)
+
+func TestASwitchNeverDependsForLongOnASpareHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cs calls
+		begin := func(want receipt.Errand) (*call, context.Context) {
+			t.Helper()
+			ctx, cancel := context.WithCancelCause(t.Context())
+			c := cs.begin(true, cancel)
+			if c.errand != want {
+				t.Fatalf("the errand is %s, not %s", c.errand.Protocol(), want.Protocol())
+			}
+			return c, ctx
+		}
+		first, _ := begin(receipt.Homeless)
+		second, secondCtx := begin(receipt.Spare)
+		third, thirdCtx := begin(receipt.Spare)
+		cs.end(first)
+		cs.opened(second)
+		if time.Sleep(time.Second); secondCtx.Err() != nil || thirdCtx.Err() != nil {
+			t.Fatal("a handshake was given up although the switch has a home")
+		}
+		cs.end(second)
+		if time.Sleep(2 * spareGrace); !errors.Is(context.Cause(thirdCtx), errNoLongerSpare) {
+			t.Fatal("the last handshake goes on waiting as a spare")
+		}
+		cs.end(third)
+		begin(receipt.Homeless)
+	})
+}
