@@ -11,7 +11,7 @@ All figures are from one 32-core machine that other work kept at a load average 
 | Option | Verdict |
 |---|---|
 | Join the controllers' mesh as a listener | Not built. It puts outsiders on the queues that carry votes. |
-| A stream of blocks from one controller | Not built. It needs its own rules for a slow source, which the catch-up has already. |
+| A stream of blocks from one controller | Not built at first; see local-copy.md. It needs its own rules for a slow source, which the catch-up has already. |
 | Feed mirrors from the readers' ring of versions | Not built. The ring drops closing blocks, and keeps 5 s. |
 | The catch-up's own requests, over the API | Built. The mirror polls each controller for a certificate, and runs the same follower as a lagging controller. |
 
