@@ -90,7 +90,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("cairn_leader", "1 if the controller leads the term.", number(s.Leader == c.signer.ID))
 	gauge("cairn_epoch", "The newest known epoch.", float64(roster.Epoch))
 	gauge("cairn_term", "The current term.", float64(s.Term))
-	gauge("cairn_pending_entries", "Entries that are held and not yet final.", float64(s.Pending))
+	gauge("cairn_pending_entries", "Entries that this controller has taken as a home, and that are not yet final.", float64(s.Pending))
 	gauge("cairn_switch_connections", "Open connections from switches.", float64(c.gateway.Connections()))
 	gauge("cairn_leader_deadline_seconds", "The time that the leader is given.", s.Deadline.Seconds())
 	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX-512 IFMA.", number(keys.Accelerated() == nil))
