@@ -32,6 +32,7 @@ func (a *staleRead) handler(config api.Config) http.Handler {
 	config.Ring = versions.NewRing(v.View.Plan(), config.Ring.Lineage())
 	config.Ring.Add(time.Now(), v)
 	config.Ring.SetFreshUntil(time.Now().AddDate(1, 0, 0))
+	config.Ring.Confirm(time.Now().AddDate(1, 0, 0))
 	old, mux := api.New(config), http.NewServeMux()
 	mux.Handle("/", old)
 	intercept[pb.AskRequest, pb.SignedAnswers](mux, pbconnect.ViewServiceAskProcedure, old, func(r *pb.AskRequest) { r.Version = 0 }, nil)
