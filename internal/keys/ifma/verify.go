@@ -76,12 +76,8 @@ func (c *Claim) plausible() bool {
 func (v *verifier) decide(claims []Claim, verdicts []bool) {
 	n := (len(v.chosen) + lanes - 1) / lanes
 	group := func(i int) []int { return v.chosen[min(i*lanes, len(v.chosen)):min((i+1)*lanes, len(v.chosen))] }
-	next := smallTablesOf(claims, group(0))
-	for next.missing > 0 {
-		next.fetchMore()
-	}
 	for i := range n {
-		next = smallTablesOf(claims, group(i+1))
+		next := smallTablesOf(claims, group(i+1))
 		v.multiply(&v.sums[i], claims, group(i), &next)
 		v.sums[i].denominator(&v.z[i])
 	}
