@@ -11,7 +11,8 @@ forgery starts again one by one. The target was 4 µs. Small batches matter too:
 The Zen 5 machine was shared and overloaded, and one binary's times varied by a factor of two within a minute. Three methods gave usable figures:
 
 - **Best**: the fifth fastest of 4,000 timings of some microseconds each, with warm caches. It stands for a core to itself. A chain
-  of multiplications put the clock at 3.05 GHz; there were no cycle counters.
+  of multiplications put the clock at 3.0 GHz in the run that gave the kernels' cycles; there were no cycle counters. The best times in µs are from
+  a later run, in which the unchanged kernels were 11% faster, so its clock was about 3.35 GHz.
 - **Busy**: the median of nine runs of `go test -bench`, with the variants taking turns.
 - **Paired**: variants switched inside one process, call by call. Only this could resolve 5%.
 
@@ -21,14 +22,14 @@ Zen 5 starts two 512-bit multiplications a cycle. A field product is 50 of them,
 
 | For eight lanes | Multiplier operations | Floor, cycles | Best, cycles | Share of the limit |
 |---|---|---|---|---|
-| Adding a table's entry, 7 products | 392 | 196 | 254 | 77% |
-| Doubling, 3 products and 4 squares | 313 | 157 | 190 | 82% |
-| A square in a chain, bound by latency | 36 | 18 | 32 | |
-| SHA-512, two blocks | | | 1,580 | |
+| Adding a table's entry, 7 products | 392 | 196 | 280 | 70% |
+| Doubling, 3 products and 4 squares | 313 | 157 | 210 | 75% |
+| A square in a chain, bound by latency | 36 | 18 | 35 | |
+| SHA-512, two blocks | | | 1,730 | |
 
-A switch's signature is 96 additions and 31 doublings, so its floor is 2,960 cycles, or 0.97 µs. In a batch of 48 it takes 4,900 cycles, or 1.6 µs:
-3,780 in those two kernels, 400 to hash and reduce, and the rest in the shared inversion, choosing entries and Go. That is 2.1 µs a report.
-A controller's is 64 additions: a floor of 1,570 cycles, and 2,980 taken.
+A switch's signature is 96 additions and 31 doublings, so its floor is 2,960 cycles, or 0.9 µs. In a batch of 48 it takes 5,400 cycles, or 1.6 µs:
+4,170 in those two kernels, 440 to hash and reduce, and the rest in the shared inversion, choosing entries and Go. That is 2.1 µs a report.
+A controller's is 64 additions: a floor of 1,570 cycles, and 3,280 taken.
 
 ## What was built, and what each part gains
 
@@ -49,8 +50,8 @@ not decoded, and each signature has its own verdict. Figures are µs a signature
 | Tables of 384 KiB for controllers: 1; 5; 48 | 8.9; 3.2; 1.8 | 12.6; 6.2; 2.7 |
 | Inverting by binary GCD, not by a power: one controller's | 8.9 | 10.1 |
 | The same, the inversion alone, busy | 2.6 | 4.3 |
-| Our own reduction modulo L, best | 0.07 | 0.17 |
-| That, the GCD, and choosing entries in vectors together: 48, best | 1.6 | 1.95 |
+| Our own reduction modulo L, best | 0.07 | 0.15 |
+| That, the GCD, and choosing entries in vectors together: 48, best, at one clock | 1.6 | 1.8 |
 | Fetching the next group's tables, paired: 48 among 120,000 keys, twice | 2.16, 2.92 | 2.27, 2.96 |
 
 **Spreading.** With four signatures or fewer, each takes two to eight lanes, which share its additions and are summed at the end. The 31
@@ -76,7 +77,7 @@ exactly the library's, so tests can demand equality, and any disagreement in ser
 **Failing closed.** A table of zeros gives the "point" (0, 0), whose encoding is zeros and which passes a naive test for the identity. Both
 comparisons refuse it, and a test plants such a table.
 
-**Keys' first use.** The plan decoded each key to validate it before the library decoded it again, and did so on the event loop. Now the table's
+**Keys' first use.** The plan decoded each key to validate it before the library decoded it again. Now the table's
 construction is the only decoding. While 12,000 switches boot, building all their tables takes a controller 0.2 s. The limit of 128 large
 tables came from asking what a made-up lineage of rosters could make a client allocate.
 
@@ -100,7 +101,7 @@ All are best times in ns for an addition and a doubling, against 94 and 71 in th
 Wrong guesses:
 
 - We expected to need an instruction scheduler, because the first timings showed the kernels at half the limit. That was the core's other
-  hardware thread. Alone they were near 80% as first written.
+  hardware thread. Alone they were at 70 to 75% as first written.
 - We expected the GCD to take 0.8 µs. It takes twice that on a quiet core, in chains of dependent multiplications and in its matrix products.
 - A controller's profile showed a fifth of the time in cache misses, and the message of 972320c says that prefetching is the cure. It gains 1 to 5%.
   The dearest miss was a nil check that the compiler had put on a table's address, and that went in the same commit.
