@@ -214,7 +214,7 @@ func BenchmarkCold(b *testing.B) {
 		const size, reportBytes = 25, 150
 		saved, file := n.View, new(bytes.Buffer)
 		_, _ = saved.Tree().WriteTo(file)
-		run := n.stormBlocks(b, int(max(16<<20, saved.Tree().Size()/6)/reportBytes/size), size)
+		run := n.stormBlocks(b, int(max(16<<20, saved.Tree().Size()/16)/reportBytes/size), size)
 		for b.Loop() {
 			tree := must.Get(merkle.Read(bytes.NewReader(file.Bytes()), saved.Root()))
 			must.Get(view.Replay(must.Get(view.FromTree(tree, saved.Version(), saved.Time(), nil)), run)).DeriveLinks()
