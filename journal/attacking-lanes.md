@@ -49,6 +49,9 @@ The old rule, that a leader keeps the blocks which it had prepared, has no meani
 each switch's stream is not enough either, since a switch sends a lost report again and hides the loss. So each controller
 records its own batches, and the checker and the oracle demand that they are first named in the order sent, with none left out.
 
+The rule caught one real fault, in a scenario written for it. A voter took whatever cut it had admitted at a certified height for
+final. When the leader had signed a rival, an owner dropped a batch that no block held. Only the cut that a certificate names now counts.
+
 One seed in 1,100 broke that rule and was innocent. A restarted controller had signed a batch equal, byte for byte, to one from
 its earlier life. A batch now counts as in turn if it is so in any life that sent it.
 

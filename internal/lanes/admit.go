@@ -42,13 +42,15 @@ type cuts[P any] struct {
 	opening  *heldCut[P]
 	lockTime int64
 	// newest is the highest that is admitted, confirmed the highest of those with a quorum of acks, and final
-	// the highest at or below the highest certificate. Each is nil until there is one.
+	// the highest that a certificate names. Each is nil until there is one.
 	newest, confirmed, final *heldCut[P]
 	// confirmedAt is when a cut was last confirmed, or the term began.
 	confirmedAt time.Duration
 	// certified is the height of the highest certificate, and applied that of the newest final block.
 	certified, applied uint64
-	tokens             tokenBucket
+	// awaited lists the newest certified cuts that had not been admitted.
+	awaited []ident.Hash
+	tokens  tokenBucket
 	// parsed counts each peer's bytes against parsedCutBytes.
 	parsed []int
 	// equivocated is set once the leader has signed two rival cuts, and misopened once it has signed a false opening.
@@ -210,7 +212,7 @@ func (t *Term[P]) admit(c *heldCut[P]) {
 	}
 	t.forward(c)
 	c.ackers.add(t.self)
-	if t.confirm(c); c.height() <= s.certified {
+	if t.confirm(c); c.height() <= s.certified && slices.Contains(s.awaited, c.Hash) {
 		t.finalize(c)
 	}
 }
@@ -237,19 +239,19 @@ func (t *Term[P]) repeatCuts() {
 	}
 }
 
-// Certified gives the height of the highest certificate, whether or not its block has been applied.
-func (t *Term[P]) Certified(now time.Duration, height uint64) {
-	s, before := &t.cuts, t.cuts.certified
-	if height <= before {
+// Certified gives the height of the highest certificate and the cut of its block, whether or not that block has
+// been applied. Any other cut at or below that height may be a rival, so only this one moves the final positions.
+func (t *Term[P]) Certified(now time.Duration, height uint64, cut ident.Hash) {
+	s := &t.cuts
+	if height <= s.certified {
 		return
 	}
 	t.now, s.certified = now, height
-	for h := min(height, s.newest.height()); h > before && h > s.final.height(); h-- {
-		if c := s.byHeight[h]; c != nil && c.admitted {
-			t.finalize(c)
-			return
-		}
+	if c := s.byHash[cut]; c != nil && c.admitted {
+		t.finalize(c)
+		return
 	}
+	s.awaited = append(s.awaited[max(len(s.awaited)+1-keptCuts, 0):], cut)
 }
 
 // finalize moves the lanes' final positions to those after a cut.

@@ -215,7 +215,7 @@ func TestARestartedVoterLearnsTheFinalPositionsFromAnyCut(t *testing.T) {
 	lane := chain(c2, 3, BlockLength, "a")
 	cut := opening().child(lane[0]).child(lane[1])
 	v := newVoter(t, c7)
-	v.Certified(0, cut.Wire.Height)
+	v.Certified(0, cut.Wire.Height, cut.Hash)
 	v.give(lane[2])
 	if v.hear(cut.message, c2, c3, c4); v.ackedPrefix(lane[2:]) != 1 {
 		t.Error("it does not ack the next batch")

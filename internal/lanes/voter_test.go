@@ -50,7 +50,7 @@ func newVoter(tb testing.TB, self ident.Member) *voter {
 
 func (v *voter) enter(self ident.Member, term uint64) {
 	v.Term = NewTerm(v.time, Config[*pb.Batch]{Signer: cluster.Signer(self), Roster: roster, Term: term, Limits: limits, Host: v}, v.Term)
-	v.Certified(v.time, openingHeight-1)
+	v.Certified(v.time, openingHeight-1, ident.Hash{})
 }
 
 func (v *voter) Unpack(b *pb.Batch, _ evidence.Work) *pb.Batch {
@@ -189,7 +189,7 @@ func opened(tb testing.TB) (*voter, signedCut) {
 }
 
 func (v *voter) final(c signedCut) signedCut {
-	v.Certified(v.time, v.confirmed(c).Wire.Height)
+	v.Certified(v.time, v.confirmed(c).Wire.Height, c.Hash)
 	v.flush()
 	return c
 }

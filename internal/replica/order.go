@@ -43,7 +43,7 @@ func (r *Replica) beginTerm() {
 // followCertificates tells the lanes how far the log has come, and reports whether there is a new certificate.
 func (r *Replica) followCertificates() bool {
 	o, applied := &r.order, r.core.Base().Header.Height
-	_, target := r.core.Target()
+	certificate, target := r.core.Target()
 	r.lanes.Applied(applied)
 	if applied >= o.awaited {
 		o.awaited, o.awaitedAt = target.Height, r.awake
@@ -52,7 +52,8 @@ func (r *Replica) followCertificates() bool {
 		return false
 	}
 	o.certified = target
-	if r.lanes.Certified(r.awake, target.Height); target.Term == r.core.Term() {
+	header, _ := cert.ParseHeader(certificate.GetHeader()) // An anchor has no certificate, and no cut.
+	if r.lanes.Certified(r.awake, target.Height, header.Opening); target.Term == r.core.Term() {
 		r.watch.judge.Certified(r.awake)
 	}
 	return true

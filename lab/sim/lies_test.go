@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/workload"
@@ -199,4 +201,35 @@ func TestAReplayUnderAnOldRootIsRecordedAndConvictsNobody(t *testing.T) {
 		t.Errorf("it is recorded %d times", *count)
 	}
 	s.wantConvicted()
+}
+
+// A certificate for a height does not make final the cut that one voter admitted there. The oracle checks the lane's order.
+func TestOwnerKeepsABatchThatOnlyARivalCutNamed(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Switches: 30}).boot()
+	leader, owner := s.Nodes[0], s.Nodes[3]
+	leader.Faulty = true
+	var rival *pb.PeerMessage
+	var height uint64
+	s.Network.Filter = func(from, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
+		cut, err := lanes.ParseCut(s.Oracle.Roster(), m.GetLane().GetCut().GetCut())
+		switch {
+		case KindOf(m) != Cuts || m.GetLane().Term > 1:
+		case rival != nil && (from == owner || to == owner || from == leader && (err != nil || cut.Wire.Height > height)):
+			return nil
+		case from == leader && to != owner && rival != nil:
+			return rival
+		case from == leader && slices.ContainsFunc(cut.Batches, func(id lanes.ID) bool { return id.Owner == owner.Signer.ID }):
+			empty := proto.CloneOf(cut.Wire)
+			empty.Batches = nil
+			rival, height = signedCut(leader.Signer, empty), empty.Height
+			s.After(5*time.Millisecond, func() { owner.Deliver(replica.Received{From: 1, Message: m}) })
+			return rival
+		}
+		return m
+	}
+	s.Network.Impose(Rule{Kinds: Cuts, From: s.Nodes[1:], To: s.Nodes[:1], For: time.Hour})
+	s.Load(500)
+	s.await("the next leader commits", time.Second, func() bool { return s.Oracle.Top.Header.Term > 1 })
+	s.run(200 * time.Millisecond)
 }

@@ -188,5 +188,7 @@ func TestAStolenKeyCannotClogHonestLanes(t *testing.T) {
 	s := besiege(t, 5, 6)
 	s.Switches[0].flood(s.Nodes)
 	s.endure(workload.Behind, "ack")
-	s.wantTerm(1)
+	if s.wantTerm(1); slices.Max(s.waits) > 200*time.Millisecond {
+		t.Errorf("a report waited for %v", slices.Max(s.waits))
+	}
 }
