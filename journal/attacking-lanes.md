@@ -31,7 +31,7 @@ sixty. For cuts, a `ghostwriter` signs its own chain, and hides it from the repl
 
 | Attack | p99 | Mend |
 |---|---|---|
-| A liar says that it is behind, and a thief keeps its eighth of every honest lane full. The plan promises 500 reports a second. | 1,184 ms, simulated | The rate that lanes are held to has a floor |
+| A liar says that it is behind, and a thief keeps its eighth of every honest lane full. The plan promises 500 reports a second. | 1,184 ms, simulated | The rate that lanes are held to has a floor, and a switch's share is a sixteenth |
 | The same at 5,000 a second, with liars that ack the flood for a second and then stop | 669 ms, simulated; 123 ms once mended | A lane's tokens cannot go into debt |
 | Two lanes of the longest reports, given to one honest holder only | 989 ms, on real processes that shared a busy machine | Every lane's bytes are capped, whether or not anyone is behind |
 | The leader and its successor are heard, but hear nothing | Two deadlines, where one had been enough | A successor that answers no ping is passed over |

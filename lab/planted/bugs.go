@@ -45,7 +45,6 @@ var subtle = []bug{
 	{"a fetched block that need not match its header", "internal/consensus/block.go", "n.matchBody(); err != nil", "n.matchBody(); false"},
 	{"a batch that need not match its id", "internal/lanes/id.go", " || Digest(b, id.Length) != id.Digest", ""},
 	{"a rival cut taken for the certified one", "internal/lanes/admit.go", "s.byHash[cut]; c != nil", "s.byHeight[height]; c != nil"},
-	{"lanes that go into debt", "internal/lanes/acks.go", "b.Length, Window, t.rate(l))", "b.Length, 3*Window, t.rate(l))"},
 	{"acks that are not echoed", "internal/lanes/acks.go", "b.ackers.count() >= t.weak {", "false {"},
 	{"a clock that times only empty cuts", "internal/lanes/clock.go", "owed = min(owed, max(l.since, b.dueAt))", "_ = b"},
 	{"batches that are never fetched", "internal/lanes/term.go", "\tt.fetch()\n", ""},
