@@ -110,7 +110,7 @@ func (s *Series) Save(snap *Snapshot) error {
 		}
 	}
 	var written int64
-	if err := vfs.WriteFrom(s.disk, s.viewPath(l.side), l.end, func(w io.Writer) (err error) {
+	if err := snap.pace().WriteFrom(s.disk, s.viewPath(l.side), l.end, func(w io.Writer) (err error) {
 		written, err = tree.WriteChanges(w, l.last)
 		return err
 	}); err != nil {

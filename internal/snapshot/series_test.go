@@ -124,3 +124,23 @@ func TestEveryAlteredByteOfASeriesIsDamage(t *testing.T) {
 		t.Errorf("without its view: %v", err)
 	}
 }
+
+func TestOnlyAControllerThatCannotVoteWritesWithoutPauses(t *testing.T) {
+	snap := history(1000, 1)[0]
+	for _, snap.Memory.Lost = range []string{"", "the data folder was empty"} {
+		disk, syncs := memfs.New(), int64(0)
+		disk.SetFault(func(op memfs.Op, name string) error {
+			if op == memfs.OpSync && name == path+".a" {
+				syncs++
+			}
+			return nil
+		})
+		series := NewSeries(disk, path)
+		must.Pass(t, series.Save(snap))
+		want := map[bool]int64{true: series.saved.end/int64(vfs.Gently) + 1, false: 1}[snap.Memory.Lost == ""]
+		disk.Crash(1)
+		if _, err := Load(disk, path); err != nil || syncs != want || series.saved.end < 2*int64(vfs.Gently) {
+			t.Errorf("lost %q: %d bytes took %d syncs, not %d: %v", snap.Memory.Lost, series.saved.end, syncs, want, err)
+		}
+	}
+}

@@ -88,7 +88,16 @@ func (s *Snapshot) writeManifest(w io.Writer, format uint32) error {
 }
 
 // Save durably creates or replaces a file with the snapshot.
-func (s *Snapshot) Save(disk vfs.FS, path string) error { return vfs.WriteFile(disk, path, s.Write) }
+func (s *Snapshot) Save(disk vfs.FS, path string) error { return s.pace().WriteFile(disk, path, s.Write) }
+
+// pace hurries the snapshot of a controller that has lost its memory. It cannot vote until that is saved,
+// so no vote waits for its log.
+func (s *Snapshot) pace() vfs.Pace {
+	if s.Memory.GetLost() != "" {
+		return vfs.Quickly
+	}
+	return vfs.Gently
+}
 
 // Load reads a file that Save or a Series wrote. See Read.
 func Load(disk vfs.FS, path string) (Snapshot, error) {

@@ -15,19 +15,30 @@ const TempSuffix = ".tmp"
 // keptSuffix ends the second name that a file has while [RewriteFile] replaces it.
 const keptSuffix = ".old" + TempSuffix
 
-// syncEvery is the most that WriteFile leaves unsynced. A sync of the log
-// waits for whatever the disk was given before it, so a large file must reach
-// the disk in small parts.
-const syncEvery = 256 << 10
+// Pace is the most bytes that the writing of a file leaves unsynced.
+type Pace int
+
+const (
+	// Gently is for a disk that a log is in use on. A sync of the log waits for whatever the disk was given
+	// before it, so a large file must reach the disk in small parts.
+	Gently Pace = 256 << 10
+	// Quickly is for a file that all else waits for.
+	Quickly Pace = 32 << 20
+)
+
+// WriteFile is [Pace.WriteFile], gently.
+func WriteFile(disk FS, path string, fill func(io.Writer) error) error {
+	return Gently.WriteFile(disk, path, fill)
+}
 
 // WriteFile durably creates or replaces a file with what fill writes. After a
 // crash the path holds the whole old file or the whole new one.
-func WriteFile(disk FS, path string, fill func(io.Writer) error) error {
+func (p Pace) WriteFile(disk FS, path string, fill func(io.Writer) error) error {
 	f, err := disk.Create(path + TempSuffix)
 	if err != nil {
 		return err
 	}
-	if err := fillTemp(disk, path, f, fill); err != nil {
+	if err := p.fillTemp(disk, path, f, fill); err != nil {
 		return err
 	}
 	return RenameDurably(disk, path+TempSuffix, path)
@@ -44,7 +55,7 @@ func RewriteFile(disk FS, path string, fill func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err := fillTemp(disk, path, f, fill); err != nil {
+	if err := Gently.fillTemp(disk, path, f, fill); err != nil {
 		return err
 	}
 	linked := disk.Link(path, kept) == nil // Otherwise the next time starts afresh.
@@ -56,12 +67,12 @@ func RewriteFile(disk FS, path string, fill func(io.Writer) error) error {
 
 // WriteFrom durably writes what fill does into a file, from an offset on, and makes the file if it is
 // missing. A crash leaves the bytes before the offset as they were.
-func WriteFrom(disk FS, path string, offset int64, fill func(io.Writer) error) error {
+func (p Pace) WriteFrom(disk FS, path string, offset int64, fill func(io.Writer) error) error {
 	f, created, err := editOrCreate(disk, path)
 	if err != nil {
 		return err
 	}
-	if err := fillFrom(f, offset, fill); err != nil || !created {
+	if err := p.fillFrom(f, offset, fill); err != nil || !created {
 		return err
 	}
 	return disk.SyncDir(filepath.Dir(path))
@@ -89,8 +100,8 @@ func RemoveSpare(disk FS, path string) error {
 }
 
 // fillTemp fills f, the temporary file of path.
-func fillTemp(disk FS, path string, f File, fill func(io.Writer) error) error {
-	err := fillFrom(f, 0, fill)
+func (p Pace) fillTemp(disk FS, path string, f File, fill func(io.Writer) error) error {
+	err := p.fillFrom(f, 0, fill)
 	if err != nil {
 		_ = disk.Remove(path + TempSuffix) // Frees the space if it can; err is the cause to report.
 	}
@@ -98,11 +109,15 @@ func fillTemp(disk FS, path string, f File, fill func(io.Writer) error) error {
 }
 
 // fillFrom writes, syncs and closes f.
-func fillFrom(f File, offset int64, fill func(io.Writer) error) error {
-	w := bufio.NewWriterSize(&syncingWriter{f, offset}, syncEvery)
+func (p Pace) fillFrom(f File, offset int64, fill func(io.Writer) error) error {
+	paced := &syncingWriter{file: f, pace: int(p), offset: offset}
+	w := bufio.NewWriterSize(paced, int(Gently))
 	err := fill(w)
 	if err == nil {
 		err = w.Flush()
+	}
+	if err == nil && paced.unsynced > 0 {
+		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())
 }
@@ -140,18 +155,19 @@ func ReadFile(disk FS, path string) ([]byte, error) {
 }
 
 type syncingWriter struct {
-	file   File
-	offset int64
+	file           File
+	pace, unsynced int
+	offset         int64
 }
 
 func (w *syncingWriter) Write(p []byte) (int, error) {
 	done := 0
 	for done < len(p) {
-		n, err := w.file.WriteAt(p[done:min(len(p), done+syncEvery)], w.offset)
+		n, err := w.file.WriteAt(p[done:min(len(p), done+w.pace-w.unsynced)], w.offset)
 		done += n
 		w.offset += int64(n)
-		if err == nil {
-			err = w.file.Sync()
+		if w.unsynced += n; err == nil && w.unsynced == w.pace {
+			w.unsynced, err = 0, w.file.Sync()
 		}
 		if err != nil {
 			return done, err
