@@ -76,6 +76,14 @@ groups:
         annotations:
           summary: Switches have stopped reporting, so the view of their links and flows may be out of date.
           description: Run `cairnctl links` to see which, and the links that routes now avoid.
+      - alert: CairnDrainEndsSoon
+        expr: >
+          count by (switch, port) (group by (switch, port, instance) (cairn_drain_remaining_seconds{job="cairn"} < 15 * 60))
+          > scalar(count(up{job="cairn"}) - 1) / 3
+        labels: {severity: page}
+        annotations:
+          summary: "The drain of {{ $labels.switch }}{{ with $labels.port }} port {{ . }}{{ end }} ends within 15 minutes, and routes will then return to it."
+          description: If the work is not done, extend it with `cairnctl drain`. `cairnctl status` gives its end and its reason.
       - alert: CairnSlowDisk
         expr: histogram_quantile(0.99, rate(cairn_log_sync_seconds_bucket{job="cairn"}[5m])) > 0.025
         for: 5m

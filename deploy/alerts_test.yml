@@ -79,3 +79,35 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertstate="firing"}', value: 1}
+
+  - name: a drain that is about to end raises an alert, which a liar can neither hide nor invent
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x40}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x40}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x40}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x40}
+      # c3 gives no drains. That of core1 is extended after 10 minutes, and that of fw runs out after 20.
+      - {series: 'cairn_drain_remaining_seconds{job="cairn", instance="c1", switch="core1", port="7"}', values: 1200-60x9 7200-60x30}
+      - {series: 'cairn_drain_remaining_seconds{job="cairn", instance="c2", switch="core1", port="7"}', values: 1200-60x9 7200-60x30}
+      - {series: 'cairn_drain_remaining_seconds{job="cairn", instance="c4", switch="core1", port="7"}', values: 9999x9 0x30}
+      - {series: 'cairn_drain_remaining_seconds{job="cairn", instance="c1", switch="fw"}', values: 1200-60x19 stale}
+      - {series: 'cairn_drain_remaining_seconds{job="cairn", instance="c2", switch="fw"}', values: 1200-60x19 stale}
+      - {series: 'cairn_drain_remaining_seconds{job="cairn", instance="c4", switch="edge9", copy="a"}', values: 1x40}
+      - {series: 'cairn_drain_remaining_seconds{job="cairn", instance="c4", switch="edge9", copy="b"}', values: 1x40}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: CairnDrainEndsSoon}
+      - eval_time: 7m
+        alertname: CairnDrainEndsSoon
+        exp_alerts:
+          - exp_labels: {severity: page, switch: core1, port: "7"}
+            exp_annotations:
+              summary: The drain of core1 port 7 ends within 15 minutes, and routes will then return to it.
+              description: &extend If the work is not done, extend it with `cairnctl drain`. `cairnctl status` gives its end and its reason.
+          - &fw
+            exp_labels: {severity: page, switch: fw}
+            exp_annotations:
+              summary: The drain of fw ends within 15 minutes, and routes will then return to it.
+              description: *extend
+      - {eval_time: 12m, alertname: CairnDrainEndsSoon, exp_alerts: [*fw]}
+      - {eval_time: 21m, alertname: CairnDrainEndsSoon}

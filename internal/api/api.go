@@ -149,6 +149,8 @@ func (s *service) identify(r *http.Request) (string, error) {
 	return string(key[:]), nil
 }
 
+const maxSilentNames = 100
+
 func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, error) {
 	status := new(pb.ServerStatus)
 	if s.Config.Status != nil {
@@ -158,7 +160,11 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 	status.Stale, status.Age, status.Epoch = !fresh, durationpb.New(age), s.Ring.Lineage().Roster().Epoch
 	if v := s.Ring.Latest(); v != nil {
 		status.Version, status.Proof, status.Quarantined = v.View.Version(), v.Proof, uint32(v.View.NumQuarantined())
-		status.SilentSwitches = uint32(v.View.NumSilent())
+		silent := v.View.Silent()
+		status.SilentSwitches = uint32(len(silent))
+		for _, sw := range silent[:min(len(silent), maxSilentNames)] {
+			status.SilentSwitchNames = append(status.SilentSwitchNames, v.View.Plan().Switch(sw).Name)
+		}
 	}
 	return status, nil
 }

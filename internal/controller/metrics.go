@@ -107,6 +107,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge("cairn_version_age_seconds", "The age of the latest final version.", age.Seconds())
 		gauge("cairn_quarantined_links", "Links that are up against the plan.", float64(latest.View.NumQuarantined()))
 		gauge("cairn_silent_switches", "Unrevoked switches that have not reported for 150 s, or ever.", float64(latest.View.NumSilent()))
+		p, now := latest.View.Plan(), latest.View.Time()
+		for _, d := range p.Drains() {
+			if d.Holds(now) {
+				emit(prometheus.GaugeValue, prometheus.Labels{"switch": p.Switch(d.Switch).Name, "port": d.Port}, "cairn_drain_remaining_seconds",
+					"The block time until the drain runs out.", float64(d.Until-now)/1e6)
+			}
+		}
 		for _, m := range roster.Members {
 			emit(prometheus.GaugeValue, prometheus.Labels{"controller": m.Name}, "cairn_convicted",
 				"1 if the log holds a proof that the controller lied, and no pardon.", number(convicted(m.ID)))

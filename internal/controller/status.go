@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/program"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -61,7 +62,7 @@ func (c *controller) nameOf(id ident.Member) string {
 func (c *controller) serverStatus() *pb.ServerStatus {
 	s := c.status.Load()
 	out := &pb.ServerStatus{
-		Name: c.config.Name, Phase: string(s.Phase), Why: s.Why, Term: s.Term, Leader: c.nameOf(s.Leader),
+		Name: c.config.Name, Release: program.Release(), Phase: string(s.Phase), Why: s.Why, Term: s.Term, Leader: c.nameOf(s.Leader),
 		Votes: s.Votes, Pending: uint32(s.Pending), Deadline: durationpb.New(s.Deadline), Offences: c.tally.records(),
 	}
 	if names := c.mismatched(); names != "" {

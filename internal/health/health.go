@@ -37,6 +37,8 @@ type Summary struct {
 	Convicted []string
 	// Quarantined counts links, and Silent switches. Each is the median of what the controllers say.
 	Quarantined, Silent uint32
+	// SilentNames lists the switches that more than f controllers name as silent, in order.
+	SilentNames []string
 }
 
 // Sum describes a cluster in which f controllers may lie, and a quorum must vote.
@@ -74,8 +76,22 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 		}
 	}
 	sum.Quarantined, sum.Silent = median(quarantined), median(silent)
+	sum.SilentNames = namedSilent(members, f)
 	sum.FatalSites = append([]string{}, well.FatalTo(quorum)...)
 	return sum
+}
+
+func namedSilent(members []Member, f int) []string {
+	names, witnesses := []string{}, map[string]int{}
+	for _, m := range members {
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(m.Status.GetSilentSwitchNames()))) {
+			if witnesses[name]++; witnesses[name] == f+1 {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // missedBy lists the controllers that are in touch with a quorum, and yet do not get name's votes.

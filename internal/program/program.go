@@ -29,8 +29,13 @@ func Main(root *cobra.Command) {
 	}
 }
 
+// Release returns the version of the module that the program was built from.
+func Release() string {
+	info, _ := debug.ReadBuildInfo() // A program built from a module always has it.
+	return info.Main.Version
+}
+
 // Version returns the release, and what it was built with and for.
 func Version() string {
-	info, _ := debug.ReadBuildInfo() // A program built from a module always has it.
-	return fmt.Sprintf("%s %s %s/%s", info.Main.Version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s %s %s/%s", Release(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

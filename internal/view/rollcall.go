@@ -26,17 +26,6 @@ const (
 // Absent reports whether a roll call has found a switch silent since its newest report.
 func (s *state) Absent(sw ident.Switch) bool { return s.progress.at(sw).absent }
 
-// NumSilent counts the unrevoked switches that have never reported, or not within the limit of silence.
-// Unlike the absent ones, they include those that have fallen silent together.
-func (v *View) NumSilent() (silent int) {
-	for sw := range ident.Switch(v.plan.NumSwitches()) {
-		if at := v.progress.at(sw); (at.Boot == 0 || fact.Silent(at.time, v.time)) && !v.plan.Switch(sw).Revoked {
-			silent++
-		}
-	}
-	return silent
-}
-
 // hear takes in that a report is in a block of that time.
 func (ed *Editor) hear(r *evidence.Report, now int64) {
 	if ed.Absent(r.Switch) {

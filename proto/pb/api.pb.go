@@ -148,7 +148,7 @@ type ServerStatus struct {
 	Leader string `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The prepare and commit votes sent since the start.
 	Votes uint64 `protobuf:"varint,11,opt,name=votes,proto3" json:"votes,omitempty"`
-	// The entries that are held and not yet final.
+	// The entries that it has taken as a home, and that are not yet final.
 	Pending uint32 `protobuf:"varint,12,opt,name=pending,proto3" json:"pending,omitempty"`
 	// The time that the leader is given.
 	Deadline *durationpb.Duration `protobuf:"bytes,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
@@ -158,6 +158,10 @@ type ServerStatus struct {
 	Quarantined uint32 `protobuf:"varint,16,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// The unrevoked switches that have not reported within the limit of silence.
 	SilentSwitches uint32 `protobuf:"varint,25,opt,name=silent_switches,json=silentSwitches,proto3" json:"silent_switches,omitempty"`
+	// The first 100 of them, in the plan's order.
+	SilentSwitchNames []string `protobuf:"bytes,26,rep,name=silent_switch_names,json=silentSwitchNames,proto3" json:"silent_switch_names,omitempty"`
+	// The release of the server's program.
+	Release string `protobuf:"bytes,27,opt,name=release,proto3" json:"release,omitempty"`
 	// The times from a report's arrival until it was final, since the start.
 	CommitLatency []*LatencyBucket `protobuf:"bytes,30,rep,name=commit_latency,json=commitLatency,proto3" json:"commit_latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -311,6 +315,20 @@ func (x *ServerStatus) GetSilentSwitches() uint32 {
 		return x.SilentSwitches
 	}
 	return 0
+}
+
+func (x *ServerStatus) GetSilentSwitchNames() []string {
+	if x != nil {
+		return x.SilentSwitchNames
+	}
+	return nil
+}
+
+func (x *ServerStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
 }
 
 func (x *ServerStatus) GetCommitLatency() []*LatencyBucket {
@@ -3536,7 +3554,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x0f\n" +
-	"\rStatusRequest\"\xea\x04\n" +
+	"\rStatusRequest\"\xb4\x05\n" +
 	"\fServerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -3555,7 +3573,9 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05peers\x18\x0e \x03(\v2\x14.cairn.v1.PeerStatusR\x05peers\x123\n" +
 	"\boffences\x18\x0f \x03(\v2\x17.cairn.v1.OffenceRecordR\boffences\x12 \n" +
 	"\vquarantined\x18\x10 \x01(\rR\vquarantined\x12'\n" +
-	"\x0fsilent_switches\x18\x19 \x01(\rR\x0esilentSwitches\x12>\n" +
+	"\x0fsilent_switches\x18\x19 \x01(\rR\x0esilentSwitches\x12.\n" +
+	"\x13silent_switch_names\x18\x1a \x03(\tR\x11silentSwitchNames\x12\x18\n" +
+	"\arelease\x18\x1b \x01(\tR\arelease\x12>\n" +
 	"\x0ecommit_latency\x18\x1e \x03(\v2\x17.cairn.v1.LatencyBucketR\rcommitLatency\"?\n" +
 	"\rLatencyBucket\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +

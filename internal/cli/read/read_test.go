@@ -62,7 +62,7 @@ func trouble(cluster *standin.Cluster) *standin.Cluster {
 func TestReadingCommands(t *testing.T) {
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		trouble(cluster)
-		want(t, cluster, "status", "version 5, fresh", "leader c1", "6 of 7 controllers are fresh, voting and unconvicted; writes need 5: 1 more may fail", "site is lost: dc1", "CONVICTED: c2", "QUARANTINED links: 1", "c7 dc3 5 1 0 voting")
+		want(t, cluster, "status", "version 5, fresh", "leader c1", "6 of 7 controllers are fresh, voting and unconvicted; writes need 5: 1 more may fail", "site is lost: dc1", "CONVICTED: c2", "QUARANTINED links: 1", "c7 dc3 - 5 1 0 voting")
 		want(t, cluster, "status --json", `"version": 5, "stale": false`, `"convicted": [ "c2" ]`)
 		want(t, cluster, "route w e", "cost 9, hops 4", "fw out 1 (meets the policy)", "e arrives")
 		want(t, cluster, "route w e --json", `"cost": 9, "path": [ "w", "hub", "fw", "hub", "e" ]`)

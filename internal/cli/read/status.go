@@ -3,13 +3,17 @@ package read
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/health"
+	"github.com/cairn-sdn/cairn/internal/plan"
+	"github.com/cairn-sdn/cairn/internal/sealed"
 )
 
 type statusReport struct {
@@ -21,12 +25,24 @@ type statusReport struct {
 	Leader string `json:"leader"`
 	Term   uint64 `json:"term"`
 	// Spare is how many more controllers may fail before writes stop. It is negative if too many have.
-	Spare       int                `json:"spare"`
-	FatalSites  []string           `json:"fatal_sites"`
-	Convicted   []string           `json:"convicted"`
-	Quarantined uint32             `json:"quarantined_links"`
-	Silent      uint32             `json:"silent_switches"`
+	Spare       int      `json:"spare"`
+	FatalSites  []string `json:"fatal_sites"`
+	Convicted   []string `json:"convicted"`
+	Quarantined uint32   `json:"quarantined_links"`
+	Silent      uint32   `json:"silent_switches"`
+	// SilentNames may be only some of them.
+	SilentNames []string `json:"silent_switch_names"`
+	// Drains are those in force, the first to end first. They are null if they could not be read.
+	Drains      []drainReport      `json:"drains"`
 	Controllers []controllerReport `json:"controllers"`
+}
+
+type drainReport struct {
+	Switch           string    `json:"switch"`
+	Port             string    `json:"port"`
+	Until            time.Time `json:"until"`
+	RemainingSeconds int64     `json:"remaining_seconds"`
+	Reason           string    `json:"reason"`
 }
 
 // controllerReport is a controller's own account, unless its peers miss its votes.
@@ -34,6 +50,7 @@ type controllerReport struct {
 	Name    string `json:"name"`
 	Site    string `json:"site"`
 	Address string `json:"address"`
+	Release string `json:"release"`
 	Phase   string `json:"phase"`
 	Why     string `json:"why"`
 	Version uint64 `json:"version"`
@@ -49,22 +66,26 @@ func (a app) status() *cobra.Command {
 	return a.reading(&cobra.Command{
 		Use:   "status",
 		Short: "Show the newest version, and how each controller is doing",
-		Long: `Status shows the newest certified version, whether it is fresh, who is convicted and how
-many more failures the cluster can take. Each row of the table is that controller's own word,
-unless more than f of the others say that its votes do not reach them.`,
+		Long: `Status shows the newest certified version, whether it is fresh, who is convicted, how
+many more failures the cluster can take, the silent switches, and the drains with their ends.
+Each row of the controllers' table is that controller's own word, unless more than f of the
+others say that its votes do not reach them.`,
 		Args: cobra.NoArgs,
 	}, func(c call) (report, error) {
 		var controllers []client.Controller
 		var asking sync.WaitGroup
 		known := c.Membership().Epoch
 		asking.Go(func() { controllers = c.Controllers(c.ctx) })
+		var drains []drainReport
+		var drainsErr error
+		asking.Go(func() { drains, drainsErr = c.drains() })
 		accusations, asOf, err := c.Accusations(c.ctx, c.options...)
 		asking.Wait()
 		m := c.Membership()
 		if m.Epoch != known {
 			controllers = c.Controllers(c.ctx)
 		}
-		r := statusReport{tag: tagOf(asOf), Cluster: m.Cluster, Epoch: m.Epoch, Quorum: m.Quorum}
+		r := statusReport{tag: tagOf(asOf), Cluster: m.Cluster, Epoch: m.Epoch, Quorum: m.Quorum, Drains: drains}
 		r.Stale = r.Stale || err != nil
 		var members []health.Member
 		for _, c := range controllers {
@@ -75,10 +96,33 @@ unless more than f of the others say that its votes do not reach them.`,
 			phase, why := sum.State(members[i])
 			r.Controllers = append(r.Controllers, describeController(c, phase, why))
 		}
-		r.FatalSites, r.Silent = sum.FatalSites, sum.Silent
+		r.FatalSites, r.Silent, r.SilentNames = sum.FatalSites, sum.Silent, sum.SilentNames
 		r.Leader, r.Term, r.Spare, r.Convicted, r.Quarantined = sum.Leader, sum.Term, sum.Well-m.Quorum, sum.Convicted, sum.Quarantined
-		return r, err
+		return r, cmp.Or(err, drainsErr)
 	})
+}
+
+// drains fetches the plan, which is large, only if its head has a drain in force.
+func (c call) drains() ([]drainReport, error) {
+	head, asOf, err := c.PlanHead(c.ctx, c.options...)
+	if err != nil {
+		return nil, err
+	}
+	drains := []drainReport{}
+	if !slices.ContainsFunc(sealed.Open(head).Drains, func(d plan.Drain) bool { return d.Holds(asOf.Time.UnixMicro()) }) {
+		return drains, nil
+	}
+	p, asOf, err := c.Plan(c.ctx, c.options...)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range p.Drains() {
+		if d.Until.After(asOf.Time) {
+			drains = append(drains, drainReport{d.Switch, d.Port, d.Until.UTC(), d.Until.Unix() - asOf.Time.Unix(), d.Reason})
+		}
+	}
+	slices.SortStableFunc(drains, func(a, b drainReport) int { return a.Until.Compare(b.Until) })
+	return drains, nil
 }
 
 func describeController(c client.Controller, phase, why string) controllerReport {
@@ -86,7 +130,7 @@ func describeController(c client.Controller, phase, why string) controllerReport
 	if s == nil {
 		return controllerReport{Name: c.Name, Site: c.Site, Address: c.Address, Phase: unreachable, Why: c.Err.Error(), Stale: true}
 	}
-	return controllerReport{c.Name, c.Site, c.Address, phase, why, s.Version, s.Stale, s.Term, s.Leader, s.Pending}
+	return controllerReport{c.Name, c.Site, c.Address, fmt.Sprintf("%.64s", s.Release), phase, why, s.Version, s.Stale, s.Term, s.Leader, s.Pending}
 }
 
 func (r statusReport) print(p *printer) {
@@ -109,10 +153,10 @@ func (r statusReport) print(p *printer) {
 		p.line("QUARANTINED links: %d (see cairnctl links)", r.Quarantined)
 	}
 	if r.Silent > 0 {
-		p.line("SILENT switches: %d (see cairnctl links)", r.Silent)
+		p.line("SILENT switches: %d (%s)", r.Silent, r.someSilent())
 	}
 	p.row()
-	p.row("CONTROLLER", "SITE", "VERSION", "TERM", "PENDING", "STATE")
+	p.row("CONTROLLER", "SITE", "RELEASE", "VERSION", "TERM", "PENDING", "STATE")
 	for _, c := range r.Controllers {
 		state := c.Phase
 		if c.Stale && c.Phase != unreachable {
@@ -121,6 +165,27 @@ func (r statusReport) print(p *printer) {
 		if c.Why != "" {
 			state += ": " + c.Why
 		}
-		p.row(c.Name, c.Site, orDash(c.Version), orDash(c.Term), c.Pending, state)
+		p.row(c.Name, c.Site, orDash(c.Release), orDash(c.Version), orDash(c.Term), c.Pending, state)
 	}
+	if len(r.Drains) > 0 {
+		p.row()
+		p.row("DRAINED", "PORT", "ENDS", "IN", "REASON")
+	}
+	for _, d := range r.Drains {
+		p.row(d.Switch, cmp.Or(d.Port, "all"), d.Until.Format(time.RFC3339), hoursAndMinutes(d.RemainingSeconds), orDash(d.Reason))
+	}
+}
+
+// someSilent names as many silent switches as fit a line or two.
+func (r statusReport) someSilent() string {
+	const most = 8
+	names := slices.Clone(r.SilentNames[:min(len(r.SilentNames), most)])
+	if len(names) < int(r.Silent) {
+		names = append(names, "see cairnctl links for all")
+	}
+	return strings.Join(names, ", ")
+}
+
+func hoursAndMinutes(seconds int64) string {
+	return fmt.Sprintf("%dh%02dm", seconds/3600, seconds/60%60)
 }

@@ -1,0 +1,52 @@
+package read
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
+	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
+)
+
+func TestStatusListsTheDrainsInForceByTheirEnds(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		want(t, cluster, "status --json", `"drains": []`)
+		now := time.UnixMicro(cluster.Head.Header.Time)
+		soon, late := now.Add(10*time.Minute+30*time.Second), now.Add(4*time.Hour+30*time.Second)
+		cluster.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{
+			{Target: &pb.PlanPort{Switch: 0, Port: "2"}, Until: late.UnixMicro(), Reason: "new optics"},
+			{Target: &pb.PlanPort{Switch: 4}, Until: soon.UnixMicro()},
+		}})
+		text := func(at time.Time) string { return at.UTC().Format(time.RFC3339) }
+		want(t, cluster, "status", "REASON far all "+text(soon)+" 0h10m - w 2 "+text(late)+" 4h00m new optics")
+		cluster.Publish(cluster.Pause(time.Hour))
+		want(t, cluster, "status", "REASON w 2 "+text(late)+" 3h00m")
+		want(t, cluster, "status --json", `"drains": [ { "switch": "w", "port": "2", "until": "`, `"remaining_seconds": 108`, `"reason": "new optics" } ]`)
+	})
+}
+
+func TestStatusNamesTheSilentSwitchesWhateverTwoLiarsSay(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[:2] {
+			s.Behave(standin.Tamper(pbconnect.ViewServiceStatusProcedure, func(s *pb.ServerStatus) {
+				s.SilentSwitches, s.SilentSwitchNames = 3, []string{"hub", "w", "hub"}
+			}))
+		}
+		want(t, cluster, "status --json", `"silent_switches": 0, "silent_switch_names": []`)
+		cluster.Publish(cluster.Pause(time.Hour))
+		for _, name := range []string{"w", "hub", "e"} {
+			cluster.Heartbeat(name)
+		}
+		want(t, cluster, "status", "SILENT switches: 2 (far, fw)")
+		want(t, cluster, "status --json", `"silent_switches": 2, "silent_switch_names": [ "far", "fw" ]`)
+	})
+}
+
+func TestStatusShowsEachControllersRelease(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		cluster.Servers[1].Behave(standin.Tamper(pbconnect.ViewServiceStatusProcedure, func(s *pb.ServerStatus) { s.Release = "v1.2.3" }))
+		want(t, cluster, "status", "c1 dc1 - 1", "c2 dc1 v1.2.3 1")
+		want(t, cluster, "status --json", `"release": "v1.2.3"`)
+	})
+}

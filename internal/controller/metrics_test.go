@@ -1,0 +1,50 @@
+package controller_test
+
+import (
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/program"
+	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// matches returns the distinct texts of a pattern's group.
+func matches(pattern, text string) (found []string) {
+	for _, m := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		found = append(found, m[1])
+	}
+	slices.Sort(found)
+	return slices.Compact(found)
+}
+
+func TestTheManualAndTheAlertsNameTheMetricsThatAreServed(t *testing.T) {
+	c := newCluster(t, 4)
+	c.monitored = "c1"
+	c.start(c.without()...)
+	c.AwaitReady(c.without()...)
+	c.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{}, Until: time.Now().Add(1000 * time.Second).UnixMicro()}}})
+	c.awaitPage("/metrics", `cairn_drain_remaining_seconds{port="",switch="`)
+	c.AwaitStatus("c1", func(s *pb.ServerStatus) bool { return s.Release == program.Release() })
+
+	page := must.Get(get(http.DefaultClient, "http://"+c.Spare+"/metrics"))
+	if left := matches(`cairn_drain_remaining_seconds{.*} (\d{3,4})\b`, page); len(left) != 1 {
+		t.Errorf("a drain of 1,000 s has %v left", left)
+	}
+	// These two appear with their first count.
+	served := matches(`# TYPE (cairn_\w+)`, page+"# TYPE cairn_refusals_total # TYPE cairn_offences_total")
+	documented := matches("`(cairn_\\w+)", string(must.Get(os.ReadFile("../../docs/monitoring.md"))))
+	if !slices.Equal(served, documented) {
+		t.Errorf("served:\n%v\ndocumented:\n%v", served, documented)
+	}
+	for _, name := range matches(`(cairn_\w+){job="cairn"`, string(must.Get(os.ReadFile("../../deploy/alerts.yml")))) {
+		if !slices.Contains(served, strings.TrimSuffix(name, "_bucket")) {
+			t.Errorf("an alert needs %s, which is not served", name)
+		}
+	}
+}
