@@ -86,6 +86,7 @@ type controller struct {
 	latency    latency
 	pacing     pacing
 	attendance health.Attendance
+	laggards   health.Laggards
 
 	loop      *loop
 	events    mailbox[replica.Event]

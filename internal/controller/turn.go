@@ -88,7 +88,7 @@ func (c *controller) gather(now time.Time) int {
 			c.rules.Receive(from, share)
 			return
 		}
-		c.noteVote(from, message)
+		c.observe(now, from, message)
 		c.machine.Step(now, replica.Received{From: from, Message: message})
 	})
 	entries := min(len(c.submitted), turnSubmitted)

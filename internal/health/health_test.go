@@ -57,25 +57,18 @@ func TestOnlyTimelyVotesCountAsAttendance(t *testing.T) {
 	}
 }
 
-func TestAMemberLagsWhileItsVotesTrailAndForASecondAfter(t *testing.T) {
-	const promise, step = 500 * time.Millisecond, 10 * time.Millisecond
-	var a Attendance
-	version := uint64(100)
-	play := func(d, behind time.Duration) bool {
-		lags := false
-		for range d / step {
-			version++
-			a.Final(time.Unix(0, int64(version)*int64(step)), version, promise)
-			a.Voted(1, version+1)
-			a.Voted(2, version-uint64(behind/step))
-			if lags = a.Lags(2); a.Lags(1) {
-				t.Fatal("a prompt member lags")
-			}
+func TestAPeerLagsOnlyAfterALastingWordAndForASecondAfter(t *testing.T) {
+	var l Laggards
+	now := time.Unix(1, 0)
+	say := func(behind bool, times int) bool {
+		for range times {
+			now = now.Add(10 * time.Millisecond)
+			l.Hear(now, 1, behind, 500*time.Millisecond)
 		}
-		return lags
+		return l.Lags(now, 1)
 	}
-	got := []bool{play(time.Second, 8*step), play(15*step, 15*step), play(15*step, 15*step), play(90*step, 0), play(20*step, 0)}
-	if !slices.Equal(got, []bool{false, false, true, true, false}) {
+	got := []bool{say(true, 20), say(false, 1), say(true, 20), say(true, 10), say(false, 90), say(false, 20)}
+	if !slices.Equal(got, []bool{false, false, false, true, true, false}) {
 		t.Errorf("lags: %v", got)
 	}
 }
