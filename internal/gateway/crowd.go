@@ -16,13 +16,20 @@ type crowd struct {
 	level   float64
 	at      time.Time
 	crowded bool
+	// congested is when reports last waited long at this home's gate.
+	congested time.Time
 }
 
-// commit counts some reports, and reports whether the cluster is now crowded.
-func (c *crowd) commit(now time.Time, reports, promisedRate int) bool {
+// commit counts some reports, and reports whether the cluster is now crowded. It is so too, for a second, when
+// reports wait at the gate for as long as a whole commit may take: a cluster that is short of capacity never
+// commits at the rate that would show it.
+func (c *crowd) commit(now time.Time, reports int, gateDelay, promise time.Duration, promisedRate int) bool {
+	if gateDelay > promise {
+		c.congested = now
+	}
 	c.level, c.at = max(c.level-crowdRate*now.Sub(c.at).Seconds(), 0), now
 	c.crowded = c.crowded && c.level > 0
 	c.level = min(c.level+float64(reports)/float64(promisedRate), crowdMemory)
 	c.crowded = c.crowded || c.level > crowdedAt
-	return c.crowded
+	return c.crowded || now.Sub(c.congested) < time.Second
 }

@@ -141,6 +141,8 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 	for _, r := range g.gate.committed(now, v.View.Position, own) {
 		r.session.submit(r.entry)
 	}
+	delay := g.gate.load(now).delay
+	promise, promisedRate := v.View.Plan().Promise()
 	fresh, _ := g.config.Ring.Fresh()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -163,8 +165,7 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 		g.news = news
 		g.untold.begin(g)
 	}
-	_, promisedRate := v.View.Plan().Promise()
-	if crowded := g.crowd.commit(now, len(switches), promisedRate); g.crowded.Swap(crowded) != crowded {
+	if crowded := g.crowd.commit(now, len(switches), delay, promise, promisedRate); g.crowded.Swap(crowded) != crowded {
 		g.unwarned.begin(g)
 	}
 	g.untold.advance(now, (*session).tell)

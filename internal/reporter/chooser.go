@@ -205,9 +205,9 @@ func (c *Chooser) Pick(now time.Time, o *Offer, room func(ident.Member) Room, na
 	// A favourite that is gone, or will not take all that waits, has no head start.
 	if favourite != nil && now.Before(hedgeAt) && room(favourite.id) == RoomForAll && (favourite.distance != 0 || o.Seq%RaceEvery != 0) {
 		name(favourite.id)
-		// A nearer home gets a copy, with which it can win its place back. So does one that says the favourite
-		// is silent. That needs no trust: all that a liar can get by it is more work for itself.
-		if nearest := c.nearest(favourite); !c.allMiss(nearest) {
+		// A nearer home gets a copy, with which it can win its place back, unless there is no room for copies.
+		// So does one that says the favourite is silent. That needs no trust: a liar gets only more work by it.
+		if nearest := c.nearest(favourite); !c.allMiss(nearest) && !c.patience.crowded {
 			name(nearest.id)
 		}
 		for i := range c.homes {

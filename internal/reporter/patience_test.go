@@ -43,3 +43,17 @@ func TestALiarCannotStretchItsHeadStart(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdedClusterGetsCopiesOnlyOfReportsThatAreSlowerThanTheLast(t *testing.T) {
+	var p reporter.Patience
+	now := time.Unix(1, 0)
+	p.SetCrowded(true)
+	for took, want := range map[time.Duration]time.Duration{time.Millisecond: 400 * time.Millisecond, time.Second: 2 * time.Second, time.Minute: 4 * time.Second} {
+		if p.Answered(now, took, 0); p.Wait(now) != want {
+			t.Errorf("after a report that took %v, the wait is %v", took, p.Wait(now))
+		}
+	}
+	if p.SetCrowded(false); p.Wait(now) != reporter.HedgeAfter {
+		t.Errorf("once one home takes its word back, the wait is %v", p.Wait(now))
+	}
+}
