@@ -53,15 +53,12 @@ const (
 
 // Server answers peers that are catching up.
 type Server struct {
-	// archiving is set once a follower has asked for blocks without a limit. Until then the server keeps
-	// no more than would be taken in place of pieces.
-	archiving bool
-	head      cert.Header
-	blocks    []keptBlock // in order, perhaps with gaps
-	total     int64       // bytes of all blocks ever added
-	views     []keptView  // oldest first; the last is the head's
-	pins      map[ident.Member]pin
-	allowed   map[ident.Member]*rate.Limiter
+	head    cert.Header
+	blocks  []keptBlock // in order, perhaps with gaps
+	total   int64       // bytes of all blocks ever added
+	views   []keptView  // oldest first; the last is the head's
+	pins    map[ident.Member]pin
+	allowed map[ident.Member]*rate.Limiter
 }
 
 type keptBlock struct {
@@ -113,7 +110,7 @@ func (s *Server) expire(now time.Time) {
 	// Certificates stay with their blocks, and can outweigh them.
 	const keptBlocks = 32 << 10
 	limit := int64(keptBytes)
-	if n := len(s.views); !s.archiving && n > 0 {
+	if n := len(s.views); n > 0 { // No more would be taken in place of pieces.
 		limit = min(limit, backlogLimit(s.views[n-1].tree))
 	}
 	for len(s.blocks) > keptBlocks || len(s.blocks) > 0 && s.total-s.blocks[0].offset > limit {
@@ -148,7 +145,6 @@ func (s *Server) Serve(now time.Time, from ident.Member, r *pb.CatchupRequest) f
 	}
 	switch k := r.GetKind().(type) {
 	case *pb.CatchupRequest_Run:
-		s.archiving = s.archiving || k.Run.GetLimit() == 0
 		if run := s.run(durable.Place{Epoch: r.Epoch, Height: r.Height}, k.Run.GetLimit()); run != nil {
 			allowed.ReserveN(now, int(run.size()/requestBytes))
 			return func() *pb.CatchupReply { return run.Reply(reply.Id) }
