@@ -32,8 +32,6 @@ type Config struct {
 	Ring *versions.Ring
 	// Controllers returns, soon, the statuses of those controllers that answer, by name.
 	Controllers func(context.Context) map[string]*pb.ServerStatus
-	// WhyStale says why the ring is not fresh.
-	WhyStale func() string
 }
 
 type console struct {

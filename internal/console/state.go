@@ -5,18 +5,13 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/costs"
 	"github.com/cairn-sdn/cairn/internal/fact"
 	"github.com/cairn-sdn/cairn/internal/health"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/versions"
-	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-// maxListed bounds the quarantined links that are listed and drawn.
-const maxListed = 1000
 
 // state is all that changes on the page. Times are in milliseconds.
 type state struct {
@@ -47,6 +42,7 @@ type state struct {
 type controller struct {
 	Name      string `json:"name"`
 	Site      string `json:"site"`
+	Release   string `json:"release"`
 	Phase     string `json:"phase"`
 	Why       string `json:"why"`
 	Stale     bool   `json:"stale"`
@@ -63,25 +59,6 @@ type accusation struct {
 	Size       int    `json:"size"`
 }
 
-type links struct {
-	// Cut and Held have a bit for each planned link: it is down, or it is up but drained or revoked.
-	Cut            []byte        `json:"cut"`
-	Held           []byte        `json:"held"`
-	NumUsable      int           `json:"numUsable"`
-	NumCut         int           `json:"numCut"`
-	NumHeld        int           `json:"numHeld"`
-	NumQuarantined int           `json:"numQuarantined"`
-	Quarantined    []quarantined `json:"quarantined"`
-}
-
-type quarantined struct {
-	A     ident.Switch `json:"a"`
-	B     ident.Switch `json:"b"`
-	APort string       `json:"aPort"`
-	BPort string       `json:"bPort"`
-	Why   string       `json:"why"`
-}
-
 func (c *console) state(ctx context.Context) state {
 	c.charts.of(c.Ring.Plan()) // It may take a while, so it comes before freshness is judged.
 	said, latency := c.sample(ctx)
@@ -90,10 +67,7 @@ func (c *console) state(ctx context.Context) state {
 	s := state{
 		Cluster: roster.Cluster.String(), Epoch: roster.Epoch, Stale: !fresh, Age: age.Milliseconds(), Now: said.at.UnixMilli(),
 		Quorum: roster.Quorum(), Latency: latency,
-		Accusations: []accusation{}, Links: links{Quarantined: []quarantined{}, Cut: []byte{}, Held: []byte{}},
-	}
-	if s.Stale {
-		s.Why = c.WhyStale()
+		Accusations: []accusation{}, Links: noLinks(),
 	}
 	if latest != nil {
 		s.Version, p = latest.View.Version(), latest.View.Plan()
@@ -109,12 +83,15 @@ func (c *console) state(ctx context.Context) state {
 	for _, m := range roster.Members {
 		members = append(members, health.Member{Name: m.Name, Site: m.Site, Status: said.statuses[m.Name]})
 	}
+	if s.Stale {
+		s.Why = whyStale(members, roster.F())
+	}
 	sum := health.Sum(members, proven, roster.F(), roster.Quorum())
 	s.Well, s.Leader, s.Term, s.FatalSites = sum.Well, sum.Leader, sum.Term, sum.FatalSites
 	for _, m := range members {
 		phase, why := sum.State(m)
 		s.Controllers = append(s.Controllers, controller{
-			m.Name, m.Site, fmt.Sprintf("%.24s", phase), fmt.Sprintf("%.200s", why),
+			m.Name, m.Site, fmt.Sprintf("%.64s", m.Status.GetRelease()), fmt.Sprintf("%.24s", phase), fmt.Sprintf("%.200s", why),
 			m.Status.GetStale(), m.Status.GetVersion(), slices.Contains(sum.Convicted, m.Name),
 		})
 	}
@@ -128,40 +105,21 @@ func accusations(v *versions.Version) []*pb.AccusationInfo {
 	return fact.Read(v.View.Tree(), lookup.Accusations()(v.Header.Time)).Value
 }
 
-// fill sorts the links. One that is not usable is down unless the plan or the quarantine touches one of
-// its ends, so few are looked up.
-func (l *links) fill(v *view.View) {
-	p, table := v.Plan(), v.Costs()
-	touched := make([]bool, p.NumSwitches())
-	for id := range touched {
-		touched[id] = p.Switch(ident.Switch(id)).Revoked
-	}
-	for _, d := range p.Drains() {
-		touched[d.Switch] = true
-	}
-	for q := range v.Quarantined() {
-		if touched[q.A.Switch] = true; len(l.Quarantined) < maxListed {
-			l.Quarantined = append(l.Quarantined, quarantined{q.A.Switch, q.B.Switch, q.A.Name, q.B.Name, q.Status().String()})
+// whyStale gives the reason in plain words. The mirror's log and /readyz have the errors behind it.
+func whyStale(members []health.Member, f int) string {
+	var answering, fresh int
+	for _, m := range members {
+		if m.Status != nil {
+			if answering++; !m.Status.Stale {
+				fresh++
+			}
 		}
 	}
-	l.NumQuarantined, l.Cut, l.Held = v.NumQuarantined(), make([]byte, (table.Len()+7)/8), make([]byte, (table.Len()+7)/8)
-	for id := range uint32(table.Len()) {
-		status := fact.Down
-		if table.At(id) != costs.Unusable {
-			status = fact.Usable
-		} else if planned := p.Link(id); touched[planned.A] || touched[planned.B] {
-			link := v.Link(id)
-			status = link.Status()
-		}
-		switch status {
-		case fact.Usable:
-			l.NumUsable++
-		case fact.Down:
-			l.NumCut++
-			l.Cut[id/8] |= 1 << (id % 8)
-		case fact.Drained, fact.Revoked:
-			l.NumHeld++
-			l.Held[id/8] |= 1 << (id % 8)
-		}
+	switch {
+	case fresh > f:
+		return "this mirror is behind the controllers"
+	case answering > f:
+		return "too few controllers are in touch with a quorum"
 	}
+	return fmt.Sprintf("%d of %d controllers do not answer this mirror", len(members)-answering, len(members))
 }

@@ -93,7 +93,7 @@ func TestConsoleInABrowser(t *testing.T) {
 	cluster.Convict(4)
 	cluster.Servers[6].Stop()
 	b.sees("cut", "[1]")
-	b.sees("quarantine", "ports "+markup, "not in the planned wiring")
+	b.sees("quarantine", "w:"+markup+" – e:9", "not in the planned wiring")
 	b.sees("margin", "no more failures")
 	b.sees("controllers", "convicted", "unreachable")
 	b.sees("fatal", "dc1 or dc2 or dc3")

@@ -47,7 +47,7 @@ func (m *Mirror) handler() http.Handler {
 	path, calls := pbconnect.NewMirrorServiceHandler(&service{Mirror: m, watchers: make(limit, maxWatchers), searches: make(limit, maxSearches), listings: make(limit, maxListings)},
 		web.CallOptions(maxRequest))
 	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) { calls.ServeHTTP(impatient{w}, r) })
-	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers, WhyStale: func() string { return m.status().Why }}))
+	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers}))
 	return guard(m.config.Hosts, mux)
 }
 

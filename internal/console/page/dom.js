@@ -23,18 +23,50 @@ export function element(tag, className, ...children) {
 export const button = (className, label, onclick) => Object.assign(element("button", className, label), { onclick });
 
 /**
- * Replaces those of an element's children that differ, so that the rest keep their focus and selection.
- * @param {string} id @param {Child[]} children
+ * Gives an element these children, and keeps every node that has not changed. A click is lost if its button is
+ * replaced between the press and the release. So what a button does must follow from its text.
+ * @param {Node} parent @param {Child[]} children
  */
-export function show(id, ...children) {
-  const parent = byId(id);
+export function fill(parent, children) {
   const wanted = [...element("div", "", ...children).childNodes];
-  if (wanted.length !== parent.childNodes.length) {
-    parent.replaceChildren(...wanted);
-    return;
-  }
-  wanted.forEach((node, i) => node.isEqualNode(parent.childNodes[i]) || parent.childNodes[i].replaceWith(node));
+  while (parent.childNodes.length > wanted.length) parent.lastChild?.remove();
+  wanted.forEach((node, i) => {
+    const old = parent.childNodes[i];
+    if (!old) parent.appendChild(node);
+    else if (old.isEqualNode(node)) return;
+    else if (old instanceof HTMLElement && !old.onclick && old.cloneNode().isEqualNode(node.cloneNode())) fill(old, [...node.childNodes]);
+    else old.replaceWith(node);
+  });
 }
+
+/** @param {string} id @param {Child[]} children */
+export const show = (id, ...children) => fill(byId(id), children);
+
+/** A list that is pointed at grows to this many rows at most. */
+const maxHeld = 1000;
+
+/**
+ * Shows a list of rows, each under a key. While someone points at the list, its rows keep their places: those that
+ * have ended are struck out, and new ones go last.
+ * @param {string} id @param {[key: string, cells: Child[]][]} rows
+ */
+export function showRows(id, rows) {
+  const list = byId(id), wanted = new Map(rows);
+  const old = new Map([...list.querySelectorAll("li")].map((row) => [row.dataset.key ?? "", row]));
+  const held = list.matches(":hover, :has(:focus-visible)") ? [...old.keys()] : [];
+  const keys = new Set([...new Set([...held, ...wanted.keys()])].slice(0, Math.max(wanted.size, maxHeld)));
+  old.forEach((row, key) => keys.has(key) || row.remove());
+  [...keys].forEach((key, i) => {
+    const row = old.get(key) ?? element("li", ""), cells = wanted.get(key);
+    row.dataset.key = key;
+    row.classList.toggle("over", !cells);
+    if (cells) fill(row, cells);
+    if (list.children[i] !== row) list.insertBefore(row, list.children[i]);
+  });
+}
+
+/** @param {number} ms since 1970 */
+export const utc = (ms) => `${new Date(ms).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 /** @param {number} n */
 export const count = (n) => n.toLocaleString("en-US");
@@ -59,7 +91,7 @@ export function blank(canvas) {
   return context;
 }
 
-const patience = 2000;
+const patience = 3000;
 
 /** Gets JSON from the mirror. @param {string} path @param {number} timeout in milliseconds */
 export async function get(path, timeout = patience) {

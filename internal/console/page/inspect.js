@@ -1,6 +1,7 @@
 // The cards over the map: a route and a switch. The address bar holds both, so that they can be shared.
 
-import { button, byId, call, count, element, several, show } from "./dom.js";
+import { button, byId, call, count, element, several, show, showRows } from "./dom.js";
+import { matching } from "./search.js";
 
 const maxSuggestions = 20;
 
@@ -24,20 +25,28 @@ export class Inspector {
   #asked = 0;
   /** Whether the camera should move to the next answer. */
   #travel = true;
+  /** What the cards are about. @type {{route?: string, switch?: string}} */
+  #shown = {};
 
   /** @param {import("./map.js").NetworkMap} map */
   constructor(map) {
     this.map = map;
     const [src, dst] = ["src", "dst"].map((id) => /** @type {HTMLInputElement} */ (byId(id)));
+    // What someone has half typed stays, unless the address names another switch for that box.
     const read = () => {
-      src.value = this.#wanted.get("from") ?? "";
-      dst.value = this.#wanted.get("to") ?? "";
+      for (const [box, part] of /** @type {const} */ ([[src, "from"], [dst, "to"]])) {
+        const name = this.#wanted.get(part) ?? "";
+        if (box.dataset.wanted !== name) box.value = box.dataset.wanted = name;
+      }
     };
     read();
     addEventListener("hashchange", () => {
       read();
       this.refresh();
     });
+    byId("switch-close").onclick = () => this.want({ switch: "" });
+    byId("route-from").onclick = () => this.want({ from: this.#shown.switch ?? "" });
+    byId("route-to").onclick = () => this.want({ to: this.#shown.switch ?? "" });
     src.oninput = () => this.#suggest(src.value);
     dst.oninput = () => this.#suggest(dst.value);
     byId("route-form").onsubmit = (event) => {
@@ -58,28 +67,51 @@ export class Inspector {
     location.hash = new URLSearchParams(all.filter(([, name]) => name)).toString();
   }
 
-  /** @param {string} typed */
-  #suggest(typed) {
-    const matches = (this.map.chart?.names ?? []).filter((name) => name.toLowerCase().includes(typed.toLowerCase()));
-    show("names", ...matches.slice(0, maxSuggestions).map((name) => element("option", "", name)));
+  /** Opens a switch's card, and moves the camera to some switches. @param {number[]} ids */
+  visit(...ids) {
+    this.want({ switch: this.map.chart?.names[ids[0]] ?? "" });
+    this.map.fit(ids);
   }
 
-  /** Asks again, at the newest version. */
+  /** @param {string} typed */
+  #suggest(typed) {
+    const { chart } = this.map;
+    if (chart) show("names", ...matching(chart, typed).slice(0, maxSuggestions).map((id) => element("option", "", chart.names[id])));
+  }
+
+  /** Asks again, at the newest version. If the mirror fails to answer, a card keeps what it has. */
   async refresh() {
-    const { from, to, switch: name } = Object.fromEntries(this.#wanted), asked = ++this.#asked;
-    /** @param {string} method @param {object} request */
-    const ask = (method, request) => call(method, request).catch((error) => ({ error: error.message }));
-    const [routed, found] = await Promise.all([from && to && ask("Route", { src: from, dst: to }), name && ask("Switch", { name })]);
-    const why = routed && !routed.route && (routed.error ?? await whyNoRoute(from, to, routed.asOf.version).catch(() => "There is no route."));
-    if (asked !== this.#asked) return;
-    const { map } = this, path = routed?.route?.path.map((/** @type {string} */ hop) => map.ids.get(hop));
-    map.route = path && !path.includes(undefined) ? { path, waypoint: routed.route.waypoint } : undefined;
+    const { map } = this, { from, to, switch: name } = Object.fromEntries(this.#wanted), asked = ++this.#asked;
+    if (!map.chart) return;
+    const wanted = { route: from && to ? [from, to] : [], switch: name ? [name] : [] };
+    /** @param {string[]} names */
+    const askable = (names) => names.length > 0 && names.every((name) => map.ids.has(name));
+    /** @param {string[]} names */
+    const trouble = (names) => {
+      const unknown = names.find((name) => !map.ids.has(name));
+      return unknown ? `No switch is named ${unknown}.` : "Waiting for the mirror.";
+    };
+    if (this.#shown.route !== JSON.stringify(wanted.route)) {
+      map.route = undefined;
+      show("route", wanted.route.length > 0 && element("p", "toned warn", trouble(wanted.route)));
+    }
+    if (this.#shown.switch !== name) this.#open(name, trouble(wanted.switch));
+    this.#shown = { route: JSON.stringify(wanted.route), switch: name };
     map.selected = map.ids.get(name);
-    /** @param {string} text */
-    const trouble = (text) => [element("p", "toned warn", text)];
-    show("route", ...!routed ? [] : routed.route ? this.#route(routed.route) : trouble(why));
-    show("switch", ...!found ? [] : found.switch ? this.#switch(found.switch) : trouble(found.error));
-    byId("switch").hidden = !found;
+    map.redraw();
+
+    const [routed, found] = await Promise.all([
+      askable(wanted.route) && call("Route", { src: from, dst: to }).catch(() => false),
+      askable(wanted.switch) && call("Switch", { name }).catch(() => false),
+    ]);
+    const why = routed && !routed.route && await whyNoRoute(from, to, routed.asOf.version).catch(() => "There is no route.");
+    if (asked !== this.#asked) return;
+    if (routed) {
+      const path = routed.route?.path.map((/** @type {string} */ hop) => map.ids.get(hop));
+      map.route = path && !path.includes(undefined) ? { path, waypoint: routed.route.waypoint } : undefined;
+      show("route", ...routed.route ? this.#route(routed.route) : [element("p", "toned warn", why)]);
+    }
+    if (found) this.#switch(found.switch);
     const shown = map.route?.path ?? (map.selected === undefined ? undefined : [map.selected]);
     if (this.#travel && shown) map.fit(shown);
     this.#travel = false;
@@ -101,18 +133,27 @@ export class Inspector {
     ];
   }
 
-  /** @param {SwitchInfo} info */
-  #switch({ name, role, region, flowCount = 0, links = [], silent, revoked, drained }) {
-    const troubles = Object.entries({ silent, revoked, drained }).filter(([, is]) => is);
-    const unusableFirst = links.toSorted((a, b) => Number(!!a.usable) - Number(!!b.usable));
-    return [
-      element("div", "spread", element("h3", "", name), button("link dim", "Close", () => this.want({ switch: "" }))),
-      element("p", "dim", `${role} in ${region} · ${several(links.length, "link")} · ${several(flowCount, "flow")} `,
-        ...troubles.map(([word]) => element("span", "pill warn", word))),
-      element("div", "row", button("", "Route from here", () => this.want({ from: name })), button("", "Route to here", () => this.want({ to: name }))),
-      element("ul", "", ...unusableFirst.map((l) => element("li", "",
-        element("p", "spread", element("span", "", `port ${l.aPort} to `, this.#link(l.b)), element("span", "dim", l.cost ? `cost ${count(l.cost)}` : "")),
-        !l.usable && element("p", `toned ${l.cost ? "warn" : "bad"}`, l.why ?? "")))),
-    ];
+  /** Empties the switch's card for another switch, or for none. @param {string | undefined} name @param {string} note */
+  #open(name, note) {
+    byId("switch").hidden = !name;
+    show("switch-name", name ?? "");
+    show("switch-facts", note);
+    for (const part of ["troubles", "links", "reasons"]) show(`switch-${part}`);
+  }
+
+  /** Its links are one line each, in the order of their ports, so that none moves when another fails. @param {SwitchInfo} info */
+  #switch({ role, region, flowCount = 0, links = [], silent, revoked, drained }) {
+    const dead = links.length > 0 && !links.some((l) => l.up);
+    const byPort = links.toSorted((a, b) => a.aPort.localeCompare(b.aPort, "en", { numeric: true }));
+    const unusable = byPort.filter((l) => !l.usable);
+    /** @param {LinkInfo} l */
+    const tone = (l) => l.usable ? "dim" : `toned ${l.up ? "warn" : "bad"}`;
+    /** @param {LinkInfo} l */
+    const state = (l) => l.usable ? `cost ${count(l.cost ?? 0)}` : l.quarantined ? "quarantined" : l.up ? "not in use" : "down";
+    show("switch-facts", `${role} in ${region} · ${count(links.length - unusable.length)} of ${several(links.length, "link")} usable · ${several(flowCount, "flow")}`);
+    show("switch-troubles", element("b", "toned warn", Object.entries({ dead, silent, revoked, drained }).filter(([, is]) => is).map(([word]) => word).join(", ")));
+    showRows("switch-links", byPort.map((l) => [JSON.stringify([l.aPort, l.b, l.bPort]),
+      [element("span", "line", `port ${l.aPort} to `, this.#link(l.b)), element("span", tone(l), state(l))]]));
+    show("switch-reasons", ...unusable.map((l) => element("li", "dim", element("b", tone(l), `port ${l.aPort} `), l.why ?? "")));
   }
 }

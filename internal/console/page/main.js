@@ -1,9 +1,12 @@
 // Asks the mirror for its state twice a second, and shows it.
 
+import { showFreshness, showUnreachable } from "./banner.js";
 import { byId, get, show } from "./dom.js";
 import { Inspector } from "./inspect.js";
 import { NetworkMap } from "./map.js";
-import { showStale, showState } from "./panels.js";
+import { showLost, showState } from "./panels.js";
+import { startSearch } from "./search.js";
+import { showTroubles } from "./troubles.js";
 
 const pollEvery = 500;
 const chartPatience = 60_000;
@@ -11,6 +14,7 @@ const chartPatience = 60_000;
 const map = new NetworkMap(/** @type {HTMLCanvasElement} */ (byId("canvas")),
   (id) => inspector.want({ switch: map.chart?.names[id ?? -1] ?? "" }));
 const inspector = new Inspector(map);
+startSearch(map, (id) => inspector.visit(id));
 byId("zoom-in").onclick = () => map.zoom(2);
 byId("zoom-out").onclick = () => map.zoom(0.5);
 byId("zoom-all").onclick = () => map.fit();
@@ -32,11 +36,17 @@ async function poll() {
     return;
   }
   map.setLinks(state.links);
-  showState(state, chart, (ids) => map.fit(ids));
+  showFreshness(state);
+  showState(state, chart);
+  showTroubles(state, chart, (...ids) => inspector.visit(...ids));
   await inspector.refresh();
 }
 
 for (;;) {
-  await poll().catch((error) => showStale(`Stale. This page cannot reach its mirror, so all that it shows may be out of date (${error.message}).`));
+  await poll().catch((error) => {
+    console.warn(error);
+    showUnreachable();
+    showLost();
+  });
   await new Promise((resume) => setTimeout(resume, pollEvery));
 }

@@ -21,8 +21,6 @@ export class NetworkMap {
   selected;
   /** @type {number | undefined} */
   hovered;
-  /** @type {Quarantined[]} */
-  quarantined = [];
 
   /** @type {Painting | undefined} */
   #painting;
@@ -56,13 +54,11 @@ export class NetworkMap {
     this.chart = chart;
     this.ids = new Map(chart.names.map((name, id) => [name, id]));
     this.#news = { chart };
-    this.quarantined = [];
     if (first) this.fit();
   }
 
   /** @param {Links} links */
   setLinks(links) {
-    this.quarantined = links.quarantined;
     this.#news = { ...this.#news, links };
     this.#repaint();
   }
@@ -70,11 +66,13 @@ export class NetworkMap {
   /** Moves the camera to show some switches, or all. @param {number[]} [ids] */
   fit(ids) {
     if (!this.chart?.names.length) return;
+    // One switch is shown among some tens of its neighbours.
+    const least = Math.max(0.02, 0.8 / Math.sqrt(this.chart.names.length));
     /** @param {number[]} all */
     const extent = (all) => {
       const some = ids?.map((id) => all[id]) ?? all;
       const low = some.reduce((a, b) => Math.min(a, b)), high = some.reduce((a, b) => Math.max(a, b));
-      return { middle: (low + high) / 2, size: Math.max(high - low, 0.02) };
+      return { middle: (low + high) / 2, size: Math.max(high - low, least) };
     };
     const x = extent(this.chart.x), y = extent(this.chart.y);
     const { clientWidth: width, clientHeight: height } = this.canvas;

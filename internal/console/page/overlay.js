@@ -1,9 +1,11 @@
-// What is drawn over the painter's image in every frame: quarantined links, the route, and names.
+// What is drawn over the painter's image in every frame: the route, and names.
 
 import { style } from "./dom.js";
 
 /** Switches are named once no more than this many are in view, and regions until then. */
 const maxNamed = 90;
+/** A switch is not named while another is within this many pixels, since the name would hide it or seem to be its own. */
+const elbowRoom = 32;
 
 /** The middle of each region, largest first. @type {WeakMap<Chart, {name: string, x: number, y: number}[]>} */
 const middles = new WeakMap();
@@ -32,12 +34,10 @@ export function drawOverlay(context, map, chart) {
   const { scale, dx, dy } = map.camera, ground = style("ground"), good = style("good"), text = style("text");
   /** @param {number} id @returns {[number, number]} */
   const at = (id) => [chart.x[id] * scale + dx, chart.y[id] * scale + dy];
-  /** Strokes the path over a dark edge. @param {string} colour @param {number} width @param {number[]} dashes */
-  const stroke = (colour, width, dashes = []) => {
+  /** Strokes the path over a dark edge. @param {string} colour @param {number} width */
+  const stroke = (colour, width) => {
     Object.assign(context, { strokeStyle: ground, lineWidth: width + 3, lineJoin: "round" }).stroke();
-    context.setLineDash(dashes);
     Object.assign(context, { strokeStyle: colour, lineWidth: width }).stroke();
-    context.setLineDash([]);
   };
   /** @param {number[]} ids @param {number} radius @param {string} colour */
   const rings = (ids, radius, colour) => {
@@ -49,14 +49,6 @@ export function drawOverlay(context, map, chart) {
     stroke(colour, 2);
   };
 
-  context.beginPath();
-  for (const { a, b } of map.quarantined) {
-    context.moveTo(...at(a));
-    context.lineTo(...at(b));
-  }
-  stroke(style("quarantined"), 2, [7, 4]);
-  rings(map.quarantined.flatMap(({ a, b }) => [a, b]), 5, style("quarantined"));
-
   const label = labeller(context, ground);
   const { path = [], waypoint } = map.route ?? {};
   context.beginPath();
@@ -66,7 +58,7 @@ export function drawOverlay(context, map, chart) {
   const ends = path.length ? [path[0], path[path.length - 1]] : [];
   rings(ends, 7, good);
   const marked = [map.hovered, map.selected].filter((id) => id !== undefined);
-  rings(marked, 8, text);
+  rings(marked, 12, text);
   if (waypoint !== undefined) {
     const id = path[waypoint], [x, y] = at(id);
     context.beginPath();
@@ -77,7 +69,7 @@ export function drawOverlay(context, map, chart) {
   }
   for (const id of [...marked, ...ends]) {
     const [x, y] = at(id);
-    label(chart.names[id], x, y - 21, text, true) || label(chart.names[id], x, y + 21, text, true);
+    label(chart.names[id], x, y - 25, text, true) || label(chart.names[id], x, y + 25, text, true);
   }
 
   const { clientWidth: width, clientHeight: height } = map.canvas, visible = [], dim = style("dim");
@@ -85,11 +77,12 @@ export function drawOverlay(context, map, chart) {
     const x = chart.x[id] * scale + dx, y = chart.y[id] * scale + dy;
     if (x > 0 && x < width && y > 0 && y < height) visible.push({ id, x, y });
   }
-  if (visible.length <= maxNamed) {
-    visible.forEach(({ id, x, y }) => label(chart.names[id], x, y + 15, dim));
-  } else {
-    regionsOf(chart).forEach(({ name, x, y }) => label(name, x * scale + dx, y * scale + dy, text));
+  const apart = visible.length > maxNamed ? [] : visible.filter((one, _, all) =>
+    !all.some((other) => other !== one && Math.hypot(other.x - one.x, other.y - one.y) < elbowRoom));
+  for (const { id, x, y } of apart) {
+    if (![...marked, ...ends].includes(id)) label(chart.names[id], x, y + 19, dim);
   }
+  if (apart.length < visible.length / 2) regionsOf(chart).forEach(({ name, x, y }) => label(name, x * scale + dx, y * scale + dy, text));
 }
 
 /**

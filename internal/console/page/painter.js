@@ -2,26 +2,30 @@
 // Lines add up in a buffer of densities, which are then squeezed into colours: a bundle of a thousand
 // links is brighter than one, and hides nothing.
 
+import { Marks } from "./marks.js";
+
 /** @type {Chart} */
 let chart;
 /** The pairs of switches that links join, each pair's number of links, and each link's pair. */
 let pairs = { a: new Uint32Array(), b: new Uint32Array(), links: new Uint32Array(), of: new Uint32Array() };
 /** How many links of each pair are down, and held. */
 let cut = new Uint32Array(), held = new Uint32Array();
+/** @type {Links | undefined} */
+let troubles;
 /** The densities of the planned network, which change only with the camera. */
 let base = { key: "", density: new Float32Array() };
 
 onmessage = (/** @type {MessageEvent<Order>} */ { data }) => {
   const { chart: newChart, links, ...view } = data;
   if (newChart) adopt(newChart);
-  if (links) [cut, held] = [tally(links.cut), tally(links.held)];
+  if (links) [troubles, cut, held] = [links, tally(links.cut), tally(links.held)];
   const image = paint(view);
   postMessage({ ...view, image }, { transfer: [image] });
 };
 
 /** @param {Chart} next */
 function adopt(next) {
-  chart = next;
+  [chart, troubles] = [next, undefined];
   /** @type {Map<number, number>} */
   const numbers = new Map();
   const n = chart.a.length;
@@ -76,30 +80,39 @@ function paint({ camera, width: cssWidth, height: cssHeight, ratio }) {
   const width = Math.max(2, Math.round(cssWidth * ratio)), height = Math.max(2, Math.round(cssHeight * ratio));
   const x = Float64Array.from(chart.x, (v) => (v * camera.scale + camera.dx) * ratio - 0.5);
   const y = Float64Array.from(chart.y, (v) => (v * camera.scale + camera.dy) * ratio - 0.5);
-  /** @param {Uint32Array} counts */
-  const densityOf = (counts) => {
+  /** @param {(pair: number) => number} weightOf */
+  const densityOf = (weightOf) => {
     const density = new Float32Array(width * height);
-    for (let pair = 0; pair < counts.length; pair++) {
-      const a = pairs.a[pair], b = pairs.b[pair];
-      if (counts[pair]) addLine(density, width, height, x[a], y[a], x[b], y[b], Math.sqrt(counts[pair]) * ratio);
+    for (let pair = 0; pair < pairs.links.length; pair++) {
+      const a = pairs.a[pair], b = pairs.b[pair], weight = weightOf(pair);
+      if (weight) addLine(density, width, height, x[a], y[a], x[b], y[b], weight * ratio);
     }
     return density;
   };
   const key = JSON.stringify([chart.id, camera, width, height]);
-  if (base.key !== key) base = { key, density: densityOf(pairs.links) };
+  if (base.key !== key) base = { key, density: densityOf((pair) => Math.sqrt(pairs.links[pair])) };
+  const unused = densityOf((pair) => Math.sqrt(pairs.links[pair]) - Math.sqrt(pairs.links[pair] - cut[pair] - held[pair]));
 
   const canvas = new OffscreenCanvas(width, height);
   const context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext("2d", { willReadFrequently: true }));
-  context.putImageData(colour(base.density, densityOf(cut), densityOf(held), width, height), 0, 0);
-  paintSwitches(context, x, y, ratio);
+  context.putImageData(colour(base.density, unused, width, height), 0, 0);
+  const visible = [...x.keys()].filter((id) => x[id] > 0 && x[id] < width && y[id] > 0 && y[id] < height);
+  const marks = new Marks(context, x, y, visible, ratio);
+  /** @param {Uint32Array} counts */
+  const endsOf = (counts) => [...counts.keys()].filter((pair) => counts[pair]).map((pair) => ({ a: pairs.a[pair], b: pairs.b[pair] }));
+  const kinds = { held: endsOf(held), cut: endsOf(cut), quarantined: troubles?.quarantined ?? [] };
+  marks.links(kinds);
+  paintSwitches(context, x, y, visible, ratio);
+  marks.ends(kinds);
+  if (troubles) marks.switches(troubles);
   return canvas.transferToImageBitmap();
 }
 
 /**
- * @param {Float32Array} planned @param {Float32Array} down @param {Float32Array} drained
+ * @param {Float32Array} planned @param {Float32Array} unused
  * @param {number} width @param {number} height
  */
-function colour(planned, down, drained, width, height) {
+function colour(planned, unused, width, height) {
   // The exposure follows the ink that is on the screen, so that sparse and dense maps both read well.
   let ink = 0, lit = 1;
   for (let i = 0; i < planned.length; i++) {
@@ -108,24 +121,22 @@ function colour(planned, down, drained, width, height) {
   }
   const half = 0.2 + 0.9 * ink / lit, image = new ImageData(width, height), pixels = image.data;
   for (let i = 0; i < planned.length; i++) {
-    if (planned[i] === 0) continue;
-    const level = planned[i] / (planned[i] + half), glow = level ** 4;
-    const red = down[i] / (down[i] + 0.5), violet = (1 - red) * drained[i] / (drained[i] + 0.3), blue = 1 - red - violet;
-    pixels[4 * i] = blue * (52 + 120 * glow) + violet * 183 + red * 255;
-    pixels[4 * i + 1] = blue * (128 + 90 * glow) + violet * 156 + red * 90;
-    pixels[4 * i + 2] = blue * (200 + 55 * glow) + violet * 255 + red * 95;
-    pixels[4 * i + 3] = 255 * (1 - blue * (1 - 0.9 * level ** 0.6));
+    const used = planned[i] - unused[i];
+    if (used < 1e-3) continue;
+    const level = used / (used + half), glow = level ** 4;
+    pixels[4 * i] = 52 + 120 * glow;
+    pixels[4 * i + 1] = 128 + 90 * glow;
+    pixels[4 * i + 2] = 200 + 55 * glow;
+    pixels[4 * i + 3] = 230 * level ** 0.6;
   }
   return image;
 }
 
 /**
  * @param {OffscreenCanvasRenderingContext2D} context
- * @param {Float64Array} x @param {Float64Array} y @param {number} ratio
+ * @param {Float64Array} x @param {Float64Array} y @param {number[]} visible @param {number} ratio
  */
-function paintSwitches(context, x, y, ratio) {
-  const { width, height } = context.canvas;
-  const visible = [...x.keys()].filter((id) => x[id] > 0 && x[id] < width && y[id] > 0 && y[id] < height);
+function paintSwitches(context, x, y, visible, ratio) {
   const radius = ratio * Math.min(4, Math.max(0.5, 28 / Math.sqrt(visible.length)));
   for (const id of visible) {
     const firewall = chart.roles[id] === "firewall";
@@ -139,5 +150,3 @@ function paintSwitches(context, x, y, ratio) {
     }
   }
 }
-
-export {};

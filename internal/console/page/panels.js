@@ -1,47 +1,34 @@
-// The header, the banner and the side panels, which show a State.
+// The header and the side panels, which show a State.
 
-import { blank, button, byId, count, element, several, show, style } from "./dom.js";
+import { blank, byId, count, element, several, show, style, utc } from "./dom.js";
 
-const maxListed = 50;
 const minPlotSpan = 20_000;
 /** A point of latency is current for this long, and the plot's line breaks at a longer gap. */
 const pointLife = 5000;
 
-/** Shows the banner, or with no text hides it. @param {string} text */
-export function showStale(text) {
-  show("banner", text);
-  byId("banner").hidden = !text;
-  document.body.classList.toggle("stale", !!text);
-  document.title = text ? "STALE · Cairn" : "Cairn";
-  show("freshness", text ? "stale" : "fresh");
-  byId("freshness").className = `pill ${text ? "warn" : "good"}`;
-}
-
-/** @param {State} state @param {Chart} chart @param {(ids: number[]) => void} goTo */
-export function showState(state, chart, goTo) {
-  const shown = state.version
-    ? `This is version ${count(state.version)}, from ${several(Math.round(state.age / 1000), "second")} ago, and the network may have changed`
-    : "This mirror has no certified version yet, so the map is only the plan";
-  /** @param {string} text */
-  const none = (text) => element("li", "dim", state.version ? text : "Not known yet.");
-  showStale(state.stale ? `Stale. ${shown}: ${state.why}.` : "");
+/** @param {State} state @param {Chart} chart */
+export function showState(state, chart) {
   const { links } = state;
   show("cluster", `cluster ${state.cluster.slice(0, 12)} · epoch ${state.epoch}`);
   const counts = {
-    switches: chart.names.length, version: state.version,
+    switches: chart.names.length, version: state.version, dead: links.dead.length, silent: links.silent.length,
     usable: links.numUsable, cut: links.numCut, held: links.numHeld, quarantined: links.numQuarantined,
   };
   for (const [id, n] of Object.entries(counts)) show(id, count(n));
   showControllers(state);
   showLatency(state);
-  show("accusations", ...state.accusations.map(accusation), !state.accusations.length && none("No controller has been proved to lie."));
-  const listed = links.quarantined.slice(0, maxListed), more = links.numQuarantined - listed.length;
-  show("quarantine",
-    ...listed.map((q) => element("li", "item warn",
-      button("link", `${chart.names[q.a]} – ${chart.names[q.b]}`, () => goTo([q.a, q.b])),
-      element("p", "dim", `ports ${q.aPort} and ${q.bPort}, ${q.why}`))),
-    more > 0 && element("li", "dim", `and ${count(more)} more; see cairnctl links`),
-    !listed.length && none("No link is up against the plan."));
+  show("accusations", ...state.accusations.map(accusation),
+    !state.accusations.length && element("li", "dim", state.version ? "No controller has been proved to lie." : "Not known yet."));
+  document.body.classList.remove("lost");
+}
+
+/** Takes back all that says that things are well, since nobody knows. */
+export function showLost() {
+  document.body.classList.add("lost");
+  show("margin", element("p", "figure toned", "Margin not known"), element("p", "dim", "This is what the mirror last said."));
+  show("fatal");
+  show("latency", element("span", "dim", "Not known."));
+  blank(/** @type {HTMLCanvasElement} */ (byId("plot")));
 }
 
 /** @param {State} state */
@@ -56,7 +43,7 @@ function showControllers({ controllers, well, quorum, leader, term, fatalSites }
   show("controllers", ...controllers.map((c) => {
     const tone = !c.phase || c.convicted ? "bad" : c.phase !== "voting" || c.stale ? "warn" : "good";
     const doing = [c.convicted && "convicted", c.phase || "unreachable", c.stale && "stale"].filter(Boolean).join(", ");
-    return element("li", tone, element("b", "", c.name),
+    return element("li", tone, Object.assign(element("b", "", c.name), { title: c.release }),
       element("span", "dim", `${c.site} `, c.name === leader && element("span", "pill", "leader")),
       element("span", "toned", doing), element("span", "dim version", c.version ? count(c.version) : "–"),
       !!c.why && element("span", "dim why", c.why));
@@ -69,7 +56,7 @@ function accusation(a) {
   const link = Object.assign(element("a", "", "Download the proof"), { href: `console/evidence/${a.id}`, download: file });
   return element("li", a.pardoned ? "item" : "item bad",
     element("p", "spread", element("b", "", `${a.controller} lied `, a.pardoned && element("span", "pill", "pardoned")),
-      element("span", "dim", `${new Date(a.time).toISOString().slice(0, 19).replace("T", " ")} UTC`)),
+      element("span", "dim", utc(a.time))),
     element("p", "", a.what),
     element("p", "dim", link, ` (${count(a.size)} bytes), and check it offline with `, element("code", "", "cairnctl verify")));
 }

@@ -6,12 +6,14 @@ interface Chart {
   a: number[]; b: number[];
 }
 
-interface Controller { name: string; site: string; phase: string; why: string; stale: boolean; version: number; convicted: boolean }
+interface Controller { name: string; site: string; release: string; phase: string; why: string; stale: boolean; version: number; convicted: boolean }
 interface Accusation { id: string; controller: string; what: string; time: number; pardoned: boolean; size: number }
-interface Quarantined { a: number; b: number; aPort: string; bPort: string; why: string }
+interface Ends { a: number; b: number; aPort: string; bPort: string }
+interface Quarantined extends Ends { why: string }
+interface Down extends Ends { since: number }
 
 interface Links {
-  cut: string; held: string; quarantined: Quarantined[];
+  cut: string; held: string; quarantined: Quarantined[]; down: Down[]; dead: number[]; silent: number[];
   numUsable: number; numCut: number; numHeld: number; numQuarantined: number;
 }
 
@@ -23,7 +25,7 @@ interface State {
 }
 
 interface RouteInfo { cost?: string; path: string[]; waypoint?: number }
-interface LinkInfo { aPort: string; b: string; bPort: string; cost?: number; usable?: boolean; quarantined?: boolean; why?: string }
+interface LinkInfo { aPort: string; b: string; bPort: string; cost?: number; up?: boolean; usable?: boolean; quarantined?: boolean; why?: string }
 interface SwitchInfo {
   name: string; region: string; role: string; flowCount?: number; links?: LinkInfo[];
   silent?: boolean; revoked?: boolean; drained?: boolean;

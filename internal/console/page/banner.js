@@ -1,0 +1,38 @@
+// The banner over the map, and the pill in the header, which say that the view is stale.
+
+import { byId, count, several, show } from "./dom.js";
+
+/** The banner comes at once, and goes when the view has been fresh for this long, so that it cannot flicker. */
+const calm = 5000;
+
+let last = { at: -Infinity, why: "" };
+
+/** @param {"fresh" | "unsteady" | "stale"} word @param {string} text */
+function announce(word, text) {
+  show("banner", text);
+  byId("banner").hidden = !text;
+  document.body.classList.toggle("stale", !!text);
+  document.title = text ? `${word.toUpperCase()} · Cairn` : "Cairn";
+  show("freshness", word);
+  byId("freshness").className = `pill ${text ? "warn" : "good"}`;
+}
+
+/** @param {State} state */
+export function showFreshness({ stale, why, version, age }) {
+  if (stale) {
+    last = { at: performance.now(), why };
+    const shown = version
+      ? `This is version ${count(version)}, from ${several(Math.round(age / 1000), "second")} ago, and the network may have changed`
+      : "This mirror has no certified version yet, so the map is only the plan";
+    announce("stale", `Stale. ${shown}: ${why}.`);
+  } else if (performance.now() - last.at < calm) {
+    announce("unsteady", `Unsteady. The view is fresh now, but was stale a moment ago: ${last.why}.`);
+  } else {
+    announce("fresh", "");
+  }
+}
+
+export function showUnreachable() {
+  last = { at: performance.now(), why: "this page could not reach its mirror" };
+  announce("stale", "Stale. This page cannot reach its mirror, so all that it shows may be out of date. It keeps trying.");
+}

@@ -1,0 +1,215 @@
+package mirror_test
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/chromedp"
+
+	"github.com/cairn-sdn/cairn/internal/netfile"
+	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/lab/standin"
+)
+
+// open shows a page of the console, and waits for its first state.
+func (b browser) open(address, fragment string) {
+	b.t.Helper()
+	must.Pass(b.t, chromedp.Do(b.ctx, chromedp.Navigate("http://"+address+"/"+fragment)))
+	b.sees("margin", "Can take")
+}
+
+// middleOf returns where the element that an expression gives is on the screen.
+func (b browser) middleOf(element string) (x, y float64) {
+	b.t.Helper()
+	_, err := fmt.Sscan(b.await("(r => `${r.x + r.width/2} ${r.y + r.height/2}`)("+element+".getBoundingClientRect())"), &x, &y)
+	must.Pass(b.t, err)
+	return x, y
+}
+
+// slowClick presses the mouse on the first button in a list that has this text, and releases it after meanwhile.
+func (b browser) slowClick(list, text string, meanwhile func()) {
+	b.t.Helper()
+	x, y := b.middleOf(fmt.Sprintf("[...document.querySelectorAll('#%s button')].find(e => e.innerText == %q)", list, text))
+	mouse := func(event input.DispatchMouseEventType, options ...chromedp.MouseOption) {
+		must.Pass(b.t, chromedp.Do(b.ctx, chromedp.MouseEvent(event, x, y, options...)))
+	}
+	mouse(input.DispatchMouseEventTypeMouseMoved)
+	mouse(input.DispatchMouseEventTypeMousePressed, chromedp.ButtonLeft, chromedp.ClickCount(1))
+	meanwhile()
+	mouse(input.DispatchMouseEventTypeMouseReleased, chromedp.ButtonLeft, chromedp.ClickCount(1))
+}
+
+// proxy stands between the page and a mirror. While failing is set, it fails the requests whose paths start with it.
+func proxy(t *testing.T, m *running) (address string, failing *atomic.Pointer[string]) {
+	failing = new(atomic.Pointer[string])
+	mirror := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: m.address})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if prefix := failing.Load(); prefix != nil && strings.HasPrefix(r.URL.Path, *prefix) {
+			http.Error(w, "<h1>502 Bad Gateway</h1>", http.StatusBadGateway)
+			return
+		}
+		mirror.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String(), failing
+}
+
+func TestTheConsoleListsDownLinksAndDeadAndSilentSwitches(t *testing.T) {
+	cluster, b := sample(t), newBrowser(t)
+	b.open(follow(t, cluster, false).address, "")
+	b.sees("down", "No link is down")
+	b.sees("ailing", "None is dead or silent")
+	cluster.PortDown("w", "1")
+	cluster.PortDown("hub", "3")
+	b.await(`[...document.querySelectorAll("#down button")].map(e => e.innerText)`, "hub:3 – fw:1,w:1 – hub:1")
+	b.sees("ailing", "[fw\ndead]")
+
+	cluster.Publish(cluster.Pause(time.Hour))
+	for _, name := range []string{"w", "hub", "e"} {
+		cluster.Heartbeat(name)
+	}
+	b.sees("ailing", "[fw\ndead, silent\nfar\nsilent]")
+	b.awaitPixels("r > 200 && g > 140 && b < 90")
+	b.slowClick("ailing", "fw", func() {})
+	b.sees("switch", "dead, silent", "hub reported it down")
+}
+
+func TestALinkThatIsDownIsDrawnClearOfTheSwitchBetweenItsEnds(t *testing.T) {
+	t.Parallel()
+	network := &netfile.Network{Links: []netfile.Link{
+		{A: "w", APort: "1", B: "e", BPort: "1", Cost: 1},
+		{A: "w", APort: "2", B: "fw", BPort: "1", Cost: 1},
+		{A: "e", APort: "2", B: "fw", BPort: "2", Cost: 1},
+	}}
+	for i, name := range []string{"w", "fw", "e"} {
+		role := []netfile.Role{netfile.Edge, netfile.Firewall}[i%2]
+		network.Switches = append(network.Switches, netfile.Switch{Name: name, Region: "r", Role: role, Position: &netfile.Position{Lon: float64(i)}})
+	}
+	cluster, b := standin.New(t, network), newBrowser(t)
+	b.open(follow(t, cluster, false).address, "")
+	cluster.PortDown("w", "1")
+	b.awaitPixels("r > 240 && g < 100")
+
+	var gap, span float64
+	_, err := fmt.Sscan(b.await(`(c => {
+		const { data } = c.getContext("2d").getImageData(0, 0, c.width, c.height), red = [], green = [];
+		for (let i = 0; i < data.length; i += 4) {
+			const [r, g, b, alpha] = data.subarray(i, i + 4), at = [i / 4 % c.width, Math.floor(i / 4 / c.width)];
+			if (alpha > 100 && r > 170 && g < 115) red.push(at);
+			if (alpha > 100 && g > 200 && r < 100 && b < 180) green.push(at);
+		}
+		const [x, y] = green[green.length >> 1], xs = red.map(at => at[0]);
+		return Math.min(...red.map(at => Math.hypot(at[0] - x, at[1] - y))) + " " + (Math.max(...xs) - Math.min(...xs)) / c.width;
+	})(document.getElementById("canvas"))`), &gap, &span)
+	must.Pass(t, err)
+	if gap < 12 || span < 0.5 {
+		t.Errorf("the link passes %v pixels from the firewall, and spans %v%% of the map", math.Round(gap), math.Round(100*span))
+	}
+}
+
+func TestSearchingTheConsoleOpensASwitch(t *testing.T) {
+	cluster, b := sample(t), newBrowser(t)
+	b.open(follow(t, cluster, false).address, "")
+	search := func(keys string) {
+		b.await(`dispatchEvent(new KeyboardEvent("keydown", {key: "/"}))`)
+		must.Pass(t, chromedp.Do(b.ctx, chromedp.KeyEvent(keys)))
+	}
+	search("EAST edge")
+	b.sees("found", "[e\nedge in east\nfar\nedge in east]")
+	b.slowClick("found", "far", func() {})
+	b.sees("switch-name", "[far]")
+	b.sees("found", "hidden")
+	search("e\r") // Every switch has an e in its region, and one is named so.
+	b.sees("switch-name", "[e]")
+	search("(.*")
+	b.sees("found", "No switch matches")
+}
+
+func TestAClickInTheConsoleLandsThoughLinksChangeUnderIt(t *testing.T) {
+	cluster, b := sample(t), newBrowser(t)
+	b.open(follow(t, cluster, false).address, "#from=w&to=far&switch=hub")
+	b.sees("route", "Cost 9")
+	b.sees("switch", "4 of 4 links")
+	b.slowClick("switch-links", "fw", func() {
+		cluster.PortDown("hub", "4")
+		cluster.PortDown("hub", "3")
+		b.sees("route", "no route")
+		b.sees("switch", "2 of 4 links")
+	})
+	b.sees("switch-name", "[fw]")
+
+	b.slowClick("down", "hub:4 – e:1", func() {
+		cluster.LinkUp("hub", "3", "fw", "1", 3)
+		cluster.PortDown("w", "1")
+		cluster.PortDown("w", "2")
+		b.sees("down", "w:1", "w:2")
+		b.await(`document.querySelector("#down .over").innerText`, "hub:3")
+	})
+	b.sees("switch-name", "[hub]")
+	must.Pass(t, chromedp.Do(b.ctx, chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, 0, 0)))
+	b.await(`"[" + [...document.querySelectorAll("#down button")].map(e => e.innerText)`, "[w:2 – hub:2,w:1 – hub:1,hub:4")
+}
+
+func TestTheConsolesBannerNeitherFlickersNorMovesThePage(t *testing.T) {
+	cluster, b := sample(t), newBrowser(t)
+	b.open(follow(t, cluster, false).address, "")
+	b.sees("banner", "hidden")
+	const boxes = `JSON.stringify(["canvas", "cards", "troubles", "margin", "search"].map(id => document.getElementById(id).getBoundingClientRect()).map(r => [r.x, r.y]))`
+	before := b.await(boxes)
+	// The page's clock stands still, so that the test's speed does not matter.
+	b.await(`(window.now = performance.now(), performance.now = () => window.now)`)
+	setFresh := func(fresh bool) {
+		for _, s := range cluster.Servers {
+			s.SetFresh(fresh)
+		}
+	}
+	for range 2 {
+		setFresh(false)
+		b.sees("banner", "Stale. This is version", ": too few controllers are in touch with a quorum.")
+		b.await(boxes, before)
+		setFresh(true)
+		b.sees("banner", "Unsteady", "a moment ago: t")
+	}
+	b.await(`window.now += 5000`)
+	b.sees("banner", "hidden")
+
+	for _, s := range cluster.Servers {
+		s.Stop()
+	}
+	b.sees("banner", "may have changed: 7 of 7 controllers do not answer this mirror.]")
+}
+
+func TestTheConsoleShowsNoRawErrorAndNothingGreenWithoutItsMirror(t *testing.T) {
+	cluster := sample(t)
+	address, failing := proxy(t, follow(t, cluster, false))
+	b := newBrowser(t)
+	b.open(address, "#from=w&to=nowhere&switch=nobody")
+	b.sees("route", "[No switch is named nowhere.]")
+	b.sees("switch-facts", "[No switch is named nobody.]")
+
+	failing.Store(new("/cairn.v1."))
+	b.await(`location.hash = "from=w&to=e&switch=hub"`)
+	b.sees("route", "[Waiting for the mirror.]")
+	b.sees("switch-facts", "[Waiting for the mirror.]")
+	failing.Store(nil)
+	b.sees("route", "Cost 8")
+	const anyGreen = `[...document.querySelectorAll("body *")].some(e => getComputedStyle(e).color == "rgb(69, 224, 160)")`
+	b.await(anyGreen, "true")
+
+	failing.Store(new("/"))
+	b.sees("banner", "[Stale. This page cannot reach its mirror, so all that it shows may be out of date. It keeps trying.]")
+	b.sees("margin", "Margin not known")
+	b.await(anyGreen, "false")
+	b.await(`/502|JSON|token|fetch|error/i.test(document.body.innerText)`, "false")
+	failing.Store(nil)
+	b.sees("margin", "Can take 2 more failures")
+}
