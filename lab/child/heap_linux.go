@@ -1,7 +1,9 @@
 package child
 
 import (
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,4 +28,20 @@ func ExpectHeap(size int) {
 	// The advice stays with the addresses, and the heap fills the lowest first. A refusal costs only speed.
 	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
+}
+
+// WarmHeap collects the garbage, and has the kernel supply all the pages that the heap will grow into
+// before the next collection. A virtual machine can take 10 ms over one, while any thread that wants it waits.
+func WarmHeap() {
+	runtime.GC()
+	heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(heap)
+	room := int64(heap[0].Value.Uint64()) - int64(heap[1].Value.Uint64())
+	if room = min(room, Memory()/4); room < leastHugeHeap {
+		return
+	}
+	pages := make([]byte, room*9/10) // All of it would start a collection.
+	_ = unix.Madvise(pages, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE)
+	runtime.GC()
 }

@@ -146,11 +146,15 @@ func (d *device) receive(port int, frame []byte) bool {
 	return true
 }
 
-func (d *device) settled() bool {
+// status is that of its agent. A switch with no power has nothing to report.
+func (d *device) status() agent.Status {
 	d.mu.Lock()
 	a := d.agent
 	d.mu.Unlock()
-	return a == nil || a.Status().Settled
+	if a == nil {
+		return agent.Status{Settled: true}
+	}
+	return a.Status()
 }
 
 // driver is one agent's hold on its device.

@@ -60,7 +60,7 @@ func (f *fibres) send(to runfolder.End, frame []byte) {
 		f.deliver(to, frame)
 		return
 	}
-	labelled := make([]byte, 0, labelSize+agent.MaxFrame)
+	labelled := make([]byte, 0, labelSize+len(frame))
 	labelled = binary.BigEndian.AppendUint32(labelled, uint32(to.Switch))
 	labelled = binary.BigEndian.AppendUint32(labelled, uint32(to.Port))
 	t.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,10 @@ import (
 // surveyEvery is how often the agents are asked whether they have settled. A process with few of them
 // asks less often, since it is one of thousands.
 const surveyEvery = 50 * time.Millisecond
+
+// playEvery is the least time between two wakings for events. Each wakes other threads in turn, which
+// costs more than a report. The wait counts as lag.
+const playEvery = 250 * time.Microsecond
 
 // heapPerSwitch is about the most that a usual switch adds to the heap, garbage included.
 const heapPerSwitch = 800 << 10
@@ -134,10 +139,13 @@ func (f *Fleet) play(ctx context.Context, zero <-chan time.Time) {
 	case <-ctx.Done():
 		return
 	}
+	var woken time.Time
 	for next, more := f.playDue(ctx); more; next, more = f.playDue(ctx) {
+		next = slices.MaxFunc([]time.Time{next, woken.Add(playEvery)}, time.Time.Compare)
 		if clock.WakeIn(time.Until(next)); !clock.Until(ctx, next) {
 			return
 		}
+		woken = next
 	}
 }
 
@@ -192,7 +200,7 @@ func (f *Fleet) survey(ctx context.Context, played <-chan struct{}, tell func(Pr
 			if counted[i], p.Saved = counted[i]+newly, p.Saved+newly; !arrived[i] {
 				p.Headway += newly
 			}
-			if d.settled() {
+			if d.status().Settled {
 				arrived[i] = next != p.Stage
 			} else {
 				p.Unsettled++
@@ -201,7 +209,9 @@ func (f *Fleet) survey(ctx context.Context, played <-chan struct{}, tell func(Pr
 		if p.Unsettled == 0 && next != p.Stage {
 			p.Stage, told = next, time.Time{}
 			clear(arrived)
-			f.record.Reach(time.Now(), next)
+			if f.record.Reach(time.Now(), next); next == history.Stage_STAGE_LOADED {
+				f.getReady(ctx)
+			}
 		}
 		if time.Since(told) >= time.Second {
 			tell(p)
@@ -210,7 +220,7 @@ func (f *Fleet) survey(ctx context.Context, played <-chan struct{}, tell func(Pr
 		return false
 	})
 	for _, d := range f.devices {
-		if p.Stage != history.Stage_STAGE_SETTLED && !d.settled() {
+		if p.Stage != history.Stage_STAGE_SETTLED && !d.status().Settled {
 			slog.Info("stopped before it settled", "switch", d.name)
 		}
 	}
