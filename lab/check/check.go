@@ -8,6 +8,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cairn-sdn/cairn/lab/workload"
@@ -20,11 +21,19 @@ type Option func(*checker)
 func WithExports(dir string) Option { return func(c *checker) { c.exportDir = dir } }
 
 // WithWorkload has Run check that the view ends as the workload leaves the network.
-func WithWorkload(w *workload.Workload) Option { return func(c *checker) { c.workload = w } }
+func WithWorkload(w *workload.Workload) Option {
+	return WithWorkloadFrom(func() *workload.Workload { return w })
+}
+
+// WithWorkloadFrom is WithWorkload for one that is still being read. Run asks for it last, and checks
+// nothing against it if it is nil.
+func WithWorkloadFrom(await func() *workload.Workload) Option {
+	return func(c *checker) { c.workload = await }
+}
 
 type checker struct {
 	exportDir string
-	workload  *workload.Workload
+	workload  func() *workload.Workload
 
 	findings
 	cluster    hash
@@ -43,7 +52,7 @@ type checker struct {
 // of broken promises is in the report.
 func Run(dir string, options ...Option) (*Report, error) {
 	c := &checker{final: map[hash]*block{}, rosters: map[uint64]*roster{}}
-	for _, option := range options {
+	for _, option := range slices.Concat([]Option{WithWorkload(nil)}, options) {
 		option(c)
 	}
 	c.signatures = startSignatures(&c.findings)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -25,10 +26,20 @@ type exports struct {
 	version     uint64
 	named       bool
 	controllers []string
+	// The flows are read while the log is replayed. These wait for each file's hash, and for the rows of the first.
+	sums       map[string]func() (hash, error)
+	firstFlows func() (exportedFlows, error)
+}
+
+// ahead starts a job, and returns what waits for its result.
+func ahead[T any](job func() (T, error)) func() (T, error) {
+	await := sync.OnceValues(job)
+	go func() { _, _ = await() }()
+	return await
 }
 
 func (c *checker) listExports() (*exports, error) {
-	e := new(exports)
+	e := &exports{sums: map[string]func() (hash, error){}}
 	if c.exportDir == "" {
 		return e, nil
 	}
@@ -39,6 +50,14 @@ func (c *checker) listExports() (*exports, error) {
 	for _, entry := range entries {
 		if entry.IsDir() && !c.record.lying(entry.Name(), never) {
 			e.controllers = append(e.controllers, entry.Name())
+		}
+	}
+	for i, controller := range e.controllers {
+		for _, name := range []string{"links.csv", "flows.csv", "routes.csv"} {
+			path := filepath.Join(c.exportDir, controller, name)
+			if e.sums[path] = ahead(func() (hash, error) { return hashFile(path) }); i == 0 && name == "flows.csv" {
+				e.firstFlows = ahead(func() (exportedFlows, error) { return readExportedFlows(path) })
+			}
 		}
 	}
 	// The version is named once for all of them, or else in each folder.
@@ -74,7 +93,17 @@ func (c *checker) checkExports(e *exports, r *routes) {
 	var first []*history.Read
 	checks := map[string]func(path, whose string) error{
 		"links.csv": c.checkExportedLinks,
-		"flows.csv": c.checkExportedFlows,
+		"flows.csv": func(path, whose string) error {
+			read := func() (exportedFlows, error) { return readExportedFlows(path) }
+			if filepath.Base(filepath.Dir(path)) == e.controllers[0] {
+				read, e.firstFlows = e.firstFlows, nil
+			}
+			flows, err := read()
+			if err == nil {
+				c.checkExportedFlows(flows, whose)
+			}
+			return err
+		},
 		"routes.csv": func(path, whose string) error {
 			answers, err := readExportedRoutes(path, e.version)
 			if err != nil {
@@ -97,7 +126,7 @@ func (c *checker) checkExports(e *exports, r *routes) {
 			seen := map[hash]bool{}
 			for _, controller := range e.controllers {
 				path := filepath.Join(c.exportDir, controller, name)
-				sum, err := hashFile(path)
+				sum, err := e.sums[path]()
 				if err == nil && !seen[sum] {
 					seen[sum], err = true, check(path, controller+": ")
 				}
@@ -168,31 +197,43 @@ func linkState(cost uint32) string {
 	return fmt.Sprint("up at cost ", cost)
 }
 
-func (c *checker) checkExportedFlows(path, whose string) error {
+// exportedFlows holds the rows of a flows.csv, by the name of their switch.
+type exportedFlows map[string]*[]exportedFlow
+
+type exportedFlow struct {
+	prefix   netip.Prefix
+	priority uint32
+	out      unique.Handle[string]
+}
+
+func readExportedFlows(path string) (exportedFlows, error) {
 	const holder, priority, prefix, out = 0, 1, 2, 3
-	type flow struct {
-		prefix   netip.Prefix
-		priority uint32
-		out      unique.Handle[string]
-	}
-	rows := make([][]flow, len(c.model.plan.switches))
-	err := netfile.ReadTable(path, netfile.Schema{Required: []string{"switch", "priority", "prefix", "out_port"}}, func(row *netfile.Row) {
-		f := flow{row.Prefix(prefix), row.Uint(priority, 0, math.MaxUint32), unique.Make(row.Text(out))}
-		if sw := c.switchIn(row, holder); !row.Failed() {
-			rows[sw] = append(rows[sw], f)
+	all := exportedFlows{}
+	return all, netfile.ReadTable(path, netfile.Schema{Required: []string{"switch", "priority", "prefix", "out_port"}}, func(row *netfile.Row) {
+		rows := all[row.Text(holder)]
+		if rows == nil {
+			rows = new([]exportedFlow)
+			all[strings.Clone(row.Text(holder))] = rows
 		}
+		*rows = append(*rows, exportedFlow{row.Prefix(prefix), row.Uint(priority, 0, math.MaxUint32), unique.Make(row.Text(out))})
 	})
-	if err != nil {
-		return err
+}
+
+func (c *checker) checkExportedFlows(all exportedFlows, whose string) {
+	p := c.model.plan
+	for name := range all {
+		if _, known := p.named[name]; !known {
+			c.violate(Export, "%sthere is no switch %q", whose, name)
+		}
 	}
 	c.count("exported flows", c.compareFlows(Export, whose+"the export", func(sw uint32) flowTable {
-		table := make(flowTable, len(rows[sw]))
-		for _, f := range rows[sw] {
+		rows := *cmp.Or(all[p.switches[sw].name], new([]exportedFlow))
+		table := make(flowTable, len(rows))
+		for _, f := range rows {
 			table[flowKey{priority: f.priority, prefix: f.prefix}] = f.out.Value()
 		}
 		return table
 	}))
-	return nil
 }
 
 func readExportedRoutes(path string, version uint64) (answers []*history.Read, err error) {
@@ -212,14 +253,14 @@ func readExportedRoutes(path string, version uint64) (answers []*history.Read, e
 
 // checkQuestions checks that an export answers each question of the workload.
 func (c *checker) checkQuestions(whose string, answers []*history.Read) {
-	if c.workload == nil {
+	if c.workload() == nil {
 		return
 	}
 	answered := map[workload.Query]bool{}
 	for _, a := range answers {
 		answered[workload.Query{Src: a.Src, Dst: a.Dst}] = true
 	}
-	for _, q := range c.workload.Queries {
+	for _, q := range c.workload().Queries {
 		if !answered[q] {
 			c.violate(Export, "%sthe route from %s to %s is missing", whose, q.Src, q.Dst)
 		}

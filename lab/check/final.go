@@ -32,7 +32,7 @@ func (c *checker) checkSettled(version uint64) bool {
 // dead may have died with changes unreported, so its changed flows are excused, and so is a link
 // between two such switches.
 func (c *checker) checkWorkload(version uint64) {
-	w, p := c.workload, c.model.plan
+	w, p := c.workload(), c.model.plan
 	if w == nil || !c.checkSettled(version) {
 		return
 	}
@@ -64,7 +64,7 @@ func (c *checker) checkWorkload(version uint64) {
 
 // playWorkload plays the events on state, and returns what gives the table that they leave a switch with.
 func (c *checker) playWorkload(state *workload.State) func(sw uint32) flowTable {
-	w, p, index := c.workload, c.model.plan, c.workload.Network.Index()
+	w, p, index := c.workload(), c.model.plan, c.workload().Network.Index()
 	// These hold places in the workload's lists.
 	first, changes := make([][]uint32, len(p.switches)), make([][]uint32, len(p.switches))
 	for i, f := range w.Flows {

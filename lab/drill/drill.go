@@ -60,7 +60,7 @@ func (d Drill) Run(ctx context.Context, w *workload.Workload) (*result.Result, e
 		return nil, err
 	}
 	r.say("checking the record")
-	return merge(o, r.folder.Dir, w, trouble)
+	return merge(o, r.folder.Dir, func() (*workload.Workload, error) { return w, nil }, trouble)
 }
 
 // conduct takes the rig from an empty cluster to the exports. Trouble is what fails the drill, but

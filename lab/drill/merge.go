@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,20 +22,30 @@ import (
 // shownViolations is how many violations are printed. All are in result.json.
 const shownViolations = 20
 
+// reading gives a workload. Reading a large one takes as long as checking much of its record.
+type reading func() (*workload.Workload, error)
+
 // merge measures and checks the records and exports in o, and writes the result and the report.
-func merge(o out, run runfolder.Dir, w *workload.Workload, trouble []string) (*result.Result, error) {
+func merge(o out, run runfolder.Dir, read reading, trouble []string) (*result.Result, error) {
 	if err := o.adopt(run); err != nil {
 		return nil, err
 	}
 	var r *result.Result
 	var verdict *check.Report
 	var group errgroup.Group
-	group.Go(func() (err error) {
-		r, err = result.Measure(o.history(), w)
+	read = sync.OnceValues(read)
+	group.Go(func() error {
+		w, err := read()
+		if err == nil {
+			r, err = result.Measure(o.history(), w)
+		}
 		return err
 	})
 	group.Go(func() (err error) {
-		options := []check.Option{check.WithWorkload(w)}
+		options := []check.Option{check.WithWorkloadFrom(func() *workload.Workload {
+			w, _ := read() // The measuring returns the error.
+			return w
+		})}
 		if _, err := os.Stat(o.export()); err == nil {
 			options = append(options, check.WithExports(o.export()))
 		}

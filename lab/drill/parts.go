@@ -215,7 +215,7 @@ func (p *part) runCrew(ctx context.Context, begin func(context.Context, *crew) e
 }
 
 // afterwards returns a command that works on a drill's workload, run folder and outputs.
-func afterwards(use, short string, read func(string) (*workload.Workload, error), run func(*cobra.Command, *workload.Workload, *runfolder.Folder, out) error) *cobra.Command {
+func afterwards(use, short string, run func(cmd *cobra.Command, workload string, folder *runfolder.Folder, o out) error) *cobra.Command {
 	var runDir, outDir string
 	cmd := &cobra.Command{Use: use + " DIR --run RUN --out OUT", Short: short, Args: cobra.ExactArgs(1)}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -224,11 +224,7 @@ func afterwards(use, short string, read func(string) (*workload.Workload, error)
 		if err != nil {
 			return err
 		}
-		w, err := read(args[0])
-		if err != nil {
-			return err
-		}
-		return run(cmd, w, folder, out(outDir))
+		return run(cmd, args[0], folder, out(outDir))
 	}
 	requiredFolder(cmd, &runDir, "run", "the run folder")
 	requiredFolder(cmd, &outDir, "out", "the folder of the drill's outputs")
@@ -236,8 +232,12 @@ func afterwards(use, short string, read func(string) (*workload.Workload, error)
 }
 
 func exportCommand() *cobra.Command {
-	return afterwards("export", "Read the view from each controller that answers, once the switches have settled", workload.ReadOutline,
-		func(cmd *cobra.Command, w *workload.Workload, folder *runfolder.Folder, o out) error {
+	return afterwards("export", "Read the view from each controller that answers, once the switches have settled",
+		func(cmd *cobra.Command, dir string, folder *runfolder.Folder, o out) error {
+			w, err := workload.ReadOutline(dir)
+			if err != nil {
+				return err
+			}
 			c, err := folder.Client()
 			if err != nil {
 				return err
@@ -264,13 +264,13 @@ func exportCommand() *cobra.Command {
 }
 
 func mergeCommand() *cobra.Command {
-	return afterwards("merge", "Check the parts' records, gathered in OUT/history, and write the result and the report", workload.Read,
-		func(cmd *cobra.Command, w *workload.Workload, folder *runfolder.Folder, o out) error {
+	return afterwards("merge", "Check the parts' records, gathered in OUT/history, and write the result and the report",
+		func(cmd *cobra.Command, dir string, folder *runfolder.Folder, o out) error {
 			var trouble []string
 			if _, err := os.Stat(o.exportedVersion()); err != nil {
 				trouble = append(trouble, fmt.Sprint("the export did not finish, so the controllers' final views are not all checked: ", err))
 			}
-			r, err := merge(o, folder.Dir, w, trouble)
+			r, err := merge(o, folder.Dir, func() (*workload.Workload, error) { return workload.Read(dir) }, trouble)
 			if err != nil {
 				return err
 			}
