@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheQuickestReadingGivesTheOffset(t *testing.T) {
-	at := func(ms int64) time.Time { return time.UnixMilli(ms) }
+	at := time.UnixMilli
 	// The other clock is 7 ms ahead and 10 ms away. The first and last readings waited in a queue.
 	got := offset([]reading{{at(0), at(47), at(50)}, {at(100), at(117), at(120)}, {at(200), at(217), at(290)}})
 	if got != 7*time.Millisecond {
