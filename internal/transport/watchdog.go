@@ -10,6 +10,9 @@ import (
 const (
 	// lookEvery is how often a connection is looked at while an answer is awaited.
 	lookEvery = 250 * time.Millisecond
+	// glanceEvery takes its place for a stream that is no socket, where there is only silence to see.
+	// A process may have a hundred thousand of those.
+	glanceEvery = 2 * time.Second
 	// deadAfter retransmission timeouts in a row take about 0.7 s on a short path, and longer on a long one.
 	deadAfter = 2
 	// The kernel probes a quiet connection after briskProbe while an answer is awaited, and otherwise
@@ -35,6 +38,7 @@ type Watchdog struct {
 	net.Conn
 	waiting func() bool
 	try     TryWriter
+	every   time.Duration
 
 	mu    sync.Mutex
 	timer *time.Timer
@@ -50,6 +54,8 @@ type Watchdog struct {
 // other end. If it is nil, the connection is always probed briskly, and its user times the answers.
 func Watch(conn net.Conn, waiting func() bool) *Watchdog {
 	w := &Watchdog{Conn: conn, waiting: waiting, try: TryWriterOf(conn), brisk: waiting == nil}
+	w.every = glanceEvery
+	WithSocket(conn, func(int) { w.every = lookEvery })
 	w.probe()
 	return w
 }
@@ -124,9 +130,9 @@ func (w *Watchdog) sending() {
 	}
 	// Most questions are answered long before the first look, and no path is found dead sooner.
 	if w.armed = true; w.timer == nil {
-		w.timer = time.AfterFunc(2*lookEvery, w.look)
+		w.timer = time.AfterFunc(w.every+lookEvery, w.look)
 	} else {
-		w.timer.Reset(2 * lookEvery)
+		w.timer.Reset(w.every + lookEvery)
 	}
 }
 
@@ -151,7 +157,7 @@ func (w *Watchdog) isDead(waiting bool) bool {
 		return false
 	case state.timeouts >= deadAfter:
 		w.err = ErrUnreachable
-	case time.Duration(w.looks)*lookEvery >= muteAfter:
+	case time.Duration(w.looks)*w.every >= muteAfter:
 		w.err = ErrMute
 	}
 	if w.waiting != nil && w.brisk != waiting {
@@ -159,7 +165,7 @@ func (w *Watchdog) isDead(waiting bool) bool {
 		w.probe()
 	}
 	if w.armed = w.err == nil && (waiting || state.unacknowledged); w.armed {
-		w.timer.Reset(lookEvery)
+		w.timer.Reset(w.every)
 	}
 	return w.err != nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/clock"
 	"github.com/cairn-sdn/cairn/lab/fleet"
 	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/runfolder"
 )
 
 // crew is the processes that play switches and readers on this machine.
@@ -32,8 +33,8 @@ type crew struct {
 	stopping  bool
 }
 
-// startSwitches starts a process for each of those shares.
-func (c *crew) startSwitches(shares []int) error {
+// startSwitches starts a process for each of those shares, which together may have that much memory.
+func (c *crew) startSwitches(f *runfolder.Folder, shares []int, memory int64) error {
 	cores := runtime.GOMAXPROCS(0)
 	if len(c.cpus) > 0 {
 		cores = len(c.cpus)
@@ -41,14 +42,17 @@ func (c *crew) startSwitches(shares []int) error {
 	// Real switches each have a processor, and a burst falls on a few of these processes. But many
 	// that each took every core would spend their time looking for work.
 	threads := min(cores, 8, 1+8*cores/max(len(shares), 1))
-	// The switches leave half of the memory for controllers, and for the export.
-	limit := fmt.Sprint("GOMEMLIMIT=", child.Memory()/2/int64(max(len(shares), 1)))
+	env := []string{fmt.Sprint("GOMEMLIMIT=", memory/int64(max(len(shares), 1)))}
+	if !f.SharedConnections {
+		// A stack that is shrunk must grow again in the next burst. A very large network needs the memory more.
+		env = append(env, "GODEBUG=gcshrinkstackoff=1")
+	}
 	c.progress = map[int]fleet.Progress{}
 	for _, number := range shares {
 		c.progress[number] = fleet.Progress{}
 	}
 	for _, number := range shares {
-		err := c.start("switches-"+strconv.Itoa(number), []string{"switches", string(c.run), strconv.Itoa(number)}, threads, limit, func(line []byte) {
+		err := c.start("switches-"+strconv.Itoa(number), []string{"switches", string(c.run), strconv.Itoa(number)}, threads, env, func(line []byte) {
 			var p fleet.Progress
 			if json.Unmarshal(line, &p) == nil {
 				c.mu.Lock()
@@ -64,12 +68,12 @@ func (c *crew) startSwitches(shares []int) error {
 }
 
 func (c *crew) startReaders(sites []string) error {
-	return c.start("readers", append([]string{"readers", string(c.run)}, sites...), min(runtime.GOMAXPROCS(0), 4), "GOMEMLIMIT=off", func([]byte) {})
+	return c.start("readers", append([]string{"readers", string(c.run)}, sites...), min(runtime.GOMAXPROCS(0), 4), nil, func([]byte) {})
 }
 
-func (c *crew) start(name string, args []string, threads int, limit string, hear func([]byte)) error {
+func (c *crew) start(name string, args []string, threads int, env []string, hear func([]byte)) error {
 	p, err := child.Start(child.Spec{
-		Args: append(args, "--history", c.history, "--profiles", c.profiles), Env: []string{"GOMAXPROCS=" + strconv.Itoa(threads), "GOGC=300", limit, "GODEBUG=gcshrinkstackoff=1"},
+		Args: append(args, "--history", c.history, "--profiles", c.profiles), Env: append(env, "GOMAXPROCS="+strconv.Itoa(threads), "GOGC=300"),
 		Log: filepath.Join(c.logs, name+".log"), CPUs: c.cpus, Hear: hear,
 	})
 	if err != nil {

@@ -165,7 +165,7 @@ func (p *part) switches(ctx context.Context, places []string) error {
 		return fmt.Errorf("%s deals no switches to %v", p.folder.Dir, places)
 	}
 	return p.runCrew(ctx, func(ctx context.Context, c *crew) error {
-		if err := c.startSwitches(shares); err != nil {
+		if err := c.startSwitches(p.folder, shares, child.Memory()/10*7); err != nil {
 			return err
 		}
 		p.begin(ctx, c)

@@ -109,7 +109,7 @@ func (r *rig) load() error {
 	for i := range shares {
 		shares[i] = i
 	}
-	if err := r.crew.startSwitches(shares); err != nil {
+	if err := r.crew.startSwitches(r.folder, shares, child.Memory()/2); err != nil {
 		return err
 	}
 	if err := r.crew.await(r.ctx, history.Stage_STAGE_LOADED, r.Patience+time.Duration(r.switches)*loadPerSwitch); err != nil {
