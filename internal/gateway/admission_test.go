@@ -58,7 +58,7 @@ func TestSpareCallersLoseTheirSeatsFirstAndNobodyWaitsForEver(t *testing.T) {
 	if *dismissed != 40 || len(a.queue[receipt.Spare]) != 10 {
 		t.Errorf("%d were dismissed, and %d spare ones wait", *dismissed, len(a.queue[receipt.Spare]))
 	}
-	if a.expire(start.Add(11 * time.Second)); *dismissed != 130 {
+	if a.expire(start.Add(11 * time.Second)); *dismissed != 100 {
 		t.Errorf("after 11 s, %d were dismissed", *dismissed)
 	}
 	if a.expire(start.Add(time.Minute + 1)); *dismissed != 140 {

@@ -29,10 +29,10 @@ func (e Errand) Protocol() string { return protocols[e] }
 // Wait returns how long a home may keep a caller waiting for its handshake. Each call costs both ends a little,
 // so one that is not pressing is seldom made again.
 func (e Errand) Wait() time.Duration {
-	if e == Spare {
-		return time.Minute
+	if e == Homeless {
+		return 10 * time.Second
 	}
-	return 10 * time.Second
+	return time.Minute
 }
 
 // ErrandIn finds the errand in a connection's first bytes.

@@ -1,110 +1,83 @@
 // Package trunk carries many streams in one socket, for networks whose switches would need more
 // connections than a process may have open files. Each switch still has its own TLS session.
+//
+// No call but Read ever waits, and whatever has been written meanwhile goes in one system call. There is
+// no flow control: both ends are the lab's, and an agent's window bounds what it sends.
 package trunk
 
 import (
 	"context"
-	"errors"
-	"io"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
-
-	"github.com/xtaci/smux"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/cairn-sdn/cairn/internal/transport"
 	"github.com/cairn-sdn/cairn/lab/clock"
 )
 
-func settings() *smux.Config {
-	c := smux.DefaultConfig()
-	// Version 2 gives each stream a window, so one that is not read holds up no other.
-	c.Version, c.MaxReceiveBuffer = 2, 256<<20
-	return c
-}
-
-const (
-	// backlog is how many of one socket's streams may wait to be accepted. Further dials wait on their
-	// own side and try again, as TCP's do. With no bound, a paced listener would come to each stream
-	// only after its dialler had given up.
-	backlog    = 1024
-	retryEvery = time.Second
-)
-
-// socket is the dialling end of a shared connection.
-type socket struct {
-	*smux.Session
-	raw        net.Conn
-	unaccepted *semaphore.Weighted
-}
-
 // Dialer returns a dial function whose connections to one address share a socket from dial.
 func Dialer(dial transport.DialFunc) transport.DialFunc {
-	var sockets sync.Map
-	var dialling singleflight.Group
+	var routes sync.Map
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		shared, err, _ := dialling.Do(addr, func() (any, error) {
-			if s, ok := sockets.Load(addr); ok {
-				return s, nil
-			}
-			raw, err := transport.DialWatched(ctx, dial, addr)
-			if err != nil {
-				return nil, err
-			}
-			session, err := smux.Client(raw, settings())
-			if err != nil {
-				return nil, err
-			}
-			s := socket{session, raw, semaphore.NewWeighted(backlog)}
-			sockets.Store(addr, s)
-			return s, nil
-		})
-		if err != nil {
-			return nil, err
+		r, ok := routes.Load(addr)
+		if !ok {
+			r, _ = routes.LoadOrStore(addr, new(route))
 		}
-		s := shared.(socket)
-		stream, err := s.open(ctx)
-		if err != nil && ctx.Err() == nil {
-			sockets.CompareAndDelete(addr, s)
-			_ = s.Close()
-		}
-		return stream, err
-	}
-}
-
-// open returns a stream once the listener has accepted it, which it says with one byte.
-func (s socket) open(ctx context.Context) (net.Conn, error) {
-	for !s.unaccepted.TryAcquire(1) {
-		if !clock.Until(ctx, time.Now().Add(rand.N(2*retryEvery))) {
+		a := r.(*route).attempt(dial, addr)
+		select {
+		case <-a.done:
+		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+		if a.err != nil {
+			return nil, a.err
+		}
+		return a.socket.open()
 	}
-	defer s.unaccepted.Release(1)
-	if err := ctx.Err(); err != nil { // Its place may be that of another dial that has just given up.
-		return nil, err
-	}
-	stream, err := s.OpenStream()
-	if err != nil {
-		return nil, err
-	}
-	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-	if _, err := io.ReadFull(stream, make([]byte, 1)); err != nil {
-		return nil, errors.Join(err, stream.Close())
-	}
-	return dialled{stream, s.raw}, nil
 }
 
-// dialled is a stream, and the socket that carries it.
-type dialled struct {
-	net.Conn
-	raw net.Conn
+// redialEvery is the time between attempts while a dial hangs.
+const redialEvery = 250 * time.Millisecond
+
+// route is the newest attempt at a socket to one address.
+type route struct {
+	mu     sync.Mutex
+	newest *attempt
 }
 
-// RoundTrip is that of the socket.
-func (d dialled) RoundTrip() time.Duration { return transport.RoundTrip(d.raw) }
+// attempt is a dial, whose result is set once done is closed.
+type attempt struct {
+	done   chan struct{}
+	socket *socket
+	err    error
+}
+
+func (a *attempt) failed() bool {
+	select {
+	case <-a.done:
+		return a.err != nil || a.socket.ended()
+	default:
+		return false
+	}
+}
+
+func (r *route) attempt(dial transport.DialFunc, addr string) *attempt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.newest != nil && !r.newest.failed() {
+		return r.newest
+	}
+	a := &attempt{done: make(chan struct{})}
+	r.newest = a
+	go func() {
+		defer close(a.done)
+		var raw net.Conn
+		if raw, a.err = transport.Insist(context.Background(), dial, addr, func(ctx context.Context) { _ = clock.Sleep(ctx, redialEvery) }); a.err == nil {
+			a.socket = newSocket(raw, nil)
+		}
+	}()
+	return a
+}
 
 type listener struct {
 	net.Listener
@@ -113,36 +86,18 @@ type listener struct {
 	stop    func()
 }
 
+// backlog is how many streams may wait to be accepted. More are closed.
+const backlog = 1 << 18
+
 // listen returns a listener for the streams in the sockets that l accepts.
 func listen(l net.Listener) net.Listener {
-	shared := &listener{Listener: l, streams: make(chan net.Conn)}
+	shared := &listener{Listener: l, streams: make(chan net.Conn, backlog)}
 	shared.ctx, shared.stop = context.WithCancel(context.Background())
-	go transport.Accept(shared.ctx, l, func(raw net.Conn) { go shared.serve(raw) })
+	go transport.Accept(shared.ctx, l, func(raw net.Conn) {
+		newSocket(raw, shared.streams)
+		context.AfterFunc(shared.ctx, func() { _ = raw.Close() })
+	})
 	return shared
-}
-
-func (l *listener) serve(raw net.Conn) {
-	defer raw.Close()
-	session, err := smux.Server(raw, settings())
-	if err != nil {
-		return
-	}
-	defer session.Close()
-	defer context.AfterFunc(l.ctx, func() { _ = session.Close() })()
-	// Streams wait here, and not in the session, where a full backlog would stall those already open.
-	for {
-		stream, err := session.AcceptStream()
-		if err != nil {
-			return
-		}
-		go func() {
-			select {
-			case l.streams <- stream:
-				_, _ = stream.Write([]byte{0}) // The dialler sends nothing before this, so no reply can overtake it.
-			case <-session.CloseChan():
-			}
-		}()
-	}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
