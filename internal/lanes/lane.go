@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
@@ -59,7 +60,7 @@ type lane[P any] struct {
 }
 
 func search[P any](list []*batch[P], id *ID) (int, bool) {
-	return slices.BinarySearchFunc(list, id, func(b *batch[P], id *ID) int { return b.compare(id) })
+	return sort.Find(len(list), func(i int) int { return id.compare(&list[i].ID) }) // Package slices would move id to the heap.
 }
 
 func insert[P any](list []*batch[P], b *batch[P]) []*batch[P] {
@@ -88,7 +89,7 @@ func (t *Term[P]) add(l *lane[P], id ID) *batch[P] {
 
 // next returns the batch that fell due first among those that follow a position, or nil.
 func (l *lane[P]) next(at *Position) (first *batch[P]) {
-	i, _ := slices.BinarySearchFunc(l.due, at, func(b *batch[P], at *Position) int { return b.From.compare(at) })
+	i, _ := sort.Find(len(l.due), func(i int) int { return at.compare(&l.due[i].From) })
 	for ; i < len(l.due) && l.due[i].From == *at; i++ {
 		if first == nil || l.due[i].dueAt < first.dueAt {
 			first = l.due[i]
