@@ -54,6 +54,7 @@ const (
 	Complaint     Purpose[Controller] = "cairn/1 complaint"
 	Handover      Purpose[Controller] = "cairn/1 handover"
 	Forward       Purpose[Controller] = "cairn/1 batch"
+	Seal          Purpose[Controller] = "cairn/1 place in a lane"
 	Rejoin        Purpose[Controller] = "cairn/1 rejoin"
 	Answer        Purpose[Controller] = "cairn/1 answer"
 	Decision      Purpose[Controller] = "cairn/1 decision"

@@ -67,6 +67,9 @@ func (t *Term[P]) ack(l *lane[P], b *batch[P], holds bool) {
 		// Echoes are charged too, or an owner could draw on each voter's tokens with other batches.
 		l.tokens.spend(t.now, b.Length, Window, t.rate(l))
 	}
+	if b.seal != nil {
+		t.lead.ripe += b.Length
+	}
 	t.count(l, b, t.self, holds)
 	t.acks.queue(b, holds)
 }

@@ -25,9 +25,11 @@ type heldCut[P any] struct {
 	*Cut
 	signed *pb.SignedCut
 	ackers members
-	// due counts its first batches that are known to be due.
+	// due counts its first batches that are known to be due or enclosed.
 	due      int
 	admitted bool
+	// enclosed holds the batches that the leader sent with it, by their places in it, until its admission.
+	enclosed []*content[P]
 	// batches are those that it names, from its admission until a little after its block is final. One that the lane had passed is nil.
 	batches []*batch[P]
 	// seen is the number of retries when it was admitted.
@@ -78,6 +80,9 @@ func (t *Term[P]) onCut(peer int, signed *pb.SignedCut) error {
 		if c, err = t.hold(peer, signed); c == nil {
 			return err
 		}
+	}
+	if err := t.takeEnclosed(peer, c, signed.Enclosed); err != nil {
+		return err
 	}
 	child := t.cuts.byHeight[c.height()+1]
 	if c.ackers.add(peer); c.ackers.count() >= t.weak || child != nil && child.admitted && child.Parent == c.Hash {
@@ -182,7 +187,7 @@ func (c *heldCut[P]) follows(parent *heldCut[P]) bool {
 func (t *Term[P]) allDue(c *heldCut[P]) bool {
 	for ; c.due < len(c.Batches); c.due++ {
 		id := c.Batches[c.due]
-		if b := t.laneOf(id.Owner).find(id); b == nil || b.dueAt == Never {
+		if b := t.laneOf(id.Owner).find(id); (b == nil || b.dueAt == Never) && c.enclosure(c.due) == nil {
 			return false
 		}
 	}
@@ -205,8 +210,9 @@ func (t *Term[P]) admit(c *heldCut[P]) {
 	s.tokens.spend(t.now, freeLength-c.Length, t.limits.savedCuts, t.limits.cutRate)
 	c.admitted, c.seen, c.batches = true, t.retries, make([]*batch[P], len(c.Batches))
 	for i, id := range c.Batches {
-		c.batches[i] = t.name(id)
+		c.batches[i] = t.name(id, c.enclosure(i))
 	}
+	c.enclosed = nil
 	if c.height() > s.newest.height() {
 		s.newest, t.out.Admitted = c, append(t.out.Admitted, c.Cut)
 	}

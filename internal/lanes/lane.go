@@ -16,6 +16,8 @@ type batch[P any] struct {
 	to Position
 	// content is nil until the batch arrives.
 	content *content[P]
+	// seal is its owner's signature of the id, if it came with one. It has not been checked.
+	seal []byte
 	// ackers have acked the id, and holders are those of them that hold the batch.
 	ackers, holders members
 	// charged is set if it takes up its owner's room, and named if an admitted cut names it.

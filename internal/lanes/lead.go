@@ -38,7 +38,7 @@ func (t *Term[P]) Opened() bool { return t.lead.last != nil }
 // Open signs the term's first cut. It is empty, so that nothing delays its certificate.
 func (t *Term[P]) Open(now time.Duration, o Opening) {
 	t.now = now
-	t.sign(&pb.Cut{Handovers: o.Handovers, Lock: o.Lock, Height: o.Height + 1, Parent: o.Block[:], Time: o.Time}, make([]Position, len(t.lanes)))
+	t.sign(&pb.Cut{Handovers: o.Handovers, Lock: o.Lock, Height: o.Height + 1, Parent: o.Block[:], Time: o.Time}, make([]Position, len(t.lanes)), nil)
 	t.lead.at -= t.limits.Interval
 }
 
@@ -53,7 +53,8 @@ func (t *Term[P]) propose() {
 		if !idle && !timely && l.ripe <= BlockLength {
 			return
 		}
-		batches, length, full := t.pick()
+		d := t.pick()
+		length, full := d.length, d.full
 		if !full {
 			if l.ripe = length; !idle && (!timely || length == 0) {
 				continue
@@ -61,28 +62,44 @@ func (t *Term[P]) propose() {
 			l.ripe = 0
 		}
 		last := l.last
-		t.sign(&pb.Cut{Height: last.Wire.Height + 1, Parent: last.Hash[:], Time: t.config.Host.Date(last.Wire.Time), Batches: batches}, last.To)
+		t.sign(&pb.Cut{Height: last.Wire.Height + 1, Parent: last.Hash[:], Time: t.config.Host.Date(last.Wire.Time), Batches: d.batches}, last.To, d.enclosed)
 		if full {
 			l.ripe = BlockLength + 1
 		}
 	}
 }
 
+// draft is a cut in the making.
+type draft struct {
+	batches  []*pb.CutBatch
+	enclosed []*pb.LaneBatch
+	length   evidence.Work
+	// full is set if the next due batch did not fit.
+	full bool
+	to   []Position
+}
+
+func (d *draft) add(lane int, id *ID, to Position) {
+	d.batches = append(d.batches, &pb.CutBatch{Owner: uint32(id.Owner), Length: uint32(id.Length), Digest: id.Digest[:]})
+	d.length, d.to[lane] = d.length+id.Length, to
+}
+
 // pick takes due batches, oldest first, until there is none or the next does not fit.
-func (t *Term[P]) pick() (batches []*pb.CutBatch, length evidence.Work, full bool) {
-	next := make([]*batch[P], len(t.lanes))
+func (t *Term[P]) pick() *draft {
+	d, next := &draft{to: slices.Clone(t.lead.last.To)}, make([]*batch[P], len(t.lanes))
 	for i := range next {
-		next[i] = t.lanes[i].next(&t.lead.last.To[i])
+		next[i] = t.lanes[i].next(&d.to[i])
 	}
-	for {
-		oldest := slices.MinFunc(next, byAge)
-		if oldest == nil || length+oldest.Length > BlockLength {
-			return batches, length, oldest != nil
+	for oldest := slices.MinFunc(next, byAge); oldest != nil; oldest = slices.MinFunc(next, byAge) {
+		if d.full = d.length+oldest.Length > BlockLength; d.full {
+			return d
 		}
-		batches = append(batches, &pb.CutBatch{Owner: uint32(oldest.Owner), Length: uint32(oldest.Length), Digest: oldest.Digest[:]})
 		i := slices.Index(next, oldest)
-		length, next[i] = length+oldest.Length, t.lanes[i].next(&oldest.to)
+		d.add(i, &oldest.ID, oldest.to)
+		next[i] = t.lanes[i].next(&oldest.to)
 	}
+	t.enclose(d)
+	return d
 }
 
 func byAge[P any](a, b *batch[P]) int {
@@ -96,9 +113,10 @@ func byAge[P any](a, b *batch[P]) int {
 }
 
 // sign completes a cut, and sends it without waiting for a tick.
-func (t *Term[P]) sign(wire *pb.Cut, from []Position) {
+func (t *Term[P]) sign(wire *pb.Cut, from []Position, enclosed []*pb.LaneBatch) {
 	wire.Epoch, wire.Term, wire.Stamp, wire.From = t.epoch(), t.config.Term, t.config.Host.Stamp(), WirePositions(from)
 	signed := SignCut(t.config.Signer, wire)
+	signed.Enclosed = enclosed
 	cut, err := ParseCut(t.config.Roster, signed.Cut)
 	if err != nil {
 		panic("lanes: its own cut is invalid: " + err.Error())

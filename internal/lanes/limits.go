@@ -26,6 +26,9 @@ const (
 	// freeLength is the shortest cut that costs no tokens. Each block costs votes, so a shorter one pays for the
 	// difference. A longer one earns it, which pays for the short cut that had to make way for it.
 	freeLength = BlockLength / 2
+	// shortLength is the longest batch that shares a connection, and a packet, with acks and votes. A cut
+	// may enclose batches while it is at most twice as long: that covers three times the default rate.
+	shortLength, enclosingLength = BlockLength / 32, BlockLength / 16
 	// leastTopRate is the length a second that a lane may always have: 20,000 reports, or 16 MiB. Two lying lanes
 	// can make one honest holder pass on all their bytes, and that must fit in a connection's allowance.
 	leastTopRate = 16 * BlockLength

@@ -4,7 +4,16 @@ import "github.com/cairn-sdn/cairn/proto/pb"
 
 // BatchMessage puts a batch in its lane. The batch is nil for a receiver that has it from the term before.
 func BatchMessage(epoch, term uint64, id ID, batch *pb.Batch) *pb.PeerMessage {
-	return wrap(&pb.LaneMessage{Epoch: epoch, Term: term, Kind: &pb.LaneMessage_Batch{Batch: &pb.LaneBatch{Id: id.Append(make([]byte, 0, IDSize)), Batch: batch}}})
+	return SealedBatchMessage(epoch, term, id, batch, nil)
+}
+
+// SealedBatchMessage is BatchMessage with the owner's Seal.
+func SealedBatchMessage(epoch, term uint64, id ID, batch *pb.Batch, seal []byte) *pb.PeerMessage {
+	return wrap(&pb.LaneMessage{Epoch: epoch, Term: term, Kind: &pb.LaneMessage_Batch{Batch: laneBatch(&id, batch, seal)}})
+}
+
+func laneBatch(id *ID, batch *pb.Batch, seal []byte) *pb.LaneBatch {
+	return &pb.LaneBatch{Id: id.Append(make([]byte, 0, IDSize)), Batch: batch, Seal: seal}
 }
 
 // AcksMessage acks batches that the sender holds, and others that f+1 have acked.

@@ -1,21 +1,19 @@
 package lanes
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-const (
-	// smallLength is the longest batch that shares a connection, and a packet, with acks and votes.
-	smallLength = BlockLength / 32
-	// heirloomLife is how many heartbeats a batch of an earlier term is kept for.
-	heirloomLife = 10
-)
+// heirloomLife is how many heartbeats a batch of an earlier term is kept for.
+const heirloomLife = 10
 
 // ownLane is the controller's own branch of its lane.
 type ownLane[P any] struct {
@@ -61,17 +59,20 @@ func (t *Term[P]) place(c *content[P], digest ident.Hash, holders members) {
 		b = t.add(l, id)
 	}
 	b.content, t.own.batches = c, append(t.own.batches, b)
+	if c.length <= shortLength {
+		b.seal = Seal(t.config.Signer, t.epoch(), t.config.Term, id)
+	}
 	t.ack(l, b, true)
 	if holders == 0 {
 		t.sendBatch(t.others, b)
 		return
 	}
-	t.send(t.list(holders), BatchMessage(t.epoch(), t.config.Term, id, nil), false)
+	t.send(t.list(holders), SealedBatchMessage(t.epoch(), t.config.Term, id, nil, b.seal), false)
 	t.sendBatch(t.list(^holders), b)
 }
 
 func (t *Term[P]) sendBatch(to []ident.Member, b *batch[P]) {
-	t.send(to, BatchMessage(t.epoch(), t.config.Term, b.ID, b.content.wire), b.Length > smallLength)
+	t.send(to, SealedBatchMessage(t.epoch(), t.config.Term, b.ID, b.content.wire, b.seal), b.Length > shortLength)
 }
 
 // resendBatches leaves out those that are due: whoever lacks one fetches it once a cut names it.
@@ -145,6 +146,18 @@ func (t *Term[P]) heirloom(id *ID) *content[P] {
 	return h.content
 }
 
+// unpack returns the content that an id names. It is nil if there is no batch, and none from an earlier term.
+func (t *Term[P]) unpack(id *ID, b *pb.Batch) (*content[P], error) {
+	if c := t.heirloom(id); c != nil || b == nil {
+		return c, nil
+	}
+	if err := checkBatch(id, b); err != nil {
+		return nil, err
+	}
+	b = bare(b)
+	return &content[P]{b, id.Length, t.config.Host.Unpack(b, id.Length)}, nil
+}
+
 // onBatch takes a batch from its owner while that has room, and from anyone if an admitted cut names it.
 func (t *Term[P]) onBatch(peer int, m *pb.LaneBatch) error {
 	id, err := parseID(m.GetId())
@@ -157,17 +170,12 @@ func (t *Term[P]) onBatch(peer int, m *pb.LaneBatch) error {
 	if b != nil && b.content != nil || !named && (l != &t.lanes[peer] || l.passed(&id) || !l.hasRoom(&id)) {
 		return nil
 	}
-	c := t.heirloom(&id)
+	c, err := t.unpack(&id, m.Batch)
 	if c == nil {
-		if m.Batch == nil {
+		if err == nil {
 			t.send([]ident.Member{t.lanes[peer].owner}, FetchMessage(t.epoch(), t.config.Term, []ID{id}), false)
-			return nil
 		}
-		if err := checkBatch(&id, m.Batch); err != nil {
-			return err
-		}
-		wire := bare(m.Batch)
-		c = &content[P]{wire, id.Length, t.config.Host.Unpack(wire, id.Length)}
+		return err
 	}
 	if b == nil {
 		b = t.add(l, id)
@@ -176,13 +184,16 @@ func (t *Term[P]) onBatch(peer int, m *pb.LaneBatch) error {
 		t.ack(l, b, true)
 		return nil
 	}
+	if id.Length <= shortLength && len(m.Seal) == keys.SignatureSize {
+		b.seal = m.Seal
+	}
 	b.charged, l.heldCount, l.heldLength = true, l.heldCount+1, l.heldLength+id.Length
 	l.unacked, l.stirred = insert(l.unacked, b), true
 	return nil
 }
 
 // name notes that an admitted cut names an id, and returns its batch. That is nil if the lane has passed it.
-func (t *Term[P]) name(id ID) *batch[P] {
+func (t *Term[P]) name(id ID, enclosed *content[P]) *batch[P] {
 	l := t.laneOf(id.Owner)
 	b := l.find(id)
 	if b == nil && l.passed(&id) {
@@ -190,7 +201,9 @@ func (t *Term[P]) name(id ID) *batch[P] {
 	} else if b == nil {
 		b = t.add(l, id)
 	}
-	if b.named = true; b.content == nil {
+	if b.named, b.content = true, cmp.Or(b.content, enclosed); b.content != nil && !b.holders.has(t.self) {
+		t.ack(l, b, true) // So that others know where to fetch it.
+	} else if b.content == nil {
 		// It is most often on its way from its owner.
 		b.askAt, t.missing = t.now+t.limits.Tick, append(t.missing, b)
 	}

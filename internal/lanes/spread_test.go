@@ -212,8 +212,8 @@ func TestAnOwnerHasOneBatchOutUntilOneIsFinalAndThenAWindow(t *testing.T) {
 
 func TestLongBatchesDoNotShareAConnectionWithVotes(t *testing.T) {
 	v := newVoter(t, c7)
-	v.offer(smallLength, "a")
-	v.offer(smallLength+1, "b")
+	v.offer(shortLength, "a")
+	v.offer(shortLength+1, "b")
 	if sent := v.take(isBatch); sent[0].Bulk || !sent[1].Bulk {
 		t.Errorf("bulk: %t and %t", sent[0].Bulk, sent[1].Bulk)
 	}

@@ -11,6 +11,9 @@ import (
 // openQuestions is how many pings are remembered: enough to time answers that take twice the promise.
 const openQuestions = 20
 
+// recentQuestions span the promise.
+const recentQuestions = 10
+
 // Freshness works out until when a controller's version may pass for current.
 //
 // Whatever was saved before a ping was sent is locked at f+1 honest controllers, one of which is in
@@ -33,6 +36,7 @@ type answer struct {
 	from   ident.Member
 	lock   cert.Mark
 	counts bool
+	took   time.Duration
 }
 
 // Ask notes a ping, and the controller's own lock as it is sent.
@@ -47,11 +51,24 @@ func (f *Freshness) Answer(now time.Time, from ident.Member, nonce uint64, lock 
 	for i := range f.questions {
 		q := &f.questions[i]
 		if q.nonce == nonce && !slices.ContainsFunc(q.answers, func(a answer) bool { return a.from == from }) {
-			q.answers = append(q.answers, answer{from, lock, voting})
+			q.answers = append(q.answers, answer{from, lock, voting, now.Sub(q.sent)})
 			return now.Sub(q.sent), true
 		}
 	}
 	return 0, false
+}
+
+// Slowest returns the longest that a quorum has taken to answer one of the last few pings, or has been taking.
+// Liars cannot lengthen that: without them the honest are a quorum.
+func (f *Freshness) Slowest(now time.Time, quorum int) (longest time.Duration) {
+	for _, q := range f.questions[max(0, len(f.questions)-recentQuestions):] {
+		if len(q.answers) >= quorum-1 {
+			longest = max(longest, q.answers[quorum-2].took)
+		} else {
+			longest = max(longest, now.Sub(q.sent))
+		}
+	}
+	return longest
 }
 
 // Confirmed returns when the newest ping was sent that shows the controller to have missed nothing, given the

@@ -40,8 +40,7 @@ type Judge struct {
 // NewJudge returns a judge for n controllers, f of which may be faulty.
 func NewJudge(n, f int) *Judge { return &Judge{n: n, f: f} }
 
-// Deadline returns T, given the least that it can be. It is not measured: liars could shrink the round
-// trip to a quorum, and stretch the longest.
+// Deadline returns T, given the least that it can be.
 func (j *Judge) Deadline(least time.Duration) time.Duration { return least << j.doublings }
 
 // Begin starts a term. The deadline doubles only after f+1 short terms in a row, as one of them must have
@@ -62,10 +61,9 @@ func (j *Judge) Begin(now, least time.Duration, hasLeader bool) {
 // Certified notes a new certificate of the present term.
 func (j *Judge) Certified(now time.Duration) { j.progress, j.barren = now, 0 }
 
-// Relax halves a doubled deadline once the term has lasted for so long, unless the round trip to a quorum, which
-// liars cannot stretch, shows that half would not do.
-func (j *Judge) Relax(now, quiet, trip, leastTrip time.Duration) {
-	if j.doublings > 0 && now-j.calm >= quiet && trip <= leastTrip<<(j.doublings-1)*3/2 {
+// Relax halves a doubled deadline once the term has lasted for so long.
+func (j *Judge) Relax(now, quiet time.Duration) {
+	if j.doublings > 0 && now-j.calm >= quiet {
 		j.doublings, j.calm = j.doublings-1, now
 	}
 }

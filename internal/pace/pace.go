@@ -28,7 +28,7 @@ func (c *Clock) Advance(now time.Time, limit time.Duration) time.Duration {
 // samples is how many of a peer's round trips are kept. Their median rides out one slow answer or two.
 const samples = 5
 
-// Trips holds the peers' recent round trips, each including a sync of the peer's disk.
+// Trips holds the peers' recent round trips.
 type Trips map[ident.Member][]time.Duration
 
 // Add records a round trip.

@@ -78,15 +78,39 @@ func TestTermsWithoutACertificateDoubleTheDeadlineHoweverLongTheyLast(t *testing
 	}
 }
 
-func TestDeadlineHalvesAfterAQuietTimeUnlessTheNetworkIsSlow(t *testing.T) {
+func TestDeadlineHalvesAfterAQuietTime(t *testing.T) {
 	j := begun()
 	now := endTerms(j, 0, 3, least, j.Certified)
-	j.Relax(now+9*time.Second, 10*time.Second, 25*ms, 25*ms)
-	if j.Relax(now+10*time.Second, 10*time.Second, 50*ms, 25*ms); j.Deadline(least) != 2*least {
-		t.Error("it was halved too soon, or with round trips that need it")
+	if j.Relax(now+9*time.Second, 10*time.Second); j.Deadline(least) != 2*least {
+		t.Error("it was halved too soon")
 	}
-	if j.Relax(now+10*time.Second, 10*time.Second, 25*ms, 25*ms); j.Deadline(least) != least {
+	if j.Relax(now+10*time.Second, 10*time.Second); j.Deadline(least) != least {
 		t.Error("it was not halved")
+	}
+}
+
+func TestOnlyAQuorumsSlownessCountsAndOnlyForAWhile(t *testing.T) {
+	var f Freshness
+	now := time.Unix(100, 0)
+	ping := func(nonce uint64, trips ...time.Duration) time.Duration {
+		f.Ask(now, nonce, cert.Mark{})
+		for i, trip := range trips {
+			f.Answer(now.Add(trip), ident.Member(i+2), nonce, cert.Mark{}, true)
+		}
+		now = now.Add(50 * ms)
+		return f.Slowest(now, 5)
+	}
+	if got := ping(0, ms, ms, 10*ms, 20*ms, 49*ms); got != 20*ms {
+		t.Errorf("one liar that is slow and one that is silent make it %v", got)
+	}
+	if got := ping(1, ms, ms, ms); got != 50*ms {
+		t.Errorf("a ping that still lacks a quorum makes it %v", got)
+	}
+	for nonce := range uint64(recentQuestions) {
+		ping(2+nonce, ms, ms, ms, ms)
+	}
+	if got := f.Slowest(now, 5); got != ms {
+		t.Errorf("it stays at %v", got)
 	}
 }
 

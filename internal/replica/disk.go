@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/consensus"
@@ -14,6 +15,8 @@ import (
 type disk struct {
 	// asked and done number the newest syncs that were asked for and have finished.
 	asked, done uint64
+	// moved is when a sync last finished, or was asked of an idle disk.
+	moved time.Duration
 	// dirty is set if records were stored since the last sync was asked for, and sync if one is wanted.
 	dirty, sync bool
 	held        []heldMessage
@@ -57,7 +60,7 @@ func (r *Replica) afterPendingSync(m consensus.Message) {
 
 func (r *Replica) synced(sync uint64) {
 	d := &r.disk
-	d.done = max(d.done, sync)
+	d.done, d.moved = max(d.done, sync), r.awake
 	held := d.held
 	d.held = nil
 	for _, m := range held {
@@ -90,6 +93,9 @@ func (r *Replica) release(m consensus.Message) {
 func (r *Replica) persist() {
 	d := &r.disk
 	if d.sync {
+		if d.done == d.asked {
+			d.moved = r.awake
+		}
 		d.asked++
 		r.out.Sync, d.sync, d.dirty = d.asked, false, false
 	}

@@ -172,7 +172,13 @@ func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
 	}
 	_, lock := r.core.Lock()
 	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting()}
-	r.afterPendingSync(consensus.Message{To: []ident.Member{from}, Body: &pb.PeerMessage{Kind: &pb.PeerMessage_Pong{Pong: pong}}})
+	m := &pb.PeerMessage{Kind: &pb.PeerMessage_Pong{Pong: pong}}
+	// A controller whose disk hangs cannot lead, and is passed over if it does not answer.
+	if r.awake-r.disk.moved > r.limits.Heartbeat {
+		r.afterPendingSync(consensus.Message{To: []ident.Member{from}, Body: m})
+	} else {
+		r.sendTo(from, m)
+	}
 }
 
 func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {

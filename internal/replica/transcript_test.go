@@ -10,8 +10,10 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/lanes"
+	"github.com/cairn-sdn/cairn/internal/view/viewtest"
 	"github.com/cairn-sdn/cairn/lab/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -124,7 +126,7 @@ func describeLane(roster *cert.Roster, from ident.Member, m *pb.LaneMessage) str
 	case len(cut.Batches) == 0:
 		return fmt.Sprintf("cut %d, empty", cut.Wire.Height)
 	}
-	return fmt.Sprintf("cut %d of%s", cut.Wire.Height, names(cut.Batches))
+	return fmt.Sprintf("cut %d of%s, with %d enclosed", cut.Wire.Height, names(cut.Batches), len(m.GetCut().Enclosed))
 }
 
 // names calls the third batch of c2's lane c2.3.
@@ -147,8 +149,15 @@ func (c *cluster) finish() {
 }
 
 func TestTranscriptOfANormalBlock(t *testing.T) {
-	c := record(t, "normal", 4, "A report goes from its home to everyone, and the leader only names its batch.")
+	c := record(t, "normal", 4, "A report goes from its home to everyone. Its batch is short, so the leader names it without waiting for acks.")
 	c.report()
+	c.finish()
+}
+
+func TestTranscriptOfALongBatch(t *testing.T) {
+	c := record(t, "long-batch", 4, "A batch that is too long to enclose is named once it is due. The leader passes none of it on.")
+	c.say("a switch reports 512 flows to c3")
+	c.submit(3, c.S[0].Report(slices.Repeat([]*pb.Observation{viewtest.Clear()}, evidence.MaxObservations)...))
 	c.finish()
 }
 

@@ -20,6 +20,8 @@ type watch struct {
 	began, reviewed time.Duration
 	// trip is the round trip to a quorum.
 	trip time.Duration
+	// least is the deadline before any doubling.
+	least time.Duration
 	// excused is when the controller was last in no state to judge.
 	excused time.Duration
 	// complained is set once the controller has complained about this term, and passed if that took in
@@ -27,12 +29,13 @@ type watch struct {
 	complained, passed, repeat bool
 }
 
-func (r *Replica) deadline() time.Duration { return r.watch.judge.Deadline(r.limits.Deadline) }
+func (r *Replica) deadline() time.Duration { return r.watch.judge.Deadline(r.watch.least) }
 
 func (r *Replica) watchTerm() {
 	w := &r.watch
+	w.least = max(w.least, r.limits.Deadline)
 	w.began, w.complained, w.dates = r.awake, false, blocktime.Watch{}
-	w.judge.Begin(r.awake, r.limits.Deadline, r.core.Leader() != 0)
+	w.judge.Begin(r.awake, w.least, r.core.Leader() != 0)
 }
 
 // review complains if there is a reason to.
@@ -43,7 +46,9 @@ func (r *Replica) review() {
 		w.judge.Worked(r.awake, r.awake-w.reviewed)
 	}
 	w.reviewed = r.awake
-	w.judge.Relax(r.awake, 20*r.limits.Promise, w.trip, r.limits.RoundTrip)
+	// The leader's four hops are two round trips. Where even a quorum takes longer than the plan assumes, so may it.
+	w.least = max(r.limits.Deadline, 2*min(r.peers.freshness.Slowest(r.now, r.roster().Quorum()), r.limits.Promise/2))
+	w.judge.Relax(r.awake, 20*r.limits.Promise)
 	r.status.Doubt, r.status.Silent = r.doubts(), r.silentPeers()
 	if r.status.Doubt != "" {
 		if passes := r.passesNext(); !w.complained || w.repeat || passes && !w.passed {
@@ -83,7 +88,7 @@ func (r *Replica) doubts() pace.Doubt {
 	if at := owed + r.deadline(); at > r.awake {
 		r.wakeWhen(at)
 	}
-	return w.judge.Doubts(r.awake, r.limits.Deadline, owed)
+	return w.judge.Doubts(r.awake, w.least, owed)
 }
 
 // skips returns why there is no point in waiting for the leader, if there is none.

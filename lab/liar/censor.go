@@ -66,6 +66,7 @@ func (a *censor) screen(s *scene, e replica.Received) replica.Event {
 			a.banned = map[ident.Hash]bool{}
 		}
 		a.banned[id.Digest] = true
+		return unsealed(e)
 	}
 	if ids := s.acked(e.Message); len(ids) > 0 {
 		ids = slices.DeleteFunc(ids, func(id lanes.ID) bool { return a.banned[id.Digest] })

@@ -24,6 +24,9 @@ func (a *hoard) hear(s *scene, event replica.Event) replica.Event {
 		a.held = append(a.held, event)
 		return nil
 	}
+	if s.leading() {
+		return unsealed(event)
+	}
 	return event
 }
 

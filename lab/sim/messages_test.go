@@ -59,6 +59,9 @@ func TestA1ReplicaRejectsEachAlteredField(t *testing.T) {
 				}
 				s.Network.Impose(Rule{Kinds: c.withheld, To: []*Node{victim}, For: time.Hour})
 				s.Network.Filter = func(_, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
+					if signed := m.GetLane().GetCut(); c.kind == Batches && signed != nil {
+						signed.Enclosed = nil
+					}
 					if to != victim || KindOf(m) != c.kind {
 						return m
 					}
@@ -90,8 +93,8 @@ func TestA1ReplicaRejectsEachAlteredField(t *testing.T) {
 				t.Fatalf("with nothing altered, acted is %t and the fields are %v", acted, paths)
 			}
 			for _, path := range paths {
-				// These are no longer in use, and are dropped unread.
-				if slices.Contains([]string{"/block/signature", "/lane/batch/batch/overdue", "/lane/batch/batch/stamp/counter"}, path) {
+				// These are no longer in use, and are dropped unread. Only a leader reads a seal.
+				if slices.Contains([]string{"/block/signature", "/lane/batch/batch/overdue", "/lane/batch/batch/stamp/counter", "/lane/batch/seal"}, path) {
 					continue
 				}
 				if acted, _ := play(path); acted {

@@ -181,7 +181,10 @@ type LaneBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// It is left out for a receiver that held it in the term before.
-	Batch         *Batch `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	Batch *Batch `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The owner's signature of the epoch, the term and the id, for a short batch.
+	// It lets the leader enclose the batch with a cut.
+	Seal          []byte `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +229,13 @@ func (x *LaneBatch) GetId() []byte {
 func (x *LaneBatch) GetBatch() *Batch {
 	if x != nil {
 		return x.Batch
+	}
+	return nil
+}
+
+func (x *LaneBatch) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
 	}
 	return nil
 }
@@ -548,9 +558,11 @@ func (x *CutBatch) GetDigest() []byte {
 // as proposer, the cut's hash as opening, and all else zero. So two rival cuts
 // make a DoubleProposalProof.
 type SignedCut struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cut           []byte                 `protobuf:"bytes,1,opt,name=cut,proto3" json:"cut,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cut       []byte                 `protobuf:"bytes,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// In the leader's own copy of a short cut, the batches that were not due yet.
+	Enclosed      []*LaneBatch `protobuf:"bytes,3,rep,name=enclosed,proto3" json:"enclosed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +611,13 @@ func (x *SignedCut) GetSignature() []byte {
 	return nil
 }
 
+func (x *SignedCut) GetEnclosed() []*LaneBatch {
+	if x != nil {
+		return x.Enclosed
+	}
+	return nil
+}
+
 var File_cairn_v1_lanes_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_lanes_proto_rawDesc = "" +
@@ -612,10 +631,11 @@ const file_cairn_v1_lanes_proto_rawDesc = "" +
 	"\x03cut\x18\x05 \x01(\v2\x13.cairn.v1.SignedCutH\x00R\x03cut\x12\x16\n" +
 	"\x05fetch\x18\x06 \x01(\fH\x00R\x05fetch\x12+\n" +
 	"\x05rival\x18\a \x01(\v2\x13.cairn.v1.SignedCutH\x00R\x05rivalB\x06\n" +
-	"\x04kind\"B\n" +
+	"\x04kind\"V\n" +
 	"\tLaneBatch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12%\n" +
-	"\x05batch\x18\x02 \x01(\v2\x0f.cairn.v1.BatchR\x05batch\"J\n" +
+	"\x05batch\x18\x02 \x01(\v2\x0f.cairn.v1.BatchR\x05batch\x12\x12\n" +
+	"\x04seal\x18\x03 \x01(\fR\x04seal\"J\n" +
 	"\x04Acks\x12\x12\n" +
 	"\x04held\x18\x01 \x01(\fR\x04held\x12\x16\n" +
 	"\x06echoed\x18\x02 \x01(\fR\x06echoed\x12\x16\n" +
@@ -639,10 +659,11 @@ const file_cairn_v1_lanes_proto_rawDesc = "" +
 	"\bCutBatch\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\";\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"l\n" +
 	"\tSignedCut\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\fR\x03cut\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignatureB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12/\n" +
+	"\benclosed\x18\x03 \x03(\v2\x13.cairn.v1.LaneBatchR\benclosedB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_lanes_proto_rawDescOnce sync.Once
@@ -681,11 +702,12 @@ var file_cairn_v1_lanes_proto_depIdxs = []int32{
 	10, // 7: cairn.v1.Cut.stamp:type_name -> cairn.v1.Stamp
 	4,  // 8: cairn.v1.Cut.from:type_name -> cairn.v1.LanePosition
 	5,  // 9: cairn.v1.Cut.batches:type_name -> cairn.v1.CutBatch
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 10: cairn.v1.SignedCut.enclosed:type_name -> cairn.v1.LaneBatch
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_lanes_proto_init() }

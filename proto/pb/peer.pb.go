@@ -545,7 +545,7 @@ func (x *Ping) GetCommitted() *Mark {
 	return nil
 }
 
-// Pong answers a Ping once the sender's disk has caught up.
+// Pong answers a Ping. It waits for the sender's disk if that seems to hang.
 type Pong struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
