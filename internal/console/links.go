@@ -50,6 +50,7 @@ type quarantined struct {
 
 type down struct {
 	ends
+	ID uint32 `json:"id"`
 	// Since is the time of the newest report about either end, in milliseconds, or 0 if there is none.
 	Since int64 `json:"since"`
 }
@@ -77,7 +78,7 @@ func (l *links) fill(v *view.View) {
 		switch link := v.Link(id); link.Status() {
 		case fact.Down:
 			l.Cut[id/8] |= 1 << (id % 8)
-			l.Down = append(l.Down, down{endsOf(&link), max(link.A.Time, link.B.Time) / 1000})
+			l.Down = append(l.Down, down{endsOf(&link), id, max(link.A.Time, link.B.Time) / 1000})
 			cutAt[link.A.Switch]++
 			cutAt[link.B.Switch]++
 		case fact.Drained, fact.Revoked:

@@ -67,7 +67,7 @@ func TestTheConsoleListsDownLinksAndDeadAndSilentSwitches(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
 	b.open(follow(t, cluster, false).address, "")
 	b.sees("down", "No link is down")
-	b.sees("ailing", "None is dead or silent")
+	b.sees("ailing", "No switch is dead or silent")
 	cluster.PortDown("w", "1")
 	cluster.PortDown("hub", "3")
 	b.await(`[...document.querySelectorAll("#down button")].map(e => e.innerText)`, "hub:3 – fw:1,w:1 – hub:1")
@@ -138,12 +138,12 @@ func TestAClickInTheConsoleLandsThoughLinksChangeUnderIt(t *testing.T) {
 	cluster, b := sample(t), newBrowser(t)
 	b.open(follow(t, cluster, false).address, "#from=w&to=far&switch=hub")
 	b.sees("route", "Cost 9")
-	b.sees("switch", "4 of 4 links")
+	b.sees("switch", "4/4 links")
 	b.slowClick("switch-links", "fw", func() {
 		cluster.PortDown("hub", "4")
 		cluster.PortDown("hub", "3")
 		b.sees("route", "no route")
-		b.sees("switch", "2 of 4 links")
+		b.sees("switch", "2/4 links")
 	})
 	b.sees("switch-name", "[fw]")
 
@@ -157,6 +157,25 @@ func TestAClickInTheConsoleLandsThoughLinksChangeUnderIt(t *testing.T) {
 	b.sees("switch-name", "[hub]")
 	must.Pass(t, chromedp.Do(b.ctx, chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, 0, 0)))
 	b.await(`"[" + [...document.querySelectorAll("#down button")].map(e => e.innerText)`, "[w:2 – hub:2,w:1 – hub:1,hub:4")
+}
+
+func TestALinkThatIsOnlyCrowdedOutOfTheListIsNotStruckOut(t *testing.T) {
+	t.Parallel()
+	network := standin.Sample()
+	for port := 100; port < 200; port++ {
+		network.Links = append(network.Links, netfile.Link{A: "e", APort: fmt.Sprint(port), B: "far", BPort: fmt.Sprint(port), Cost: 1})
+	}
+	cluster, b := standin.New(t, network), newBrowser(t)
+	b.open(follow(t, cluster, false).address, "")
+	cluster.PortDown("w", "1")
+	b.sees("down", "w:1")
+	b.slowClick("down", "w:1 – hub:1", func() {
+		for port := 100; port < 200; port++ {
+			cluster.PortDown("e", fmt.Sprint(port))
+		}
+		b.sees("down", "[w:1", "e:199", "and 1 more")
+		b.await(`document.querySelector("#down .over")`, "null")
+	})
 }
 
 func TestTheConsolesBannerNeitherFlickersNorMovesThePage(t *testing.T) {

@@ -49,8 +49,9 @@ const maxHeld = 1000;
  * Shows a list of rows, each under a key. While someone points at the list, its rows keep their places: those that
  * have ended are struck out, and new ones go last.
  * @param {string} id @param {[key: string, cells: Child[]][]} rows
+ * @param {(key: string) => boolean} holds says whether a row that is no longer listed is still true
  */
-export function showRows(id, rows) {
+export function showRows(id, rows, holds = () => false) {
   const list = byId(id), wanted = new Map(rows);
   const old = new Map([...list.querySelectorAll("li")].map((row) => [row.dataset.key ?? "", row]));
   const held = list.matches(":hover, :has(:focus-visible)") ? [...old.keys()] : [];
@@ -59,7 +60,7 @@ export function showRows(id, rows) {
   [...keys].forEach((key, i) => {
     const row = old.get(key) ?? element("li", ""), cells = wanted.get(key);
     row.dataset.key = key;
-    row.classList.toggle("over", !cells);
+    row.classList.toggle("over", !cells && !holds(key));
     if (cells) fill(row, cells);
     if (list.children[i] !== row) list.insertBefore(row, list.children[i]);
   });

@@ -23,7 +23,7 @@ async function whyNoRoute(src, dst, version) {
 export class Inspector {
   /** Counts the questions, so that a late answer to an old one is dropped. */
   #asked = 0;
-  /** Whether the camera should move to the next answer. */
+  /** Where the camera goes once the cards have their size: to some switches, or if true to what they show. @type {number[] | boolean} */
   #travel = true;
   /** What the cards are about. @type {{route?: string, switch?: string}} */
   #shown = {};
@@ -70,7 +70,8 @@ export class Inspector {
   /** Opens a switch's card, and moves the camera to some switches. @param {number[]} ids */
   visit(...ids) {
     this.want({ switch: this.map.chart?.names[ids[0]] ?? "" });
-    this.map.fit(ids);
+    this.#travel = ids;
+    this.refresh();
   }
 
   /** @param {string} typed */
@@ -113,7 +114,8 @@ export class Inspector {
     }
     if (found) this.#switch(found.switch);
     const shown = map.route?.path ?? (map.selected === undefined ? undefined : [map.selected]);
-    if (this.#travel && shown) map.fit(shown);
+    if (Array.isArray(this.#travel)) map.fit(this.#travel);
+    else if (this.#travel && shown) map.fit(shown);
     this.#travel = false;
     map.redraw();
   }
@@ -150,7 +152,7 @@ export class Inspector {
     const tone = (l) => l.usable ? "dim" : `toned ${l.up ? "warn" : "bad"}`;
     /** @param {LinkInfo} l */
     const state = (l) => l.usable ? `cost ${count(l.cost ?? 0)}` : l.quarantined ? "quarantined" : l.up ? "not in use" : "down";
-    show("switch-facts", `${role} in ${region} · ${count(links.length - unusable.length)} of ${several(links.length, "link")} usable · ${several(flowCount, "flow")}`);
+    show("switch-facts", `${role} in ${region} · ${count(links.length - unusable.length)}/${several(links.length, "link")} usable · ${several(flowCount, "flow")}`);
     show("switch-troubles", element("b", "toned warn", Object.entries({ dead, silent, revoked, drained }).filter(([, is]) => is).map(([word]) => word).join(", ")));
     showRows("switch-links", byPort.map((l) => [JSON.stringify([l.aPort, l.b, l.bPort]),
       [element("span", "line", `port ${l.aPort} to `, this.#link(l.b)), element("span", tone(l), state(l))]]));

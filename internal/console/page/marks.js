@@ -14,6 +14,8 @@ const bends = [0.08, -0.08, 0.13, -0.13, 0.19, -0.19, 0.26, -0.26];
 const clearance = 14, maxChecks = 200_000;
 /** More marks than this are drawn thinner, so that a storm leaves the map readable. */
 const few = 150;
+/** More rings than this would run together, so the ends are marked only once the map is zoomed in. */
+const maxRings = 600;
 
 /** @typedef {Record<keyof typeof looks, {a: number, b: number}[]>} Kinds */
 
@@ -71,7 +73,8 @@ export class Marks {
   /** @param {Kinds} kinds */
   ends(kinds) {
     for (const [{ colour, ring }, links] of styled(kinds)) {
-      this.#stamp(links.flatMap(({ a, b }) => [a, b]), colour, ring, (context, x, y, radius) => context.arc(x, y, radius, 0, 2 * Math.PI));
+      const ends = new Set(links.flatMap(({ a, b }) => [a, b]).filter((id) => this.inView.has(id)));
+      if (ends.size <= maxRings) this.#stamp([...ends], colour, ring, (context, x, y, radius) => context.arc(x, y, radius, 0, 2 * Math.PI));
     }
   }
 
@@ -95,7 +98,7 @@ export class Marks {
    * @param {(context: OffscreenCanvasRenderingContext2D, x: number, y: number, radius: number) => void} trace
    */
   #stamp(ids, colour, radius, trace) {
-    const { context } = this, shown = new Set(ids.filter((id) => this.inView.has(id))), many = shown.size > few;
+    const { context } = this, shown = ids.filter((id) => this.inView.has(id)), many = shown.length > few;
     const size = many ? 0.6 * this.size : Math.max(this.size, 0.6 * this.ratio);
     for (const id of shown) {
       context.beginPath();

@@ -2,6 +2,7 @@
 // Lines add up in a buffer of densities, which are then squeezed into colours: a bundle of a thousand
 // links is brighter than one, and hides nothing.
 
+import { bit } from "./bits.js";
 import { Marks } from "./marks.js";
 
 /** @type {Chart} */
@@ -47,7 +48,7 @@ function adopt(next) {
 function tally(base64) {
   const bits = atob(base64), counts = new Uint32Array(pairs.links.length);
   for (let link = 0; link < pairs.of.length; link++) {
-    counts[pairs.of[link]] += (bits.charCodeAt(link >> 3) >> (link & 7)) & 1;
+    counts[pairs.of[link]] += bit(bits, link);
   }
   return counts;
 }

@@ -1,5 +1,6 @@
 // The lists under the map: links that are down or quarantined, and switches that are dead or silent.
 
+import { bit } from "./bits.js";
 import { button, count, element, show, showRows, utc } from "./dom.js";
 
 const maxListed = 100;
@@ -9,28 +10,33 @@ const day = 24 * 3600_000;
 
 /** @param {State} state @param {Chart} chart @param {(...ids: number[]) => void} visit */
 export function showTroubles({ links, version, now }, { names }, visit) {
-  /** @param {string} label @param {number[]} ids @param {string} tone @param {string} note @returns {Row} */
-  const row = (label, ids, tone, note) => [label, [
+  /** @param {string} label @param {number[]} ids @param {string} tone @param {string} note */
+  const cells = (label, ids, tone, note) => [
     Object.assign(button("link line", label, () => visit(...ids)), { title: label }),
     Object.assign(element("span", `toned ${tone}`, note), { title: note }),
-  ]];
-  /** @param {Ends} l @param {string} tone @param {string} note */
-  const link = (l, tone, note) => row(`${names[l.a]}:${l.aPort} – ${names[l.b]}:${l.bPort}`, [l.a, l.b], tone, note);
-  /** @param {string} id @param {Row[]} rows @param {number} total @param {string} none */
-  const list = (id, rows, total, none) => {
+  ];
+  /** @param {Ends} l */
+  const nameOf = (l) => `${names[l.a]}:${l.aPort} – ${names[l.b]}:${l.bPort}`;
+  /** @param {string} id @param {Row[]} rows @param {number} total @param {string} none @param {(key: string) => boolean} holds */
+  const list = (id, rows, total, none, holds) => {
     const note = !version ? "Not known yet." : !total ? none : total > rows.length && `and ${count(total - rows.length)} more; see cairnctl links`;
-    showRows(id, note ? [...rows, ["", [element("span", "dim", note)]]] : rows);
+    showRows(id, note ? [...rows, ["", [element("span", "dim", note)]]] : rows, (key) => !!key && holds(key));
   };
 
   /** @param {number} ms */
   const since = (ms) => !ms ? "never up" : now - ms < day ? utc(ms).slice(11) : utc(ms).slice(0, 10);
-  list("down", links.down.map((l) => link(l, "bad", since(l.since))), links.numCut, "No link is down.");
+  const cut = atob(links.cut);
+  list("down", links.down.map((l) => [`${l.id}`, cells(nameOf(l), [l.a, l.b], "bad", since(l.since))]),
+    links.numCut, "No link is down.", (id) => bit(cut, Number(id)) === 1);
   show("down-more", links.numCut > 1 && "newest first");
-  list("quarantine", links.quarantined.slice(0, maxListed).map((l) => link(l, "warn", l.why.replace("quarantined: ", ""))),
-    links.numQuarantined, "No link is up against the plan.");
 
-  const dead = new Set(links.dead), silent = new Set(links.silent), ailing = [...new Set([...dead, ...silent])];
-  list("ailing", ailing.slice(0, maxListed).map((id) =>
-    row(names[id], [id], dead.has(id) ? "bad" : "warn", [dead.has(id) && "dead", silent.has(id) && "silent"].filter(Boolean).join(", "))),
-  ailing.length, "None is dead or silent.");
+  const { quarantined } = links;
+  list("quarantine", quarantined.slice(0, maxListed).map((l) => [nameOf(l), cells(nameOf(l), [l.a, l.b], "warn", l.why.replace("quarantined: ", ""))]),
+    links.numQuarantined, "No link is up against the plan.", (name) => quarantined.some((l) => nameOf(l) === name));
+
+  const dead = new Set(links.dead), silent = new Set(links.silent), ailing = new Set([...dead, ...silent]);
+  /** @param {number} id */
+  const ailment = (id) => [dead.has(id) && "dead", silent.has(id) && "silent"].filter(Boolean).join(", ");
+  list("ailing", [...ailing].slice(0, maxListed).map((id) => [`${id}`, cells(names[id], [id], dead.has(id) ? "bad" : "warn", ailment(id))]),
+    ailing.size, "No switch is dead or silent.", (id) => ailing.has(Number(id)));
 }

@@ -10,7 +10,7 @@ interface Controller { name: string; site: string; release: string; phase: strin
 interface Accusation { id: string; controller: string; what: string; time: number; pardoned: boolean; size: number }
 interface Ends { a: number; b: number; aPort: string; bPort: string }
 interface Quarantined extends Ends { why: string }
-interface Down extends Ends { since: number }
+interface Down extends Ends { id: number; since: number }
 
 interface Links {
   cut: string; held: string; quarantined: Quarantined[]; down: Down[]; dead: number[]; silent: number[];
