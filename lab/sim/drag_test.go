@@ -77,11 +77,25 @@ func TestHoardsDoNotPassForBursts(t *testing.T) {
 
 func TestLeaderThatGetsNoBatchesHoldsNothingUp(t *testing.T) {
 	t.Parallel()
-	s := storm(t)
-	s.starve(s.Nodes[1:6], 28*time.Millisecond)
-	s.Network.Impose(Rule{Kinds: Batches, To: s.Nodes[:1], For: time.Hour})
-	s.run(1500 * time.Millisecond)
-	s.wantNoWaitOver(400 * time.Millisecond)
+	for name, lagged := range map[string]time.Duration{"homes newly lagging": 0, "homes long lagging": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := storm(t)
+			s.starve(s.Nodes[1:6], 28*time.Millisecond)
+			s.run(lagged)
+			s.Network.Impose(Rule{Kinds: Batches, To: s.Nodes[:1], For: time.Hour})
+			s.run(1500 * time.Millisecond)
+			s.wantNoWaitOver(400 * time.Millisecond)
+		})
+	}
+	t.Run("at a high rate", func(t *testing.T) {
+		t.Parallel()
+		s := stage(t, Config{Seed: 1, Switches: 300}).boot()
+		s.Network.Impose(Rule{Kinds: Batches, To: s.Nodes[:1], For: time.Hour})
+		s.Load(4000)
+		s.run(800 * time.Millisecond)
+		s.wantNoWaitOver(200 * time.Millisecond)
+	})
 }
 
 func TestStarvedClusterKeepsAnHonestLeaderThroughABurst(t *testing.T) {

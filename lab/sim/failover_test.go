@@ -43,7 +43,7 @@ func TestABurstGivesAPausedLeaderNoMoreTime(t *testing.T) {
 func TestAHiccupDoesNotCostALeaderItsTerm(t *testing.T) {
 	t.Parallel()
 	s := storm(t)
-	for _, length := range []time.Duration{16 * time.Millisecond, 40 * time.Millisecond} {
+	for _, length := range []time.Duration{40 * time.Millisecond, 60 * time.Millisecond} {
 		s.Nodes[0].Pause()
 		s.run(length)
 		s.Nodes[0].Resume()

@@ -52,7 +52,7 @@ func TestIdleClusterRidesOutAHiccupAndStaysFreshThroughADeath(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1}).boot()
 	s.run(1200 * time.Millisecond)
-	s.Network.Impose(Rule{Kinds: Cuts, For: 50 * time.Millisecond, Hold: true})
+	s.Network.Impose(Rule{Kinds: Cuts, For: 100 * time.Millisecond, Hold: true})
 	s.run(time.Second)
 	s.wantTerm(1)
 	s.Nodes[0].Kill()
@@ -71,7 +71,7 @@ func TestLiarThatHasStoppedSoonHelpsToReplaceADeadLeader(t *testing.T) {
 	s.run(400 * time.Millisecond)
 	gang.Honest(s.Nodes[3])
 	s.Nodes[0].Kill()
-	s.await("the next leader commits", 2*promise+250*time.Millisecond, func() bool { return s.Oracle.Top.Header.Term == 2 })
+	s.await("the next leader commits", promise, func() bool { return s.Oracle.Top.Header.Term == 2 })
 }
 
 func TestBurstOnSlowMachinesDeposesNobodyAndIsNotCopied(t *testing.T) {
@@ -102,4 +102,22 @@ func TestALargeHealthyClusterSendsNothingTwice(t *testing.T) {
 	if s.run(300 * time.Millisecond); *copies > 0 {
 		t.Errorf("%d copies of reports were sent", *copies)
 	}
+}
+
+// The oracle fails the run if what the homes send again is held against them.
+func TestRepeatingLargeReportsThroughAnOutageIsNoOffence(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	s.run(200 * time.Millisecond)
+	for _, n := range s.Nodes[4:] {
+		n.Kill()
+	}
+	for _, sw := range s.Switches {
+		for i := range uint32(4) {
+			sw.ReportFlows(512*i, 512)
+		}
+	}
+	s.run(20 * time.Second)
+	s.Nodes[4].Start()
+	s.await("all is saved", 3*time.Second, s.Saved)
 }

@@ -10,13 +10,14 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// runaway has the first leader give all a chain of cuts after that one. It acks them too, and with a fellow's
+// runaway has the first leader give some nodes a chain of cuts after that one. It acks them too, and with a fellow's
 // ack they are admitted as soon as one honest voter has. Each has that many of the largest reports, from a stolen key.
-func (s scene) runaway(tip *lanes.Cut, length, reports int) {
+// Chains of different variants are rivals.
+func (s scene) runaway(to []*Node, tip *lanes.Cut, variant int64, length, reports int) {
 	leader, thief := s.Nodes[0], s.Switches[0]
 	root, at := s.Oracle.Top.Header.Root, s.Oracle.Top.View.Position(thief.ID)
 	tell := func(m *pb.PeerMessage) {
-		for _, n := range s.Nodes[1:] {
+		for _, n := range to {
 			n.Deliver(replica.Received{From: 1, Message: m})
 			if m.GetLane().GetCut() != nil {
 				n.Deliver(replica.Received{From: 6, Message: m})
@@ -38,7 +39,7 @@ func (s scene) runaway(tip *lanes.Cut, length, reports int) {
 			id.Digest = lanes.Digest(leader.Signer.SignBatch(b, cert.EntryIDs(b.Entries)), id.Length)
 			named = []*pb.CutBatch{{Owner: 1, Length: uint32(lanes.BlockLength), Digest: id.Digest[:]}}
 		}
-		m := signedCut(leader.Signer, childOf(tip, 0, named...))
+		m := signedCut(leader.Signer, childOf(tip, tip.Wire.Time+variant, named...))
 		tip, _ = lanes.ParseCut(s.Oracle.Roster(), m.GetLane().GetCut().Cut)
 		if tell(m); reports > 0 {
 			tell(lanes.BatchMessage(1, 1, id, b))
@@ -55,13 +56,17 @@ func TestRunawayLeaderCannotStallLaterTerms(t *testing.T) {
 	for name, c := range map[string]struct {
 		length, reports int
 		lost            Kinds
+		rivals          bool
 	}{
-		"long":             {length: 600, lost: Prepares},
-		"long and locked":  {length: 600, lost: Commits},
-		"many":             {length: 2100, lost: Prepares},
-		"many and locked":  {length: 2100, lost: Commits},
-		"large":            {length: 70, reports: 31, lost: Prepares},
-		"large and locked": {length: 70, reports: 31, lost: Commits},
+		"long":               {length: 600, lost: Prepares},
+		"long and locked":    {length: 600, lost: Commits},
+		"many":               {length: 2100, lost: Prepares},
+		"many and locked":    {length: 2100, lost: Commits},
+		"rivals":             {length: 600, lost: Prepares, rivals: true},
+		"rivals, one locked": {length: 600, lost: Commits, rivals: true},
+		"large rivals":       {length: 70, reports: 31, lost: Prepares, rivals: true},
+		"large":              {length: 70, reports: 31, lost: Prepares},
+		"large and locked":   {length: 70, reports: 31, lost: Commits},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -79,7 +84,15 @@ func TestRunawayLeaderCannotStallLaterTerms(t *testing.T) {
 			s.Nodes[0].Kill()
 			before := len(s.Oracle.ballots.blocks)
 			s.Network.Impose(Rule{Kinds: c.lost, For: 400 * time.Millisecond})
-			s.runaway(tip, c.length, c.reports)
+			if c.rivals {
+				// Until the liar has had its say, the others do not see each other's chains.
+				s.Network.Impose(Rule{Kinds: Cuts, From: s.Nodes[1:2], For: 150 * time.Millisecond})
+				s.Network.Impose(Rule{Kinds: Cuts, To: s.Nodes[1:2], For: 150 * time.Millisecond})
+				s.runaway(s.Nodes[1:2], tip, 1, c.length, c.reports)
+				s.runaway(s.Nodes[2:], tip, 0, c.length, c.reports)
+			} else {
+				s.runaway(s.Nodes[1:], tip, 0, c.length, c.reports)
+			}
 			s.save(2 * time.Second)
 			if made := len(s.Oracle.ballots.blocks) - before; made < 30 {
 				t.Errorf("only %d blocks were made", made)

@@ -69,45 +69,50 @@ func TestBentSignaturesRaiseNoLink(t *testing.T) {
 }
 
 // The thief also holds one of the two operators' keys that a change needs, the on-call key and a reader's.
+// A controller is not heard again after its first false change, so each way of signing has a cluster of its own.
 func TestTooFewKeysCannotPlanTheFirewallAway(t *testing.T) {
+	for name, sign := range map[string]func(*scene, *plan.Change){
+		"one operator": func(s *scene, c *plan.Change) { c.Sign(s.Operators[0]) },
+		"one operator twice": func(s *scene, c *plan.Change) {
+			c.Sign(s.Operators[0])
+			c.Signatures = append(c.Signatures, c.Signatures[0])
+		},
+		"a stranger's help": func(s *scene, c *plan.Change) { c.Sign(s.Operators[0]); c.Sign(keys.Generate[keys.Operator]()) },
+		"lifted signatures": func(s *scene, c *plan.Change) {
+			harmless, err := s.Sign(s.Plan, &pb.PlanEdit{Pardons: []uint32{3}})
+			s.must(err)
+			c.Signatures = harmless.Signatures
+		},
+		"the on-call key, as if for a drain": func(s *scene, c *plan.Change) {
+			flag, _ := (&pb.PlanChange{OnCall: true}).MarshalVT()
+			c.Body = slices.Concat(c.Body, flag)
+			c.SignOnCall(s.OnCall)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { planTheFirewallAway(t, sign) })
+	}
+}
+
+func planTheFirewallAway(t *testing.T, sign func(*scene, *plan.Change)) {
 	s := newScene(t)
 	w1, e1 := s.boot("w1"), s.boot("e1")
 	w1.report(e1.countersign(w1.end("2", 1), e1.end("2", 1), 25))
 	s.wantRoute("the start", "")
 	noPolicy := &pb.PlanEdit{Policies: []*pb.PlanPolicy{{FromRegion: "west", ToRegion: "east"}}}
 	ownFirewall := &pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "w1", Region: "west", Role: "firewall"}}}
-	harmless, err := s.Sign(s.Plan, &pb.PlanEdit{Pardons: []uint32{3}})
-	s.must(err)
-	stranger := keys.Generate[keys.Operator]()
-	var entries [][]byte
-	for _, edit := range []*pb.PlanEdit{noPolicy, ownFirewall} {
-		for name, sign := range map[string]func(*plan.Change){
-			"one operator":       func(c *plan.Change) { c.Sign(s.Operators[0]) },
-			"one operator twice": func(c *plan.Change) { c.Sign(s.Operators[0]); c.Signatures = append(c.Signatures, c.Signatures[0]) },
-			"a stranger's help":  func(c *plan.Change) { c.Sign(s.Operators[0]); c.Sign(stranger) },
-			"lifted signatures":  func(c *plan.Change) { c.Signatures = harmless.Signatures },
-			"the on-call key, as if for a drain": func(c *plan.Change) {
-				flag, _ := (&pb.PlanChange{OnCall: true}).MarshalVT()
-				c.Body = slices.Concat(c.Body, flag)
-				c.SignOnCall(s.OnCall)
-			},
-		} {
-			change, err := s.Plan.NewChange(edit, "")
-			s.must(err)
-			if sign(change); s.Client.SubmitChange(t.Context(), change.Bytes()) == nil {
-				t.Errorf("a change signed with %s is taken", name)
-			}
-			entries = append(entries, change.Entry())
+	for i, edit := range []*pb.PlanEdit{noPolicy, ownFirewall} {
+		change, err := s.Plan.NewChange(edit, "")
+		s.must(err)
+		if sign(s, change); s.Client.SubmitChange(t.Context(), change.Bytes()) == nil {
+			t.Error("the change is taken")
 		}
-	}
-	for i, forward := range []func(...[]byte){s.forward(1), s.forward(2)} {
-		for _, entry := range entries[i*len(entries)/2:] {
-			forward(entry)
-		}
-		s.until("the batches are refused", func() bool {
-			forward(entries...)
+		forward := s.forward(ident.Member(i + 1))
+		s.until("the batch is refused for its change", func() bool {
+			forward(change.Entry())
 			status, _ := s.Client.Controller(t.Context(), "c3")
-			return slices.ContainsFunc(status.GetOffences(), func(o *pb.OffenceRecord) bool { return strings.Contains(o.Who, s.Names[i]) })
+			return slices.ContainsFunc(status.GetOffences(), func(o *pb.OffenceRecord) bool {
+				return o.Who == s.Names[i] && strings.Contains(o.Last, "invalid entry") && !strings.Contains(o.Last, "length")
+			})
 		})
 	}
 	w1.report(down("1", 1))

@@ -151,7 +151,13 @@ func (s *scene) forward(id ident.Member) func(entries ...[]byte) {
 		route, err := s.Client.Route(s.t.Context(), "w1", "w1")
 		s.must(err)
 		batch := signer.SignBatch(&pb.Batch{Version: route.Version, Root: route.Root[:], Entries: entries}, cert.EntryIDs(entries))
-		place := lanes.ID{Owner: id, Length: lanes.BatchLength, Digest: lanes.Digest(batch, lanes.BatchLength)}
+		place := lanes.ID{Owner: id}
+		for _, raw := range entries { // An entry past the declared length would be dropped unread.
+			e, err := evidence.Parse(raw)
+			s.must(err)
+			place.Length += lanes.Length(e)
+		}
+		place.Digest = lanes.Digest(batch, place.Length)
 		for term := range uint64(20) { // It does not know which term it is.
 			m.Send(time.Now(), []ident.Member{3, 4, 5, 6, 7}, mesh.Normal, lanes.BatchMessage(1, term, place, batch))
 		}
