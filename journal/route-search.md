@@ -1,5 +1,7 @@
 # Route search: hub labels, with landmarks behind them
 
+This engine rested on the plan's floors. [route-bounds.md](route-bounds.md) tells why and how it was replaced; its last commit is 656b3b3.
+
 ## The problem
 
 Routes are computed on demand, and the target is 20,000 a second from a 4-core controller whose reads get two cores:
