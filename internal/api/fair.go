@@ -24,7 +24,7 @@ const (
 	pressedFor = 30 * time.Millisecond
 
 	// While commits are pressed, a lane works for only a share of the time, once it has used its burst.
-	quickShare, quickBurst = 0.2, 20 * time.Millisecond
+	quickShare, quickBurst = 0.7, 50 * time.Millisecond
 	bulkShare, bulkBurst   = 0.04, 2 * time.Millisecond
 )
 

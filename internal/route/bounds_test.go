@@ -99,7 +99,7 @@ func TestRepairedBoundsAreTheDistancesOverTheirEnvelope(t *testing.T) {
 		m := newMetric(g, change(150))
 		l, h := findLandmarks(m.envelope()), findHubs(m.envelope())
 		for range 8 {
-			m.admit(change(10))
+			m.admit(change(10), 0)
 			l.repair(l.missed(m))
 			for done := h.repair(h.missed(m), 0); !done; {
 				done = h.repair(nil, rng.Int64N(500))
@@ -135,6 +135,22 @@ func TestGapsAreTheSameInAssembly(t *testing.T) {
 		widenGaps(got, rows, switches, &ends)
 		if widenGapsPlainly(want, rows, switches, &ends); !slices.Equal(got, want) {
 			t.Fatalf("got %v, want %v", got, want)
+		}
+	}
+}
+
+func TestBoundsOutlastAnyLeapForwardAndAReaderOfThePast(t *testing.T) {
+	g, old := lattice(t, 30)
+	g.AtVersion(old, 1).Prepare()
+	kept := g.metrics.list[0].landmarks
+	dearer := old.Edit()
+	for id := range g.links {
+		dearer.Set(uint32(id), 11)
+	}
+	for version, table := range []costs.Table{dearer.Table(), old, dearer.Table()} {
+		r, _ := g.AtVersion(table, []uint64{2, 1, 3}[version]).Route(0, 2)
+		if newest := g.metrics.list[0]; r.Cost != 2*uint64(table.At(0)) || newest.landmarks != kept || newest.last.At(0) != 11 {
+			t.Fatalf("read %d costs %d, or has disturbed the bounds", version, r.Cost)
 		}
 	}
 }

@@ -99,18 +99,21 @@ func (l *landmarks) tightness(from uint32, dist column) float64 {
 // offerFarthest starts a column at the switch of each island that lies most apart, and returns the first of them.
 // A small island gets none, or else its return would put a landmark in every column at one spot.
 func (l *landmarks) offerFarthest(c column, apart []int32) (first uint32) {
-	is, best := &l.islands, slices.Repeat([]int{-1}, len(apart))
-	for v := range apart {
-		island := is.of(uint32(v))
-		if b := &best[island]; int(is.size[island]) >= len(apart)/smallIsland && (*b < 0 || apart[v] > apart[*b]) {
-			*b = v
+	is := &l.islands
+	var islands, best []uint32
+	for v := range l.size() {
+		island := is.of(v)
+		if is.size[island] < max(2, l.size()/smallIsland) {
+			continue
+		}
+		if i := slices.Index(islands, island); i < 0 {
+			islands, best = append(islands, island), append(best, v)
+		} else if apart[v] > apart[best[i]] {
+			best[i] = v
 		}
 	}
-	for _, v := range slices.Backward(best) {
-		if v >= 0 {
-			first = uint32(v)
-			l.offer(c, first, 0)
-		}
+	for _, first = range slices.Backward(best) {
+		l.offer(c, first, 0)
 	}
 	return first
 }

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/costs"
@@ -44,6 +43,8 @@ type metric struct {
 	mu sync.RWMutex
 	// last is the version admitted last.
 	last costs.Table
+	// newest is the highest number of any version admitted.
+	newest uint64
 	// arcs saves searches from reading their version's table. It covers only the versions admitted in
 	// this era, so that few arcs are inexact. Those that have become so are in varied.
 	arcs          []arc
@@ -67,19 +68,19 @@ func newMetric(g *Graph, table costs.Table) *metric {
 
 func (m *metric) arcsOf(v uint32) []arc { return m.arcs[m.graph.firstArc[v]:m.graph.firstArc[v+1]] }
 
-// admit makes the metric hold at another version too, unless that differs in too many links. The
-// admission is good for the era that it returns.
-func (m *metric) admit(table costs.Table) (era uint64, ok bool) {
+// admit makes the metric hold at another version too, unless that is so far in the past that going
+// there and back would cost more than a metric of its own. The admission is good for the era that it returns.
+func (m *metric) admit(table costs.Table, version uint64) (era uint64, ok bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	g := m.graph
 	var changed []uint32
 	for link := range costs.Diff(m.last, table) {
-		if changed = append(changed, link); len(changed) > 64+len(g.links)/16 {
+		if changed = append(changed, link); version < m.newest && len(changed) > 64+len(g.links)/4 {
 			return 0, false
 		}
 	}
-	if len(changed) == 0 {
+	if m.newest = max(m.newest, version); len(changed) == 0 {
 		return m.era, true
 	}
 	if m.admitted++; m.admitted%eraLength == 0 {
@@ -127,7 +128,7 @@ func (m *metric) beginEra() {
 // One metric serves the newest versions, and the other a reader who holds an old one.
 const keptMetrics = 2
 
-// metrics are those of one Graph, the most recently chosen first.
+// metrics are those of one Graph, that of the newest version first.
 type metrics struct {
 	mu   sync.Mutex
 	list []*metric
@@ -139,17 +140,16 @@ type admission struct {
 	era    uint64
 }
 
-// choose has a metric admit a version. If none can, it makes one.
-func (ms *metrics) choose(g *Graph, table costs.Table) *admission {
+// choose has a metric admit a version. If none will, it makes one.
+func (ms *metrics) choose(g *Graph, table costs.Table, version uint64) *admission {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
-	for i, m := range ms.list {
-		if era, ok := m.admit(table); ok {
-			ms.list[0], ms.list[i] = m, ms.list[0]
+	for _, m := range ms.list {
+		if era, ok := m.admit(table, version); ok {
 			return &admission{m, era}
 		}
 	}
 	m := newMetric(g, table)
-	ms.list = slices.Insert(ms.list[:min(len(ms.list), keptMetrics-1)], 0, m)
+	m.newest, ms.list = version, append(ms.list[:min(len(ms.list), keptMetrics-1)], m)
 	return &admission{m, 0}
 }

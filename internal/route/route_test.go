@@ -88,7 +88,7 @@ func TestRoutesAtManyVersionsMatchDijkstra(t *testing.T) {
 				editor.Set(link, []uint32{costs.Unusable, usual, usual + 1, 1 + rng.Uint32N(usual), usual + rng.Uint32N(usual+1)}[rng.IntN(5)])
 				editor.SetUnvouched(link, rng.IntN(8) == 0)
 			}
-			tables, routers = append(tables, editor.Table()), append(routers, g.At(editor.Table()))
+			tables, routers = append(tables, editor.Table()), append(routers, g.AtVersion(editor.Table(), uint64(len(tables))))
 		}
 		var readers sync.WaitGroup
 		for reader := range uint64(3) {

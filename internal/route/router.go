@@ -24,16 +24,21 @@ type Route struct {
 
 // Router answers route questions at one version. It is safe for concurrent use.
 type Router struct {
-	graph *Graph
-	costs costs.Table
+	graph   *Graph
+	costs   costs.Table
+	version uint64
 	// whole is the router that this one was made from by Avoiding, or itself.
 	whole     *Router
 	admission atomic.Pointer[admission]
 }
 
 // At returns a Router for the given costs, which must cover every link of the graph.
-func (g *Graph) At(c costs.Table) *Router {
-	r := &Router{graph: g, costs: c}
+func (g *Graph) At(c costs.Table) *Router { return g.AtVersion(c, 0) }
+
+// AtVersion is At for a server that is asked about both the newest versions and old ones. The number
+// keeps the old from disturbing the bounds of the new, and has no effect on any answer.
+func (g *Graph) AtVersion(c costs.Table, version uint64) *Router {
+	r := &Router{graph: g, costs: c, version: version}
 	r.whole = r
 	return r
 }
@@ -93,7 +98,7 @@ func (r *Router) search(q question, then func(*search)) {
 func (r *Router) hold() *metric {
 	for a := r.admission.Load(); ; a = nil {
 		if a == nil {
-			a = r.graph.metrics.choose(r.graph, r.costs)
+			a = r.graph.metrics.choose(r.graph, r.costs, r.version)
 			r.admission.Store(a)
 		}
 		if a.metric.mu.RLock(); a.era == a.metric.era {

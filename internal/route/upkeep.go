@@ -1,6 +1,9 @@
 package route
 
-import "sync/atomic"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 // A link that gets heavier leaves the bounds valid, but weaker. They are built again, in the background,
 // once searches have lost as much work by that as a build takes. So upkeep follows what is asked: it
@@ -12,7 +15,7 @@ const reachWork = 12
 const (
 	// However well bounds seem to serve, they are built again when their searches have done this many
 	// times the work of that. The first are built after an eagerness-th of it.
-	lifetime, eagerness = 16, 16
+	lifetime, eagerness = 32, 8
 	// usualSearches is how many of the first searches with new bounds show what is usual.
 	usualSearches = 64
 	// repairAtOnce is the most work on hub labels that searches wait for: a few milliseconds.
@@ -29,7 +32,7 @@ type upkeep struct {
 }
 
 func landmarksPrice(g *Graph) int64 {
-	return int64(width * (1 + len(g.waypoints)) * (len(g.neighbour) + reachWork*len(g.switches)))
+	return int64(2 * width * (1 + len(g.waypoints)) * (len(g.neighbour) + reachWork*len(g.switches)))
 }
 
 // hubsPrice is about what it takes to build hub labels, or to find that they are too long.
@@ -64,15 +67,21 @@ func inBackground(building *atomic.Bool, build func()) {
 	}
 }
 
-// snapshot returns an envelope, and how many versions the metric has admitted.
-func (m *metric) snapshot() (*envelope, uint64) {
+// snapshot returns an envelope, and how many versions the metric had admitted when it was taken.
+//
+// The first labels get a copy of the landmarks' envelope. Links that are down or dear only for a moment
+// are already at their best in that, and so will call for no repair when they come back.
+func (m *metric) snapshot(forHubs bool) (*envelope, uint64) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	if l := m.landmarks; forHubs && m.hubs == nil && l != nil {
+		return &envelope{Graph: m.graph, least: slices.Clone(l.least)}, l.wear.admitted
+	}
 	return m.envelope(), m.admitted
 }
 
 func (m *metric) renewLandmarks() {
-	e, admitted := m.snapshot()
+	e, admitted := m.snapshot(false)
 	l := findLandmarks(e)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -84,7 +93,7 @@ func (m *metric) renewLandmarks() {
 }
 
 func (m *metric) renewHubs() {
-	e, admitted := m.snapshot()
+	e, admitted := m.snapshot(true)
 	h := findHubs(e)
 	h.wear.admitted = admitted
 	m.attach(h)

@@ -35,6 +35,6 @@ func (w *wear) add(work, price int64, admitted uint64) bool {
 	if w.formerUsual > 0 {
 		usual = min(usual, w.formerUsual)
 	}
-	w.total, w.excess = w.total+work, max(0, w.excess+work-usual*5/4)
+	w.total, w.excess = w.total+work, max(0, w.excess+work-usual*3/2)
 	return admitted > w.admitted && (w.excess > price || w.total > lifetime*price)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Just after a change of wiring, readers still ask about versions from before it.
-const keptGraphs, keptRouters = 3, 8
+const keptGraphs, keptRouters = 3, 32
 
 // Cache is safe for concurrent use. Its zero value is empty.
 type Cache struct {
@@ -41,7 +41,7 @@ func (c *Cache) At(v *view.View) *route.Router {
 	defer c.mu.Unlock()
 	r := &c.routers[v.Version()%keptRouters]
 	if r.Router == nil || r.version != v.Version() || r.root != v.Root() {
-		*r = router{v.Version(), v.Root(), g.At(v.Costs())}
+		*r = router{v.Version(), v.Root(), g.AtVersion(v.Costs(), v.Version())}
 	}
 	return r.Router
 }
