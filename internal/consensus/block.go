@@ -44,7 +44,7 @@ func (c *Core[S]) child(parent *Node[S], term uint64, cut ident.Hash, content *C
 		Epoch: c.roster.Epoch, Term: term, Height: p.Height + 1, Proposer: c.roster.Leader(term),
 		Parent: parent.Hash, ParentRoot: p.Root, Opening: cut,
 	}
-	if parent.Ends() {
+	if parent.ends() {
 		h.Closing = p.Closing + 1
 		*content = Content[S]{EntriesHash: cert.ListHash(nil), Time: p.Time, Root: p.Root, NextRoster: p.NextRoster, State: parent.State}
 	}
@@ -80,10 +80,11 @@ func (c *Core[S]) HasRoom(parent *Node[S]) bool {
 	return parent.Header.Term < c.term || !c.tree.full() && parent.Header.Height < c.lock.mark.Height+Reach
 }
 
-// Add takes the block that the host has made of a leader's cut, on top of a checked block.
-func (c *Core[S]) Add(parent *Node[S], term uint64, cut []byte, content Content[S]) {
+// Add takes the block that the host has made of a leader's cut, on top of a checked block. It returns
+// the block, or nil if that can no longer become final.
+func (c *Core[S]) Add(parent *Node[S], term uint64, cut []byte, content Content[S]) *Node[S] {
 	if parent = c.Checked(parent.Hash); parent == nil {
-		return
+		return nil
 	}
 	h := c.child(parent, term, ident.Sum(cut), &content)
 	b := &pb.Block{Header: h.Bytes(), Entries: content.Entries, Opening: cut}
@@ -95,6 +96,7 @@ func (c *Core[S]) Add(parent *Node[S], term uint64, cut []byte, content Content[
 		n.parent = parent
 		c.accept(n, content.State)
 	}
+	return n
 }
 
 // Unchecked returns the blocks that came whole and that the host should check, parents first. It may start
@@ -134,7 +136,7 @@ func (c *Core[S]) Check(n *Node[S], content Content[S]) error {
 
 func (c *Core[S]) accept(n *Node[S], state S) {
 	n.State, n.judge, n.checked, c.tree.changed = state, state, true, true
-	if n.Ends() {
+	if n.ends() {
 		n.judge = n.parent.judge
 	}
 	if !n.stored {

@@ -47,8 +47,8 @@ type Node[S State] struct {
 // Parent returns the block's parent if that has been checked, or else nil.
 func (n *Node[S]) Parent() *Node[S] { return n.parent }
 
-// Ends reports whether the block, or one before it, has ended the epoch. Its children then take no entries.
-func (n *Node[S]) Ends() bool { return !n.Header.NextRoster.IsZero() }
+// ends reports whether the block, or one before it, has ended the epoch. Its children then take no entries.
+func (n *Node[S]) ends() bool { return !n.Header.NextRoster.IsZero() }
 
 // Checked reports whether State is set.
 func (n *Node[S]) Checked() bool { return n.checked }

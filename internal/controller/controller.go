@@ -182,7 +182,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, state durable.Stat
 	settings := replica.Config{Signer: c.signer, Workers: min(runtime.GOMAXPROCS(0), maxWorkers)}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
-	c.pool = newPool(settings.Workers, c.post)
+	c.pool = newPool(settings.Workers, c.post, c.bring)
 	c.rules = c.newDispatcher()
 	c.metrics.registry.MustRegister(collector{c})
 }

@@ -34,7 +34,7 @@ func TestNoKindOfJobWaitsForAnother(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			done, release := new(mailbox[replica.Event]), make(chan struct{})
-			p := newPool(3, done.post)
+			p := newPool(3, done.post, done.post)
 			defer p.close()
 			for _, priority := range c.slow {
 				p.add(slices.Repeat([]replica.Job{{Priority: priority, Run: func() replica.Event {
@@ -60,7 +60,7 @@ func TestNoKindOfJobWaitsForAnother(t *testing.T) {
 func TestPoolRunsItsWidthAtOnceAndUrgentJobsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		started, release := new(mailbox[replica.Priority]), make(chan struct{})
-		p := newPool(3, func(replica.Event) {})
+		p := newPool(3, func(replica.Event) {}, func(replica.Event) {})
 		defer p.close()
 		defer close(release)
 		jobs := func(priority replica.Priority) []replica.Job {

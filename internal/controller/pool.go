@@ -7,11 +7,13 @@ import (
 )
 
 // pool runs the replica's jobs, the highest priority first. Urgent jobs and normal ones each leave a
-// worker for the other kind, so that neither starves, and together they leave one for applying blocks.
+// worker for the other kind, so that neither starves, and together they leave one for applying blocks,
+// which go one at a time. A worker with nothing else to do takes the turn for its result, which saves waking the loop.
 type pool struct {
-	done    func(replica.Event)
-	width   int
-	workers sync.WaitGroup
+	// Both pass a job's event to the loop. Bring may take a turn, and post never does.
+	post, bring func(replica.Event)
+	width       int
+	workers     sync.WaitGroup
 
 	mu      sync.Mutex
 	work    sync.Cond
@@ -21,8 +23,8 @@ type pool struct {
 }
 
 // newPool returns a pool that runs that many jobs of one priority at once.
-func newPool(width int, done func(replica.Event)) *pool {
-	p := &pool{done: done, width: width}
+func newPool(width int, post, bring func(replica.Event)) *pool {
+	p := &pool{post: post, bring: bring, width: width}
 	p.work.L = &p.mu
 	for range width + 2 {
 		p.workers.Go(p.run)
@@ -46,7 +48,7 @@ func (p *pool) add(jobs []replica.Job) {
 func (p *pool) next() (replica.Priority, bool) {
 	full := p.running[replica.Urgent]+p.running[replica.Normal] > p.width
 	for priority := replica.Serial; priority >= replica.Normal; priority-- {
-		if len(p.queues[priority]) > 0 && (priority == replica.Serial || !full && p.running[priority] < p.width) {
+		if len(p.queues[priority]) > 0 && (priority == replica.Serial && p.running[priority] == 0 || priority != replica.Serial && !full && p.running[priority] < p.width) {
 			return priority, true
 		}
 	}
@@ -75,9 +77,16 @@ func (p *pool) run() {
 		p.running[priority]++
 		p.call()
 		p.mu.Unlock()
-		p.done(job())
+		event := job()
 		p.mu.Lock()
 		p.running[priority]--
+		done := p.bring
+		if _, more := p.next(); more {
+			done = p.post
+		}
+		p.mu.Unlock()
+		done(event)
+		p.mu.Lock()
 	}
 }
 

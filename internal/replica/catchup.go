@@ -33,7 +33,7 @@ func (r *Replica) catchUp() {
 	base := r.core.Base()
 	certificate, target := r.core.Target()
 	// A controller that has blocks to check is slow, not stuck.
-	if base.Checked() && (target.Height <= base.Header.Height || r.chain.busy) {
+	if base.Checked() && (target.Height <= base.Header.Height || r.chain.busy()) {
 		c.moved = r.awake
 	}
 	far := !base.Checked() || target.Height > base.Header.Height+consensus.Reach || r.awake-c.moved > 3*r.limits.Heartbeat

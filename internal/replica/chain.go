@@ -5,10 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/consensus"
 	"github.com/cairn-sdn/cairn/internal/derive"
 	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -36,8 +38,8 @@ type chain struct {
 	checker *derive.Checker
 	// whole holds the entries of the unchecked blocks that came whole.
 	whole map[ident.Hash][]*derive.Parcel
-	// busy is set while a block is being made on another goroutine.
-	busy bool
+	// drafts are the blocks that are being made on another goroutine. Each is the child of the one before.
+	drafts []*draft
 	// sweep is set at each heartbeat, when even a little is checked that no cut has named.
 	sweep bool
 	// committed is when the newest certificate was applied.
@@ -63,7 +65,7 @@ func (r *Replica) makeBlocks() {
 	c.sweep = false
 }
 
-// checkWhole goes on with the blocks that were fetched or read from the disk. It reports whether it has finished one.
+// checkWhole goes on with the blocks that were fetched or read from the disk. It reports whether it has begun on one.
 func (r *Replica) checkWhole() bool {
 	c, core, unchecked := &r.chain, r.core, r.core.Unchecked()
 	maps.DeleteFunc(c.whole, func(hash ident.Hash, _ []*derive.Parcel) bool {
@@ -75,21 +77,26 @@ func (r *Replica) checkWhole() bool {
 			parcels = derive.Split(n.Block.Entries, n.Certified())
 			c.whole[n.Hash] = parcels
 		}
-		if c.checker.Hurry(parcels); n.Parent() != nil && r.build(n.Parent(), parcels, n.Header.Time, func(content consensus.Content[applied]) {
-			if err := core.Check(n, content); err != nil {
+		if c.checker.Hurry(parcels); n.Parent() == nil || c.busy() {
+			continue
+		}
+		take := func(_ *node, made content) *node {
+			if err := core.Check(n, made); err != nil {
 				r.doubt(n.Header.Proposer, err)
 			}
-		}) {
+			return core.Checked(n.Hash)
+		}
+		if r.build(&draft{parent: n.Parent(), header: n.Header, take: take}, parcels) {
 			return true
 		}
 	}
 	return false
 }
 
-// deriveNext goes on with the block of the next admitted cut. It reports whether it has finished it.
+// deriveNext goes on with the block of the next admitted cut. It reports whether it has begun on it.
 func (r *Replica) deriveNext() bool {
 	r.followTerm()
-	core, parent := r.core, r.core.Newest()
+	c, core, parent := &r.chain, r.core, r.core.Newest()
 	if opening := r.lanes.Opening(); parent == nil && opening != nil {
 		parent = core.Checked(opening.Parent)
 	}
@@ -97,57 +104,35 @@ func (r *Replica) deriveNext() bool {
 		core.Making(0, 0)
 		return false
 	}
-	height, term := parent.Header.Height, core.Term()
-	cut, ready := r.lanes.Ready(height + 1)
-	follows := ready && (cut.Opens() && cut.Parent == parent.Hash || !cut.Opens() && cut.Parent == parent.Header.Opening && parent.Header.Term == term)
-	if !follows || !core.HasRoom(parent) {
-		core.Making(height, height)
+	height, through := parent.Header.Height, parent.Header.Height
+	if cut, ready := r.lanes.Ready(height + 1); ready && follows(cut.Cut, &parent.Header, parent.Hash) && core.HasRoom(parent) {
+		through = r.lanes.ReadyThrough(height, height+consensus.Reach)
+	}
+	core.Making(height, through)
+	for h := height + 1; h <= min(through, height+lookAhead); h++ {
+		cut, _ := r.lanes.Ready(h)
+		c.checker.Hurry(cut.Records)
+	}
+
+	next := height + 1 + uint64(len(c.drafts))
+	if next > through || len(c.drafts) == maxDrafts {
 		return false
 	}
-	through := r.lanes.ReadyThrough(height, height+consensus.Reach)
-	core.Making(height, through)
-	if parent.Ends() {
-		cut.Records = nil
+	cut, _ := r.lanes.Ready(next)
+	if c.busy() && (c.drafts[0].parent != parent || !follows(cut.Cut, &c.drafts[len(c.drafts)-1].header, ident.Hash{})) {
+		return false
 	}
-	r.chain.checker.Hurry(cut.Records)
-	for h := height + 2; h <= min(through, height+lookAhead); h++ {
-		later, _ := r.lanes.Ready(h)
-		r.chain.checker.Hurry(later.Records)
-	}
-	return r.build(parent, cut.Records, cut.Wire.Time, func(content consensus.Content[applied]) { core.Add(parent, term, cut.Encoded, content) })
+	header := cert.Header{Epoch: cut.Wire.Epoch, Term: cut.Wire.Term, Height: next, Time: cut.Wire.Time, Opening: cut.Hash}
+	take := func(parent *node, made content) *node { return core.Add(parent, header.Term, cut.Encoded, made) }
+	return r.build(&draft{parent: parent, header: header, take: take}, cut.Records)
 }
 
-// build applies parcels on top of a block, as soon as their signatures and the block before allow. It does that
-// off the loop unless there are none, and reports whether it is done.
-func (r *Replica) build(parent *node, parcels []*derive.Parcel, time int64, take func(consensus.Content[applied])) bool {
-	c := &r.chain
-	if c.busy {
-		return false
+// follows reports whether a cut's block is the child of the block with that header and hash.
+func follows(cut *lanes.Cut, parent *cert.Header, hash ident.Hash) bool {
+	if cut.Opens() {
+		return cut.Parent == hash
 	}
-	check := c.checker.Finish(parcels)
-	if check == nil {
-		return false
-	}
-	before, header := parent.State.view, parent.Header
-	work := func() finished {
-		check.Run()
-		made := derive.Block(before, parcels, header.Height+1, time)
-		content := consensus.Content[applied]{
-			Entries: made.Entries, EntriesHash: made.Hash, Root: made.View.Root(), NextRoster: derive.NextRoster(made.View, header.Epoch),
-			Time: time, State: applied{made.View, made.Switches},
-		}
-		return func(r *Replica) {
-			c.busy = false
-			r.chargeFlaws(c.checker.Done(check))
-			take(content)
-		}
-	}
-	if c.busy = len(parcels) > 0; c.busy {
-		r.start(Serial, work)
-		return false
-	}
-	work()(r)
-	return true
+	return cut.Parent == parent.Opening && cut.Wire.Term == parent.Term
 }
 
 // finalize makes versions of the blocks that the core has committed.

@@ -106,7 +106,7 @@ const (
 	Normal Priority = iota
 	// Urgent jobs hold up a vote.
 	Urgent
-	// Serial jobs apply a block, which the next block waits for. There is seldom more than one.
+	// Serial jobs make a block. Each waits for the one before, so they are best run one at a time, in order.
 	Serial
 )
 

@@ -42,7 +42,7 @@ func (r *Replica) watchTerm() {
 func (r *Replica) review() {
 	r.followTerm()
 	w := &r.watch
-	if r.chain.busy {
+	if r.chain.busy() {
 		w.judge.Worked(r.awake, r.awake-w.reviewed)
 	}
 	w.reviewed = r.awake

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/internal/consensus"
+	"github.com/cairn-sdn/cairn/internal/derive"
+)
+
+// maxDrafts keeps one block waiting behind the one that is being made. Making blocks is the one step that
+// cannot be spread over cores, so in a backlog it must not wait for the loop between two of them.
+const maxDrafts = 2
+
+type content = consensus.Content[applied]
+
+// draft is a block that is being made.
+type draft struct {
+	// parent is that of the first draft. A later one gets its own once that is made, or nil if it is not wanted.
+	parent *node
+	// header has all that does not depend on the content.
+	header cert.Header
+	// take gives the core the content, and returns the block if another draft may build on it.
+	take func(parent *node, made content) *node
+
+	check *derive.Job
+	// result does the work, once, after that of the draft before.
+	result func() content
+}
+
+func (c *chain) busy() bool { return len(c.drafts) > 0 }
+
+// build adds a draft, unless its parcels' signatures are still being checked, and reports whether it did.
+// The work is done off the loop, unless there is none to speak of.
+func (r *Replica) build(d *draft, parcels []*derive.Parcel) bool {
+	c := &r.chain
+	if d.check = c.checker.Finish(parcels); d.check == nil {
+		return false
+	}
+	parent := content{State: d.parent.State, NextRoster: d.parent.Header.NextRoster}
+	before := func() content { return parent }
+	if c.busy() {
+		before = c.drafts[len(c.drafts)-1].result
+	}
+	d.result = sync.OnceValue(func() content {
+		d.check.Run()
+		return applyTo(before(), parcels, &d.header)
+	})
+	if c.drafts = append(c.drafts, d); len(parcels) == 0 && len(c.drafts) == 1 {
+		r.finishDrafts(d)
+		return true
+	}
+	r.start(Serial, func() finished {
+		d.result()
+		return func(r *Replica) { r.finishDrafts(d) }
+	})
+	return true
+}
+
+// applyTo applies nothing once the epoch has ended.
+func applyTo(parent content, parcels []*derive.Parcel, h *cert.Header) content {
+	if !parent.NextRoster.IsZero() {
+		return parent
+	}
+	made := derive.Block(parent.State.view, parcels, h.Height, h.Time)
+	return content{
+		Entries: made.Entries, EntriesHash: made.Hash, Root: made.View.Root(), NextRoster: derive.NextRoster(made.View, h.Epoch),
+		Time: h.Time, State: applied{made.View, made.Switches},
+	}
+}
+
+// finishDrafts takes the results of the drafts up to one whose work is done.
+func (r *Replica) finishDrafts(last *draft) {
+	for c := &r.chain; slices.Contains(c.drafts, last); {
+		d := c.drafts[0]
+		var block *node
+		if made := d.result(); d.parent != nil {
+			block = d.take(d.parent, made)
+		}
+		r.chargeFlaws(c.checker.Done(d.check))
+		if c.drafts = slices.Delete(c.drafts, 0, 1); c.busy() {
+			c.drafts[0].parent = block
+		}
+	}
+}
