@@ -13,8 +13,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/arena"
 )
 
-// gcPercent is half of Go's own. At a high rate the arena asks for collections about that often anyway,
-// and in a storm it saves a sixth of a controller's memory: see journal/runtime.md.
+// gcPercent is half of Go's own, which saves a quarter of a controller's memory in a storm:
+// see journal/runtime.md.
 const gcPercent = 50
 
 // Tune sets the heap's growth, unless GOGC does. Then, until ctx ends, it has the heap and the arena together

@@ -1,0 +1,73 @@
+# Leaving Go's runtime alone
+
+## The problem
+
+eb3a524 fought the runtime in six ways, each with its own good reason at the time ([block-cost.md](block-cost.md), [highest-rate.md](highest-rate.md),
+[collector-threads.md](collector-threads.md), [view-memory.md](view-memory.md)):
+
+- alarms that slept in the kernel, with a `linkname` to keep the runtime's monitor quiet;
+- five more threads than cores;
+- giving those up again round each collection;
+- a predictor that started collections before the runtime did;
+- moving the heap to huge pages;
+- a heap that filled 940 MiB, whatever the container allowed.
+
+Most were answers to a collector that walked the view, or to signatures that filled every core. With [the arena](arena.md) and cheaper signatures,
+the rule was to keep one only if it still gained a tenth. None did. 7e7dd35 removed them.
+
+## Threads and timers
+
+Runs on separate machines differ by more than these settings do. So within one run all seven controllers changed their setting every 10 s, in
+turn, and each setting met several bursts. The heap's settings were Go's own in the first run, and `GOGC=50` in the others. The checker passed on all. Other work
+loaded the hosts, more in the later runs, so compare only within a column.
+
+Each cell has a controller's cores, the median wait between bursts, and the median over the bursts of their p99, in ms.
+
+| Setting | Storm, old ordering, 5 bursts each | Storm, lanes, 5 each | Storm, lanes and a faster harness, 4 each |
+|---|---|---|---|
+| Spare threads, kernel alarms and the `linkname`, as before | 1.01; 47.4; 215 | 1.17; 61.8; 254 | 1.16; 63; 272 |
+| Without the `linkname` | 1.05; 48.0; 313 | 1.19; 62.8; 460 | |
+| Spare threads, Go's timers | 1.03; 47.7; 210 | 1.17; 61.2; 253 | 1.19; 63; 403 |
+| **Neither** | 1.01; 46.5; 218 | 1.16; 60.2; 297 | 1.17; 64; 181 |
+| Neither, with a `timerfd` that wakes Go's poller on time | 1.04; 46.7; 221 | 1.18; 59.4; 294 | 1.17; 62; 183 |
+
+One setting's bursts range over a factor of two, so the last figures of the first and fourth rows do not differ. The `linkname` did matter, but only as a cure for the kernel alarms.
+
+At 30,000 updates a second those hosts were overloaded under every setting. The median wait in two periods of each was 560 and 566 ms as before, and 561 and 770 with neither;
+with the `timerfd` it was 593 and 554. That shows no tenth either, but it is weak evidence, and should be repeated on quiet hosts.
+
+I had expected to keep exact timers, since an idle Go process fires its own up to a millisecond late. A controller in a storm is seldom idle for that long. The lab's
+delays on one machine do need them: they were a median of 630 µs late, and 87 with the `timerfd`. So that lives in `lab/wan`.
+
+## The heap
+
+| In a long storm | Go's memory, MiB | The arena's | Greatest resident size of any controller |
+|---|---|---|---|
+| The fixed size and the predictor, with the arena (20 s) | | | 1,025 |
+| `GOGC=100` | 300 to 357 | 224 to 232 | 682 |
+| **`GOGC=50`** | 230 to 268 | 184 to 192 | 526, 506 |
+
+About 140 MiB of Go's heap is live: recent blocks kept for peers and mirrors, the switches' connections and key tables, and the routes' bounds. The plan's 180,000
+links were already flat arrays. Its switches are still a few objects each.
+
+Collecting more often also frees the arena's nodes sooner, which I had not counted on. So one setting stays: `GOGC=50`, for a quarter of the memory.
+
+## Garbage
+
+The aim of 500 bytes a report is missed. At 40,000 updates a second a controller allocated about 2,500 bytes an update, which came two to a report:
+
+| Share | For |
+|---|---|
+| 22% | a peer's frame, and then the copy of its entries that decoding makes |
+| 21% | parsed entries |
+| 17% | routes' landmarks and bounds |
+| 16% | final blocks, encoded twice to keep for peers and mirrors, and growing buffers |
+| 3% | applying |
+
+All collecting was 5.5% of the controller's CPU in that run. A report's own bytes, held once, and its parsed form are already 600 bytes, so the aim needs buffers
+that are reused across the socket, the lanes and the log.
+
+## Containers
+
+Go has followed a cgroup's CPU limit by itself since 1.25, unless the program sets `GOMAXPROCS`, as this one did. It does not read the memory limit, and would not count the arena
+against it. `internal/memory` reads it with `automemlimit`, and gives Go nine tenths of it less the arena's slabs. That arithmetic is tested; no drill has run under a cgroup's limit.
