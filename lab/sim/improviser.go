@@ -40,7 +40,8 @@ func newImproviser(m replica.Machine, n *Node, cues Kinds, rarity int, acted fun
 }
 
 func (a *improviser) Step(now time.Time, event replica.Event) {
-	if r, ok := event.(replica.Received); ok {
+	// Two of them would answer each other without end.
+	if r, ok := event.(replica.Received); ok && a.node.world.Oracle.honest(r.From) {
 		a.out = append(a.out, a.improvise([]ident.Member{r.From}, r.Message)...)
 	}
 	a.Machine.Step(now, event)

@@ -20,6 +20,9 @@ import (
 	"github.com/cairn-sdn/cairn/internal/view/viewtest"
 )
 
+// maxAgenda is far more events than any run has waiting.
+const maxAgenda = 1 << 20
+
 // Config describes a world.
 type Config struct {
 	Seed uint64
@@ -179,6 +182,9 @@ func (w *World) RunUntil(limit time.Duration, done func() bool) (bool, error) {
 		if len(w.agenda) == 0 || w.agenda[0].at > end {
 			w.now = end
 			return false, nil
+		}
+		if len(w.agenda) > maxAgenda {
+			w.Fail("messages multiply without end")
 		}
 		next := heap.Pop(&w.agenda).(appointment)
 		w.now = next.at
