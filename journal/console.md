@@ -33,3 +33,40 @@ reference network come out as lobes, some of which overlap. A small network make
 A block's time against the mirror's clock would have needed no help from the controllers, but it mixes in clock error and the
 mirror's own lag. So each controller's status carries its commit histogram, and the console shows the median controller's
 quantiles, which two liars cannot choose. The buckets are coarse: a p99 between 300 and 500 ms is an interpolation.
+
+## Holding still in a storm
+
+Someone who tried the console in a storm lost 19 of 35 clicks on a switch's card, or opened another switch. There were three causes. The card
+was rebuilt whenever anything in it changed, and a click is lost if its button is replaced between press and release. Its rows were sorted with the
+unusable first and grew by a reason, so they moved. And the route's card above it changed height, as the banner did above that.
+
+We thought of freezing a card while it is pointed at, and did not build that: the pointer rests on a card just after it is opened, so it would show old
+facts exactly when they are read. Instead the facts stay live and the geometry is fixed. Rows are one line each, keyed, in the order of their ports; the reasons come
+last, where they push nothing; the route's box has one height; the banner lies over the map; the lists have a strip of their own. Only a list that is ordered by
+time has to move, and it keeps its order while pointed at. In the reference storm, with 400 ms to aim and 150 ms between press and release, 35 of 35
+clicks opened the right switch (one run).
+
+A wrong guess: a held row was struck out once the mirror no longer listed it. On the reference network the newest 100 are replaced within a second, so every row was
+struck out, whether or not its link was still down. The page now asks the bitmap of all down links.
+
+The banner appears at once and leaves after 5 s of calm. Delaying its arrival would also stop the flicker, but would show stale data as fresh. Its reason was
+sometimes empty because freshness lapses by the clock, while the reason was written only at the follower's next turn. The console now derives the reason from the
+statuses that it is showing, which also keeps dialling errors off the page.
+
+## Drawing what is down
+
+Down links were red ink in the density image. The layout puts switches on a grid, so a straight line often crosses others exactly, and a healthy firewall looked cut.
+They are now arcs with rings at their ends. Each takes the first of eight bends that passes 14 pixels clear of other switches, while links times visible switches
+is at most 200,000. Their share of the blue ink is taken away.
+
+Rings at every end failed on the whole reference network: 2,926 down links, under 2% of all, painted most sites solid red and hid the one dead switch. Rings now wait
+until at most 600 are in view.
+
+Listing the newest first needs the ports' records of every down link, where the map needed only the table of costs. With about 2,000 down the state takes 10 to 17 ms
+and 74 KB (curl, on a loaded machine), so it is not cached.
+
+## Silent switches and drains in `status`
+
+Proving which switches are silent takes the whole plan and 12,000 records, which is too much for the command that is run first in an outage. So each controller
+names its first 100, and a name counts once f+1 give it. Drains are proved, but their switches' names need the plan, so it is fetched only if the plan's head has
+a drain in force. On the reference network in a storm `status` took 0.04 s without a drain, and 0.34 s with one (one run each).
