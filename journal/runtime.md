@@ -36,6 +36,9 @@ One setting's bursts range over a factor of two, so the last figures of the firs
 At 30,000 updates a second those hosts were overloaded under every setting. The median wait in two periods of each was 560 and 566 ms as before, and 561 and 770 with neither;
 with the `timerfd` it was 593 and 554. That shows no tenth either, but it is weak evidence, and should be repeated on quiet hosts.
 
+On a normal day the medians of two periods were 57 and 53 ms as before, 53 and 53 with neither, and 49 and 51 with the `timerfd`. That last 6% is
+under the bar, but it is the one setting worth trying again if a normal day's target is missed by a little.
+
 I had expected to keep exact timers, since an idle Go process fires its own up to a millisecond late. A controller in a storm is seldom idle for that long. The lab's
 delays on one machine do need them: they were a median of 630 µs late, and 87 with the `timerfd`. So that lives in `lab/wan`.
 
