@@ -83,3 +83,29 @@ The arena is that of 1570206, before the last step above.
 | Storm, arena | 15.9 | 2.3 | 5.1 | 48 / 227 |
 | 20,000 a second, before | 15.4 | | 12.2 | 127 / 468 |
 | 20,000 a second, arena | 10.6 | 1.7 | 2.9 | 72 / 149 |
+
+## The whole, and what is missed
+
+`BenchmarkCold` on one core, before the arena and with all of the above, side by side three times at a load of about 50 on 32 cores:
+
+| | Before | After |
+|---|---|---|
+| Blocks of 25, µs a report | 17.4, 16.5, 15.1 | 13.3, 8.1, 11.9 |
+| Blocks of 250 | 11.6, 10.9, 9.0 | 7.8, 4.8, 7.0 |
+| Blocks of 2,000 | 9.1, 6.9, 7.4 | 5.3, 3.7, 4.6 |
+| One collection, ms | 266, 239, 219 | 25, 17, 22 |
+| A receipt's proof, warmed, µs | 3.2, 2.9, 2.8 | 2.5, 1.9, 2.0 |
+| The same, not warmed | 4.1, 3.3, 3.5 | 3.9, 3.7, 2.9 |
+
+The aim was 5 µs a report. The benchmark meets it only in large blocks, and leaves out releasing. A controller does not meet it. Its 10.6 µs at 20,000 a second were:
+
+| µs | For |
+|---|---|
+| 3.2 | reading, encoding and storing the records |
+| 2.8 | hashing, of which the lanes themselves are 1.0 |
+| 2.1 | fetching paths. Over half is the prefetch instruction itself waiting. |
+| 1.1 | copying the branches above the switches |
+| about 1.5 | judging, wires and costs |
+
+No line of that profile is over an eighth. The prototype's 3 to 4 µs were the tree's work alone. The format fixes the number of nodes, so
+a large further gain needs a tree with fewer, wider nodes, and therefore new roots.
