@@ -21,7 +21,7 @@ An older controller would ignore the request's new field, and give an ordinary a
 
 Reads share a barrier only if they all began before it did. They gather for 10 ms.
 
-On separate machines in the reference storm such a route took 81 ms at the median, and 167 ms at the 99th percentile. Most of that is the wait for the next ping, of which there are 20 a second. Pinging at once
+On separate machines in the reference storm such a route took 81 ms at the median, and 167 ms at the 99th percentile; with the ordering by lanes, 86 and 266 ms. Each is one run. Most of that is the wait for the next ping, of which there are 20 a second. Pinging at once
 would save about 25 ms, and let readers set the rate of a message between controllers, so it was left.
 
 The drill's checker holds each such read to the first commit at any controller, liars included.

@@ -30,8 +30,9 @@ Reference storm of 20 s on separate machines, with a copy in each site that is l
 |---|---|---|
 | First version, with the three copies loading at once under one key | 1.3, 1.8, 2.8 | 8 / 37 / 202 |
 | With the changes below, and the copies loading 5 s apart | 0.7, 1.1, 1.5 | 8 / 17 / 46 |
+| The same, with the ordering by lanes | 0.8, 1.3, 1.8 | 8 / 26 / 84 |
 
-The first two rows are single runs, of the ordering before lanes, and differ in the loading as well as in the code. A controller serves a whole view to two readers of one key at once, so the third had to wait. On one machine
+Each row is a single run. The first two are of the ordering before lanes, and differ in the loading as well as in the code. A controller serves a whole view to two readers of one key at once, so the third had to wait. On one machine
 at a load average of 60 the first version gave 3.3 s and 205 ms, which said only where the time went:
 
 | Of the follower's time | Change |
