@@ -25,11 +25,11 @@ const (
 	otherTurn = 8
 	// ticketLife is how long a report is charged for if it neither commits nor is refused.
 	ticketLife = 2 * time.Second
-	// staleGrace is how long large reports keep their places while the controller is stale. A loaded
+	// staleGrace and smallGrace are how long large and small reports keep their places while the controller is stale. A loaded
 	// controller may be stale for a moment. If that sent every waiting switch away, they would all come
 	// back at once and make it stale again.
-	staleGrace = 10 * time.Second
-	sweepEvery = 50 * time.Millisecond
+	staleGrace, smallGrace = 10 * time.Second, time.Second
+	sweepEvery             = 50 * time.Millisecond
 )
 
 // gate is the home's backpressure: it lets reports in as fast as earlier ones commit, and has the others
@@ -317,7 +317,7 @@ func (g *gate) load(now time.Time) (l load) {
 	return l
 }
 
-// sweep forgets old tickets, and sizes the express lane. If the controller is stale it lets large reports
+// sweep forgets old tickets, and sizes the express lane. If the controller stays stale it lets large reports
 // go to be refused, and returns the small ones.
 func (g *gate) sweep(now time.Time, fresh bool, promise time.Duration) (refused []heldReport) {
 	g.mu.Lock()
@@ -332,7 +332,7 @@ func (g *gate) sweep(now time.Time, fresh bool, promise time.Duration) (refused 
 		g.freshAt = now
 		return nil
 	}
-	for g.held > 0 {
+	for g.held > 0 && now.Sub(g.freshAt) >= smallGrace {
 		a := &g.accounts[g.nextSmall()]
 		refused = append(refused, a.held...)
 		g.release(a)

@@ -96,13 +96,16 @@ func TestGateIsNotHeldShutByReportsThatNeverCommit(t *testing.T) {
 	}
 }
 
-func TestGateHoldsOnlyLargeReportsWhileStaleAndNotForLong(t *testing.T) {
+func TestGateHoldsReportsThroughAMomentOfStalenessButNotForLong(t *testing.T) {
 	g, large := fullGate(t)
 	fillExpress(g)
 	g.offer(start, small(20, 0, false))
 	g.sweep(start, true, promise)
-	if refused := g.sweep(start.Add(sweepEvery), false, promise); len(refused) != 1 || called(large) != 0 {
-		t.Errorf("at once, %d small and %d large were let go", len(refused), called(large))
+	if refused := append(g.sweep(start.Add(sweepEvery), false, promise), g.sweep(start.Add(smallGrace/2), false, promise)...); refused != nil {
+		t.Error("a small report is let go at once")
+	}
+	if refused := g.sweep(start.Add(smallGrace), false, promise); len(refused) != 1 || called(large) != 0 {
+		t.Errorf("after a second, %d small and %d large were let go", len(refused), called(large))
 	}
 	if g.sweep(start.Add(staleGrace), false, promise); called(large) != 3 {
 		t.Errorf("in the end, %d large were called", called(large))

@@ -198,9 +198,34 @@ func (c *Chooser) allMiss(nearest *candidate) bool {
 	return missed >= firstHomes-1
 }
 
+// keepOneHome is for a crowded cluster, where homes often refuse and a report should not then go to all the others. It
+// replaces a favourite that is gone or has no room by one that has, and returns a room that counts some as all.
+func (c *Chooser) keepOneHome(room func(ident.Member) Room) func(ident.Member) Room {
+	if c.find(c.favourite) == nil || room(c.favourite) == NoRoom {
+		var best *candidate
+		for i := range c.homes {
+			if h := &c.homes[i]; room(h.id) != NoRoom && !slices.Contains(c.convicted, h.id) && (best == nil || h.nearerThan(best)) {
+				best = h
+			}
+		}
+		if best != nil {
+			c.favourite = best.id
+		}
+	}
+	return func(id ident.Member) Room {
+		if room(id) == NoRoom {
+			return NoRoom
+		}
+		return RoomForAll
+	}
+}
+
 // Pick names the homes that should by now hold all the reports that wait, given the oldest. It may name
 // one twice. It returns when more homes will join them, or zero if there are none left.
 func (c *Chooser) Pick(now time.Time, o *Offer, room func(ident.Member) Room, name func(ident.Member)) (next time.Time) {
+	if c.patience.crowded {
+		room = c.keepOneHome(room)
+	}
 	favourite, hedgeAt := c.find(c.favourite), o.SignedAt.Add(c.patience.Wait(o.SignedAt))
 	// A favourite that is gone, or will not take all that waits, has no head start.
 	if favourite != nil && now.Before(hedgeAt) && room(favourite.id) == RoomForAll && (favourite.distance != 0 || o.Seq%RaceEvery != 0) {

@@ -205,7 +205,7 @@ func (m *Machine) sendWindow(id ident.Member) {
 	for ; !m.now.Before(h.pausedUntil) && h.sent < min(len(window), h.limit); h.sent++ {
 		r := window[h.sent]
 		message := r.message
-		if m.holdsFor(r, id) {
+		if m.heldElsewhere(h) {
 			message = &pb.SwitchMessage{Kind: message.Kind, Copy: true}
 		}
 		r.Sent(m.now, id)
@@ -214,11 +214,11 @@ func (m *Machine) sendWindow(id ident.Member) {
 	}
 }
 
-// holdsFor reports whether a home can leave a report to the favourite, as far as the switch knows.
-func (m *Machine) holdsFor(r *report, id ident.Member) bool {
+// heldElsewhere reports whether a home can leave the report that it is to be sent next to another, which has
+// not refused it and which this one hears from.
+func (m *Machine) heldElsewhere(h *home) bool {
 	c := &m.homes.choice
-	favourite := c.find(c.favourite)
-	return favourite != nil && id != favourite.id && slices.Contains(r.sentTo, favourite.id) && m.roomAt(favourite.id) == RoomForAll && !c.find(id).misses(favourite)
+	return slices.ContainsFunc(m.homes.all, func(o *home) bool { return o.sent > h.sent && !c.find(h.id).misses(c.find(o.id)) })
 }
 
 // resend sends the oldest report again, as the others may only be queued behind it, and asks

@@ -341,11 +341,11 @@ func TestOnlyAllThreeHomesCanAskForPatience(t *testing.T) {
 	}
 }
 
-func TestAReportIsMarkedAsACopyOnlyIfTheFavouriteMayStillCommitIt(t *testing.T) {
+func TestAReportIsMarkedAsACopyOnlyIfAnotherHomeMayStillCommitIt(t *testing.T) {
 	w := started(t, 1, 1)
 	n := w.nodes[0]
 	nearest, other := nearestOf(n), n.conn(n.homes[1].ID)
-	nearest.copies, other.copies, w.halted = 0, 0, true
+	nearest.copies, other.copies, n.conn(n.homes[2].ID).copies, w.halted = 0, 0, 0, true
 	n.setFlow(1, "west")
 	if w.run(2 * hedge); nearest.copies != 0 || other.copies != 1 {
 		t.Errorf("after a hedge, the nearest has %d copies and another %d", nearest.copies, other.copies)
@@ -353,8 +353,27 @@ func TestAReportIsMarkedAsACopyOnlyIfTheFavouriteMayStillCommitIt(t *testing.T) 
 	w.halted = false
 	w.settle()
 	nearest.close()
-	if w.timeTo(n.setFlow(1, "east")); other.copies != 1 {
-		t.Error("with the favourite gone, a report is still a copy")
+	if w.timeTo(n.setFlow(1, "east")); other.copies+n.conn(n.homes[2].ID).copies != 3 {
+		t.Error("with the favourite gone, a report does not go as one original and one copy")
+	}
+}
+
+func TestInACrowdedClusterARefusedReportGoesToOneOtherHome(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	nearest := nearestOf(n)
+	for _, c := range w.conns {
+		c.send(&pb.HomeMessage{Kind: &pb.HomeMessage_Crowded{Crowded: true}})
+	}
+	w.run(2 * hop)
+	w.lies[nearest.home], n.sent = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{honest} }, 0
+	tag := n.setFlow(1, "west")
+	nearest.send(refusal(n.signed[len(n.signed)-1].Report.Position, pb.RefusalReason_REFUSAL_REASON_STALE))
+	if took := w.timeTo(tag); n.sent != 2 || took > hop+toReceipt {
+		t.Errorf("%d sends in %v", n.sent, took)
+	}
+	if w.timeTo(n.setFlow(1, "east")); n.sent != 3 || n.savedBy != n.homes[1].ID {
+		t.Errorf("the next report took %d sends, and was saved by %d", n.sent-2, n.savedBy)
 	}
 }
 
