@@ -2,6 +2,7 @@ package reporter
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
@@ -117,7 +118,7 @@ func (m *Machine) Status() Status {
 	return Status{
 		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.homes.connected(),
 		Starved: m.due(m.starvedAt()),
-		Settled: s.booted && len(s.window) == 0 && m.ports.unsettled == 0 && m.flows.idle() && !m.survey.active(),
+		Settled: s.booted && !slices.ContainsFunc(s.window, (*report).holdsChange) && m.ports.unsettled == 0 && m.flows.idle() && !m.survey.active(),
 	}
 }
 

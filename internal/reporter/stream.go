@@ -81,7 +81,11 @@ type report struct {
 	ports   []statement
 	flows   int
 	tags    []Tag
+	// quiet says that it only shows the switch to be alive.
+	quiet bool
 }
+
+func (r *report) holdsChange() bool { return !r.quiet || len(r.tags) > 0 }
 
 func (r *report) saysDown() bool {
 	return slices.ContainsFunc(r.ports, func(s statement) bool { return !s.up })
@@ -137,6 +141,7 @@ func (m *Machine) signReports() {
 }
 
 func (m *Machine) signDraft(d *draft) {
+	d.quiet = len(d.observations) == 0
 	if m.stream.last.at.Seq++; m.stream.last.at.Seq == 1 || len(d.observations) == 0 {
 		d.add(&pb.Observation{Kind: &pb.Observation_Heartbeat{Heartbeat: &pb.Heartbeat{}}})
 	}

@@ -85,6 +85,18 @@ func TestQuietSwitchReportsEveryMinuteAndMendsWhatItsDriverMissed(t *testing.T) 
 	w.settle()
 }
 
+func TestAHeartbeatUnderWayLeavesASwitchSettled(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	w.halted = true
+	if w.run(time.Minute); n.machine.Status().Unconfirmed != 1 || !n.machine.Status().Settled {
+		t.Errorf("with a heartbeat under way: %+v", n.machine.Status())
+	}
+	if n.setFlow(1, "east"); n.machine.Status().Settled {
+		t.Error("it is settled with a change behind the heartbeat")
+	}
+}
+
 func TestOverflowIsMendedByASurvey(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	n := w.nodes[0]
