@@ -37,11 +37,13 @@ type device struct {
 	far   map[string]runfolder.End
 	// saved counts its reports that have receipts.
 	saved atomic.Uint64
+	// claimed is set while a worker plays its steps.
+	claimed atomic.Pointer[func()]
 
 	mu    sync.Mutex
 	ports []agent.Port
-	// dues holds the times of the events that the agent has been told of since its last turn began.
-	dues  []time.Time
+	// steps holds what has yet to happen to it, in order.
+	steps []*runfolder.Step
 	flows map[flowKey]int32
 	// rules holds what the agent has installed, by its key in the view.
 	rules map[string]*pb.Flow
@@ -62,14 +64,23 @@ func newDevice(f *Fleet, sw runfolder.Switch, key agent.Key) *device {
 	return d
 }
 
-// play changes the hardware, and tells the agent.
-func (d *device) play(ctx context.Context, step runfolder.Step, due time.Time) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	var err error
-	if d.agent != nil && step.Deed != runfolder.PowerOff {
-		d.dues = append(d.dues, due)
+// playDue plays the steps whose time has come. The caller holds the lock.
+func (d *device) playDue(ctx context.Context) {
+	zero := d.fleet.zero.Load()
+	for ; zero != nil && len(d.steps) > 0 && ctx.Err() == nil; d.steps = d.steps[1:] {
+		due := zero.Add(d.steps[0].At)
+		lag := time.Since(due)
+		if lag < 0 {
+			return
+		}
+		d.fleet.turns.addLag(lag)
+		d.play(ctx, d.steps[0], due)
 	}
+}
+
+// play changes the hardware, and tells the agent.
+func (d *device) play(ctx context.Context, step *runfolder.Step, due time.Time) {
+	var err error
 	switch step.Deed {
 	case runfolder.Darken, runfolder.Light:
 		port := &d.ports[step.Port]
@@ -89,7 +100,7 @@ func (d *device) play(ctx context.Context, step runfolder.Step, due time.Time) {
 		if d.agent != nil {
 			d.stop()
 		}
-		d.agent, d.flows, d.dues = nil, map[flowKey]int32{}, nil
+		d.agent, d.flows = nil, map[flowKey]int32{}
 		d.loseRules()
 	case runfolder.PowerOn:
 		d.boot(ctx)
@@ -134,16 +145,23 @@ func (d *device) entry(key flowKey, out int32) *pb.Flow {
 	}
 }
 
-// receive reports whether the port could take the frame.
-func (d *device) receive(port int, frame []byte) bool {
+// receive takes a frame that has reached a port. Light returns to both ends of a fibre at once, so the
+// frame must not overtake a step that is due.
+func (d *device) receive(ctx context.Context, port int, frame []byte) {
 	d.mu.Lock()
+	d.playDue(ctx)
 	a, p := d.agent, d.ports[port]
 	d.mu.Unlock()
-	if a == nil || !p.Light {
-		return false
+	if a != nil && p.Light {
+		a.Deliver(p.Name, frame)
 	}
-	a.Deliver(p.Name, frame)
-	return true
+}
+
+// locked calls do with the lock held.
+func (d *device) locked(ctx context.Context, do func(*device, context.Context)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	do(d, ctx)
 }
 
 // status is that of its agent. A switch with no power has nothing to report.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,9 +69,8 @@ type Fleet struct {
 
 	turns turns
 
-	playing sync.Mutex
-	zero    time.Time
-	steps   []runfolder.Step
+	// zero is time 0, once that is known.
+	zero atomic.Pointer[time.Time]
 }
 
 // New loads a share and its keys, and no others. The record may be nil.
@@ -82,7 +80,7 @@ func New(dir runfolder.Dir, number int, record *history.Writer) (*Fleet, error) 
 		return nil, err
 	}
 	child.ExpectHeap(len(share.Switches) * heapPerSwitch)
-	f := &Fleet{share: share, record: record, steps: share.Steps, problems: rate.Sometimes{First: 20, Interval: time.Second}}
+	f := &Fleet{share: share, record: record, problems: rate.Sometimes{First: 20, Interval: time.Second}}
 	if f.sites, err = dir.Sites(share.RoundTrips); err != nil {
 		return nil, err
 	}
@@ -97,23 +95,27 @@ func New(dir runfolder.Dir, number int, record *history.Writer) (*Fleet, error) 
 		f.devices = append(f.devices, newDevice(f, sw, key))
 		share.Switches[i].Flows = nil
 	}
+	for i, step := range share.Steps {
+		d := f.devices[step.Switch]
+		d.steps = append(d.steps, &share.Steps[i])
+	}
 	return f, nil
 }
 
 // Run boots the switches, plays the schedule from the time that zero gives, and then keeps the
 // switches running until ctx ends. It calls tell at each new stage, and about once a second.
 func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progress)) (err error) {
-	if f.fibres, err = listen(ctx, f.share, func(to runfolder.End, frame []byte) { f.deliver(ctx, to, frame) }); err != nil {
+	f.turns.start(ctx, len(f.devices))
+	if f.fibres, err = listen(ctx, f.share, func(to runfolder.End, frame []byte) { f.devices[to.Switch].receive(ctx, to.Port, frame) }); err != nil {
 		return fmt.Errorf("share %d: %w", f.share.Number, err)
 	}
 	f.record.Reach(time.Now(), history.Stage_STAGE_STARTED)
-	f.turns.start(ctx, len(f.devices))
 	go f.record.RecordUsage(ctx, f.turns.handOverLags)
 	if !clock.Until(ctx, time.Now().Add(f.share.BootAfter)) {
 		return nil
 	}
 	for _, d := range f.devices {
-		d.play(ctx, runfolder.Step{Deed: runfolder.PowerOn}, time.Time{})
+		d.locked(ctx, (*device).boot)
 	}
 	played := make(chan struct{})
 	go func() {
@@ -122,56 +124,42 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 	}()
 	f.survey(ctx, played, tell)
 	<-played
-	f.playing.Lock() // a late frame may be playing a step
-	f.steps = nil
-	f.playing.Unlock()
+	f.catchUp(ctx) // It plays nothing now, but waits for any step that is being played.
 	f.agents.Wait()
 	return nil
 }
 
-func (f *Fleet) play(ctx context.Context, zero <-chan time.Time) {
+// play queues each switch as its steps fall due. It touches none of their memory, so one goroutine keeps up.
+func (f *Fleet) play(ctx context.Context, told <-chan time.Time) {
+	var zero time.Time
 	select {
-	case at := <-zero:
-		f.record.Reach(at, history.Stage_STAGE_ZERO)
-		f.playing.Lock()
-		f.zero = at
-		f.playing.Unlock()
+	case zero = <-told:
+		f.record.Reach(zero, history.Stage_STAGE_ZERO)
+		f.zero.Store(&zero)
 	case <-ctx.Done():
 		return
 	}
-	var woken time.Time
-	for next, more := f.playDue(ctx); more; next, more = f.playDue(ctx) {
-		next = slices.MaxFunc([]time.Time{next, woken.Add(playEvery)}, time.Time.Compare)
-		if clock.WakeIn(time.Until(next)); !clock.Until(ctx, next) {
+	woken := time.Since(zero)
+	for _, step := range f.share.Steps {
+		if step.At > woken {
+			next := zero.Add(max(step.At, woken+playEvery))
+			if clock.WakeIn(time.Until(next)); !clock.Until(ctx, next) {
+				return
+			}
+			woken = time.Since(zero)
+		}
+		select {
+		case f.turns.queue <- turn{device: f.devices[step.Switch]}:
+		case <-ctx.Done():
 			return
 		}
-		woken = next
 	}
+	f.catchUp(ctx)
 }
 
-// playDue plays every step whose time has come, and returns the time of the next.
-func (f *Fleet) playDue(ctx context.Context) (next time.Time, more bool) {
-	f.playing.Lock()
-	defer f.playing.Unlock()
-	for ; len(f.steps) > 0 && !f.zero.IsZero(); f.steps = f.steps[1:] {
-		step := f.steps[0]
-		due := f.zero.Add(step.At)
-		if time.Since(due) < 0 {
-			return due, true
-		}
-		f.devices[step.Switch].play(ctx, step, due)
-	}
-	return time.Time{}, false
-}
-
-// deliver hands a frame to the port that it has reached. Light returns to both ends of a fibre at
-// once, so a frame that finds its port dark may only be ahead of this process's clock tick.
-func (f *Fleet) deliver(ctx context.Context, to runfolder.End, frame []byte) {
-	if d := f.devices[to.Switch]; !d.receive(to.Port, frame) {
-		go func() {
-			f.playDue(ctx)
-			d.receive(to.Port, frame)
-		}()
+func (f *Fleet) catchUp(ctx context.Context) {
+	for _, d := range f.devices {
+		d.locked(ctx, (*device).playDue)
 	}
 }
 

@@ -19,9 +19,8 @@ const (
 // while: the switches reach their other homes, and this process clears its garbage.
 func (f *Fleet) getReady(ctx context.Context) {
 	hurried := func() bool {
-		f.playing.Lock()
-		defer f.playing.Unlock()
-		return !f.zero.IsZero() && time.Until(f.zero) < tooLate
+		zero := f.zero.Load()
+		return zero != nil && time.Until(*zero) < tooLate
 	}
 	all, most, since := len(f.devices)*(f.sites.Lineage().Roster().F()+1), 0, time.Now()
 	clock.Poll(ctx, surveyEvery, func() bool {

@@ -9,8 +9,11 @@ import (
 	"github.com/cairn-sdn/cairn/lab/history"
 )
 
-// turns gives the agents their turns in the order in which they asked, on a few goroutines whose stacks
-// stay in the caches. It is also where the harness's lag is measured, so that waiting for a core counts.
+// turnsPerDevice sizes the queue. When it is full, events wait in the schedule.
+const turnsPerDevice = 4
+
+// turns works through the switches that have something to do, in order, on a few goroutines whose stacks
+// stay in the caches. It is also where the harness's lag is counted, so that waiting for a core shows.
 type turns struct {
 	queue chan turn
 
@@ -18,52 +21,64 @@ type turns struct {
 	lags history.Usage
 }
 
+// turn is an agent's, or else a device whose events are due. The zero turn ends a worker.
 type turn struct {
-	of   *device
-	take func()
+	agent  func()
+	device *device
 }
 
 func (t *turns) start(ctx context.Context, devices int) {
-	t.queue = make(chan turn, devices)
 	// A worker may wait for an agent that is reading a receipt, so there are more of them than cores.
-	for range min(devices, 2*runtime.GOMAXPROCS(0)) {
-		go t.work()
+	workers := min(devices, 2*runtime.GOMAXPROCS(0))
+	t.queue = make(chan turn, turnsPerDevice*devices)
+	for range workers {
+		go t.work(ctx)
 		context.AfterFunc(ctx, func() { t.queue <- turn{} })
 	}
 }
 
-func (t *turns) work() {
+func (t *turns) work(ctx context.Context) {
 	for next := range t.queue {
-		if next.take == nil {
+		if next.device != nil {
+			next.agent = next.device.playAndClaimTurn(ctx)
+		} else if next.agent == nil {
 			return
 		}
-		t.run(next)
-	}
-}
-
-func (d *device) schedule(take func()) {
-	t := &d.fleet.turns
-	select {
-	case t.queue <- turn{d, take}:
-	default: // An agent that has since been rebooted holds a place.
-		go t.run(turn{d, take})
-	}
-}
-
-func (t *turns) run(next turn) {
-	d := next.of
-	d.mu.Lock()
-	if len(d.dues) > 0 {
-		now := time.Now()
-		t.mu.Lock()
-		for _, due := range d.dues {
-			t.lags.AddLag(now.Sub(due))
+		if next.agent != nil {
+			next.agent()
 		}
-		t.mu.Unlock()
-		d.dues = d.dues[:0]
 	}
-	d.mu.Unlock()
-	next.take()
+}
+
+// schedule is the agents' Config.Schedule.
+func (d *device) schedule(agent func()) {
+	if d.claimed.CompareAndSwap(&unasked, &agent) {
+		return
+	}
+	select {
+	case d.fleet.turns.queue <- turn{agent: agent}:
+	default:
+		go agent()
+	}
+}
+
+// unasked stands in device.claimed until the agent asks for a turn.
+var unasked func()
+
+// playAndClaimTurn plays the events that are due. It returns the turn that the agent asks for meanwhile, if
+// any, which thus need not queue a second time.
+func (d *device) playAndClaimTurn(ctx context.Context) func() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.claimed.Store(&unasked)
+	d.playDue(ctx)
+	return *d.claimed.Swap(nil)
+}
+
+func (t *turns) addLag(lag time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lags.AddLag(lag)
 }
 
 // handOverLags moves the lags so far to a sample.

@@ -116,7 +116,7 @@ type Harness struct {
 	SwitchCores float64 `json:"switch_cores"`
 	ReaderCores float64 `json:"reader_cores"`
 	MaxLagMS    float64 `json:"max_lag_ms"`
-	// Lag is how late the switches' agents began to work on their events. P50 and P99 are up to a fifth too high.
+	// Lag is how late the switches' events were played, each by the thread that then works on it. P50 and P99 are up to a fifth too high.
 	Lag Spread `json:"lag_ms"`
 }
 
