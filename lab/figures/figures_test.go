@@ -45,6 +45,18 @@ func TestJoinedNamesMakeOneDrill(t *testing.T) {
 	}
 }
 
+func TestAScheduleIsNamedByItsFile(t *testing.T) {
+	defer func(was string) { schedules = was }(schedules)
+	schedules = t.TempDir()
+	must.Pass(t, os.WriteFile(filepath.Join(schedules, "own.csv"), []byte("at_ms,action,target,arg\r\n10,kill,c1,\r\n"), 0o644))
+	if d, known := lookup("mesh+own.csv"); !known || !strings.HasSuffix(d.gen, "--seconds 60") || !slices.Equal(d.rows(), []string{"10,kill,c1,"}) {
+		t.Errorf("the drill is %+v", d)
+	}
+	if _, known := lookup("missing.csv"); known {
+		t.Error("a missing file is taken for a drill")
+	}
+}
+
 func TestTheTourOfPairsHasEachPairOnce(t *testing.T) {
 	d, _ := lookup("all-pairs")
 	told := map[string][]string{}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -36,6 +38,9 @@ func lookup(name string) (whole drill, known bool) {
 			n, err := strconv.Atoi(digits.FindString(word))
 			part, known = family(n), err == nil
 		}
+		if strings.HasSuffix(word, ".csv") {
+			part, known = schedule(word)
+		}
 		switch {
 		case !known:
 			return drill{}, false
@@ -49,6 +54,19 @@ func lookup(name string) (whole drill, known bool) {
 		whole.faults, whole.rounds = append(whole.faults, part.faults...), append(whole.rounds, part.rounds...)
 	}
 	return whole, true
+}
+
+// schedules is the folder of the schedules that are named by their files.
+var schedules = filepath.Join("docs", "promises")
+
+// schedule returns a minute of the storm, with the faults of a file in the format of faults.csv.
+func schedule(file string) (d drill, known bool) {
+	text, err := os.ReadFile(filepath.Join(schedules, file))
+	rows := strings.Fields(string(text))
+	if err != nil || len(rows) == 0 {
+		return d, false
+	}
+	return drill{gen: "--seconds 60", faults: rows[1:]}, true
 }
 
 // rows returns the rows of faults.csv, with as many rounds as the storm has bursts.
