@@ -140,7 +140,7 @@ func TestAStaleControllerHearsItsBannedPeersAgain(t *testing.T) {
 	// The fourth ban began two seconds ago, and lasts eight.
 	now := time.Now()
 	for _, ago := range []int{17, 12, 7, 2} {
-		c.mesh.Penalize(now.Add(-time.Duration(ago)*time.Second), roster.Members[1].ID)
+		c.mesh.Penalize(now.Add(-time.Duration(ago)*time.Second), roster.Members[1].ID, 0)
 	}
 	if c.publish(now, nil, now.Add(time.Second)); !c.mesh.Links()[0].Banned {
 		t.Error("a fresh controller cut the ban short")

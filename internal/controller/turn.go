@@ -18,6 +18,9 @@ const (
 	// maxSleep bounds the wait between turns, which the health check relies on.
 	maxSleep = time.Second
 
+	// hearing is how long an offender is still read, in case it also sends what can be proved.
+	hearing = 250 * time.Millisecond
+
 	// A loop that is late by pause has been stopped or starved, and its peers' messages are still in
 	// the sockets. It reads until none has come for settleQuiet, or for settleLimit at most, before
 	// it lets the replica judge anyone late.
@@ -141,7 +144,7 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 		if o.Doubtful {
 			o.Err = fmt.Errorf("%w: %w", errDoubtful, o.Err)
 		} else {
-			c.mesh.Penalize(now, o.Member)
+			c.mesh.Penalize(now, o.Member, hearing)
 		}
 		c.tally.record(c.nameOf(o.Member), o.Err)
 	}

@@ -96,6 +96,17 @@ func TestWhatNoHonestHomeSendsIsDroppedAndHeldAgainstIt(t *testing.T) {
 	wantBlock(t, n.View, []*Parcel{p}, own)
 }
 
+func TestAForgeryIsCaughtThoughItsTurnHasPassed(t *testing.T) {
+	n := vt.New(t, vt.Ring(2, 1)).Boot()
+	named, forged := n.View, forgedBy(n, n.S[0])
+	n.Commit(n.S[0].Report())
+	for _, p := range []*Parcel{parcelOf(forged), Sample(parcelOf(forged, forged, forged).Batch, 2*lanes.MinLength)} {
+		if flaws := check(known{n.View, named}, p); len(flaws) != 1 || !flaws[0].Certain || !errors.Is(flaws[0].Err, view.ErrForged) {
+			t.Errorf("it finds %v", flaws)
+		}
+	}
+}
+
 func TestAReplayUnderAnUnknownRootIsOnlyDoubtful(t *testing.T) {
 	n := vt.New(t, vt.Ring(2, 1)).Boot()
 	old := n.S[0].Report()

@@ -41,6 +41,8 @@ type Parcel struct {
 	stage  stage
 	// trusted is set if a certificate vouches for the signatures.
 	trusted bool
+	// sample is set if its length is not its owner's word.
+	sample bool
 
 	// The rest is set by the check. Entries leaves out what no later view can take.
 	entries []*evidence.Entry
@@ -52,6 +54,15 @@ type Parcel struct {
 // NewParcel returns a peer's batch, unchecked.
 func NewParcel(b *pb.Batch, length evidence.Work) *Parcel {
 	return &Parcel{Batch: b, raw: b.Entries, length: length}
+}
+
+// Sample returns the start of a batch that is only to be searched for flaws. At most that length is verified.
+func Sample(b *pb.Batch, length evidence.Work) *Parcel {
+	n, size := 0, 0
+	for ; n < min(len(b.Entries), int(length/lanes.MinLength)) && size < evidence.MaxReportSize; n++ {
+		size += len(b.Entries[n])
+	}
+	return &Parcel{Batch: b, raw: b.Entries[:n], length: length, sample: true}
 }
 
 // Own returns the controller's own batch, whose entries it has verified.
@@ -98,10 +109,11 @@ func (in *inspection) note(index int, err error, certain bool) {
 	}
 }
 
-// parse reads the entries, and leaves out the reports that the head has passed.
+// parse reads the entries, and leaves out the reports that the head has passed. The first of those is
+// verified all the same, so that a forgery does not go unnoticed for being late.
 func (in *inspection) parse(head *view.View) {
 	in.entries, in.indexes = make([]*evidence.Entry, 0, len(in.raw)), make([]int, 0, len(in.raw))
-	left := in.length
+	left, spotted := in.length, false
 	for i, parsed := range evidence.ParseAll(in.raw) {
 		e, err := parsed.Entry, parsed.Err
 		if err != nil {
@@ -110,6 +122,8 @@ func (in *inspection) parse(head *view.View) {
 			continue
 		}
 		switch left -= lanes.Length(e); {
+		case in.sample && left < 0:
+			return
 		case in.Batch != nil && left < 0:
 			in.note(i, errTooLong, true)
 			return
@@ -117,7 +131,11 @@ func (in *inspection) parse(head *view.View) {
 			// A liar could otherwise replay one that never committed, and so make an honest controller lose its place.
 			in.note(i, errOthersPlace, true)
 		case e.Report != nil && e.Report.Compare(head.Position(e.Report.Switch)) <= 0:
-			in.noteReplay(i, e)
+			if in.noteReplay(i, e); spotted || in.Batch == nil {
+				continue
+			}
+			spotted = true
+			fallthrough
 		default:
 			in.entries, in.indexes = append(in.entries, e), append(in.indexes, i)
 		}

@@ -78,7 +78,7 @@ func (m *Mesh) admit(handshake context.Context, conn *tls.Conn) {
 	defer closeWith(ctx, conn.NetConn())()
 	m.tasks.Go(func() { beat(ctx, conn) })
 	if err := m.read(ctx, conn, p, lane); errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize) || errors.Is(err, errFlood) {
-		p.ban.impose(time.Now())
+		p.ban.impose(time.Now(), 0)
 		m.config.Offence(p.name, err)
 	} else if lane == Normal && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)) {
 		p.in[lane].hangUp()

@@ -23,10 +23,12 @@ type ban struct {
 	mu           sync.Mutex
 	began, until time.Time
 	length       time.Duration
+	// heard is when the ban takes hold, if that is not at once.
+	heard time.Time
 }
 
 // impose starts a ban, unless one is in force: what a peer sent before its ban is the same offence.
-func (b *ban) impose(now time.Time) {
+func (b *ban) impose(now time.Time, grace time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now.Before(b.until) {
@@ -36,7 +38,10 @@ func (b *ban) impose(now time.Time) {
 		b.length = 0
 	}
 	b.length = min(max(2*b.length, firstBan), lastBan)
-	b.began, b.until = now, now.Add(b.length)
+	b.began, b.until, b.heard = now.Add(grace), now.Add(grace+b.length), time.Time{}
+	if grace > 0 {
+		b.heard = b.began
+	}
 }
 
 func (b *ban) lift() {
@@ -57,7 +62,7 @@ func (b *ban) shorten() {
 func (b *ban) holds(now time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return now.Before(b.until)
+	return !now.Before(b.heard) && now.Before(b.until)
 }
 
 // serve returns nil at once if there is no ban. Otherwise it waits for the ban's end and returns an

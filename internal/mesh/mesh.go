@@ -186,10 +186,11 @@ func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) i
 	return total
 }
 
-// Penalize stops reading from a peer that has done what no honest one does, for longer each time.
-func (m *Mesh) Penalize(now time.Time, id ident.Member) {
+// Penalize stops reading from a peer that has done what no honest one does, for longer each time. It is
+// still read for the time of grace.
+func (m *Mesh) Penalize(now time.Time, id ident.Member, grace time.Duration) {
 	if p := m.withID(id); p != nil {
-		p.ban.impose(now)
+		p.ban.impose(now, grace)
 	}
 }
 

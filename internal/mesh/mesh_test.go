@@ -278,7 +278,7 @@ func TestBansDoubleUpToALimitAndAreForgotten(t *testing.T) {
 	expect := func(length time.Duration) {
 		t.Helper()
 		for range 1000 {
-			b.impose(now)
+			b.impose(now, 0)
 		}
 		if now = now.Add(length); !b.holds(now.Add(-time.Millisecond)) || b.holds(now) {
 			t.Fatalf("the ban lasts %v; want %v", b.length, length)
@@ -303,7 +303,7 @@ func TestABannedPeerIsNotReadAndLosesItsBacklog(t *testing.T) {
 	}
 	nodes[1].send(1, Normal, ping(1))
 	hear(2, 1)
-	nodes[0].Penalize(time.Now().Add(time.Hour), 2)
+	nodes[0].Penalize(time.Now().Add(time.Hour), 2, 0)
 	nodes[1].send(1, Normal, ping(2)) // The reader may already be waiting for this one.
 	nodes[1].send(1, Normal, ping(3))
 	until(t, func() bool { return nodes[1].Links()[0].Sent >= uint64(3*len(transport.AppendMessage(nil, ping(1)))) })
@@ -370,7 +370,7 @@ func TestWithoutAQuorumNoBanOutlastsAFirstOne(t *testing.T) {
 	now := time.Unix(1000, 0)
 	for range 4 {
 		now = now.Add(lastBan)
-		b.impose(now)
+		b.impose(now, 0)
 	}
 	end := now.Add(firstBan)
 	if !b.holds(end) {

@@ -59,14 +59,19 @@ func (f *Freshness) Answer(now time.Time, from ident.Member, nonce uint64, lock 
 }
 
 // Slowest returns the longest that a quorum has taken to answer one of the last few pings, or has been taking.
+// It is at most limit, and a wait that goes on past that is an outage, which does not count.
 // Liars cannot lengthen that: without them the honest are a quorum.
-func (f *Freshness) Slowest(now time.Time, quorum int) (longest time.Duration) {
-	for _, q := range f.questions[max(0, len(f.questions)-recentQuestions):] {
+func (f *Freshness) Slowest(now time.Time, quorum int, limit time.Duration) (longest time.Duration) {
+	answered, waiting := false, time.Duration(0)
+	for _, q := range slices.Backward(f.questions[max(0, len(f.questions)-recentQuestions):]) {
 		if len(q.answers) >= quorum-1 {
-			longest = max(longest, q.answers[quorum-2].took)
-		} else {
-			longest = max(longest, now.Sub(q.sent))
+			longest, answered = max(longest, min(q.answers[quorum-2].took, limit)), true
+		} else if !answered { // Otherwise it was lost, not slow.
+			waiting = now.Sub(q.sent)
 		}
+	}
+	if waiting <= limit {
+		longest = max(longest, waiting)
 	}
 	return longest
 }

@@ -98,7 +98,7 @@ func TestOnlyAQuorumsSlownessCountsAndOnlyForAWhile(t *testing.T) {
 			f.Answer(now.Add(trip), ident.Member(i+2), nonce, cert.Mark{}, true)
 		}
 		now = now.Add(50 * ms)
-		return f.Slowest(now, 5)
+		return f.Slowest(now, 5, 250*ms)
 	}
 	if got := ping(0, ms, ms, 10*ms, 20*ms, 49*ms); got != 20*ms {
 		t.Errorf("one liar that is slow and one that is silent make it %v", got)
@@ -106,11 +106,18 @@ func TestOnlyAQuorumsSlownessCountsAndOnlyForAWhile(t *testing.T) {
 	if got := ping(1, ms, ms, ms); got != 50*ms {
 		t.Errorf("a ping that still lacks a quorum makes it %v", got)
 	}
-	for nonce := range uint64(recentQuestions) {
-		ping(2+nonce, ms, ms, ms, ms)
+	if got := ping(2, ms, ms, ms, ms); got != 20*ms {
+		t.Errorf("a ping that was lost makes it %v", got)
 	}
-	if got := f.Slowest(now, 5); got != ms {
+	for nonce := range uint64(recentQuestions) {
+		ping(3+nonce, ms, ms, ms, ms)
+	}
+	if got := f.Slowest(now, 5, 250*ms); got != ms {
 		t.Errorf("it stays at %v", got)
+	}
+	ping(20)
+	if got := f.Slowest(now.Add(201*ms), 5, 250*ms); got != ms {
+		t.Errorf("an outage makes it %v", got)
 	}
 }
 

@@ -59,7 +59,7 @@ func (v views) Named(b *pb.Batch) *view.View { return v.charges.named(b) }
 // named returns the view that a batch names, or nil.
 func (c *charges) named(b *pb.Batch) *view.View {
 	i, found := slices.BinarySearchFunc(c.views, b.Version, func(v datedView, version uint64) int { return cmp.Compare(v.Version(), version) })
-	if !found || c.views[i].Root() != ident.Hash(b.Root) {
+	if root, err := ident.HashOf(b.Root); !found || err != nil || c.views[i].Root() != root {
 		return nil
 	}
 	return c.views[i].View

@@ -194,15 +194,13 @@ func (c *cluster) runUntil(limit time.Duration, done func() bool) bool {
 	return true
 }
 
-// await runs until something is so, and returns how long that took.
-func (c *cluster) await(what string, done func() bool) time.Duration {
+// await runs until something is so.
+func (c *cluster) await(what string, done func() bool) {
 	c.tb.Helper()
 	const limit = time.Second
-	began := c.now
 	if !c.runUntil(limit, done) {
 		c.tb.Fatalf("not within %v: %s", limit, what)
 	}
-	return c.now - began
 }
 
 // saved reports whether every running controller holds every switch's newest report.

@@ -6,7 +6,9 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/consensus"
+	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/pace"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -16,6 +18,8 @@ import (
 const (
 	requestAllowance = 128
 	fetchAllowance   = 8 << 20
+	// sampleAllowance is the length that is checked of a banned peer's batches.
+	sampleAllowance = lanes.BatchLength
 )
 
 // peers holds what a controller knows of the others.
@@ -40,12 +44,13 @@ type peer struct {
 	doubted bool
 	// What is left of its allowances.
 	requests, fetched int
+	sampled           evidence.Work
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 }
 
 func (p *peer) refill() {
-	p.requests, p.fetched, p.doubted = requestAllowance, fetchAllowance, false
+	p.requests, p.fetched, p.sampled, p.doubted = requestAllowance, fetchAllowance, sampleAllowance, false
 }
 
 func (r *Replica) peer(id ident.Member) *peer {
@@ -64,6 +69,7 @@ func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
 	}
 	p := r.peer(from)
 	if r.banned(p) {
+		r.hear(p, m.GetLane().GetBatch().GetBatch())
 		return
 	}
 	p.heard, p.heardAwake, p.gone = r.now, r.awake, false

@@ -3,7 +3,9 @@ package replica
 import (
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/derive"
 	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // ban is what a peer has earned by an offence.
@@ -25,6 +27,15 @@ func (r *Replica) offence(member ident.Member, err error) {
 
 func (r *Replica) banned(p *peer) bool {
 	return r.awake < p.ban.until && p.ban.pardon == r.head.View.Plan().Pardon(p.id)
+}
+
+// hear looks into a banned peer's batch, if there is one, so that a lesser offence is no shelter from conviction.
+func (r *Replica) hear(p *peer, b *pb.Batch) {
+	const length = sampleAllowance / 4
+	if ident.Member(b.GetMember()) == p.id && p.sampled >= length && !r.convicted(p.id) && r.charges.named(b) != nil {
+		p.sampled -= length
+		r.chain.checker.Add(derive.Sample(b, length))
+	}
 }
 
 // doubt records what may be a lie, once a heartbeat. Its sender may just be late, but nothing tells which.

@@ -47,7 +47,7 @@ func (r *Replica) review() {
 	}
 	w.reviewed = r.awake
 	// The leader's four hops are two round trips. Where even a quorum takes longer than the plan assumes, so may it.
-	w.least = max(r.limits.Deadline, 2*min(r.peers.freshness.Slowest(r.now, r.roster().Quorum()), r.limits.Promise/2))
+	w.least = max(r.limits.Deadline, 2*r.peers.freshness.Slowest(r.now, r.roster().Quorum(), r.limits.Promise/2))
 	w.judge.Relax(r.awake, 20*r.limits.Promise)
 	r.status.Doubt, r.status.Silent = r.doubts(), r.silentPeers()
 	if r.status.Doubt != "" {

@@ -179,16 +179,12 @@ func TestProvableLiesConvictFollowers(t *testing.T) {
 	}
 }
 
-func TestAForgerThatFloodsIsRecordedAndStopsNothing(t *testing.T) {
+func TestAForgerThatFloodsIsConvicted(t *testing.T) {
 	c := newCluster(t)
 	line := c.inLine()
 	c.order(wire.Lie, "flood", line[6])
 	c.order(wire.Lie, "forge", line[6])
-	for _, honest := range line[:6] {
-		c.AwaitStatus(honest, func(s *pb.ServerStatus) bool {
-			return slices.ContainsFunc(s.Offences, func(o *pb.OffenceRecord) bool { return o.Who == line[6] })
-		})
-	}
+	c.await("its conviction", func() bool { return slices.Equal(c.convicted(), line[6:]) })
 	c.checkPromises(line[:6])
 }
 

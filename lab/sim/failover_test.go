@@ -59,7 +59,7 @@ func TestLeadersThatAreHeardButHearNothingGiveWay(t *testing.T) {
 	s.run(10 * time.Millisecond)
 	s.burst()
 	s.awaitTerm(3, 200*time.Millisecond)
-	s.wantNoWaitOver(220 * time.Millisecond)
+	s.wantNoWaitOver(210 * time.Millisecond)
 }
 
 func TestAVoterThatWasPausedJoinsTheOthersAgainstAStoppedLeader(t *testing.T) {

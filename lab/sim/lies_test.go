@@ -155,17 +155,13 @@ func TestPardonedControllerLeadsAgainUntilItLiesAgain(t *testing.T) {
 }
 
 // It is not listened to, so there may be no proof. Its forgeries stay out, and all know who sent the junk.
-func TestAForgerThatFloodsIsRecordedByEveryone(t *testing.T) {
+func TestFloodingIsNoShelterForAForger(t *testing.T) {
 	t.Parallel()
 	s, gang := attack(t, 3, 100*time.Millisecond, lieOf(workload.Flood))
+	s.wantConvicted()
 	gang.Lie(s.Nodes[3], lieOf(workload.Forge))
-	var counts []*int
-	for _, n := range where(s.Nodes, sound) {
-		counts = append(counts, offences(n))
-	}
-	if s.run(3 * promise); slices.ContainsFunc(counts, func(count *int) bool { return *count == 0 }) {
-		t.Error("a controller holds nothing against it")
-	}
+	s.run(400 * time.Millisecond)
+	s.wantConvicted(s.Nodes[3])
 }
 
 // Nothing removes a leader that stays inside the deadline, so that must cost little however long it lasts.
