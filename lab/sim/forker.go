@@ -18,7 +18,7 @@ const runawayLength = 530
 
 // forker is a faulty leader that goes back a few blocks and builds a rival branch there, valid in all
 // but its place. It does so as it opens its term, to undo what earlier terms locked, or in mid-term.
-// Now and then it runs far ahead instead, or names a batch that does not exist.
+// Now and then it runs far ahead instead, or names a batch that its owner never sent.
 type forker struct {
 	replica.Machine
 	node  *Node
@@ -73,9 +73,7 @@ func (a *forker) propose(e replica.Envelope, cut *lanes.Cut) {
 		a.acted("fork at the opening")
 	case w.oneIn(12):
 		a.out, a.tip = append(a.out, e), cut
-		unheard := ident.Sum(cut.Hash[:])
-		a.extend(e.To, cut.Wire.Time, &pb.CutBatch{Owner: uint32(pick(w, a.roster.Members).ID), Length: uint32(lanes.MinLength), Digest: unheard[:]})
-		a.acted("a cut of nothing")
+		a.ghostBatch(e.To, pick(w, a.roster.Members).ID)
 	case w.oneIn(40):
 		a.out = append(a.out, e)
 		split := w.Rand.IntN(len(e.To))
@@ -100,6 +98,20 @@ func (a *forker) propose(e replica.Envelope, cut *lanes.Cut) {
 	default:
 		a.out = append(a.out, e)
 	}
+}
+
+// ghostBatch names a malformed batch in a member's lane. It may enclose that, under a seal of its own.
+func (a *forker) ghostBatch(to []ident.Member, owner ident.Member) {
+	w, signer := a.node.world, a.node.Signer
+	b := signer.SignBatch(&pb.Batch{Root: make([]byte, len(ident.Hash{})), Entries: [][]byte{{0}}}, nil)
+	b.Member = uint32(owner)
+	digest := lanes.Digest(b, lanes.MinLength)
+	a.extend(to, 0, &pb.CutBatch{Owner: b.Member, Length: uint32(lanes.MinLength), Digest: digest[:]})
+	if sent := a.out[len(a.out)-1].Message.GetLane(); !w.oneIn(3) {
+		id := a.tip.Batches[0]
+		sent.GetCut().Enclosed = []*pb.LaneBatch{{Id: id.Append(nil), Batch: b, Seal: lanes.Seal(signer, sent.Epoch, sent.Term, id)}}
+	}
+	a.acted("a batch that was never sent")
 }
 
 func (a *forker) others() (list []ident.Member) {
