@@ -87,10 +87,13 @@ func (c *checker) run(dir string) (err error) {
 	defer beside.Wait()
 	beside.Go(c.checkOrdering)
 	beside.Go(c.checkConvicted)
+	beside.Go(c.checkBlame)
 	routes := startRoutes(c)
 	defer routes.finish()
 
+	copies := c.gatherCopies()
 	c.replay(func(version uint64) {
+		c.checkCopies(version, copies[version])
 		routes.at(version)
 		var whole sync.WaitGroup
 		defer whole.Wait()

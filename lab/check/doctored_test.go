@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cert"
 	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/lanes"
+	"github.com/cairn-sdn/cairn/internal/lookup"
 	"github.com/cairn-sdn/cairn/internal/netfile"
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/history"
@@ -246,6 +247,30 @@ var doctored = []struct {
 	{"false copy", check.Equal, "a local copy has another root", func(d *drill) {
 		d.add(readerFile, &history.Record_Copied{Copied: &history.Copied{Version: d.view.Version(), Root: make([]byte, 32)}})
 	}},
+	{"a change that a watcher missed", check.Watch, "but by the log", func(d *drill) {
+		before := d.copied()
+		d.commit(d.reportDown(0, 0))
+		d.copied().UsableCost = before.UsableCost
+	}},
+	{"a copy from the future", check.Watch, "never reaches", func(d *drill) { d.copied().Version++ }},
+	{"a watch that goes back", check.Watch, "after version", func(d *drill) {
+		old := d.copied()
+		d.commit()
+		d.copied()
+		d.add(readerFile, &history.Record_Copied{Copied: old})
+	}},
+	{"a mirror that leaps", check.Watch, "has a gap", func(d *drill) {
+		d.add(party{history.Readers, history.MirrorReader}, &history.Record_Copied{Copied: &history.Copied{Error: "start again"}})
+	}},
+	{"an honest peer shut out", check.Blame, "c1 blames c4", func(d *drill) {
+		d.fault("c5", workload.StartLie)
+		d.add(controller(1), &history.Record_Offence{Offence: &history.Offence{Member: 4, Blamed: true}})
+	}},
+	{"time far ahead", check.BlockTime, "ahead of the clocks", withHeader(func(h *cert.Header) { h.Time += 11e6 })},
+	{"a new leader that sets time far back", check.BlockTime, "behind the clocks", func(d *drill) {
+		d.open(2)
+		withHeader(func(h *cert.Header) { h.Time -= 11e6 })(d)
+	}},
 	{"fresh in an outage", check.Freshness, "nothing had committed", func(d *drill) { d.wait(time.Second); d.longRoute() }},
 	{"writes in an outage", check.Refusal, "c1 still took writes", func(d *drill) {
 		d.add(controller(1), &history.Record_Status{Status: &history.Status{Fresh: true}})
@@ -307,6 +332,19 @@ func (d *drill) answerLong() *history.Read {
 
 func (d *drill) longRoute() *history.Read { return d.give(d.answerLong()) }
 
+// copied records what a watcher should hold at the newest version.
+func (d *drill) copied() *history.Copied {
+	root := d.view.Root()
+	copied := &history.Copied{Version: d.view.Version(), Root: root[:]}
+	for _, l := range must(lookup.NetworkOf(d.view)).Links() {
+		if l.Usable {
+			copied.UsableCost += uint64(l.Cost)
+		}
+	}
+	d.add(readerFile, &history.Record_Copied{Copied: copied})
+	return copied
+}
+
 func expectViolation(t *testing.T, report *check.Report, rule check.Rule, says string) {
 	t.Helper()
 	if !slices.ContainsFunc(report.Violations, func(v string) bool { return strings.HasPrefix(v, string(rule)+": ") && strings.Contains(v, says) }) {
@@ -316,6 +354,7 @@ func expectViolation(t *testing.T, report *check.Report, rule check.Rule, says s
 
 func TestDoctoredHistoriesAreCaught(t *testing.T) {
 	clean := smallDrill(t, 1, 1)
+	clean.copied()
 	clean.expectClean(clean.checkIn(clean.write()))
 	for _, c := range doctored {
 		t.Run(c.name, func(t *testing.T) {

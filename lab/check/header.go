@@ -42,6 +42,8 @@ type block struct {
 	cut *cut
 	// saved is when a party first held the block, or one after it, as final.
 	saved int64
+	// stored is when a controller first recorded it.
+	stored int64
 }
 
 func parseBlock(raw []byte) (*block, error) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/lab/history"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -176,4 +177,19 @@ func (c *checker) checkBlock(r *roster, parent, b *block) {
 		must(b.Closing == parent.Closing+1 && len(b.body.Ids) == 0 && b.NextRoster == parent.NextRoster, "goes on after its epoch ended")
 	}
 	c.checkCut(r, parent, b)
+	c.checkTime(parent, b)
+}
+
+// timeWindow is how far from its own clock a voter lets a leader set block time.
+const timeWindow = 10 * time.Second
+
+// checkTime checks that no leader has moved block time far ahead of the clocks, or set it far behind them.
+// A block was dated before it was stored, and a term's first after its parent was.
+func (c *checker) checkTime(parent, b *block) {
+	window := (timeWindow + clockSkew).Microseconds()
+	if b.Time > max(parent.Time, b.stored+window) {
+		c.violate(BlockTime, "%v is dated %d s ahead of the clocks", b.Mark, (b.Time-b.stored)/1e6)
+	} else if b.Time < min(parent.Time, parent.stored-window) {
+		c.violate(BlockTime, "%v sets time back to %d s behind the clocks", b.Mark, (parent.stored-b.Time)/1e6)
+	}
 }

@@ -24,6 +24,8 @@ type model struct {
 	costs  []uint32
 	graph  *graph
 	expiry int64
+	// usable is the sum of the usable links' costs.
+	usable uint64
 }
 
 type stream struct {
@@ -68,6 +70,7 @@ func newModel(p *plan) *model {
 // replan works out all that depends on the plan.
 func (m *model) replan() {
 	m.graph, m.costs, m.expiry = newGraph(m.plan), make([]uint32, 2*len(m.plan.links)), never
+	m.usable = 0
 	for link := range m.plan.links {
 		m.reprice(link)
 	}
@@ -107,6 +110,7 @@ func (m *model) costOf(up *linkUp) uint32 {
 
 func (m *model) reprice(link int) {
 	cost, places := m.usableCost(link), m.graph.places[link]
+	m.usable += uint64(cost) - uint64(m.costs[places[0]])
 	m.costs[places[0]], m.costs[places[1]] = cost, cost
 }
 

@@ -141,3 +141,17 @@ func (c *checker) checkConvicted() {
 		}
 	}, history.OfStatus)
 }
+
+// checkBlame checks that honest controllers shut out only liars.
+func (c *checker) checkBlame() {
+	c.record.each(history.Controller, func(f *file, rec *history.Record) {
+		offence := rec.GetOffence()
+		if !offence.GetBlamed() || c.record.lying(f.Name, rec.Time) {
+			return
+		}
+		c.count("offences blamed on a peer", 1)
+		if name := c.name(offence.Member); !c.record.hasLied(name, rec.Time+clockSkew.Microseconds()) {
+			c.violate(Blame, "%s blames %s, which had never lied: %s", f.Name, name, offence.Reason)
+		}
+	}, history.OfOffence)
+}

@@ -25,7 +25,6 @@ func (c *checker) checkReads() {
 	applied, reached := c.commitTimes()
 	versions := sync.OnceValue(c.heldVersions)
 	for _, f := range c.record.by(history.Readers) {
-		c.checkCopies(f)
 		readers := map[uint32][]answer{}
 		for raw, rec := range c.record.of(f, history.OfRead) {
 			read := rec.GetRead()
@@ -55,17 +54,6 @@ func (c *checker) checkReads() {
 		}
 		for _, answers := range readers {
 			c.checkMonotonic(answers)
-		}
-	}
-}
-
-// checkCopies checks the roots that a reader's local copies held.
-func (c *checker) checkCopies(f *file) {
-	for _, rec := range c.record.of(f, history.OfCopied) {
-		if copied := rec.GetCopied(); copied != nil && copied.Error == "" {
-			if c.count("versions in local copies", 1); copied.Version < uint64(len(c.log)) && hashOf(copied.Root) != c.log[copied.Version].Root {
-				c.violate(Equal, "a local copy has another root than the log's at version %d", copied.Version)
-			}
 		}
 	}
 }

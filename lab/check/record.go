@@ -103,7 +103,7 @@ func (r *record) scan(f *file) error {
 		case *history.Record_Signed:
 			f.reports = append(f.reports, signedReport{sha256.Sum256(kind.Signed.GetEntry()), kind.Signed.GetEntry()})
 		case *history.Record_Block:
-			if err := r.addBlock(kind.Block); err != nil {
+			if err := r.addBlock(kind.Block, rec.Time); err != nil {
 				return fmt.Errorf("%s: the record at %d: %w", f.Path, rec.Time, err)
 			}
 		case *history.Record_Fault:
@@ -115,16 +115,17 @@ func (r *record) scan(f *file) error {
 	return nil
 }
 
-func (r *record) addBlock(body *history.Block) error {
+func (r *record) addBlock(body *history.Block, at int64) error {
 	id := sha256.Sum256(body.GetHeader())
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.blocks[id] != nil {
+	if b := r.blocks[id]; b != nil {
+		b.stored = min(b.stored, at)
 		return nil
 	}
 	b, err := parseBlock(body.GetHeader())
 	if err == nil {
-		b.body, r.blocks[id] = body, b
+		b.body, b.stored, r.blocks[id] = body, at, b
 	}
 	return err
 }

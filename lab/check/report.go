@@ -32,6 +32,9 @@ const (
 	Memory      Rule = "memory"
 	Monotonic   Rule = "monotonic reads"
 	Conviction  Rule = "conviction"
+	Blame       Rule = "blame"
+	Watch       Rule = "watch"
+	BlockTime   Rule = "block time"
 	Export      Rule = "export"
 	FinalState  Rule = "final state"
 )

@@ -983,16 +983,18 @@ func (x *Read) GetLinearizable() bool {
 	return false
 }
 
-// Copied is a version that a reader's local copy has listed whole, or given the changes of.
+// Copied is a version that a reader's local copy, or a mirror, has listed whole, or given the changes of.
 type Copied struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reader uint32                 `protobuf:"varint,1,opt,name=reader,proto3" json:"reader,omitempty"`
 	// For a whole listing, when the reader began to load it.
 	Asked int64 `protobuf:"varint,2,opt,name=asked,proto3" json:"asked,omitempty"`
 	// Why the copy could not be loaded, or watched any further.
-	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	Root          []byte `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	Error   string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Root    []byte `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	// The sum of the usable links' costs, as the reader has it from the listing and the changes since.
+	UsableCost    uint64 `protobuf:"varint,6,opt,name=usable_cost,json=usableCost,proto3" json:"usable_cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1060,6 +1062,13 @@ func (x *Copied) GetRoot() []byte {
 		return x.Root
 	}
 	return nil
+}
+
+func (x *Copied) GetUsableCost() uint64 {
+	if x != nil {
+		return x.UsableCost
+	}
+	return 0
 }
 
 // Block is a block that a controller stored. Reports
@@ -1377,9 +1386,11 @@ func (x *Status) GetConvicted() []uint32 {
 
 // Offence is bad input that a controller recorded against a peer.
 type Offence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// It is held against the peer, since no honest controller sends that, however late it is.
+	Blamed        bool `protobuf:"varint,3,opt,name=blamed,proto3" json:"blamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,6 +1437,13 @@ func (x *Offence) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Offence) GetBlamed() bool {
+	if x != nil {
+		return x.Blamed
+	}
+	return false
 }
 
 // Fault is an action of faults.csv that hit one controller. The record's time
@@ -1757,13 +1775,15 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\x05probe\x18\f \x01(\rR\x05probe\x12\x12\n" +
 	"\x04root\x18\r \x01(\fR\x04root\x12\x1c\n" +
 	"\tunvouched\x18\x0e \x03(\rR\tunvouched\x12\"\n" +
-	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"z\n" +
+	"\flinearizable\x18\x0f \x01(\bR\flinearizable\"\x9b\x01\n" +
 	"\x06Copied\x12\x16\n" +
 	"\x06reader\x18\x01 \x01(\rR\x06reader\x12\x14\n" +
 	"\x05asked\x18\x02 \x01(\x03R\x05asked\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04root\x18\x05 \x01(\fR\x04root\"\x81\x01\n" +
+	"\x04root\x18\x05 \x01(\fR\x04root\x12\x1f\n" +
+	"\vusable_cost\x18\x06 \x01(\x04R\n" +
+	"usableCost\"\x81\x01\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x18\n" +
@@ -1786,10 +1806,11 @@ const file_cairn_lab_v1_history_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x14\n" +
 	"\x05fresh\x18\x05 \x01(\bR\x05fresh\x12\x14\n" +
 	"\x05voted\x18\x06 \x01(\bR\x05voted\x12\x1c\n" +
-	"\tconvicted\x18\a \x03(\rR\tconvicted\"9\n" +
+	"\tconvicted\x18\a \x03(\rR\tconvicted\"Q\n" +
 	"\aOffence\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"c\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06blamed\x18\x03 \x01(\bR\x06blamed\"c\n" +
 	"\x05Fault\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\rR\x03row\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x1e\n" +

@@ -2,6 +2,7 @@ package readers
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -23,27 +24,46 @@ func (r reader) keepCopy(ctx context.Context, zero time.Time) {
 	}
 	asked := time.Now()
 	local, err := r.client.Copy(ctx)
-	note := func(asOf client.AsOf, copied *history.Copied, err error) {
-		if copied.Reader, copied.Version, copied.Root = uint32(r.number), asOf.Version, asOf.Root[:]; err != nil {
-			copied.Error = err.Error()
-		}
-		if ctx.Err() == nil {
-			r.record.Add(&history.Record_Copied{Copied: copied})
-		}
-	}
 	if err != nil {
-		note(client.AsOf{}, new(history.Copied), err)
+		r.noteCopied(ctx, client.AsOf{}, new(history.Copied), err)
 		return
 	}
 	defer local.Close()
 	for ; ctx.Err() == nil; asked = time.Now() {
-		_, asOf, err := local.Network()
-		note(asOf, &history.Copied{Asked: asked.UnixMicro()}, err)
-		for u, err := range local.Watch(ctx, asOf) {
-			if err != nil || len(u.Differences) > 0 {
-				note(u.AsOf, new(history.Copied), err)
-			}
+		network, asOf, err := local.Network()
+		r.noteCopied(ctx, asOf, &history.Copied{Asked: asked.UnixMicro(), UsableCost: usableCost(network.Links...)}, err)
+		r.watch(ctx, network, local.Watch(ctx, asOf))
+	}
+}
+
+// watch records each version that changes a network, with what the changes so far add up to.
+func (r reader) watch(ctx context.Context, network client.Network, updates iter.Seq2[client.Update, error]) {
+	cost := usableCost(network.Links...)
+	for u, err := range updates {
+		for _, d := range u.Differences {
+			cost += usableCost(d.GetLink().GetAfter()) - usableCost(d.GetLink().GetBefore())
 		}
+		if err != nil || len(u.Differences) > 0 {
+			r.noteCopied(ctx, u.AsOf, &history.Copied{UsableCost: cost}, err)
+		}
+	}
+}
+
+func usableCost(links ...*client.Link) (sum uint64) {
+	for _, l := range links {
+		if l.GetUsable() {
+			sum += uint64(l.Cost)
+		}
+	}
+	return sum
+}
+
+func (r reader) noteCopied(ctx context.Context, asOf client.AsOf, copied *history.Copied, err error) {
+	if copied.Reader, copied.Version, copied.Root = uint32(r.number), asOf.Version, asOf.Root[:]; err != nil {
+		copied.Error = err.Error()
+	}
+	if ctx.Err() == nil {
+		r.record.Add(&history.Record_Copied{Copied: copied})
 	}
 }
 

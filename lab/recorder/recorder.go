@@ -65,7 +65,7 @@ func (r *recorder) Flush(now time.Time) replica.Effects {
 	}
 	for _, o := range effects.Offences {
 		if r.offences.AllowN(now, 1) {
-			r.record.AddAt(now, &history.Record_Offence{Offence: &history.Offence{Member: uint32(o.Member), Reason: o.Err.Error()}})
+			r.record.AddAt(now, &history.Record_Offence{Offence: &history.Offence{Member: uint32(o.Member), Reason: o.Err.Error(), Blamed: !o.Doubtful}})
 		}
 	}
 	// What the effects will show to others must outlive a kill.

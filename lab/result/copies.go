@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cert"
+	"github.com/cairn-sdn/cairn/lab/history"
 )
 
 // Copies is how the readers' local copies and linearizable reads fared.
@@ -30,6 +31,9 @@ func (r *Result) measureCopies(rec *records, span time.Duration) {
 	var c Copies
 	var lags []time.Duration
 	for _, l := range rec.lives {
+		if l.Name == history.MirrorReader {
+			continue
+		}
 		loaded := map[uint32]int64{}
 		for _, record := range l.copied {
 			switch copied, at := record.GetCopied(), committed[record.GetCopied().Version]; {
