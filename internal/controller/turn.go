@@ -143,7 +143,7 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	for _, o := range e.Offences {
 		if o.Doubtful {
 			o.Err = fmt.Errorf("%w: %w", errDoubtful, o.Err)
-		} else {
+		} else if !o.Contained {
 			c.mesh.Penalize(now, o.Member, hearing)
 		}
 		c.tally.record(c.nameOf(o.Member), o.Err)

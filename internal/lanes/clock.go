@@ -41,9 +41,9 @@ func (l *lane[P]) pass(now time.Duration, from, to Position) {
 }
 
 // Owed returns the time from which the leader has owed a confirmed cut. That is when the oldest batch fell
-// due that continues a lane from the confirmed cut, or else a heartbeat after that cut, which may be yet to come.
+// due that continues a lane from the confirmed cut, or else two heartbeats after that cut, which may be yet to come.
 func (t *Term[P]) Owed() time.Duration {
-	owed := t.cuts.confirmedAt + t.limits.Heartbeat
+	owed := t.cuts.confirmedAt + t.limits.idle
 	for i := range t.lanes {
 		l, at := &t.lanes[i], t.confirmedPosition(i)
 		if b := l.next(&at); b != nil {

@@ -224,7 +224,7 @@ func TestARestartedVoterLearnsTheFinalPositionsFromAnyCut(t *testing.T) {
 
 func TestTheClockRunsFromTheOldestDueBatchUntilFiveAckItsCut(t *testing.T) {
 	v, first := opened(t)
-	if v.Owed() != limits.Heartbeat {
+	if v.Owed() != 2*limits.Heartbeat {
 		t.Errorf("an idle leader owes from %v", v.Owed())
 	}
 	a, b := chain(c2, 2, 100, "a"), chain(c3, 1, 100, "b")
@@ -246,7 +246,7 @@ func TestTheClockRunsFromTheOldestDueBatchUntilFiveAckItsCut(t *testing.T) {
 	if cut = v.confirmed(cut.child(b[0])); v.Owed() != 3*ms {
 		t.Errorf("the last batch is owed from %v", v.Owed())
 	}
-	if v.confirmed(cut.child(a[1])); v.Owed() != v.time+limits.Heartbeat {
+	if v.confirmed(cut.child(a[1])); v.Owed() != v.time+2*limits.Heartbeat {
 		t.Errorf("with nothing due it owes from %v", v.Owed())
 	}
 }
@@ -254,7 +254,7 @@ func TestTheClockRunsFromTheOldestDueBatchUntilFiveAckItsCut(t *testing.T) {
 func TestTheClockTimesOnlyWhatTheLeaderCanName(t *testing.T) {
 	v, first := opened(t)
 	lane, rival := chain(c2, 2, 100, "a"), chain(c2, 2, 100, "b")
-	if v.due(lane[1]); v.Owed() != limits.Heartbeat {
+	if v.due(lane[1]); v.Owed() != 2*limits.Heartbeat {
 		t.Error("a batch behind a gap is timed")
 	}
 	v.wait(10 * ms)
@@ -267,7 +267,7 @@ func TestTheClockTimesOnlyWhatTheLeaderCanName(t *testing.T) {
 
 	v, first = opened(t)
 	v.due(lane...)
-	if v.confirmed(first.child(rival[0])); v.Owed() != limits.Heartbeat {
+	if v.confirmed(first.child(rival[0])); v.Owed() != 2*limits.Heartbeat {
 		t.Error("a branch that lost is still timed")
 	}
 }
@@ -329,7 +329,7 @@ func FuzzReceive(f *testing.F) {
 		for _, peer := range []ident.Member{c1, c2} {
 			_ = v.Receive(0, peer, m)
 		}
-		if v.beats(2); v.Owed() != limits.Heartbeat {
+		if v.beats(2); v.Owed() != 2*limits.Heartbeat {
 			t.Errorf("two peers moved the clock to %v", v.Owed())
 		}
 	})

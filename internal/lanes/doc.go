@@ -20,7 +20,7 @@
 //     pays for it. It then forwards the cut to everyone, which is its ack. Three acks admit a cut and its
 //     ancestors regardless, so local tests cannot split the voters. Five acks confirm it: every honest
 //     voter can then make the block without the leader.
-//  5. The clock. The leader owes a confirmed cut from when a batch falls due, or a heartbeat after the last
+//  5. The clock. The leader owes a confirmed cut from when a batch falls due, or two heartbeats after the last
 //     one. [Term.Owed] says since when.
 //
 // Every lane starts empty in a new term, and each owner puts back the batches that are not final. So

@@ -62,6 +62,9 @@ type Limits struct {
 	// four hops (acks, echoes, the cut, its acks), the wait before each of them, and a stall of the host.
 	Deadline time.Duration
 
+	// idle is how long after a cut the next is owed, if no batch falls due. No report waits meanwhile, so there is
+	// a heartbeat to spare. With more, two slow leaders in a row could turn an idle cluster's answers stale.
+	idle time.Duration
 	// topRate is the length a second that one lane may have while nobody is behind.
 	topRate evidence.Work
 	// cutRate pays for empty cuts a quarter faster than an honest leader signs them, and savedCuts for
@@ -83,6 +86,7 @@ func NewLimits(promise time.Duration, rate, n int) Limits {
 		acks: n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
 	}
 	l.Deadline = 2*l.RoundTrip + 2*l.Tick + l.Interval + stall
+	l.idle = 2 * l.Heartbeat
 	l.topRate = max(4*l.Rate, leastTopRate)
 	l.cutRate, l.savedCuts = freeLength*evidence.Work(time.Second*5/4/l.Interval), freeLength*evidence.Work(l.Deadline/l.Interval)
 	return l

@@ -134,13 +134,15 @@ type Refusal struct {
 	Err   error
 }
 
-// Offence is bad input from a peer, to be recorded against it. Unless it is doubtful, the driver may stop
+// Offence is bad input from a peer, to be recorded against it. Unless it is doubtful or contained, the driver may stop
 // reading that peer for a while.
 type Offence struct {
 	Member ident.Member
 	Err    error
 	// Doubtful is set if an honest peer that lags far behind might have sent it too.
 	Doubtful bool
+	// Contained is set for an invalid entry, whose cost the lanes bound.
+	Contained bool
 }
 
 // Phase says whether a controller votes, and if not, why.

@@ -52,7 +52,7 @@ func TestIdleClusterRidesOutAHiccupAndStaysFreshThroughADeath(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1}).boot()
 	s.run(1200 * time.Millisecond)
-	s.Network.Impose(Rule{Kinds: Cuts, For: 100 * time.Millisecond, Hold: true})
+	s.Network.Impose(Rule{Kinds: Cuts, For: 150 * time.Millisecond, Hold: true})
 	s.run(time.Second)
 	s.wantTerm(1)
 	s.Nodes[0].Kill()
@@ -71,7 +71,7 @@ func TestLiarThatHasStoppedSoonHelpsToReplaceADeadLeader(t *testing.T) {
 	s.run(400 * time.Millisecond)
 	gang.Honest(s.Nodes[3])
 	s.Nodes[0].Kill()
-	s.await("the next leader commits", promise, func() bool { return s.Oracle.Top.Header.Term == 2 })
+	s.await("the next leader commits", promise/2, func() bool { return s.Oracle.Top.Header.Term == 2 })
 }
 
 func TestBurstOnSlowMachinesDeposesNobodyAndIsNotCopied(t *testing.T) {
