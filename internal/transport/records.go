@@ -206,7 +206,7 @@ func (r *Records) readRecord() (record []byte, err error) {
 func (r *Records) makeRoom(size int) {
 	old, start := r.buffer, r.sealed
 	r.buffer = poolFor(size).Get().(*[]byte)
-	if r.sealed = append((*r.buffer)[:0], start...); old != nil {
+	if r.sealed = (*r.buffer)[:copy(*r.buffer, start)]; old != nil {
 		poolFor(len(*old)).Put(old)
 	}
 }
