@@ -51,12 +51,35 @@ These ran on a shared machine, where one program's figures swung by a factor of 
 | Arcs in link order, followed a few at a time, and a walk that stops at its first success | Work on `meridian` from 7,100 to 5,600 |
 | Long repairs of labels go on in the background | `leaf-spine` had lost its labels to each repair of a link between sites, and sent 35% of its searches to landmarks. Now it sends 1%, and its work fell from 31,600 to 16,500. |
 | No landmarks where they account for under 60% of the distances, and pruning by the other half's radius | Work on `random` from 42,200 to 19,900. They account for 48% there, and for 98% or more on the three others that I looked at. |
+| On `random`, only the distance from the waypoints under a policy | Dropped: four times as slow. |
 | Landmarks drawn towards the rim | Dropped. At best 8% less work on `mesh`, and 5% more on `lattice`. |
 
 ## When to build again
 
 A heavier link costs nothing at once, but weakens the bounds. A timer would either waste a core or leave a cliff after a cut. Instead each search adds its work beyond the usual to a sum
 that cannot fall below zero, and a build starts when that sum reaches the price of a build. So the loss to stale bounds is about what the builds cost, whatever the storm does.
+
+## What the benchmark missed
+
+On separate machines the first version made things worse. The cut-to-route p99 of the reference storm rose from about 200 ms to 300 and more, `random` gave 1,211, and over 8,000 reads failed at 30,000 reports a second.
+
+| Cause | Cure |
+|---|---|
+| A version that differed in over a sixteenth of the links was taken for an old one, and got new bounds of its own. At 40,000 reports a second that is half a second, so a reader in a queue set off a rebuild, which lengthened the queue. Building landmarks took 12% of a controller. The benchmark never fell behind. | Routers are told the version's number. A newer one always keeps the bounds. |
+| Labels built in mid-storm had every cut link to repair when it came back. | The first labels take the landmarks' envelope, which remembers those links at their best. |
+| I had priced a build at half its cost. | Doubled, and only work over 1.5 times the usual counts towards it. |
+| Small reads were held to 0.2 of a core while commits were pressed, and `random` needs 0.4. | 0.7 of a core. |
+
+With all four, in one 20 s drill each, no read failed. They were not timed apart, and the ordering code changed between the runs too.
+
+| Drill | Link-down p99, ms | Cut to route, p50 / p99 |
+|---|--:|--:|
+| `meridian` | 129 | 68 / 208 |
+| `random` | 137 | 107 / 256 |
+| 30,000 reports a second | 429 | 173 / 449 |
+
+The target of 120 ms is missed. The cut alone takes longer than that to commit at the 99th percentile, and a verified read then adds its wait for a batch and two round trips.
+A route costs a controller about 100 µs there on `meridian`, and 400 on `random`: several times the benchmark's figure, most likely because each batch starts with cold caches.
 
 ## What it costs
 

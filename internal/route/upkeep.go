@@ -46,7 +46,8 @@ func (m *metric) chargeLandmarks(work int64) {
 	if l := m.landmarks; l == nil && u.unguided.Add(work) > price/eagerness || l != nil && l.wear.add(work, price, m.admitted) {
 		inBackground(&u.buildingLandmarks, m.renewLandmarks)
 	}
-	if m.hubs == nil && m.landmarks != nil && u.unlabelled.Add(work) > hubsPrice(m.graph)/eagerness {
+	// A network on which landmarks are weak has no hierarchy for labels either.
+	if m.hubs == nil && m.landmarks != nil && !m.landmarks.weak && u.unlabelled.Add(work) > hubsPrice(m.graph)/eagerness {
 		inBackground(&u.buildingHubs, m.renewHubs)
 	}
 }
