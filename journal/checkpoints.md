@@ -41,3 +41,9 @@ write about 155 MB each on average: 1.1 KB a report against 1.9, with 3/8 of the
 
 Reading 540 MB into a new process took 0.26 to 0.57 s in four runs. With small pages it took 0.42 to 0.50. Faulting each slab in on four threads, or not ahead at all,
 made no difference that four runs could show. Twice it took over 2 s, probably on memory that the host had taken back.
+
+## A wiped controller
+
+In the `wipe` drill on separate, busy machines it voted again after 2.84 s. Its log gave 0.33 s to start, 1.13 s to fetch and check the view, and 1.34 s for the checkpoint that
+a rejoin waits for. That last was 270 syncs, one for each 256 KiB. They are there to protect the syncs of votes, and it had none. Without them the checkpoint took 0.29 s, and
+the whole 2.02, against a target of 2. Those are one run each. What is left is mostly the transfer, beside handshakes and the storm's batches.

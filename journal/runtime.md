@@ -74,3 +74,7 @@ that are reused across the socket, the lanes and the log.
 
 Go has followed a cgroup's CPU limit by itself since 1.25, unless the program sets `GOMAXPROCS`, as this one did. It does not read the memory limit, and would not count the arena
 against it. `internal/memory` reads it with `automemlimit`, and gives Go nine tenths of it less the arena's slabs. That arithmetic is tested; no drill has run under a cgroup's limit.
+
+## Ten times the network
+
+One controller peaked at 2.95 GiB while all 120,000 switches booted, against a target of 2.5. By its huge pages about 1.2 GiB was the arena. The rest was Go's heap, of which I took no profile.
