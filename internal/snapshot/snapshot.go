@@ -88,7 +88,9 @@ func (s *Snapshot) writeManifest(w io.Writer, format uint32) error {
 }
 
 // Save durably creates or replaces a file with the snapshot.
-func (s *Snapshot) Save(disk vfs.FS, path string) error { return s.pace().WriteFile(disk, path, s.Write) }
+func (s *Snapshot) Save(disk vfs.FS, path string) error {
+	return s.pace().WriteFile(disk, path, s.Write)
+}
 
 // pace hurries the snapshot of a controller that has lost its memory. It cannot vote until that is saved,
 // so no vote waits for its log.
