@@ -52,6 +52,7 @@ These ran on a shared machine, where one program's figures swung by a factor of 
 | Long repairs of labels go on in the background | `leaf-spine` had lost its labels to each repair of a link between sites, and sent 35% of its searches to landmarks. Now it sends 1%, and its work fell from 31,600 to 16,500. |
 | No landmarks where they account for under 60% of the distances, and pruning by the other half's radius | Work on `random` from 42,200 to 19,900. They account for 48% there, and for 98% or more on the three others that I looked at. |
 | On `random`, only the distance from the waypoints under a policy | Dropped: four times as slow. |
+| Switches numbered along a space-filling curve, for locality | Dropped: no gain beyond the noise on `mesh` or `lattice`. |
 | Landmarks drawn towards the rim | Dropped. At best 8% less work on `mesh`, and 5% more on `lattice`. |
 
 ## When to build again
