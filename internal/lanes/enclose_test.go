@@ -43,9 +43,11 @@ func TestTheLeaderEnclosesNothingThatAVoterWouldRefuseOrThatItHasNotAcked(t *tes
 	v, unsealed := leading(t), chain(c2, 1, 100, "a")[0]
 	v.hear(SealedBatchMessage(1, 1, unsealed.ID, unsealed.wire, unsealed.sealedBy(c3, 1).Seal), c2)
 	v.convicted = c4
+	v.acked(chain(c5, 1, 100, "not held"), c5)
 	v.lanes[3].tokens.spend(v.time, Window, Window, 1)
 	v.giveSealed(chain(c4, 1, shortLength, "over its rate")...)
-	if v.wait(2 * limits.Interval); len(v.cutsSent()) != 0 {
+	v.acked(chain(c6, 1, 100, "due"), c2, c3, c4, c5)
+	if v.wait(2 * limits.Interval); len(v.cutsSent()) != 1 || len(v.lead.last.Batches) != 1 {
 		t.Errorf("it names %v", v.lead.last.Batches)
 	}
 }
