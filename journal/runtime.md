@@ -77,4 +77,4 @@ against it. `internal/memory` reads it with `automemlimit`, and gives Go nine te
 
 ## Ten times the network
 
-One controller peaked at 2.95 GiB while all 120,000 switches booted, against a target of 2.5. By its huge pages about 1.2 GiB was the arena. The rest was Go's heap, of which I took no profile.
+One controller reached 3.04 GiB while all 120,000 switches booted, against a target of 2.5. On those busy hosts the boot had not ended after about seven minutes, and I stopped it, so no storm or wipe was timed. By its huge pages about 1.2 GiB was the arena. The rest was Go's heap, of which I took no profile.
