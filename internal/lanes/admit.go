@@ -29,7 +29,7 @@ type heldCut[P any] struct {
 	due      int
 	admitted bool
 	// enclosed holds the batches that the leader sent with it, by their places in it, until its admission.
-	enclosed []*content[P]
+	enclosed []enclosure[P]
 	// batches are those that it names, from its admission until a little after its block is final. One that the lane had passed is nil.
 	batches []*batch[P]
 	// seen is the number of retries when it was admitted.
@@ -57,6 +57,8 @@ type cuts[P any] struct {
 	parsed []int
 	// equivocated is set once the leader has signed two rival cuts, and misopened once it has signed a false opening.
 	equivocated, misopened bool
+	// unsealed is set once it has enclosed a batch that the owner did not seal.
+	unsealed bool
 }
 
 func newCuts[P any](now time.Duration, n int) cuts[P] {
@@ -159,8 +161,8 @@ func (t *Term[P]) proposal(c *heldCut[P]) *pb.Block {
 	return &pb.Block{Header: proposal(t.leader(), c.Wire, c.Hash), Signature: c.signed.Signature}
 }
 
-// Lied reports whether the leader has signed two rival cuts, or a false opening.
-func (t *Term[P]) Lied() bool { return t.cuts.equivocated || t.cuts.misopened }
+// Lied reports whether the leader has signed two rival cuts or a false opening, or has enclosed what it may not.
+func (t *Term[P]) Lied() bool { return t.cuts.equivocated || t.cuts.misopened || t.cuts.unsealed }
 
 // admitNext admits the cuts that pass the voter's own tests. One that fails waits.
 func (t *Term[P]) admitNext() {
@@ -187,7 +189,7 @@ func (c *heldCut[P]) follows(parent *heldCut[P]) bool {
 func (t *Term[P]) allDue(c *heldCut[P]) bool {
 	for ; c.due < len(c.Batches); c.due++ {
 		id := c.Batches[c.due]
-		if b := t.laneOf(id.Owner).find(id); (b == nil || b.dueAt == Never) && c.enclosure(c.due) == nil {
+		if b := t.laneOf(id.Owner).find(id); (b == nil || b.dueAt == Never) && !t.encloses(c, c.due) {
 			return false
 		}
 	}

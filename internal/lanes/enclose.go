@@ -31,6 +31,9 @@ func (t *Term[P]) sealed(id *ID, seal []byte) bool {
 	return roster.Key(id.Owner).Verify(keys.Seal, roster.Cluster, sealDigest(t.epoch(), t.config.Term, id), seal)
 }
 
+// mostEnclosed is as many batches as honest lanes get in an interval. Each may cost a voter a signature check on its loop.
+func (t *Term[P]) mostEnclosed() int { return len(t.lanes) * int(t.limits.Interval/t.limits.Tick+1) }
+
 // enclose adds sealed batches to a cut while it stays short. The lanes take turns.
 func (t *Term[P]) enclose(d *draft) {
 	for added := true; added; {
@@ -38,7 +41,7 @@ func (t *Term[P]) enclose(d *draft) {
 		for turn := range t.lanes {
 			i := (turn + int(t.lead.last.Wire.Height%uint64(len(t.lanes)))) % len(t.lanes) //nolint:gosec // It is below n.
 			b := t.lanes[i].nextSealed(&d.to[i], t.self)
-			if b == nil || d.length+b.Length > enclosingLength {
+			if b == nil || d.length+b.Length > enclosingLength || len(d.enclosed) == t.mostEnclosed() {
 				continue
 			}
 			if i != t.self && !t.sealed(&b.ID, b.seal) {
@@ -64,39 +67,58 @@ func (l *lane[P]) nextSealed(at *Position, member int) *batch[P] {
 
 var errEnclosure = errors.New("a cut encloses what it may not")
 
+// enclosure is a batch that came with a cut.
+type enclosure[P any] struct {
+	*content[P]
+	// seal has yet to be checked, if the batch did not come from its owner.
+	seal      []byte
+	fromOwner bool
+}
+
 // takeEnclosed keeps the batches that come with a cut. Most have come from their owners already, and need no check.
 func (t *Term[P]) takeEnclosed(peer int, c *heldCut[P], enclosed []*pb.LaneBatch) error {
 	if len(enclosed) == 0 || c.enclosed != nil || c.admitted {
 		return nil
 	}
-	if t.lanes[peer].owner != t.leader() || c.Length > enclosingLength || len(enclosed) > len(c.Batches) {
+	if t.lanes[peer].owner != t.leader() || c.Length > enclosingLength || len(enclosed) > t.mostEnclosed() {
 		return errEnclosure
 	}
-	c.enclosed = make([]*content[P], len(c.Batches))
+	c.enclosed = make([]enclosure[P], len(c.Batches))
 	for _, m := range enclosed {
 		id, _ := parseID(m.GetId()) // No cut names the zero ID.
 		i := slices.Index(c.Batches, id)
-		if i < 0 {
+		if i < 0 || len(m.Seal) != keys.SignatureSize {
 			return errEnclosure
 		}
 		if b := t.laneOf(id.Owner).find(id); b != nil && b.content != nil {
-			c.enclosed[i] = b.content
+			c.enclosed[i] = enclosure[P]{content: b.content, fromOwner: true}
 			continue
 		}
-		if !t.sealed(&id, m.Seal) {
-			return errEnclosure
-		}
-		var err error
-		if c.enclosed[i], err = t.unpack(&id, m.Batch); err != nil {
+		content, err := t.unpack(&id, m.Batch)
+		if err != nil {
 			return err
 		}
+		c.enclosed[i] = enclosure[P]{content: content, seal: m.Seal}
 	}
 	return nil
+}
+
+// encloses reports whether a cut came with one of its batches, under the owner's seal. It is asked only of the next
+// cut to admit, so a leader cannot have seals checked faster than it gets cuts admitted.
+func (t *Term[P]) encloses(c *heldCut[P], i int) bool {
+	if c.enclosure(i) == nil {
+		return false
+	}
+	if e := &c.enclosed[i]; !e.fromOwner && !t.sealed(&c.Batches[i], e.seal) {
+		e.content, t.cuts.unsealed = nil, true
+		return false
+	}
+	return true
 }
 
 func (c *heldCut[P]) enclosure(i int) *content[P] {
 	if c.enclosed == nil {
 		return nil
 	}
-	return c.enclosed[i]
+	return c.enclosed[i].content
 }

@@ -74,6 +74,10 @@ func TestALeaderCannotWriteIntoAnothersLaneOrEncloseMuch(t *testing.T) {
 	first, b, long := opening(), chain(c2, 1, 100, "a")[0], chain(c2, 1, enclosingLength+1, "long")[0]
 	altered := b.sealedBy(c2, 1)
 	altered.Batch = long.wire
+	many, sealed := chain(c2, 22, MinLength, "many"), []*pb.LaneBatch(nil)
+	for _, b := range many {
+		sealed = append(sealed, b.sealedBy(c2, 1))
+	}
 	for name, c := range map[string]struct {
 		from ident.Member
 		m    *pb.PeerMessage
@@ -83,12 +87,34 @@ func TestALeaderCannotWriteIntoAnothersLaneOrEncloseMuch(t *testing.T) {
 		"other content":         {c1, first.child(b).enclosing(altered)},
 		"a batch not named":     {c1, first.child(b).enclosing(long.sealedBy(c2, 1))},
 		"a long cut":            {c1, first.child(long).enclosing(long.sealedBy(c2, 1))},
+		"too many":              {c1, first.child(many...).enclosing(sealed...)},
 		"a voter that encloses": {c3, first.child(b).enclosing(b.sealedBy(c2, 1))},
 	} {
 		v, _ := opened(t)
 		err := v.Receive(0, c.from, c.m.GetLane())
-		if v.flush(); err == nil || len(v.cutsSent()) != 1 {
+		if v.flush(); err == nil && !v.Lied() || len(v.cutsSent()) != 1 {
 			t.Errorf("%s passes", name)
 		}
+	}
+}
+
+func TestTheLeaderEnclosesNoMoreBatchesThanAVoterTakes(t *testing.T) {
+	v := leading(t)
+	v.giveSealed(chain(c5, 1, 100, "first")...)
+	v.giveSealed(chain(c2, 40, MinLength, "many")...)
+	if v.wait(limits.Interval); len(v.lead.last.Batches) != 21 {
+		t.Errorf("it names %d", len(v.lead.last.Batches))
+	}
+}
+
+// A false seal shows that it was checked.
+func TestSealsAreCheckedOnlyForTheNextCutToAdmit(t *testing.T) {
+	v, first := opened(t)
+	b, next := chain(c2, 1, 100, "a")[0], first.child()
+	if v.hear(next.child(b).enclosing(b.sealedBy(c1, 1)), c1); v.Lied() {
+		t.Error("it checked a seal ahead of its turn")
+	}
+	if v.hear(next.message, c1); !v.Lied() {
+		t.Error("the false seal passes")
 	}
 }

@@ -36,7 +36,7 @@ var bugs = []bug{
 	{"batches that are never sent again", "internal/lanes/term.go", "\tt.resendBatches()\n", ""},
 	{"a lane's clock that never runs", "internal/pace/judge.go", "case now-owed >= deadline:", "case false:"},
 	{"an epoch left without its last blocks", "internal/replica/epoch.go", "changes, memory := next.Since(r.roster().Epoch), old.Memory()", "changes, memory := next.Since(r.roster().Epoch), old.Memory()\nmemory.Blocks = nil"},
-	{"an enclosed batch that needs no seal", "internal/lanes/enclose.go", "if !t.sealed(&id, m.Seal) {", "if false {"},
+	{"an enclosed batch that needs no seal", "internal/lanes/enclose.go", "!e.fromOwner && !t.sealed(&c.Batches[i], e.seal) {", "false {"},
 	{"padding that is kept", "internal/cert/bare.go", "if padded {", "if false {"},
 	{"block time that cannot come back", "internal/blocktime/blocktime.go", "if wary || ", "if true || "},
 }
