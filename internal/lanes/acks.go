@@ -63,7 +63,7 @@ func (t *Term[P]) count(l *lane[P], b *batch[P], member int, holds bool) {
 // ack makes the controller's own ack.
 func (t *Term[P]) ack(l *lane[P], b *batch[P], holds bool) {
 	if !b.ackers.has(t.self) {
-		l.acked[b.to], l.stirred = true, true
+		l.acked[b.to], l.stirred = b, true
 		// Echoes are charged too, or an owner could draw on each voter's tokens with other batches.
 		l.tokens.spend(t.now, b.Length, Window, t.rate(l))
 	}
@@ -106,7 +106,7 @@ func (t *Term[P]) ackHeld(l *lane[P]) {
 		case b.holders.has(t.self):
 			return true
 		case b.ackers.has(t.self):
-		case short || !b.within(l.final) || b.From != l.final && !l.acked[b.From]:
+		case short || !b.within(l.final) || b.From != l.final && l.acked[b.From] == nil:
 			return false
 		case !t.reached(l.tokens.readyAt(t.now, b.Length, Window, rate)):
 			short = true

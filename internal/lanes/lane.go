@@ -29,7 +29,7 @@ type batch[P any] struct {
 	// served are the peers that have fetched it since the retry numbered servedIn.
 	served   members
 	servedIn int
-	// gone is set once the lane has passed it, or has taken another branch.
+	// gone is set once the lane has passed it.
 	gone bool
 }
 
@@ -50,8 +50,8 @@ type lane[P any] struct {
 	unacked []*batch[P]
 	// stirred is set when one of them may have become fit for an ack.
 	stirred bool
-	// acked holds the positions after the batches that this controller has acked.
-	acked  map[Position]bool
+	// acked holds the batches that this controller has acked, by the positions after them.
+	acked  map[Position]*batch[P]
 	tokens tokenBucket
 	// The batches taken from the owner count against its room, and each peer's acks against that peer's.
 	heldCount  int
@@ -104,31 +104,30 @@ func (l *lane[P]) hasRoom(id *ID) bool {
 	return l.heldCount < heldWindows*WindowBatches && l.heldLength+id.Length <= heldWindows*Window
 }
 
-// advance moves the final position, and forgets what it passes and the branches that lost.
+// advance moves the final position, and forgets what it passes. The rest of a branch that lost stays until the
+// lane is as long. It is not traced from its start, since anyone can make up an id that leads into the true branch.
 func (l *lane[P]) advance(final Position) {
 	if final == l.final {
 		return
 	}
 	l.final, l.stirred = final, true
-	var lost map[Position]bool
 	for _, b := range l.batches {
-		if b.gone = l.passed(&b.ID) || lost[b.From]; !b.gone {
-			continue
+		if b.From.Count > final.Count {
+			break
 		}
-		if b.to.Count > final.Count {
-			if lost == nil {
-				lost = map[Position]bool{}
-			}
-			lost[b.to] = true
+		if b.gone = l.passed(&b.ID); b.gone {
+			l.release(b)
 		}
-		l.release(b)
 	}
 	gone := func(b *batch[P]) bool { return b.gone }
 	l.batches, l.due, l.unacked = slices.DeleteFunc(l.batches, gone), slices.DeleteFunc(l.due, gone), slices.DeleteFunc(l.unacked, gone)
 }
 
 func (l *lane[P]) release(b *batch[P]) {
-	delete(l.acked, b.to)
+	// An id that a liar made up may end at the same position as a true one.
+	if l.acked[b.to] == b {
+		delete(l.acked, b.to)
+	}
 	if b.charged {
 		l.heldCount, l.heldLength = l.heldCount-1, l.heldLength-b.Length
 	}

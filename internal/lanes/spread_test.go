@@ -89,6 +89,24 @@ func TestAnOwnerHasRoomForTwoWindowsAndGetsBackThatOfABranchThatLost(t *testing.
 	}
 }
 
+func TestAnAckOfNothingMakesNobodyForgetAnHonestLane(t *testing.T) {
+	v, first := opened(t)
+	lane := chain(c2, 4, 100, "a")
+	twin := lane[1]
+	twin.From.End, twin.Length = twin.From.End+1, twin.Length-1
+	v.give(lane[:2]...)
+	v.acked([]parcel{twin}, c3)
+	v.acked(lane[:3], c2, c4)
+	cut := v.final(first.child(lane[0]))
+	if v.give(lane[2:]...); v.ackedPrefix(lane) != 4 {
+		t.Errorf("it acks only %d batches", v.ackedPrefix(lane))
+	}
+	v.acked(lane, c5, c6)
+	if v.confirmed(cut.child(lane[1])); v.Owed() != v.time {
+		t.Error("the leader owes nothing for the third batch")
+	}
+}
+
 func TestThreeAcksAreEchoedAndFiveMakeABatchDue(t *testing.T) {
 	v, _ := opened(t)
 	lane, idle := chain(c2, 1, 100, "a"), v.Owed()

@@ -110,7 +110,7 @@ func NewTerm[P any](now time.Duration, config Config[P], before *Term[P]) *Term[
 		now: now, lanes: make([]lane[P], roster.N()), cuts: newCuts[P](now, roster.N()), out: Output[P]{Wake: Never},
 	}
 	for i, m := range roster.Members {
-		t.lanes[i] = lane[P]{owner: m.ID, acks: make([]int, roster.N()), since: now, acked: map[Position]bool{}}
+		t.lanes[i] = lane[P]{owner: m.ID, acks: make([]int, roster.N()), since: now, acked: map[Position]*batch[P]{}}
 		if i != t.self {
 			t.others = append(t.others, m.ID)
 		}

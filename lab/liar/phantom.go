@@ -12,7 +12,8 @@ import (
 const phantomEvery = 25 * time.Millisecond
 
 // phantom says that it holds every batch that it hears of, and serves none when asked. It also acks batches of
-// its own that it sends to nobody. The aim is a cut that names data which nobody can get.
+// its own that it sends to nobody. The aim is a cut that names data which nobody can get. And it acks a twin
+// of each honest batch, so that voters would drop the true branch along with the twin's.
 type phantom struct {
 	heard []lanes.ID
 	next  time.Time
@@ -26,7 +27,12 @@ func (a *phantom) hear(s *scene, e replica.Event) replica.Event {
 	}
 	for _, id := range s.acked(r.Message) {
 		if id.Owner == r.From {
-			a.heard = append(a.heard, id)
+			// The twin does not exist. It is shorter and starts later, and so ends at the same position.
+			twin := id
+			twin.From.End, twin.Length = id.From.End+1, id.Length-1
+			if a.heard = append(a.heard, id); twin.Length >= lanes.MinLength {
+				a.heard = append(a.heard, twin)
+			}
 		}
 	}
 	return e
