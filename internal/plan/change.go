@@ -143,8 +143,32 @@ func (p *Plan) VerifyChange(body []byte) error {
 	if !c.OnCall && c.Content != p.Content() {
 		return errors.New("the operators were shown a false copy of the plan when they signed this change")
 	}
-	_, err = p.After(c)
-	return err
+	return p.prepare(c)
+}
+
+// prepare does beforehand all that applying a change asks of the plan. Reports wait while its block is made,
+// but not while it is verified. A second caller waits for the first, and does not repeat the work.
+func (p *Plan) prepare(c *Change) error {
+	p.preparing.Lock()
+	defer p.preparing.Unlock()
+	next, err := p.After(c)
+	if err != nil || p.prepared(next) != nil {
+		return err
+	}
+	var records [][2][]byte
+	for key, value := range Diff(p, next) {
+		records = append(records, [2][]byte{key, value})
+	}
+	p.applied.Store(&successor{c.Digest(), next.parts, records})
+	return nil
+}
+
+// prepared returns the records that turn p into next, if prepare has made them.
+func (p *Plan) prepared(next *Plan) [][2][]byte {
+	if known := p.applied.Load(); known != nil && known.parts.head.Latest == next.head.Latest {
+		return known.records
+	}
+	return nil
 }
 
 func (p *Plan) verifySigners(c *Change) error {
@@ -177,6 +201,8 @@ func (p *Plan) Apply(body []byte) (*Plan, error) {
 type successor struct {
 	change ident.Hash
 	parts  parts
+	// records are those of Diff, or nil.
+	records [][2][]byte
 }
 
 // After is Apply for a parsed change.
@@ -199,7 +225,7 @@ func (p *Plan) After(c *Change) (*Plan, error) {
 	if !next.sameLayout(p) {
 		next.layout = new(layout)
 	}
-	p.applied.Store(&successor{digest, next.parts})
+	p.applied.Store(&successor{change: digest, parts: next.parts})
 	return next, nil
 }
 

@@ -17,6 +17,12 @@ func Diff(old, next *Plan) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		open := true
 		put := func(key, value []byte) { open = open && yield(key, value) }
+		if records := old.prepared(next); records != nil {
+			for _, r := range records {
+				put(r[0], r[1])
+			}
+			return
+		}
 		diffSorted(old.access, next.access, compareAccess, Access.record, put,
 			func(a Access) []byte { return append([]byte{accessTag}, a.Key[:]...) })
 		for _, c := range next.controllers[min(len(old.controllers), len(next.controllers)):] {

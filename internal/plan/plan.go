@@ -10,6 +10,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +37,8 @@ type Policy = netfile.Policy
 type Plan struct {
 	parts
 	// applied lets Apply reuse the work of VerifyChange.
-	applied atomic.Pointer[successor]
+	applied   atomic.Pointer[successor]
+	preparing sync.Mutex
 }
 
 // parts is a plan's content. An edit copies each part that it touches.

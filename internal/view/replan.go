@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/costs"
 	"github.com/cairn-sdn/cairn/internal/ident"
@@ -57,17 +59,36 @@ func (ed *Editor) replan(next *plan.Plan) {
 // rewire moves the costs to the links' new ids, and prices and judges the links that changed.
 func (ed *Editor) rewire(old *plan.Plan) {
 	if !ed.keepsLinks() {
-		ed.reprice(compareWiring(old, ed.plan, func(_, _ uint32) {}))
+		ed.reprice(ed.cabled(compareWiring(old, ed.plan, func(_, _ uint32) {})))
 		return
 	}
 	before := ed.costs.Table()
 	ed.costs = costs.New(ed.plan.NumLinks()).Edit()
 	ed.noteUnvouched(ed.costs)
-	changed := compareWiring(old, ed.plan, func(was, is uint32) { ed.costs.Set(is, before.At(was)) })
+	changed := ed.cabled(compareWiring(old, ed.plan, func(was, is uint32) { ed.costs.Set(is, before.At(was)) }))
 	ed.reprice(changed)
 	for _, l := range changed {
 		ed.reassess(l.A, l.APort)
 	}
+}
+
+// cabled leaves out the links whose ports give the plan nothing to act on, as those of a link that is planned
+// before it is cabled. Looking at the ports is most of the work of a large change, and is spread over the cores.
+func (ed *Editor) cabled(links []plan.Link) []plan.Link {
+	const linksPerWorker = 512
+	ed.flush()
+	shares := slices.Collect(slices.Chunk(links, max(len(links)/runtime.GOMAXPROCS(0)+1, linksPerWorker)))
+	var wg sync.WaitGroup
+	for i := range shares {
+		wg.Go(func() {
+			shares[i] = slices.DeleteFunc(shares[i], func(l plan.Link) bool {
+				a := ed.state.Port(l.A, l.APort)
+				return !a.SaysUp() && !a.PlanCost && !ed.state.Port(l.B, l.BPort).PlanCost
+			})
+		})
+	}
+	wg.Wait()
+	return slices.Concat(shares...)
 }
 
 // compareWiring returns the links that came, went or changed, and calls kept with both ids of each other
