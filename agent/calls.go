@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/receipt"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
 // spareGrace is how long a spare handshake may still take once the switch depends on it.

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/receipt"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
 func TestASwitchNeverDependsForLongOnASpareHandshake(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/transport"
-	"github.com/cairn-sdn/cairn/lab/notary"
-	"github.com/cairn-sdn/cairn/lab/wan"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
+	"github.com/cairn-sdn/cairn/lab/kit/notary"
 )
 
 // uplink is a switch's way to its homes. Whatever a cut touches stays dead, as if TCP's backoff had

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/reporter"
-	"github.com/cairn-sdn/cairn/internal/transport"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
 // handOver is how much longer a switch keeps a former home than it may take to dial the new one.

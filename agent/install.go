@@ -3,7 +3,7 @@ package agent
 import (
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/decision"
+	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/decision"
-	"github.com/cairn-sdn/cairn/internal/reporter"
+	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
 // runner drives the machine of a running agent. Whichever goroutine has something for the machine takes

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/lab/gen"
-	"github.com/cairn-sdn/cairn/lab/standin"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
 
 // BenchmarkReads runs a client and all seven controllers' APIs in one process, on the reference network.

@@ -11,8 +11,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cairn-sdn/cairn/internal/elapsed"
-	"github.com/cairn-sdn/cairn/internal/remote"
+	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

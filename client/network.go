@@ -3,10 +3,10 @@ package client
 import (
 	"context"
 
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/lookup"
-	"github.com/cairn-sdn/cairn/internal/merkle"
-	"github.com/cairn-sdn/cairn/internal/plan"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
 // Network is every switch, link and policy at one version.

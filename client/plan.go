@@ -7,11 +7,11 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/fact"
-	"github.com/cairn-sdn/cairn/internal/lookup"
-	"github.com/cairn-sdn/cairn/internal/merkle"
-	"github.com/cairn-sdn/cairn/internal/plan"
-	"github.com/cairn-sdn/cairn/internal/sealed"
+	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
 // Cairn's own tools take the whole of a plan out of these.

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/fact"
-	"github.com/cairn-sdn/cairn/internal/lookup"
-	"github.com/cairn-sdn/cairn/internal/merkle"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/lab/standin"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
 )
 
 func TestNoInternalTypeCanBeReachedFromAClient(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/lab/standin"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
 )
 
 func open(tb testing.TB, cluster *standin.Cluster, options ...client.Option) *client.Client {

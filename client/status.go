@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/placement"
+	"github.com/cairn-sdn/cairn/internal/setup/placement"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -1,5 +1,5 @@
 /*
- * The ordering rules of internal/consensus, shared by every model here.
+ * The ordering rules of internal/replica/consensus, shared by every model here.
  *
  * A run first picks a tree of BLOCKS blocks, each with a term. Every one of them counts as
  * proposed, so every leader may lie in any way. The LIARS vote for everything and hand over any

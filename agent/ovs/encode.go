@@ -7,9 +7,9 @@ import (
 	"net"
 	"net/netip"
 
-	"github.com/cairn-sdn/cairn/internal/evidence"
-	"github.com/cairn-sdn/cairn/internal/openflow"
-	"github.com/cairn-sdn/cairn/internal/rule"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

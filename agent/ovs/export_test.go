@@ -1,7 +1,7 @@
 package ovs
 
 import (
-	"github.com/cairn-sdn/cairn/internal/openflow"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

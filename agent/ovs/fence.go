@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/openflow"
-	"github.com/cairn-sdn/cairn/internal/rule"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
 // The fence drops every labelled frame that no gate has admitted, since a host could claim with a label to

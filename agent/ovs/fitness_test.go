@@ -13,9 +13,9 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/ovs"
-	"github.com/cairn-sdn/cairn/internal/found"
-	"github.com/cairn-sdn/cairn/internal/netfile"
-	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 // refusal runs an agent that has no controllers in reach, and returns why it gave up.

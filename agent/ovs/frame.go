@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/openflow"
-	"github.com/cairn-sdn/cairn/internal/rule"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
 // A link frame is an Ethernet header, a format byte, the payload's length, the payload and padding.

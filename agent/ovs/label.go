@@ -1,7 +1,7 @@
 package ovs
 
 import (
-	"github.com/cairn-sdn/cairn/internal/openflow"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
 // A path label has 64 bits, more than a flow can match in a stack of MPLS labels. So the low 20

@@ -17,10 +17,10 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/ovs"
-	"github.com/cairn-sdn/cairn/internal/evidence"
-	"github.com/cairn-sdn/cairn/internal/openflow"
-	"github.com/cairn-sdn/cairn/internal/rule"
-	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )

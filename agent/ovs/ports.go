@@ -1,6 +1,6 @@
 package ovs
 
-import "github.com/cairn-sdn/cairn/internal/openflow"
+import "github.com/cairn-sdn/cairn/internal/switches/openflow"
 
 // portTable is a bridge's ports. The plan and the view know them by name alone, since a number may
 // pass to another port.

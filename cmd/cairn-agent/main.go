@@ -6,8 +6,8 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/ovs"
-	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/program"
+	"github.com/cairn-sdn/cairn/internal/process/program"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
 
 func main() { program.Main(command()) }

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/install"
-	"github.com/cairn-sdn/cairn/internal/netfile"
+	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 

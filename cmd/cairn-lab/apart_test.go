@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cairn-sdn/cairn/lab/apart"
-	"github.com/cairn-sdn/cairn/lab/must"
-	"github.com/cairn-sdn/cairn/lab/result"
-	"github.com/cairn-sdn/cairn/lab/runfolder"
-	"github.com/cairn-sdn/cairn/lab/wan"
+	"github.com/cairn-sdn/cairn/lab/check/result"
+	"github.com/cairn-sdn/cairn/lab/drill/apart"
+	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 func TestTwoMachinesPlayADrillFromTheirHostNames(t *testing.T) {

@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/lab/bench/timing"
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/drill"
-	"github.com/cairn-sdn/cairn/lab/gen"
 	"github.com/cairn-sdn/cairn/lab/ovs"
 	"github.com/cairn-sdn/cairn/lab/sim"
-	"github.com/cairn-sdn/cairn/lab/timing"
+	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
 
 func root() *cobra.Command {

@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/lab/clock"
-	"github.com/cairn-sdn/cairn/lab/must"
-	"github.com/cairn-sdn/cairn/lab/result"
+	"github.com/cairn-sdn/cairn/lab/check/result"
+	"github.com/cairn-sdn/cairn/lab/drill/clock"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 // asLab makes the test binary stand in for cairn-lab, which starts itself again for each process.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 // install puts a program where this bench's commands will find it. A process that runs keeps the one it has.

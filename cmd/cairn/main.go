@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-sdn/cairn/internal/program"
+	"github.com/cairn-sdn/cairn/internal/process/program"
 )
 
 func main() { program.Main(rootCommand()) }

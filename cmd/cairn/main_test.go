@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/lab/rig"
+	"github.com/cairn-sdn/cairn/lab/kit/rig"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -3,10 +3,10 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/memory"
 	"github.com/cairn-sdn/cairn/internal/mirror"
-	"github.com/cairn-sdn/cairn/internal/program"
+	"github.com/cairn-sdn/cairn/internal/process/memory"
+	"github.com/cairn-sdn/cairn/internal/process/program"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
 
 func mirrorCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/netfile"
-	"github.com/cairn-sdn/cairn/lab/notary"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/notary"
 )
 
 func TestTwoToysGetTheirLinkAndFlowsCertified(t *testing.T) {

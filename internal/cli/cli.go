@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/cli/importer"
 	"github.com/cairn-sdn/cairn/internal/cli/operate"
 	"github.com/cairn-sdn/cairn/internal/cli/read"
 	"github.com/cairn-sdn/cairn/internal/cli/repair"
-	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/importer"
-	"github.com/cairn-sdn/cairn/internal/program"
+	"github.com/cairn-sdn/cairn/internal/process/program"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
 
 // ConfigVariable names the environment variable that stands in for --config.

@@ -15,9 +15,9 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cli"
 	"github.com/cairn-sdn/cairn/internal/controller"
-	"github.com/cairn-sdn/cairn/internal/durable"
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/internal/vfs"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
 // freezer is the real disk, with syncs that neither fail nor return while it is locked.

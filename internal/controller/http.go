@@ -9,9 +9,9 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/internal/transport"
-	"github.com/cairn-sdn/cairn/internal/web"
 )
 
 // stuckAfter is how long the loop may go without a turn before the process counts as unhealthy.

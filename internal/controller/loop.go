@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/alarm"
+	"github.com/cairn-sdn/cairn/internal/process/alarm"
 )
 
 const (

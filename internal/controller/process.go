@@ -3,8 +3,8 @@ package controller
 import (
 	"log/slog"
 
-	"github.com/cairn-sdn/cairn/internal/plan"
-	"github.com/cairn-sdn/cairn/internal/reporter"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
 // reservedFiles is what the log, the peers, their handshakes and the monitoring may need.

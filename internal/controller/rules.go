@@ -3,9 +3,9 @@ package controller
 import (
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/dispatch"
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/mesh"
+	"github.com/cairn-sdn/cairn/internal/controller/dispatch"
+	"github.com/cairn-sdn/cairn/internal/controller/mesh"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/mesh"
+	"github.com/cairn-sdn/cairn/internal/controller/mesh"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cairn-sdn/cairn/internal/alarm"
-	"github.com/cairn-sdn/cairn/internal/durable"
+	"github.com/cairn-sdn/cairn/internal/process/alarm"
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/internal/store"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -8,7 +8,7 @@ import (
 )
 
 // pure are the packages that the simulator replays from a seed.
-var pure = internal("accuse blocktime catchup cert consensus costs durable evidence fact derive home lanes merkle pace plan replica reporter route view")
+var pure = internal("replica replica/blocktime replica/catchup replica/consensus replica/derive replica/durable replica/home replica/lanes replica/pace signed/cert signed/evidence state/accuse state/costs state/fact state/merkle state/plan state/route state/view switches/reporter")
 
 func internal(names string) (packages []string) {
 	for name := range strings.FieldsSeq(names) {
@@ -43,19 +43,19 @@ func TestPurePackagesUseNoClockSocketDiskOrGlobalRandomness(t *testing.T) {
 			}
 		}
 	}
-	s.forbid(t, pure, internal("config mesh store transport versions vfs"))
+	s.forbid(t, pure, internal("controller/mesh net/transport query/versions setup/config storage/store storage/vfs"))
 }
 
 func TestOrderingAndTheViewKnowNothingOfEachOther(t *testing.T) {
 	s := readSource(t)
-	s.forbid(t, internal("consensus"), internal("evidence fact plan route view"))
-	s.forbid(t, internal("view"), internal("consensus derive home lanes pace replica"))
+	s.forbid(t, internal("replica/consensus"), internal("signed/evidence state/fact state/plan state/route state/view"))
+	s.forbid(t, internal("state/view"), internal("replica replica/consensus replica/derive replica/home replica/lanes replica/pace"))
 }
 
 func TestSwitchesAndReadersHoldNoneOfAControllersLogic(t *testing.T) {
 	s := readSource(t)
-	s.forbid(t, []string{"agent", "client", "cmd/cairn-agent"}, internal("consensus controller replica store"))
-	s.forbid(t, []string{"agent", "cmd/cairn-agent"}, internal("view"))
+	s.forbid(t, []string{"agent", "client", "cmd/cairn-agent"}, internal("controller replica replica/consensus storage/store"))
+	s.forbid(t, []string{"agent", "cmd/cairn-agent"}, internal("state/view"))
 }
 
 func TestOnlyTheLabImportsTheLab(t *testing.T) {
@@ -73,9 +73,9 @@ func TestOnlyTheLabImportsTheLab(t *testing.T) {
 func TestTheCheckerSharesOnlySchemasAndFileReaders(t *testing.T) {
 	s := readSource(t)
 	for _, imported := range s.imports(t, "lab/check") {
-		if !slices.Contains([]string{"proto/pb", "internal/netfile", "lab/history", "lab/workload"}, imported) {
+		if !slices.Contains([]string{"proto/pb", "internal/state/netfile", "lab/check/history", "lab/workload"}, imported) {
 			t.Errorf("the checker imports %s", imported)
 		}
 	}
-	s.forbid(t, []string{"lab/check"}, internal("accuse cert consensus fact merkle plan route view"))
+	s.forbid(t, []string{"lab/check"}, internal("replica/consensus signed/cert state/accuse state/fact state/merkle state/plan state/route state/view"))
 }

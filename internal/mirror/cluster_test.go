@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/config"
 	"github.com/cairn-sdn/cairn/internal/controller"
-	"github.com/cairn-sdn/cairn/lab/must"
-	"github.com/cairn-sdn/cairn/lab/rig"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/rig"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

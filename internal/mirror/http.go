@@ -14,9 +14,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/api"
-	"github.com/cairn-sdn/cairn/internal/console"
-	"github.com/cairn-sdn/cairn/internal/web"
+	"github.com/cairn-sdn/cairn/internal/mirror/console"
+	"github.com/cairn-sdn/cairn/internal/net/web"
+	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )

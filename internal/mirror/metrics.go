@@ -5,7 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/cairn-sdn/cairn/internal/versions"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
 )
 
 type metrics struct {

@@ -13,15 +13,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cairn-sdn/cairn/internal/archive"
-	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/durable"
-	"github.com/cairn-sdn/cairn/internal/follow"
-	"github.com/cairn-sdn/cairn/internal/transport"
-	"github.com/cairn-sdn/cairn/internal/versions"
-	"github.com/cairn-sdn/cairn/internal/vfs"
-	"github.com/cairn-sdn/cairn/internal/web"
+	"github.com/cairn-sdn/cairn/internal/mirror/archive"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/net/web"
+	"github.com/cairn-sdn/cairn/internal/query/follow"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
 const (

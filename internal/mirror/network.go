@@ -6,9 +6,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cairn-sdn/cairn/internal/api"
-	"github.com/cairn-sdn/cairn/internal/lookup"
-	"github.com/cairn-sdn/cairn/internal/versions"
+	"github.com/cairn-sdn/cairn/internal/query/api"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

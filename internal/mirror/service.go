@@ -8,12 +8,12 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cairn-sdn/cairn/internal/api"
-	"github.com/cairn-sdn/cairn/internal/archive"
-	"github.com/cairn-sdn/cairn/internal/follow"
-	"github.com/cairn-sdn/cairn/internal/lookup"
-	"github.com/cairn-sdn/cairn/internal/routers"
-	"github.com/cairn-sdn/cairn/internal/versions"
+	"github.com/cairn-sdn/cairn/internal/mirror/archive"
+	"github.com/cairn-sdn/cairn/internal/query/api"
+	"github.com/cairn-sdn/cairn/internal/query/follow"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/query/routers"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/evidence"
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/view/viewtest"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
 
 // BenchmarkLoop gives the time that one of seven controllers spends in Step and Flush, which nothing else can

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/consensus"
-	"github.com/cairn-sdn/cairn/internal/derive"
-	"github.com/cairn-sdn/cairn/internal/durable"
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/lanes"
-	"github.com/cairn-sdn/cairn/internal/view"
+	"github.com/cairn-sdn/cairn/internal/replica/consensus"
+	"github.com/cairn-sdn/cairn/internal/replica/derive"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/consensus"
-	"github.com/cairn-sdn/cairn/internal/derive"
+	"github.com/cairn-sdn/cairn/internal/replica/consensus"
+	"github.com/cairn-sdn/cairn/internal/replica/derive"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 )
 
 // maxDrafts keeps one block waiting behind the one that is being made. Making blocks is the one step that

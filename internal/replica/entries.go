@@ -4,12 +4,12 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/derive"
-	"github.com/cairn-sdn/cairn/internal/evidence"
-	"github.com/cairn-sdn/cairn/internal/home"
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/lanes"
-	"github.com/cairn-sdn/cairn/internal/view"
+	"github.com/cairn-sdn/cairn/internal/replica/derive"
+	"github.com/cairn-sdn/cairn/internal/replica/home"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/derive"
-	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/replica/derive"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -20,7 +20,9 @@ type ban struct {
 // offence records something that no honest peer does, and stops listening to that peer for two promises.
 // So a liar can make a controller do costly work in vain only about once a second. Getting no answers,
 // it also turns stale, and its switches use other homes.
-func (r *Replica) offence(member ident.Member, err error) { r.punish(Offence{Member: member, Err: err}) }
+func (r *Replica) offence(member ident.Member, err error) {
+	r.punish(Offence{Member: member, Err: err})
+}
 
 // punish is offence, but a contained one bans only until its sender is convicted. From then on its lane
 // is too slow to cost anything, and its votes may be needed.

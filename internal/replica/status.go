@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/blocktime"
-	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/replica/blocktime"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
 // describe brings the status up to date.

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/evidence"
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/lanes"
-	"github.com/cairn-sdn/cairn/internal/view/viewtest"
-	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

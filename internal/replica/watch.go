@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/blocktime"
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/pace"
+	"github.com/cairn-sdn/cairn/internal/replica/blocktime"
+	"github.com/cairn-sdn/cairn/internal/replica/pace"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
 // leaderless is the reason to end an epoch's term 0.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/check/history"
 )
 
 // gatherCopies returns, by version, what the watchers of local copies and of a mirror were told.

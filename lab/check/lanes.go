@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/check/history"
 )
 
 // namedWithin is how long after a batch was sent the log may go on without it, if nothing hit its owner.

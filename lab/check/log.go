@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -1,6 +1,6 @@
 package check
 
-import "github.com/cairn-sdn/cairn/lab/history"
+import "github.com/cairn-sdn/cairn/lab/check/history"
 
 // gatherReceipts returns the receipts by version.
 func (c *checker) gatherReceipts() [][]history.Raw {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/view/viewtest"
-	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
 
 // hush lets minutes pass in which only every third switch is heard, with an outage among them.

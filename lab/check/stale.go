@@ -5,7 +5,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 

@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cairn-sdn/cairn/lab/child"
-	"github.com/cairn-sdn/cairn/lab/clock"
-	"github.com/cairn-sdn/cairn/lab/fleet"
-	"github.com/cairn-sdn/cairn/lab/history"
-	"github.com/cairn-sdn/cairn/lab/runfolder"
+	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/drill/child"
+	"github.com/cairn-sdn/cairn/lab/drill/clock"
+	"github.com/cairn-sdn/cairn/lab/drill/fleet"
+	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
 )
 
 // crew is the processes that play switches and readers on this machine.

@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/fleet"
-	"github.com/cairn-sdn/cairn/lab/history"
+	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/drill/fleet"
 )
 
 func TestADrillWaitsForABacklogOnlyWhileItMoves(t *testing.T) {

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/netfile"
-	"github.com/cairn-sdn/cairn/lab/clock"
-	"github.com/cairn-sdn/cairn/lab/gen"
-	"github.com/cairn-sdn/cairn/lab/runfolder"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/drill/clock"
+	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
 	"github.com/cairn-sdn/cairn/lab/workload"
+	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
 
 const forger = "c4"

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/lab/check"
-	"github.com/cairn-sdn/cairn/lab/report"
-	"github.com/cairn-sdn/cairn/lab/result"
-	"github.com/cairn-sdn/cairn/lab/runfolder"
+	"github.com/cairn-sdn/cairn/lab/check/report"
+	"github.com/cairn-sdn/cairn/lab/check/result"
+	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 

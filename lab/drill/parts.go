@@ -12,13 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-sdn/cairn/internal/found"
-	"github.com/cairn-sdn/cairn/lab/child"
-	"github.com/cairn-sdn/cairn/lab/clock"
-	"github.com/cairn-sdn/cairn/lab/export"
-	"github.com/cairn-sdn/cairn/lab/history"
-	"github.com/cairn-sdn/cairn/lab/runfolder"
-	"github.com/cairn-sdn/cairn/lab/supervise"
+	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/drill/child"
+	"github.com/cairn-sdn/cairn/lab/drill/clock"
+	"github.com/cairn-sdn/cairn/lab/drill/export"
+	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
+	"github.com/cairn-sdn/cairn/lab/drill/supervise"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 

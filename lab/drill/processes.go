@@ -13,17 +13,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/memory"
+	"github.com/cairn-sdn/cairn/internal/process/memory"
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/lab/child"
-	"github.com/cairn-sdn/cairn/lab/fleet"
-	"github.com/cairn-sdn/cairn/lab/history"
-	"github.com/cairn-sdn/cairn/lab/node"
-	"github.com/cairn-sdn/cairn/lab/readers"
-	"github.com/cairn-sdn/cairn/lab/recorder"
-	"github.com/cairn-sdn/cairn/lab/runfolder"
-	"github.com/cairn-sdn/cairn/lab/trunk"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/drill/child"
+	"github.com/cairn-sdn/cairn/lab/drill/fleet"
+	"github.com/cairn-sdn/cairn/lab/drill/node"
+	"github.com/cairn-sdn/cairn/lab/drill/readers"
+	"github.com/cairn-sdn/cairn/lab/drill/recorder"
+	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
+	"github.com/cairn-sdn/cairn/lab/drill/trunk"
 )
 
 // process returns a hidden command that another part of the lab starts as a child. Its record is nil

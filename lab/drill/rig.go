@@ -8,13 +8,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/child"
-	"github.com/cairn-sdn/cairn/lab/clock"
-	"github.com/cairn-sdn/cairn/lab/history"
-	"github.com/cairn-sdn/cairn/lab/node/wire"
-	"github.com/cairn-sdn/cairn/lab/runfolder"
-	"github.com/cairn-sdn/cairn/lab/supervise"
-	"github.com/cairn-sdn/cairn/lab/wan"
+	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/drill/child"
+	"github.com/cairn-sdn/cairn/lab/drill/clock"
+	"github.com/cairn-sdn/cairn/lab/drill/node/wire"
+	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
+	"github.com/cairn-sdn/cairn/lab/drill/supervise"
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/clock"
+	"github.com/cairn-sdn/cairn/lab/drill/clock"
 )
 
 // servicesPatience is how long the load waits for one more service, as some may have no route.

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-sdn/cairn/internal/api"
-	"github.com/cairn-sdn/cairn/internal/routers"
+	"github.com/cairn-sdn/cairn/internal/query/api"
+	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 

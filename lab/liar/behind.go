@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 

@@ -3,7 +3,7 @@ package liar
 import (
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 

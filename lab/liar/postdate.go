@@ -3,7 +3,7 @@ package liar
 import (
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/blocktime"
+	"github.com/cairn-sdn/cairn/internal/replica/blocktime"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 

@@ -3,7 +3,7 @@ package liar
 import (
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/view"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 

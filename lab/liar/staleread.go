@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/api"
-	"github.com/cairn-sdn/cairn/internal/versions"
+	"github.com/cairn-sdn/cairn/internal/query/api"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )

@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/change"
 	"github.com/cairn-sdn/cairn/internal/cli"
-	"github.com/cairn-sdn/cairn/internal/install"
-	"github.com/cairn-sdn/cairn/internal/netfile"
-	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/netfile"
-	"github.com/cairn-sdn/cairn/lab/clock"
-	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/drill/clock"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/controller"
-	"github.com/cairn-sdn/cairn/internal/transport"
-	"github.com/cairn-sdn/cairn/lab/node"
-	"github.com/cairn-sdn/cairn/lab/node/wire"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/lab/drill/node"
+	"github.com/cairn-sdn/cairn/lab/drill/node/wire"
 )
 
 // startForger runs a controller that forges links. It runs in this process, since cairn cannot lie.

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/snapshot"
-	"github.com/cairn-sdn/cairn/internal/vfs"
-	"github.com/cairn-sdn/cairn/lab/child"
-	"github.com/cairn-sdn/cairn/lab/rig"
-	"github.com/cairn-sdn/cairn/lab/wan"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/lab/drill/child"
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
+	"github.com/cairn-sdn/cairn/lab/kit/rig"
 )
 
 // programs is the folder of the programs under test. Unless it is given, they are built.

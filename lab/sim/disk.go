@@ -3,7 +3,7 @@ package sim
 import (
 	"path"
 
-	"github.com/cairn-sdn/cairn/lab/memfs"
+	"github.com/cairn-sdn/cairn/lab/kit/memfs"
 )
 
 // Wipe ends the process, and empties its disk.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/internal/store"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
 )
 
 // process is one run of a controller. Whatever was scheduled for a dead one comes to nothing.

@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"github.com/cairn-sdn/cairn/internal/durable"
-	"github.com/cairn-sdn/cairn/internal/evidence"
-	"github.com/cairn-sdn/cairn/internal/ident"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/liar"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/accuse"
-	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/evidence"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/accuse"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

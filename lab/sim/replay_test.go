@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/durable"
+	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/internal/routers"
-	"github.com/cairn-sdn/cairn/internal/store"
-	"github.com/cairn-sdn/cairn/internal/view"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 

@@ -14,10 +14,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/found"
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/merkle"
-	"github.com/cairn-sdn/cairn/internal/view/viewtest"
+	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
 
 // maxAgenda is far more events than any run has waiting.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
 // Action is what a fault does to its target.

@@ -1,6 +1,6 @@
 package workload
 
-import "github.com/cairn-sdn/cairn/internal/netfile"
+import "github.com/cairn-sdn/cairn/internal/state/netfile"
 
 // State is the physical truth about a network's switches and links as events
 // play out. Switches and links are numbered by their place in the network.

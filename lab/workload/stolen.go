@@ -3,7 +3,7 @@ package workload
 import (
 	"fmt"
 
-	"github.com/cairn-sdn/cairn/internal/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
 // Stolen names the switch whose key the faults give to the liars, or is empty if there is none.

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
 // The files of a workload. None of them need exist.

@@ -4,7 +4,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/plan"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
 // FuzzParsePlace holds that a place which a plan would take reads the same when it is spelt out.

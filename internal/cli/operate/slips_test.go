@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/must"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 const onCallKey = " --key run/operators/oncall.key"

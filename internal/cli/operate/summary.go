@@ -3,10 +3,10 @@ package operate
 import (
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/change"
-	"github.com/cairn-sdn/cairn/internal/ident"
-	"github.com/cairn-sdn/cairn/internal/placement"
-	"github.com/cairn-sdn/cairn/internal/plan"
+	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/setup/placement"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
 // summary is a plan less its lists of switches, links and services.

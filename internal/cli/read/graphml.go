@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
 // attribute is one column of the nodes or the edges. An empty value is left out.

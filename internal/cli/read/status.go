@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/health"
-	"github.com/cairn-sdn/cairn/internal/plan"
-	"github.com/cairn-sdn/cairn/internal/sealed"
+	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/query/health"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
 type statusReport struct {

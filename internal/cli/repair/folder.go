@@ -15,13 +15,13 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-sdn/cairn/internal/cert"
-	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/install"
-	"github.com/cairn-sdn/cairn/internal/rescue"
-	"github.com/cairn-sdn/cairn/internal/snapshot"
-	"github.com/cairn-sdn/cairn/internal/store"
-	"github.com/cairn-sdn/cairn/internal/vfs"
+	"github.com/cairn-sdn/cairn/internal/cli/rescue"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
 const controllerHelp = "CONTROLLER is a controller's " + config.ControllerFile + ", or the folder that holds it."

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cairn-sdn/cairn/internal/config"
-	"github.com/cairn-sdn/cairn/internal/rescue"
+	"github.com/cairn-sdn/cairn/internal/cli/rescue"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
 
 // ordersSuffix ends the name of the file, beside an operator's key, that lists the orders which the key

@@ -1,0 +1,131 @@
+package change
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Cabling is what a version shows of the links, planned or not. With any plan it gives that plan's
+// routes. The nil Cabling stands for a network that is not built yet: it has just the planned links.
+type Cabling struct {
+	wire *pb.PlanCabling
+	// up gives each link's own cost, or evidence.PlanCost. Its keys have no floor.
+	up map[plan.Link]uint32
+}
+
+// CablingOf takes the network of some version, and a plan that numbers its switches.
+func CablingOf(p *plan.Plan, network client.Network, version uint64) *Cabling {
+	wire := &pb.PlanCabling{Version: version}
+	for _, l := range network.Links {
+		a, aKnown := p.Named(l.A)
+		if b, bKnown := p.Named(l.B); l.Up && aKnown && bKnown {
+			up := &pb.PlanLink{A: uint32(a), APort: l.APort, B: uint32(b), BPort: l.BPort, Floor: l.Cost}
+			if wire.Up = append(wire.Up, up); l.PlanCost {
+				up.Floor = evidence.PlanCost
+			}
+		}
+	}
+	for _, s := range network.Switches {
+		if id, known := p.Named(s.Name); known && s.Absent {
+			wire.Absent = append(wire.Absent, uint32(id))
+		}
+	}
+	return parseCabling(wire)
+}
+
+func parseCabling(wire *pb.PlanCabling) *Cabling {
+	if wire == nil {
+		return nil
+	}
+	c := &Cabling{wire, make(map[plan.Link]uint32, len(wire.Up))}
+	for _, l := range wire.Up {
+		far := plan.Wire{Port: l.APort, Peer: ident.Switch(l.B), PeerPort: l.BPort}
+		c.up[far.Link(ident.Switch(l.A))] = min(l.Floor, evidence.MaxCost)
+	}
+	slices.Sort(wire.Absent)
+	return c
+}
+
+func (c *Cabling) encode() *pb.PlanCabling {
+	if c == nil {
+		return nil
+	}
+	return c.wire
+}
+
+func unpriced(l plan.Link) plan.Link {
+	l.Floor = 0
+	return l
+}
+
+// judge returns a planned link as a view with this cabling would hold it.
+func (c *Cabling) judge(p *plan.Plan, l plan.Link, now time.Time) fact.Link {
+	judged := fact.Link{Terms: fact.TermsOf(l, p.Switch(l.A), p.Switch(l.B), p.Drains(), now.UnixMicro())}
+	cost, up := uint32(evidence.PlanCost), true
+	if c != nil {
+		cost, up = c.up[unpriced(l)]
+	}
+	if cost == evidence.PlanCost {
+		cost = l.Floor
+	}
+	if up {
+		a, b := fact.End{Switch: l.A, Name: l.APort}, fact.End{Switch: l.B, Name: l.BPort}
+		judged.A, judged.B = fact.Port{End: a, Cost: cost, Peer: b}, fact.Port{End: b, Cost: cost, Peer: a}
+	}
+	return judged
+}
+
+func (c *Cabling) absent(sw ident.Switch) bool {
+	_, found := slices.BinarySearch(c.encode().GetAbsent(), uint32(sw))
+	return found
+}
+
+// BearsOnRoutes reports whether the change's effect depends on the cabling.
+func (p *Proposal) BearsOnRoutes() bool {
+	e, err := p.Change.Edit()
+	return err == nil && len(e.Wire)+len(e.Unwire)+len(e.Switches)+len(e.Policies)+len(e.Drains)+len(e.Undrain) > 0
+}
+
+// CheckPreview objects to a change that would now lose routes which its signers were not shown to lose,
+// since links have failed or been drained after it was drafted. The cluster's plan must be one that it follows.
+func CheckPreview(p *Proposal, current *plan.Plan, cabling *Cabling, now time.Time) error {
+	live, err := newProposal(current, p.Change)
+	if err != nil {
+		return err
+	}
+	live.Cabling = cabling
+	is, err := EffectOf(live, now)
+	if err != nil || len(is.CutOff) == 0 && !slices.ContainsFunc(is.Changes, RouteChange.lost) {
+		return err
+	}
+	was, err := EffectOf(p, now)
+	if err != nil {
+		return err
+	}
+	const since = "the links have changed since it was drafted, and now it would"
+	if more := slices.DeleteFunc(is.CutOff, func(sw string) bool { return slices.Contains(was.CutOff, sw) }); len(more) > 0 {
+		return objectf("%s cut off %s", since, some(more, " "))
+	}
+	foretold := map[[2]string]bool{}
+	for _, c := range was.Changes {
+		foretold[[2]string{c.Src, c.Dst}] = c.lost()
+	}
+	var more []string
+	for _, c := range is.Changes {
+		if c.lost() && !foretold[[2]string{c.Src, c.Dst}] {
+			more = append(more, fmt.Sprintf("%s to %s", c.Src, c.Dst))
+		}
+	}
+	if len(more) > 0 {
+		return objectf("%s leave no route from %s", since, some(more, ", "))
+	}
+	return nil
+}

@@ -1,0 +1,247 @@
+package change_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func name(i int) string { return fmt.Sprint("s", i) }
+
+// line is switches in a row, with the ports "l" and "r".
+func line(size int) *netfile.Network {
+	n := new(netfile.Network)
+	for i := range size {
+		n.Switches = append(n.Switches, netfile.Switch{Name: name(i), Region: "west", Role: netfile.Edge})
+		if i > 0 {
+			n.Links = append(n.Links, netfile.Link{A: name(i - 1), APort: "r", B: name(i), BPort: "l", Cost: 1})
+		}
+	}
+	return n
+}
+
+func pardon(c *found.Cluster, base *plan.Plan, who string) *change.Proposal {
+	d := change.NewDraft(base)
+	d.Pardon(who)
+	p := must.Get(d.Finish(""))
+	for _, key := range c.Operators {
+		p.Change.Sign(key)
+	}
+	return p
+}
+
+// cluster is controllers whose handling of each submitted change a test chooses.
+type cluster struct {
+	plan      *plan.Plan
+	submitted int
+	submit    func(body []byte)
+	// unfollowed counts the polls until the client has followed the newest roster.
+	unfollowed int
+}
+
+func (c *cluster) commit(body []byte) {
+	if c.plan.VerifyChange(body) == nil {
+		c.plan = must.Get(c.plan.Apply(body))
+	}
+}
+
+func (c *cluster) Plan(context.Context, ...client.ReadOption) (*plan.Plan, client.AsOf, error) {
+	return c.plan, client.AsOf{Time: time.UnixMicro(c.plan.Founded()).Add(time.Hour)}, nil
+}
+
+func (c *cluster) PlanHead(context.Context, ...client.ReadOption) (*plan.Head, client.AsOf, error) {
+	c.unfollowed--
+	return c.plan.Head(), client.AsOf{}, nil
+}
+
+func (c *cluster) SubmitChange(_ context.Context, body []byte) error {
+	c.submitted++
+	c.submit(body)
+	return nil
+}
+
+func (c *cluster) Membership() client.Membership {
+	if c.unfollowed > 0 {
+		return client.Membership{Epoch: 1}
+	}
+	return client.Membership{Epoch: c.plan.Roster().Epoch}
+}
+
+func TestApplyBelievesOnlyTheCertifiedPlan(t *testing.T) {
+	f := must.Get(found.New(line(3), found.Options{Seed: 1}))
+	mine, rival := pardon(f, f.Plan, "c1"), pardon(f, f.Plan, "c2")
+	for title, test := range map[string]struct {
+		submit func(c *cluster, body []byte)
+		want   error
+	}{
+		"lost twice": {func(c *cluster, body []byte) {
+			if c.submitted == 3 {
+				c.commit(body)
+			}
+		}, nil},
+		"taken and never committed": {func(*cluster, []byte) {}, change.ErrUnknown},
+		"overtaken":                 {func(c *cluster, _ []byte) { c.commit(rival.Change.Bytes()) }, plan.ErrSpent},
+		"overtaken twice": {func(c *cluster, _ []byte) {
+			c.commit(rival.Change.Bytes())
+			c.commit(pardon(f, c.plan, "c3").Change.Bytes())
+		}, plan.ErrSpent},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &cluster{plan: f.Plan}
+			c.submit = func(body []byte) { test.submit(c, body) }
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			if _, err := change.Apply(ctx, c, mine); !errors.Is(err, test.want) || (err == nil) != (c.plan.Pardon(1) != 0) {
+				t.Errorf("%s: got %v, want %v", title, err, test.want)
+			}
+		})
+	}
+}
+
+func TestCommitWaitsUntilTheTrustFileListsTheNewRoster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := must.Get(found.New(line(3), found.Options{Seed: 1}))
+		c := &cluster{plan: f.Plan, unfollowed: 5}
+		c.submit = c.commit
+		must.Get(change.Commit(t.Context(), c, f.Operators, func(d *change.Draft) { d.RemoveController("c2") }))
+		if c.Membership().Epoch != 2 || c.plan.Roster().Named("c2") != nil {
+			t.Error("Commit returned early")
+		}
+	})
+}
+
+func TestOnCallChangeIsDraftedAgainAndClearsExpiredDrains(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := must.Get(found.New(line(3), found.Options{Seed: 1}))
+		short := must.Get(change.Drain(f.Plan, time.UnixMicro(f.Plan.Founded()), netfile.Port{Switch: "s0"}, time.Minute, ""))
+		short.Change.SignOnCall(f.OnCall)
+		c := &cluster{plan: f.Plan}
+		c.submit = func(body []byte) {
+			c.commit(short.Change.Bytes())
+			c.commit(body)
+		}
+		_, _, err := change.CommitOnCall(t.Context(), c, f.OnCall, func(base *plan.Plan, now time.Time) (*change.Proposal, error) {
+			return change.Drain(base, now, netfile.Port{Switch: "s2"}, time.Hour, "")
+		})
+		if drains := c.plan.Drains(); err != nil || c.submitted != 2 || len(drains) != 1 || drains[0].Switch != 2 {
+			t.Errorf("%v after %d tries, with the drains %v", err, c.submitted, drains)
+		}
+	})
+}
+
+func randomNetwork(r *rand.Rand) *netfile.Network {
+	n, used := new(netfile.Network), map[netfile.Port]bool{}
+	for _, i := range r.Perm(8)[:5] {
+		n.Switches = append(n.Switches, netfile.Switch{Name: name(i), Region: fmt.Sprint("r", r.IntN(2)), Role: netfile.Roles[r.IntN(2)]})
+	}
+	for i := range 12 {
+		pick := r.Perm(5)
+		a, b := n.Switches[pick[0]], n.Switches[pick[1]]
+		l := netfile.Link{A: a.Name, APort: fmt.Sprint(r.IntN(2)), B: b.Name, BPort: fmt.Sprint(r.IntN(2)), Cost: 1 + r.Uint32N(2)}
+		if ends := l.Ends(); !used[ends[0]] && !used[ends[1]] {
+			used[ends[0]], used[ends[1]], n.Links = true, true, append(n.Links, l)
+		}
+		if i == 0 && r.IntN(2) == 0 {
+			n.Policies = []netfile.Policy{{FromRegion: a.Region, ToRegion: b.Region, Via: b.Role}}
+			n.Services = []netfile.Service{{Name: "v" + a.Region, Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: a.Name, To: b.Name}}
+		}
+	}
+	return n
+}
+
+// rows lists a network in a form that does not depend on the order of rows or of a link's ends.
+func rows(n *netfile.Network) []string {
+	list := []string{fmt.Sprint(n.Policies, n.Services)}
+	for _, s := range n.Switches {
+		list = append(list, fmt.Sprint(s))
+	}
+	for _, l := range n.Links {
+		list = append(list, fmt.Sprint(l.Ends()[0], l.Ends()[1], l.Cost), fmt.Sprint(l.Ends()[1], l.Ends()[0], l.Cost))
+	}
+	slices.Sort(list)
+	return list
+}
+
+func TestDraftReachesAnyNetwork(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		base, target := must.Get(found.New(randomNetwork(r), found.Options{Seed: 1, N: 4})).Plan, randomNetwork(r)
+		want, added := rows(target), map[string]keys.Public[keys.Switch]{}
+		for i, s := range target.Switches {
+			if _, known := base.Named(s.Name); !known {
+				added[s.Name] = keys.FromSeed[keys.Switch]([32]byte{byte(i)}).Public()
+			}
+		}
+		d := change.NewDraft(base)
+		d.SetNetwork(target)
+		d.Add(found.Keys{Switches: added})
+		p := must.Get(change.ParseProposal(must.Get(d.Finish("")).Bytes()))
+		if got := rows(p.Next.Network()); !slices.Equal(got, want) {
+			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
+		}
+		again := change.NewDraft(p.Next)
+		again.SetNetwork(target)
+		again.Add(found.Keys{Switches: added})
+		if _, err := again.Finish(""); !errors.Is(err, change.ErrEmpty) {
+			t.Fatalf("seed %d: a second draft gave %v", seed, err)
+		}
+	}
+}
+
+func TestEffectOnALargeNetworkNamesEverySwitchCutOff(t *testing.T) {
+	d := change.NewDraft(must.Get(found.New(line(300), found.Options{Seed: 1})).Plan)
+	d.Unwire(netfile.Port{Switch: "s1", Name: "r"})
+	e := must.Get(change.EffectOf(must.Get(d.Finish("")), time.Time{}))
+	if e.Complete || !slices.Equal(e.CutOff, []string{"s0", "s1"}) || e.Pairs.Lost == 0 || e.Pairs.Moved+e.Pairs.Gained > 0 {
+		t.Errorf("%+v, cut off: %v", e.Pairs, e.CutOff)
+	}
+	if !slices.ContainsFunc(e.Changes, func(c change.RouteChange) bool { return c.Src == "s1" && c.Dst == "s2" && c.After == nil }) {
+		t.Error("the route over the removed link is not among the changes")
+	}
+}
+
+func TestProposalWithAnAlteredPlanIsRefused(t *testing.T) {
+	f := must.Get(found.New(line(3), found.Options{Seed: 1}))
+	var wire pb.PlanProposal
+	if err := wire.UnmarshalVT(pardon(f, f.Plan, "c1").Bytes()); err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range wire.Records {
+		r.Value = []byte(strings.ReplaceAll(string(r.Value), "west", "east"))
+	}
+	if _, err := change.ParseProposal(must.Get(wire.MarshalVT())); err == nil || !strings.Contains(err.Error(), "copy of the plan") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzParseProposal(f *testing.F) {
+	c := must.Get(found.New(line(3), found.Options{Seed: 1, N: 4}))
+	valid := pardon(c, c.Plan, "c1")
+	f.Add(valid.Bytes())
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		p, err := change.ParseProposal(raw)
+		if err != nil {
+			return
+		}
+		_, _ = change.EffectOf(p, time.Time{})
+		if lines := change.Describe(p); len(p.Change.Signatures) > 0 && !slices.Equal(lines, change.Describe(valid)) {
+			t.Fatalf("the signed change is shown as %v", lines)
+		}
+	})
+}

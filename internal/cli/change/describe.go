@@ -1,0 +1,222 @@
+package change
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Op says what a change does to one thing.
+type Op string
+
+// The operations.
+const (
+	Added   Op = "+"
+	Removed Op = "-"
+	Altered Op = "~"
+)
+
+// Line is one difference between two plans.
+type Line struct {
+	Op Op `json:"op"`
+	// Kind is controller, operator, threshold, pardon, promise, reader, on-call, switch, link,
+	// policy, service, region or drain.
+	Kind string `json:"kind"`
+	Text string `json:"text"`
+}
+
+func (l Line) String() string { return fmt.Sprintf("%s %s %s", l.Op, l.Kind, l.Text) }
+
+type describer struct {
+	old, next *plan.Plan
+	lines     []Line
+}
+
+func (d *describer) add(op Op, kind, format string, args ...any) {
+	d.lines = append(d.lines, Line{op, kind, fmt.Sprintf(format, args...)})
+}
+
+// Describe lists everything that a change does, matters of trust first.
+func Describe(p *Proposal) []Line {
+	d := &describer{old: p.Base, next: p.Next}
+	d.roster()
+	d.access()
+	d.switches()
+	d.traffic()
+	d.coverage()
+	d.links()
+	edit, _ := p.Change.Edit() // It was decoded to make p.Next.
+	d.drains(edit)
+	return d.lines
+}
+
+// compare describes two lists of rows.
+func compare[T, K comparable](d *describer, old, next []T, key func(T) K, text func(T) (kind, text string)) {
+	set, _ := difference(old, next, key)
+	unset, _ := difference(next, old, key)
+	for i, rows := range [][]T{unset, set} {
+		for _, row := range rows {
+			kind, text := text(row)
+			d.add([]Op{Removed, Added}[i], kind, "%s", text)
+		}
+	}
+}
+
+func itself[T any](v T) T { return v }
+
+// MemberText describes a controller.
+func MemberText(m cert.Member) string {
+	return fmt.Sprintf("%s in %s at %s %s %s, %s", m.Name, m.Site, m.PeerAddress, m.SwitchAddress, m.APIAddress, m.Key.Public())
+}
+
+func (d *describer) roster() {
+	old, next := d.old.Roster(), d.next.Roster()
+	members := func(r *cert.Roster) (texts []string) {
+		for _, m := range r.Members {
+			texts = append(texts, MemberText(m))
+		}
+		return texts
+	}
+	compare(d, members(old), members(next), itself, func(m string) (string, string) { return "controller", m })
+	compare(d, old.Operators, next.Operators, itself, func(k keys.Public[keys.Operator]) (string, string) { return "operator", k.String() })
+	if old.Threshold != next.Threshold || len(old.Operators) != len(next.Operators) {
+		d.add(Altered, "threshold", "%d of %d -> %d of %d", old.Threshold, len(old.Operators), next.Threshold, len(next.Operators))
+	}
+	for _, m := range next.Members {
+		if d.old.Pardon(m.ID) != d.next.Pardon(m.ID) {
+			d.add(Added, "pardon", "%s", m.Name)
+		}
+	}
+	if was, is := d.old.Head(), d.next.Head(); was.Latency != is.Latency || was.Rate != is.Rate {
+		d.add(Altered, "promise", "%v at %d/s -> %v at %d/s", was.Latency, was.Rate, is.Latency, is.Rate)
+	}
+}
+
+// AccessText describes a reader's or on-call key.
+func AccessText(a plan.Access) (kind, text string) {
+	if kind = "reader"; a.Role == plan.OnCall {
+		kind = "on-call"
+	}
+	return kind, a.Name + ", " + a.KeyText()
+}
+
+func (d *describer) access() { compare(d, d.old.Access(), d.next.Access(), itself, AccessText) }
+
+func switchText(s *plan.Switch) string {
+	text := fmt.Sprintf("%s in %s", s.Role, s.Region)
+	if s.Position != nil {
+		text += fmt.Sprintf(" at %v,%v", s.Position.Lat, s.Position.Lon)
+	}
+	return text
+}
+
+func (d *describer) switches() {
+	for id := range ident.Switch(d.next.NumSwitches()) {
+		was, is := d.old.Switch(id), d.next.Switch(id)
+		switch {
+		case was == is:
+			continue
+		case was == nil:
+			d.add(Added, "switch", "%s, %s", is.Name, switchText(is))
+			was = new(plan.Switch)
+		case !reflect.DeepEqual(was.Row(), is.Row()):
+			d.add(Altered, "switch", "%s, %s -> %s", is.Name, switchText(was), switchText(is))
+		}
+		for g := was.Generation + 1; g <= is.Generation; g++ {
+			d.add(Altered, "switch", "%s takes key %d, %s", is.Name, g, is.Key(g).Public())
+		}
+		if is.Revoked && !was.Revoked {
+			d.add(Removed, "switch", "%s is revoked", is.Name)
+		} else if was.Revoked && !is.Revoked {
+			d.add(Added, "switch", "%s is no longer revoked", is.Name)
+		}
+	}
+}
+
+func (d *describer) traffic() {
+	compare(d, d.old.Policies(), d.next.Policies(), itself, func(p plan.Policy) (string, string) { return "policy", PolicyText(p) })
+	compare(d, serviceRows(d.old), serviceRows(d.next), itself, func(s netfile.Service) (string, string) {
+		return "service", fmt.Sprintf("%s, %s from %s to %s", s.Name, s.Prefix, s.From, s.To)
+	})
+}
+
+// PolicyText describes a policy.
+func PolicyText(p plan.Policy) string {
+	return fmt.Sprintf("from %s to %s via %s", p.FromRegion, p.ToRegion, p.Via)
+}
+
+// UncoveredText describes a region that no policy names.
+func UncoveredText(r plan.Region) string {
+	return fmt.Sprintf("%q (%s) is covered by no policy", r.Name, some(r.Switches, " "))
+}
+
+// coverage names the regions in which the change leaves a switch outside every policy for the first time.
+func (d *describer) coverage() {
+	if len(d.old.Policies())+len(d.next.Policies()) == 0 {
+		return
+	}
+	outside := map[string]bool{}
+	for _, r := range d.old.Uncovered() {
+		for _, name := range r.Switches {
+			outside[name] = true
+		}
+	}
+	for _, r := range d.next.Uncovered() {
+		if slices.ContainsFunc(r.Switches, func(name string) bool { return !outside[name] }) {
+			d.add(Altered, "region", "%s", UncoveredText(r))
+		}
+	}
+}
+
+func linkText(p *plan.Plan, l plan.Link) string {
+	return fmt.Sprintf("%s:%s - %s:%s", p.Switch(l.A).Name, l.APort, p.Switch(l.B).Name, l.BPort)
+}
+
+func (d *describer) links() {
+	for was, is := range plan.DiffLinks(d.old, d.next) {
+		if was != nil && is != nil && was.B == is.B && was.BPort == is.BPort {
+			d.add(Altered, "link", "%s, floor %d -> %d", linkText(d.old, *was), was.Floor, is.Floor)
+			continue
+		}
+		if was != nil {
+			d.add(Removed, "link", "%s", linkText(d.old, *was))
+		}
+		if is != nil {
+			d.add(Added, "link", "%s, floor %d", linkText(d.next, *is), is.Floor)
+		}
+	}
+}
+
+func targetText(p *plan.Plan, sw ident.Switch, port string) string {
+	if id, ok := p.LinkAt(sw, port); ok {
+		return linkText(p, p.Link(id))
+	}
+	return p.Switch(sw).Name
+}
+
+// DrainText describes one of p's drains.
+func DrainText(p *plan.Plan, d plan.Drain) string {
+	text := targetText(p, d.Switch, d.Port) + " until " + time.UnixMicro(d.Until).UTC().Format(time.RFC3339)
+	if d.Reason != "" {
+		text += ": " + d.Reason
+	}
+	return text
+}
+
+// drains reads the edit itself, since the drains of a proposal's base are only the drafter's word.
+func (d *describer) drains(edit *pb.PlanEdit) {
+	for _, target := range edit.Undrain {
+		d.add(Removed, "drain", "%s", targetText(d.next, ident.Switch(target.Switch), target.Port))
+	}
+	for _, wire := range edit.Drains {
+		d.add(Added, "drain", "%s", DrainText(d.next, plan.ParseDrain(wire)))
+	}
+}

@@ -1,0 +1,269 @@
+package change
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+)
+
+const (
+	// sampleSize is how many random pairs stand for a network with more pairs than that.
+	sampleSize = 2000
+	// maxNearby bounds the pairs taken from the ends of links that change.
+	maxNearby = 200
+)
+
+// Effect is what a change does to routes.
+type Effect struct {
+	// Version is the one whose links the change was judged on. Nil means that every planned link was taken to be up.
+	Version *uint64 `json:"version"`
+	// Pairs is over all ordered pairs of switches if Complete, and otherwise a random sample.
+	Pairs    Tally `json:"pairs"`
+	Complete bool  `json:"complete"`
+	// Services is over every service that both plans have.
+	Services Tally `json:"services"`
+	// CutOff names every unrevoked switch that the change parts from the bulk of the network.
+	CutOff []string `json:"cut_off"`
+	// Quarantined names the links that the change takes out of use, as their own cost is below the new floor.
+	Quarantined []string `json:"quarantined"`
+	// NotUp names the links that the change adds or alters, and that carry no route until they are cabled.
+	NotUp []string `json:"not_up"`
+	// Changes lists the routes seen to differ, lost ones first and then by their rise in cost.
+	Changes []RouteChange `json:"changes"`
+}
+
+// Tally counts routes by what happens to them. One that keeps its links at another cost has not moved.
+type Tally struct {
+	Total  int `json:"total"`
+	Moved  int `json:"moved"`
+	Lost   int `json:"lost"`
+	Gained int `json:"gained"`
+}
+
+// RouteChange is one route before and after. Nil means that there is none.
+type RouteChange struct {
+	Src    string `json:"src"`
+	Dst    string `json:"dst"`
+	Before *Path  `json:"before"`
+	After  *Path  `json:"after"`
+
+	sameLinks bool
+}
+
+func (c RouteChange) lost() bool { return c.After == nil }
+
+// Path is a route by its switches' names.
+type Path struct {
+	Cost     uint64   `json:"cost"`
+	Switches []string `json:"path"`
+}
+
+type pair [2]ident.Switch
+
+// world is a plan, with the costs that it gives some cabling.
+type world struct {
+	plan   *plan.Plan
+	costs  costs.Table
+	router *route.Router
+}
+
+func newWorld(p *plan.Plan, cabling *Cabling, now time.Time) (*world, error) {
+	table := costs.New(p.NumLinks()).Edit()
+	for id := range uint32(p.NumLinks()) {
+		l := p.Link(id)
+		if judged := cabling.judge(p, l, now); judged.Status() == fact.Usable {
+			table.Set(id, judged.Cost())
+			table.SetUnvouched(id, cabling.absent(l.A) && cabling.absent(l.B))
+		}
+	}
+	graph, err := route.New(p.Topology())
+	if err != nil {
+		return nil, err
+	}
+	return &world{p, table.Table(), graph.At(table.Table())}, nil
+}
+
+// route also returns the links, since a route can move between parallel ones.
+func (w *world) route(ends pair) (*Path, []plan.Link) {
+	if w.plan.Switch(ends[0]) == nil || w.plan.Switch(ends[1]) == nil {
+		return nil, nil
+	}
+	r, ok := w.router.Route(uint32(ends[0]), uint32(ends[1]))
+	if !ok {
+		return nil, nil
+	}
+	path, links := &Path{Cost: r.Cost}, []plan.Link{}
+	for _, sw := range r.Switches {
+		path.Switches = append(path.Switches, w.plan.Switch(ident.Switch(sw)).Name)
+	}
+	for _, id := range r.Links {
+		links = append(links, unpriced(w.plan.Link(id)))
+	}
+	return path, links
+}
+
+// bulk marks the switches of the largest connected part.
+func (w *world) bulk() map[ident.Switch]bool {
+	var largest []ident.Switch
+	for _, part := range connectedParts(w.plan, func(id uint32) bool { return w.costs.At(id) != costs.Unusable }) {
+		if len(part) > len(largest) {
+			largest = part
+		}
+	}
+	marks := make(map[ident.Switch]bool, len(largest))
+	for _, sw := range largest {
+		marks[sw] = true
+	}
+	return marks
+}
+
+// EffectOf compares routes before and after a change, on its cabling and with the drains that hold at now.
+func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
+	before, beforeErr := newWorld(p.Base, p.Cabling, now)
+	after, afterErr := newWorld(p.Next, p.Cabling, now)
+	if err := cmp.Or(beforeErr, afterErr); err != nil {
+		return nil, err
+	}
+	c := comparison{before: before, after: after, changes: map[pair]RouteChange{}}
+	e := &Effect{CutOff: []string{}, Quarantined: []string{}, NotUp: []string{}, Changes: []RouteChange{}}
+	if p.Cabling != nil {
+		e.Version = new(p.Cabling.wire.Version)
+	}
+	e.noteIdleLinks(p, now)
+	var pairs []pair
+	pairs, e.Complete = sample(p.Next.NumSwitches())
+	e.Pairs, e.Services = c.tally(pairs), c.tally(sharedServices(p))
+	c.tally(c.nearby())
+	was, is := before.bulk(), after.bulk()
+	for sw := range ident.Switch(p.Base.NumSwitches()) {
+		if s := p.Next.Switch(sw); was[sw] && !is[sw] && !s.Revoked {
+			e.CutOff = append(e.CutOff, s.Name)
+		}
+	}
+	for _, change := range c.changes {
+		e.Changes = append(e.Changes, change)
+	}
+	slices.SortFunc(e.Changes, func(a, b RouteChange) int {
+		return cmp.Or(cmp.Compare(b.rise(), a.rise()), cmp.Compare(a.Src, b.Src), cmp.Compare(a.Dst, b.Dst))
+	})
+	return e, nil
+}
+
+// noteIdleLinks lists the links that the change wires, and that the cabling keeps out of use.
+func (e *Effect) noteIdleLinks(p *Proposal, now time.Time) {
+	for id := range uint32(p.Next.NumLinks()) {
+		l := p.Next.Link(id)
+		if was, ok := p.Base.LinkAt(l.A, l.APort); ok && p.Base.Link(was) == l {
+			continue
+		}
+		switch judged := p.Cabling.judge(p.Next, l, now); {
+		case judged.Status() == fact.Down:
+			e.NotUp = append(e.NotUp, linkText(p.Next, l))
+		case judged.Status() == fact.BelowFloor:
+			e.Quarantined = append(e.Quarantined, fmt.Sprintf("%s, cost %d", linkText(p.Next, l), judged.Cost()))
+		}
+	}
+}
+
+func (c RouteChange) rise() int64 {
+	cost := func(p *Path) int64 {
+		if p == nil {
+			return 1 << 60
+		}
+		return int64(p.Cost)
+	}
+	if c.After == nil {
+		return cost(nil)
+	}
+	return cost(c.After) - cost(c.Before)
+}
+
+// sample is the same on every run, so that all signers see the same figures.
+func sample(n int) (pairs []pair, complete bool) {
+	all, random := n*(n-1), rand.New(rand.NewPCG(1, 1))
+	for i := range min(all, sampleSize) {
+		if all > sampleSize {
+			i = random.IntN(all)
+		}
+		src := i / (n - 1)
+		pairs = append(pairs, pair{ident.Switch(src), ident.Switch((src + 1 + i%(n-1)) % n)})
+	}
+	return pairs, all <= sampleSize
+}
+
+func sharedServices(p *Proposal) (pairs []pair) {
+	for _, s := range p.Next.Services() {
+		if old, ok := p.Base.Service(s.Name); ok && old == s {
+			pairs = append(pairs, pair{s.From, s.To})
+		}
+	}
+	return pairs
+}
+
+type comparison struct {
+	before, after *world
+	changes       map[pair]RouteChange
+}
+
+// nearby returns the ends of links whose cost changes, which a sample of a large network would miss.
+func (c *comparison) nearby() (pairs []pair) {
+	for _, worlds := range [][2]*world{{c.before, c.after}, {c.after, c.before}} {
+		this, other := worlds[0], worlds[1]
+		for id := uint32(0); int(id) < this.plan.NumLinks() && len(pairs) < maxNearby; id++ {
+			l := this.plan.Link(id)
+			if there, ok := other.plan.LinkAt(l.A, l.APort); !ok || other.plan.Link(there) != l || other.costs.Weight(there) != this.costs.Weight(id) {
+				pairs = append(pairs, pair{l.A, l.B})
+			}
+		}
+	}
+	return pairs
+}
+
+func (c *comparison) tally(pairs []pair) Tally {
+	t, workers := Tally{Total: len(pairs)}, runtime.GOMAXPROCS(0)
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for first := range workers {
+		wg.Go(func() {
+			for i := first; i < len(pairs); i += workers {
+				if change, differs := c.compare(pairs[i]); differs {
+					mu.Lock()
+					t.count(change)
+					c.changes[pairs[i]] = change
+					mu.Unlock()
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return t
+}
+
+func (c *comparison) compare(ends pair) (RouteChange, bool) {
+	before, oldLinks := c.before.route(ends)
+	after, newLinks := c.after.route(ends)
+	name := func(sw ident.Switch) string { return c.after.plan.Switch(sw).Name }
+	same := (before == nil) == (after == nil) && slices.Equal(oldLinks, newLinks)
+	return RouteChange{name(ends[0]), name(ends[1]), before, after, same}, !same || before != nil && before.Cost != after.Cost
+}
+
+func (t *Tally) count(c RouteChange) {
+	switch {
+	case c.After == nil:
+		t.Lost++
+	case c.Before == nil:
+		t.Gained++
+	case !c.sameLinks:
+		t.Moved++
+	}
+}

@@ -1,0 +1,63 @@
+package change_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+// routesWithout counts by search the routes between switches other than skipped.
+func routesWithout(p *plan.Plan, skipped string) (count int) {
+	table := costs.New(p.NumLinks()).Edit()
+	for id := range uint32(p.NumLinks()) {
+		if drains := p.Drains(); len(drains) == 0 || !drains[0].Covers(p.Link(id)) {
+			table.Set(id, p.Link(id).Floor)
+		}
+	}
+	router := must.Get(route.New(p.Topology())).At(table.Table())
+	skip, skips := p.Named(skipped)
+	for src := range uint32(p.NumSwitches()) {
+		for dst := range uint32(p.NumSwitches()) {
+			if _, ok := router.Route(src, dst); ok && src != dst && (!skips || src != uint32(skip) && dst != uint32(skip)) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestADrainIsRefusedExactlyWhenTheRouterLosesRoutes(t *testing.T) {
+	refused := 0
+	const seeds = 300
+	for seed := range uint64(seeds) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		n := randomNetwork(r)
+		n.Switches[r.IntN(5)].Role = netfile.Firewall
+		n.Policies = []netfile.Policy{{FromRegion: n.Switches[0].Region, ToRegion: n.Switches[1].Region, Via: netfile.Firewall}}
+		base := must.Get(found.New(n, found.Options{Seed: 1, N: 4})).Plan
+		target, skipped := n.Links[r.IntN(len(n.Links))].Ends()[0], ""
+		if r.IntN(2) == 0 {
+			target.Name, skipped = "", target.Switch
+		}
+		now := time.UnixMicro(base.Founded())
+		p := must.Get(change.Drain(base, now, target, time.Hour, ""))
+		lost, err := routesWithout(base, skipped)-routesWithout(p.Next, skipped), change.CheckDrain(p, now, nil)
+		if (lost > 0) != change.IsObjection(err) || lost > 0 && !strings.Contains(err.Error(), fmt.Sprintf("lose %d routes: it ", lost)) {
+			t.Fatalf("seed %d: draining %v loses %d routes, and got %v", seed, target, lost, err)
+		}
+		refused += min(lost, 1)
+	}
+	if refused == 0 || refused == seeds {
+		t.Errorf("%d of %d drains were refused", refused, seeds)
+	}
+}

@@ -1,0 +1,98 @@
+package change
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const proposalFormat = 1
+
+// ErrNotProposal reports bytes that are not a proposal at all.
+var ErrNotProposal = errors.New("not a drafted change, or damaged")
+
+// Proposal is a change with the plans before and after it: all that a signer needs, with no connection.
+type Proposal struct {
+	Change     *plan.Change
+	Base, Next *plan.Plan
+	// Cabling is what the change's effect is judged on. It may be nil.
+	Cabling *Cabling
+}
+
+func newProposal(base *plan.Plan, c *plan.Change) (*Proposal, error) {
+	next, err := base.After(c)
+	if err != nil {
+		return nil, err
+	}
+	return &Proposal{Change: c, Base: base, Next: next}, nil
+}
+
+// Bytes encodes the proposal as a file.
+func (p *Proposal) Bytes() []byte {
+	wire := &pb.PlanProposal{Format: proposalFormat, Change: p.Change.Bytes(), Cabling: p.Cabling.encode()}
+	for key, value := range p.Base.Records() {
+		wire.Records = append(wire.Records, &pb.PlanRecord{Key: key, Value: value})
+	}
+	b, _ := wire.MarshalVT() // It never fails.
+	return b
+}
+
+// ParseProposal decodes an operators' change. It checks that the plan in the file is the one that
+// the change commits to, and that the signatures so far are good. The result refers to raw.
+func ParseProposal(raw []byte) (*Proposal, error) {
+	var wire pb.PlanProposal
+	if err := wire.UnmarshalVTUnsafe(raw); err != nil || len(wire.Change) == 0 {
+		return nil, ErrNotProposal
+	}
+	if wire.Format != proposalFormat {
+		return nil, fmt.Errorf("the change has format %d; this release reads format %d", wire.Format, proposalFormat)
+	}
+	c, err := plan.ParseChange(wire.Change)
+	if err != nil {
+		return nil, err
+	}
+	base, err := plan.FromRecords(func(yield func(key, value []byte) bool) {
+		for _, r := range wire.Records {
+			if !yield(r.Key, r.Value) {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if c.OnCall || c.Content != base.Content() {
+		return nil, errors.New("the copy of the plan in this file is not the one that the change was drafted from")
+	}
+	if err := c.VerifySoFar(base); err != nil {
+		return nil, err
+	}
+	p, err := newProposal(base, c)
+	if err == nil {
+		p.Cabling = parseCabling(wire.Cabling)
+	}
+	return p, err
+}
+
+// Sign adds an operator's signature.
+func (p *Proposal) Sign(key keys.Private[keys.Operator]) error {
+	if err := p.Base.CheckOperator(key.Public()); err != nil {
+		return err
+	}
+	p.Change.Sign(key)
+	return nil
+}
+
+// Merge adds the signatures on another copy of the same change.
+func (p *Proposal) Merge(other *Proposal) error {
+	if other.Change.Digest() != p.Change.Digest() {
+		return errors.New("it is a different change")
+	}
+	for _, sig := range other.Change.Signatures {
+		p.Change.Add(sig)
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package change
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+)
+
+// reach says which routes exist, with no search for them: two switches have a route when they are in
+// one connected part, and that part has a switch of the role that their policy asks for.
+type reach struct {
+	plan *plan.Plan
+	// parts has the switches that count as ends of routes.
+	parts  [][]ident.Switch
+	routes int
+	// stranded counts, for each policy, the connected pairs that lack a waypoint.
+	stranded map[plan.Policy]int
+}
+
+// reachOf does without the links that are out. If d drains a whole switch, that one is no end of a route.
+func reachOf(p *plan.Plan, out []bool, d plan.Drain) reach {
+	r := reach{plan: p, stranded: map[plan.Policy]int{}}
+	for _, part := range connectedParts(p, func(id uint32) bool { return !out[id] }) {
+		roles, regions := map[plan.Role]bool{}, map[string]int{}
+		var ends []ident.Switch
+		for _, sw := range part {
+			if roles[p.Switch(sw).Role] = true; sw != d.Switch || d.Port != "" {
+				ends = append(ends, sw)
+				regions[p.Switch(sw).Region]++
+			}
+		}
+		r.parts, r.routes = append(r.parts, ends), r.routes+len(ends)*(len(ends)-1)
+		for _, policy := range p.Policies() {
+			if len(ends) < 2 {
+				break
+			}
+			if pairs := regions[policy.FromRegion] * regions[policy.ToRegion]; !roles[policy.Via] {
+				if policy.FromRegion == policy.ToRegion {
+					pairs -= regions[policy.FromRegion]
+				}
+				r.stranded[policy] += pairs
+				r.routes -= pairs
+			}
+		}
+	}
+	return r
+}
+
+// connectedParts groups the switches that usable links join. The links of a revoked switch join nothing.
+func connectedParts(p *plan.Plan, usable func(link uint32) bool) (parts [][]ident.Switch) {
+	seen := make([]bool, p.NumSwitches())
+	for start := range ident.Switch(len(seen)) {
+		if seen[start] || p.Switch(start).Revoked {
+			continue
+		}
+		part := []ident.Switch{start}
+		seen[start] = true
+		for i := 0; i < len(part); i++ {
+			for _, id := range p.LinksOf(part[i]) {
+				if peer := p.Link(id).From(part[i]).Peer; !seen[peer] && usable(id) && !p.Switch(peer).Revoked {
+					seen[peer], part = true, append(part, peer)
+				}
+			}
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// lossTo says what is lost when some of r's links go, which leaves after.
+func (r reach) lossTo(after reach) error {
+	if after.routes == r.routes {
+		return nil
+	}
+	var causes []string
+	if names := r.cutOff(after); len(names) > 0 {
+		causes = append(causes, fmt.Sprintf("it cuts %s off from the rest", some(names, " ")))
+	}
+	for _, policy := range r.plan.Policies() {
+		if after.stranded[policy] > r.stranded[policy] {
+			causes = append(causes, fmt.Sprintf("it leaves no %s in reach for the policy from %s to %s", policy.Via, policy.FromRegion, policy.ToRegion))
+		}
+	}
+	return fmt.Errorf("the drain would lose %d routes: %s", r.routes-after.routes, some(causes, ", and "))
+}
+
+// cutOff names the switches that are not in the largest piece of the part that they were in.
+func (r reach) cutOff(after reach) (names []string) {
+	was := make([]int, r.plan.NumSwitches())
+	for i, part := range r.parts {
+		for _, sw := range part {
+			was[sw] = i
+		}
+	}
+	pieces, hasLargest := slices.Clone(after.parts), map[int]bool{}
+	slices.SortStableFunc(pieces, func(a, b []ident.Switch) int { return cmp.Compare(len(b), len(a)) })
+	for _, piece := range pieces {
+		for _, sw := range piece {
+			if hasLargest[was[sw]] {
+				names = append(names, r.plan.Switch(sw).Name)
+			}
+		}
+		if len(piece) > 0 {
+			hasLargest[was[piece[0]]] = true
+		}
+	}
+	return names
+}

@@ -1,0 +1,30 @@
+package change
+
+import (
+	"context"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/process/sealed"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+)
+
+// Reader is a client that gives the plan in the form that Cairn's own tools use. It is a Cluster.
+type Reader struct{ *client.Client }
+
+// Plan returns the whole plan.
+func (r Reader) Plan(ctx context.Context, options ...client.ReadOption) (*plan.Plan, client.AsOf, error) {
+	p, asOf, err := r.Client.Plan(ctx, options...)
+	if err != nil {
+		return nil, asOf, err
+	}
+	return sealed.Open(p), asOf, nil
+}
+
+// PlanHead returns the plan less its switches, wiring and traffic.
+func (r Reader) PlanHead(ctx context.Context, options ...client.ReadOption) (*plan.Head, client.AsOf, error) {
+	head, asOf, err := r.Client.PlanHead(ctx, options...)
+	if err != nil {
+		return nil, asOf, err
+	}
+	return sealed.Open(head), asOf, nil
+}

@@ -1,0 +1,75 @@
+package change
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Pardon lifts a controller's conviction, and voids the proofs against it so far.
+func (d *Draft) Pardon(name string) {
+	if m := d.member(name); m != nil {
+		d.edit.Pardons = append(d.edit.Pardons, m.Id)
+	}
+}
+
+// RemoveController removes a controller. To replace it, Add the new one afterwards.
+func (d *Draft) RemoveController(name string) {
+	gone := d.member(name)
+	d.roster.Members = slices.DeleteFunc(d.roster.Members, func(m *pb.Member) bool { return m == gone })
+}
+
+// MoveController gives a controller another site or other addresses. It keeps its key and data.
+func (d *Draft) MoveController(c found.Controller) {
+	if m := d.member(c.Name); m != nil {
+		m.Site, m.PeerAddress, m.SwitchAddress, m.ApiAddress = c.Site, c.PeerAddress, c.SwitchAddress, c.APIAddress
+	}
+}
+
+// SetThreshold sets how many operators must sign later changes.
+func (d *Draft) SetThreshold(k int) { d.roster.Threshold = plan.WireCount(k) }
+
+func (d *Draft) member(name string) *pb.Member {
+	i := slices.IndexFunc(d.roster.Members, func(m *pb.Member) bool { return m.Name == name })
+	if i < 0 {
+		d.failf("there is no controller %.80q", name)
+		return nil
+	}
+	return d.roster.Members[i]
+}
+
+func (d *Draft) addController(add found.Member) {
+	id := d.base.NextMember()
+	for _, m := range d.roster.Members {
+		if bytes.Equal(m.Key, add.Key.Bytes()) {
+			return
+		}
+		if m.Name == add.Name {
+			d.failf("there is already a controller %s; to replace it, remove it in the same change", m.Name)
+		}
+		id = max(id, ident.Member(m.Id)+1)
+	}
+	d.roster.Members = append(d.roster.Members, add.Wire(id))
+}
+
+func (d *Draft) operatorIndex(text string) int {
+	key, err := keys.ParsePublic[keys.Operator](text)
+	return slices.IndexFunc(d.roster.Operators, func(b []byte) bool { return err == nil && bytes.Equal(b, key.Bytes()) })
+}
+
+// compareRoster leaves an unchanged roster out, since a new one ends the epoch.
+func (d *Draft) compareRoster(edit *pb.PlanEdit) error {
+	same, err := d.base.NextRoster().MarshalVT()
+	if err != nil {
+		return err
+	}
+	if edit.Roster, err = d.roster.MarshalVT(); bytes.Equal(edit.Roster, same) {
+		edit.Roster = nil
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+// Package rescue works on data folders from outside their controller: it
+// inspects, backs up and restores them, and recovers a cluster that has lost more
+// than f of them for good.
+package rescue
+
+import (
+	"fmt"
+
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+)
+
+// Folder is a controller's data folder.
+type Folder struct {
+	Disk    vfs.FS
+	Dir     string
+	Owner   store.Owner
+	Genesis store.Genesis
+}
+
+// Backup returns all that the folder holds. Its controller may be running.
+func (f Folder) Backup() (snapshot.Snapshot, error) {
+	state, err := store.Inspect(f.Disk, f.Dir, f.Owner, f.Genesis)
+	return snapshot.Snapshot{State: state, Member: f.Owner.Member}, err
+}
+
+// Inspect is Backup, with the folder's seal if it has one.
+func (f Folder) Inspect() (snapshot.Snapshot, error) {
+	held, err := f.Backup()
+	if err == nil {
+		held.Seal, err = store.SealOf(f.Disk, f.Dir)
+	}
+	return held, err
+}
+
+// Restore fills an empty folder from any controller's backup, once it has checked
+// that the trusted lineage leads to it.
+func (f Folder) Restore(backup snapshot.Snapshot, trusted *cert.Lineage) error {
+	lineage, err := extend(trusted, backup.Lineage)
+	if err != nil {
+		return err
+	}
+	if err := checkHead(lineage, backup.Head); err != nil {
+		return err
+	}
+	return store.Restore(f.Disk, f.Dir, f.Owner, durable.State{Head: backup.Head, Lineage: lineage})
+}
+
+// extend follows a trusted lineage through the later changes of an untrusted one.
+func extend(trusted, other *cert.Lineage) (_ *cert.Lineage, err error) {
+	if other.Cluster() != trusted.Cluster() {
+		return nil, fmt.Errorf("it is of cluster %.12s, not %.12s", other.Cluster(), trusted.Cluster())
+	}
+	common := min(trusted.Roster().Epoch, other.Roster().Epoch)
+	if a, b := trusted.At(common), other.At(common); a == nil || b == nil || a.Hash != b.Hash {
+		return nil, fmt.Errorf("it has another roster for epoch %d", common)
+	}
+	if recoveryOf(trusted, common) != recoveryOf(other, common) {
+		return nil, fmt.Errorf("another recovery order started its epoch %d", common)
+	}
+	for _, change := range other.Since(common) {
+		if trusted, err = trusted.Follow(change); err != nil {
+			return nil, err
+		}
+	}
+	return trusted, nil
+}
+
+// recoveryOf returns the digest of the order that started an epoch, or zero if none did.
+func recoveryOf(l *cert.Lineage, epoch uint64) ident.Hash {
+	if l.At(epoch-1) != nil {
+		if r := l.Since(epoch - 1)[0].GetRecovery(); r != nil {
+			return cert.RecoveryDigest(l.At(epoch).Hash, r)
+		}
+	}
+	return ident.Hash{}
+}
+
+// checkHead checks that a head is final.
+func checkHead(l *cert.Lineage, head durable.Head) error {
+	certified := l.IsAnchor(head.Header)
+	if head.Certificate != nil {
+		final, err := l.VerifyCommit(head.Certificate)
+		if err != nil {
+			return fmt.Errorf("version %d is not certified: %w", head.Header.Version(), err)
+		}
+		certified = final == head.Header
+	}
+	if !certified {
+		return fmt.Errorf("version %d is not certified", head.Header.Version())
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package rescue
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const orderFormat = 1
+
+// Order is a recovery, with the signatures that it has so far.
+type Order struct {
+	// Lineage ends with the epoch that the order fences off, and Roster is the next one's.
+	Lineage *cert.Lineage
+	Roster  *cert.Roster
+	Change  *pb.EpochChange
+	// Seals are the survivors' tokens, by member.
+	Seals map[uint32]string
+}
+
+// Draft returns an unsigned order to carry on from the salvage with another
+// roster, and the view that the new epoch starts with.
+func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool) (*Order, snapshot.Snapshot, error) {
+	if len(s.Doubts) > 0 && !acceptLoss {
+		return nil, snapshot.Snapshot{}, fmt.Errorf("%w: %s", ErrLoss, strings.Join(s.Doubts, "; "))
+	}
+	raw, err := roster.MarshalVT()
+	if err != nil {
+		return nil, snapshot.Snapshot{}, err
+	}
+	v, err := s.View.Recover(raw)
+	if err != nil {
+		return nil, snapshot.Snapshot{}, err
+	}
+	if err := s.checkVoters(v.Plan().Roster()); err != nil {
+		return nil, snapshot.Snapshot{}, err
+	}
+	root := v.Root()
+	order := &Order{s.Lineage, v.Plan().Roster(), &pb.EpochChange{
+		Roster: raw, Proof: &pb.EpochChange_Recovery{Recovery: &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}},
+	}, map[uint32]string{}}
+	for id, token := range s.Survivors {
+		order.Seals[uint32(id)] = token
+	}
+	head := durable.Head{View: v, Header: cert.Anchor(roster.Epoch, v.Version(), v.Time(), root)}
+	return order, snapshot.Snapshot{State: durable.State{Head: head, Lineage: s.Lineage}}, nil
+}
+
+// checkVoters refuses a roster that would have no quorum either.
+func (s *Salvage) checkVoters(next *cert.Roster) error {
+	var absent []string
+	for _, m := range next.Members {
+		if s.Lineage.Roster().Member(m.ID) != nil && s.Survivors[m.ID] == "" {
+			absent = append(absent, m.Name)
+		}
+	}
+	if voters := next.N() - len(absent); voters < next.Quorum() {
+		return fmt.Errorf("only %d of the %d controllers could vote, and it takes %d; seal, remove or replace those that are not sealed or have no memory: %s",
+			voters, next.N(), next.Quorum(), strings.Join(absent, ", "))
+	}
+	return nil
+}
+
+// ParseOrder decodes what Order.Bytes encoded.
+func ParseOrder(raw []byte) (*Order, error) {
+	var wire pb.RecoveryOrder
+	err := wire.UnmarshalVT(raw)
+	if err == nil && wire.Format > orderFormat {
+		return nil, fmt.Errorf("the order has format %d; this release reads format %d", wire.Format, orderFormat)
+	}
+	if err != nil || wire.Format != orderFormat || len(wire.Change.GetRecovery().GetRoot()) != len(ident.Hash{}) {
+		return nil, errors.New("not a recovery order, or damaged")
+	}
+	o := &Order{Change: wire.Change, Seals: wire.Seals}
+	if o.Lineage, err = cert.ParseLineage(wire.Trust); err != nil {
+		return nil, err
+	}
+	if o.Roster, err = cert.ParseRoster(o.Lineage.Cluster(), o.Change.Roster); err != nil {
+		return nil, err
+	}
+	// Operators are shown the controllers, and must not be slipped anything else.
+	if old := o.Lineage.Roster(); o.Roster.Threshold != old.Threshold || !slices.Equal(o.Roster.Operators, old.Operators) {
+		return nil, errors.New("a recovery order may not change the operators")
+	}
+	return o, nil
+}
+
+// Bytes encodes the order.
+func (o *Order) Bytes() []byte {
+	b, _ := (&pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals}).MarshalVT() // It never fails.
+	return b
+}
+
+// Digest returns what the operators sign.
+func (o *Order) Digest() ident.Hash {
+	return cert.RecoveryDigest(o.Roster.Hash, o.Change.GetRecovery())
+}
+
+// Signed returns the lineage after the order, or an error if too few have signed it.
+func (o *Order) Signed() (*cert.Lineage, error) { return o.Lineage.Follow(o.Change) }
+
+// Sign adds an operator's signature.
+func (o *Order) Sign(key keys.Private[keys.Operator]) error {
+	if !slices.Contains(o.Lineage.Roster().Operators, key.Public()) {
+		return fmt.Errorf("%s is not one of the cluster's operators", key.Public())
+	}
+	recovery := o.Change.GetRecovery()
+	signed := plan.Signed{Signatures: recovery.Signatures}
+	signed.Add(&pb.OperatorSignature{Key: key.Public().Bytes(), Signature: key.Sign(keys.Recovery, o.Lineage.Cluster(), o.Digest())})
+	recovery.Signatures = signed.Signatures
+	return nil
+}

@@ -1,0 +1,90 @@
+package rescue
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
+)
+
+// Seal returns a stopped controller's evidence for the named recovery. The folder
+// then will not open, so the evidence holds every vote that it casts in its epoch.
+func (f Folder) Seal(recovery string) (snapshot.Snapshot, error) {
+	if err := f.mustExist(); err != nil {
+		return snapshot.Snapshot{}, err
+	}
+	state, token, err := store.Seal(f.Disk, f.Dir, f.Owner, f.Genesis)
+	return snapshot.Snapshot{State: state, Member: f.Owner.Member, Recovery: recovery, Seal: token}, err
+}
+
+// Unseal lets the controller vote again in its epoch, which voids its evidence.
+func (f Folder) Unseal() error { return store.Unseal(f.Disk, f.Dir) }
+
+func (f Folder) mustExist() error {
+	if _, err := store.ReadOwner(f.Disk, f.Dir); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is not a data folder", f.Dir)
+	}
+	return nil
+}
+
+// Recover moves the folder of a stopped controller into the epoch that a signed
+// order starts, and lifts its seal. view is the state that was drafted with the
+// order. Applying an order twice changes nothing.
+func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (err error) {
+	signed, err := order.Signed()
+	if err != nil {
+		return err
+	}
+	anchor, _ := signed.Anchor()
+	switch {
+	case view.Head.Header != anchor:
+		return errors.New("the view is not the one that the order names")
+	case signed.Roster().Member(f.Owner.Member) == nil:
+		return errors.New("the order removes this controller")
+	}
+	if err := f.mustExist(); err != nil {
+		return err
+	}
+	s, state, err := store.OpenSealed(f.Disk, f.Dir, f.Owner, f.Genesis)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	seal, err := store.SealOf(f.Disk, f.Dir)
+	if err != nil {
+		return err
+	}
+	relied, survivor := order.Seals[uint32(f.Owner.Member)]
+
+	lineage, err := extend(state.Lineage, signed)
+	if err != nil {
+		return fmt.Errorf("the order does not follow from this folder: %w", err)
+	}
+	switch held := state.Head.Header.Version(); {
+	case state.Lineage.Roster().Epoch < anchor.Epoch:
+		if held >= anchor.Height && !acceptLoss {
+			return fmt.Errorf("%w: this folder holds version %d, and the order keeps only up to %d", ErrLoss, held, anchor.Height-1)
+		}
+		if survivor && seal != relied && !acceptLoss {
+			return fmt.Errorf("%w: this folder's seal was lifted after it gave its evidence, so it may have voted since", ErrLoss)
+		}
+		state = durable.State{Lineage: lineage, Memory: state.Memory}
+	case state.Head.Header.Epoch < anchor.Epoch: // It knows of the order, and lacks the view.
+	case seal == relied: // An earlier call may have been cut short.
+		return f.Unseal()
+	default: // Any seal is a later recovery's.
+		return nil
+	}
+	state.Head = view.Head
+	write, err := s.Checkpoint(state)
+	if err != nil {
+		return err
+	}
+	if err := write(); err != nil {
+		return err
+	}
+	return f.Unseal()
+}

@@ -1,0 +1,202 @@
+package trace
+
+import (
+	"net/netip"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+)
+
+// maxProbes bounds the addresses that are tried from one switch for one prefix.
+const maxProbes = 4096
+
+var everywhere = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+
+// Finding is a packet, and a way that it may go wrong.
+type Finding struct {
+	Fault Fault
+	// Service names the service whose packet it is, if any.
+	Service string
+	Packet  Packet
+	Way     Way
+}
+
+// Coverage says how much an audit saw.
+type Coverage struct {
+	Packets int
+	// Unfollowed counts the ways that ended as Unknown, and the prefixes with too many parts to try all.
+	Unfollowed int
+}
+
+// Audit sends packets from every switch, for each service that starts there and each entry that it has.
+// Wherever a table on the way tells parts of a prefix apart, it tries each part. It calls found once for
+// each fault, prefix and last switch, and for each port that lacks its fence, in the order of the switches.
+func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
+	var sorting errgroup.Group
+	sorting.SetLimit(runtime.GOMAXPROCS(0))
+	for id := range ident.Switch(p.NumSwitches()) {
+		t := n.Table(p.Switch(id).Name)
+		sorting.Go(func() error {
+			t.sort()
+			return nil
+		})
+	}
+	_ = sorting.Wait() // From here on the snapshot is only read.
+	judge, audited := NewJudge(p), make(chan chan *auditor, 4*runtime.GOMAXPROCS(0))
+	go func() {
+		defer close(audited)
+		for id := range ident.Switch(p.NumSwitches()) {
+			done := make(chan *auditor, 1)
+			audited <- done
+			go func() { done <- auditSwitch(judge, n, id) }()
+		}
+	}()
+	for done := range audited {
+		a := <-done
+		total = Coverage{total.Packets + a.Packets, total.Unfollowed + a.Unfollowed}
+		for _, f := range a.findings {
+			found(f)
+		}
+	}
+	return total
+}
+
+func auditSwitch(judge *Judge, n Network, id ident.Switch) *auditor {
+	a := &auditor{Judge: judge, follower: follower{Network: n}, seen: map[sighting]bool{}}
+	origins := a.origins(id)
+	tried := make(map[origin]bool, len(origins))
+	for _, o := range origins {
+		if !tried[o] {
+			tried[o] = true
+			a.explore(o)
+		}
+	}
+	a.checkFence(id)
+	return a
+}
+
+// auditor follows the packets of one switch.
+type auditor struct {
+	*Judge
+	Coverage
+	follower
+	findings []Finding
+	seen     map[sighting]bool
+}
+
+// origin is the packets for a prefix, or under a label, at a port.
+type origin struct {
+	End
+	label  uint64
+	prefix netip.Prefix
+}
+
+type sighting struct {
+	fault  Fault
+	label  uint64
+	prefix netip.Prefix
+	last   string
+}
+
+func (a *auditor) origins(id ident.Switch) []origin {
+	name := a.plan.Switch(id).Name
+	entries := a.Network.Table(name).from(key{})
+	all := make([]origin, 0, len(entries)+len(a.services[id]))
+	for _, s := range a.services[id] {
+		all = append(all, origin{End{Switch: name}, 0, s.Prefix})
+	}
+	// The view does not list a bridge's host ports, but its flows name them.
+	if slices.ContainsFunc(entries, func(e entry) bool { return e.cookie == rule.TrapCookie }) {
+		for _, port := range a.Table(name).knownPorts() {
+			if _, _, link := a.Link(name, port); !link && port != NewPort {
+				all = append(all, origin{End{name, port}, 0, everywhere[0]}, origin{End{name, port}, 0, everywhere[1]})
+			}
+		}
+	}
+	for _, e := range entries {
+		switch at := (End{name, e.inPort}); {
+		case e.table != 0, e.label == rule.AnyLabel:
+		case e.label != 0 && e.cookie&rule.CookieMask == rule.Cookie: // Only its service's packets bear that label.
+		case e.label != 0 || e.prefix.IsValid():
+			all = append(all, origin{at, e.label, e.prefix})
+		default:
+			all = append(all, origin{at, 0, everywhere[0]}, origin{at, 0, everywhere[1]})
+		}
+	}
+	return all
+}
+
+// explore tries the first address of a prefix, and each one at which a table that is met starts or
+// stops treating packets alike.
+func (a *auditor) explore(o origin) {
+	probes, split := []netip.Addr{o.prefix.Addr()}, map[string]bool{}
+	known, complete := map[netip.Addr]bool{probes[0]: true}, true
+	add := func(dst netip.Addr) {
+		if o.prefix.Contains(dst) && !known[dst] {
+			known[dst], probes = true, append(probes, dst)
+		}
+	}
+	for i := 0; i < len(probes); i++ {
+		for _, w := range a.try(o, probes[i]) {
+			for _, s := range w.Steps {
+				if split[s.Switch] || !o.prefix.IsValid() {
+					continue
+				}
+				split[s.Switch] = true
+				for part := range a.Network.Table(s.Switch).within(o.prefix) {
+					if len(probes) >= maxProbes {
+						complete = false
+						break
+					}
+					add(part.Addr())
+					add(after(part))
+				}
+			}
+		}
+	}
+	if !complete {
+		a.Unfollowed++
+	}
+}
+
+// after returns the address that follows a prefix, or none.
+func after(p netip.Prefix) netip.Addr {
+	b := p.Addr().AsSlice()
+	for bit := p.Bits(); bit < 8*len(b); bit++ {
+		b[bit/8] |= 0x80 >> (bit % 8)
+	}
+	last, _ := netip.AddrFromSlice(b)
+	return last.Next()
+}
+
+func (a *auditor) try(o origin, dst netip.Addr) []Way {
+	a.Packets++
+	p := Packet{o.End, o.label, dst}
+	ways := a.follow(p)
+	for _, w := range ways {
+		if w.Fate == Unknown {
+			a.Unfollowed++
+		}
+		fault := a.Fault(p, w)
+		if fault == "" || fault == Bypass && !a.entrance(a.Network, p) {
+			continue
+		}
+		service, served := a.Service(p.Switch, dst)
+		s := sighting{fault, o.label, o.prefix, w.Last()}
+		if served {
+			s.prefix = service.Prefix
+		} else if first := w.Steps[0].entry; first != nil && first.prefix.Bits() > o.prefix.Bits() {
+			s.prefix = first.prefix
+		}
+		if !a.seen[s] {
+			a.seen[s] = true
+			a.findings = append(a.findings, Finding{fault, service.Name, p, Way{slices.Clone(w.Steps), w.Fate}})
+		}
+	}
+	return ways
+}

@@ -1,0 +1,109 @@
+package trace
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+)
+
+// NewPort stands in a finding for any port that may be added to a switch.
+const NewPort = "(a port yet to come)"
+
+// isGate reports whether the entry lets a port's labels past the fence.
+func (e *entry) isGate() bool {
+	return e.label == rule.AnyLabel && len(e.actions) == 1 && e.actions[0].GetOther() == rule.Admit
+}
+
+// certain reports whether an entry that may take a packet surely does. A fence's further conditions are
+// only that the label be a service's.
+func (e *entry) certain(label uint64) bool {
+	return e.other == "" || e.label == rule.AnyLabel || e.cookie == rule.FenceCookie && rule.Label(label).Service() != 0
+}
+
+// checkFence sends the labels that a switch has rules for into each of its ports that is not to be trusted.
+// A port that lets one in is a finding: a bypass if that label's packet can skip its firewall.
+func (a *auditor) checkFence(id ident.Switch) {
+	sw := a.plan.Switch(id)
+	if sw.Revoked {
+		return // Its flows are no longer reported, and its neighbours fence it.
+	}
+	table := a.Table(sw.Name)
+	var rules []*entry
+	for i := range table.entries {
+		if e := &table.entries[i]; e.label != 0 && e.cookie&rule.CookieMask == rule.Cookie {
+			rules = append(rules, e)
+		}
+	}
+	if len(rules) == 0 {
+		return
+	}
+	for _, port := range table.knownPorts() {
+		if !a.trusts(id, port) {
+			a.checkPort(End{sw.Name, port}, rules)
+		}
+	}
+}
+
+// knownPorts names, in order, the ports that have a link or that a flow names. A switch whose agent traps
+// link frames is a real bridge, which may be given more at any time.
+func (t *Table) knownPorts() []string {
+	ports := map[string]bool{}
+	for port := range t.links {
+		ports[port] = true
+	}
+	var last *details
+	for i := range t.entries {
+		if e := &t.entries[i]; e.details != last {
+			last, ports[e.inPort] = e.details, true
+			for _, action := range e.actions {
+				ports[action.GetOutput()] = true
+			}
+			if e.cookie == rule.TrapCookie {
+				ports[NewPort] = true
+			}
+		}
+	}
+	delete(ports, "")
+	return slices.Sorted(maps.Keys(ports))
+}
+
+// trusts reports whether the plan gives a port a neighbour that is not revoked, and no other is known to be there.
+func (a *auditor) trusts(sw ident.Switch, port string) bool {
+	id, planned := a.plan.LinkAt(sw, port)
+	if !planned {
+		return false
+	}
+	wire := a.plan.Link(id).From(sw)
+	peer := a.plan.Switch(wire.Peer)
+	far, _, _ := a.Link(a.plan.Switch(sw).Name, port)
+	return !peer.Revoked && far == End{peer.Name, wire.PeerPort}
+}
+
+func (a *auditor) checkPort(at End, rules []*entry) {
+	var worst *Finding
+	for _, r := range rules {
+		service := a.numbered[rule.Label(r.label).Service()]
+		p := Packet{at, r.label, service.Prefix.Addr()}
+		a.Packets++
+		ways := a.follow(p)
+		if first := ways[0].Steps[0].entry; first != nil && first.cookie == rule.FenceCookie && len(first.actions) == 0 {
+			break // It drops every label alike.
+		}
+		for _, w := range ways {
+			bypass := service.Name != "" && w.Fate == Delivered && a.misses(w, service.From, service.To)
+			if w.Steps[0].entry != r || worst != nil && !bypass {
+				continue
+			}
+			if worst = (&Finding{MissingFence, service.Name, p, Way{slices.Clone(w.Steps), w.Fate}}); bypass {
+				worst.Fault = Bypass
+				a.findings = append(a.findings, *worst)
+				return
+			}
+		}
+	}
+	if worst != nil {
+		a.findings = append(a.findings, *worst)
+	}
+}

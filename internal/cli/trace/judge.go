@@ -1,0 +1,92 @@
+package trace
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+)
+
+// Fault is what is wrong with a way, or empty.
+type Fault string
+
+// The faults, worst first.
+const (
+	Bypass Fault = "bypass"
+	// MissingFence is a port that takes services' labels, though no planned neighbour is on it.
+	MissingFence Fault = "missing fence"
+	Loop         Fault = "loop"
+	BlackHole    Fault = "black hole"
+)
+
+// Judge holds ways against a plan.
+type Judge struct {
+	plan     *plan.Plan
+	policies map[[2]string]plan.Role
+	// services has those that start at each switch, the longest prefix first.
+	services map[ident.Switch][]plan.Service
+	numbered map[uint32]plan.Service
+}
+
+// NewJudge returns the judge for a plan.
+func NewJudge(p *plan.Plan) *Judge {
+	j := &Judge{p, map[[2]string]plan.Role{}, map[ident.Switch][]plan.Service{}, map[uint32]plan.Service{}}
+	for _, policy := range p.Policies() {
+		j.policies[[2]string{policy.FromRegion, policy.ToRegion}] = policy.Via
+	}
+	longestFirst := func(a, b plan.Service) int { return b.Prefix.Bits() - a.Prefix.Bits() }
+	for _, s := range slices.SortedStableFunc(slices.Values(p.Services()), longestFirst) {
+		j.services[s.From], j.numbered[s.ID] = append(j.services[s.From], s), s
+	}
+	return j
+}
+
+func (j *Judge) id(name string) ident.Switch {
+	id, _ := j.plan.Named(name) // The flows and links are of the plan's own version.
+	return id
+}
+
+// Service returns the service that should carry a packet for dst from a switch, if any.
+func (j *Judge) Service(sw string, dst netip.Addr) (plan.Service, bool) {
+	for _, s := range j.services[j.id(sw)] {
+		if s.Prefix.Contains(dst) {
+			return s, true
+		}
+	}
+	return plan.Service{}, false
+}
+
+// Fault judges a way of a packet that comes into the network. A service's packet must be delivered at
+// its last switch. Any other may be dropped, or never taken, but not lost on its way.
+func (j *Judge) Fault(p Packet, w Way) Fault {
+	service, served := j.Service(p.Switch, p.Dst)
+	from, last := j.id(p.Switch), j.id(w.Last())
+	switch {
+	case w.Fate == Looped:
+		return Loop
+	case w.Fate == Unknown:
+		return ""
+	case w.Fate == Delivered && j.misses(w, from, last):
+		return Bypass
+	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown, w.Fate == Unmatched && slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.table == 0 }):
+		return BlackHole
+	}
+	return ""
+}
+
+func (j *Judge) misses(w Way, from, to ident.Switch) bool {
+	via, covered := j.policies[[2]string{j.plan.Switch(from).Region, j.plan.Switch(to).Region}]
+	return covered && !slices.ContainsFunc(w.Steps, func(s Step) bool { return j.plan.Switch(j.id(s.Switch)).Role == via })
+}
+
+// entrance reports whether a packet could be new to the network, and not one that has passed its
+// firewall already.
+func (j *Judge) entrance(n Network, p Packet) bool {
+	if _, _, link := n.Link(p.Switch, p.Port); link || p.Label != 0 {
+		return false
+	}
+	_, served := j.Service(p.Switch, p.Dst)
+	return served || p.Port != "" || j.plan.Switch(j.id(p.Switch)).Role == netfile.Edge
+}

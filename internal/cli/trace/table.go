@@ -1,0 +1,174 @@
+package trace
+
+import (
+	"cmp"
+	"iter"
+	"net/netip"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// mplsBits selects the part of a label that a plain MPLS rule looks at.
+const mplsBits = 1<<20 - 1
+
+// entry is a flow, in less memory than its message takes.
+type entry struct {
+	key
+	priority uint32
+	*details
+}
+
+// details is the part of an entry that many have alike.
+type details struct {
+	inPort, other string
+	actions       []*pb.Action
+	cookie        uint64
+}
+
+type key struct {
+	table  uint32
+	label  uint64
+	prefix netip.Prefix
+}
+
+func (k *key) compare(other *key) int {
+	if k.table != other.table || k.label != other.label {
+		return cmp.Or(cmp.Compare(k.table, other.table), cmp.Compare(k.label, other.label))
+	}
+	if order := k.prefix.Addr().Compare(other.prefix.Addr()); order != 0 {
+		return order
+	}
+	return cmp.Compare(k.prefix.Bits(), other.prefix.Bits())
+}
+
+func (e *entry) flow() *pb.Flow {
+	match := &pb.Match{Prefix: evidence.PrefixBytes(e.prefix), InPort: e.inPort, Label: e.label, Other: e.other}
+	return &pb.Flow{Table: e.table, Priority: e.priority, Match: match, Actions: e.actions, Cookie: e.cookie}
+}
+
+// takesType reports whether the entry's further conditions allow that Ethernet type. Bridges have
+// flows for ARP and for link frames, which would otherwise fork every way at every switch.
+func (e *entry) takesType(ethType string) bool {
+	_, rest, named := strings.Cut(e.other, "eth_type=0x")
+	return !named || strings.HasPrefix("0x"+rest, ethType)
+}
+
+// Table is one switch's flows. Its zero value is empty.
+type Table struct {
+	entries []entry
+	sorted  bool
+	// shapes lists the kinds of prefix in use, and tables the tables.
+	shapes []shape
+	tables []uint32
+	// outputs lets the many flows that only name a port share their details. Tables may share it.
+	outputs map[string]*details
+	// links has the link at each port, in a Snapshot.
+	links map[string]link
+}
+
+// shape is a prefix's length in bits, and its address's. With no prefix they are -1 and 0.
+type shape struct{ bits, of int }
+
+// Add takes a well-formed flow.
+func (t *Table) Add(f *pb.Flow) {
+	m := f.GetMatch()
+	prefix, _ := evidence.ParsePrefix(m.GetPrefix()) // The voters checked it.
+	e := entry{key{f.Table, m.GetLabel(), prefix}, f.Priority, t.detailsOf(f)}
+	if s := (shape{prefix.Bits(), prefix.Addr().BitLen()}); !slices.Contains(t.shapes, s) {
+		t.shapes = append(t.shapes, s)
+	}
+	if !slices.Contains(t.tables, f.Table) {
+		t.tables = append(t.tables, f.Table)
+	}
+	t.entries, t.sorted = append(t.entries, e), false
+}
+
+func (t *Table) detailsOf(f *pb.Flow) *details {
+	m, port := f.GetMatch(), ""
+	if len(f.Actions) == 1 && m.GetInPort() == "" && m.GetOther() == "" && f.Cookie == 0 {
+		port = f.Actions[0].GetOutput()
+	}
+	if shared := t.outputs[port]; shared != nil {
+		return shared
+	}
+	d := &details{m.GetInPort(), m.GetOther(), f.Actions, f.Cookie}
+	if port != "" && t.outputs != nil {
+		t.outputs[port] = d
+	}
+	return d
+}
+
+func (t *Table) sort() {
+	if !t.sorted {
+		slices.SortStableFunc(t.entries, func(a, b entry) int { return a.compare(&b.key) })
+		t.entries, t.sorted = slices.Clone(t.entries), true // The copy has no room to spare.
+	}
+}
+
+// from returns the entries from a key on.
+func (t *Table) from(k key) []entry {
+	t.sort()
+	return t.entries[sort.Search(len(t.entries), func(i int) bool { return t.entries[i].compare(&k) >= 0 }):]
+}
+
+// matching returns the entries that may take a packet, by falling priority, and of equals the most
+// specific first. Label is the packet's outermost, or 0.
+func (t *Table) matching(table uint32, inPort string, label uint64, dst netip.Addr) (found []*entry) {
+	ethType := "0x0800"
+	if label != 0 {
+		ethType = "0x8847"
+	} else if dst.Is6() {
+		ethType = "0x86dd"
+	}
+	look := func(label uint64, prefix netip.Prefix) {
+		k := key{table, label, prefix}
+		for rest := t.from(k); len(rest) > 0 && rest[0].key == k; rest = rest[1:] {
+			if e := &rest[0]; (e.inPort == "" || e.inPort == inPort) && e.takesType(ethType) {
+				found = append(found, e)
+			}
+		}
+	}
+	if rule.Label(label).Service() != 0 && inPort != "" {
+		if look(rule.AnyLabel, netip.Prefix{}); slices.ContainsFunc(found, (*entry).isGate) {
+			found = nil // The gate has the table look again, as if there were no fence.
+		}
+	}
+	if label != 0 {
+		look(label, netip.Prefix{})
+	}
+	if plain := label & mplsBits; plain != label && plain != 0 {
+		look(plain, netip.Prefix{})
+	}
+	for _, s := range t.shapes {
+		if s.of == 0 {
+			look(0, netip.Prefix{})
+		} else if label == 0 && s.of == dst.BitLen() {
+			look(0, netip.PrefixFrom(dst, s.bits).Masked())
+		}
+	}
+	slices.SortStableFunc(found, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(b.prefix.Bits(), a.prefix.Bits()))
+	})
+	return found
+}
+
+// within yields the prefixes of the entries that lie inside p.
+func (t *Table) within(p netip.Prefix) iter.Seq[netip.Prefix] {
+	return func(yield func(netip.Prefix) bool) {
+		for _, table := range t.tables {
+			for _, e := range t.from(key{table, 0, p}) {
+				if e.table != table || e.label != 0 || !p.Contains(e.prefix.Addr()) {
+					break
+				}
+				if !yield(e.prefix) {
+					return
+				}
+			}
+		}
+	}
+}

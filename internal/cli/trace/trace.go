@@ -1,0 +1,182 @@
+// Package trace follows packets through flow entries, whoever installed them, and finds the loops,
+// black holes, missing fences and firewall bypasses that they make.
+//
+// It knows an entry's table, priority, destination, port and label. An entry with further conditions
+// may match or not, so both cases are followed, and so is each of several outputs.
+package trace
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Limits of one trace. What goes past them ends as Unknown.
+const maxWays, maxSteps, maxLabels = 256, 4096, 8
+
+// Network is one version's flows and links.
+type Network interface {
+	// Table returns a switch's flows.
+	Table(sw string) *Table
+	// Link returns the far end of the link at a port, if there is one, planned or not.
+	Link(sw, port string) (far End, up, ok bool)
+}
+
+// End is a port of a switch.
+type End struct{ Switch, Port string }
+
+// Packet is a packet as it comes to a switch. The port may be empty, and the label 0.
+type Packet struct {
+	End
+	Label uint64
+	Dst   netip.Addr
+}
+
+// Fate is how a packet's way ends.
+type Fate string
+
+// The fates.
+const (
+	// Delivered packets left by a port that has no link, or were handed over by a service's last rule.
+	Delivered Fate = "delivered"
+	Dropped   Fate = "dropped"
+	Unmatched Fate = "no flow matches"
+	LinkDown  Fate = "sent to a link that is down"
+	Looped    Fate = "loops"
+	// Unknown is the fate of a packet that is left to an action that is only text, such as NORMAL.
+	Unknown Fate = "cannot be followed"
+)
+
+// Step is one look-up in a table.
+type Step struct {
+	End
+	table  uint32
+	labels []uint64
+	entry  *entry
+}
+
+// Flow returns the entry that matched, or nil.
+func (s Step) Flow() *pb.Flow {
+	if s.entry == nil {
+		return nil
+	}
+	return s.entry.flow()
+}
+
+// Way is one way that a packet may go. It has at least one step.
+type Way struct {
+	Steps []Step
+	Fate  Fate
+}
+
+// Last returns the switch at which the way ends.
+func (w Way) Last() string { return w.Steps[len(w.Steps)-1].Switch }
+
+// Switches returns the switches that the packet comes to, in order.
+func (w Way) Switches() (names []string) {
+	for _, s := range w.Steps {
+		if s.table == 0 {
+			names = append(names, s.Switch)
+		}
+	}
+	return names
+}
+
+// Follow returns every way that a packet may go.
+func Follow(n Network, p Packet) []Way { return (&follower{Network: n}).follow(p) }
+
+type follower struct {
+	Network
+	dst  netip.Addr
+	ways []Way
+	// ended holds the steps of all the ways, and current those of the one being followed.
+	ended   []Step
+	current [16]Step
+}
+
+// follow overwrites the ways that it returned before.
+func (f *follower) follow(p Packet) []Way {
+	f.dst, f.ways, f.ended = p.Dst, f.ways[:0], f.ended[:0]
+	first := Step{End: p.End}
+	if p.Label != 0 {
+		first.labels = []uint64{p.Label}
+	}
+	f.look(f.current[:0], first)
+	return f.ways
+}
+
+func (f *follower) end(steps []Step, fate Fate) {
+	f.ended = append(f.ended, steps...)
+	f.ways = append(f.ways, Way{slices.Clip(f.ended[len(f.ended)-len(steps):]), fate})
+}
+
+// look goes on from a look-up. Branches share the memory of steps, as each ends before the next starts.
+func (f *follower) look(steps []Step, at Step) {
+	switch {
+	case slices.ContainsFunc(steps, func(s Step) bool { return s.End == at.End && s.table == at.table && slices.Equal(s.labels, at.labels) }):
+		f.end(append(steps, at), Looped)
+		return
+	case len(f.ways) >= maxWays || len(steps) == maxSteps || len(at.labels) > maxLabels:
+		f.end(append(steps, at), Unknown)
+		return
+	}
+	for _, e := range f.Table(at.Switch).matching(at.table, at.Port, top(at.labels), f.dst) {
+		if at.entry = e; len(f.ways) > maxWays {
+			return
+		}
+		if f.act(append(steps, at)); e.certain(top(at.labels)) {
+			return
+		}
+	}
+	fate := Unmatched
+	if at.entry = nil; at.table == rule.LocalTable && steps[len(steps)-1].entry.cookie&rule.CookieMask == rule.Cookie {
+		fate = Delivered
+	}
+	f.end(append(steps, at), fate)
+}
+
+func top(labels []uint64) uint64 {
+	if len(labels) == 0 {
+		return 0
+	}
+	return labels[len(labels)-1]
+}
+
+// act carries out the actions of the last step.
+func (f *follower) act(steps []Step) {
+	at := steps[len(steps)-1]
+	labels, ways, fate := at.labels, len(f.ways), Dropped
+	below := func() []uint64 { return slices.Clip(labels[:max(len(labels)-1, 0)]) }
+	for _, a := range at.entry.actions {
+		switch kind := a.Kind.(type) {
+		case *pb.Action_PushLabel:
+			labels = append(slices.Clip(labels), kind.PushLabel)
+		case *pb.Action_SetLabel:
+			labels = append(below(), kind.SetLabel)
+		case *pb.Action_PopLabel:
+			labels = below()
+		case *pb.Action_GotoTable:
+			f.look(steps, Step{End: at.End, table: kind.GotoTable, labels: labels})
+		case *pb.Action_Output:
+			f.send(steps, kind.Output, labels)
+		default:
+			fate = Unknown
+		}
+	}
+	if len(f.ways) == ways {
+		f.end(steps, fate)
+	}
+}
+
+func (f *follower) send(steps []Step, port string, labels []uint64) {
+	switch far, up, ok := f.Link(steps[len(steps)-1].Switch, port); {
+	case !ok:
+		f.end(steps, Delivered)
+	case !up:
+		f.end(steps, LinkDown)
+	default:
+		f.look(steps, Step{End: far, labels: labels})
+	}
+}

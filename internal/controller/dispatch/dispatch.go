@@ -1,0 +1,117 @@
+// Package dispatch gets the services' rules from a controller to its switches. It derives each round
+// off the commit path, swaps signatures of the result with the other controllers, and hands a switch
+// its change once f+1 match.
+package dispatch
+
+import (
+	"context"
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/query/routers"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// backlog is how many of the newest rounds a controller that is behind chooses from.
+const backlog = 4
+
+// Config is what a Dispatcher needs.
+type Config struct {
+	Ring    *versions.Ring
+	Routers *routers.Cache
+	Signer  cert.Signer
+	// Share sends this controller's signature to the others, and Decide a decision to a switch.
+	// Neither may block.
+	Share  func(*pb.DecisionSeal)
+	Decide func(ident.Switch, func() *pb.Decision)
+	// Offence records a peer's bad input.
+	Offence func(ident.Member, error)
+	// Derived is told how long each round took.
+	Derived func(time.Duration)
+}
+
+// Dispatcher is one controller's part in deciding rules.
+type Dispatcher struct {
+	config Config
+	wake   chan struct{}
+
+	mu sync.Mutex
+	// open holds this controller's newest unsealed rounds, and shares each peer's newest signatures.
+	open   []*round
+	shares map[ident.Member][]*pb.DecisionSeal
+}
+
+// New returns a Dispatcher that has yet to run.
+func New(config Config) *Dispatcher {
+	return &Dispatcher{config: config, wake: make(chan struct{}, 1), shares: map[ident.Member][]*pb.DecisionSeal{}}
+}
+
+// Run works until ctx ends, and returns its error.
+func (d *Dispatcher) Run(ctx context.Context) error {
+	var sealing sync.WaitGroup
+	defer sealing.Wait()
+	sealing.Go(func() { d.seal(ctx) })
+
+	var deriver forwarding.Deriver
+	for done := uint64(0); ctx.Err() == nil; {
+		changed := d.config.Ring.Changed()
+		r, seen, ok := d.next(done)
+		if done = seen; ok {
+			d.derive(&deriver, r)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// next chooses a round after the version done, and says up to which version none is left to do.
+// Controllers that cannot keep up must skip the same rounds, or no f+1 would sign any one, so they
+// prefer the round whose tick is divisible by the highest power of two.
+func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok bool) {
+	latest := d.config.Ring.Latest()
+	if latest == nil || !latest.View.Plan().HadServices() {
+		return best, done, false
+	}
+	for v, found := latest.View, 0; v.Version() > done && found < backlog; {
+		before := d.config.Ring.At(v.Version() - 1)
+		if before == nil {
+			break
+		}
+		if r, is := forwarding.RoundAt(v, before.View.Time()); is {
+			if found++; !ok || bits.TrailingZeros64(r.Tick) > bits.TrailingZeros64(best.Tick) {
+				best, ok = r, true
+			}
+		}
+		v = before.View
+	}
+	if ok {
+		return best, best.View.Version(), true
+	}
+	return best, latest.View.Version(), false
+}
+
+func (d *Dispatcher) derive(deriver *forwarding.Deriver, r forwarding.Round) {
+	router, began := d.config.Routers.At(r.View), time.Now()
+	defer func() { d.config.Derived(time.Since(began)) }()
+	changes, roster := deriver.Derive(r, router), r.View.Plan().Roster()
+	if len(changes) == 0 || roster.Member(d.config.Signer.ID) == nil {
+		return
+	}
+	set := decision.NewSet(changes)
+	own := decision.Sign(d.config.Signer, roster.Epoch, r.View.Version(), set.Root())
+	d.config.Share(own)
+	d.mu.Lock()
+	d.open = keep(d.open, &round{set: set, roster: roster, own: own, signatures: own.Signatures, asked: map[ident.Member]bool{}})
+	d.mu.Unlock()
+	d.nudge()
+}

@@ -1,0 +1,39 @@
+package forwarding
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+)
+
+// maxShunnings bounds the searches for a route without absent switches.
+const maxShunnings = 4
+
+// deaf reports whether a switch can be given no rules, and a service might do without it.
+func (w *work) deaf(s *service, sw ident.Switch) bool {
+	return sw != s.From && sw != s.To && w.View.Absent(sw)
+}
+
+// routeFor returns the route that a service should take. An absent switch installs nothing, so a path
+// that has to move goes round such switches where it can, or else it would wait for them for ever.
+func (w *work) routeFor(s *service) (route.Route, bool) {
+	best, ok := w.router.Route(uint32(s.From), uint32(s.To))
+	var shunned []uint32
+	for r, tries := best, 0; ok && tries <= maxShunnings; tries++ {
+		known := len(shunned)
+		for _, sw := range r.Switches {
+			if w.deaf(s, ident.Switch(sw)) {
+				shunned = append(shunned, sw)
+			}
+		}
+		if len(shunned) == known || s.arrives && slices.Equal(r.Links, s.links) {
+			return r, true
+		}
+		var found bool
+		if r, found = w.router.Avoiding(shunned, nil).Route(uint32(s.From), uint32(s.To)); !found || len(r.Unvouched) > len(best.Unvouched) {
+			break
+		}
+	}
+	return best, ok
+}

@@ -1,0 +1,97 @@
+package forwarding
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+)
+
+// rankGap is the fall in rank at each hop of a new path, which leaves room for detours.
+const rankGap = 1 << 12
+
+// stop is a switch on a route. A route may stop at a switch twice, but in different stages.
+type stop struct {
+	sw ident.Switch
+	// stage is the one that packets arrive in. Port is where they leave, unless they are delivered.
+	stage rule.Stage
+	port  string
+}
+
+func stopsOf(p *plan.Plan, r route.Route, stage rule.Stage) []stop {
+	stops := make([]stop, len(r.Switches))
+	for i, id := range r.Switches {
+		sw := ident.Switch(id)
+		stops[i], stage = stop{sw: sw, stage: stage}, stage.After(p.Switch(sw).Role)
+		if i < len(r.Links) {
+			stops[i].port = p.Link(r.Links[i]).From(sw).Port
+		}
+	}
+	return stops
+}
+
+// detour is a stretch of a route. It leaves the path at path[fork], which is stops[0], and comes back
+// at path[join], the stop after its last. One that goes on to the end joins at len(path).
+type detour struct {
+	stops      []stop
+	fork, join int
+}
+
+// detours cuts a route wherever it meets the path further on than it last did.
+func (s *service) detours(stops []stop) []detour {
+	var all []detour
+	start, fork := 0, 0
+	for i := 1; i < len(stops); i++ {
+		ahead := slices.IndexFunc(s.path[fork+1:], func(at place) bool { return at.sw == stops[i].sw && at.Label.Stage() == stops[i].stage })
+		if ahead >= 0 {
+			all = append(all, detour{stops[start:i], fork, fork + 1 + ahead})
+			start, fork = i, fork+1+ahead
+		}
+	}
+	return append(all, detour{stops[start:], fork, len(s.path)})
+}
+
+// end returns the label under which a detour comes back, or 0 if it does not.
+func (s *service) end(d detour) rule.Label {
+	if d.join == len(s.path) {
+		return 0
+	}
+	return s.path[d.join].Label
+}
+
+// fall returns how far rank falls at each hop of a detour, or 0 if there is no room for it.
+func (s *service) fall(d detour) uint32 {
+	return min(rankGap, (s.path[d.fork].rank()-s.end(d).Rank())/uint32(len(d.stops)))
+}
+
+// build adds the rules that a detour lacks, or if it lacks none, turns the fork into it.
+func (s *service) build(d detour, colour uint32, out *changes) {
+	next, fall, ready := s.end(d), s.fall(d), true
+	for i, stop := range slices.Backward(d.stops) {
+		action, at := rule.Action{Port: stop.port, Next: next, Deliver: stop.port == ""}, s.path[d.fork]
+		if i > 0 {
+			at = s.newPlace(stop, next.Rank()+fall, colour, action)
+		}
+		if have, ok := s.rules[at]; (!ok || have != action) && (i > 0 || ready) {
+			out.set(s, at, action)
+			ready = false
+		}
+		next = at.Label
+	}
+}
+
+// newPlace names a rule after what it does, so that the next round gives a detour the same labels.
+func (s *service) newPlace(stop stop, rank, colour uint32, action rule.Action) place {
+	salt := crc32.ChecksumIEEE(append(binary.BigEndian.AppendUint64(make([]byte, 0, 32), uint64(action.Next)), action.Port...))
+	for salt = salt<<1 | colour; ; salt += 2 {
+		at := place{stop.sw, rule.Match{Label: rule.NewLabel(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt)}}
+		// Ranks fall along the path, so at most one of its rules can be in the way.
+		if !slices.Contains(s.path, at) || s.rules[at] == action {
+			return at
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+)
+
+// crowdOf has that many callers of each errand wait at a 4-core home of 12,000 switches.
+func crowdOf(seats int, callers ...int) (a *admission, dismissed *int) {
+	dismissed = new(int)
+	a = newAdmission(4, 12_000, seats, func(net.Conn) { *dismissed++ })
+	for e, n := range callers {
+		for range n {
+			a.add(caller{new(net.TCPConn), []byte("\x16\x03" + receipt.Errand(e).Protocol()), start})
+		}
+	}
+	return a, dismissed
+}
+
+func admitFor(a *admission, d time.Duration, l load) (in [receipt.Errands]int) {
+	for now := start; now.Sub(start) < d; now = now.Add(admitEvery) {
+		for c, _ := a.next(now, l); c.conn != nil; c, _ = a.next(now, l) {
+			in[receipt.ErrandIn(c.hello)]++
+		}
+	}
+	return in
+}
+
+func TestAfterAnOutageEverySwitchGetsOneHomeBeforeMostGetASecond(t *testing.T) {
+	a, _ := crowdOf(6000, 2000, 0, 4000)
+	if in := admitFor(a, time.Second, load{busy: true}); in[receipt.Homeless] != 2000 || in[receipt.Spare] < 50 || in[receipt.Spare] > 150 {
+		t.Errorf("let in: %v", in)
+	}
+}
+
+func TestCallersThatAllClaimToBeHomelessRushOnlyOnce(t *testing.T) {
+	a, _ := crowdOf(50_000, 50_000)
+	if in := admitFor(a, 10*time.Second, load{}); in[receipt.Homeless] > 3000+10*1500+50 {
+		t.Errorf("let in: %v", in)
+	}
+}
+
+func TestBootingSwitchesWaitWhileReportsDo(t *testing.T) {
+	for delay, want := range map[time.Duration]int{0: 1200, backlogDelay: 75} {
+		a, _ := crowdOf(6000, 10, 2000, 2000)
+		in := admitFor(a, time.Second, load{delay: delay, busy: true})
+		if others := in[receipt.Booting] + in[receipt.Spare]; in[receipt.Homeless] != 10 || others < want*9/10 || others > want*11/10 {
+			t.Errorf("with a delay of %v, let in: %v", delay, in)
+		}
+	}
+}
+
+func TestSpareCallersLoseTheirSeatsFirstAndNobodyWaitsForEver(t *testing.T) {
+	a, dismissed := crowdOf(100, 60, 30, 50)
+	if *dismissed != 40 || len(a.queue[receipt.Spare]) != 10 {
+		t.Errorf("%d were dismissed, and %d spare ones wait", *dismissed, len(a.queue[receipt.Spare]))
+	}
+	if a.expire(start.Add(11 * time.Second)); *dismissed != 100 {
+		t.Errorf("after 11 s, %d were dismissed", *dismissed)
+	}
+	if a.expire(start.Add(time.Minute + 1)); *dismissed != 140 {
+		t.Errorf("in the end %d were dismissed", *dismissed)
+	}
+}

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+)
+
+// leastRoom carries the promised rate even if every commit takes as long as is promised.
+const leastRoom = laneRoom / 8
+
+// congestionWindow sizes the express lane. A burst should go in whole, but in a lasting overload the queue
+// belongs at the gate, where link-downs can overtake, and not in the log's pipeline, where they cannot.
+//
+// As CoDel does, it tells the two apart by the quickest report of an interval: only a standing queue makes
+// that one slow, and reports that never commit have no say. The zero value is wide open.
+type congestionWindow struct {
+	// closed is how much of laneRoom is withheld.
+	closed evidence.Work
+	// quickest is of the interval that began at since, or 0 if nothing has committed in it.
+	quickest time.Duration
+	since    time.Time
+}
+
+func (w *congestionWindow) size() evidence.Work { return laneRoom - w.closed }
+
+// took notes the time from a report's admission until its commit.
+func (w *congestionWindow) took(d time.Duration) {
+	if w.quickest == 0 || d < w.quickest {
+		w.quickest = d
+	}
+}
+
+// adjust ends the interval if it is time. A lane that is half empty is not what makes commits slow.
+func (w *congestionWindow) adjust(now time.Time, used evidence.Work, promise time.Duration) {
+	target := promise / 4
+	if now.Sub(w.since) < target {
+		return
+	}
+	size := min(w.size()*9/8, laneRoom)
+	if w.quickest > target && used > w.size()/2 {
+		size = max(w.size()*3/4, leastRoom)
+	}
+	*w = congestionWindow{closed: laneRoom - size, since: now}
+}

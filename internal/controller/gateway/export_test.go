@@ -1,0 +1,18 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+)
+
+// Answer returns what a greeted switch 0 would be sent after a message, with no connection.
+func Answer(ring *versions.Ring, payload []byte) []byte {
+	g := New(Config{Ring: ring, Submit: func(*evidence.Entry) bool { return false }})
+	s := &session{gateway: g, in: new(inlet), ctx: context.Background(), greeted: true, writing: true}
+	if _, err := s.receive(payload); err != nil {
+		return nil
+	}
+	return s.appendOwed(nil)
+}

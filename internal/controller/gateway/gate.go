@@ -1,0 +1,347 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+const (
+	// laneRoom is the most uncommitted work that each of the gate's two lanes lets in. Together they fill
+	// the room that a controller keeps for its own switches, so that it seldom has to refuse.
+	laneRoom = 4 * evidence.MaxBlockWork
+	// expressWork is the most work of a small report: a few changes, not a table.
+	expressWork evidence.Work = 128
+	// switchRoom bounds what one switch is charged, so that its reports, which may never commit,
+	// cannot shut the gate. The controller itself refuses more than this from one switch.
+	switchRoom = laneRoom / 4
+	// maxHeld bounds the small reports that wait, of all switches together.
+	maxHeld = 1 << 16
+	// One turn in otherTurn goes to a less pressing small report, so that none starves.
+	otherTurn = 8
+	// ticketLife is how long a report is charged for if it neither commits nor is refused.
+	ticketLife = 2 * time.Second
+	// staleGrace and smallGrace are how long large and small reports keep their places while the controller is stale. A loaded
+	// controller may be stale for a moment. If that sent every waiting switch away, they would all come
+	// back at once and make it stale again.
+	staleGrace, smallGrace = 10 * time.Second, time.Second
+	sweepEvery             = 50 * time.Millisecond
+)
+
+// gate is the home's backpressure: it lets reports in as fast as earlier ones commit, and has the others
+// wait. Refusing them instead would have thousands of switches send the same reports over and over.
+//
+// Small reports wait decoded, and link-downs go first, and copies of what another home has last. Large ones have a lane of their own, where they
+// wait undecoded, one for each connection, with the rest behind them in the socket.
+type gate struct {
+	mu sync.Mutex
+	// express and slow are the work that is in each lane, and room what the express lane may now take.
+	express, slow evidence.Work
+	room          congestionWindow
+	// queues lists the switches that hold small reports. An entry may be left over from an earlier wait.
+	queues      [ranks][]place
+	turns, held int
+	large       []*applicant
+	// accounts is by switch, and charged lists those that may have tickets.
+	accounts []account
+	charged  []ident.Switch
+	// freshAt is when the controller was last seen to be fresh.
+	freshAt time.Time
+}
+
+// account is what the gate has of one switch.
+type account struct {
+	tickets []ticket
+	// held has its small reports that wait, in order of arrival. They go in together.
+	held []heldReport
+	// waits counts the times that held has begun to fill.
+	waits uint32
+	// rank is that of the most pressing of them.
+	rank    rank
+	charged bool
+}
+
+// ticket is a report that has been let in and has not committed.
+type ticket struct {
+	at    evidence.Position
+	work  evidence.Work
+	since time.Time
+}
+
+// heldReport is a small report, and the session that it came by.
+type heldReport struct {
+	entry   *evidence.Entry
+	work    evidence.Work
+	session *session
+	copy    bool
+}
+
+// rank orders small reports, the most pressing first.
+type rank uint8
+
+const (
+	linkDown rank = iota
+	other
+	copied
+	ranks
+)
+
+func (r heldReport) rank() rank {
+	switch report := r.entry.Report; {
+	case r.copy:
+		return copied
+	case len(report.Statements) > len(report.Links):
+		return linkDown
+	}
+	return other
+}
+
+// place is a switch's place in a queue, for one of its waits.
+type place struct {
+	sw    ident.Switch
+	wait  uint32
+	since time.Time
+}
+
+// applicant is a large report that waits.
+type applicant struct {
+	sw ident.Switch
+	ticket
+	turn chan struct{}
+}
+
+// wait waits for the report's turn, or until it is let go to be refused. It returns false if ctx ends first.
+func (a *applicant) wait(ctx context.Context) bool {
+	select {
+	case <-a.turn:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// verdict is what becomes of a small report.
+type verdict uint8
+
+const (
+	admitted verdict = iota
+	held
+	noRoom
+)
+
+func (g *gate) account(sw ident.Switch) *account {
+	if short := int(sw) + 1 - len(g.accounts); short > 0 {
+		g.accounts = append(g.accounts, make([]account, short)...)
+	}
+	return &g.accounts[sw]
+}
+
+func (a *account) has(at evidence.Position) bool {
+	return slices.ContainsFunc(a.tickets, func(t ticket) bool { return t.at == at })
+}
+
+// offer lets a small report in, or else holds it until committed or sweep gives it back.
+func (g *gate) offer(now time.Time, r heldReport) verdict {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	report := r.entry.Report
+	a := g.account(report.Switch)
+	switch {
+	case a.has(report.Position):
+		return admitted
+	case g.held == 0 && g.express < g.room.size():
+		g.issue(report.Switch, ticket{report.Position, r.work, now})
+		return admitted
+	case slices.ContainsFunc(a.held, func(o heldReport) bool { return o.entry.Report.Position == report.Position }):
+		return held
+	case len(a.held) == evidence.Window || g.held == maxHeld:
+		return noRoom
+	case len(a.held) == 0:
+		a.waits, a.rank = a.waits+1, ranks
+	}
+	a.held, g.held = append(a.held, r), g.held+1
+	// A report commits only after its switch's earlier ones, so it takes them along.
+	if rank := r.rank(); rank < a.rank {
+		a.rank, g.queues[rank] = rank, append(g.queues[rank], place{report.Switch, a.waits, now})
+	}
+	return held
+}
+
+// apply lets a large report in, or else returns its place in the queue.
+func (g *gate) apply(sw ident.Switch, t ticket) *applicant {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case g.account(sw).has(t.at):
+	case len(g.large) == 0 && g.slow < laneRoom:
+		g.issue(sw, t)
+	default:
+		a := &applicant{sw, t, make(chan struct{})}
+		g.large = append(g.large, a)
+		return a
+	}
+	return nil
+}
+
+func (g *gate) laneOf(t ticket) *evidence.Work {
+	if t.work <= expressWork {
+		return &g.express
+	}
+	return &g.slow
+}
+
+func (g *gate) issue(sw ident.Switch, t ticket) {
+	a, total := g.account(sw), t.work
+	for _, earlier := range a.tickets {
+		total += earlier.work
+	}
+	if total > switchRoom || len(a.tickets) == maxAwaited {
+		return
+	}
+	*g.laneOf(t) += t.work
+	if a.tickets = append(a.tickets, t); !a.charged {
+		a.charged, g.charged = true, append(g.charged, sw)
+	}
+}
+
+func (g *gate) redeem(a *account, spent func(ticket) bool) {
+	a.tickets = slices.DeleteFunc(a.tickets, func(t ticket) bool {
+		if !spent(t) {
+			return false
+		}
+		*g.laneOf(t) -= t.work
+		return true
+	})
+}
+
+// committed frees the room of the reports that a version holds, and returns the small ones that may now
+// be submitted. Nil switches means any.
+func (g *gate) committed(now time.Time, position func(ident.Switch) evidence.Position, switches []ident.Switch) (in []heldReport) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if switches == nil {
+		switches = g.charged
+	}
+	for _, sw := range switches {
+		if int(sw) >= len(g.accounts) || len(g.accounts[sw].tickets) == 0 {
+			continue
+		}
+		saved := position(sw)
+		g.redeem(&g.accounts[sw], func(t ticket) bool {
+			done := t.at.Compare(saved) <= 0
+			if done && t.work <= expressWork {
+				g.room.took(now.Sub(t.since))
+			}
+			return done
+		})
+	}
+	for g.held > 0 && g.express < g.room.size() {
+		sw := g.nextSmall()
+		a, saved := &g.accounts[sw], position(sw)
+		for _, r := range a.held {
+			// A report that has committed through another home is never passed on here.
+			if at := r.entry.Report.Position; at.Compare(saved) > 0 {
+				g.issue(sw, ticket{at, r.work, now})
+				in = append(in, r)
+			}
+		}
+		g.release(a)
+	}
+	for len(g.large) > 0 && g.slow < laneRoom {
+		a := g.large[0]
+		if a.at.Compare(position(a.sw)) > 0 {
+			g.issue(a.sw, ticket{a.at, a.work, now})
+		}
+		close(a.turn)
+		g.large[0], g.large = nil, g.large[1:]
+	}
+	return in
+}
+
+// nextSmall returns the switch whose turn it is. Some switch must hold a report.
+func (g *gate) nextSmall() ident.Switch {
+	first := linkDown
+	switch g.turns++; g.turns % (2 * otherTurn) {
+	case 0:
+		first = copied
+	case otherTurn / 2, otherTurn * 3 / 2:
+		first = other
+	}
+	for _, rank := range [...]rank{first, linkDown, other, copied} {
+		if g.queues[rank] = g.skipSpent(g.queues[rank]); len(g.queues[rank]) > 0 {
+			return g.queues[rank][0].sw
+		}
+	}
+	panic("gateway: a held report has no place in a queue")
+}
+
+func (g *gate) skipSpent(queue []place) []place {
+	for len(queue) > 0 {
+		if a := &g.accounts[queue[0].sw]; a.waits == queue[0].wait && len(a.held) > 0 {
+			break
+		}
+		queue = queue[1:]
+	}
+	return queue
+}
+
+func (g *gate) release(a *account) {
+	g.held -= len(a.held)
+	clear(a.held)
+	if a.held = a.held[:0]; g.held == 0 {
+		g.queues = [ranks][]place{}
+	}
+}
+
+// leave frees the room of a report that was not passed on after all.
+func (g *gate) leave(sw ident.Switch, at evidence.Position) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.redeem(g.account(sw), func(t ticket) bool { return t.at == at })
+}
+
+func (g *gate) load(now time.Time) (l load) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.queues[other] = g.skipSpent(g.queues[other]); len(g.queues[other]) > 0 {
+		l.delay = now.Sub(g.queues[other][0].since)
+	}
+	if len(g.large) > 0 {
+		l.delay = max(l.delay, now.Sub(g.large[0].since))
+	}
+	l.busy = g.express+g.slow >= leastRoom/2 || now.Sub(g.freshAt) > 2*sweepEvery
+	return l
+}
+
+// sweep forgets old tickets, and sizes the express lane. If the controller stays stale it lets large reports
+// go to be refused, and returns the small ones.
+func (g *gate) sweep(now time.Time, fresh bool, promise time.Duration) (refused []heldReport) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.charged = slices.DeleteFunc(g.charged, func(sw ident.Switch) bool {
+		a := &g.accounts[sw]
+		g.redeem(a, func(t ticket) bool { return now.Sub(t.since) > ticketLife })
+		a.charged = len(a.tickets) > 0
+		return !a.charged
+	})
+	if g.room.adjust(now, g.express, promise); fresh {
+		g.freshAt = now
+		return nil
+	}
+	for g.held > 0 && now.Sub(g.freshAt) >= smallGrace {
+		a := &g.accounts[g.nextSmall()]
+		refused = append(refused, a.held...)
+		g.release(a)
+	}
+	if now.Sub(g.freshAt) >= staleGrace {
+		for _, a := range g.large {
+			close(a.turn)
+		}
+		g.large = nil
+	}
+	return refused
+}

@@ -1,0 +1,247 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// maxAwaited, maxQueries and maxNotices bound what a session is owed. A switch that keeps to the
+	// window never meets them, and asks again if it does.
+	maxAwaited = 2 * evidence.Window
+	maxQueries = 8
+	maxNotices = 2 * evidence.Window
+
+	// messageWork is what a message costs to read and answer, and the others what a query adds.
+	messageWork, keyWork, pageWork evidence.Work = 24, 8, 1500
+)
+
+// session is one connection of a switch.
+type session struct {
+	gateway *Gateway
+	conn    *transport.Records
+	frames  transport.FrameReader
+	in      *inlet
+	watch   *watch
+	// watchID is guarded by the watch.
+	watchID uint64
+	// listed is guarded by the gateway.
+	listed  bool
+	sw      ident.Switch
+	name    string
+	key     transport.Key
+	limiter *rate.Limiter
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	mu      sync.Mutex
+	greeted bool
+	awaited []awaited
+	queries []*pb.RecordQuery
+	// notices holds refusals and resumptions, in order.
+	notices []*pb.HomeMessage
+	// decision is the newest that has not been sent, if the switch installs any.
+	installs bool
+	decision func() *pb.Decision
+	// newsDue says that it is the session's turn to be told what is new.
+	newsDue bool
+	// minds is the peer whose silence the switch wants to hear of, and toldSilent what it last heard.
+	minds      uint32
+	toldSilent []uint32
+	// writing says that the session has, or waits for, a writer, and again that it needs another turn.
+	writing, again bool
+
+	// These belong to the writer. The hello sets them before there is one.
+	epoch    uint64
+	welcomed bool
+	told     news
+	crowded  bool
+	fences   bool
+	// plan is the one that the switch's news of its links is up to date with.
+	plan *plan.Plan
+}
+
+func (s *session) close() {
+	s.cancel()
+	_ = s.in.Close()
+}
+
+// read takes messages until the connection ends, the switch sends bad input, or a watch takes over.
+func (s *session) read() {
+	for s.in.spent = false; ; {
+		s.in.between = true
+		frame, err := s.frames.Read(s, receipt.MaxSwitchMessage)
+		if errors.Is(err, errIdle) {
+			if s.in.relieve != nil || s.watch.take(s) {
+				return
+			}
+			s.in.socket = nil
+			continue
+		}
+		var work evidence.Work
+		if err == nil {
+			work, err = s.receive(frame)
+		} else if !errors.Is(err, transport.ErrFrameSize) {
+			break
+		}
+		if err != nil {
+			s.gateway.config.Offence("switch "+s.name, err)
+			break
+		}
+		if !s.charge(messageWork + work) {
+			break
+		}
+	}
+	s.close()
+}
+
+// Read reads part of a frame.
+func (s *session) Read(p []byte) (int, error) {
+	n, err := s.conn.Read(p)
+	s.in.between = s.in.between && n == 0
+	return n, err
+}
+
+// charge waits until the switch's allowance covers some work. It returns false if the session ends first.
+func (s *session) charge(work evidence.Work) bool {
+	if s.limiter.AllowN(time.Now(), int(work)) {
+		return s.ctx.Err() == nil
+	}
+	s.in.beforeWaiting()
+	return s.limiter.WaitN(s.ctx, int(work)) == nil
+}
+
+func (s *session) receive(frame []byte) (evidence.Work, error) {
+	if report, ok := onlyReport(frame); ok && s.greeted {
+		return s.report(report, false)
+	}
+	var message pb.SwitchMessage
+	if err := message.UnmarshalVTUnsafe(frame); err != nil {
+		return 0, fmt.Errorf("malformed message: %w", err)
+	}
+	// Only this goroutine writes greeted.
+	if (message.GetHello() != nil) == s.greeted {
+		return 0, errors.New("a connection has one hello, at its start")
+	}
+	switch kind := message.Kind.(type) {
+	case *pb.SwitchMessage_Hello:
+		return pageWork, s.hello(kind.Hello)
+	case *pb.SwitchMessage_Report:
+		return s.report(kind.Report, message.Copy)
+	case *pb.SwitchMessage_Query:
+		return s.query(kind.Query)
+	case *pb.SwitchMessage_Mind:
+		s.mind(kind.Mind)
+	}
+	return evidence.Work(len(frame) / 256), nil // A later release may have more to say.
+}
+
+// onlyReport decodes the usual message, which holds a report and nothing else, with no allocation.
+func onlyReport(message []byte) ([]byte, bool) {
+	const reportField = 2
+	field, kind, n := protowire.ConsumeTag(message)
+	if field != reportField || kind != protowire.BytesType {
+		return nil, false
+	}
+	report, size := protowire.ConsumeBytes(message[n:])
+	return report, n+size == len(message)
+}
+
+func (s *session) hello(h *pb.SwitchHello) error {
+	if len(h.Convicted) > cert.MaxMembers {
+		return fmt.Errorf("the hello names %d convicted controllers", len(h.Convicted))
+	}
+	s.epoch, s.told.epoch, s.fences = h.Epoch, h.Epoch, h.Fences
+	for _, id := range h.Convicted {
+		s.told.convicted = append(s.told.convicted, ident.Member(id))
+	}
+	s.owe(func() { s.greeted, s.installs = true, h.Installs })
+	return nil
+}
+
+func (s *session) query(q *pb.RecordQuery) (evidence.Work, error) {
+	if err := receipt.CheckScope(q.GetScope()); err != nil {
+		return 0, err
+	}
+	scope := q.GetScope()
+	work := keyWork * evidence.Work(len(scope.GetEnrolments()))
+	if q.GetNeighbours() {
+		work += keyWork * evidence.Work(len(s.gateway.config.Ring.Plan().LinksOf(s.sw)))
+	}
+	if scope.GetPorts() != nil || scope.GetFlows() != nil || scope.GetFloors() || scope.GetStandings() {
+		work += pageWork
+	}
+	s.owe(func() {
+		// A switch soon repeats its other queries, but waits seconds for a page of a survey.
+		if i := slices.IndexFunc(s.queries, isMinor); i >= 0 && len(s.queries) == maxQueries {
+			s.queries = slices.Delete(s.queries, i, i+1)
+		}
+		s.queries = push(s.queries, q, maxQueries)
+	})
+	return min(work, workBurst/2), nil
+}
+
+// isMinor reports whether a query is for anything but a page of all the switch's ports or flows.
+func isMinor(q *pb.RecordQuery) bool {
+	ports := q.GetScope().GetPorts()
+	return q.GetScope().GetFlows() == nil && (ports == nil || ports.Last != "")
+}
+
+func (s *session) resume() { s.notify(&pb.HomeMessage{Kind: &pb.HomeMessage_Resume{Resume: true}}) }
+
+func (s *session) notify(m *pb.HomeMessage) {
+	s.owe(func() { s.notices = push(s.notices, m, maxNotices) })
+}
+
+// streamMoved sends a receipt, if the switch waits for one here.
+func (s *session) streamMoved() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.awaited) > 0 {
+		s.gateway.expectant.add(s.sw) // It may wait for later reports too.
+		s.wakeWriter()
+	}
+}
+
+func (s *session) tell() { s.owe(func() { s.newsDue = true }) }
+
+// nudge has the writer look for anything that the switch is owed.
+func (s *session) nudge() { s.owe(func() {}) }
+
+// owe runs note under the session's lock, and has the writer act on it.
+func (s *session) owe(note func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	note()
+	s.wakeWriter()
+}
+
+func (s *session) wakeWriter() {
+	if s.again = true; s.greeted && !s.writing && s.ctx.Err() == nil {
+		s.writing = true
+		s.gateway.crew.add(s)
+	}
+}
+
+// push appends an item, and drops the oldest if there are then more than limit.
+func push[T any](items []T, item T, limit int) []T {
+	if len(items) == limit {
+		items = slices.Delete(items, 0, 1)
+	}
+	return append(items, item)
+}

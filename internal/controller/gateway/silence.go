@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Switches are told of a silent peer alarmBatch at a time, which is the most that a receipt waits
+// behind, at a rate that takes about half a core.
+const alarmRate, alarmBatch = 50_000, 64
+
+// Silent says which peers the controller does not hear from. Switches that have asked it to mind one
+// of them are told at once, and send it their reports. That a peer is back they hear only along with
+// something else, such as the receipt of such a copy, so a peer that comes and goes costs no more
+// packets than a hedge would.
+func (g *Gateway) Silent(peers []ident.Member) {
+	silent := make([]uint32, len(peers))
+	for i, id := range peers {
+		silent[i] = uint32(id)
+	}
+	g.silent.Store(&silent)
+	select {
+	case g.alarm <- struct{}{}:
+	default:
+	}
+}
+
+// raiseAlarms tells the switches of each new silence, until ctx ends.
+func (g *Gateway) raiseAlarms(ctx context.Context) {
+	pace := rate.NewLimiter(alarmRate, 2*alarmBatch)
+	for {
+		select {
+		case <-g.alarm:
+		case <-ctx.Done():
+			return
+		}
+		if len(*g.silent.Load()) == 0 {
+			continue
+		}
+		told := 0
+		for _, s := range g.all() {
+			if !s.alarm() {
+				continue
+			}
+			if told++; told%alarmBatch == 0 && pace.WaitN(ctx, alarmBatch) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (g *Gateway) all() []*session {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	all := make([]*session, 0, g.sessions)
+	g.each(func(s *session) { all = append(all, s) })
+	return all
+}
+
+func (s *session) mind(peer uint32) {
+	s.mu.Lock()
+	s.minds = peer
+	s.mu.Unlock()
+	s.alarm()
+}
+
+// alarm wakes the writer if the switch has yet to hear of a silence that concerns it, and reports whether so.
+func (s *session) alarm() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	silent := s.silence()
+	if len(silent) == 0 || slices.Equal(silent, s.toldSilent) {
+		return false
+	}
+	s.wakeWriter()
+	return true
+}
+
+// silence returns the silent peers, if the one that the session minds is among them.
+func (s *session) silence() []uint32 {
+	if silent := *s.gateway.silent.Load(); slices.Contains(silent, s.minds) {
+		return silent
+	}
+	return nil
+}
+
+func (s *session) appendSilence(b []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	silent := s.silence()
+	if slices.Equal(silent, s.toldSilent) {
+		return b
+	}
+	s.toldSilent = silent
+	return transport.AppendMessage(b, &pb.HomeMessage{Kind: &pb.HomeMessage_Silent{Silent: &pb.SilentPeers{Members: silent}}})
+}

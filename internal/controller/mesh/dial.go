@@ -1,0 +1,163 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+)
+
+// After a partition TCP may back off for as long as the partition lasted, and it repeats a
+// connection request only after a second. So the mesh relies on neither: it replaces a connection
+// whose heartbeats stop, and starts new attempts while older ones are still waiting.
+const (
+	heartbeatEvery = 200 * time.Millisecond
+	silenceLimit   = 600 * time.Millisecond
+	attemptEvery   = 150 * time.Millisecond
+	// answeredPause is the wait once the peer's machine has taken a connection. The network then works
+	// and the peer is slow, and more handshakes would starve it further.
+	answeredPause  = 750 * time.Millisecond
+	handshakeLimit = 3 * time.Second
+	// refusedPause is the wait after an attempt that failed outright, as when the peer is starting.
+	refusedPause = 50 * time.Millisecond
+	// quietFor keeps a short outage out of the log.
+	quietFor = 2 * time.Second
+)
+
+// ErrProtocol says that a peer does not speak this release's protocol.
+var ErrProtocol = errors.New("it runs a release with another peer protocol; all controllers must run releases with the same one")
+
+const noApplicationProtocol tls.AlertError = 120
+
+var heartbeat = []byte{0}
+
+// maintain keeps one lane to a peer connected. A silent connection stays in use until its
+// replacement is up, so a false alarm loses nothing.
+func (m *Mesh) maintain(p *peer, lane Lane) {
+	out := p.out[lane]
+	retire := func() {}
+	for {
+		began := time.Now()
+		conn := m.connect(p, lane)
+		retire()
+		if conn == nil {
+			return
+		}
+		ctx, cancel := context.WithCancel(p.ctx)
+		written := make(chan struct{})
+		go func() {
+			defer close(written)
+			out.serve(ctx, conn)
+		}()
+		hangUp := closeWith(ctx, conn.NetConn())
+		retire = func() {
+			cancel()
+			hangUp()
+			<-written
+		}
+		out.connected.Store(true)
+		if err := listen(conn); !errors.Is(err, os.ErrDeadlineExceeded) {
+			retire()
+		}
+		out.connected.Store(false)
+		time.Sleep(refusedPause - time.Since(began)) // A peer that hangs up at once must not make us spin.
+	}
+}
+
+// listen returns when the heartbeats stop, with os.ErrDeadlineExceeded if they merely fell silent.
+// Its pace bounds what a peer costs that sends them too fast.
+func listen(conn *tls.Conn) error {
+	beats := make([]byte, 256)
+	for {
+		began := time.Now()
+		_ = conn.SetReadDeadline(began.Add(silenceLimit))
+		if _, err := conn.Read(beats); err != nil {
+			return err
+		}
+		time.Sleep(heartbeatEvery/20 - time.Since(began))
+	}
+}
+
+// connect returns the first connection that the peer admits, or nil once the peer is dropped.
+func (m *Mesh) connect(p *peer, lane Lane) *tls.Conn {
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	answered, connected, failed := make(chan struct{}), make(chan *tls.Conn), make(chan error)
+	next, began, logged := time.NewTimer(0), time.Now(), lane != Normal
+	defer next.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-next.C:
+			next.Reset(attemptEvery)
+			m.tasks.Go(func() { m.attempt(ctx, p, lane, answered, connected, failed) })
+		case <-answered:
+			next.Reset(answeredPause)
+		case conn := <-connected:
+			if logged && lane == Normal {
+				m.config.Log.Info("reached a peer again", "peer", p.name)
+			}
+			return conn
+		case err := <-failed:
+			next.Reset(refusedPause)
+			if !logged && time.Since(began) > quietFor {
+				logged = true
+				m.config.Log.Warn("cannot reach a peer", "peer", p.name, "address", p.address, "error", err)
+			}
+		}
+	}
+}
+
+func (m *Mesh) attempt(ctx context.Context, p *peer, lane Lane, answered chan<- struct{}, connected chan<- *tls.Conn, failed chan<- error) {
+	conn, err := m.dial(ctx, p, lane, answered)
+	p.mismatched.Store(errors.Is(err, ErrProtocol))
+	if err != nil {
+		offer(ctx, failed, err)
+	} else if !offer(ctx, connected, conn) {
+		_ = conn.NetConn().Close()
+	}
+}
+
+// offer sends a value, and reports whether it was taken before ctx ended.
+func offer[T any](ctx context.Context, to chan<- T, value T) bool {
+	select {
+	case to <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// dial returns once the first heartbeat shows that the peer has admitted us.
+func (m *Mesh) dial(ctx context.Context, p *peer, lane Lane, answered chan<- struct{}) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
+	defer cancel()
+	raw, err := m.config.Dial(ctx, p.address)
+	if err != nil {
+		return nil, err
+	}
+	offer(ctx, answered, struct{}{})
+	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	config := m.config.Identity.Client(p.key)
+	config.NextProtos = []string{protocols[lane]}
+	conn := tls.Client(&transport.Eager{Conn: raw}, config)
+	_, err = conn.Read(make([]byte, 1))
+	if !keep() {
+		return nil, fmt.Errorf("no answer: %w", ctx.Err())
+	}
+	if err != nil {
+		_ = raw.Close()
+		// Package tls has no other way to tell which alert the peer sent.
+		if alert := new(net.OpError); errors.As(err, &alert) && alert.Err.Error() == noApplicationProtocol.Error() {
+			return nil, ErrProtocol
+		}
+		return nil, err
+	}
+	return conn, nil
+}

@@ -1,0 +1,248 @@
+// Package mesh connects a controller to its peers.
+//
+// A controller dials each peer once for each lane, and sends only on the connections that it
+// dialled. Sending never blocks, and may lose messages. Each peer's input is bounded in size and
+// rate and has its own queue, so a peer that floods slows only itself. One that offends is not read
+// at all for a while.
+package mesh
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Lane is one of the connections to a peer.
+type Lane int
+
+// The lanes. Nothing on Bulk delays anything on Normal.
+const (
+	Normal Lane = iota
+	Bulk
+	lanes
+)
+
+// protocols names the lanes in the TLS handshake. The number is the version of the peer protocol.
+var protocols = [lanes]string{"cairn-peer/2", "cairn-bulk/2"}
+
+// Config is what a mesh needs.
+type Config struct {
+	Self     ident.Member
+	Identity *transport.Identity
+	Dial     transport.DialFunc
+	// Offence is told of bad input, from any goroutine. Who is a member's name or an address.
+	Offence func(who string, err error)
+	// Arrived is told that Drain has something to give. It is called by the peer's reader, which waits for it.
+	Arrived func()
+	Log     *slog.Logger
+}
+
+// Mesh is one controller's connections to the others.
+type Mesh struct {
+	config Config
+	ctx    context.Context
+	stop   context.CancelFunc
+	tasks  sync.WaitGroup
+	peers  atomic.Pointer[[]*peer]
+}
+
+type peer struct {
+	id            ident.Member
+	name, address string
+	key           transport.Key
+	// ctx ends when the peer leaves the roster.
+	ctx  context.Context
+	drop context.CancelFunc
+	out  [lanes]*outbox
+	in   [lanes]*inbox
+	ban  ban
+	// asked is when the peer was last sent a catch-up request.
+	asked atomic.Pointer[time.Time]
+
+	// mismatched is set while the peer refuses this release's protocol.
+	mismatched atomic.Bool
+
+	received, dropped atomic.Uint64
+}
+
+// invitation is how long after a catch-up request a peer may use all of the Bulk lane's allowance.
+const invitation = 10 * time.Second
+
+// invited reports whether the peer has been asked for as much as it can send on a lane.
+func (p *peer) invited(now time.Time, lane Lane) bool {
+	asked := p.asked.Load()
+	return lane == Bulk && asked != nil && now.Sub(*asked) < invitation
+}
+
+// New starts dialling the members of a roster.
+func New(config Config, roster *cert.Roster) *Mesh {
+	m := &Mesh{config: config}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.peers.Store(new([]*peer))
+	m.SetRoster(roster)
+	return m
+}
+
+// Close ends every connection, and waits for them.
+func (m *Mesh) Close() {
+	m.stop()
+	m.tasks.Wait()
+}
+
+// SetRoster changes who the peers are. Connections to members that are unchanged stay up. One
+// goroutine at a time may call it.
+func (m *Mesh) SetRoster(roster *cert.Roster) {
+	old := *m.peers.Load()
+	var next []*peer
+	for _, member := range roster.Members {
+		if member.ID == m.config.Self {
+			continue
+		}
+		p := m.withID(member.ID)
+		if p == nil || p.key != member.Key.Public().Array() || p.address != member.PeerAddress {
+			p = m.addPeer(member)
+		}
+		next = append(next, p)
+	}
+	m.peers.Store(&next)
+	for _, p := range old {
+		if !slices.Contains(next, p) {
+			p.drop()
+		}
+	}
+}
+
+func (m *Mesh) addPeer(member cert.Member) *peer {
+	p := &peer{id: member.ID, name: member.Name, address: member.PeerAddress, key: member.Key.Public().Array()}
+	p.ctx, p.drop = context.WithCancel(m.ctx)
+	for lane := range lanes {
+		p.out[lane], p.in[lane] = newOutbox(), newInbox()
+		m.tasks.Go(func() { m.maintain(p, lane) })
+	}
+	return p
+}
+
+func (m *Mesh) find(match func(*peer) bool) *peer {
+	peers := *m.peers.Load()
+	if i := slices.IndexFunc(peers, match); i >= 0 {
+		return peers[i]
+	}
+	return nil
+}
+
+func (m *Mesh) withID(id ident.Member) *peer {
+	return m.find(func(p *peer) bool { return p.id == id })
+}
+
+func (m *Mesh) withKey(key transport.Key) *peer {
+	return m.find(func(p *peer) bool { return p.key == key })
+}
+
+// Send queues a message for some peers, encoding it once. Call Flush after the last one.
+func (m *Mesh) Send(now time.Time, to []ident.Member, lane Lane, message *pb.PeerMessage) {
+	frame := transport.AppendMessage(nil, message)
+	for _, id := range to {
+		if p := m.withID(id); p != nil {
+			p.dropped.Add(p.out[lane].push(now, frame))
+			if message.GetCatchupRequest() != nil {
+				p.asked.Store(new(now))
+			}
+		}
+	}
+}
+
+// Flush starts writing what Send has queued, with one write for each connection. It never waits.
+func (m *Mesh) Flush() {
+	for _, p := range *m.peers.Load() {
+		for _, out := range p.out {
+			out.flush()
+		}
+	}
+}
+
+// Waiting reports whether Drain has something to give.
+func (m *Mesh) Waiting() bool {
+	return m.find(func(p *peer) bool { return len(p.in[Normal].queue)+len(p.in[Bulk].queue) > 0 }) != nil
+}
+
+// Drain passes on a bounded share of each peer's waiting messages, and returns how many it passed.
+// A nil message says that the peer has closed its connection. One goroutine at a time may call it.
+func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) int {
+	total := 0
+	for lane := range lanes {
+		for _, p := range *m.peers.Load() {
+			total += p.in[lane].drain(func(message *pb.PeerMessage) { receive(p.id, message) })
+		}
+	}
+	return total
+}
+
+// Penalize stops reading from a peer that has done what no honest one does, for longer each time. It is
+// still read for the time of grace.
+func (m *Mesh) Penalize(now time.Time, id ident.Member, grace time.Duration) {
+	if p := m.withID(id); p != nil {
+		p.ban.impose(now, grace)
+	}
+}
+
+// Pardon ends a peer's penalty, and forgets those before it.
+func (m *Mesh) Pardon(id ident.Member) {
+	if p := m.withID(id); p != nil {
+		p.ban.lift()
+	}
+}
+
+// Relent cuts every ban to a second. It is for a controller with no quorum, which may need a peer that
+// has mended its ways, and can commit no pardon.
+func (m *Mesh) Relent() {
+	for _, p := range *m.peers.Load() {
+		p.ban.shorten()
+	}
+}
+
+// Link describes the connections to one peer.
+type Link struct {
+	Name      string
+	Connected bool
+	// Banned is set while the peer is not read, for an offence.
+	Banned bool
+	// Mismatched is set while the peer runs a release with another peer protocol.
+	Mismatched bool
+	// Sent and Received count bytes; Dropped counts messages that were never written.
+	Sent, Received, Dropped uint64
+}
+
+// Links describes the connections to every peer.
+func (m *Mesh) Links() []Link {
+	var links []Link
+	for _, p := range *m.peers.Load() {
+		sent := p.out[Normal].sent.Load() + p.out[Bulk].sent.Load()
+		links = append(links, Link{p.name, p.out[Normal].connected.Load(), p.ban.holds(time.Now()), p.mismatched.Load(), sent, p.received.Load(), p.dropped.Load()})
+	}
+	return links
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// closeWith closes a connection when ctx ends. The function that it returns closes it sooner.
+func closeWith(ctx context.Context, conn net.Conn) func() {
+	release := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	return func() {
+		release()
+		_ = conn.Close()
+	}
+}

@@ -1,0 +1,420 @@
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// patience only turns a hang into a failure.
+const patience = 30 * time.Second
+
+type node struct {
+	*Mesh
+	host     *wan.Host
+	offences chan string
+	ready    chan struct{}
+}
+
+// start returns a roster of four, and the meshes of the first running members.
+func start(t *testing.T, running int) (*cert.Roster, []*node, []*transport.Identity) {
+	roster := new(cert.Roster)
+	sites := wan.Map{SiteOf: func(string) string { return "" }}
+	var nodes []*node
+	var identities []*transport.Identity
+	var starts []func()
+	for i := range 4 {
+		id, key, name := ident.Member(i+1), keys.Generate[keys.Controller](), fmt.Sprint("c", i+1)
+		n := &node{host: sites.Host(name, "127.0.0.1:0"), offences: make(chan string, 1000), ready: make(chan struct{}, 1)}
+		l, err := n.host.Listen("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = l.Close() })
+		roster.Members = append(roster.Members, cert.Member{ID: id, Name: name, Key: keys.NewVerifier(key.Public()), PeerAddress: l.Addr().String()})
+		nodes, identities = append(nodes, n), append(identities, transport.NewIdentity(key))
+		starts = append(starts, func() {
+			offence := func(who string, err error) { n.offences <- who + ": " + err.Error() }
+			n.Mesh = New(Config{id, identities[i], n.host.Dial, offence, func() { signal(n.ready) }, slog.New(slog.DiscardHandler)}, roster)
+			n.Serve(l)
+			t.Cleanup(n.Close)
+		})
+	}
+	for _, start := range starts[:running] {
+		start()
+	}
+	return roster, nodes, identities
+}
+
+func ping(nonce uint64) *pb.PeerMessage {
+	return &pb.PeerMessage{Kind: &pb.PeerMessage_Ping{Ping: &pb.Ping{Nonce: nonce}}}
+}
+
+func (n *node) send(to ident.Member, lane Lane, message *pb.PeerMessage) {
+	n.Send(time.Now(), []ident.Member{to}, lane, message)
+	n.Flush()
+}
+
+// await drains until done returns true.
+func (n *node) await(t *testing.T, done func(ident.Member, *pb.PeerMessage) bool) {
+	t.Helper()
+	for finished := false; !finished; {
+		select {
+		case <-n.ready:
+			n.Drain(func(from ident.Member, m *pb.PeerMessage) { finished = m != nil && done(from, m) || finished })
+			if n.Waiting() {
+				signal(n.ready)
+			}
+		case <-time.After(patience):
+			t.Fatal("the message did not come")
+		}
+	}
+}
+
+func (n *node) awaitOffence(t *testing.T, want string) {
+	t.Helper()
+	select {
+	case got := <-n.offences:
+		if !strings.Contains(got, want) {
+			t.Fatalf("the offence is %q; want %q", got, want)
+		}
+	case <-time.After(patience):
+		t.Fatalf("no offence %q", want)
+	}
+}
+
+func until(t *testing.T, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the condition never held")
+		}
+	}
+}
+
+func TestMessagesArriveInOrderUnderTheirSendersName(t *testing.T) {
+	_, nodes, _ := start(t, 2)
+	until(t, func() bool { return nodes[0].Links()[0].Connected })
+	for i := range uint64(1000) {
+		nodes[0].Send(time.Time{}, []ident.Member{1, 2, 3, 9}, Normal, ping(i))
+	}
+	nodes[0].Flush()
+	next := uint64(0)
+	nodes[1].await(t, func(from ident.Member, m *pb.PeerMessage) bool {
+		if from != 1 || m.GetPing().GetNonce() != next {
+			t.Fatalf("got %v from %d; want ping %d from 1", m, from, next)
+		}
+		next++
+		return next == 1000
+	})
+	large := &pb.Block{Entries: [][]byte{bytes.Repeat([]byte{7}, 4<<20)}}
+	nodes[1].send(1, Bulk, &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: large}})
+	nodes[0].await(t, func(_ ident.Member, m *pb.PeerMessage) bool {
+		return bytes.Equal(m.GetBlock().Entries[0], large.Entries[0])
+	})
+}
+
+func TestAPeersEndFollowsItsLastMessage(t *testing.T) {
+	_, nodes, _ := start(t, 2)
+	until(t, func() bool { return nodes[0].Links()[0].Connected })
+	nodes[0].send(2, Normal, ping(1))
+	until(t, nodes[1].Waiting)
+	nodes[0].Close()
+	var got []*pb.PeerMessage
+	until(t, func() bool {
+		nodes[1].Drain(func(_ ident.Member, m *pb.PeerMessage) { got = append(got, m) })
+		return len(got) >= 2
+	})
+	if len(got) != 2 || got[0].GetPing() == nil || got[1] != nil {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestA5AFloodFillsOnlyItsOwnQueue(t *testing.T) {
+	_, nodes, _ := start(t, 3)
+	for range 20 * queuedMessages {
+		nodes[1].send(1, Normal, ping(0))
+	}
+	until(t, func() bool { return len(nodes[0].withID(2).in[Normal].queue) == queuedMessages })
+	nodes[2].send(1, Normal, ping(1))
+	until(t, func() bool { return len(nodes[0].withID(3).in[Normal].queue) == 1 })
+	got := map[ident.Member]int{}
+	nodes[0].Drain(func(from ident.Member, _ *pb.PeerMessage) { got[from]++ })
+	if got[2] != turnMessages || got[3] != 1 {
+		t.Fatalf("one turn gave %v", got)
+	}
+}
+
+func TestADeadPeersQueueIsBounded(t *testing.T) {
+	out, now := newOutbox(), time.Now()
+	frame := make([]byte, 1<<20)
+	for range 100 {
+		out.push(now, frame)
+	}
+	if out.size > maxQueued {
+		t.Errorf("%d bytes are queued", out.size)
+	}
+	out.push(now.Add(2*maxWait), []byte("new"))
+	if got := out.next(make([]byte, 0, maxWrite)); string(got) != "new" {
+		t.Errorf("an old frame of %d bytes was kept", len(got))
+	}
+}
+
+func TestASilentConnectionIsReplaced(t *testing.T) {
+	_, nodes, _ := start(t, 2)
+	connected := func() bool { return nodes[0].Links()[0].Connected }
+	until(t, connected)
+	nodes[1].host.Isolate(nil)
+	until(t, func() bool { return !connected() })
+	nodes[1].host.Heal()
+	until(t, connected)
+	nodes[0].send(2, Normal, ping(5))
+	nodes[1].await(t, func(_ ident.Member, m *pb.PeerMessage) bool { return m.GetPing().GetNonce() == 5 })
+}
+
+func call(t *testing.T, id *transport.Identity, to cert.Member) (*tls.Conn, error) {
+	raw, err := wan.Map{SiteOf: func(string) string { return "" }}.Host("", "").Dial(t.Context(), to.PeerAddress)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = raw.Close() })
+	config := id.Client(to.Key.Public().Array())
+	config.NextProtos = protocols[:1]
+	conn := tls.Client(raw, config)
+	if _, err = conn.Read(make([]byte, 1)); err == nil {
+		_, err = conn.Write(heartbeat)
+	}
+	return conn, err
+}
+
+func TestASlowPeerIsNotSwampedWithHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roster, key := new(cert.Roster), keys.Generate[keys.Controller]()
+		for id := range ident.Member(2) {
+			roster.Members = append(roster.Members, cert.Member{ID: id + 1, Key: keys.NewVerifier(key.Public())})
+		}
+		var dials atomic.Int64
+		unread := func(context.Context, string) (net.Conn, error) {
+			dials.Add(1)
+			conn, _ := net.Pipe()
+			return conn, nil
+		}
+		m := New(Config{1, transport.NewIdentity(key), unread, func(string, error) {}, func() {}, slog.New(slog.DiscardHandler)}, roster)
+		time.Sleep(time.Minute)
+		m.Close()
+		if each := dials.Load() / int64(len(protocols)); each < 60 || each > 180 {
+			t.Errorf("%d handshakes on each lane in a minute", each)
+		}
+	})
+}
+
+func TestOnlyTheNewestRosterIsAdmitted(t *testing.T) {
+	roster, nodes, identities := start(t, 1)
+	if _, err := call(t, transport.NewIdentity(keys.Generate[keys.Reader]()), roster.Members[0]); err == nil {
+		t.Fatal("a reader was admitted")
+	}
+	nodes[0].awaitOffence(t, "stranger at 127.0.0.1")
+	conn, err := call(t, identities[3], roster.Members[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodes[0].SetRoster(&cert.Roster{Members: roster.Members[:3]})
+	until(t, func() bool {
+		_, err := conn.Read(make([]byte, 100))
+		return err != nil
+	})
+	if _, err := call(t, identities[3], roster.Members[0]); err == nil {
+		t.Fatal("an evicted controller was admitted")
+	}
+}
+
+// swollen is small on the wire, and would be over 100 MB in memory.
+func swollen() []byte {
+	votes := bytes.Repeat([]byte{7<<3 | 2, 0}, 1<<20)
+	reply := new(pb.ProbeReply)
+	reply.ProtoReflect().SetUnknown(votes)
+	b, _ := (&pb.PeerMessage{Kind: &pb.PeerMessage_ProbeReply{ProbeReply: reply}}).MarshalVT()
+	return b
+}
+
+func TestBadFramesAreRecordedAgainstTheirSender(t *testing.T) {
+	roster, nodes, identities := start(t, 1)
+	for want, stream := range map[string][]byte{
+		"c2: oversized frame":                          {0xff, 0xff, 0xff, 0xff},
+		"c2: malformed message: ":                      transport.AppendFrame(nil, []byte{0x0a, 0x7f}),
+		"c2: malformed message: it has too many parts": transport.AppendFrame(nil, swollen()),
+	} {
+		conn, err := call(t, identities[1], roster.Members[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = conn.Write(stream)
+		nodes[0].awaitOffence(t, want)
+		nodes[0].Pardon(2)
+	}
+}
+
+func TestBansDoubleUpToALimitAndAreForgotten(t *testing.T) {
+	var b ban
+	now := time.Now()
+	expect := func(length time.Duration) {
+		t.Helper()
+		for range 1000 {
+			b.impose(now, 0)
+		}
+		if now = now.Add(length); !b.holds(now.Add(-time.Millisecond)) || b.holds(now) {
+			t.Fatalf("the ban lasts %v; want %v", b.length, length)
+		}
+	}
+	for _, times := range []int{1, 2, 4, 8, 8} {
+		expect(time.Duration(times) * firstBan)
+	}
+	now = now.Add(2 * forgetAfter)
+	expect(firstBan)
+}
+
+func TestABannedPeerIsNotReadAndLosesItsBacklog(t *testing.T) {
+	_, nodes, _ := start(t, 3)
+	hear := func(from ident.Member, nonce uint64) {
+		nodes[0].await(t, func(id ident.Member, m *pb.PeerMessage) bool {
+			if m.GetPing().GetNonce() == 3 {
+				t.Error("a message from the time of the ban was read")
+			}
+			return id == from && m.GetPing().GetNonce() == nonce
+		})
+	}
+	nodes[1].send(1, Normal, ping(1))
+	hear(2, 1)
+	nodes[0].Penalize(time.Now().Add(time.Hour), 2, 0)
+	nodes[1].send(1, Normal, ping(2)) // The reader may already be waiting for this one.
+	nodes[1].send(1, Normal, ping(3))
+	until(t, func() bool { return nodes[1].Links()[0].Sent >= uint64(3*len(transport.AppendMessage(nil, ping(1)))) })
+	nodes[2].send(1, Normal, ping(4))
+	hear(3, 4)
+	time.Sleep(heartbeatEvery)
+	nodes[0].Pardon(2)
+	before := nodes[0].Links()[0].Received
+	until(t, func() bool {
+		nodes[1].send(1, Normal, ping(5))
+		return nodes[0].Links()[0].Received > before
+	})
+	hear(2, 5)
+}
+
+func TestOnlyALastingUninvitedExcessIsAFlood(t *testing.T) {
+	in, now := newInbox(), time.Now()
+	send := func(perSecond int, span time.Duration) (strained bool) {
+		for range span / time.Millisecond {
+			now = now.Add(time.Millisecond)
+			strained = in.strained(now) || strained
+			in.limiter.AllowN(now, min(perSecond/1000, int(in.limiter.TokensAt(now))))
+		}
+		return strained
+	}
+	if send(allowance*9/10, time.Minute) || send(100*allowance, maxStrain/2) || send(0, time.Second) {
+		t.Error("a busy peer, or a backlog, counts as a flood")
+	}
+	if !send(2*allowance, 2*maxStrain) {
+		t.Error("a flood is not seen")
+	}
+	_, nodes, _ := start(t, 1)
+	nodes[0].Send(now, []ident.Member{3}, Normal, &pb.PeerMessage{Kind: &pb.PeerMessage_CatchupRequest{CatchupRequest: &pb.CatchupRequest{}}})
+	if p := nodes[0].withID(3); !p.invited(now, Bulk) || p.invited(now, Normal) || p.invited(now.Add(invitation), Bulk) || nodes[0].withID(4).invited(now, Bulk) {
+		t.Error("a catch-up request invites the wrong traffic")
+	}
+}
+
+func FuzzDecodingCostsNoMoreThanItsWeight(f *testing.F) {
+	block, _ := (&pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: &pb.Block{Entries: make([][]byte, 5000)}}}).MarshalVT()
+	f.Add(block)
+	f.Add(swollen()[:100])
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		weight, err := weigh(frame)
+		if err != nil {
+			if !errors.Is(err, ErrMalformed) {
+				t.Fatal(err)
+			}
+			return
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, _ = decode(frame)
+		runtime.ReadMemStats(&after)
+		// Growing slices leave garbage behind, and the fuzzing engine allocates too.
+		if used := int(after.TotalAlloc - before.TotalAlloc); used > 5*weight+1<<20 {
+			t.Fatalf("a weight of %d allocated %d bytes", weight, used)
+		}
+	})
+}
+
+func TestWithoutAQuorumNoBanOutlastsAFirstOne(t *testing.T) {
+	var b ban
+	now := time.Unix(1000, 0)
+	for range 4 {
+		now = now.Add(lastBan)
+		b.impose(now, 0)
+	}
+	end := now.Add(firstBan)
+	if !b.holds(end) {
+		t.Fatal("the fourth ban is as short as the first")
+	}
+	if b.shorten(); b.holds(end) || !b.holds(now) {
+		t.Errorf("the shortened ban lasts %v", b.until.Sub(now))
+	}
+}
+
+func TestSendingNeverWaitsForAPeerThatHasStoppedReading(t *testing.T) {
+	_, nodes, _ := start(t, 2)
+	until(t, func() bool { return nodes[0].Links()[0].Connected })
+	// Each is small enough for Flush to write, and together they overfill the peer's queue and the sockets.
+	const count = 1800
+	for i := range count {
+		block := &pb.Block{Header: fmt.Append(nil, i), Entries: [][]byte{make([]byte, maxDirect/2)}}
+		nodes[0].Send(time.Time{}, []ident.Member{2}, Normal, &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: block}})
+		nodes[0].Flush()
+	}
+	next := 0
+	nodes[1].await(t, func(_ ident.Member, m *pb.PeerMessage) bool {
+		if got := string(m.GetBlock().Header); got != fmt.Sprint(next) {
+			t.Fatalf("got block %s; want %d", got, next)
+		}
+		next++
+		return next == count
+	})
+}
+
+func TestAPeerWithAnotherProtocolIsNamed(t *testing.T) {
+	roster, listener := new(cert.Roster), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	own, other := keys.Generate[keys.Controller](), keys.Generate[keys.Controller]()
+	for i, key := range []keys.Private[keys.Controller]{own, other} {
+		roster.Members = append(roster.Members, cert.Member{ID: ident.Member(i + 1), Key: keys.NewVerifier(key.Public()), PeerAddress: listener.Addr().String()})
+	}
+	config := transport.NewIdentity(other).Server(func(transport.Key) error { return nil })
+	config.NextProtos = []string{"cairn-peer/1", "cairn-bulk/1"}
+	go transport.Accept(t.Context(), listener, func(raw net.Conn) {
+		defer raw.Close()
+		_ = tls.Server(raw, config).HandshakeContext(t.Context())
+	})
+	m := New(Config{1, transport.NewIdentity(own), transport.TCP{}.Dial, func(string, error) {}, func() {}, slog.New(slog.DiscardHandler)}, roster)
+	defer m.Close()
+	until(t, func() bool { return m.Links()[0].Mismatched })
+}

@@ -1,0 +1,80 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// A link's event spells out so many of a plan change's edits. One change can wire 25,000 links.
+const editsPerLink = 20
+
+func (b block) version() *versions.Version {
+	return &versions.Version{Header: b.header, Block: b.Block, Proof: versions.Proofs(b.run)[b.place]}
+}
+
+func changesPlan(b *pb.Block) bool { return slices.ContainsFunc(b.Entries, isChange) }
+
+func isChange(entry []byte) bool {
+	return len(entry) > 0 && evidence.Kind(entry[0]) == evidence.KindChange
+}
+
+// Event returns what a version's block says of a link, or with no link of the plan, and the proof that
+// the block says so. The plan, which is that version's or a later one, gives the names.
+func Event(v *versions.Version, l *pb.LinkInfo, p *plan.Plan) *pb.LinkEvent {
+	event := &pb.LinkEvent{Version: v.Header.Version(), Time: timestamppb.New(time.UnixMicro(v.Header.Time)), Link: l, Proof: v.Proof}
+	for _, id := range cert.EntryIDs(v.Block.Entries) {
+		event.EntryIds = append(event.EntryIds, id[:])
+	}
+	for _, raw := range v.Block.Entries {
+		e, err := evidence.Parse(raw)
+		switch {
+		case err != nil:
+		case e.Kind == evidence.KindChange:
+			change, _ := lookup.PlanChange(e.Body, p) // It is nil only for a later release's.
+			if n := len(change.GetEdits()); l != nil && n > editsPerLink {
+				change.Edits = append(change.Edits[:editsPerLink:editsPerLink], fmt.Sprintf("and %d more", n-editsPerLink))
+			}
+			event.Evidence = append(event.Evidence, &pb.LinkEvidence{Entry: raw, What: "a signed change of the plan", Change: change})
+		case e.Report != nil && l != nil:
+			if what := says(e.Report, l, p); what != "" {
+				event.Evidence = append(event.Evidence, &pb.LinkEvidence{Entry: raw, What: what})
+			}
+		}
+	}
+	return event
+}
+
+// says tells what a report last says of either end of a link, if anything.
+func says(r *evidence.Report, l *pb.LinkInfo, p *plan.Plan) (what string) {
+	name := func(sw uint32) string { return cmp.Or(p.Switch(ident.Switch(sw)), new(plan.Switch)).Name }
+	isEnd := func(sw uint32, port string) bool {
+		return port == l.APort && name(sw) == l.A || port == l.BPort && name(sw) == l.B
+	}
+	links := r.Links
+	for _, o := range r.Observations() {
+		if down := o.GetPortDown(); down != nil && isEnd(uint32(r.Switch), down.Port) {
+			what = fmt.Sprintf("port %s is down", down.Port)
+		} else if o.GetLinkUp() != nil {
+			if up := links[0]; isEnd(up.Own.Switch, up.Own.Port) || isEnd(up.Peer.Switch, up.Peer.Port) {
+				what = fmt.Sprintf("port %s is up to %s port %s at %s, countersigned", up.Own.Port, name(up.Peer.Switch), up.Peer.Port, up.CostText())
+			}
+			links = links[1:]
+		}
+	}
+	if what == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s signed, in boot %d, report %d: %s", name(uint32(r.Switch)), r.Boot, r.Seq, what)
+}

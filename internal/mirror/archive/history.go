@@ -1,0 +1,129 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	maxEvents = 256
+	// fullPage is in bytes. An event's proof has the ids of all its block's entries.
+	fullPage = 8 << 20
+)
+
+// History returns a page of the changes of the link at a port, or of the plan, newest first. The plan gives the
+// switches' names, and the lineage the versions that were given up. When ctx ends it returns what it
+// has found, and where to go on from.
+func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+	a.queueing.Lock()
+	end := a.tip.version + 1
+	a.queueing.Unlock()
+	files, err := a.flushed()
+	if err != nil {
+		return nil, err
+	}
+	s := search{plan: p, req: req, below: min(cmp.Or(req.Before, end), end), page: new(pb.HistoryResponse)}
+	limit := int(min(cmp.Or(req.Limit, maxEvents), maxEvents))
+	start := s.below
+	for _, f := range slices.Backward(files) {
+		if f.kind != logKind || f.version+1 >= s.below {
+			continue
+		}
+		err := readLog(a.disk, a.path(f), func(r logReader) error {
+			kept, err := r.lastKept(l)
+			if err != nil {
+				return err
+			}
+			for _, f := range slices.Backward(r.frames) {
+				f.Last = min(f.Last, kept)
+				if s.below < start && ctx.Err() != nil {
+					s.page.Next = s.below
+				} else if err := unlessDamaged(s.visit(r, f, limit)); err != nil {
+					return err
+				}
+				if s.page.Next != 0 {
+					break
+				}
+			}
+			return nil
+		})
+		if err != nil || s.page.Next != 0 {
+			return s.page, err
+		}
+	}
+	s.skipTo(0)
+	return s.page, nil
+}
+
+// search goes back through the archive. It has dealt with every version from below on.
+type search struct {
+	plan  *plan.Plan
+	req   *pb.HistoryRequest
+	below uint64
+	page  *pb.HistoryResponse
+	size  int
+}
+
+// skipTo notes that the versions after last are missing.
+func (s *search) skipTo(last uint64) {
+	if last+1 < s.below {
+		s.page.Missing = append(s.page.Missing, &pb.VersionRange{First: last + 1, Last: s.below - 1})
+		s.below = last + 1
+	}
+}
+
+func (s *search) visit(r logReader, f frame, limit int) error {
+	if f.First >= s.below || f.First > f.Last {
+		return nil
+	}
+	changes, c, err := s.changesIn(r, f)
+	if err != nil {
+		return err
+	}
+	s.skipTo(f.Last)
+	for _, change := range slices.Backward(changes) {
+		if change.Version >= s.below {
+			continue
+		}
+		// A page never ends between two changes of one version.
+		if n := len(s.page.Events); n > 0 && s.page.Events[n-1].Version > change.Version && (n >= limit || s.size > fullPage) {
+			s.page.Next = change.Version + 1
+			return nil
+		}
+		if b, ok := c.find(change.Version); ok {
+			event := Event(b.version(), change.Link, s.plan)
+			s.page.Events, s.size = append(s.page.Events, event), s.size+event.SizeVT()
+		}
+	}
+	s.below = f.First
+	return nil
+}
+
+// changesIn returns the changes in a frame that are searched for. Those of the plan have no link.
+func (s *search) changesIn(r logReader, f frame) (changes []*pb.ArchivedLink, c content, _ error) {
+	tags, err := r.index(f)
+	listed := slices.Contains(tags, portTag(s.req.Switch, s.req.Port))
+	if s.req.Plan {
+		listed = len(tags)%2 == 0 // Links come as pairs of tags, and an odd one out says that the plan stayed the same.
+	}
+	if err != nil || !listed {
+		return nil, c, err
+	}
+	if c, err = r.content(f); !s.req.Plan {
+		return slices.DeleteFunc(c.links, func(change *pb.ArchivedLink) bool {
+			l := change.Link
+			return (l.GetA() != s.req.Switch || l.GetAPort() != s.req.Port) && (l.GetB() != s.req.Switch || l.GetBPort() != s.req.Port)
+		}), c, err
+	}
+	for _, b := range c.blocks {
+		if changesPlan(b.Block) {
+			changes = append(changes, &pb.ArchivedLink{Version: b.header.Version()})
+		}
+	}
+	return changes, c, err
+}

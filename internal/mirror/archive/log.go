@@ -1,0 +1,175 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	magic  = "CAIRNLOG"
+	format = 1
+
+	prefaceSize = len(magic) + 4
+	headerSize  = 2*8 + 5*4
+)
+
+var (
+	le         = binary.LittleEndian
+	errDamaged = errors.New("a frame of the archive is damaged")
+)
+
+// header describes a frame.
+type header struct {
+	First, Last                 uint64
+	IndexSize, BodySize         uint32
+	IndexChecksum, BodyChecksum uint32
+}
+
+// frame is a header, and the place of the index that follows it.
+type frame struct {
+	header
+	offset int64
+}
+
+func preface() []byte { return le.AppendUint32([]byte(magic), format) }
+
+func portTag(sw, port string) uint32 { return crc32.ChecksumIEEE([]byte(sw + "\x00" + port)) }
+
+// encodeFrame encodes the frame that holds the versions from first to last.
+func encodeFrame(first, last uint64, content *pb.ArchiveFrame) []byte {
+	var index []byte
+	for _, l := range content.Links {
+		index = le.AppendUint32(le.AppendUint32(index, portTag(l.Link.A, l.Link.APort)), portTag(l.Link.B, l.Link.BPort))
+	}
+	if !slices.ContainsFunc(content.Runs, func(run *pb.CertifiedRun) bool { return slices.ContainsFunc(run.Blocks, changesPlan) }) {
+		index = le.AppendUint32(index, 0)
+	}
+	body, _ := content.MarshalVT() // It never fails.
+	h := header{first, last, uint32(len(index)), uint32(len(body)), crc32.ChecksumIEEE(index), crc32.ChecksumIEEE(body)}
+	raw, _ := binary.Append(nil, le, h) // Its size is fixed.
+	return slices.Concat(le.AppendUint32(raw, crc32.ChecksumIEEE(raw)), index, body)
+}
+
+// logReader reads a log's frames, up to the first whose header is torn or damaged.
+type logReader struct {
+	file   io.ReaderAt
+	frames []frame
+}
+
+// readLog calls visit with the log at path.
+func readLog(disk vfs.FS, path string, visit func(logReader) error) error {
+	file, err := disk.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	r, err := newLogReader(file, size)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return visit(r)
+}
+
+func newLogReader(file io.ReaderAt, size int64) (logReader, error) {
+	r := logReader{file: file}
+	if size < int64(prefaceSize) {
+		return r, nil
+	}
+	raw := make([]byte, headerSize)
+	if _, err := file.ReadAt(raw[:prefaceSize], 0); err != nil {
+		return r, err
+	}
+	if got := le.Uint32(raw[len(magic):]); bytes.HasPrefix(raw, []byte(magic)) && got != format {
+		return r, fmt.Errorf("archive format %d needs a newer release; this one reads format %d", got, format)
+	}
+	for offset := int64(prefaceSize); offset+headerSize <= size; {
+		if _, err := file.ReadAt(raw, offset); err != nil {
+			return r, err
+		}
+		f := frame{offset: offset + headerSize}
+		n, _ := binary.Decode(raw, le, &f.header) // Its size is fixed.
+		if offset = f.offset + int64(f.IndexSize) + int64(f.BodySize); crc32.ChecksumIEEE(raw[:n]) != le.Uint32(raw[n:]) || offset > size {
+			break
+		}
+		r.frames = append(r.frames, f)
+	}
+	return r, nil
+}
+
+func (r logReader) read(offset int64, size, checksum uint32) ([]byte, error) {
+	raw := make([]byte, size)
+	if _, err := io.ReadFull(io.NewSectionReader(r.file, offset, int64(size)), raw); err != nil {
+		return nil, err
+	}
+	if crc32.ChecksumIEEE(raw) != checksum {
+		return nil, errDamaged
+	}
+	return raw, nil
+}
+
+// index returns the tags of the ports whose links a frame changes. Two ports may share a tag.
+func (r logReader) index(f frame) (tags []uint32, _ error) {
+	index, err := r.read(f.offset, f.IndexSize, f.IndexChecksum)
+	for ; len(index) >= 4; index = index[4:] {
+		tags = append(tags, le.Uint32(index))
+	}
+	return tags, err
+}
+
+// content is a frame's body, with its blocks in one list.
+type content struct {
+	blocks []block
+	links  []*pb.ArchivedLink
+}
+
+// block is a block, and its place in the run that makes it final.
+type block struct {
+	*pb.Block
+	header cert.Header
+	run    *pb.CertifiedRun
+	place  int
+}
+
+func (r logReader) content(f frame) (c content, err error) {
+	raw, err := r.read(f.offset+int64(f.IndexSize), f.BodySize, f.BodyChecksum)
+	if err != nil {
+		return c, err
+	}
+	var body pb.ArchiveFrame
+	if err := body.UnmarshalVT(raw); err != nil {
+		return c, fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	for _, run := range body.Runs {
+		for i, b := range run.Blocks {
+			h, err := cert.ParseHeader(b.Header)
+			if err != nil {
+				return content{}, fmt.Errorf("%w: %w", errDamaged, err)
+			}
+			c.blocks = append(c.blocks, block{b, h, run, i})
+		}
+	}
+	c.links = body.Links
+	return c, nil
+}
+
+// find returns the block that made a version.
+func (c content) find(version uint64) (block, bool) {
+	i := slices.IndexFunc(c.blocks, func(b block) bool { return b.header.Version() == version })
+	if i < 0 {
+		return block{}, false
+	}
+	return c.blocks[i], true
+}

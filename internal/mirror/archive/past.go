@@ -1,0 +1,280 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// newest stands for the highest version that there is.
+	newest = math.MaxUint64
+	// A rebuilt version may be a whole copy of the view, so few are kept, and not for long.
+	keptVersions = 2
+	keptFor      = time.Minute
+	// replayLot is in bytes of blocks.
+	replayLot = 32 << 20
+)
+
+// past holds the versions that were rebuilt last.
+type past struct {
+	// rebuilding lets one version be rebuilt at a time.
+	rebuilding *semaphore.Weighted
+
+	mu   sync.Mutex
+	kept []*versions.Version
+	// furthest is where the last replay got to from the view in base, even if its asker left. So asking
+	// again makes headway, however long a stretch takes.
+	furthest durable.Head
+	base     file
+	expiry   *time.Timer
+}
+
+func (p *past) find(number uint64) *versions.Version {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, v := range p.kept {
+		if v.View.Version() == number {
+			p.expiry.Reset(keptFor)
+			return v
+		}
+	}
+	return nil
+}
+
+func (p *past) keep(v *versions.Version) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.kept = append([]*versions.Version{v}, p.kept[:min(len(p.kept), keptVersions-1)]...)
+	p.renew()
+}
+
+// resume returns where to go on from, in place of a view, on the way to a version.
+func (p *past) resume(base file, number uint64) (durable.Head, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.furthest, p.base == base && p.furthest.Header.Version() <= number
+}
+
+func (p *past) reach(base file, head durable.Head) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.base, p.furthest = base, head
+	p.renew()
+}
+
+// renew needs the lock.
+func (p *past) renew() {
+	if p.expiry != nil {
+		p.expiry.Stop()
+	}
+	p.expiry = time.AfterFunc(keptFor, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.kept, p.furthest, p.base = nil, durable.Head{}, file{}
+	})
+}
+
+// Version returns a past version, with the proof that it is final. Unless it was asked for lately,
+// that takes a read of one view and a replay of up to one stretch of the log, which end with ctx.
+func (a *Archive) Version(ctx context.Context, number uint64) (*versions.Version, error) {
+	p := &a.past
+	if v := p.find(number); v != nil {
+		return v, nil
+	}
+	if err := p.rebuilding.Acquire(ctx, 1); err != nil {
+		return nil, fmt.Errorf("version %d waited for others to be rebuilt: %w", number, err)
+	}
+	defer p.rebuilding.Release(1)
+	if v := p.find(number); v != nil {
+		return v, nil
+	}
+	v, err := a.rebuild(ctx, number)
+	if err != nil {
+		return nil, fmt.Errorf("version %d: %w", number, err)
+	}
+	p.keep(v)
+	return v, nil
+}
+
+func (a *Archive) rebuild(ctx context.Context, number uint64) (*versions.Version, error) {
+	files, err := a.flushed()
+	if err != nil {
+		return nil, err
+	}
+	b, in, err := a.findBlock(files, number)
+	if errors.Is(err, ErrMissing) {
+		return a.savedView(files, number)
+	} else if err != nil {
+		return nil, err
+	}
+	head, err := a.headAt(ctx, files[:in+1], number)
+	if err != nil {
+		return nil, err
+	}
+	if markOf(head) != (mark{number, b.header.Root}) {
+		return nil, ErrMissing
+	}
+	v := b.version()
+	v.View = head.View
+	return v, nil
+}
+
+// headAt returns a version, or the last before it that the files lead to.
+func (a *Archive) headAt(ctx context.Context, files []file, number uint64) (durable.Head, error) {
+	for i, f := range slices.Backward(files) {
+		if f.kind != viewKind || f.version > number {
+			continue
+		}
+		head, resumed := a.past.resume(f, number)
+		if !resumed {
+			var err error
+			if head, i, err = a.newestView(files[:i+1], number); err != nil {
+				return head, err
+			}
+		}
+		head, _, err := a.replay(ctx, head, files[i:], number)
+		a.past.reach(files[i], head)
+		return head, err
+	}
+	return durable.Head{}, ErrMissing
+}
+
+// savedView returns a version that the mirror leapt to, and so has no block of.
+func (a *Archive) savedView(files []file, number uint64) (*versions.Version, error) {
+	head, _, err := a.newestView(slices.DeleteFunc(files, func(f file) bool { return f.version != number }), number)
+	if err != nil {
+		return nil, err
+	}
+	if head.Certificate == nil {
+		return nil, ErrMissing
+	}
+	return &versions.Version{View: head.View, Header: head.Header, Proof: &pb.VersionProof{Certificate: head.Certificate}}, nil
+}
+
+// findBlock returns the block that made a version, and the index of its file. After a recovery two
+// files may have one, and the later is right.
+func (a *Archive) findBlock(files []file, number uint64) (b block, in int, err error) {
+	for in, f := range slices.Backward(files) {
+		if f.kind != logKind || f.version >= number {
+			continue
+		}
+		found := false
+		err := readLog(a.disk, a.path(f), func(r logReader) error {
+			i := slices.IndexFunc(r.frames, func(f frame) bool { return f.First <= number && number <= f.Last })
+			if i < 0 {
+				return nil
+			}
+			c, err := r.content(r.frames[i])
+			b, found = c.find(number)
+			return unlessDamaged(err)
+		})
+		if found || err != nil {
+			return b, in, err
+		}
+	}
+	return b, 0, ErrMissing
+}
+
+// newestView loads the last undamaged view that is not past a version, and returns its index too.
+func (a *Archive) newestView(files []file, limit uint64) (durable.Head, int, error) {
+	for i, f := range slices.Backward(files) {
+		if f.kind == viewKind && f.version <= limit {
+			if s, err := snapshot.Load(a.disk, a.path(f)); !errors.Is(err, snapshot.ErrDamaged) {
+				return s.Head, i, err
+			}
+		}
+	}
+	return durable.Head{}, 0, ErrMissing
+}
+
+// replay applies the blocks in the logs that follow on from head, up to a version. It also returns
+// how many bytes it read. After an error it returns the last version that it had applied.
+func (a *Archive) replay(ctx context.Context, head durable.Head, files []file, limit uint64) (_ durable.Head, size int64, _ error) {
+	p := replayer{head: head, applied: head, limit: limit}
+	for _, f := range files {
+		if f.kind != logKind {
+			continue
+		}
+		err := readLog(a.disk, a.path(f), func(r logReader) error {
+			for _, f := range r.frames {
+				if have := p.head.Header.Version(); f.First > have+1 || have == limit {
+					break
+				} else if f.Last < have {
+					continue
+				}
+				c, err := r.content(f)
+				if err = cmp.Or(ctx.Err(), err); err == nil {
+					err = p.add(c.blocks)
+				}
+				if size += int64(f.BodySize); err != nil {
+					return unlessDamaged(err)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return p.applied, size, err
+		}
+	}
+	err := p.apply()
+	return p.applied, size, err
+}
+
+// replayer applies many blocks at a time, since the tree is hashed after each lot.
+type replayer struct {
+	// head has the header of the last block added, but the view from before those that are pending.
+	// It has a certificate only if that block ends a run.
+	head    durable.Head
+	applied durable.Head
+	limit   uint64
+	pending []*pb.Block
+	size    int
+}
+
+// add takes those of the blocks that follow on.
+func (p *replayer) add(blocks []block) error {
+	for _, b := range blocks {
+		at, h := &p.head.Header, &b.header
+		follows := h.Parent == at.Hash() || h.Epoch == at.Epoch+1 && h.Height == at.Version()+1 && h.ParentRoot == at.Root
+		if !follows || h.Version() > p.limit {
+			continue
+		}
+		p.pending, p.size, p.head.Header, p.head.Certificate = append(p.pending, b.Block), p.size+b.SizeVT(), b.header, nil
+		if b.place == len(b.run.Blocks)-1 {
+			p.head.Certificate = b.run.Certificate
+		}
+	}
+	if p.size < replayLot {
+		return nil
+	}
+	return p.apply()
+}
+
+func (p *replayer) apply() (err error) {
+	p.head.View, err = view.Replay(p.head.View, p.pending)
+	if p.pending, p.size = nil, 0; err == nil {
+		p.applied = p.head
+	}
+	return err
+}
+
+func unlessDamaged(err error) error {
+	if errors.Is(err, errDamaged) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,164 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+)
+
+var errWalked = errors.New("the walk has reached its end")
+
+// Walk calls visit with the versions from one time up to another, in order. It starts with the last one
+// before them, if the archive holds that. A version that does not follow on from the one before it, such
+// as the first, has no Block.
+func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(*versions.Version) error) error {
+	files, err := a.flushed()
+	if err != nil {
+		return err
+	}
+	start, in, err := a.versionBefore(files, since.UnixMicro())
+	if err != nil {
+		return err
+	}
+	w := walk{lineage: l, until: until.UnixMicro(), visit: visit}
+	if w.head, err = a.headAt(ctx, files[:in+1], start); err != nil && !errors.Is(err, ErrMissing) {
+		return err
+	}
+	err = w.arrive(w.head)
+	for i := in; i < len(files) && err == nil; i++ {
+		err = a.walkFile(ctx, &w, files[i])
+	}
+	if errors.Is(err, errWalked) {
+		err = nil
+	}
+	if err == nil && !w.begun {
+		err = fmt.Errorf("%w from before %s", ErrMissing, until.UTC().Format(time.RFC3339))
+	}
+	return err
+}
+
+// versionBefore returns the last version in a log from before a time, and that log's index. If there is
+// none, it returns the first file's.
+func (a *Archive) versionBefore(files []file, time int64) (version uint64, in int, err error) {
+	if len(files) == 0 {
+		return 0, 0, ErrMissing
+	}
+	// Views, and logs that cannot be read, count as the next log that can.
+	before := func(i int) (version uint64, found bool) {
+		for known := false; i < len(files) && !known && err == nil; i++ {
+			if files[i].kind == logKind {
+				err = readLog(a.disk, a.path(files[i]), func(r logReader) (err error) {
+					version, known, err = r.versionBefore(time)
+					return err
+				})
+			}
+		}
+		return version, version > 0
+	}
+	in = sort.Search(len(files), func(i int) bool {
+		_, found := before(i)
+		return !found
+	})
+	if in == 0 {
+		return files[0].version, 0, err
+	}
+	version, _ = before(in - 1)
+	return version, in - 1, err
+}
+
+// versionBefore returns the log's last version from before a time, or 0. It is not known if no frame can be read.
+func (r logReader) versionBefore(time int64) (version uint64, known bool, failure error) {
+	sort.Search(len(r.frames), func(i int) bool {
+		for _, f := range r.frames[i:] {
+			c, err := r.content(f)
+			if failure = errors.Join(failure, unlessDamaged(err)); len(c.blocks) == 0 {
+				continue
+			}
+			known = true
+			early := slices.DeleteFunc(c.blocks, func(b block) bool { return b.header.Time >= time })
+			if len(early) > 0 {
+				version = max(version, early[len(early)-1].header.Version())
+			}
+			return len(early) == 0
+		}
+		return true
+	})
+	return version, known, failure
+}
+
+// walk is at head, whose View is nil before the first that could be read.
+type walk struct {
+	replayer
+	lineage *cert.Lineage
+	until   int64
+	visit   func(*versions.Version) error
+	begun   bool
+}
+
+// arrive moves to a version without its block.
+func (w *walk) arrive(head durable.Head) error {
+	if w.replayer = (replayer{head: head, limit: newest}); head.View == nil {
+		return nil
+	}
+	return w.show(&versions.Version{Header: head.Header})
+}
+
+func (w *walk) show(v *versions.Version) error {
+	switch {
+	case GivenUp(w.lineage, v.Header):
+		return nil
+	case v.Header.Time >= w.until:
+		return errWalked
+	}
+	v.View, w.begun = w.head.View, true
+	return w.visit(v)
+}
+
+func (a *Archive) walkFile(ctx context.Context, w *walk, f file) error {
+	if f.kind == viewKind {
+		if w.head.View != nil && f.version == w.head.Header.Version() && !GivenUp(w.lineage, w.head.Header) {
+			return nil
+		}
+		s, err := snapshot.Load(a.disk, a.path(f))
+		if errors.Is(err, snapshot.ErrDamaged) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return w.arrive(s.Head)
+	}
+	return readLog(a.disk, a.path(f), func(r logReader) error {
+		for _, f := range r.frames {
+			if have := w.head.Header.Version(); w.head.View == nil || f.First > have+1 || f.Last < have {
+				continue
+			}
+			c, err := r.content(f)
+			if err := errors.Join(ctx.Err(), unlessDamaged(err)); err != nil {
+				return err
+			}
+			for _, b := range c.blocks {
+				if err := w.pass(b); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// pass applies a block, if it follows on.
+func (w *walk) pass(b block) error {
+	before := w.head.Header.Version()
+	if err := errors.Join(w.add([]block{b}), w.apply()); err != nil || w.head.Header.Version() == before {
+		return err
+	}
+	return w.show(b.version())
+}

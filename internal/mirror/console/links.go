@@ -1,0 +1,97 @@
+package console
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+)
+
+const (
+	// maxQuarantined bounds the quarantined links that are listed and drawn.
+	maxQuarantined = 1000
+	// maxDown bounds the links that are listed as down. All of them are drawn.
+	maxDown = 100
+)
+
+// links is the state of the network. Switches go by their ids.
+type links struct {
+	// Cut and Held have a bit for each planned link: it is down, or it is up but drained or revoked.
+	Cut            []byte        `json:"cut"`
+	Held           []byte        `json:"held"`
+	NumUsable      int           `json:"numUsable"`
+	NumCut         int           `json:"numCut"`
+	NumHeld        int           `json:"numHeld"`
+	NumQuarantined int           `json:"numQuarantined"`
+	Quarantined    []quarantined `json:"quarantined"`
+	// Down has the links that went down last, newest first.
+	Down []down `json:"down"`
+	// Dead switches have planned links, and all of those are down.
+	Dead   []ident.Switch `json:"dead"`
+	Silent []ident.Switch `json:"silent"`
+}
+
+type ends struct {
+	A     ident.Switch `json:"a"`
+	B     ident.Switch `json:"b"`
+	APort string       `json:"aPort"`
+	BPort string       `json:"bPort"`
+}
+
+func endsOf(l *fact.Link) ends { return ends{l.A.Switch, l.B.Switch, l.A.Name, l.B.Name} }
+
+type quarantined struct {
+	ends
+	Why string `json:"why"`
+}
+
+type down struct {
+	ends
+	ID uint32 `json:"id"`
+	// Since is the time of the newest report about either end, in milliseconds, or 0 if there is none.
+	Since int64 `json:"since"`
+}
+
+func noLinks() links {
+	return links{Cut: []byte{}, Held: []byte{}, Quarantined: []quarantined{}, Down: []down{}, Dead: []ident.Switch{}, Silent: []ident.Switch{}}
+}
+
+// fill looks up only the links that are not usable.
+func (l *links) fill(v *view.View) {
+	p, table := v.Plan(), v.Costs()
+	for q := range v.Quarantined() {
+		if len(l.Quarantined) == maxQuarantined {
+			break
+		}
+		l.Quarantined = append(l.Quarantined, quarantined{endsOf(&q), q.Status().String()})
+	}
+	l.NumQuarantined, l.Cut, l.Held = v.NumQuarantined(), make([]byte, (table.Len()+7)/8), make([]byte, (table.Len()+7)/8)
+	cutAt := make([]int, p.NumSwitches())
+	for id := range uint32(table.Len()) {
+		if table.At(id) != costs.Unusable {
+			l.NumUsable++
+			continue
+		}
+		switch link := v.Link(id); link.Status() {
+		case fact.Down:
+			l.Cut[id/8] |= 1 << (id % 8)
+			l.Down = append(l.Down, down{endsOf(&link), id, max(link.A.Time, link.B.Time) / 1000})
+			cutAt[link.A.Switch]++
+			cutAt[link.B.Switch]++
+		case fact.Drained, fact.Revoked:
+			l.NumHeld++
+			l.Held[id/8] |= 1 << (id % 8)
+		}
+	}
+	slices.SortStableFunc(l.Down, func(a, b down) int { return cmp.Compare(b.Since, a.Since) })
+	l.NumCut, l.Down = len(l.Down), l.Down[:min(len(l.Down), maxDown)]
+	for id, cut := range cutAt {
+		if sw := ident.Switch(id); cut > 0 && cut == len(p.LinksOf(sw)) {
+			l.Dead = append(l.Dead, sw)
+		}
+	}
+	l.Silent = append(l.Silent, v.Silent()...)
+}

@@ -1,0 +1,125 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/query/health"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// state is all that changes on the page. Times are in milliseconds.
+type state struct {
+	Cluster string `json:"cluster"`
+	Epoch   uint64 `json:"epoch"`
+	Version uint64 `json:"version"`
+	Stale   bool   `json:"stale"`
+	Why     string `json:"why"`
+	Age     int64  `json:"age"`
+	Now     int64  `json:"now"`
+
+	Quorum      int            `json:"quorum"`
+	Well        int            `json:"well"`
+	Leader      string         `json:"leader"`
+	Term        uint64         `json:"term"`
+	FatalSites  []string       `json:"fatalSites"`
+	Controllers []controller   `json:"controllers"`
+	Promise     int64          `json:"promise"`
+	Latency     []latencyPoint `json:"latency"`
+	Accusations []accusation   `json:"accusations"`
+
+	// Chart is the id of the chart that Links goes with.
+	Chart string `json:"chart"`
+	Links links  `json:"links"`
+}
+
+// controller is a controller's own word, but for Convicted and votes that its peers miss. Phase is empty if it gave none.
+type controller struct {
+	Name      string `json:"name"`
+	Site      string `json:"site"`
+	Release   string `json:"release"`
+	Phase     string `json:"phase"`
+	Why       string `json:"why"`
+	Stale     bool   `json:"stale"`
+	Version   uint64 `json:"version"`
+	Convicted bool   `json:"convicted"`
+}
+
+type accusation struct {
+	ID         string `json:"id"`
+	Controller string `json:"controller"`
+	What       string `json:"what"`
+	Time       int64  `json:"time"`
+	Pardoned   bool   `json:"pardoned"`
+	Size       int    `json:"size"`
+}
+
+func (c *console) state(ctx context.Context) state {
+	c.charts.of(c.Ring.Plan()) // It may take a while, so it comes before freshness is judged.
+	said, latency := c.sample(ctx)
+	fresh, age := c.Ring.Fresh()
+	latest, roster, p := c.Ring.Latest(), c.Ring.Lineage().Roster(), c.Ring.Plan()
+	s := state{
+		Cluster: roster.Cluster.String(), Epoch: roster.Epoch, Stale: !fresh, Age: age.Milliseconds(), Now: said.at.UnixMilli(),
+		Quorum: roster.Quorum(), Latency: latency,
+		Accusations: []accusation{}, Links: noLinks(),
+	}
+	if latest != nil {
+		s.Version, p = latest.View.Version(), latest.View.Plan()
+		s.Links.fill(latest.View)
+	}
+	promise, _ := p.Promise()
+	s.Chart, s.Promise = c.charts.of(p).ID, promise.Milliseconds()
+	proven := accusations(latest)
+	for _, a := range proven {
+		s.Accusations = append(s.Accusations, accusation{ident.Sum(a.Proof).String(), a.Controller, a.What, a.Time.AsTime().UnixMilli(), a.Pardoned, len(a.Proof)})
+	}
+	var members []health.Member
+	for _, m := range roster.Members {
+		members = append(members, health.Member{Name: m.Name, Site: m.Site, Status: said.statuses[m.Name]})
+	}
+	if s.Stale {
+		s.Why = whyStale(members, roster.F())
+	}
+	sum := health.Sum(members, proven, roster.F(), roster.Quorum())
+	s.Well, s.Leader, s.Term, s.FatalSites = sum.Well, sum.Leader, sum.Term, sum.FatalSites
+	for _, m := range members {
+		phase, why := sum.State(m)
+		s.Controllers = append(s.Controllers, controller{
+			m.Name, m.Site, fmt.Sprintf("%.64s", m.Status.GetRelease()), fmt.Sprintf("%.24s", phase), fmt.Sprintf("%.200s", why),
+			m.Status.GetStale(), m.Status.GetVersion(), slices.Contains(sum.Convicted, m.Name),
+		})
+	}
+	return s
+}
+
+func accusations(v *versions.Version) []*pb.AccusationInfo {
+	if v == nil {
+		return nil
+	}
+	return fact.Read(v.View.Tree(), lookup.Accusations()(v.Header.Time)).Value
+}
+
+// whyStale gives the reason in plain words. The mirror's log and /readyz have the errors behind it.
+func whyStale(members []health.Member, f int) string {
+	var answering, fresh int
+	for _, m := range members {
+		if m.Status != nil {
+			if answering++; !m.Status.Stale {
+				fresh++
+			}
+		}
+	}
+	switch {
+	case fresh > f:
+		return "this mirror is behind the controllers"
+	case answering > f:
+		return "too few controllers are in touch with a quorum"
+	}
+	return fmt.Sprintf("%d of %d controllers do not answer this mirror", len(members)-answering, len(members))
+}

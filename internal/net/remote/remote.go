@@ -1,0 +1,92 @@
+// Package remote connects to the API of a controller or a mirror. It checks who answers, and
+// nothing of what they say.
+package remote
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	maxResponse = 32 << 20
+	// HTTP/1.1 has no ping, so an idle connection, which may have died, is soon dropped.
+	briskConnections, briskIdle = 16, 5 * time.Second
+	// One version may clear a million flows, and a watch gives it as one message.
+	maxMirrorResponse = 256 << 20
+)
+
+// Server is one server's API. It connects at the first call.
+type Server struct {
+	pbconnect.ViewServiceClient
+	// MirrorServiceClient is nil for a controller.
+	pbconnect.MirrorServiceClient
+	// Brisk suits a steady stream of small calls that are seldom abandoned. To a controller it speaks
+	// HTTP/1.1 on a few connections of its own, which costs a third less a call, and fewer packets.
+	Brisk      pbconnect.ViewServiceClient
+	transports []*http.Transport
+}
+
+// Controller reaches a controller over mutual TLS.
+func Controller(self *transport.Identity, dial transport.DialFunc, m *cert.Member) *Server {
+	secure := func() *http.Transport {
+		return &http.Transport{
+			DialContext:            dialer(dial),
+			TLSClientConfig:        self.Client(m.Key.Public().Array()),
+			TLSHandshakeTimeout:    dialTimeout,
+			DisableCompression:     true,
+			MaxResponseHeaderBytes: maxError,
+		}
+	}
+	shared, brisk := secure(), secure()
+	shared.ForceAttemptHTTP2, shared.MaxConnsPerHost, shared.IdleConnTimeout = true, 1, time.Minute
+	shared.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: dialTimeout}
+	brisk.MaxConnsPerHost, brisk.MaxIdleConnsPerHost, brisk.IdleConnTimeout = briskConnections, briskConnections, briskIdle
+	over := func(t *http.Transport) pbconnect.ViewServiceClient {
+		return pbconnect.NewViewServiceClient(web(bounded{t}), "https://"+m.APIAddress, limits(maxResponse), connect.WithCodec(weighing{}))
+	}
+	return &Server{ViewServiceClient: over(shared), Brisk: over(brisk), transports: []*http.Transport{shared, brisk}}
+}
+
+// Mirror reaches a mirror at a URL, or over plain HTTP at a host and port.
+func Mirror(address string) *Server {
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	plain := &http.Transport{DialContext: dialer(transport.TCP{}.Dial), DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
+	view := pbconnect.NewViewServiceClient(web(plain), address, limits(maxResponse))
+	return &Server{view, pbconnect.NewMirrorServiceClient(web(plain), address, limits(maxMirrorResponse)), view, []*http.Transport{plain}}
+}
+
+// Close closes the connections that are not in use.
+func (s *Server) Close() {
+	for _, t := range s.transports {
+		t.CloseIdleConnections()
+	}
+}
+
+// web follows no redirect, which is just a wrong answer.
+func web(transport http.RoundTripper) *http.Client {
+	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
+
+func limits(size int) connect.ClientOption {
+	return connect.WithClientOptions(connect.WithReadMaxBytes(size), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+func dialer(dial transport.DialFunc) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		return transport.DialWatched(ctx, dial, address)
+	}
+}

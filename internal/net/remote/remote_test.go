@@ -1,0 +1,34 @@
+//go:build linux
+
+package remote
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestACallIntoACutEndsWithItsCause(t *testing.T) {
+	var cut wan.Blackhole
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Config.ConnState = func(c net.Conn, _ http.ConnState) { cut.Add(c) }
+	server.Start()
+	defer server.Close()
+	mirror := Mirror(server.URL)
+	defer mirror.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, _ = mirror.Head(ctx, &pb.HeadRequest{}) // It leaves a connection open.
+	cut.Set(true)
+	if _, err := mirror.Head(ctx, &pb.HeadRequest{}); !errors.Is(err, transport.ErrUnreachable) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,116 @@
+package transport
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+)
+
+// Key is the public key that identifies one end of a connection.
+type Key = [keys.PublicSize]byte
+
+// Identity is one party's self-signed certificate. Make it once, and use it for many connections.
+type Identity struct{ certificate tls.Certificate }
+
+// NewIdentity wraps a key in a certificate. Only the key in it matters: names and dates are never
+// read, because the plan says which keys are trusted, and for how long.
+func NewIdentity[R keys.Role](key keys.Private[R]) *Identity {
+	signer := key.Signer()
+	return &Identity{tls.Certificate{Certificate: [][]byte{selfSign(signer)}, PrivateKey: signer}}
+}
+
+func selfSign(signer crypto.Signer) []byte {
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: "cairn"},
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
+	if err != nil {
+		panic(fmt.Sprintf("transport: signing a fixed certificate: %v", err))
+	}
+	return der
+}
+
+// Certificate returns the certificate and its private key, for export to other TLS clients.
+func (id *Identity) Certificate() tls.Certificate { return id.certificate }
+
+// Server returns the configuration of a listener that admits the keys for which admit returns nil.
+// Admit runs before the client has proved that it holds the key, so its refusals blame nobody.
+func (id *Identity) Server(admit func(Key) error) *tls.Config {
+	config := id.config(admit)
+	config.ClientAuth = tls.RequireAnyClientCert
+	return config
+}
+
+// Client returns the configuration for a connection to the holder of one key.
+func (id *Identity) Client(server Key) *tls.Config {
+	config := id.config(func(key Key) error {
+		if key != server {
+			return errors.New("the server does not hold the key that the plan lists for it")
+		}
+		return nil
+	})
+	// This skips only the search for a certificate authority. The handshake still proves that the
+	// server holds the certificate's key, and VerifyConnection still runs.
+	config.InsecureSkipVerify = true
+	return config
+}
+
+func (id *Identity) config(admit func(Key) error) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{id.certificate},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			key, err := PeerKey(state)
+			if err != nil {
+				return err
+			}
+			return admit(key)
+		},
+	}
+}
+
+// Dial connects to the holder of a key and shakes hands. A nil dial means TCP. Under TLS 1.3, a
+// server's refusal of this identity shows only at the first read.
+func (id *Identity) Dial(ctx context.Context, dial DialFunc, addr string, server Key) (*tls.Conn, error) {
+	if dial == nil {
+		dial = TCP{}.Dial
+	}
+	raw, err := dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(raw, id.Client(server))
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", addr, err)
+	}
+	return conn, nil
+}
+
+// PeerKey returns the key of a connection's other end.
+func PeerKey(state tls.ConnectionState) (Key, error) {
+	if len(state.PeerCertificates) == 0 {
+		return Key{}, errors.New("the peer sent no certificate")
+	}
+	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !ok || len(key) != keys.PublicSize {
+		return Key{}, errors.New("the peer's certificate does not hold an Ed25519 key")
+	}
+	return Key(key), nil
+}

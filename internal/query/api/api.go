@@ -1,0 +1,222 @@
+// Package api serves the view to readers, over Connect, gRPC and gRPC-Web.
+//
+// Reads work on immutable versions and take turns, in rotation among the readers'
+// identities, so no reader starves another. On a controller small requests get a
+// quarter of the cores and bulk work another, and both give way to a backlog of commits.
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"runtime"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/net/web"
+	"github.com/cairn-sdn/cairn/internal/query/routers"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/proto/pb"
+	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
+)
+
+const (
+	maxRequest = 256 << 10
+	// maxChangeRequest leaves room for the largest change as base64 in JSON.
+	maxChangeRequest = evidence.MaxEntrySize / 2 * 3
+	// requestTimeout bounds a request, from its first byte to its answer's last.
+	requestTimeout = 30 * time.Second
+)
+
+// weights says what requests that may hold much memory count for, against maxOpen.
+var weights = map[string]int{
+	pbconnect.ViewServiceProveProcedure:        4,
+	pbconnect.ViewServiceCatchupProcedure:      4,
+	pbconnect.ViewServiceFlowsProcedure:        4,
+	pbconnect.ViewServiceSwitchProcedure:       4,
+	pbconnect.ViewServiceSubmitChangeProcedure: maxOpen / 4,
+}
+
+// Config is what the API is served from. Only Ring must be set.
+type Config struct {
+	Ring *versions.Ring
+	// Signer signs route answers. A mirror has none, and its answers go unsigned.
+	Signer *cert.Signer
+	// Status returns a new message on each call. The API fills in the version,
+	// its proof, the epoch and the freshness.
+	Status func() *pb.ServerStatus
+	// Submit takes a plan change that has been verified against the newest plan.
+	Submit func(change []byte) error
+	// Pressed, unless nil, reports whether commits need the cores. Reads then slow down.
+	Pressed func() bool
+	// Routers may be shared with others who compute routes.
+	Routers *routers.Cache
+	// Feed serves mirrors.
+	Feed *Feed
+	// Past returns a version that the ring no longer holds. Its errors are passed on as they are.
+	Past func(ctx context.Context, version uint64) (*versions.Version, error)
+	// Barrier, unless nil, takes the place of the ring's AwaitConfirmed.
+	Barrier func(context.Context) error
+	// Anonymous lets anyone read who can connect, and tells readers apart by
+	// address. Otherwise a request must come over TLS from a key that the plan
+	// lists as a reader's. A controller's is refused: it has no need, and may be a liar's.
+	Anonymous bool
+}
+
+type service struct {
+	Config
+	turns *scheduler
+	held  holds
+}
+
+// New returns the handler of the ViewService.
+func New(config Config) http.Handler {
+	if config.Routers == nil {
+		config.Routers = new(routers.Cache)
+	}
+	go config.Routers.Graph(config.Ring.Plan())
+	slots := runtime.GOMAXPROCS(0) / 2
+	if config.Pressed != nil {
+		slots /= 2
+	}
+	s := &service{Config: config, turns: newScheduler(max(1, slots))}
+	s.turns.pressed = config.Pressed
+	_, handler := pbconnect.NewViewServiceHandler(s, web.CallOptions(maxChangeRequest))
+	return s.guard(handler)
+}
+
+var errNotReader = errors.New("the plan does not list this key as a reader's")
+
+type readerKey struct{}
+
+func readerOf(ctx context.Context) *reader { return ctx.Value(readerKey{}).(*reader) }
+
+// guard admits a request, or refuses it, before its body is read.
+func (s *service) guard(next http.Handler) http.Handler {
+	refusals := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		identity, err := s.identify(r)
+		if err != nil {
+			_ = refusals.Write(w, r, connect.NewError(connect.CodePermissionDenied, err))
+			return
+		}
+		weight := max(1, weights[r.URL.Path])
+		reader, err := s.turns.admit(r.Context(), identity, weight)
+		if err != nil {
+			_ = refusals.Write(w, r, err)
+			return
+		}
+		defer reader.leave(weight)
+
+		// Only a handler that is called without a connection lacks deadlines.
+		deadline, control := time.Now().Add(requestTimeout), http.NewResponseController(w)
+		_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline)
+		r = r.WithContext(context.WithValue(r.Context(), readerKey{}, reader))
+		if r.URL.Path == pbconnect.ViewServiceSubmitChangeProcedure {
+			r.Body = http.MaxBytesReader(w, r.Body, maxChangeRequest)
+		} else {
+			body := &meteredBody{ReadCloser: http.MaxBytesReader(w, r.Body, maxRequest), ctx: r.Context(), reader: reader}
+			defer func() { reader.leave(body.parts) }()
+			r.Body = body
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// identify runs for every request, so a revoked key loses its open connections' use too.
+func (s *service) identify(r *http.Request) (string, error) {
+	if s.Anonymous {
+		host, _, _ := net.SplitHostPort(r.RemoteAddr)
+		return host, nil
+	}
+	if r.TLS == nil {
+		return "", errors.New("the API needs mutual TLS")
+	}
+	key, err := transport.PeerKey(*r.TLS)
+	if err != nil {
+		return "", err
+	}
+	if !s.Ring.Plan().MayRead(key) {
+		return "", errNotReader
+	}
+	return string(key[:]), nil
+}
+
+const maxSilentNames = 100
+
+func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, error) {
+	status := new(pb.ServerStatus)
+	if s.Config.Status != nil {
+		status = s.Config.Status()
+	}
+	fresh, age := s.Ring.Fresh()
+	status.Stale, status.Age, status.Epoch = !fresh, durationpb.New(age), s.Ring.Lineage().Roster().Epoch
+	if v := s.Ring.Latest(); v != nil {
+		status.Version, status.Proof, status.Quarantined = v.View.Version(), v.Proof, uint32(v.View.NumQuarantined())
+		silent := v.View.Silent()
+		status.SilentSwitches = uint32(len(silent))
+		for _, sw := range silent[:min(len(silent), maxSilentNames)] {
+			status.SilentSwitchNames = append(status.SilentSwitchNames, v.View.Plan().Switch(sw).Name)
+		}
+	}
+	return status, nil
+}
+
+func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadResponse, error) {
+	if req.Certificate && s.Feed != nil {
+		if err := s.Feed.polls.pass(ctx, readerOf(ctx), pollCost); err != nil {
+			return nil, err
+		}
+	}
+	if req.Barrier {
+		if err := s.barrier(ctx); err != nil {
+			return nil, err
+		}
+	}
+	until := s.Ring.FreshUntil()
+	fresh, age := s.Ring.Fresh()
+	head := &pb.HeadResponse{Barrier: req.Barrier, Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}
+	if v := s.Ring.Latest(); v != nil {
+		if head.Version = v.View.Version(); req.Certificate {
+			head.Certificate = v.Proof.GetCertificate()
+		}
+	}
+	if lineage := s.Ring.Lineage(); req.Epoch < lineage.Roster().Epoch {
+		head.Changes = lineage.Since(req.Epoch)
+	}
+	if req.Hold != 0 {
+		v, err := s.version(ctx, req.Hold)
+		if err != nil {
+			return nil, err
+		}
+		s.held.add(readerOf(ctx).identity, v)
+	}
+	return head, nil
+}
+
+func (s *service) SubmitChange(ctx context.Context, req *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
+	if s.Submit == nil {
+		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("this server takes no plan changes; send them to the controllers"))
+	}
+	var invalid error
+	if err := readerOf(ctx).run(ctx, s.turns.quick, func() { invalid = s.Ring.Plan().VerifyChange(req.Change) }); err != nil {
+		return nil, err
+	}
+	if invalid != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, invalid)
+	}
+	if fresh, _ := s.Ring.Fresh(); !fresh {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("refused: this controller is not in touch with a quorum"))
+	}
+	if err := s.Submit(req.Change); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("refused: %w", err))
+	}
+	return &pb.SubmitChangeResponse{}, nil
+}

@@ -1,0 +1,156 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// checkQuestions refuses what would otherwise get a good answer to another question.
+func checkQuestions(questions []*pb.RouteQuestion) error {
+	if len(questions) > maxQuestions {
+		return fmt.Errorf("a request takes at most %d questions, not %d", maxQuestions, len(questions))
+	}
+	for _, q := range questions {
+		switch avoided := len(q.Avoid.GetSwitches()) + len(q.Avoid.GetLinks()); {
+		case avoided > lookup.MaxAvoided:
+			return fmt.Errorf("a question avoids at most %d switches and links, not %d", lookup.MaxAvoided, avoided)
+		case q.Table && len(questions) > 1:
+			return errors.New("a question for a table must be alone in its request")
+		case q.Table && (q.Dst != "" || q.At != "" || q.PastWaypoint || q.EqualCost):
+			return errors.New("a question for a table names only src, and what to avoid")
+		case q.EqualCost && q.At == "":
+			return errors.New("a question for equal-cost hops must say which switch the packet is at")
+		}
+	}
+	return nil
+}
+
+// answerer puts names to one version's routes.
+type answerer struct {
+	plan   *plan.Plan
+	router *route.Router
+
+	last      pb.RouteAnswer
+	lastRoute pb.RouteInfo
+}
+
+func (a *answerer) answer(q *pb.RouteQuestion) *pb.RouteAnswer {
+	a.last = pb.RouteAnswer{Question: q, Heeded: lookup.NeedsHeeding(q)}
+	answer := &a.last
+	src, router := a.id(q.Src), a.avoiding(q.Avoid)
+	dst, at := src, src
+	if !q.Table {
+		dst, at = a.id(q.Dst), a.id(cmp.Or(q.At, q.Src))
+	}
+	switch {
+	case answer.Unknown != nil || answer.UnknownLink != nil:
+	case q.Table:
+		answer.Table = a.table(src, router.Table(src))
+	case q.At == "":
+		if r, ok := router.Route(src, dst); ok {
+			answer.Route = a.route(r)
+		}
+	default:
+		hop, ok := router.NextHop(src, dst, at, q.PastWaypoint)
+		if ok {
+			answer.Hop = a.hop(at, hop)
+		}
+		if ok && q.EqualCost {
+			for _, step := range router.EqualSteps(at, hop.Target) {
+				answer.Hop.EqualCost = append(answer.Hop.EqualCost, a.step(at, step))
+			}
+		}
+	}
+	return answer
+}
+
+// id notes in the answer the first name that the plan lacks.
+func (a *answerer) id(name string) uint32 {
+	id, ok := a.plan.Named(name)
+	if !ok && a.last.Unknown == nil {
+		a.last.Unknown = new(name)
+	}
+	return uint32(id)
+}
+
+func (a *answerer) avoiding(avoid *pb.Avoid) *route.Router {
+	if avoid == nil {
+		return a.router
+	}
+	var switches, links []uint32
+	for _, name := range avoid.Switches {
+		switches = append(switches, a.id(name))
+	}
+	for _, port := range avoid.Links {
+		sw := a.id(port.Switch)
+		if a.last.Unknown != nil {
+			break
+		}
+		link, ok := a.plan.LinkAt(ident.Switch(sw), port.Port)
+		if !ok {
+			a.last.UnknownLink = port
+			return nil
+		}
+		links = append(links, link)
+	}
+	if a.last.Unknown != nil {
+		return nil
+	}
+	return a.router.Avoiding(switches, links)
+}
+
+func (a *answerer) name(sw uint32) string { return a.plan.Switch(ident.Switch(sw)).Name }
+
+func (a *answerer) port(sw, link uint32) string { return a.plan.Link(link).From(ident.Switch(sw)).Port }
+
+func (a *answerer) route(r route.Route) *pb.RouteInfo {
+	info := &a.lastRoute
+	*info = pb.RouteInfo{Cost: r.Cost, Unvouched: r.Unvouched, Path: slices.Grow(info.Path[:0], len(r.Switches)), Ports: slices.Grow(info.Ports[:0], len(r.Links))}
+	for _, sw := range r.Switches {
+		info.Path = append(info.Path, a.name(sw))
+	}
+	for i, link := range r.Links {
+		info.Ports = append(info.Ports, a.port(r.Switches[i], link))
+	}
+	if r.Waypoint != route.NoWaypoint {
+		info.Waypoint = new(uint32(r.Waypoint))
+	}
+	return info
+}
+
+func (a *answerer) hop(at uint32, hop route.Hop) *pb.HopInfo {
+	info := &pb.HopInfo{Target: a.name(hop.Target), PastWaypoint: hop.PastWaypoint, Unvouched: hop.Unvouched}
+	if !hop.Arrived {
+		info.Port, info.Next = a.port(at, hop.Link), a.name(hop.Next)
+	}
+	return info
+}
+
+func (a *answerer) step(at uint32, step route.Step) *pb.Step {
+	return &pb.Step{Port: a.port(at, step.Link), Next: a.name(step.Next)}
+}
+
+func (a *answerer) table(sw uint32, entries []route.Entry) (table []*pb.TableEntry) {
+	for dst, e := range entries {
+		if !e.Reachable {
+			continue
+		}
+		entry := &pb.TableEntry{Dst: a.name(uint32(dst)), Cost: e.Cost}
+		if e.Found {
+			entry.Hop = a.hop(sw, e.Hop)
+		}
+		if uint32(dst) != sw {
+			entry.Transit = a.step(sw, e.Transit)
+		}
+		table = append(table, entry)
+	}
+	return table
+}

@@ -1,0 +1,137 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	maxQuestions = 1024
+	// questionsPerTurn keeps a turn well under a millisecond.
+	questionsPerTurn = 16
+	// More questions than this are bulk work.
+	quickQuestions = 64
+	// usualAnswer is about the size of an encoded answer.
+	usualAnswer = 384
+	// A long answer, such as a table, counts as one more request for every so many bytes.
+	tableBytesPerRequest = 8 << 10
+	// answersField is the number of the answers in a RouteAnswers.
+	answersField = 4
+)
+
+func (s *service) Ask(ctx context.Context, req *pb.AskRequest) (*pb.SignedAnswers, error) {
+	if err := checkQuestions(req.Questions); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	v, err := s.version(ctx, req.Version)
+	if err != nil {
+		return nil, err
+	}
+	// The answers are the last field, so each is encoded as it is found, and leaves no garbage.
+	head := &pb.RouteAnswers{Version: v.View.Version(), Root: v.Header.Root[:], Time: v.Header.Time}
+	encoded := appendEncoded(make([]byte, 0, head.SizeVT()+usualAnswer*len(req.Questions)), head)
+	err = s.answer(ctx, v, req.Questions, func(a *pb.RouteAnswer) {
+		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, answersField, protowire.BytesType), uint64(a.SizeVT()))
+		encoded = appendEncoded(encoded, a)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := readerOf(ctx).charge(ctx, len(encoded)/tableBytesPerRequest); err != nil {
+		return nil, err
+	}
+	signed := &pb.SignedAnswers{Answers: encoded}
+	if s.Signer != nil {
+		signed.Signature = s.Signer.Key.Sign(keys.Answer, s.Signer.Cluster, ident.Sum(encoded))
+	}
+	return signed, nil
+}
+
+func appendEncoded(b []byte, m transport.Message) []byte {
+	size := m.SizeVT()
+	b = slices.Grow(b, size)[:len(b)+size]
+	_, _ = m.MarshalToSizedBufferVT(b) // It fills b from the end, and never fails.
+	return b
+}
+
+func (s *service) Route(ctx context.Context, req *pb.RouteRequest) (*pb.RouteResponse, error) {
+	answer, asOf, err := s.answerPlainly(ctx, req.Version, &pb.RouteQuestion{Src: req.Src, Dst: req.Dst, Avoid: req.Avoid})
+	return &pb.RouteResponse{AsOf: asOf, Route: answer.GetRoute()}, err
+}
+
+func (s *service) NextHop(ctx context.Context, req *pb.NextHopRequest) (*pb.NextHopResponse, error) {
+	q := &pb.RouteQuestion{Src: req.Src, Dst: req.Dst, At: cmp.Or(req.At, req.Src), PastWaypoint: req.PastWaypoint, Avoid: req.Avoid, EqualCost: req.EqualCost}
+	answer, asOf, err := s.answerPlainly(ctx, req.Version, q)
+	return &pb.NextHopResponse{AsOf: asOf, Hop: answer.GetHop()}, err
+}
+
+func (s *service) NextHopTable(ctx context.Context, req *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error) {
+	answer, asOf, err := s.answerPlainly(ctx, req.Version, &pb.RouteQuestion{Src: req.Switch, Table: true, Avoid: req.Avoid})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.NextHopTableResponse{AsOf: asOf, Entries: answer.Table}, readerOf(ctx).charge(ctx, answer.SizeVT()/bytesPerRequest)
+}
+
+func (s *service) answerPlainly(ctx context.Context, version uint64, q *pb.RouteQuestion) (*pb.RouteAnswer, *pb.AsOf, error) {
+	if err := checkQuestions([]*pb.RouteQuestion{q}); err != nil {
+		return nil, nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	v, asOf, err := s.tagged(ctx, version)
+	if err != nil {
+		return nil, nil, err
+	}
+	var answer *pb.RouteAnswer
+	if err := s.answer(ctx, v, []*pb.RouteQuestion{q}, func(a *pb.RouteAnswer) { answer = a }); err != nil {
+		return nil, nil, err
+	}
+	if err := lookup.UnknownIn(answer); err != nil {
+		return nil, nil, connect.NewError(connect.CodeNotFound, err)
+	}
+	return answer, asOf, nil
+}
+
+// answer gives take the answers in order. Each is overwritten by the next.
+func (s *service) answer(ctx context.Context, v *versions.Version, questions []*pb.RouteQuestion, take func(*pb.RouteAnswer)) error {
+	lane := s.turns.quick
+	if len(questions) > quickQuestions || len(questions) == 1 && questions[0].Table {
+		lane = s.turns.bulk
+	}
+	a, ctx := &answerer{plan: v.View.Plan()}, withTicket(ctx, lotOf(v, questions))
+	for some := range slices.Chunk(questions, questionsPerTurn) {
+		err := readerOf(ctx).run(ctx, lane, func() {
+			if a.router == nil {
+				a.router = s.Routers.At(v.View)
+			}
+			for _, q := range some {
+				take(a.answer(q))
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lotOf draws a lot that is the same at every controller.
+func lotOf(v *versions.Version, questions []*pb.RouteQuestion) uint32 {
+	seed := binary.BigEndian.AppendUint64(nil, v.View.Version())
+	if len(questions) > 0 {
+		seed = appendEncoded(seed, questions[0])
+	}
+	sum := ident.Sum(seed)
+	return binary.BigEndian.Uint32(sum[:])
+}

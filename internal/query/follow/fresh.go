@@ -1,0 +1,56 @@
+package follow
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+)
+
+// Progress is a follower's state at its loop's latest turn.
+type Progress struct {
+	At time.Time
+	// Why says what keeps it from being fresh.
+	Why string
+	// Stuck says that no controller answers, or that what they certified cannot be read.
+	Stuck bool
+}
+
+// Progress returns the follower's state.
+func (f *Follower) Progress() Progress { return *f.progress.Load() }
+
+// judge works out whether the follower is fresh, and if not, why.
+func (f *Follower) judge() {
+	roster, sources := f.Ring.Lineage().Roster(), *f.sources.Load()
+	if until := freshUntil(sources, f.have.Header.Version(), roster.F()); f.have.Header.Epoch == roster.Epoch && until.After(f.Ring.FreshUntil()) {
+		f.backlog.renew(until)
+		f.Ring.SetFreshUntil(until)
+	}
+	fresh, _ := f.Ring.Fresh()
+	next := &Progress{At: time.Now()}
+	if !fresh {
+		next.Why = f.whyStale(sources, roster)
+		next.Stuck = f.catchup.Progress().Err != nil || !slices.ContainsFunc(sources, func(s *source) bool { return s.failure == nil })
+	}
+	f.progress.Store(next)
+	switch {
+	case fresh == f.fresh:
+	case fresh:
+		f.config.Log.Info("following a quorum: reads are fresh", "version", f.have.Header.Version())
+	default:
+		f.config.Log.Warn("tagging reads stale", "why", next.Why)
+	}
+	f.fresh = fresh
+}
+
+func (f *Follower) whyStale(sources []*source, roster *cert.Roster) string {
+	failed := slices.DeleteFunc(slices.Clone(sources), func(s *source) bool { return s.failure == nil })
+	switch {
+	case len(sources)-len(failed) <= roster.F():
+		return fmt.Sprintf("%d of %d controllers do not answer (%s: %.200q)", len(failed), len(sources), failed[0].Name, failed[0].failure.Error())
+	case f.catchup.Active():
+		return "catching up, " + f.catchup.Progress().String()
+	}
+	return "too few controllers are in touch with a quorum"
+}

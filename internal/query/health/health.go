@@ -1,0 +1,121 @@
+// Package health works out how many controllers really vote. Each controller keeps the Attendance of
+// its peers, and Sum combines what all of them say, so that f of them cannot sway the leader, the term
+// or the counts that it gives.
+package health
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/setup/placement"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Voting is the phase of a controller that does its job.
+const Voting = "voting"
+
+// Stalled is the phase of a controller that ought to be voting, but whose votes do not arrive.
+const Stalled = "stalled"
+
+// Member is a controller and its account of itself, which is nil if it gave none.
+type Member struct {
+	Name, Site string
+	Status     *pb.ServerStatus
+}
+
+// Summary is the state of a cluster.
+type Summary struct {
+	// Leader and Term are what f+1 controllers agree on, if they do.
+	Leader string
+	Term   uint64
+	// Well counts the controllers that are fresh and unconvicted, and whose votes arrive.
+	Well int
+	// FatalSites lists the sites whose loss would leave fewer well controllers than a quorum.
+	FatalSites []string
+	// Unheard has the controllers that claim to vote, each with the more than f that miss its votes.
+	Unheard   map[string][]string
+	Convicted []string
+	// Quarantined counts links, and Silent switches. Each is the median of what the controllers say.
+	Quarantined, Silent uint32
+	// SilentNames lists the switches that more than f controllers name as silent, in order.
+	SilentNames []string
+}
+
+// Sum describes a cluster in which f controllers may lie, and a quorum must vote.
+func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summary {
+	sum := Summary{Convicted: []string{}, Unheard: map[string][]string{}}
+	for _, a := range accusations {
+		if !a.Pardoned && slices.ContainsFunc(members, func(m Member) bool { return m.Name == a.Controller }) {
+			sum.Convicted = append(sum.Convicted, a.Controller)
+		}
+	}
+	type office struct {
+		term   uint64
+		leader string
+	}
+	backers, well := map[office]int{}, placement.Placement{}
+	var quarantined, silent []uint32
+	for _, m := range members {
+		s := m.Status
+		if s == nil {
+			continue
+		}
+		quarantined, silent = append(quarantined, s.Quarantined), append(silent, s.SilentSwitches)
+		if s.Phase == Voting && !s.Stale {
+			if missing := missedBy(members, m.Name); len(missing) > f {
+				sum.Unheard[m.Name] = missing
+			} else if !slices.Contains(sum.Convicted, m.Name) {
+				sum.Well++
+				well[m.Site]++
+			}
+		}
+		if o := (office{s.Term, s.Leader}); o.term >= sum.Term {
+			if backers[o]++; backers[o] > f {
+				sum.Term, sum.Leader = o.term, o.leader
+			}
+		}
+	}
+	sum.Quarantined, sum.Silent = median(quarantined), median(silent)
+	sum.SilentNames = namedSilent(members, f)
+	sum.FatalSites = append([]string{}, well.FatalTo(quorum)...)
+	return sum
+}
+
+func namedSilent(members []Member, f int) []string {
+	names, witnesses := []string{}, map[string]int{}
+	for _, m := range members {
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(m.Status.GetSilentSwitchNames()))) {
+			if witnesses[name]++; witnesses[name] == f+1 {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// missedBy lists the controllers that are in touch with a quorum, and yet do not get name's votes.
+func missedBy(members []Member, name string) (missing []string) {
+	for _, m := range members {
+		if !m.Status.GetStale() && slices.ContainsFunc(m.Status.GetPeers(), func(p *pb.PeerStatus) bool { return p.Name == name && !p.Voting }) {
+			missing = append(missing, m.Name)
+		}
+	}
+	return missing
+}
+
+// State returns a member's phase and the reason for it: its own word, unless its peers contradict it.
+func (s Summary) State(m Member) (phase, why string) {
+	if missing := s.Unheard[m.Name]; missing != nil {
+		return Stalled, "its votes do not reach " + strings.Join(missing, ", ")
+	}
+	return m.Status.GetPhase(), m.Status.GetWhy()
+}
+
+func median(counts []uint32) uint32 {
+	if len(counts) == 0 {
+		return 0
+	}
+	slices.Sort(counts)
+	return counts[len(counts)/2]
+}

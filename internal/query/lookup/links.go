@@ -1,0 +1,123 @@
+package lookup
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// source is where links are described from: a fact.Reader, or a whole network already read.
+type source struct {
+	// enrolment never gives nil. After a failed proof it may give an empty one.
+	enrolment func(ident.Switch) *plan.Switch
+	port      func(ident.Switch, string) fact.Port
+	drains    []plan.Drain
+	now       int64
+}
+
+func readerSource(r *fact.Reader, now int64) source {
+	enrolments := map[ident.Switch]*plan.Switch{}
+	s := source{port: r.Port, now: now, enrolment: func(id ident.Switch) *plan.Switch {
+		if enrolments[id] == nil {
+			enrolments[id] = cmp.Or(r.Enrolment(id), new(plan.Switch))
+		}
+		return enrolments[id]
+	}}
+	if head := r.Head(); head != nil {
+		s.drains = head.Drains
+	}
+	return s
+}
+
+// Link looks up the link at a port: the one that is up there, or else the planned one.
+func Link(name, port string) Lookup[Result[*pb.LinkInfo]] {
+	return about(name, func(r *fact.Reader, sw ident.Switch, now int64) (*pb.LinkInfo, error) {
+		l := fact.LinkAt(sw, port, now)(r)
+		if l == nil {
+			return nil, fmt.Errorf("%w: port %.80q of %s has no link, planned or up", ErrNotFound, port, name)
+		}
+		return readerSource(r, now).describe(l), nil
+	})
+}
+
+// wire describes the link between a port and the far end of w, whose floor is 0 if it is not planned.
+func (s source) wire(a fact.Port, w plan.Wire) *pb.LinkInfo {
+	terms := fact.TermsOf(w.Link(a.Switch), s.enrolment(a.Switch), s.enrolment(w.Peer), s.drains, s.now)
+	return s.describe(&fact.Link{A: a, B: s.port(w.Peer, w.PeerPort), Terms: terms})
+}
+
+// unplanned describes the link that is up at a port, unless it is the planned one. Otherwise it gives nil.
+func (s source) unplanned(p fact.Port, planned plan.Wire) *pb.LinkInfo {
+	if !p.SaysUp() || planned.Peer == p.Peer.Switch && planned.PeerPort == p.Peer.Name {
+		return nil
+	}
+	if info := s.wire(p, plan.Wire{Port: p.Name, Peer: p.Peer.Switch, PeerPort: p.Peer.Name}); info.Up {
+		return info
+	}
+	return nil
+}
+
+func (s source) describe(l *fact.Link) *pb.LinkInfo {
+	status := l.Status()
+	return &pb.LinkInfo{
+		A: s.enrolment(l.A.Switch).Name, APort: l.A.Name, B: s.enrolment(l.B.Switch).Name, BPort: l.B.Name,
+		Cost: l.Cost(), PlanCost: status != fact.Down && l.A.PlanCost, Floor: l.Floor, Why: s.why(l),
+		Up: status != fact.Down, Usable: status == fact.Usable, Quarantined: status.Quarantined(),
+	}
+}
+
+// why adds the particulars to a link's status.
+func (s source) why(l *fact.Link) string {
+	status := l.Status()
+	switch status {
+	case fact.Usable:
+		return ""
+	case fact.Down:
+		return fmt.Sprintf("%v: %s; %s", status, s.saying(&l.A, &l.B), s.saying(&l.B, &l.A))
+	case fact.BelowFloor:
+		return fmt.Sprintf("%v: it costs %d, and the floor is %d", status, l.Cost(), l.Floor)
+	case fact.Revoked:
+		revoked := s.enrolment(l.A.Switch)
+		if !revoked.Revoked {
+			revoked = s.enrolment(l.B.Switch)
+		}
+		return fmt.Sprintf("%v: %s", status, revoked.Name)
+	case fact.Drained:
+		link := plan.Wire{Port: l.A.Name, Peer: l.B.Switch, PeerPort: l.B.Name}.Link(l.A.Switch)
+		var last plan.Drain
+		for _, d := range s.drains {
+			if d.Covers(link) && d.Until > last.Until {
+				last = d
+			}
+		}
+		return fmt.Sprintf("%v until %s: %s", status, timeText(last.Until), cmp.Or(last.Reason, "no reason given"))
+	}
+	return status.String()
+}
+
+// saying tells what one end of a link that is down last said.
+func (s source) saying(p, other *fact.Port) string {
+	name := s.enrolment(p.Switch).Name
+	switch {
+	case p.Counter == fact.Counter{}:
+		return name + " has never reported the port"
+	case !p.SaysUp():
+		return fmt.Sprintf("%s reported it down at %s", name, timeText(p.Time))
+	case p.Peer.Switch != other.Switch || p.Peer.Name != other.Name:
+		return fmt.Sprintf("%s reported it cabled to %s port %s at %s", name, s.enrolment(p.Peer.Switch).Name, p.Peer.Name, timeText(p.Time))
+	}
+	return fmt.Sprintf("%s last reported it up at %s", name, timeText(p.Time))
+}
+
+func timeText(micros int64) string { return time.UnixMicro(micros).UTC().Format(time.RFC3339) }
+
+// drained reports whether a drain of the whole switch holds.
+func (s source) drained(sw ident.Switch) bool {
+	return slices.ContainsFunc(s.drains, func(d plan.Drain) bool { return d.Switch == sw && d.Port == "" && d.Holds(s.now) })
+}

@@ -1,0 +1,73 @@
+package lookup
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// about returns a lookup of something about the switch with that name.
+func about[T any](name string, read func(r *fact.Reader, sw ident.Switch, now int64) (T, error)) Lookup[Result[T]] {
+	return func(now int64) fact.Query[Result[T]] {
+		return func(r *fact.Reader) Result[T] {
+			if netfile.CheckName(name) == nil {
+				if sw, ok := r.Named(name); ok {
+					value, err := read(r, sw, now)
+					return Result[T]{value, err}
+				}
+			}
+			return Result[T]{Err: UnknownSwitch(name)}
+		}
+	}
+}
+
+// Named looks up a switch's number.
+func Named(name string) Lookup[Result[ident.Switch]] {
+	return about(name, func(_ *fact.Reader, sw ident.Switch, _ int64) (ident.Switch, error) { return sw, nil })
+}
+
+// Switch looks up a switch with its planned links, and then those that are up against the plan.
+func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
+	return about(name, func(r *fact.Reader, sw ident.Switch, now int64) (*pb.SwitchInfo, error) {
+		s := readerSource(r, now)
+		info := s.describeSwitch(sw, r.Stream(sw))
+		planned := map[string]plan.Wire{}
+		for _, w := range r.Wiring(sw) {
+			planned[w.Port] = w
+			info.Links = append(info.Links, s.wire(r.Port(sw, w.Port), w))
+		}
+		for _, p := range fact.PortsOf(sw, nil, fact.MaxPage)(r).Items {
+			if link := s.unplanned(p.Port, planned[p.Name]); link != nil {
+				info.Links = append(info.Links, link)
+			}
+		}
+		return info, nil
+	})
+}
+
+func silent(stream fact.Stream, now int64) bool {
+	return stream.Boot == 0 || fact.Silent(stream.Time, now)
+}
+
+func (s source) describeSwitch(id ident.Switch, stream fact.Stream) *pb.SwitchInfo {
+	sw := s.enrolment(id)
+	info := &pb.SwitchInfo{
+		Name: sw.Name, Id: uint32(id), Region: sw.Region, Role: string(sw.Role),
+		KeyGeneration: sw.Generation, Revoked: sw.Revoked, Drained: s.drained(id),
+		Boot: stream.Boot, Seq: stream.Seq, FlowCount: uint32(stream.Flows),
+		Silent: !sw.Revoked && silent(stream, s.now),
+	}
+	if stream.Boot != 0 {
+		info.LastReport = timestamppb.New(time.UnixMicro(stream.Time))
+	}
+	if p := sw.Position; p != nil {
+		info.Lat, info.Lon = new(p.Lat), new(p.Lon)
+	}
+	return info
+}

@@ -1,0 +1,95 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+const (
+	// hedgeAfter is how long a request is left to one peer while another is idle.
+	hedgeAfter = 100 * time.Millisecond
+	// A request counts as lost after a peer's timeout, which doubles when such a
+	// request is answered after all.
+	minTimeout = 500 * time.Millisecond
+	maxTimeout = 30 * time.Second
+	// How long a peer is left alone after saying that it lacks something, or lying.
+	notYetRest = 20 * time.Millisecond
+	goneRest   = 500 * time.Millisecond
+	liarRest   = time.Minute
+	// A follower stays this far within a server's allowance, for the network's jitter.
+	askedRate  = allowedRate * 4 / 5
+	askedBurst = allowedBurst / 2
+)
+
+// peer is what a follower knows of one server.
+type peer struct {
+	id       ident.Member
+	open     []*request // oldest first; each holds its place until its answer is checked
+	pace     *rate.Limiter
+	timeout  time.Duration
+	lost     uint64        // the id of the last request given up on, until a late answer comes
+	delay    time.Duration // how long its last full run took, plus all the time that it has wasted since
+	rest     time.Time     // it is not asked until then
+	shunned  time.Time     // likewise, for a lie
+	saysGone bool          // about what is being fetched now
+}
+
+type request struct {
+	id       uint64
+	sent     time.Time
+	part     *part // nil for a run
+	answered bool
+}
+
+func newPeer(id ident.Member) *peer {
+	return &peer{id: id, pace: rate.NewLimiter(askedRate, askedBurst), timeout: minTimeout}
+}
+
+// readyAt returns the earliest time, from now on, at which the peer may be asked.
+func (p *peer) readyAt(now time.Time) time.Time {
+	at := now
+	if short := 1 - p.pace.TokensAt(now); short > 0 {
+		at = now.Add(time.Duration(short/askedRate*float64(time.Second)) + time.Millisecond)
+	}
+	return slices.MaxFunc([]time.Time{at, p.rest, p.shunned}, time.Time.Compare)
+}
+
+// close frees a request's place, if it still has one.
+func (p *peer) close(r *request) {
+	i := slices.Index(p.open, r)
+	if i < 0 {
+		return
+	}
+	p.open = slices.Delete(p.open, i, i+1)
+	if r.part != nil {
+		r.part.open--
+	}
+}
+
+// expire gives up on the requests that have gone unanswered for too long.
+func (p *peer) expire(now time.Time) {
+	for _, r := range slices.Clone(p.open) {
+		if !r.answered && now.Sub(r.sent) >= p.timeout {
+			p.close(r)
+			p.lost, p.delay = max(p.lost, r.id), p.delay+p.timeout
+		}
+	}
+}
+
+// answered returns the open request with that id, if this is its first answer.
+func (p *peer) answered(id uint64) *request {
+	for _, r := range p.open {
+		if r.id == id && !r.answered {
+			r.answered = true
+			return r
+		}
+	}
+	if id <= p.lost && p.lost > 0 {
+		p.timeout, p.lost = min(2*p.timeout, maxTimeout), 0
+	}
+	return nil
+}

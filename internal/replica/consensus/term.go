@@ -1,0 +1,177 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// complaintLife is how many retries a complaint counts for after it was last sent. Without a limit,
+// rare and unrelated doubts would add up over hours and depose a good leader.
+const complaintLife = 20
+
+// complaintEcho is how many retries a complaint may age while its sender still repeats it.
+const complaintEcho = 2
+
+// turnover holds what it takes to end a term and start the next.
+type turnover struct {
+	// complaints are about the present term and the next, and older ones until they lapse.
+	complaints map[grievance]*complaint
+	// own is the controller's handover for the present term.
+	own *pb.Handover
+}
+
+type grievance struct {
+	member ident.Member
+	term   uint64
+}
+
+type complaint struct {
+	vote *pb.Vote
+	age  int
+}
+
+func newTurnover() turnover { return turnover{complaints: map[grievance]*complaint{}} }
+
+func (t *turnover) age() {
+	maps.DeleteFunc(t.complaints, func(_ grievance, c *complaint) bool {
+		c.age++
+		return c.age > complaintLife
+	})
+}
+
+// Complain tells everyone that the present term should end, and with skipNext the next one too, which
+// saves a round of messages if its leader is not worth waiting for. The host calls it again at each
+// heartbeat for as long as it thinks so.
+func (c *Core[S]) Complain(skipNext bool) {
+	if c.roster.Member(c.signer.ID) == nil {
+		return
+	}
+	if skipNext {
+		c.complainAbout(c.term + 1)
+	}
+	c.complainAbout(c.term)
+	c.countComplaints()
+}
+
+func (c *Core[S]) complainAbout(term uint64) {
+	own := c.turnover.complaints[grievance{c.signer.ID, term}]
+	if own == nil {
+		own = &complaint{vote: c.signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: c.roster.Epoch, Term: term})}
+		c.turnover.complaints[grievance{c.signer.ID, term}] = own
+	}
+	own.age = 0
+	c.send(c.others, voteMessage(own.vote))
+}
+
+// Resigned reports whether the leader has complained about its own term.
+func (c *Core[S]) Resigned() bool {
+	return c.turnover.complaints[grievance{c.Leader(), c.term}] != nil
+}
+
+// Seconded reports whether f+1 other members, so at least one honest one, are complaining about the term just now.
+func (c *Core[S]) Seconded() bool {
+	count := 0
+	for g, held := range c.turnover.complaints {
+		if g.term == c.term && g.member != c.signer.ID && held.age <= complaintEcho {
+			count++
+		}
+	}
+	return count > c.roster.F()
+}
+
+func (c *Core[S]) onComplaint(from ident.Member, v *pb.Vote) error {
+	if v.Term < c.term || v.Term > c.term+1 {
+		return nil
+	}
+	if held := c.turnover.complaints[grievance{from, v.Term}]; held != nil {
+		held.age = 0
+		return nil
+	}
+	if err := cert.VerifyVote(c.roster.Cluster, c.roster.Key(from), v); err != nil {
+		return fmt.Errorf("a complaint about term %d: %w", v.Term, err)
+	}
+	c.turnover.complaints[grievance{from, v.Term}] = &complaint{vote: v}
+	c.countComplaints()
+	return nil
+}
+
+func (c *Core[S]) countComplaints() {
+	for _, term := range []uint64{c.term + 1, c.term} {
+		var votes []*pb.Vote
+		for _, m := range c.all {
+			if held := c.turnover.complaints[grievance{m, term}]; held != nil {
+				votes = append(votes, held.vote)
+			}
+		}
+		if q := c.roster.Quorum(); len(votes) >= q {
+			c.leave(&pb.TermEnd{Epoch: c.roster.Epoch, Term: term, Votes: cert.Endorsements(votes[:q])})
+			return
+		}
+	}
+}
+
+// EndTerm takes a quorum of complaints that anyone may have made up.
+func (c *Core[S]) EndTerm(end *pb.TermEnd) error {
+	if end.GetEpoch() != c.roster.Epoch || end.GetTerm() < c.term {
+		return nil
+	}
+	if err := c.roster.VerifyTermEnd(end); err != nil {
+		return fmt.Errorf("the end of term %d: %w", end.GetTerm(), err)
+	}
+	c.leave(end)
+	return nil
+}
+
+// leave passes the complaints on before anything of the new term, so that nobody who hears of that
+// term from this controller is still in an older one.
+func (c *Core[S]) leave(end *pb.TermEnd) {
+	c.termEnd = end
+	c.store(&pb.Record{Kind: &pb.Record_TermEnd{TermEnd: end}})
+	c.send(c.others, termEndMessage(end))
+	c.enter(end.Term + 1)
+}
+
+func (c *Core[S]) enter(term uint64) {
+	c.term, c.turnover.own, c.opened, c.tree.changed = term, nil, proven{}, true
+	c.office = office{barred: c.office.barred}
+	c.dropTallies()
+	c.handOver()
+}
+
+// handOver sends the leader this controller's highest lock, until the term is seen to be open.
+func (c *Core[S]) handOver() {
+	if !c.voting || c.lock.mark.Term == c.term || c.prepared.GetTerm() == c.term {
+		return
+	}
+	if c.turnover.own == nil {
+		lock := c.lock
+		vote := c.sign(&pb.Vote{Kind: cert.Handover, Term: c.term, LockTerm: lock.mark.Term, Height: lock.mark.Height, Block: lock.hash[:]}, 0)
+		c.turnover.own = &pb.Handover{Vote: vote, Lock: lock.cert}
+	}
+	c.promise([]ident.Member{c.Leader()}, &pb.PeerMessage{Kind: &pb.PeerMessage_Handover{Handover: c.turnover.own}})
+}
+
+// Update sends a peer the proof of the present term, if it is in an older one, and the newest
+// certificate, if it asks for that.
+func (c *Core[S]) Update(peer ident.Member, term uint64, certificate bool) {
+	to := []ident.Member{peer}
+	switch {
+	case term >= c.term:
+	case c.termEnd != nil && c.termEnd.Term+1 == c.term:
+		c.send(to, termEndMessage(c.termEnd))
+	case c.lock.cert != nil:
+		c.send(to, certificateMessage(c.lock.cert))
+	}
+	if certificate && c.target.cert != nil && slices.Contains(c.others, peer) {
+		c.send(to, certificateMessage(c.target.cert))
+	}
+}
+
+func termEndMessage(end *pb.TermEnd) *pb.PeerMessage {
+	return &pb.PeerMessage{Kind: &pb.PeerMessage_TermEnd{TermEnd: end}}
+}

@@ -1,0 +1,171 @@
+package derive
+
+import (
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// minJob is the least work that is worth a core of its own. Less is left for whoever makes the block.
+const minJob = 48 * evidence.SignatureWork
+
+// Views gives the views that parcels are checked under.
+type Views interface {
+	// Head returns the newest final view.
+	Head() *view.View
+	// Named returns the recent view that a batch names, or nil.
+	Named(*pb.Batch) *view.View
+}
+
+// Checker queues the parcels that have not been checked.
+type Checker struct {
+	views            Views
+	workers, running int
+	// urgent holds those that a cut has named, and rest the others. Both may hold some that have been taken since.
+	urgent, rest []*Parcel
+	// waiting is the length of those that have not.
+	waiting evidence.Work
+}
+
+// NewChecker returns a checker that runs that many jobs at once.
+func NewChecker(views Views, workers int) *Checker {
+	return &Checker{views: views, workers: max(workers, 1)}
+}
+
+// Add queues a parcel that a cut is likely to name.
+func (c *Checker) Add(p *Parcel) {
+	if p.stage == idle {
+		p.stage, c.rest, c.waiting = queued, append(c.rest, p), c.waiting+p.length
+	}
+}
+
+// Hurry queues parcels that a block is to be made from, ahead of the others.
+func (c *Checker) Hurry(parcels []*Parcel) {
+	for _, p := range parcels {
+		if p.stage == idle {
+			c.waiting += p.length
+		}
+		if p.stage < hurried {
+			p.stage, c.urgent = hurried, append(c.urgent, p)
+		}
+	}
+}
+
+// Clear empties the queues.
+func (c *Checker) Clear() {
+	for _, queue := range [][]*Parcel{c.urgent, c.rest} {
+		for _, p := range queue {
+			if p.stage < running {
+				p.stage = idle
+			}
+		}
+	}
+	c.urgent, c.rest, c.waiting = nil, nil, 0
+}
+
+// Job checks some parcels. It is run once, on any goroutine, and then given to Done.
+type Job struct {
+	head        *view.View
+	inspections []inspection
+	length      evidence.Work
+	counted     bool
+}
+
+func (c *Checker) take(j *Job, p *Parcel) {
+	if p.stage >= running {
+		return
+	}
+	if p.stage != idle {
+		c.waiting -= p.length
+	}
+	in := inspection{Parcel: p}
+	if p.Batch != nil {
+		in.named = c.views.Named(p.Batch)
+	}
+	p.stage, j.inspections, j.length = running, append(j.inspections, in), j.length+p.length
+}
+
+// Next returns a job for an idle worker, or nil. Too little to be worth one waits, unless all is wanted.
+func (c *Checker) Next(all bool) *Job {
+	idle := c.workers - c.running
+	if idle <= 0 || c.waiting == 0 || c.waiting < minJob && !all {
+		return nil
+	}
+	j, limit := &Job{head: c.views.Head(), counted: true}, min(max(c.waiting/evidence.Work(idle), minJob), lanes.BatchLength)
+	for _, queue := range []*[]*Parcel{&c.urgent, &c.rest} {
+		for ; len(*queue) > 0 && j.length < limit; *queue = (*queue)[1:] {
+			c.take(j, (*queue)[0])
+			(*queue)[0] = nil
+		}
+	}
+	c.running++
+	return j
+}
+
+// Finish returns the job that completes the check of a block's parcels, for whoever makes the block to run
+// first. It returns nil while other jobs hold some of them, or should.
+func (c *Checker) Finish(parcels []*Parcel) *Job {
+	var left evidence.Work
+	for _, p := range parcels {
+		if p.stage == running {
+			return nil
+		} else if p.stage != checked {
+			left += p.length
+		}
+	}
+	if left >= minJob {
+		return nil
+	}
+	j := &Job{head: c.views.Head()}
+	for _, p := range parcels {
+		c.take(j, p)
+	}
+	if c.waiting == 0 {
+		clear(c.urgent)
+		clear(c.rest)
+		c.urgent, c.rest = c.urgent[:0], c.rest[:0]
+	}
+	return j
+}
+
+// Run parses the parcels and verifies their signatures.
+func (j *Job) Run() {
+	var entries []*evidence.Entry
+	for i := range j.inspections {
+		in := &j.inspections[i]
+		if in.parse(j.head); !in.trusted {
+			entries = append(entries, in.entries...)
+		}
+	}
+	if len(entries) == 0 {
+		return
+	}
+	verdicts := j.head.Verify(entries)
+	for i := range j.inspections {
+		in := &j.inspections[i]
+		if in.trusted {
+			continue
+		}
+		for k, err := range verdicts[:len(in.entries)] {
+			if err != nil {
+				in.refute(j.head, k, err)
+			}
+		}
+		in.plan, verdicts = j.head.Plan().Hash(), verdicts[len(in.entries):]
+	}
+}
+
+// Done takes a job that has run, and returns one flaw of each batch that has any.
+func (c *Checker) Done(j *Job) (flaws []Flaw) {
+	if j.counted {
+		c.running--
+	}
+	for i := range j.inspections {
+		in := &j.inspections[i]
+		if in.stage = checked; in.flaw.Err != nil {
+			flaws = append(flaws, in.flaw)
+		}
+	}
+	return flaws
+}

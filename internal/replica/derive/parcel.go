@@ -1,0 +1,163 @@
+// Package derive makes a block from the batches that a cut names. Every voter gets the same block, as it
+// depends only on the cut and on the view at its parent: the entries are taken in order, and those that
+// are repeated, out of turn or invalid are dropped.
+//
+// Parsing and signatures take most of the time, and do not need the parent. A [Checker] has them done
+// beforehand, in parallel. The package starts no goroutine: slow work is returned as jobs.
+package derive
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+var (
+	errTooLong     = errors.New("it lies past the length that its batch declares")
+	errOthersPlace = errors.New("a rejoin counts only in its own controller's lane")
+)
+
+type stage uint8
+
+const (
+	idle stage = iota
+	queued
+	hurried
+	running
+	checked
+)
+
+// Parcel is a run of entries that are checked together: a batch, or a part of a block that came whole.
+type Parcel struct {
+	// Batch is nil for a part of a block.
+	Batch  *pb.Batch
+	raw    [][]byte
+	length evidence.Work
+	stage  stage
+	// trusted is set if a certificate vouches for the signatures.
+	trusted bool
+	// sample is set if its length is not its owner's word.
+	sample bool
+
+	// The rest is set by the check. Entries leaves out what no later view can take.
+	entries []*evidence.Entry
+	// refuted lists the entries that failed under the plan with that hash.
+	refuted []*evidence.Entry
+	plan    ident.Hash
+}
+
+// NewParcel returns a peer's batch, unchecked.
+func NewParcel(b *pb.Batch, length evidence.Work) *Parcel {
+	return &Parcel{Batch: b, raw: b.Entries, length: length}
+}
+
+// Sample returns the start of a batch that is only to be searched for flaws. At most that length is verified.
+func Sample(b *pb.Batch, length evidence.Work) *Parcel {
+	n, size := 0, 0
+	for ; n < min(len(b.Entries), int(length/lanes.MinLength)) && size < evidence.MaxReportSize; n++ {
+		size += len(b.Entries[n])
+	}
+	return &Parcel{Batch: b, raw: b.Entries[:n], length: length, sample: true}
+}
+
+// Own returns the controller's own batch, whose entries it has verified.
+func Own(b *pb.Batch, entries []*evidence.Entry) *Parcel {
+	return &Parcel{Batch: b, stage: checked, entries: entries}
+}
+
+// Split returns the entries of a block that came whole. If it is certified its signatures are not checked
+// again, or a controller that has fallen behind could never gain on the others.
+func Split(entries [][]byte, certified bool) (parcels []*Parcel) {
+	for raw := range slices.Chunk(entries, int(lanes.BatchLength/evidence.ReportWork)) {
+		parcels = append(parcels, &Parcel{raw: raw, length: evidence.Work(len(raw)) * evidence.ReportWork, trusted: certified})
+	}
+	return parcels
+}
+
+// Entries returns those of a parcel that Own made.
+func (p *Parcel) Entries() []*evidence.Entry { return p.entries }
+
+// Flaw is an entry that a peer should not have sent.
+type Flaw struct {
+	Batch *pb.Batch
+	Index int
+	Err   error
+	// Certain is set if no honest peer could have sent it. Otherwise that depends on the view that the
+	// batch names, which was not at hand.
+	Certain bool
+}
+
+// inspection is the check of one parcel.
+type inspection struct {
+	*Parcel
+	// named is the view that its batch names, or nil.
+	named *view.View
+	// indexes gives each of the entries' places in the batch.
+	indexes []int
+	// flaw is the first that is certain, or else the first.
+	flaw Flaw
+}
+
+func (in *inspection) note(index int, err error, certain bool) {
+	if in.Batch != nil && (in.flaw.Err == nil || certain && !in.flaw.Certain) {
+		in.flaw = Flaw{in.Batch, index, err, certain}
+	}
+}
+
+// parse reads the entries, and leaves out the reports that the head has passed. The first of those is
+// verified all the same, so that a forgery does not go unnoticed for being late.
+func (in *inspection) parse(head *view.View) {
+	in.entries, in.indexes = make([]*evidence.Entry, 0, len(in.raw)), make([]int, 0, len(in.raw))
+	left, spotted := in.length, false
+	for i, parsed := range evidence.ParseAll(in.raw) {
+		e, err := parsed.Entry, parsed.Err
+		if err != nil {
+			in.note(i, err, true)
+			left -= lanes.MinLength
+			continue
+		}
+		switch left -= lanes.Length(e); {
+		case in.sample && left < 0:
+			return
+		case in.Batch != nil && left < 0:
+			in.note(i, errTooLong, true)
+			return
+		case in.Batch != nil && e.Rejoin != nil && e.Rejoin.Member != in.Batch.Member:
+			// A liar could otherwise replay one that never committed, and so make an honest controller lose its place.
+			in.note(i, errOthersPlace, true)
+		case e.Report != nil && e.Report.Compare(head.Position(e.Report.Switch)) <= 0:
+			if in.noteReplay(i, e); spotted || in.Batch == nil {
+				continue
+			}
+			spotted = true
+			fallthrough
+		default:
+			in.entries, in.indexes = append(in.entries, e), append(in.indexes, i)
+		}
+	}
+}
+
+// noteReplay looks at a report that has committed. Most are honest copies from a switch's second home.
+func (in *inspection) noteReplay(index int, e *evidence.Entry) {
+	if in.named == nil {
+		in.note(index, view.ErrReplayed, false)
+	} else if e.Report.Compare(in.named.Position(e.Report.Switch)) <= 0 && !in.flaw.Certain {
+		in.note(index, in.named.Screen(e), true)
+	}
+}
+
+// refute notes an entry that failed its check under the head. Its sender may know of a key that the
+// head lacks, or may have checked a plan change under an earlier plan.
+func (in *inspection) refute(head *view.View, i int, err error) {
+	e := in.entries[i]
+	in.refuted = append(in.refuted, e)
+	samePlan := in.named != nil && in.named.Plan().Hash() == head.Plan().Hash()
+	if certain := samePlan || e.Kind != evidence.KindChange && head.Screen(e) == nil; certain || in.named == nil {
+		in.note(in.indexes[i], err, certain)
+	}
+}

@@ -1,0 +1,92 @@
+// Package durable defines what a controller must remember across a restart, and
+// how the records of its log fold into that. It touches no disk.
+package durable
+
+import (
+	"cmp"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Head is a final version, held whole.
+type Head struct {
+	View   *view.View
+	Header cert.Header
+	// Certificate is nil for an anchor.
+	Certificate *pb.Certificate
+}
+
+// Founding returns the head and the lineage that a cluster starts from.
+func Founding(p *plan.Plan) (Head, *cert.Lineage) {
+	v := view.Genesis(p)
+	return Head{View: v, Header: cert.Anchor(p.Roster().Epoch, v.Version(), v.Time(), v.Root())}, cert.NewLineage(p.Roster())
+}
+
+// Compare orders the headers of final blocks and anchors, by epoch and then height.
+func Compare(a, b *cert.Header) int {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Height, b.Height))
+}
+
+// Enter returns the anchor of the lineage's newest epoch if h is the version
+// that it starts from, or that its recovery was made from. Otherwise it returns h.
+func (h Head) Enter(l *cert.Lineage) Head {
+	anchor, known := l.Anchor()
+	if !known || h.Header.Epoch >= anchor.Epoch {
+		return h
+	}
+	v := h.View
+	if v.Version()+1 == anchor.Height && l.Since(anchor.Epoch - 1)[0].GetRecovery() != nil {
+		if recovered, err := v.Recover(l.Roster().Raw); err == nil {
+			v = recovered
+		}
+	}
+	if v.Version() != anchor.Height || v.Root() != anchor.Root {
+		return h
+	}
+	return Head{View: v, Header: anchor}
+}
+
+// State is all that a controller keeps. Nothing that it points to may be changed.
+type State struct {
+	// Head may be of an older epoch than Lineage's newest.
+	Head    Head
+	Lineage *cert.Lineage
+	Memory  *pb.Memory
+	// TermEnd is the highest of the newest epoch, or nil.
+	TermEnd *pb.TermEnd
+	// Lock is the highest lock or commit certificate of the newest epoch, or nil.
+	Lock *pb.Certificate
+	// Prepared is the controller's own newest prepare vote of the newest epoch, or nil.
+	Prepared *pb.Vote
+	// Blocks are those stored above Head, forks and unattached ones included, by height.
+	Blocks []*pb.Block
+}
+
+// Records restates everything but Head and Lineage.
+func (s *State) Records() []*pb.Record {
+	var records []*pb.Record
+	if s.Memory != nil {
+		records = append(records, &pb.Record{Kind: &pb.Record_Memory{Memory: s.Memory}})
+	}
+	if s.TermEnd != nil {
+		records = append(records, &pb.Record{Kind: &pb.Record_TermEnd{TermEnd: s.TermEnd}})
+	}
+	for _, b := range s.Blocks {
+		records = append(records, &pb.Record{Kind: &pb.Record_Block{Block: b}})
+	}
+	if s.Lock != nil {
+		records = append(records, &pb.Record{Kind: &pb.Record_Lock{Lock: s.Lock}})
+	}
+	if s.Prepared != nil {
+		records = append(records, &pb.Record{Kind: &pb.Record_Vote{Vote: s.Prepared}})
+	}
+	return records
+}
+
+// Forget marks the state's promises as not to be relied on, for the reason given.
+func (s *State) Forget(why string) {
+	s.Memory = &pb.Memory{Incarnation: s.Memory.GetIncarnation(), Counter: s.Memory.GetCounter(), Lost: why}
+}

@@ -1,0 +1,81 @@
+package home
+
+import (
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+// offer gives a switch a turn, if it has a report that may go.
+func (h *Home) offer(sw ident.Switch) {
+	if s := &h.streams[sw]; !s.queued && h.next(sw) != nil {
+		s.queued = true
+		h.turns.push(sw)
+	}
+}
+
+// next returns a switch's report that may go into the lane, or nil. It must follow the switch's final
+// position, or a report in this lane. Other lanes do not count, as a liar's copy may never commit.
+func (h *Home) next(sw ident.Switch) *item {
+	s := &h.streams[sw]
+	if len(s.items) == 0 {
+		return nil
+	}
+	var out evidence.Work
+	for i, at := 0, h.view.Position(sw); i < len(s.items) && out < laneShare; i++ {
+		switch it := &s.items[i]; {
+		case !it.Report.Follows(at):
+		case it.stage == sent:
+			at, out = it.Report.Position, out+it.length
+		case it.stage == verified:
+			return it
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
+// Fill returns the entries of the next batch and their length, which is within the lane's room. All are valid
+// under the newest final view. Those that are not reports go first, and then each switch has a report in turn.
+func (h *Home) Fill(room evidence.Work) (entries []*evidence.Entry, length evidence.Work) {
+	take := func(it *item) bool {
+		if length+it.length > room || length > 0 && length+it.length > lanes.BatchLength {
+			return false
+		}
+		if entries == nil {
+			entries = make([]*evidence.Entry, 0, 1+min(h.turns.len(), maxJob))
+		}
+		it.stage, entries, length = sent, append(entries, it.Entry), length+it.length
+		return true
+	}
+	for i := range h.others {
+		if it := &h.others[i]; it.stage == verified && !take(it) {
+			return entries, length // Reports wait, so that the lane makes room for it.
+		}
+	}
+	for h.turns.len() > 0 {
+		sw := h.turns.first()
+		if it := h.next(sw); it != nil && !take(it) {
+			break
+		}
+		h.streams[h.turns.pop()].queued = false
+		h.offer(sw)
+	}
+	return entries, length
+}
+
+// Passed takes the entries of a batch that the newest final view has passed. Those that are still held did
+// not commit, as when they came out of turn, and go again.
+func (h *Home) Passed(entries []*evidence.Entry) {
+	for _, e := range entries {
+		switch it := h.find(e); {
+		case it == nil || it.stage != sent:
+		case e.Report == nil:
+			h.reverify(it)
+		default:
+			it.stage = verified
+			h.offer(e.Report.Switch)
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package home
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/accuse"
+)
+
+// submitOther takes a plan change, a proof or a rejoin. They have room of their own, so that no backlog keeps them out.
+func (h *Home) submitOther(it item) error {
+	switch {
+	case slices.ContainsFunc(h.others, func(o item) bool { return o.ID == it.ID }) || h.hasRival(it.Entry):
+	case h.length >= 2*room:
+		return ErrFull
+	default:
+		h.others = append(h.others, it)
+		h.add(it)
+	}
+	return nil
+}
+
+// hasRival reports whether a verified entry has the place of another. There is one place for a plan change,
+// and one for a proof and one for a rejoin of each member.
+func (h *Home) hasRival(e *evidence.Entry) bool {
+	return slices.ContainsFunc(h.others, func(o item) bool {
+		return o.stage != unverified && o.Kind == e.Kind && subject(o.Entry) == subject(e)
+	})
+}
+
+func subject(e *evidence.Entry) ident.Member {
+	if e.Kind == evidence.KindProof {
+		accused, _ := accuse.Accused(e) // It has been screened.
+		return accused
+	}
+	return ident.Member(e.Rejoin.GetMember())
+}

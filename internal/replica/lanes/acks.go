@@ -1,0 +1,147 @@
+package lanes
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// acker gathers what a controller has to tell everyone.
+type acker[P any] struct {
+	held, echoed []ID
+	cuts         []*pb.PeerMessage
+	// sent is when it last did.
+	sent time.Duration
+	// slowUntil is when the newest word of a peer that is behind lapses.
+	slowUntil time.Duration
+}
+
+func (t *Term[P]) onAcks(peer int, m *pb.Acks) error {
+	if m.GetBehind() {
+		t.acks.slowUntil = t.now + t.limits.Heartbeat
+	}
+	return cmp.Or(
+		eachID(m.GetHeld(), func(id ID) { t.onAck(peer, id, true) }),
+		eachID(m.GetEchoed(), func(id ID) { t.onAck(peer, id, false) }))
+}
+
+func (t *Term[P]) onAck(peer int, id ID, holds bool) {
+	l := t.laneOf(id.Owner)
+	if l == nil || l.passed(&id) {
+		return
+	}
+	b := l.find(id)
+	if b == nil {
+		if l.acks[peer] >= t.limits.acks {
+			return
+		}
+		b = t.add(l, id)
+	}
+	if t.count(l, b, peer, holds); !b.ackers.has(t.self) && b.ackers.count() >= t.weak {
+		t.ack(l, b, b.content != nil)
+	}
+}
+
+func (t *Term[P]) count(l *lane[P], b *batch[P], member int, holds bool) {
+	if holds {
+		b.holders.add(member)
+	}
+	if b.ackers.has(member) {
+		return
+	}
+	b.ackers.add(member)
+	l.acks[member]++
+	if b.ackers.count() == t.quorum {
+		b.dueAt, l.due = t.now, insert(l.due, b)
+		t.lead.ripe += b.Length
+	}
+}
+
+// ack makes the controller's own ack.
+func (t *Term[P]) ack(l *lane[P], b *batch[P], holds bool) {
+	if !b.ackers.has(t.self) {
+		l.acked[b.to], l.stirred = b, true
+		// Echoes are charged too, or an owner could draw on each voter's tokens with other batches.
+		l.tokens.spend(t.now, b.Length, Window, t.rate(l))
+	}
+	if b.seal != nil {
+		t.lead.ripe += b.Length
+	}
+	t.count(l, b, t.self, holds)
+	t.acks.queue(b, holds)
+}
+
+func (a *acker[P]) queue(b *batch[P], holds bool) {
+	if holds {
+		a.held = append(a.held, b.ID)
+	} else {
+		a.echoed = append(a.echoed, b.ID)
+	}
+}
+
+// rate returns the length a second that a lane is held to. Two lying lanes, full of a stolen key's true
+// reports, could otherwise outrun the slowest honest voters.
+func (t *Term[P]) rate(l *lane[P]) evidence.Work {
+	switch {
+	case t.config.Host.Convicted(l.owner):
+		return max(t.limits.Rate/convictedShare, 1)
+	case t.now < t.acks.slowUntil || t.config.Host.Behind():
+		return t.limits.Rate
+	}
+	return t.limits.topRate
+}
+
+// ackHeld acks the batches that have arrived from a lane's owner and continue the lane, as far as its window
+// and its rate allow.
+func (t *Term[P]) ackHeld(l *lane[P]) {
+	if !l.stirred {
+		return
+	}
+	rate, short := t.rate(l), false
+	l.unacked = slices.DeleteFunc(l.unacked, func(b *batch[P]) bool {
+		switch {
+		case b.holders.has(t.self):
+			return true
+		case b.ackers.has(t.self):
+		case short || !b.within(l.final) || b.From != l.final && l.acked[b.From] == nil:
+			return false
+		case !t.reached(l.tokens.readyAt(t.now, b.Length, Window, rate)):
+			short = true
+			return false
+		}
+		t.ack(l, b, true)
+		t.out.Acked = append(t.out.Acked, b.content.record)
+		return true
+	})
+	l.stirred = short
+}
+
+// repeatAcks says again what it has said of each batch that is slow to become final.
+func (t *Term[P]) repeatAcks() {
+	for i := range t.lanes {
+		for _, b := range t.lanes[i].batches {
+			if b.ackers.has(t.self) && t.repeats(b.seen) {
+				t.acks.queue(b, b.holders.has(t.self))
+			}
+		}
+	}
+}
+
+func (t *Term[P]) sendAcks(sending bool) {
+	a := &t.acks
+	batches := len(a.held)+len(a.echoed) > 0
+	if !batches && len(a.cuts) == 0 || !sending && !t.reached(a.sent+t.limits.Tick) {
+		return
+	}
+	if batches {
+		t.send(t.others, AcksMessage(t.epoch(), t.config.Term, a.held, a.echoed, t.config.Host.Behind()), false)
+	}
+	for _, m := range a.cuts {
+		t.send(t.others, m, false)
+	}
+	clear(a.cuts)
+	a.held, a.echoed, a.cuts, a.sent = a.held[:0], a.echoed[:0], a.cuts[:0], t.now
+}

@@ -1,0 +1,139 @@
+package lanes
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// batch is what a controller knows of one id.
+type batch[P any] struct {
+	ID
+	to Position
+	// content is nil until the batch arrives.
+	content *content[P]
+	// seal is its owner's signature of the id, if it came with one. It has not been checked.
+	seal []byte
+	// ackers have acked the id, and holders are those of them that hold the batch.
+	ackers, holders members
+	// charged is set if it takes up its owner's room, and named if an admitted cut names it.
+	charged, named bool
+	// dueAt is when it had a quorum of acks, or Never. askAt is when to fetch it next, if it is missing.
+	dueAt, askAt time.Duration
+	// seen is the number of retries when it was first heard of.
+	seen int
+	// served are the peers that have fetched it since the retry numbered servedIn.
+	served   members
+	servedIn int
+	// gone is set once the lane has passed it.
+	gone bool
+}
+
+// content is a batch apart from its place.
+type content[P any] struct {
+	wire   *pb.Batch
+	length evidence.Work
+	record P
+}
+
+// lane is all that lies past one owner's final position.
+type lane[P any] struct {
+	owner ident.Member
+	final Position
+	// batches is in the order of ids, and so is due, which lists those with a quorum of acks.
+	batches, due []*batch[P]
+	// unacked lists the held batches that wait for a predecessor, for the window to move, or for tokens.
+	unacked []*batch[P]
+	// stirred is set when one of them may have become fit for an ack.
+	stirred bool
+	// acked holds the batches that this controller has acked, by the positions after them.
+	acked  map[Position]*batch[P]
+	tokens tokenBucket
+	// The batches taken from the owner count against its room, and each peer's acks against that peer's.
+	heldCount  int
+	heldLength evidence.Work
+	acks       []int
+	// since is when the batches up to the confirmed position had all fallen due.
+	since time.Duration
+}
+
+func search[P any](list []*batch[P], id *ID) (int, bool) {
+	return sort.Find(len(list), func(i int) int { return id.compare(&list[i].ID) }) // Package slices would move id to the heap.
+}
+
+func insert[P any](list []*batch[P], b *batch[P]) []*batch[P] {
+	i, _ := search(list, &b.ID)
+	return slices.Insert(list, i, b)
+}
+
+// find returns the batch with an id, or nil.
+func (l *lane[P]) find(id ID) *batch[P] {
+	if i, found := search(l.batches, &id); found {
+		return l.batches[i]
+	}
+	return nil
+}
+
+// passed reports whether the final position rules an id out.
+func (l *lane[P]) passed(id *ID) bool {
+	return id.From.Count <= l.final.Count && id.From != l.final
+}
+
+func (t *Term[P]) add(l *lane[P], id ID) *batch[P] {
+	b := &batch[P]{ID: id, to: id.To(), dueAt: Never, seen: t.retries}
+	l.batches = insert(l.batches, b)
+	return b
+}
+
+// next returns the batch that fell due first among those that follow a position, or nil.
+func (l *lane[P]) next(at *Position) (first *batch[P]) {
+	i, _ := sort.Find(len(l.due), func(i int) int { return at.compare(&l.due[i].From) })
+	for ; i < len(l.due) && l.due[i].From == *at; i++ {
+		if first == nil || l.due[i].dueAt < first.dueAt {
+			first = l.due[i]
+		}
+	}
+	return first
+}
+
+func (l *lane[P]) hasRoom(id *ID) bool {
+	return l.heldCount < heldWindows*WindowBatches && l.heldLength+id.Length <= heldWindows*Window
+}
+
+// advance moves the final position, and forgets what it passes. The rest of a branch that lost stays until the
+// lane is as long. It is not traced from its start, since anyone can make up an id that leads into the true branch.
+func (l *lane[P]) advance(final Position) {
+	if final == l.final {
+		return
+	}
+	l.final, l.stirred = final, true
+	for _, b := range l.batches {
+		if b.From.Count > final.Count {
+			break
+		}
+		if b.gone = l.passed(&b.ID); b.gone {
+			l.release(b)
+		}
+	}
+	gone := func(b *batch[P]) bool { return b.gone }
+	l.batches, l.due, l.unacked = slices.DeleteFunc(l.batches, gone), slices.DeleteFunc(l.due, gone), slices.DeleteFunc(l.unacked, gone)
+}
+
+func (l *lane[P]) release(b *batch[P]) {
+	// An id that a liar made up may end at the same position as a true one.
+	if l.acked[b.to] == b {
+		delete(l.acked, b.to)
+	}
+	if b.charged {
+		l.heldCount, l.heldLength = l.heldCount-1, l.heldLength-b.Length
+	}
+	for i := range l.acks {
+		if b.ackers.has(i) {
+			l.acks[i]--
+		}
+	}
+}

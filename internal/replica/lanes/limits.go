@@ -1,0 +1,93 @@
+package lanes
+
+import (
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+)
+
+// Lengths are in units of work, with BytesPerWork bytes counting as one if that comes to more.
+const (
+	// BlockLength is the most that a cut names, and so the longest batch.
+	BlockLength = evidence.MaxBlockWork
+	// BytesPerWork lets the largest entry just fill a block.
+	BytesPerWork = evidence.MaxEntrySize / int(BlockLength)
+	// MinLength is that of the least entry, and so bounds the entries in a batch and the batches in a cut.
+	MinLength = evidence.SignatureWork
+	// BatchLength is the most that a home puts in one batch of reports, so that several cores can share a block.
+	BatchLength = BlockLength / 4
+	// Window is how far a lane may reach past its final position: about 2,500 reports. It holds a
+	// plan change behind a block of reports, and one home's share of a burst four times over.
+	Window = 2 * BlockLength
+	// WindowBatches bounds the same in batches. At one a tick they last for half the default promise.
+	WindowBatches = 128
+	// heldWindows leaves room for a restarted owner's second branch, or for a voter that hears late of a certificate.
+	heldWindows = 2
+	// freeLength is the shortest cut that costs no tokens. Each block costs votes, so a shorter one pays for the
+	// difference. A longer one earns it, which pays for the short cut that had to make way for it.
+	freeLength = BlockLength / 2
+	// shortLength is the longest batch that shares a connection, and a packet, with acks and votes. A cut
+	// may enclose batches while it is at most twice as long: that covers three times the default rate.
+	shortLength, enclosingLength = BlockLength / 32, BlockLength / 16
+	// leastTopRate is the length a second that a lane may always have: 20,000 reports, or 16 MiB. Two lying lanes
+	// can make one honest holder pass on all their bytes, and that must fit in a connection's allowance.
+	leastTopRate = 16 * BlockLength
+	// convictedShare is how much less than the promised rate a convicted controller's lane gets. That
+	// is enough for a rejoin or a pardon, and too little for its forgeries to cost anything.
+	convictedShare = 32
+)
+
+// Length returns what an entry counts for. A plan change takes a whole block, and so is alone in its block.
+func Length(e *evidence.Entry) evidence.Work {
+	if e.Kind == evidence.KindChange {
+		return BlockLength
+	}
+	return max(e.Work(), evidence.Work((len(e.Raw)+BytesPerWork-1)/BytesPerWork))
+}
+
+// Limits are the times and counts that follow from the plan's promise and the number of controllers.
+type Limits struct {
+	// Promise is the promised commit latency, and Rate the length a second up to which it holds. That is at
+	// least a window in each promise, so that what one switch puts in a lane delays the rest by a small part of it.
+	Promise time.Duration
+	Rate    evidence.Work
+	// Tick spaces a controller's batches, and its acks. Interval spaces the cuts that are not full. Both
+	// grow with the cluster, as each costs every controller a message from every other.
+	Tick, Interval time.Duration
+	// RoundTrip must exceed the round trip between any two honest controllers.
+	RoundTrip time.Duration
+	// Heartbeat spaces empty cuts, pings and all that is sent again in case it was lost.
+	Heartbeat time.Duration
+	// Deadline is T, the time from a batch falling due to the confirmation of a cut that names it. It allows
+	// four hops (acks, echoes, the cut, its acks), the wait before each of them, and a stall of the host.
+	Deadline time.Duration
+
+	// idle is how long after a cut the next is owed, if no batch falls due. No report waits meanwhile, so there is
+	// a heartbeat to spare. With more, two slow leaders in a row could turn an idle cluster's answers stale.
+	idle time.Duration
+	// topRate is the length a second that one lane may have while nobody is behind.
+	topRate evidence.Work
+	// cutRate pays for empty cuts a quarter faster than an honest leader signs them, and savedCuts for
+	// all those that a hold-up of T puts together.
+	cutRate, savedCuts evidence.Work
+	// acks bounds one peer's acks for one lane. An honest peer echoes no more than the others can hold.
+	acks int
+	// horizon bounds the cuts above the highest certificate: one for each batch, and some empty ones.
+	horizon uint64
+}
+
+// NewLimits returns the limits for n controllers that promise a latency at so many reports a second.
+func NewLimits(promise time.Duration, rate, n int) Limits {
+	const tickPerMember, intervalPerMember, stall = 300 * time.Microsecond, 700 * time.Microsecond, 16 * time.Millisecond
+	l := Limits{
+		Promise: promise, Rate: max(evidence.Work(rate)*evidence.ReportWork, evidence.Work(time.Duration(Window)*time.Second/promise)),
+		Tick: time.Duration(n) * tickPerMember, Interval: time.Duration(n) * intervalPerMember,
+		RoundTrip: promise / 20, Heartbeat: promise / 10,
+		acks: n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
+	}
+	l.Deadline = 2*l.RoundTrip + 2*l.Tick + l.Interval + stall
+	l.idle = 2 * l.Heartbeat
+	l.topRate = max(4*l.Rate, leastTopRate)
+	l.cutRate, l.savedCuts = freeLength*evidence.Work(time.Second*5/4/l.Interval), freeLength*evidence.Work(l.Deadline/l.Interval)
+	return l
+}

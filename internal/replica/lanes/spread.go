@@ -1,0 +1,256 @@
+package lanes
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// heirloomLife is how many heartbeats a batch of an earlier term is kept for.
+const heirloomLife = 10
+
+// ownLane is the controller's own branch of its lane.
+type ownLane[P any] struct {
+	// batches lead from the final position to the tip.
+	batches []*batch[P]
+	// proven is set once one of this process's batches has become final. Until then it has only one
+	// out, or a controller that keeps restarting could fill its room at the others with dead branches.
+	proven bool
+}
+
+type heirloom[P any] struct {
+	*content[P]
+	life int
+}
+
+func (t *Term[P]) tip() Position {
+	if n := len(t.own.batches); n > 0 {
+		return t.own.batches[n-1].to
+	}
+	return t.lanes[t.self].final
+}
+
+// Room returns the length that the controller may add to its own lane.
+func (t *Term[P]) Room() evidence.Work {
+	if out := len(t.own.batches); t.self < 0 || t.config.Term == 0 || out == WindowBatches || out > 0 && !t.own.proven {
+		return 0
+	}
+	return Window - evidence.Work(t.tip().End-t.lanes[t.self].final.End)
+}
+
+// Offer adds a signed batch to the controller's lane, which has Room for it.
+func (t *Term[P]) Offer(now time.Duration, wire *pb.Batch, length evidence.Work, record P) {
+	t.now = now
+	t.place(&content[P]{wire, length, record}, Digest(wire, length), 0)
+}
+
+// place puts a batch at the tip. Those that held it before are sent only its new id.
+func (t *Term[P]) place(c *content[P], digest ident.Hash, holders members) {
+	l := &t.lanes[t.self]
+	id := ID{l.owner, t.tip(), c.length, digest}
+	b := l.find(id)
+	if b == nil {
+		b = t.add(l, id)
+	}
+	b.content, t.own.batches = c, append(t.own.batches, b)
+	if c.length <= shortLength {
+		b.seal = Seal(t.config.Signer, t.epoch(), t.config.Term, id)
+	}
+	t.ack(l, b, true)
+	if holders == 0 {
+		t.sendBatch(t.others, b)
+		return
+	}
+	t.send(t.list(holders), SealedBatchMessage(t.epoch(), t.config.Term, id, nil, b.seal), false)
+	t.sendBatch(t.list(^holders), b)
+}
+
+func (t *Term[P]) sendBatch(to []ident.Member, b *batch[P]) {
+	t.send(to, SealedBatchMessage(t.epoch(), t.config.Term, b.ID, b.content.wire, b.seal), b.Length > shortLength)
+}
+
+// resendBatches leaves out those that are due: whoever lacks one fetches it once a cut names it.
+func (t *Term[P]) resendBatches() {
+	for _, b := range t.own.batches {
+		if b.dueAt == Never && t.repeats(b.seen) {
+			t.sendBatch(t.list(^b.holders), b)
+		}
+	}
+}
+
+// followFinal passes the controller's batches that have become final. If a branch from before its
+// restart has won instead, it puts them all back after that.
+func (t *Term[P]) followFinal(height uint64) {
+	o, final := &t.own, t.lanes[t.self].final
+	if len(o.batches) == 0 || o.batches[0].From == final {
+		return
+	}
+	n := 1 + slices.IndexFunc(o.batches, func(b *batch[P]) bool { return b.to == final })
+	for _, b := range o.batches[:n] {
+		t.out.Passed, o.proven = append(t.out.Passed, Passed[P]{b.content.record, height}), true
+	}
+	if o.batches = slices.Delete(o.batches, 0, n); n == 0 {
+		lost := o.batches
+		o.batches = nil
+		for _, b := range lost {
+			t.place(b.content, b.Digest, 0)
+		}
+	}
+}
+
+// inherit keeps what was held in the term before, so that a change of leader moves no data and repeats no check.
+func (t *Term[P]) inherit(before *Term[P]) {
+	t.inherited, t.own.proven, t.out.Passed = before.inherited, before.own.proven, before.out.Passed
+	if t.inherited == nil {
+		t.inherited = map[ident.Hash]heirloom[P]{}
+	}
+	keep := func(batches []*batch[P]) {
+		for _, b := range batches {
+			if b != nil && b.content != nil {
+				t.inherited[b.Digest] = heirloom[P]{b.content, heirloomLife}
+			}
+		}
+	}
+	for i := range before.lanes {
+		keep(before.lanes[i].batches)
+	}
+	// Their owners may not have heard yet that these are final.
+	for _, c := range before.cuts.byHeight {
+		keep(c.batches)
+	}
+	for _, b := range before.own.batches {
+		t.place(b.content, b.Digest, b.holders)
+	}
+}
+
+func (t *Term[P]) expireHeirlooms() {
+	for digest, h := range t.inherited {
+		h.life--
+		t.inherited[digest] = h
+	}
+	maps.DeleteFunc(t.inherited, func(_ ident.Hash, h heirloom[P]) bool { return h.life <= 0 })
+}
+
+// heirloom returns the content that an id names if it was held in an earlier term, or else nil.
+func (t *Term[P]) heirloom(id *ID) *content[P] {
+	h, held := t.inherited[id.Digest]
+	if !held || h.length != id.Length || ident.Member(h.wire.Member) != id.Owner {
+		return nil
+	}
+	return h.content
+}
+
+// unpack returns the content that an id names. It is nil if there is no batch, and none from an earlier term.
+func (t *Term[P]) unpack(id *ID, b *pb.Batch) (*content[P], error) {
+	if c := t.heirloom(id); c != nil || b == nil {
+		return c, nil
+	}
+	if err := checkBatch(id, b); err != nil {
+		return nil, err
+	}
+	b = bare(b)
+	return &content[P]{b, id.Length, t.config.Host.Unpack(b, id.Length)}, nil
+}
+
+// onBatch takes a batch from its owner while that has room, and from anyone if an admitted cut names it.
+func (t *Term[P]) onBatch(peer int, m *pb.LaneBatch) error {
+	id, err := parseID(m.GetId())
+	l := t.laneOf(id.Owner)
+	if err != nil || l == nil {
+		return errID
+	}
+	b := l.find(id)
+	named := b != nil && b.named
+	if b != nil && b.content != nil || !named && (l != &t.lanes[peer] || l.passed(&id) || !l.hasRoom(&id)) {
+		return nil
+	}
+	c, err := t.unpack(&id, m.Batch)
+	if c == nil {
+		if err == nil {
+			t.send([]ident.Member{t.lanes[peer].owner}, FetchMessage(t.epoch(), t.config.Term, []ID{id}), false)
+		}
+		return err
+	}
+	if b == nil {
+		b = t.add(l, id)
+	}
+	if b.content = c; named {
+		t.ack(l, b, true)
+		return nil
+	}
+	if id.Length <= shortLength && len(m.Seal) == keys.SignatureSize {
+		b.seal = m.Seal
+	}
+	b.charged, l.heldCount, l.heldLength = true, l.heldCount+1, l.heldLength+id.Length
+	l.unacked, l.stirred = insert(l.unacked, b), true
+	return nil
+}
+
+// name notes that an admitted cut names an id, and returns its batch. That is nil if the lane has passed it.
+func (t *Term[P]) name(id ID, enclosed *content[P]) *batch[P] {
+	l := t.laneOf(id.Owner)
+	b := l.find(id)
+	if b == nil && l.passed(&id) {
+		return nil
+	} else if b == nil {
+		b = t.add(l, id)
+	}
+	if b.named, b.content = true, cmp.Or(b.content, enclosed); b.content != nil && !b.holders.has(t.self) {
+		t.ack(l, b, true) // So that others know where to fetch it.
+	} else if b.content == nil {
+		// It is most often on its way from its owner.
+		b.askAt, t.missing = t.now+t.limits.Tick, append(t.missing, b)
+	}
+	return b
+}
+
+// fetch asks for the missing batches, once in a heartbeat. It asks f+1 holders, so that one is honest.
+func (t *Term[P]) fetch() {
+	if t.missing = slices.DeleteFunc(t.missing, func(b *batch[P]) bool { return b.content != nil || b.gone }); len(t.missing) == 0 {
+		return
+	}
+	asks := make([][]ID, len(t.lanes))
+	for _, b := range t.missing {
+		if b.holders == 0 || !t.reached(b.askAt) {
+			continue
+		}
+		b.askAt = t.now + t.limits.Heartbeat
+		for i, asked := 0, 0; i < len(asks) && asked < t.weak; i++ {
+			if peer := (t.self + t.retries + i) % len(asks); b.holders.has(peer) {
+				asks[peer], asked = append(asks[peer], b.ID), asked+1
+			}
+		}
+	}
+	for peer, ids := range asks {
+		if len(ids) > 0 {
+			t.send([]ident.Member{t.lanes[peer].owner}, FetchMessage(t.epoch(), t.config.Term, ids), false)
+		}
+	}
+}
+
+// onFetch sends a peer each batch at most once in a heartbeat.
+func (t *Term[P]) onFetch(peer int, ids []byte) error {
+	return eachID(ids, func(id ID) {
+		l := t.laneOf(id.Owner)
+		if l == nil {
+			return
+		}
+		b := l.find(id)
+		if b == nil || b.content == nil {
+			return
+		}
+		if b.servedIn != t.retries {
+			b.served, b.servedIn = 0, t.retries
+		}
+		if !b.served.has(peer) {
+			b.served.add(peer)
+			t.sendBatch([]ident.Member{t.lanes[peer].owner}, b)
+		}
+	})
+}

@@ -1,0 +1,235 @@
+// Package config reads and writes the small files that each program starts from: its TOML
+// configuration, its private key and its trust file. A path in a configuration is relative to the
+// configuration's own folder.
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+)
+
+const format = 1
+
+// The usual names of files. A configuration that names no key, trust file, founding plan or data
+// folder means these.
+const (
+	ControllerFile = "cairn.toml"
+	ClientFile     = "client.toml"
+	AgentFile      = "agent.toml"
+	MirrorFile     = "mirror.toml"
+	KeyFile        = "key"
+	TrustFile      = "trust"
+	GenesisFile    = "plan"
+	DataFolder     = "data"
+	ArchiveFolder  = "archive"
+)
+
+// Party is what every configuration gives: who this is, and whom it trusts.
+type Party[R keys.Role] struct {
+	Key keys.Private[R]
+	// Trust is the path of the trust file, and Lineage what it holds. Call SaveTrust after following
+	// a change of epoch.
+	Trust   string
+	Lineage *cert.Lineage
+}
+
+// Client configures a reader.
+type Client = Party[keys.Reader]
+
+// Agent configures the agent of a switch.
+type Agent struct {
+	Party[keys.Switch]
+	// Name is the switch's name in the plan.
+	Name string
+	// Socket is the path of the bridge's OpenFlow socket.
+	Socket string
+	// Database is the path of the OVSDB socket, or empty for the one beside Socket.
+	Database string
+	// ReportOnly installs no rules.
+	ReportOnly bool
+	// KeepAlive is the time between keep-alives on each link, or 0 for the driver's choice.
+	KeepAlive time.Duration
+}
+
+// A bridge's socket is in this folder unless a configuration says otherwise.
+const bridgeSockets = "/var/run/openvswitch"
+
+// Controller configures a controller.
+type Controller struct {
+	Party[keys.Controller]
+	Name string
+	// DataDir is the data folder, and Genesis the path of the founding plan.
+	DataDir, Genesis string
+	Listen           Listen
+	// Metrics is where to serve metrics and health checks, or empty for nowhere.
+	Metrics string
+	// KeptBlocks is how many bytes of its newest blocks it keeps on disk for mirrors.
+	KeptBlocks int64
+}
+
+// defaultKeptBlocksMiB lasts over half an hour at 800 updates a second.
+const defaultKeptBlocksMiB = 512
+
+// Listen gives addresses to listen on. An empty one means the controller's address in the roster.
+type Listen struct {
+	Peer   string `toml:"peer"`
+	Switch string `toml:"switch"`
+	API    string `toml:"api"`
+}
+
+// Mirror configures a mirror, which follows the cluster with a reader's key.
+type Mirror struct {
+	Party[keys.Reader]
+	DataDir, Genesis string
+	// Listen is where to serve the API and the console. It is DefaultMirrorAddress unless set.
+	Listen  string
+	Metrics string
+	// Archive keeps the whole log, in DataDir.
+	Archive bool
+	// Hosts lists the names that it answers to, beside localhost and any IP address.
+	Hosts []string
+}
+
+// DefaultMirrorAddress is where a mirror listens unless told otherwise.
+const DefaultMirrorAddress = "127.0.0.1:7480"
+
+type partyFile struct {
+	Format int    `toml:"format"`
+	Key    string `toml:"key"`
+	Trust  string `toml:"trust"`
+}
+
+type serverFile struct {
+	partyFile
+	Data    string `toml:"data"`
+	Plan    string `toml:"plan"`
+	Metrics string `toml:"metrics"`
+}
+
+// LoadClient reads a reader's configuration.
+func LoadClient(path string) (*Client, error) {
+	var f partyFile
+	party, err := load[keys.Reader](path, &f, &f)
+	if err != nil {
+		return nil, err
+	}
+	return &party, nil
+}
+
+// LoadAgent reads an agent's configuration.
+func LoadAgent(path string) (*Agent, error) {
+	var f struct {
+		partyFile
+		Name        string `toml:"name"`
+		Bridge      string `toml:"bridge"`
+		Socket      string `toml:"socket"`
+		Database    string `toml:"database"`
+		ReportOnly  bool   `toml:"report_only"`
+		KeepAliveMS uint16 `toml:"keep_alive_ms"`
+	}
+	party, err := load[keys.Switch](path, &f, &f.partyFile)
+	if err != nil {
+		return nil, err
+	}
+	if f.Name == "" {
+		return nil, fmt.Errorf(`%s does not name its switch; add name = "..."`, path)
+	}
+	if f.Bridge != "" && f.Socket != "" {
+		return nil, fmt.Errorf("%s gives both a bridge and a socket; keep one", path)
+	}
+	socket := cmp.Or(f.Socket, filepath.Join(bridgeSockets, cmp.Or(f.Bridge, "br0")+".mgmt"))
+	if f.Database != "" {
+		f.Database = beside(path, f.Database, "")
+	}
+	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, time.Duration(f.KeepAliveMS) * time.Millisecond}, nil
+}
+
+// LoadController reads a controller's configuration.
+func LoadController(path string) (*Controller, error) {
+	var f struct {
+		serverFile
+		Name          string `toml:"name"`
+		Listen        Listen `toml:"listen"`
+		KeptBlocksMiB uint32 `toml:"kept_blocks_mib"`
+	}
+	f.KeptBlocksMiB = defaultKeptBlocksMiB
+	party, err := load[keys.Controller](path, &f, &f.partyFile)
+	if err != nil {
+		return nil, err
+	}
+	if f.Name == "" {
+		return nil, fmt.Errorf(`%s does not name its controller; add name = "..."`, path)
+	}
+	return &Controller{party, f.Name, beside(path, f.Data, DataFolder), beside(path, f.Plan, GenesisFile), f.Listen, f.Metrics, int64(f.KeptBlocksMiB) << 20}, nil
+}
+
+// LoadMirror reads a mirror's configuration.
+func LoadMirror(path string) (*Mirror, error) {
+	var f struct {
+		serverFile
+		Listen  string   `toml:"listen"`
+		Archive bool     `toml:"archive"`
+		Hosts   []string `toml:"hosts"`
+	}
+	party, err := load[keys.Reader](path, &f, &f.partyFile)
+	if err != nil {
+		return nil, err
+	}
+	listen := cmp.Or(f.Listen, DefaultMirrorAddress)
+	return &Mirror{party, beside(path, f.Data, ArchiveFolder), beside(path, f.Plan, GenesisFile), listen, f.Metrics, f.Archive, f.Hosts}, nil
+}
+
+// load decodes the file at path into whole, and then reads the files that part of it names.
+func load[R keys.Role](path string, whole any, part *partyFile) (p Party[R], err error) {
+	text, err := readText(path)
+	if err != nil {
+		return p, err
+	}
+	decodeErr := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(whole)
+	if cmp.Or(part.Format, format) != format {
+		return p, fmt.Errorf("%s has format %d; this release reads format %d", path, part.Format, format)
+	}
+	if decodeErr != nil {
+		return p, explain(path, decodeErr)
+	}
+	if strings.HasPrefix(part.Key, "secret-") && strings.Contains(part.Key, ":") {
+		return p, fmt.Errorf("%s holds a private key; give the path of the key's file instead", path)
+	}
+	if p.Key, err = ReadKey[R](beside(path, part.Key, KeyFile)); err != nil {
+		return p, err
+	}
+	p.Trust = beside(path, part.Trust, TrustFile)
+	p.Lineage, err = ReadTrust(p.Trust)
+	return p, err
+}
+
+// explain quotes no line of the file, which may be a secret key given in the wrong place.
+func explain(path string, err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("%s:%d: %q is not a setting of this program", path, line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := syntax.Position()
+		return fmt.Errorf("%s:%d: %w", path, line, err)
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+// beside resolves a path that the configuration at config gives, or else the usual one.
+func beside(config, path, usual string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(config), cmp.Or(path, usual))
+}

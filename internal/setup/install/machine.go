@@ -1,0 +1,140 @@
+package install
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/setup/card"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+)
+
+// ticketFile holds a new controller's first incarnation until Join spends it. A data folder says
+// "I have promised nothing", which is true only once: a controller that loses its disk must rejoin.
+const ticketFile = "ticket"
+
+// CardPath returns where the public key of a folder's owner is.
+func CardPath(dir, name string) string { return filepath.Join(dir, name+card.Extension) }
+
+// NewOperator makes an operator's key and its card in dir.
+func NewOperator(dir, name string) error { return newKey[keys.Operator](dir, name) }
+
+// NewOnCall makes an on-call key and its card in dir.
+func NewOnCall(dir, name string) error { return newKey[keys.OnCall](dir, name) }
+
+// NewReader makes a reader's key, card and configuration in dir.
+func NewReader(dir, name string) error {
+	return newKey[keys.Reader](dir, name, file{config.ClientFile, config.ClientText()}, file{config.MirrorFile, config.MirrorText()})
+}
+
+// NewSwitch makes a switch's key, card and configuration in dir.
+func NewSwitch(dir, name string) error {
+	return newKey[keys.Switch](dir, name, file{config.AgentFile, config.AgentText(name)})
+}
+
+func newKey[R keys.Role](dir, name string, others ...file) error {
+	key := keys.Generate[R]()
+	return createHome(dir, name, config.KeyText(key), card.Of(name, key.Public()), others...)
+}
+
+// NewController makes a controller's key, first incarnation, configuration and card in dir. Once the
+// plan lists it, Join completes the folder.
+func NewController(dir string, c found.Controller) (found.Member, error) {
+	if err := cmp.Or(plan.CheckAddress(c.PeerAddress), plan.CheckAddress(c.SwitchAddress), plan.CheckAddress(c.APIAddress)); err != nil {
+		return found.Member{}, err
+	}
+	if err := netfile.CheckLabel(c.Site); err != nil {
+		return found.Member{}, fmt.Errorf("site: %w", err)
+	}
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	key := keys.Generate[keys.Controller]()
+	m := found.Member{Controller: c, Key: key.Public(), Incarnation: binary.BigEndian.Uint64(random[:]) | 1}
+	return m, createHome(dir, c.Name, config.KeyText(key), card.OfMember(m),
+		file{config.ControllerFile, config.ControllerText(c.Name)}, file{ticketFile, []byte(card.FormatIncarnation(m.Incarnation) + "\n")})
+}
+
+type file struct {
+	name    string
+	content []byte
+}
+
+func createHome(dir, name string, key, publicKey []byte, others ...file) error {
+	if err := netfile.CheckName(name); err != nil {
+		return fmt.Errorf("name: %w", err)
+	}
+	others = append(others, file{name + card.Extension, publicKey})
+	names := []string{config.KeyFile}
+	for _, f := range others {
+		names = append(names, f.name)
+	}
+	w := writer{cmp.Or(CheckUser(dir), claim(dir, names...))}
+	w.create(filepath.Join(dir, config.KeyFile), key, secret)
+	for _, f := range others {
+		w.create(filepath.Join(dir, f.name), f.content, public)
+	}
+	return w.err
+}
+
+// Founding writes a founding plan, which need not be signed yet, and its trust file in dir.
+func Founding(dir string, g *plan.Genesis) error {
+	w := writer{claim(dir, config.GenesisFile, config.TrustFile)}
+	w.founding(dir, g.Bytes(), cert.NewLineage(g.Plan.Roster()))
+	return w.err
+}
+
+// Join completes a folder that NewController made. It copies in the signed founding plan and a
+// trust file that lists the controller, and makes the first data folder. It works only once.
+func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) {
+	if err := CheckUser(dir); err != nil {
+		return nil, err
+	}
+	key, err := config.ReadKey[keys.Controller](filepath.Join(dir, config.KeyFile))
+	if err != nil {
+		return nil, err
+	}
+	ticket, err := config.ReadFile(filepath.Join(dir, ticketFile), 64)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has joined before; if its data is lost, start it with an empty data folder and it will rejoin", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	if _, err := config.ReadGenesis(genesisPath, lineage); err != nil {
+		return nil, err
+	}
+	m := lineage.Roster().WithKey(key.Public().Array())
+	if m == nil {
+		return nil, fmt.Errorf("epoch %d, the newest in the trust file, does not list the key in %s; "+
+			"apply the change that adds it, and copy the trust file after that", lineage.Roster().Epoch, dir)
+	}
+	if strings.TrimSpace(string(ticket)) != card.FormatIncarnation(m.FirstIncarnation) {
+		return nil, fmt.Errorf("the plan gives %s another incarnation than its card did", m.Name)
+	}
+	genesis, err := config.ReadFile(genesisPath, config.MaxGenesis)
+	w := writer{err}
+	w.do(func() error { return vfs.WriteBytes(vfs.OS{}, filepath.Join(dir, config.GenesisFile), genesis) })
+	w.do(func() error { return config.SaveTrust(filepath.Join(dir, config.TrustFile), lineage) })
+	w.do(func() error {
+		// With the ticket still here, a folder that exists is from a Join that was cut short.
+		if err := createData(dir, lineage.Cluster(), m); !errors.Is(err, store.ErrExists) {
+			return err
+		}
+		return nil
+	})
+	w.do(func() error { return os.Remove(filepath.Join(dir, ticketFile)) })
+	w.do(func() error { return vfs.OS{}.SyncDir(dir) })
+	return m, w.err
+}

@@ -1,0 +1,208 @@
+package cert
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	trustFormat = 1
+	// maxProofSize bounds what a change holds besides its roster.
+	maxProofSize = 2*HeaderSize + (max(MaxMembers, MaxOperators)+1)*maxEndorsementSize
+	// MaxAncestors bounds the headers in a pb.VersionProof.
+	MaxAncestors = 1024
+)
+
+// ErrNewerEpoch reports a certificate from an epoch that the lineage has not reached. The remedy is
+// to get the epoch changes that lead to it, and Follow them.
+var ErrNewerEpoch = errors.New("the certificate is of a newer epoch")
+
+// Lineage is a cluster's rosters from the founding one on, each vouched for by the one before.
+// It is immutable.
+type Lineage struct{ epochs []epoch }
+
+type epoch struct {
+	roster *Roster
+	change *pb.EpochChange // It is nil for the first.
+	anchor Header
+}
+
+// inherited returns the last version that the epoch takes from the one before. A recovery's anchor is a
+// version of its own, and the old roster may have certified another under that number.
+func (e *epoch) inherited() uint64 {
+	if e.change.GetRecovery() != nil {
+		return max(e.anchor.Height, 1) - 1
+	}
+	return e.anchor.Height
+}
+
+// NewLineage starts a lineage at a roster that the caller trusts.
+func NewLineage(first *Roster) *Lineage { return &Lineage{[]epoch{{roster: first}}} }
+
+// ParseLineage decodes the bytes of a trust file, and checks each change in it.
+func ParseLineage(b []byte) (*Lineage, error) {
+	var t pb.Trust
+	if err := t.UnmarshalVT(b); err != nil {
+		return nil, fmt.Errorf("not a trust file: %w", err)
+	}
+	if t.Format != trustFormat {
+		return nil, fmt.Errorf("the trust file has format %d; this release reads format %d", t.Format, trustFormat)
+	}
+	cluster, err := ident.HashOf(t.Cluster)
+	if err != nil {
+		return nil, fmt.Errorf("the trust file's cluster: %w", err)
+	}
+	first, err := ParseRoster(ident.Cluster(cluster), t.Roster)
+	if err != nil {
+		return nil, err
+	}
+	l := NewLineage(first)
+	for _, change := range t.Changes {
+		if l, err = l.Follow(change); err != nil {
+			return nil, err
+		}
+	}
+	return l, nil
+}
+
+// Bytes encodes the lineage as a trust file.
+func (l *Lineage) Bytes() []byte {
+	first := l.epochs[0].roster
+	t := pb.Trust{Format: trustFormat, Cluster: first.Cluster[:], Roster: first.Raw, Changes: l.Since(first.Epoch)}
+	b, _ := t.MarshalVT() // It never fails.
+	return b
+}
+
+// Cluster returns the cluster's name.
+func (l *Lineage) Cluster() ident.Cluster { return l.epochs[0].roster.Cluster }
+
+// Roster returns the newest roster.
+func (l *Lineage) Roster() *Roster { return l.epochs[len(l.epochs)-1].roster }
+
+// At returns the roster of an epoch, or nil.
+func (l *Lineage) At(epoch uint64) *Roster {
+	if i := l.index(epoch); i >= 0 {
+		return l.epochs[i].roster
+	}
+	return nil
+}
+
+func (l *Lineage) index(number uint64) int {
+	return slices.IndexFunc(l.epochs, func(e epoch) bool { return e.roster.Epoch == number })
+}
+
+// Anchor returns the newest epoch's anchor. The founding epoch's comes from the founding plan, not
+// from here.
+func (l *Lineage) Anchor() (anchor Header, known bool) {
+	return l.epochs[len(l.epochs)-1].anchor, len(l.epochs) > 1
+}
+
+// IsAnchor reports whether a header is the anchor of any epoch but the founding one.
+func (l *Lineage) IsAnchor(h Header) bool {
+	i := l.index(h.Epoch)
+	return i > 0 && l.epochs[i].anchor == h
+}
+
+// Since returns the changes that lead from an epoch to the newest.
+func (l *Lineage) Since(epoch uint64) []*pb.EpochChange {
+	var changes []*pb.EpochChange
+	for _, e := range l.epochs[1:] {
+		if e.roster.Epoch > epoch {
+			changes = append(changes, e.change)
+		}
+	}
+	return changes
+}
+
+// Follow checks that a change leads from the newest roster to the next, and returns the longer lineage.
+func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
+	old := l.Roster()
+	next, err := ParseRoster(old.Cluster, change.GetRoster())
+	if err != nil {
+		return nil, err
+	}
+	if next.Epoch != old.Epoch+1 {
+		return nil, fmt.Errorf("epoch %d does not follow epoch %d", next.Epoch, old.Epoch)
+	}
+	if change.SizeVT() > len(next.Raw)+maxProofSize {
+		return nil, fmt.Errorf("the change to epoch %d is padded", next.Epoch)
+	}
+	anchor, err := anchorOf(old, next, change)
+	if err != nil {
+		return nil, fmt.Errorf("the change to epoch %d: %w", next.Epoch, err)
+	}
+	return &Lineage{append(slices.Clip(l.epochs), epoch{next, Bare(change), anchor})}, nil
+}
+
+func anchorOf(old, next *Roster, change *pb.EpochChange) (Header, error) {
+	if rec := change.GetRecovery(); rec != nil {
+		root, err := ident.HashOf(rec.Root)
+		if err != nil {
+			return Header{}, err
+		}
+		err = old.VerifyOperators(keys.Recovery, RecoveryDigest(next.Hash, rec), rec.Signatures)
+		return Anchor(next.Epoch, rec.Version, rec.Time, root), err
+	}
+	h, err := old.VerifyCommit(change.GetCertificate())
+	if err != nil {
+		return Header{}, err
+	}
+	if h.NextRoster != next.Hash {
+		return Header{}, errors.New("the certified block does not name this roster")
+	}
+	return Anchor(next.Epoch, h.Version(), h.Time, h.Root), nil
+}
+
+// RecoveryDigest returns what operators sign to start the epoch of the roster with that hash.
+func RecoveryDigest(roster ident.Hash, rec *pb.Recovery) ident.Hash {
+	return digest(append(roster[:], rec.Root...), rec.Version, uint64(rec.Time))
+}
+
+// VerifyCommit checks a commit certificate of any known epoch, and returns its block's header.
+// A roster that has been replaced can vouch for nothing past the end of its epoch.
+func (l *Lineage) VerifyCommit(c *pb.Certificate) (Header, error) {
+	h, err := ParseHeader(c.GetHeader())
+	if err != nil {
+		return Header{}, err
+	}
+	i := l.index(h.Epoch)
+	if i < 0 {
+		return Header{}, fmt.Errorf("%w (%d)", ErrNewerEpoch, h.Epoch)
+	}
+	// A recovery with a loss may go back past the start of the epoch that it fences off.
+	if slices.ContainsFunc(l.epochs[i+1:], func(later epoch) bool { return h.Version() > later.inherited() }) {
+		return Header{}, fmt.Errorf("epoch %d had ended before version %d", h.Epoch, h.Version())
+	}
+	return l.epochs[i].roster.VerifyCommit(c)
+}
+
+// VerifyVersion checks that a version is final, and returns its header.
+func (l *Lineage) VerifyVersion(p *pb.VersionProof) (Header, error) {
+	h, err := l.VerifyCommit(p.GetCertificate())
+	if err != nil {
+		return Header{}, err
+	}
+	return Descend(h, p.Ancestors)
+}
+
+// Descend follows encoded headers from h's parent back, and returns the last.
+func Descend(h Header, ancestors [][]byte) (Header, error) {
+	if len(ancestors) > MaxAncestors {
+		return Header{}, fmt.Errorf("%d ancestors; the limit is %d", len(ancestors), MaxAncestors)
+	}
+	for _, raw := range ancestors {
+		if ident.Sum(raw) != h.Parent {
+			return Header{}, fmt.Errorf("a header is not the parent of block %d", h.Height)
+		}
+		var err error
+		if h, err = ParseHeader(raw); err != nil {
+			return Header{}, err
+		}
+	}
+	return h, nil
+}

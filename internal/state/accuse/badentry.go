@@ -1,0 +1,168 @@
+package accuse
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// ErrNoLie reports an entry that, bad or not, proves nothing against its sender.
+var ErrNoLie = errors.New("the entry is not provably malformed, forged or replayed")
+
+// Prover is the view that a block or batch names. A *view.View is one.
+type Prover interface {
+	Tree() merkle.Tree
+	Plan() *plan.Plan
+}
+
+// BadBlock returns the proof that entry index of a block is a lie by its proposer.
+// It fails with ErrNoLie if it is not one. The proof that it returns has been verified.
+func BadBlock(parent Prover, b *pb.Block, index int) (*evidence.Entry, error) {
+	return build(parent, &pb.BadEntryProof{Carrier: &pb.BadEntryProof_Block{Block: bareBlock(b)}}, b.Entries, index)
+}
+
+// BadBatch is BadBlock for a batch.
+func BadBatch(at Prover, b *pb.Batch, index int) (*evidence.Entry, error) {
+	bare := &pb.Batch{Member: b.Member, Version: b.Version, Root: b.Root, Stamp: bareStamp(b.Stamp), Signature: b.Signature, Overdue: b.Overdue}
+	return build(at, &pb.BadEntryProof{Carrier: &pb.BadEntryProof_Batch{Batch: bare}}, b.Entries, index)
+}
+
+func build(at Prover, p *pb.BadEntryProof, entries [][]byte, index int) (*evidence.Entry, error) {
+	if index < 0 || index >= len(entries) {
+		return nil, fmt.Errorf("there is no entry %d among %d", index, len(entries))
+	}
+	p.Entry = entries[index]
+	for _, id := range cert.EntryIDs(entries) {
+		p.Ids = append(p.Ids, id[:]...)
+	}
+	if e, err := evidence.Parse(p.Entry); err == nil {
+		if !findLie(at, e, p) {
+			return nil, ErrNoLie
+		}
+	}
+	proof, err := entryOf(&pb.LieProof{Kind: &pb.LieProof_BadEntry{BadEntry: p}})
+	if err == nil {
+		_, err = Verify(at.Plan(), proof)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoLie, err)
+	}
+	return proof, nil
+}
+
+// findLie fills in the first signer of e that shows a lie, and the facts about it.
+func findLie(at Prover, e *evidence.Entry, p *pb.BadEntryProof) bool {
+	if e.Report == nil {
+		return false
+	}
+	for signer := range uint32(1 + len(e.Report.Links)) {
+		if found, facts := fact.Prove(at.Tree(), examine(at.Plan().Cluster(), e, signer)); found.lie != "" {
+			p.Signer, p.Facts = signer, facts
+			return true
+		}
+	}
+	return false
+}
+
+// A finding is empty if there is no lie.
+type finding struct {
+	lie    Lie
+	detail string
+}
+
+// examine asks whether one signer's part of a report is a lie. A true signature
+// by a key since retired or revoked is none.
+func examine(cluster ident.Cluster, e *evidence.Entry, signer uint32) fact.Query[finding] {
+	report := e.Report
+	sw, generation, purpose, digest, signature := report.Switch, report.Generation, keys.Report, e.Digest, e.Signature
+	what := fmt.Sprintf("report %d of boot %d", report.Seq, report.Boot)
+	if signer > 0 {
+		l := report.Links[signer-1]
+		sw, generation, purpose, digest, signature = ident.Switch(l.Peer.Switch), l.Peer.Generation, keys.LinkStatement, l.Digest, l.Countersignature
+		what = fmt.Sprintf("a link-up at %s on port %q", l.CostText(), l.Peer.Port)
+	}
+	return func(r *fact.Reader) finding {
+		enrolled := r.Enrolment(sw)
+		switch {
+		case enrolled == nil:
+			return finding{Forged, fmt.Sprintf("%s of switch number %d, which is not enrolled", what, sw)}
+		case !enrolled.Key(generation).LibraryOnly().Verify(purpose, cluster, digest, signature):
+			return finding{Forged, fmt.Sprintf("%s of switch %s, which that switch did not sign", what, enrolled.Name)}
+		case signer == 0 && report.Compare(r.Stream(sw).Position) <= 0:
+			return finding{Replayed, fmt.Sprintf("%s of switch %s, whose stream had already passed it", what, enrolled.Name)}
+		}
+		return finding{}
+	}
+}
+
+type badEntry struct {
+	*pb.BadEntryProof
+	header cert.Header // if the carrier is a block
+}
+
+func parseBadEntry(wire *pb.BadEntryProof) (_ proof, err error) {
+	p := badEntry{BadEntryProof: wire}
+	if len(wire.GetIds())%len(ident.Hash{}) != 0 {
+		return nil, errors.New("the list of ids is cut short")
+	}
+	if wire.GetBatch() == nil {
+		p.header, err = cert.ParseHeader(wire.GetBlock().GetHeader())
+	}
+	return p, err
+}
+
+func (p badEntry) claim() Claim {
+	if b := p.GetBatch(); b != nil {
+		return Claim{ident.Member(b.Member), b.Stamp.GetPardon()}
+	}
+	return Claim{p.header.Proposer, p.header.Pardon}
+}
+
+// verifyCarrier checks that the accused sent the entry, and returns the root that it named.
+func (p badEntry) verifyCarrier(cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (root ident.Hash, sent string, err error) {
+	var ids []ident.Hash
+	for id := range slices.Chunk(p.Ids, len(root)) {
+		ids = append(ids, ident.Hash(id))
+	}
+	if !slices.Contains(ids, ident.Sum(p.Entry)) {
+		return root, "", errors.New("the entry is not in the list")
+	}
+	if b := p.GetBatch(); b != nil {
+		root, err = ident.HashOf(b.Root)
+		return root, fmt.Sprintf("forwarded, as of version %d,", b.Version), cmp.Or(err, cert.VerifyBatch(cluster, key, b, ids))
+	}
+	if cert.ListHash(ids) != p.header.Entries {
+		return root, "", errors.New("the list is not the block's")
+	}
+	sent = fmt.Sprintf("proposed, at height %d of term %d,", p.header.Height, p.header.Term)
+	return p.header.ParentRoot, sent, cert.VerifyHeader(cluster, key, p.GetBlock().Header, p.GetBlock().Signature)
+}
+
+func (p badEntry) verify(cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {
+	root, sent, err := p.verifyCarrier(cluster, key)
+	if err != nil {
+		return "", "", err
+	}
+	e, flaw := evidence.Parse(p.Entry)
+	if flaw != nil {
+		return Malformed, fmt.Sprintf("%s an entry that is malformed: %v", sent, flaw), nil
+	}
+	if e.Report == nil || uint64(p.Signer) > uint64(len(e.Report.Links)) {
+		return "", "", ErrNoLie
+	}
+	found, err := fact.Verify(root, p.Facts, examine(cluster, e, p.Signer))
+	if err == nil && found.lie == "" {
+		err = ErrNoLie
+	}
+	return found.lie, sent + " " + found.detail, err
+}

@@ -1,0 +1,118 @@
+package fact
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// The kinds of action in a flow's record.
+const (
+	actionOutput = 1 + iota
+	actionPushLabel
+	actionPopLabel
+	actionSetLabel
+	actionGotoTable
+	actionOther
+)
+
+// AppendFlowKey appends the key of a flow that has passed evidence.CheckFlow: its
+// table, priority and prefix, and a hash of its other conditions if it has any.
+// Two flows of a switch have one key if, and only if, one replaces the other.
+func AppendFlowKey(dst []byte, sw ident.Switch, f *pb.Flow) []byte {
+	dst = append(AppendFlowPrefix(dst, sw), byte(f.GetTable()))
+	dst = binary.BigEndian.AppendUint32(dst, f.GetPriority())
+	m := f.GetMatch()
+	dst = appendText(dst, m.GetPrefix())
+	if !hasConditions(m) {
+		return dst
+	}
+	sum := sha256.Sum256(appendConditions(make([]byte, 0, 64), m))
+	return append(dst, sum[:]...)
+}
+
+func hasConditions(m *pb.Match) bool {
+	return m.GetInPort() != "" || m.GetLabel() != 0 || m.GetOther() != ""
+}
+
+func appendConditions(dst []byte, m *pb.Match) []byte {
+	return appendText(appendText(appendNumbers(dst, m.Label), m.InPort), m.Other)
+}
+
+// AppendFlow appends a flow's record: what its key does not say.
+func AppendFlow(dst []byte, f *pb.Flow) []byte {
+	if hasConditions(f.GetMatch()) {
+		dst = appendConditions(dst, f.Match)
+	}
+	dst = appendNumbers(dst, f.GetCookie())
+	for _, a := range f.GetActions() {
+		switch kind := a.Kind.(type) {
+		case *pb.Action_Output:
+			dst = appendText(append(dst, actionOutput), kind.Output)
+		case *pb.Action_PushLabel:
+			dst = appendNumbers(dst, actionPushLabel, kind.PushLabel)
+		case *pb.Action_PopLabel:
+			dst = append(dst, actionPopLabel)
+		case *pb.Action_SetLabel:
+			dst = appendNumbers(dst, actionSetLabel, kind.SetLabel)
+		case *pb.Action_GotoTable:
+			dst = appendNumbers(dst, actionGotoTable, uint64(kind.GotoTable))
+		case *pb.Action_Other:
+			dst = appendText(append(dst, actionOther), kind.Other)
+		}
+	}
+	return dst
+}
+
+// FlowPriority returns the priority in a flow's key, for less than it costs to decode the flow.
+func FlowPriority(key []byte) uint32 { return binary.BigEndian.Uint32(key[switchKeySize+1:]) }
+
+// DecodeFlow reads a flow's record. The flow always has a Match, whose prefix refers to key.
+func DecodeFlow(key, value []byte) (*pb.Flow, error) {
+	const fixed = switchKeySize + 1 + 4
+	if _, part, _ := Owner(key); part != PartFlow || len(key) < fixed {
+		return nil, ErrRecord
+	}
+	k, d := decoder{rest: key[fixed:]}, decoder{rest: value}
+	f := &pb.Flow{Table: uint32(key[switchKeySize]), Priority: FlowPriority(key), Match: &pb.Match{}}
+	if prefix := k.bytes(); len(prefix) > 0 {
+		f.Match.Prefix = prefix
+	}
+	if len(k.rest) > 0 {
+		f.Match.Label, f.Match.InPort, f.Match.Other = d.number(), string(d.bytes()), string(d.bytes())
+	}
+	f.Cookie = d.number()
+	for len(d.rest) > 0 {
+		a := new(pb.Action)
+		switch d.number() {
+		case actionOutput:
+			a.Kind = &pb.Action_Output{Output: string(d.bytes())}
+		case actionPushLabel:
+			a.Kind = &pb.Action_PushLabel{PushLabel: d.number()}
+		case actionPopLabel:
+			a.Kind = &pb.Action_PopLabel{PopLabel: true}
+		case actionSetLabel:
+			a.Kind = &pb.Action_SetLabel{SetLabel: d.number()}
+		case actionGotoTable:
+			a.Kind = &pb.Action_GotoTable{GotoTable: uint32(d.number())}
+		case actionOther:
+			a.Kind = &pb.Action_Other{Other: string(d.bytes())}
+		default:
+			return nil, ErrRecord
+		}
+		f.Actions = append(f.Actions, a)
+	}
+	if k.short || d.short {
+		return nil, ErrRecord
+	}
+	return f, nil
+}
+
+// FlowsOf asks for a page of a switch's flows, by rising table, priority and prefix.
+// The first page is from nil. The proof takes about 30 bytes for a usual flow, and
+// under 5 KB for the largest.
+func FlowsOf(sw ident.Switch, from []byte, limit int) Query[Page[*pb.Flow]] {
+	return func(r *Reader) Page[*pb.Flow] { return page(r, AppendFlowPrefix(nil, sw), from, limit, DecodeFlow) }
+}

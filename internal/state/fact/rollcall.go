@@ -1,0 +1,66 @@
+package fact
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+// SilentAfter is the limit of silence. A quiet switch reports at least once a minute.
+const SilentAfter = 150 * time.Second
+
+// Silent reports whether a report in a block of that time is too old to vouch for anything now. So is
+// one from as far in the future, which a block can have had while the controllers' clocks were wrong.
+func Silent(reported, now int64) bool {
+	return max(now-reported, reported-now) > SilentAfter.Microseconds()
+}
+
+// RollCall is the state of the check that marks silent switches absent. Its times are those of blocks.
+type RollCall struct {
+	// Since is when reports began to commit without a break, and Last is the time of the newest call.
+	Since, Last int64
+}
+
+// RollCallKey returns the key of the RollCall. A view has none until an agent has sent a pb.Heartbeat.
+func RollCallKey() []byte { return []byte{areaRollCall} }
+
+// Append appends the roll call's record.
+func (c RollCall) Append(dst []byte) []byte {
+	return appendNumbers(dst, uint64(c.Since), uint64(c.Last))
+}
+
+// RollCall reads the roll call, or false if none has begun.
+func (r *Reader) RollCall() (RollCall, bool) {
+	return record(r, RollCallKey(), func(value []byte) (RollCall, error) {
+		d := decoder{rest: value}
+		c := RollCall{int64(d.number()), int64(d.number())}
+		return c, d.end()
+	})
+}
+
+// AbsentPrefix returns the prefix of the keys of all absent switches.
+func AbsentPrefix() []byte { return []byte{areaAbsent} }
+
+// AbsentKey returns the key that marks a switch absent, from a roll call that found it silent until its
+// next report. A link between two absent switches is unvouched.
+func AbsentKey(sw ident.Switch) []byte {
+	return binary.BigEndian.AppendUint32(AbsentPrefix(), uint32(sw))
+}
+
+// AbsentValue returns what an AbsentKey holds.
+func AbsentValue() []byte { return []byte{1} }
+
+// AbsentSwitch returns the switch that a key marks absent, if it is an AbsentKey.
+func AbsentSwitch(key []byte) (ident.Switch, bool) {
+	if len(key) != 5 || key[0] != areaAbsent {
+		return 0, false
+	}
+	return ident.Switch(binary.BigEndian.Uint32(key[1:])), true
+}
+
+// Absent reads whether a switch is marked absent.
+func (r *Reader) Absent(sw ident.Switch) bool {
+	_, marked := r.get(AbsentKey(sw))
+	return marked
+}

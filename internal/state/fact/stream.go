@@ -1,0 +1,51 @@
+package fact
+
+import (
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+// Stream is how far a switch's reports have committed. It is zero before the first boot.
+type Stream struct {
+	// Generation is that of the key that signed the current boot.
+	Generation uint32
+	evidence.Position
+	// Nonce is from the current boot's report.
+	Nonce [evidence.NonceSize]byte
+	// Hash is the evidence.Chain of the current boot's reports.
+	Hash ident.Hash
+	// Time is that of the block with the newest report, in microseconds since 1970.
+	Time int64
+	// Flows counts the switch's flows, and FlowBytes the room that they take in the view.
+	Flows, FlowBytes int64
+}
+
+// Append appends the stream's record.
+func (s *Stream) Append(dst []byte) []byte {
+	dst = appendNumbers(dst, s.Boot, s.Seq, uint64(s.Generation), uint64(s.Time), uint64(s.Flows), uint64(s.FlowBytes))
+	return append(append(dst, s.Nonce[:]...), s.Hash[:]...)
+}
+
+// DecodeStream reads a stream's record.
+func DecodeStream(value []byte) (s Stream, err error) {
+	d := decoder{rest: value}
+	s.Boot, s.Seq, s.Generation = d.number(), d.number(), uint32(d.number())
+	s.Time, s.Flows, s.FlowBytes = int64(d.number()), int64(d.number()), int64(d.number())
+	copy(s.Nonce[:], d.take(evidence.NonceSize))
+	copy(s.Hash[:], d.take(uint64(len(s.Hash))))
+	return s, d.end()
+}
+
+// Stream reads a switch's stream.
+func (r *Reader) Stream(sw ident.Switch) Stream {
+	s, _ := record(r, AppendStreamKey(make([]byte, 0, switchKeySize), sw), DecodeStream)
+	return s
+}
+
+// StreamOf asks for a switch's stream.
+func StreamOf(sw ident.Switch) Query[Stream] { return func(r *Reader) Stream { return r.Stream(sw) } }
+
+// VerifyStream checks the proof in a receipt.
+func VerifyStream(root ident.Hash, sw ident.Switch, proof []byte) (Stream, error) {
+	return Verify(root, proof, StreamOf(sw))
+}

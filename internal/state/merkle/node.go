@@ -1,0 +1,135 @@
+package merkle
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/cairn-sdn/cairn/internal/mem/arena"
+)
+
+// Hash is the SHA-256 digest of a tree or a part of one.
+type Hash = [sha256.Size]byte
+
+type kind uint8
+
+// The values are the tags of the partial tree encoding.
+const (
+	kindFreed kind = iota
+	kindPage
+	kindBranch
+	kindStub // a subtree known by hash and size alone; never part of a Tree
+)
+
+// A ref names a node in the arena. The zero ref is the empty tree.
+type ref arena.Ref
+
+func (r ref) pointer() unsafe.Pointer { return arena.Ref(r).Pointer() }
+
+func (r ref) node() *node { return (*node)(r.pointer()) }
+
+// A node is a page, a branch or a stub. It is the first cache line of its cell.
+//
+// A node starts dirty: it has one parent, may change, and only the edit that made it can reach it.
+// Sealing hashes it, and from then on only holders changes.
+type node struct {
+	hash Hash
+	// child is a branch's children. A page keeps the lines of its cell in child[0].
+	child [2]ref
+	// shape holds the size, the split position, the dirty mark and the kind.
+	shape uint64
+	// count is the entries below; 0 in and above a stub.
+	count uint32
+	// holders counts the sealed branches and the pins that lead to a sealed node.
+	holders int32
+	// data is the start of a page's entries or a branch's pivot, which go on in the rest of the cell.
+	data [8]byte
+}
+
+const (
+	headBytes = int(unsafe.Offsetof(node{}.data))
+
+	kindMask  = 3
+	dirtyMark = 4
+	bitShift  = 4
+	sizeShift = 16
+)
+
+func linesFor(data int) int { return (headBytes + data + arena.Line - 1) / arena.Line }
+
+func (n *node) kind() kind { return kind(n.shape & kindMask) }
+
+func (n *node) isBranch() bool { return n.kind() == kindBranch }
+
+func (n *node) dirty() bool { return n.shape&dirtyMark != 0 }
+
+// size returns the bytes of all pages below.
+func (n *node) size() int64 { return int64(n.shape >> sizeShift) }
+
+func (n *node) setSize(size int64) { n.shape = uint64(size)<<sizeShift | uint64(uint16(n.shape)) }
+
+// bit returns where a branch splits.
+func (n *node) bit() int { return int(uint16(n.shape) >> bitShift) }
+
+func (n *node) bytes(size int) []byte {
+	return (*[arena.MaxLines * arena.Line]byte)(unsafe.Pointer(&n.data))[:size:size]
+}
+
+func (n *node) pivot() []byte { return n.bytes(int(uint(n.bit())/bitsPerByte + 1)) }
+
+// page is where every walk down a tree ends, so it is what catches a walk into a freed node.
+func (n *node) page() page {
+	if n.kind() != kindPage {
+		panic("merkle: a freed node was read")
+	}
+	return n.bytes(int(n.size()))
+}
+
+func (n *node) lines() int {
+	switch n.kind() {
+	case kindPage:
+		return int(n.child[0])
+	case kindBranch:
+		return linesFor(len(n.pivot()))
+	case kindStub:
+		return 1
+	default:
+		panic("merkle: a node was freed twice")
+	}
+}
+
+// toward returns the child of a branch below which key belongs.
+func (n *node) toward(key []byte) ref { return n.child[bitAt(key, n.bit())] }
+
+// total works out a branch's size and count from its children's.
+func (n *node) total() {
+	l, r := n.child[0].node(), n.child[1].node()
+	n.setSize(l.size() + r.size())
+	if n.count = l.count + r.count; l.count == 0 || r.count == 0 {
+		n.count = 0
+	}
+}
+
+// hold adds a holder to a sealed node, which the caller has reached through another.
+func (r ref) hold() ref {
+	if r != 0 && atomic.AddInt32(&r.node().holders, 1) <= 1 {
+		panic("merkle: a freed node was used")
+	}
+	return r
+}
+
+// branchMessage returns what a branch's hash is taken of, in dst if it fits.
+func branchMessage(dst []byte, left, right *Hash, leftSize, rightSize int64, pivot []byte) []byte {
+	dst = slices.Grow(dst[:0], 1+2*len(left))[:1+2*len(left)]
+	dst[0], *(*Hash)(dst[1:]), *(*Hash)(dst[1+len(left):]) = 0, *left, *right
+	dst = binary.AppendUvarint(dst, uint64(leftSize))
+	dst = binary.AppendUvarint(dst, uint64(rightSize))
+	return append(dst, pivot...)
+}
+
+func branchHash(left, right *Hash, leftSize, rightSize int64, pivot []byte) Hash {
+	var buf [119]byte // two SHA-256 blocks; only a long pivot outgrows it
+	return sha256.Sum256(branchMessage(buf[:0], left, right, leftSize, rightSize, pivot))
+}

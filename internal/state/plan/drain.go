@@ -1,0 +1,113 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Limits that keep the head within one record.
+const (
+	MaxDrains = 384
+	// MaxNote bounds the bytes in a change's note or a drain's reason.
+	MaxNote = 120
+)
+
+// Drain keeps routes off the link at a port, or off every link of a switch.
+type Drain struct {
+	Switch ident.Switch
+	// Port is empty for the whole switch.
+	Port string
+	// Until is the block time, in microseconds since 1970, from which the drain no longer holds.
+	Until  int64
+	Reason string
+}
+
+// Covers reports whether the drain is about l, whatever the time.
+func (d Drain) Covers(l Link) bool {
+	return d.Switch == l.A && (d.Port == "" || d.Port == l.APort) || d.Switch == l.B && (d.Port == "" || d.Port == l.BPort)
+}
+
+// Holds reports whether the drain is in force at a block time.
+func (d Drain) Holds(time int64) bool { return time < d.Until }
+
+// Wire returns the drain as an edit lists it.
+func (d Drain) Wire() *pb.PlanDrain {
+	return &pb.PlanDrain{Target: &pb.PlanPort{Switch: uint32(d.Switch), Port: d.Port}, Until: d.Until, Reason: d.Reason}
+}
+
+// ParseDrain is the reverse of Wire.
+func ParseDrain(d *pb.PlanDrain) Drain {
+	return Drain{ident.Switch(d.Target.GetSwitch()), d.Target.GetPort(), d.Until, d.Reason}
+}
+
+func compareDrains(a, b Drain) int {
+	return cmp.Or(cmp.Compare(a.Switch, b.Switch), cmp.Compare(a.Port, b.Port))
+}
+
+// Aim checks a drain's target, and makes a link's drain name its lower end, so that a link has one drain at most.
+func (p *Plan) Aim(d Drain) (Drain, error) {
+	if p.Switch(d.Switch) == nil {
+		return d, fmt.Errorf("there is no switch number %d", d.Switch)
+	}
+	if d.Port == "" {
+		return d, nil
+	}
+	id, ok := p.LinkAt(d.Switch, d.Port)
+	if !ok {
+		return d, p.noLink(d.Switch, d.Port)
+	}
+	l := p.Link(id)
+	d.Switch, d.Port = l.A, l.APort
+	return d, nil
+}
+
+func (p *Plan) editDrains(edit *pb.PlanEdit) error {
+	var edits []Drain
+	// A drain stays with its port when the wiring changes, and goes if the port is left empty.
+	for _, d := range p.head.Drains {
+		if d, err := p.Aim(d); err == nil {
+			edits = append(edits, d)
+		}
+	}
+	slices.SortStableFunc(edits, func(a, b Drain) int { return cmp.Compare(a.Until, b.Until) })
+	for _, target := range edit.Undrain {
+		d, err := p.Aim(ParseDrain(&pb.PlanDrain{Target: target}))
+		if err != nil {
+			return err
+		}
+		edits = append(edits, d)
+	}
+	for _, wire := range edit.Drains {
+		d, err := p.Aim(ParseDrain(wire))
+		if err = cmp.Or(err, checkNote(d.Reason)); err != nil {
+			return err
+		}
+		if d.Until <= p.Founded() {
+			return errors.New("a drain needs an expiry")
+		}
+		edits = append(edits, d)
+	}
+	p.head.Drains = upsert(nil, edits, compareDrains, func(d Drain) bool { return d.Until == 0 })
+	if n := len(p.head.Drains); n > MaxDrains {
+		return fmt.Errorf("that makes %d drains; the limit is %d", n, MaxDrains)
+	}
+	return nil
+}
+
+func checkNote(note string) error {
+	if len(note) > MaxNote {
+		return fmt.Errorf("the note has %d bytes; the limit is %d", len(note), MaxNote)
+	}
+	if !utf8.ValidString(note) || strings.ContainsFunc(note, func(c rune) bool { return !unicode.IsPrint(c) }) {
+		return fmt.Errorf("the note %q holds a line break or an invisible character", note)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Head is all that a plan has only one of.
+type Head struct {
+	Cluster ident.Cluster
+	Founded int64
+	// Latest follows every change, and Base only the operators'. Their changes name Base, so that
+	// no drain can void the signatures that they are still gathering.
+	Latest, Base Mark
+	Roster       *cert.Roster
+	Latency      time.Duration
+	Rate         int
+	// Pardons is ordered by member, and Drains by switch and port.
+	Pardons []Pardon
+	Drains  []Drain
+
+	lastService uint32
+}
+
+// Mark names a point in a plan's history.
+type Mark struct {
+	// Serial counts the changes since the founding.
+	Serial uint64
+	Hash   ident.Hash
+}
+
+// Pardon is the nonce of a controller's latest pardon.
+type Pardon struct {
+	Member ident.Member
+	Nonce  uint64
+}
+
+// Pardon returns the nonce of a controller's latest pardon, or 0 if it has had none.
+func (h *Head) Pardon(m ident.Member) uint64 {
+	for _, p := range h.Pardons {
+		if p.Member == m {
+			return p.Nonce
+		}
+	}
+	return 0
+}
+
+// Tip returns what the next on-call change, or the operators' next, must name.
+func (h *Head) Tip(onCall bool) Mark {
+	if onCall {
+		return h.Latest
+	}
+	return h.Base
+}
+
+func (m Mark) wire() *pb.PlanMark { return &pb.PlanMark{Serial: m.Serial, Hash: m.Hash[:]} }
+
+func parseMark(m *pb.PlanMark) (Mark, error) {
+	hash, err := ident.HashOf(m.GetHash())
+	return Mark{m.GetSerial(), hash}, err
+}
+
+func (h *Head) record() []byte {
+	wire := &pb.PlanHead{
+		Format: format, Cluster: h.Cluster[:], Founded: h.Founded, Latest: h.Latest.wire(), Base: h.Base.wire(),
+		Roster: h.Roster.Raw, LastService: h.lastService,
+		Promise: WirePromise(h.Latency, h.Rate),
+	}
+	for _, p := range h.Pardons {
+		wire.Pardons = append(wire.Pardons, &pb.PlanPardon{Member: uint32(p.Member), Nonce: p.Nonce})
+	}
+	for _, d := range h.Drains {
+		wire.Drains = append(wire.Drains, d.Wire())
+	}
+	return encode(wire)
+}
+
+func (h *Head) checkSize() error {
+	if size := len(h.record()); size > MaxRecord {
+		return fmt.Errorf("the roster, pardons and drains would take %d bytes; the limit is %d", size, MaxRecord)
+	}
+	return nil
+}
+
+// DecodeHead decodes the record under HeadKey.
+func DecodeHead(value []byte) (*Head, error) {
+	var wire pb.PlanHead
+	if err := wire.UnmarshalVT(value); err != nil {
+		return nil, fmt.Errorf("malformed head of the plan: %w", err)
+	}
+	if err := checkFormat(wire.Format); err != nil {
+		return nil, err
+	}
+	cluster, clusterErr := ident.HashOf(wire.Cluster)
+	latest, latestErr := parseMark(wire.Latest)
+	base, baseErr := parseMark(wire.Base)
+	roster, rosterErr := cert.ParseRoster(ident.Cluster(cluster), wire.Roster)
+	h := &Head{
+		Cluster: ident.Cluster(cluster), Founded: wire.Founded, Latest: latest, Base: base, Roster: roster,
+		lastService: wire.LastService,
+	}
+	if err := errors.Join(clusterErr, latestErr, baseErr, rosterErr, h.setPromise(wire.Promise)); err != nil {
+		return nil, fmt.Errorf("the head of the plan: %w", err)
+	}
+	for _, p := range wire.Pardons {
+		h.Pardons = append(h.Pardons, Pardon{ident.Member(p.Member), p.Nonce})
+	}
+	for _, d := range wire.Drains {
+		h.Drains = append(h.Drains, ParseDrain(d))
+	}
+	return h, nil
+}
+
+func (h *Head) setPromise(p *pb.PlanPromise) error {
+	const minLatency, maxLatency, minRate, maxRate = 50 * time.Millisecond, time.Minute, 1, 1_000_000
+	h.Latency, h.Rate = time.Duration(p.GetLatencyMs())*time.Millisecond, int(p.GetRate())
+	if h.Latency < minLatency || h.Latency > maxLatency {
+		return fmt.Errorf("the promised latency is %v; it must be from %v to %v", h.Latency, minLatency, maxLatency)
+	}
+	if h.Rate < minRate || h.Rate > maxRate {
+		return fmt.Errorf("the promised rate is %d updates a second; it must be from %d to %d", h.Rate, minRate, maxRate)
+	}
+	return nil
+}
+
+// WirePromise returns a promise as an edit lists it.
+func WirePromise(latency time.Duration, rate int) *pb.PlanPromise {
+	return &pb.PlanPromise{LatencyMs: WireCount(latency.Milliseconds()), Rate: WireCount(rate)}
+}
+
+// WireCount narrows a number for an edit, so that one out of range cannot wrap into range.
+func WireCount[N int | int64](n N) uint32 { return uint32(min(max(n, 0), math.MaxInt32)) }

@@ -1,0 +1,177 @@
+// Package receipt says what a home proves to a switch, once for both of them. A pb.SwitchRecord
+// always proves the switch's stream, which makes it a receipt, and its scope may name more.
+package receipt
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Limits of the connection between a switch and a home.
+const (
+	// MaxSwitchMessage and MaxHomeMessage bound a frame in each direction.
+	MaxSwitchMessage = evidence.MaxReportSize + 64
+	MaxHomeMessage   = 1 << 20
+	// MaxEnrolments bounds the keys in one record.
+	MaxEnrolments = 128
+
+	portsPerPage = 1024
+	flowsPerPage = 2048
+	bytesPerPage = 128 << 10
+	// maxProof leaves room in a message for the certificate and the scope.
+	maxProof = MaxHomeMessage - 32<<10
+)
+
+// Facts is what a record proves. Only Stream is set unless the scope asks for more.
+type Facts struct {
+	Stream fact.Stream
+	// Ports holds the switch's own statements. NextPort is the first in the span that did not fit.
+	Ports    []fact.Port
+	NextPort string
+	Flows    fact.Page[*pb.Flow]
+	Keys     []Key
+	// Convicted is in rising order.
+	Convicted []ident.Member
+	// Wires gives the planned links by port.
+	Wires map[string]plan.Wire
+}
+
+// Key is a switch's current key.
+type Key struct {
+	Switch     ident.Switch
+	Generation uint32
+	Revoked    bool
+	enrolment  *plan.Switch
+}
+
+// Public returns the key.
+func (k Key) Public() keys.Public[keys.Switch] { return k.enrolment.Key(k.Generation).Public() }
+
+// Covers reports whether Ports would hold the named port's statement, if there were one.
+func (f *Facts) Covers(span *pb.PortSpan, name string) bool {
+	return span.First <= name && (span.Last == "" || name <= span.Last) && (f.NextPort == "" || name < f.NextPort)
+}
+
+// Widen extends a span, which may be nil, to include a port.
+func Widen(span *pb.PortSpan, name string) *pb.PortSpan {
+	if span == nil {
+		return &pb.PortSpan{First: name, Last: name}
+	}
+	span.First, span.Last = min(span.First, name), max(span.Last, name)
+	return span
+}
+
+// CheckScope checks a scope against the limits.
+func CheckScope(scope *pb.RecordScope) error {
+	if n := len(scope.GetEnrolments()); n > MaxEnrolments {
+		return fmt.Errorf("the scope names %d enrolments; the limit is %d", n, MaxEnrolments)
+	}
+	const maxFlowKey = 128
+	ports := scope.GetPorts()
+	if max(len(ports.GetFirst()), len(ports.GetLast())) > evidence.MaxPortName || len(scope.GetFlows().GetFrom()) > maxFlowKey {
+		return fmt.Errorf("the scope names a port of over %d bytes, or a flow of over %d", evidence.MaxPortName, maxFlowKey)
+	}
+	return nil
+}
+
+// AppendProof appends the proof of a scope that has passed CheckScope. It first sets the size of the
+// scope's page of flows, and drops the enrolments that would not fit in a message.
+func AppendProof(dst []byte, tree merkle.Tree, sw ident.Switch, scope *pb.RecordScope) []byte {
+	if flows := scope.GetFlows(); flows != nil {
+		keys := merkle.Prefix(fact.AppendFlowPrefix(nil, sw))
+		keys.From = slices.Concat(keys.From, flows.From)
+		var page pageSize
+		for key, value := range tree.Scan(keys) {
+			if page.add(len(key) + len(value)); page.full() {
+				break
+			}
+		}
+		flows.Limit = uint32(page.flows)
+	}
+	for {
+		proof := fact.AppendProof(dst, tree, query(sw, scope))
+		if len(proof)-len(dst) <= maxProof || len(scope.Enrolments) == 0 {
+			return proof
+		}
+		scope.Enrolments = scope.Enrolments[:len(scope.Enrolments)/2]
+	}
+}
+
+// Verify checks a record's proof against the root of its certificate.
+func Verify(root ident.Hash, sw ident.Switch, scope *pb.RecordScope, proof []byte) (Facts, error) {
+	if err := CheckScope(scope); err != nil {
+		return Facts{}, err
+	}
+	facts, err := fact.Verify(root, proof, query(sw, scope))
+	if err != nil || facts.Flows.Next == nil {
+		return facts, err
+	}
+	// A home that answered first, with true pages of one flow each, would slow a survey at will.
+	var page pageSize
+	var record []byte
+	for _, f := range facts.Flows.Items {
+		record = fact.AppendFlow(fact.AppendFlowKey(record[:0], sw, f), f)
+		page.add(len(record))
+	}
+	if !page.full() {
+		return Facts{}, fmt.Errorf("a page of flows is cut short at %d", page.flows)
+	}
+	return facts, nil
+}
+
+// pageSize measures a page of flows. Every page but the last is full.
+type pageSize struct{ flows, bytes int }
+
+func (p *pageSize) add(bytes int) { p.flows, p.bytes = p.flows+1, p.bytes+bytes }
+
+func (p *pageSize) full() bool { return p.flows >= flowsPerPage || p.bytes >= bytesPerPage }
+
+func query(sw ident.Switch, scope *pb.RecordScope) fact.Query[Facts] {
+	return func(r *fact.Reader) (f Facts) {
+		r.Final(func() {
+			f.Stream = r.Stream(sw)
+			if span := scope.GetPorts(); span != nil {
+				f.Ports, f.NextPort = r.Statements(sw, span.First, span.Last, portsPerPage)
+			}
+			if span := scope.GetFlows(); span != nil {
+				f.Flows = fact.FlowsOf(sw, span.From, int(span.Limit))(r)
+			}
+		})
+		for _, id := range scope.GetEnrolments() {
+			if s := r.Enrolment(ident.Switch(id)); s != nil {
+				f.Keys = append(f.Keys, Key{ident.Switch(id), s.Generation, s.Revoked, s})
+			}
+		}
+		if scope.GetStandings() {
+			f.Convicted = convicted(r)
+		}
+		if scope.GetFloors() {
+			f.Wires = map[string]plan.Wire{}
+			for _, w := range r.Wiring(sw) {
+				f.Wires[w.Port] = w
+			}
+		}
+		return f
+	}
+}
+
+func convicted(r *fact.Reader) (members []ident.Member) {
+	head := r.Head()
+	if head == nil {
+		return nil
+	}
+	for _, m := range head.Roster.Members {
+		if r.Standing(head, m.ID).Convicted {
+			members = append(members, m.ID)
+		}
+	}
+	return members
+}

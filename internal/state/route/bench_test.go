@@ -1,0 +1,58 @@
+package route_test
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/workload/gen"
+)
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail for the process itself.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkStorm asks for routes between random switches, while 2,500 links change for each second
+// of the process's CPU time. So its routes/cpu-s include all upkeep, on whatever goroutine.
+func BenchmarkStorm(b *testing.B) { benchmarkShapes(b, 10*time.Millisecond) }
+
+// BenchmarkCalm is BenchmarkStorm with no change.
+func BenchmarkCalm(b *testing.B) { benchmarkShapes(b, time.Hour) }
+
+func benchmarkShapes(b *testing.B, perVersion time.Duration) {
+	for _, shape := range shapes() {
+		b.Run(shape, func(b *testing.B) {
+			o := gen.Overrides{Seconds: new(20)}
+			if *size > 0 {
+				o.Switches = size
+			}
+			s := stormOn(b, shape, o, 1200)
+			g, rng, n := layOut(b, s.Topology), rand.New(rand.NewPCG(*seed, 0)), uint32(len(s.Switches))
+			r, version := g.At(s.tables[0]), 0
+			r.Prepare()
+			runtime.GC()
+			var took []time.Duration
+			began := cpuTime()
+			for i := 0; b.Loop(); i++ {
+				if i%8 == 0 {
+					if due := int((cpuTime() - began) / perVersion); due > version {
+						// The storm plays backwards once it has run out.
+						last := len(s.tables) - 1
+						r, version = g.At(s.tables[last-max(due%(2*last)-last, last-due%(2*last))]), due
+					}
+				}
+				asked := time.Now()
+				r.Route(rng.Uint32N(n), rng.Uint32N(n))
+				took = append(took, time.Since(asked))
+			}
+			b.ReportMetric(float64(b.N)/(cpuTime()-began).Seconds(), "routes/cpu-s")
+			slices.Sort(took)
+			b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-µs")
+		})
+	}
+}

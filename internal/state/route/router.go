@@ -1,0 +1,127 @@
+package route
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+)
+
+// NoWaypoint is the Waypoint of a route that no policy covers.
+const NoWaypoint = -1
+
+// Route is a path through the network.
+type Route struct {
+	Cost     uint64
+	Switches []uint32 // from the source to the target
+	Links    []uint32 // Links[i] joins Switches[i] and Switches[i+1]
+	// Waypoint is the index in Switches of the switch that satisfies the policy.
+	// The first segment ends there and the second begins.
+	Waypoint int
+	// Unvouched has the index in Links of each link that neither end vouches for. No route has fewer.
+	Unvouched []uint32
+}
+
+// Router answers route questions at one version. It is safe for concurrent use.
+type Router struct {
+	graph   *Graph
+	costs   costs.Table
+	version uint64
+	// whole is the router that this one was made from by Avoiding, or itself.
+	whole     *Router
+	admission atomic.Pointer[admission]
+}
+
+// At returns a Router for the given costs, which must cover every link of the graph.
+func (g *Graph) At(c costs.Table) *Router { return g.AtVersion(c, 0) }
+
+// AtVersion is At for a server that is asked about both the newest versions and old ones. The number
+// keeps the old from disturbing the bounds of the new, and has no effect on any answer.
+func (g *Graph) AtVersion(c costs.Table, version uint64) *Router {
+	r := &Router{graph: g, costs: c, version: version}
+	r.whole = r
+	return r
+}
+
+// Avoiding returns a router for the same version, in which some switches and links are down.
+func (r *Router) Avoiding(switches, links []uint32) *Router {
+	g, down := r.graph, slices.Clone(links)
+	for _, sw := range switches {
+		down = append(down, g.linksIn(g.firstArc[sw], g.firstArc[sw+1])...)
+	}
+	return &Router{graph: g, costs: r.costs.Avoiding(down), whole: r.whole}
+}
+
+// Prepare computes the lower bounds for this version and those near it. Without it the first searches
+// are slower, and have that done in the background.
+func (r *Router) Prepare() {
+	m := r.whole.hold()
+	m.mu.RUnlock()
+	m.renewLandmarks()
+	m.renewHubs()
+}
+
+// Route returns the route from src to dst under the plan's policies, or false if there is none.
+func (r *Router) Route(src, dst uint32) (Route, bool) {
+	via, covered := r.graph.Policy(src, dst)
+	return r.find(question{src, dst, via, covered})
+}
+
+// Segment returns the cheapest path from a switch to a segment's target, with
+// no regard to policies, or false if there is none. Every tail of a segment of
+// a Route is the Segment from that switch.
+func (r *Router) Segment(from, target uint32) (Route, bool) {
+	return r.find(question{src: from, dst: target})
+}
+
+// EqualSteps returns every step from a switch that starts a lightest path to a segment's target, by rising link.
+func (r *Router) EqualSteps(at, target uint32) (steps []Step) {
+	r.search(question{src: at, dst: target}, func(s *search) { steps = s.equalSteps() })
+	return steps
+}
+
+func (r *Router) find(q question) (found Route, ok bool) {
+	r.search(q, func(s *search) { found, ok = s.route(), true })
+	return found, ok
+}
+
+// search calls then if the question has an answer.
+func (r *Router) search(q question, then func(*search)) {
+	s := r.begin()
+	defer s.end()
+	if s.run(q) {
+		then(s)
+	}
+}
+
+// hold returns a metric that holds at the router's version, and has locked it for reading.
+func (r *Router) hold() *metric {
+	for a := r.admission.Load(); ; a = nil {
+		if a == nil {
+			a = r.graph.metrics.choose(r.graph, r.costs, r.version)
+			r.admission.Store(a)
+		}
+		if a.metric.mu.RLock(); a.era == a.metric.era {
+			return a.metric
+		}
+		a.metric.mu.RUnlock()
+	}
+}
+
+// begin returns a search that holds a metric still until its end.
+func (r *Router) begin() *search {
+	s := r.graph.searches.Get().(*search)
+	s.metric, s.costs, s.doubt = r.whole.hold(), r.costs, 0
+	if r != r.whole {
+		s.doubt = inexact
+	}
+	return s
+}
+
+func (s *search) end() {
+	s.byHubs.release()
+	s.metric.mu.RUnlock()
+	s.metric, s.costs = nil, costs.Table{}
+	s.byLandmarks.aim(nil, s.question)
+	s.searches.Put(s)
+}

@@ -1,0 +1,68 @@
+package rule
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+)
+
+// Label is what a service's packet carries from one switch to the next. From the top, its bits are:
+//
+//	27  the service
+//	 1  whether the packet is IPv6
+//	 3  the stage
+//	22  the rank, which falls at every hop
+//	11  a salt, which gives each path labels of its own. Its top bit is set, so that the low 20 bits
+//	    are never one of MPLS's reserved labels, and its lowest is a colour that times its removal.
+type Label uint64
+
+const (
+	saltBits, rankBits, stageBits = 11, 22, 3
+
+	stageShift   = saltBits + rankBits
+	familyShift  = stageShift + stageBits
+	serviceShift = familyShift + 1
+
+	// MaxService is the highest service number that a label can hold.
+	MaxService = 1<<(64-serviceShift) - 1
+	// TopRank is above the rank of every label.
+	TopRank = 1 << rankBits
+)
+
+// Stage is the role that a packet has yet to pass through, if any.
+type Stage uint8
+
+// Cleared is the stage of a packet that has met its policy, or has none.
+const Cleared Stage = 0
+
+// Awaiting returns the stage of a packet that has yet to pass a switch of that role.
+func Awaiting(role netfile.Role) Stage { return Stage(1 + slices.Index(netfile.Roles, role)) }
+
+// After returns the stage in which a packet leaves a switch of that role.
+func (s Stage) After(role netfile.Role) Stage {
+	if s == Awaiting(role) {
+		return Cleared
+	}
+	return s
+}
+
+// NewLabel puts a label together. It keeps only the low bits of the salt.
+func NewLabel(service uint32, ipv6 bool, stage Stage, rank, salt uint32) Label {
+	l := Label(service)<<serviceShift | Label(stage)<<stageShift | Label(rank)<<saltBits | Label(salt%(1<<saltBits)) | 1<<(saltBits-1)
+	if ipv6 {
+		l |= 1 << familyShift
+	}
+	return l
+}
+
+// Service returns the number of the label's service, or 0 if the label is none of ours.
+func (l Label) Service() uint32 { return uint32(l >> serviceShift) }
+
+// IPv6 reports whether the packet under the label is IPv6, and not IPv4.
+func (l Label) IPv6() bool { return l>>familyShift&1 == 1 }
+
+// Stage returns what the packet has yet to pass through.
+func (l Label) Stage() Stage { return Stage(l >> stageShift % (1 << stageBits)) }
+
+// Rank returns a number that falls at every hop.
+func (l Label) Rank() uint32 { return uint32(l >> saltBits % TopRank) }

@@ -1,0 +1,118 @@
+// Package rule is the form of the flow entries that carry a service.
+//
+// All are in table 0, and their cookie names the service.
+//
+//	first switch   prefix  ->  push_label, output   (or nothing, which drops; or goto_table 1)
+//	on the way     label   ->  set_label, output
+//	last switch    label   ->  pop_label, goto_table 1
+//
+// Table 1 is the switch's own, and hands packets to its hosts.
+//
+// Two things hold for every rule that is ever derived, at whatever version. It gives a packet a label
+// of lower rank than the one that it came with. And it clears the label's stage only on a switch of the
+// awaited role, and pops only a cleared label. So no mixture of old and new rules can make a packet
+// loop, or deliver one that missed its firewall.
+package rule
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// LocalTable is where a service's last switch sends its packets.
+	LocalTable = 1
+	// IngressPriority is the priority of a first switch's rule, less its prefix's length.
+	IngressPriority = 60000
+	// LabelPriority is that of the others.
+	LabelPriority = 60200
+	// Cookie is the upper half of a rule's cookie. The lower is the service's number.
+	Cookie uint64 = 0xca12 << 48
+	// CookieMask selects the upper half.
+	CookieMask uint64 = 0xffffffff << 32
+)
+
+// Match is what a rule applies to: unlabelled packets for a prefix, or else a label.
+type Match struct {
+	Prefix netip.Prefix
+	Label  Label
+}
+
+// Action is what a rule does. The zero Action drops.
+type Action struct {
+	// Port is where the packet leaves, under the label Next.
+	Port string
+	Next Label
+	// Deliver hands the packet to LocalTable instead.
+	Deliver bool
+}
+
+// Rule is one of a service's flow entries.
+type Rule struct {
+	Service uint32
+	Match
+	Action
+}
+
+// Flow returns the rule as a flow entry.
+func (r Rule) Flow() *pb.Flow {
+	f := &pb.Flow{Priority: r.priority(), Cookie: Cookie | uint64(r.Service)}
+	f.Match = &pb.Match{Prefix: evidence.PrefixBytes(r.Prefix), Label: uint64(r.Label)}
+	output := &pb.Action{Kind: &pb.Action_Output{Output: r.Port}}
+	switch labelled := r.Label != 0; {
+	case r.Deliver:
+		if labelled {
+			f.Actions = []*pb.Action{{Kind: &pb.Action_PopLabel{PopLabel: true}}}
+		}
+		f.Actions = append(f.Actions, &pb.Action{Kind: &pb.Action_GotoTable{GotoTable: LocalTable}})
+	case r.Port == "":
+	case labelled:
+		f.Actions = []*pb.Action{{Kind: &pb.Action_SetLabel{SetLabel: uint64(r.Next)}}, output}
+	default:
+		f.Actions = []*pb.Action{{Kind: &pb.Action_PushLabel{PushLabel: uint64(r.Next)}}, output}
+	}
+	return f
+}
+
+func (m Match) priority() uint32 {
+	if m.Label != 0 {
+		return LabelPriority
+	}
+	return IngressPriority + uint32(m.Prefix.Bits())
+}
+
+// MatchOf returns the match of a rule that would have the flow's table, priority and match, if any would.
+func MatchOf(f *pb.Flow) (Match, bool) {
+	given := f.GetMatch()
+	prefix, err := evidence.ParsePrefix(given.GetPrefix())
+	m := Match{prefix, Label(given.GetLabel())}
+	return m, err == nil && prefix.IsValid() == (m.Label == 0) &&
+		f.Table == 0 && f.Priority == m.priority() && given.InPort == "" && given.Other == ""
+}
+
+// Parse returns the rule that a flow entry is, if it is exactly one.
+func Parse(f *pb.Flow) (Rule, bool) {
+	match, ok := MatchOf(f)
+	r := Rule{Service: uint32(f.GetCookie()), Match: match}
+	if !ok || f.Cookie&CookieMask != Cookie || r.Label != 0 && r.Label.Service() != r.Service {
+		return Rule{}, false
+	}
+	if len(f.Actions) > 0 {
+		first, last := f.Actions[0], f.Actions[len(f.Actions)-1]
+		r.Action = Action{last.GetOutput(), Label(first.GetPushLabel() | first.GetSetLabel()), last.GetGotoTable() != 0}
+	}
+	return r, slices.EqualFunc(f.Actions, r.Flow().Actions, sameAction)
+}
+
+func sameAction(a, b *pb.Action) bool {
+	switch b.Kind.(type) {
+	case *pb.Action_PushLabel:
+		return a.GetPushLabel() == b.GetPushLabel() && a.GetPushLabel() != 0
+	case *pb.Action_SetLabel:
+		return a.GetSetLabel() == b.GetSetLabel() && a.GetSetLabel() != 0
+	}
+	return a.GetOutput() == b.GetOutput() && a.GetPopLabel() == b.GetPopLabel() && a.GetGotoTable() == b.GetGotoTable()
+}

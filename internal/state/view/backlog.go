@@ -1,0 +1,273 @@
+package view
+
+import (
+	"iter"
+	"runtime"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Limits on what one switch, or its stolen key, may add to the view. An
+// observation past them is superseded, so that the stream still moves.
+const (
+	// MaxPorts does not apply to ports in the planned wiring.
+	MaxPorts = 4096
+	// MaxFlowBytes is room for about a million usual flows.
+	MaxFlowBytes = 32 << 20
+)
+
+// backlog holds reports that have been judged, until they are written. It is a merkle.Groups with a
+// group for each switch.
+type backlog struct {
+	tasks      []task
+	statements []statement
+	work       evidence.Work
+	// order holds a switch and the index of one of its tasks in each number.
+	order  []uint64
+	groups []group
+
+	plan       *plan.Plan
+	wantsWires bool
+	// last is the report whose superseded observations are wanted, and fullFlows lists its flows that had no room.
+	last      *evidence.Entry
+	fullFlows []int
+}
+
+// task is something to write under one switch: its own report, or else its end of a neighbour's link-up.
+type task struct {
+	entry *evidence.Entry
+	time  int64
+	// statement is the index of its first statement.
+	statement int
+}
+
+// statement is what an observation says of one port, and what became of that.
+type statement struct {
+	port, old fact.Port
+	wire      wire
+	// paired means that the next statement is the link's other end. A void one has lapsed.
+	paired, void, stored bool
+}
+
+// span returns the number of statements in the observation that starts with s.
+func (s *statement) span() int {
+	if s.paired {
+		return 2
+	}
+	return 1
+}
+
+func (s *statement) standing() *fact.Port {
+	if s.stored {
+		return &s.port
+	}
+	return &s.old
+}
+
+type group struct {
+	sw     ident.Switch
+	prefix [fact.SwitchPrefixSize]byte
+	order  []uint64
+}
+
+func (b *backlog) addTask(sw ident.Switch, t task) {
+	b.order = append(b.order, uint64(sw)<<32|uint64(len(b.tasks)))
+	b.tasks = append(b.tasks, t)
+}
+
+// sort makes the groups. Each switch's tasks keep their order.
+func (b *backlog) sort() {
+	slices.Sort(b.order)
+	for rest := b.order; len(rest) > 0; {
+		sw, n := ident.Switch(rest[0]>>32), 1
+		for n < len(rest) && rest[n]>>32 == rest[0]>>32 {
+			n++
+		}
+		b.groups, rest = append(b.groups, group{sw, fact.SwitchPrefix(sw), rest[:n]}), rest[n:]
+	}
+}
+
+func (b *backlog) workers() int {
+	if b.work < 2*workPerWorker {
+		return 1
+	}
+	return min(int(b.work/workPerWorker), runtime.GOMAXPROCS(0))
+}
+
+// spareBacklogs saves making a backlog for each block. A sync.Pool would keep one for each core, and
+// lose the large ones between bursts.
+var spareBacklogs = make(chan *backlog, 2)
+
+func takeBacklog() *backlog {
+	select {
+	case b := <-spareBacklogs:
+		return b
+	default:
+		return new(backlog)
+	}
+}
+
+func (b *backlog) release() {
+	clear(b.tasks)
+	clear(b.statements)
+	*b = backlog{tasks: b.tasks[:0], statements: b.statements[:0], order: b.order[:0], groups: b.groups[:0]}
+	select {
+	case spareBacklogs <- b:
+	default:
+	}
+}
+
+func (b *backlog) Len() int { return len(b.groups) }
+
+func (b *backlog) Prefix(i int) []byte { return b.groups[i].prefix[:] }
+
+// Edit writes one switch's tasks.
+func (b *backlog) Edit(i int, batch *merkle.Batch) {
+	g := &b.groups[i]
+	w := writer{backlog: b, batch: batch, sw: g.sw}
+	for _, o := range g.order {
+		if t := &b.tasks[uint32(o)]; t.entry != nil {
+			w.report(t)
+		} else {
+			w.restate(&b.statements[t.statement])
+		}
+	}
+	if w.reported {
+		batch.Put(fact.AppendStreamKey(w.key[:0], w.sw), w.stream.Append(w.value[:0]))
+	}
+}
+
+// ownStatements yields the statements of a task that are about its own switch.
+func (b *backlog) ownStatements(t *task) iter.Seq[*statement] {
+	return func(yield func(*statement) bool) {
+		count, next := 1, t.statement
+		if t.entry != nil {
+			count = len(t.entry.Report.Statements)
+		}
+		for ; count > 0 && yield(&b.statements[next]); count-- {
+			next += b.statements[next].span()
+		}
+	}
+}
+
+// findWires looks up the planned links at the ports that some groups speak of.
+func (b *backlog) findWires(lo, hi int) {
+	var (
+		searches [32]plan.LinkSearch
+		asking   [len(searches)]*statement
+		n        int
+	)
+	find := func() {
+		b.plan.FindLinks(searches[:n])
+		for i, s := range asking[:n] {
+			s.wire = wire{searches[i].ID, searches[i].Found}
+		}
+		n = 0
+	}
+	for _, g := range b.groups[lo:hi] {
+		for _, o := range g.order {
+			for s := range b.ownStatements(&b.tasks[uint32(o)]) {
+				asking[n], searches[n].Switch, searches[n].Port = s, g.sw, s.port.Name
+				if n++; n == len(searches) {
+					find()
+				}
+			}
+		}
+	}
+	find()
+}
+
+// superseded appends the indexes of the last report's observations that were set aside.
+func (b *backlog) superseded(list []int) []int {
+	i := len(b.tasks) - 1
+	for b.tasks[i].entry == nil {
+		i--
+	}
+	list = append(list, b.fullFlows...)
+	rest := b.statements[b.tasks[i].statement:]
+	for _, s := range b.last.Report.Statements {
+		if !anyStored(rest[:rest[0].span()]) {
+			list = append(list, s.Index)
+		}
+		rest = rest[rest[0].span():]
+	}
+	slices.Sort(list)
+	return list
+}
+
+// writer edits the records of one switch.
+type writer struct {
+	*backlog
+	batch *merkle.Batch
+	sw    ident.Switch
+	// stream has been read once reported is set.
+	stream   fact.Stream
+	reported bool
+	// Scratch, large enough for all but unusual flows.
+	key   [keyRoom]byte
+	value [2 * keyRoom]byte
+}
+
+func (w *writer) report(t *task) {
+	r, stream := t.entry.Report, &w.stream
+	if !w.reported {
+		w.stream, w.reported = streamIn(w.batch.Uncommitted(), w.sw), true
+	}
+	if r.Seq == 0 {
+		stream.Generation, stream.Hash = r.Generation, ident.Hash{}
+		copy(stream.Nonce[:], r.Nonce)
+	}
+	stream.Position, stream.Hash, stream.Time = r.Position, evidence.Chain(stream.Hash, t.entry.Digest), t.time
+	for s := range w.ownStatements(t) {
+		w.restate(s)
+	}
+	for i, o := range r.FlowChanges() {
+		if !w.changeFlows(o) && t.entry == w.last {
+			w.fullFlows = append(w.fullFlows, i)
+		}
+	}
+}
+
+// restate stores a statement if it is its port's newest.
+func (w *writer) restate(s *statement) {
+	if s.void {
+		return
+	}
+	s.old = portIn(w.batch.Uncommitted(), w.sw, s.port.Name)
+	s.stored = s.port.Compare(s.old.Counter) > 0 && (s.old.Counter != fact.Counter{} || w.hasRoomFor(s.port.Name))
+	if s.stored {
+		w.batch.Put(fact.AppendPortKey(w.key[:0], w.sw, s.port.Name), s.port.Append(w.value[:0]))
+	}
+}
+
+func (w *writer) hasRoomFor(port string) bool {
+	_, planned := w.plan.LinkAt(w.sw, port)
+	return planned || w.batch.Uncommitted().Count(merkle.Prefix(fact.AppendPortKey(nil, w.sw, ""))) < MaxPorts
+}
+
+func (w *writer) changeFlows(o *pb.Observation) (applied bool) {
+	count, size := w.batch.Uncommitted().Len(), w.batch.Uncommitted().Size()
+	switch kind := o.Kind.(type) {
+	case *pb.Observation_FlowSet:
+		key, value := fact.AppendFlowKey(w.key[:0], w.sw, kind.FlowSet), fact.AppendFlow(w.value[:0], kind.FlowSet)
+		if w.stream.FlowBytes >= MaxFlowBytes {
+			if old, _ := w.batch.Get(key); len(value) > len(old) {
+				return false
+			}
+		}
+		w.batch.Put(key, value)
+	case *pb.Observation_FlowDelete:
+		w.batch.Delete(fact.AppendFlowKey(w.key[:0], w.sw, kind.FlowDelete))
+	case *pb.Observation_FlowsClear:
+		w.batch.DeletePrefix(fact.AppendFlowPrefix(w.key[:0], w.sw))
+	}
+	w.stream.Flows += int64(w.batch.Uncommitted().Len() - count)
+	w.stream.FlowBytes += w.batch.Uncommitted().Size() - size
+	return true
+}

@@ -1,0 +1,148 @@
+package view
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/accuse"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// The reasons for which an entry is refused, besides a fault in its form.
+var (
+	// ErrReplayed is for an entry whose turn has passed.
+	ErrReplayed = errors.New("already committed or overtaken")
+	// ErrGap is for a report whose turn has not come.
+	ErrGap = errors.New("not next in its stream")
+	// ErrNotEnrolled is for a party or a key that the plan does not allow to speak.
+	ErrNotEnrolled = errors.New("not enrolled")
+	// ErrForged is for a signature that its claimed signer did not make.
+	ErrForged = errors.New("forged signature")
+)
+
+// Screen returns nil if e may commit on this view, at once or after earlier
+// reports of its stream. It checks no signature.
+func (s *state) Screen(e *evidence.Entry) error {
+	switch e.Kind {
+	case evidence.KindReport:
+		return s.screenReport(e.Report, s.progress.at(e.Report.Switch))
+	case evidence.KindRejoin:
+		return s.screenRejoin(e.Rejoin)
+	case evidence.KindProof:
+		_, err := s.screenProof(e)
+		return err
+	default:
+		return s.screenChange(e.Body)
+	}
+}
+
+func (s *state) screenReport(r *evidence.Report, stream progress) error {
+	enrolled := s.plan.Switch(r.Switch)
+	switch {
+	case enrolled == nil:
+		return fmt.Errorf("switch number %d: %w", r.Switch, ErrNotEnrolled)
+	case r.Compare(stream.Position) <= 0:
+		return s.reportError(r, ErrReplayed)
+	case enrolled.Revoked:
+		return s.reportError(r, fmt.Errorf("the switch is revoked: %w", ErrNotEnrolled))
+	case r.Generation != enrolled.Generation:
+		return s.reportError(r, fmt.Errorf("its key is of generation %d, not %d: %w", r.Generation, enrolled.Generation, ErrNotEnrolled))
+	case r.Boot == stream.Boot && r.Generation != stream.Generation:
+		return s.reportError(r, errors.New("a new key must start a new boot"))
+	}
+	for _, l := range r.Links {
+		if s.plan.SwitchKey(ident.Switch(l.Peer.Switch), l.Peer.Generation) == nil {
+			return s.reportError(r, fmt.Errorf("a link-up names key %d of switch number %d: %w", l.Peer.Generation, l.Peer.Switch, ErrNotEnrolled))
+		}
+	}
+	return nil
+}
+
+func (s *state) reportError(r *evidence.Report, cause error) error {
+	name := fmt.Sprint("number ", r.Switch)
+	if enrolled := s.plan.Switch(r.Switch); enrolled != nil {
+		name = enrolled.Name
+	}
+	return fmt.Errorf("report %d of boot %d of switch %s: %w", r.Seq, r.Boot, name, cause)
+}
+
+func (s *state) screenRejoin(r *pb.Rejoin) error {
+	standing, ok := s.standings[ident.Member(r.Member)]
+	switch {
+	case !ok:
+		return fmt.Errorf("rejoin of controller %d: %w", r.Member, ErrNotEnrolled)
+	case r.Replaces != standing.Incarnation:
+		return fmt.Errorf("rejoin of controller %d: %w", r.Member, ErrReplayed)
+	case r.Incarnation == r.Replaces:
+		return fmt.Errorf("the rejoin of controller %d names no new incarnation", r.Member)
+	}
+	return nil
+}
+
+func (s *state) screenProof(e *evidence.Entry) (accuse.Claim, error) {
+	c, err := accuse.ClaimOf(e)
+	if err != nil {
+		return c, err
+	}
+	switch standing, ok := s.standings[c.Member]; {
+	case !ok:
+		return c, fmt.Errorf("proof against controller %d: %w", c.Member, ErrNotEnrolled)
+	case standing.Convicted || c.Pardon != standing.Pardon:
+		return c, fmt.Errorf("proof against controller %d, which is convicted or pardoned: %w", c.Member, ErrReplayed)
+	}
+	return c, nil
+}
+
+// Verify checks every signature in the entries, and returns a verdict for each.
+// The verdicts hold for any view whose plan has the same hash. A forgery costs many
+// times what a good signature does (see keys.Batch), so keep different senders' entries apart.
+func (v *View) Verify(entries []*evidence.Entry) []error {
+	verdicts := make([]error, len(entries))
+	cluster := v.plan.Cluster()
+	v.warmKeys(entries)
+	var batch keys.Batch[keys.Switch]
+	for i, e := range entries {
+		r := e.Report
+		if r == nil {
+			verdicts[i] = v.verifyOther(e)
+			continue
+		}
+		batch.Add(v.plan.SwitchKey(r.Switch, r.Generation), keys.Report, cluster, e.Digest, e.Signature)
+		for _, l := range r.Links {
+			batch.Add(v.plan.SwitchKey(ident.Switch(l.Peer.Switch), l.Peer.Generation), keys.LinkStatement, cluster, l.Digest, l.Countersignature)
+		}
+	}
+	valid := batch.Verify()
+	for i, e := range entries {
+		if r := e.Report; r != nil {
+			switch bad := slices.Index(valid[:1+len(r.Links)], false); {
+			case bad == 0:
+				verdicts[i] = v.reportError(r, ErrForged)
+			case bad > 0:
+				verdicts[i] = v.reportError(r, fmt.Errorf("the other end of port %q: %w", r.Links[bad-1].Own.Port, ErrForged))
+			}
+			valid = valid[1+len(r.Links):]
+		}
+	}
+	return verdicts
+}
+
+func (v *View) verifyOther(e *evidence.Entry) error {
+	switch e.Kind {
+	case evidence.KindRejoin:
+		if !v.plan.ControllerKey(ident.Member(e.Rejoin.Member)).Verify(keys.Rejoin, v.plan.Cluster(), e.Digest, e.Signature) {
+			return fmt.Errorf("rejoin of controller %d: %w", e.Rejoin.Member, ErrForged)
+		}
+		return nil
+	case evidence.KindProof:
+		_, err := accuse.Verify(v.plan, e)
+		return cmp.Or(err, accuse.CheckBare(e))
+	default:
+		return v.plan.VerifyChange(e.Body)
+	}
+}

@@ -1,0 +1,92 @@
+package view
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+)
+
+const (
+	// switchesPerWorker is the fewest switches whose links repay another core.
+	switchesPerWorker = 256
+	// switchesAtOnce have about as many links as one warming can take.
+	switchesAtOnce = 12
+)
+
+// DeriveLinks works out the costs and the quarantine of a view that came from a tree, on all cores.
+// Whatever first needs them does that otherwise, and waits some tens of milliseconds.
+func (v *View) DeriveLinks() { v.linked() }
+
+func (v *View) linked() *links {
+	if v.links.Load() == nil {
+		v.deriving.Do(func() { v.links.Store(v.deriveLinks()) })
+	}
+	return v.links.Load()
+}
+
+func (v *View) deriveLinks() *links {
+	switches := v.plan.NumSwitches()
+	usable := make([]uint32, v.plan.NumLinks())
+	quarantined := make([][]fact.Link, min(runtime.GOMAXPROCS(0), 1+switches/switchesPerWorker))
+	var (
+		wg    sync.WaitGroup
+		taken atomic.Int64
+	)
+	for w := range quarantined {
+		wg.Go(func() {
+			var ups []fact.Port
+			for end := int(taken.Add(switchesAtOnce)); end-switchesAtOnce < switches; end = int(taken.Add(switchesAtOnce)) {
+				ups = v.appendLowerUps(ups[:0], end-switchesAtOnce, min(end, switches))
+				quarantined[w] = v.judgeUps(ups, usable, quarantined[w])
+			}
+		})
+	}
+	wg.Wait()
+
+	table, list := costs.New(len(usable)).Edit(), merkle.Tree{}.Edit()
+	for id, cost := range usable {
+		table.Set(uint32(id), cost)
+	}
+	v.noteUnvouched(table)
+	for _, l := range slices.Concat(quarantined...) {
+		list.Put(portKey(l.A.End), portKey(l.B.End))
+	}
+	return &links{table.Table(), list.Commit()}
+}
+
+// appendLowerUps appends the ports of some switches that say that they are the lower end of a link.
+func (v *View) appendLowerUps(ups []fact.Port, from, to int) []fact.Port {
+	for sw := ident.Switch(from); int(sw) < to; sw++ {
+		for p := range v.Ports(sw) {
+			if p.SaysUp() && p.Peer.Switch >= sw {
+				ups = append(ups, p)
+			}
+		}
+	}
+	return ups
+}
+
+// judgeUps sorts the ports' links into usable and quarantined.
+func (v *View) judgeUps(ups []fact.Port, usable []uint32, quarantined []fact.Link) []fact.Link {
+	v.tree.Warm(func(hints *merkle.Hints) {
+		var key [keyRoom]byte
+		for i := 0; i < len(ups) && hints.Add(fact.AppendPortKey(key[:0], ups[i].Peer.Switch, ups[i].Peer.Name)); {
+			i++
+		}
+	})
+	for i := range ups {
+		switch l, w := v.judgeUp(&ups[i]); {
+		case l.Status() == fact.Usable:
+			usable[w.id] = l.Cost()
+		case l.Status().Quarantined():
+			quarantined = append(quarantined, l)
+		}
+	}
+	return quarantined
+}

@@ -1,0 +1,147 @@
+package view
+
+import (
+	"cmp"
+	"iter"
+	"runtime"
+
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// A report follows some forty pointers into memory that no cache holds, and waiting for each in turn
+// would be most of its cost. So each step of applying first fetches what many reports will need, one
+// level of pointers at a time. Nothing here changes a result.
+
+const (
+	// hintedTasks and hintedFlows bound the hints for one switch and one report. Further keys
+	// mostly lie near those.
+	hintedTasks, hintedFlows = 32, 4
+	// hintedBytes holds the whole of a report of one update.
+	hintedBytes = 128
+)
+
+// Expect makes the Apply of these entries faster, if it comes soon. It ranges over them several times.
+func (ed *Editor) Expect(entries iter.Seq[*evidence.Entry]) {
+	for e := range entries {
+		e.Prefetch()
+	}
+	for e := range entries {
+		if r := e.Report; r != nil {
+			prefetch.First(r.Links)
+			ed.warmSwitch(r.Switch)
+		}
+	}
+	for e := range entries {
+		if r := e.Report; r != nil {
+			if ed.warmEnrolment(r.Switch); len(r.Links) > 0 {
+				ed.warmSwitch(ident.Switch(r.Links[0].Peer.Switch))
+			}
+		}
+	}
+	for e := range entries {
+		if r := e.Report; r != nil && len(r.Links) > 0 {
+			ed.warmEnrolment(ident.Switch(r.Links[0].Peer.Switch))
+		}
+	}
+}
+
+func (s *state) warmSwitch(sw ident.Switch) {
+	s.plan.PrefetchSwitch(sw)
+	s.progress.Prefetch(uint32(sw))
+}
+
+// warmEnrolment follows warmSwitch.
+func (s *state) warmEnrolment(sw ident.Switch) {
+	prefetch.Value(s.plan.Switch(sw))
+	s.progress.PrefetchChange(uint32(sw))
+}
+
+// warmKeys fetches the reports' signatures and their signers' keys.
+func (v *View) warmKeys(entries []*evidence.Entry) {
+	for _, e := range entries {
+		prefetch.First(e.Signature)
+	}
+	for _, e := range entries {
+		if r := e.Report; r != nil {
+			if key := v.plan.SwitchKey(r.Switch, r.Generation); key != nil {
+				runtime.KeepAlive(key.Public())
+			}
+			prefetch.First(r.Links)
+		}
+	}
+}
+
+// WarmStreams makes proofs of these switches' streams faster, if they come soon and on this goroutine.
+// It heeds the first few hundred.
+func (v *View) WarmStreams(switches iter.Seq[ident.Switch]) {
+	v.tree.Warm(func(hints *merkle.Hints) {
+		var key [keyRoom]byte
+		for sw := range switches {
+			if !hints.Add(fact.AppendStreamKey(key[:0], sw)) {
+				return
+			}
+		}
+	})
+}
+
+// eachHinted visits the first tasks of some groups.
+func (b *backlog) eachHinted(lo, hi int, visit func(ident.Switch, *task)) {
+	for _, g := range b.groups[lo:hi] {
+		for _, o := range g.order[:min(len(g.order), hintedTasks)] {
+			visit(g.sw, &b.tasks[uint32(o)])
+		}
+	}
+}
+
+// Prepare finds the wires of some switches' statements, and lists the keys that their tasks will write.
+func (b *backlog) Prepare(lo, hi int, hints *merkle.Hints) {
+	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) { prefetch.Value(t) })
+	b.eachHinted(lo, hi, func(sw ident.Switch, t *task) {
+		if b.plan.PrefetchSwitch(sw); t.entry != nil {
+			t.entry.Prefetch()
+		}
+		prefetch.First(b.statements[t.statement:])
+	})
+	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) {
+		if t.entry != nil {
+			prefetch.All(t.entry.Body[:min(len(t.entry.Body), hintedBytes)])
+		} else {
+			prefetch.Text(b.statements[t.statement].port.Name)
+		}
+	})
+	if b.wantsWires {
+		b.findWires(lo, hi)
+	}
+	var key [keyRoom]byte
+	streamed := ^ident.Switch(0)
+	b.eachHinted(lo, hi, func(sw ident.Switch, t *task) {
+		if t.entry == nil || len(t.entry.Report.Statements) > 0 {
+			hints.Add(fact.AppendPortKey(key[:0], sw, b.statements[t.statement].port.Name))
+		}
+		if t.entry == nil {
+			return
+		}
+		if sw != streamed {
+			streamed = sw
+			hints.Add(fact.AppendStreamKey(key[:0], sw))
+		}
+		for i, o := range t.entry.Report.FlowChanges() {
+			if !hints.Add(appendChangedKey(key[:0], sw, o)) || i+1 >= hintedFlows {
+				break
+			}
+		}
+	})
+}
+
+// appendChangedKey appends the key of the flow that an observation sets or deletes, or else the prefix of all.
+func appendChangedKey(dst []byte, sw ident.Switch, o *pb.Observation) []byte {
+	if f := cmp.Or(o.GetFlowSet(), o.GetFlowDelete()); f != nil {
+		return fact.AppendFlowKey(dst, sw, f)
+	}
+	return fact.AppendFlowPrefix(dst, sw)
+}

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"path/filepath"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+)
+
+// The files of a data folder, beside the log's segments.
+const (
+	ownerFile    = "owner"
+	lockFile     = "lock"
+	sealFile     = "seal"
+	snapshotFile = "snapshot"
+)
+
+// The owner file is one line of text, and then that line's CRC-32 on a second.
+const (
+	folderFormat = 1
+	ownerPrefix  = "cairn data folder, format %d"
+	ownerLine    = ownerPrefix + ", member %d of cluster %x"
+)
+
+// ErrForeign refuses a folder that belongs to another controller or cluster.
+var ErrForeign = errors.New("the data folder is not this controller's")
+
+var errBadOwner = errors.New("the owner file is damaged")
+
+// Owner says whose a data folder is.
+type Owner struct {
+	Cluster ident.Cluster
+	Member  ident.Member
+}
+
+func checkedLine(line string) string {
+	return fmt.Sprintf("%s\n%08x\n", line, crc32.ChecksumIEEE([]byte(line)))
+}
+
+func (o Owner) save(disk vfs.FS, dir string) error {
+	line := fmt.Sprintf(ownerLine, folderFormat, o.Member, o.Cluster[:])
+	return vfs.WriteBytes(disk, filepath.Join(dir, ownerFile), []byte(checkedLine(line)))
+}
+
+// ReadOwner returns the owner of a data folder.
+func ReadOwner(disk vfs.FS, dir string) (Owner, error) {
+	content, err := vfs.ReadFile(disk, filepath.Join(dir, ownerFile))
+	if err != nil {
+		return Owner{}, err
+	}
+	line, _, _ := strings.Cut(string(content), "\n")
+	if checkedLine(line) != string(content) {
+		return Owner{}, errBadOwner
+	}
+	var (
+		format  int
+		o       Owner
+		cluster []byte
+	)
+	_, err = fmt.Sscanf(line, ownerLine, &format, &o.Member, &cluster)
+	if format > folderFormat {
+		return Owner{}, fmt.Errorf("folder format %d needs a newer release; this one reads format %d", format, folderFormat)
+	}
+	if err != nil || len(cluster) != len(o.Cluster) {
+		return Owner{}, errBadOwner
+	}
+	o.Cluster = ident.Cluster(cluster)
+	return o, nil
+}
+
+// admit refuses what belongs to another.
+func (o Owner) admit(found Owner) error {
+	switch {
+	case found.Cluster != o.Cluster:
+		return fmt.Errorf("%w: it is of cluster %.12s, not %.12s", ErrForeign, found.Cluster, o.Cluster)
+	case found.Member != o.Member:
+		return fmt.Errorf("%w: it is of member %d, not %d", ErrForeign, found.Member, o.Member)
+	}
+	return nil
+}

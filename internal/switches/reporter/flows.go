@@ -1,0 +1,206 @@
+package reporter
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// flowWindow is the part of the window that flows may fill. The rest is kept for links.
+	flowWindow = evidence.Window * 3 / 4
+	// maxUnconfirmedFlows bounds the work that a link change may find ahead of it in the stream.
+	maxUnconfirmedFlows = 16 * evidence.MaxObservations
+	// maxQueuedDeletes bounds the queue, whose other changes are at most one for each flow in the table.
+	maxQueuedDeletes = 1 << 16
+)
+
+// Flow is a well-formed flow, encoded as the view holds it, so that equal flows have equal bytes.
+type Flow struct{ key, value string }
+
+// NewFlow checks and encodes a flow.
+func NewFlow(f *pb.Flow) (Flow, error) {
+	if err := evidence.CheckFlow(f); err != nil {
+		return Flow{}, err
+	}
+	return encodeFlow(f), nil
+}
+
+func encodeFlow(f *pb.Flow) Flow {
+	key := fact.AppendFlowKey(make([]byte, 0, 96), 0, f)
+	both := string(fact.AppendFlow(key, f))
+	return Flow{both[:len(key)], both[len(key):]}
+}
+
+// flowTable is the switch's flows, and the changes to them that are not signed yet.
+type flowTable struct {
+	entries map[string]flowEntry
+	// queue is oldest first, and queued finds a flow's change in it.
+	queue   []*flowChange
+	queued  map[string]*flowChange
+	deletes int
+	// clear says that the next report must empty the certified table first.
+	clear bool
+	// unconfirmed counts the flow changes in the window.
+	unconfirmed int
+	// listings numbers the driver's listings.
+	listings uint32
+}
+
+type flowEntry struct {
+	value string
+	// listed is the last listing that had the flow, and surveyed the last survey that need not
+	// report it.
+	listed, surveyed uint32
+}
+
+// flowChange is a flow to set or delete. One with no flow only carries tags through the queue.
+type flowChange struct {
+	Flow
+	gone bool
+	tags []Tag
+}
+
+func (t *flowTable) idle() bool { return len(t.queue) == 0 && !t.clear }
+
+// SetFlow takes a flow that was added, or that replaced another.
+func (m *Machine) SetFlow(now time.Time, f Flow, tag Tag) {
+	m.now = now
+	if e, ok := m.flows.entries[f.key]; !ok || e.value != f.value || tag != 0 {
+		m.putFlow(f, tag)
+	}
+}
+
+// DeleteFlow takes the removal of the flow with f's table, priority and match.
+func (m *Machine) DeleteFlow(now time.Time, f Flow, tag Tag) {
+	m.now = now
+	if _, ok := m.flows.entries[f.key]; ok || tag != 0 {
+		delete(m.flows.entries, f.key)
+		m.queueFlow(f, true, tag)
+	}
+}
+
+func (m *Machine) putFlow(f Flow, tag Tag) {
+	m.flows.entries[f.key] = flowEntry{f.value, m.flows.listings, m.survey.number}
+	m.queueFlow(f, false, tag)
+}
+
+// List takes the switch's whole state. Ports must have passed CheckPort.
+func (m *Machine) List(now time.Time, ports []Port, flows iter.Seq[Flow]) {
+	m.now = now
+	m.listPorts(ports)
+	t := &m.flows
+	t.listings++
+	for f := range flows {
+		if e, ok := t.entries[f.key]; ok && e.value == f.value {
+			e.listed = t.listings
+			t.entries[f.key] = e
+		} else {
+			m.putFlow(f, 0)
+		}
+	}
+	for _, f := range t.matching(func(e flowEntry) bool { return e.listed != t.listings }) {
+		m.DeleteFlow(now, f, 0)
+	}
+}
+
+// matching returns the chosen flows in the order of their keys.
+func (t *flowTable) matching(chosen func(flowEntry) bool) []Flow {
+	var flows []Flow
+	for key, e := range t.entries {
+		if chosen(e) {
+			flows = append(flows, Flow{key, e.value})
+		}
+	}
+	slices.SortFunc(flows, func(a, b Flow) int { return strings.Compare(a.key, b.key) })
+	return flows
+}
+
+func (m *Machine) queueFlow(f Flow, gone bool, tag Tag) {
+	t := &m.flows
+	if !m.stream.booted {
+		m.survey.tags = appendTag(m.survey.tags, tag)
+		return
+	}
+	c := t.queued[f.key]
+	if c == nil {
+		c = new(flowChange)
+		t.queued[f.key], t.queue = c, append(t.queue, c)
+	}
+	t.count(c, -1)
+	c.Flow, c.gone, c.tags = f, gone, appendTag(c.tags, tag)
+	if t.count(c, +1); t.deletes > maxQueuedDeletes {
+		m.forgetFlowChanges()
+		m.startSurvey()
+	}
+}
+
+func (t *flowTable) count(c *flowChange, delta int) {
+	if c.gone {
+		t.deletes += delta
+	}
+}
+
+// forgetFlowChanges leaves the queue's work, and its tags, to the next survey.
+func (m *Machine) forgetFlowChanges() {
+	t := &m.flows
+	for _, c := range t.queue {
+		m.survey.tags = append(m.survey.tags, c.tags...)
+	}
+	t.queue, t.queued, t.deletes, t.clear = nil, map[string]*flowChange{}, 0, false
+}
+
+func (m *Machine) draftFlows(d *draft) {
+	t, window := &m.flows, m.stream.window
+	if t.idle() || len(window) >= flowWindow || t.unconfirmed >= maxUnconfirmedFlows {
+		return
+	}
+	if t.clear {
+		if !d.add(&pb.Observation{Kind: &pb.Observation_FlowsClear{FlowsClear: &pb.FlowsClear{}}}) {
+			return
+		}
+		t.clear = false
+	}
+	for ; len(t.queue) > 0; t.queue = t.queue[1:] {
+		c := t.queue[0]
+		if c.key != "" {
+			if !d.add(c.observation()) {
+				break
+			}
+			d.flows++
+			t.count(c, -1)
+			delete(t.queued, c.key)
+		}
+		switch t.queue[0] = nil; {
+		case len(d.observations) > 0:
+			d.tags = append(d.tags, c.tags...)
+		case len(window) > 0:
+			last := window[len(window)-1]
+			last.tags = append(last.tags, c.tags...)
+		default:
+			m.certify(c.tags...)
+		}
+	}
+	t.unconfirmed += d.flows
+	if len(t.queue) == 0 && d.flows > 1 {
+		// A map never shrinks, and a whole table has just passed through this one.
+		t.queue, t.queued = nil, map[string]*flowChange{}
+	}
+}
+
+func (c *flowChange) observation() *pb.Observation {
+	f, err := fact.DecodeFlow([]byte(c.key), []byte(c.value))
+	if err != nil {
+		panic("reporter: a flow that was encoded here does not decode: " + err.Error())
+	}
+	if c.gone {
+		f.Actions, f.Cookie = nil, 0
+		return &pb.Observation{Kind: &pb.Observation_FlowDelete{FlowDelete: f}}
+	}
+	return &pb.Observation{Kind: &pb.Observation_FlowSet{FlowSet: f}}
+}

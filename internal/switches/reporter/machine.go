@@ -1,0 +1,172 @@
+package reporter
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Config is what a Machine needs.
+type Config struct {
+	Key     keys.Private[keys.Switch]
+	Lineage *cert.Lineage
+	// Observer may be nil. The machine calls it directly.
+	Observer Observer
+	// KeepAlive is the time between keep-alives on each link, or 0 for none.
+	KeepAlive time.Duration
+	// Certificates may be nil.
+	Certificates *receipt.Cache
+	// Installs asks the homes for decisions, which the driver handles itself.
+	Installs bool
+	// Fences asks for Effects.Trusted.
+	Fences bool
+	// Seed is the source of nonces and jitter. It must be secret, and new at every start.
+	Seed [32]byte
+}
+
+// Effects is what the driver must do. Its slices are good until the next call of the machine, and
+// the messages and frames in them for ever.
+type Effects struct {
+	// Send is in order for each home. If a message is lost, the driver must call Disconnected.
+	Send   []Envelope
+	Frames []Frame
+	// Homes, if not nil, lists the controllers to keep connections to from now on.
+	Homes []*cert.Member
+	// Lineage, if not nil, has grown and should be stored.
+	Lineage *cert.Lineage
+	// Trusted, if not nil, names in order the ports that face their planned neighbour, if that is not revoked.
+	Trusted []string
+	// List asks for a call of Machine.List. The first Flush does.
+	List bool
+	// Wake is when to call Flush if nothing happens sooner.
+	Wake time.Time
+}
+
+// Envelope is a message and the home that it is for.
+type Envelope struct {
+	To      ident.Member
+	Message *pb.SwitchMessage
+}
+
+// Frame is an encoded pb.LinkFrame and the port to send it from.
+type Frame struct {
+	Port string
+	Data []byte
+}
+
+// Machine is one switch's agent without its clock and sockets. One goroutine drives it.
+type Machine struct {
+	config       Config
+	observer     Observer
+	lineage      *cert.Lineage
+	entropy      *rand.ChaCha8
+	random       *rand.Rand
+	started, now time.Time
+	out          Effects
+
+	stream stream
+	homes  homeSet
+	ports  portSet
+	peers  peerSet
+	flows  flowTable
+	survey survey
+	wiring wiringWatch
+}
+
+// New returns a machine that knows nothing of its switch yet.
+func New(now time.Time, config Config) *Machine {
+	m := &Machine{config: config, observer: config.Observer, lineage: config.Lineage, started: now, now: now}
+	if m.observer == nil {
+		m.observer = NopObserver{}
+	}
+	m.entropy = rand.NewChaCha8(config.Seed)
+	m.random = rand.New(m.entropy)
+	m.ports.named, m.peers.keys = map[string]*port{}, map[ident.Switch]peerKey{}
+	m.flows.entries, m.flows.queued = map[string]flowEntry{}, map[string]*flowChange{}
+	m.homes.lonelySince = now
+	m.chooseHomes()
+	m.out.List = true
+	return m
+}
+
+// Flush runs the timers, signs what it may, and returns the effects of all calls since the last Flush.
+func (m *Machine) Flush(now time.Time) Effects {
+	m.now = now
+	m.tickHomes()
+	m.tickPorts()
+	m.askAboutPeers()
+	m.tickSurvey()
+	wiringWake := m.tickWiring()
+	m.tickStream()
+	m.signReports()
+	m.sendReports()
+	out := m.out
+	out.Wake = earliest(m.homesWake(), m.ports.wake, m.surveyWake(), m.streamWake(), wiringWake)
+	m.out = Effects{Send: out.Send[:0], Frames: out.Frames[:0]}
+	return out
+}
+
+// Status returns the machine's state.
+func (m *Machine) Status() Status {
+	s := &m.stream
+	return Status{
+		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.homes.connected(),
+		Starved: m.due(m.starvedAt()),
+		Settled: s.booted && !slices.ContainsFunc(s.window, (*report).holdsChange) && m.ports.unsettled == 0 && m.flows.idle() && !m.survey.active(),
+	}
+}
+
+// Roster returns the newest controllers that the machine knows of.
+func (m *Machine) Roster() *cert.Roster { return m.lineage.Roster() }
+
+// certify tells the observer that the newest known version shows these changes.
+func (m *Machine) certify(tags ...Tag) {
+	for _, tag := range tags {
+		m.observer.Certified(tag, m.stream.newest.version)
+	}
+}
+
+// after returns a time between half of d and one and a half times d from now.
+func (m *Machine) after(d time.Duration) time.Time {
+	return m.now.Add(d/2 + time.Duration(m.random.Int64N(int64(d))))
+}
+
+// due reports whether t is set and has come.
+func (m *Machine) due(t time.Time) bool { return !t.IsZero() && !m.now.Before(t) }
+
+// atMostEvery reports whether d has passed since *last, and if so sets that to now.
+func (m *Machine) atMostEvery(d time.Duration, last *time.Time) bool {
+	if m.now.Sub(*last) < d {
+		return false
+	}
+	*last = m.now
+	return true
+}
+
+// earliest returns the first of the times that are set.
+func earliest(times ...time.Time) (first time.Time) {
+	for _, t := range times {
+		if !t.IsZero() && (first.IsZero() || t.Before(first)) {
+			first = t
+		}
+	}
+	return first
+}
+
+// doubled returns base, doubled n times, but at most limit.
+func doubled(base time.Duration, n int, limit time.Duration) time.Duration {
+	return min(base<<min(n, 16), limit)
+}
+
+func appendTag(tags []Tag, tag Tag) []Tag {
+	if tag == 0 {
+		return tags
+	}
+	return append(tags, tag)
+}

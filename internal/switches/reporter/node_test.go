@@ -1,0 +1,201 @@
+package reporter_test
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// node is a switch, and the driver of its machine.
+type node struct {
+	reporter.NopObserver
+	world   *world
+	id      ident.Switch
+	key     keys.Private[keys.Switch]
+	lineage *cert.Lineage
+	// machine is nil while the agent is stopped. A dead switch has no light either.
+	machine *reporter.Machine
+	dead    bool
+	flows   map[string]*pb.Flow
+	costs   map[string]reporter.Port
+	homes   []*cert.Member
+	wake    time.Time
+
+	signed   []*evidence.Entry
+	frames   [][]byte
+	sent     int
+	savedBy  ident.Member
+	problems []error
+	// trusted holds each list of ports that the driver was told to trust.
+	trusted [][]string
+}
+
+func (w *world) newNode(id ident.Switch) *node {
+	return &node{
+		world: w, id: id, key: w.Switches[id], lineage: w.Lineage(), flows: map[string]*pb.Flow{},
+		costs: map[string]reporter.Port{"east": {Cost: floor}, "west": {Cost: floor}},
+	}
+}
+
+func (n *node) Signed(_ evidence.Position, raw []byte) {
+	n.signed = append(n.signed, must.Get(evidence.Parse(raw)))
+}
+
+func (n *node) Sent(ident.Member, evidence.Position) { n.sent++ }
+
+func (n *node) Problem(_ ident.Member, err error) { n.problems = append(n.problems, err) }
+
+func (n *node) Saved(r reporter.Receipt) {
+	n.savedBy = r.Home
+	if r.Position.Compare(n.world.View().Position(n.id)) > 0 {
+		n.world.Fatalf("switch %d took a receipt for %v, which has not committed", n.id, r.Position)
+	}
+}
+
+func (n *node) Certified(tag reporter.Tag, _ uint64) {
+	if !n.world.certified[tag].IsZero() {
+		n.world.Fatalf("change %d is certified twice", tag)
+	}
+	n.world.certified[tag] = n.world.now
+}
+
+func (n *node) start() {
+	w := n.world
+	config := reporter.Config{Key: n.key, Lineage: n.lineage, Observer: n, KeepAlive: w.keepAlive, Certificates: &w.cache, Fences: w.fences}
+	binary.BigEndian.PutUint64(config.Seed[:], w.random.Uint64())
+	n.machine, n.wake = reporter.New(w.now, config), time.Time{}
+	n.do(func(*reporter.Machine) {})
+}
+
+func (n *node) stop() {
+	n.machine, n.homes = nil, nil
+	n.connect()
+}
+
+// setDead cuts or restores the power. The switch comes back with no flows.
+func (n *node) setDead(dead bool) {
+	n.dead, n.flows = dead, map[string]*pb.Flow{}
+	if n.stop(); !dead {
+		n.start()
+	}
+	n.eachFibre(func(f *fibre, end int) { f.tell(1-end, 0) })
+}
+
+func (n *node) eachFibre(do func(f *fibre, end int)) {
+	for _, f := range n.world.fibres {
+		if end := slices.Index(f.ends[:], n); end >= 0 {
+			do(f, end)
+		}
+	}
+}
+
+func (n *node) setFlow(i int, out string) reporter.Tag {
+	f, tag := flow(i, out), n.world.tag()
+	n.flows[flowKey(f)] = f
+	n.do(func(m *reporter.Machine) { m.SetFlow(n.world.now, must.Get(reporter.NewFlow(f)), tag) })
+	return tag
+}
+
+func (n *node) deleteFlow(i int) {
+	f, tag := flow(i, "any"), n.world.tag()
+	delete(n.flows, flowKey(f))
+	n.do(func(m *reporter.Machine) { m.DeleteFlow(n.world.now, must.Get(reporter.NewFlow(f)), tag) })
+}
+
+// fill changes the table without telling the agent.
+func (n *node) fill(from, to int, out string) {
+	for i := from; i < to; i++ {
+		n.flows[flowKey(flow(i, out))] = flow(i, out)
+	}
+}
+
+// do makes a call of the machine, and carries out its effects.
+func (n *node) do(call func(*reporter.Machine)) {
+	m, w := n.machine, n.world
+	if m == nil {
+		return
+	}
+	call(m)
+	e := m.Flush(w.now)
+	n.send(e.Frames)
+	for _, envelope := range e.Send {
+		c := n.conn(envelope.To)
+		w.after(hop, func() { c.receive(envelope.Message) })
+	}
+	if e.Trusted != nil {
+		n.trusted = append(n.trusted, e.Trusted)
+	}
+	if e.Lineage != nil {
+		n.lineage = e.Lineage
+	}
+	if !e.Wake.IsZero() && (!n.wake.After(w.now) || e.Wake.Before(n.wake)) {
+		n.wake = e.Wake
+		w.after(max(e.Wake.Sub(w.now), 0), func() { n.do(func(*reporter.Machine) {}) })
+	}
+	if e.List {
+		n.do(n.list)
+	}
+	if e.Homes != nil {
+		n.homes = e.Homes
+		w.after(hop, n.connect)
+	}
+}
+
+func (n *node) send(frames []reporter.Frame) {
+	for _, frame := range frames {
+		if n.frames = append(n.frames, frame.Data); len(frame.Data) > reporter.MaxFrame {
+			n.world.Fatalf("a frame has %d bytes", len(frame.Data))
+		}
+		n.eachFibre(func(f *fibre, end int) {
+			if f.port[end] == frame.Port {
+				f.carry(1-end, frame.Data)
+			}
+		})
+	}
+}
+
+func (n *node) list(m *reporter.Machine) {
+	var ports []reporter.Port
+	n.eachFibre(func(f *fibre, end int) {
+		state := n.costs[f.port[end]]
+		state.Name, state.Light = f.port[end], f.lit()
+		ports = append(ports, state)
+	})
+	m.List(n.world.now, ports, func(yield func(reporter.Flow) bool) {
+		for _, key := range slices.Sorted(maps.Keys(n.flows)) {
+			yield(must.Get(reporter.NewFlow(n.flows[key])))
+		}
+	})
+}
+
+func (n *node) conn(home ident.Member) *conn {
+	i := slices.IndexFunc(n.world.conns, func(c *conn) bool { return c.node == n && c.home == home })
+	if i < 0 {
+		return nil
+	}
+	return n.world.conns[i]
+}
+
+// connect opens and closes connections until they are those that the machine wants and may have.
+func (n *node) connect() {
+	w := n.world
+	for _, member := range w.Plan.Roster().Members {
+		id := member.ID
+		wanted := !w.down[id] && slices.ContainsFunc(n.homes, func(m *cert.Member) bool { return m.ID == id })
+		if c := n.conn(id); c != nil && !wanted {
+			c.close()
+		} else if c == nil && wanted {
+			w.conns = append(w.conns, &conn{node: n, home: id})
+			n.do(func(m *reporter.Machine) { m.Connected(w.now, id) })
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package reporter
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// maxPeers bounds the neighbours' keys that are kept. Frames may name any switch.
+const maxPeers = 8192
+
+// peerSet is what handshakes need from the plan. A countersignature must be checked before it is
+// reported, since a bad one would make the whole report invalid.
+type peerSet struct {
+	keys map[ident.Switch]peerKey
+	// wanted lists the switches to ask about at the next Flush.
+	wanted []uint32
+}
+
+type peerKey struct {
+	generation uint32
+	verifier   *keys.Verifier[keys.Switch]
+}
+
+// keyOf returns the key that an end claims to use. If that is not known yet it asks, and holds the
+// frame until the answer comes. A key that is known to be retired is never returned.
+func (m *Machine) keyOf(p *port, e fact.End, frame []byte) (*keys.Verifier[keys.Switch], bool) {
+	known := m.peers.keys[e.Switch]
+	if known.generation < e.Generation {
+		if p.held = frame; m.atMostEvery(offerAgain/2, &p.askedAt) {
+			m.peers.wanted = append(m.peers.wanted, uint32(e.Switch))
+		}
+	}
+	return known.verifier, known.generation == e.Generation
+}
+
+// costOf returns the cost to sign in answer to an offer. If neither end has been told of one it is the
+// plan's. An agent of a release that cannot sign that is given the present floor as a cost of the link's
+// own, or 1 outside the plan, and the floor may have to be asked for.
+func (m *Machine) costOf(p *port, offer *pb.LinkOffer, frame []byte) (uint32, bool) {
+	switch w := &m.wiring; {
+	case p.price.cost != 0:
+		return p.price.cost, true
+	case offer.TakesPlanCost:
+		return evidence.PlanCost, true
+	case w.wires == nil:
+		p.held, w.wanted = frame, true
+		return 0, false
+	default:
+		return cmp.Or(w.wires[p.name].Floor, 1), true
+	}
+}
+
+func (m *Machine) askAboutPeers() {
+	slices.Sort(m.peers.wanted)
+	for ids := range slices.Chunk(slices.Compact(m.peers.wanted), receipt.MaxEnrolments) {
+		m.askAll(&pb.RecordQuery{Scope: &pb.RecordScope{Enrolments: ids}})
+	}
+	m.peers.wanted = nil
+}
+
+// peersSeen takes the keys in a record, and reports whether any is new.
+func (m *Machine) peersSeen(facts *receipt.Facts) (news bool) {
+	for _, k := range facts.Keys {
+		if k.Generation > m.peers.keys[k.Switch].generation {
+			if len(m.peers.keys) == maxPeers {
+				clear(m.peers.keys)
+			}
+			m.peers.keys[k.Switch], news = peerKey{k.Generation, m.config.Certificates.Verifier(k)}, true
+		}
+	}
+	return news
+}
+
+// resumeHandshakes takes up the frames that waited for a home's answer.
+func (m *Machine) resumeHandshakes() {
+	for _, p := range m.ports.all {
+		if frame := p.held; frame != nil {
+			p.held = nil
+			m.handleFrame(p, frame)
+		}
+	}
+}

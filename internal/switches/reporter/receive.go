@@ -1,0 +1,139 @@
+package reporter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Receive takes a message from a connected controller. An error means that the controller sent
+// something false or malformed, and that the driver should end the connection.
+func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMessage) error {
+	m.now = now
+	h := m.homes.find(from)
+	if h == nil {
+		return nil
+	}
+	switch kind := message.GetKind().(type) {
+	case *pb.HomeMessage_Record:
+		return m.receiveRecord(h, kind.Record)
+	case *pb.HomeMessage_Refusal:
+		m.refused(h, kind.Refusal)
+	case *pb.HomeMessage_Resume:
+		h.resume()
+	case *pb.HomeMessage_Crowded, *pb.HomeMessage_Silent:
+		m.homes.choice.Hear(from, message)
+	case *pb.HomeMessage_EpochChange:
+		return m.follow(kind.EpochChange)
+	}
+	return nil // A later release may have more to say.
+}
+
+func (m *Machine) follow(change *pb.EpochChange) error {
+	next, err := cert.ParseRoster(m.lineage.Cluster(), change.GetRoster())
+	if err != nil || next.Epoch <= m.lineage.Roster().Epoch {
+		return err
+	}
+	lineage, err := m.lineage.Follow(change)
+	if err != nil {
+		return err
+	}
+	m.lineage, m.out.Lineage = lineage, lineage
+	m.chooseHomes()
+	return nil
+}
+
+func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
+	s := &m.stream
+	c, err := receipt.Peek(record.GetCertificate())
+	if err != nil {
+		return err
+	}
+	sw, scope, at := ident.Switch(record.Switch), record.Scope, stamp{c.Header.Epoch, c.Header.Version()}
+	if s.enrolled && sw != s.id {
+		return fmt.Errorf("the record is of switch %d, not %d", sw, s.id)
+	}
+	if !m.wants(scope, at) {
+		return nil
+	}
+	if c, err = m.config.Certificates.Verify(m.lineage, c); err != nil {
+		return err
+	}
+	facts, err := receipt.Verify(c.Header.Root, sw, scope, record.Proof)
+	if err != nil {
+		return err
+	}
+	if !s.enrolled {
+		if err := m.enrol(h, sw, facts.Keys); err != nil {
+			return err
+		}
+	}
+	if s.newest.before(at) {
+		s.newest = at
+		m.streamSeen(facts.Stream, Receipt{
+			Home: h.id, Epoch: at.epoch, Version: at.version, Root: c.Header.Root,
+			Position: facts.Stream.Position, Hash: facts.Stream.Hash, Certificate: c.Raw, Scope: scope, Proof: record.Proof,
+		}, c.Header.Time)
+	}
+	if scope.GetStandings() {
+		m.standingsSeen(at, facts.Convicted)
+	}
+	if rewired, rekeyed := m.wiringSeen(at, &facts), m.peersSeen(&facts); rewired || rekeyed {
+		m.resumeHandshakes()
+	}
+	// What follows holds only for the current boot, on the history that the newest version shares.
+	if s.booted && facts.Stream.Nonce == s.nonce && at.epoch == s.newest.epoch {
+		m.portsSeen(scope.GetPorts(), &facts)
+		m.surveySeen(scope, at, &facts)
+	}
+	return nil
+}
+
+// wants reports whether a record could tell the machine anything new. Two of a report's three
+// receipts do not, and are dropped before any check.
+func (m *Machine) wants(scope *pb.RecordScope, at stamp) bool {
+	s := &m.stream
+	switch {
+	case !s.enrolled:
+		return len(scope.GetEnrolments()) > 0
+	case s.newest.epoch < at.epoch, s.newest.before(at) && len(s.window) > 0:
+		return true
+	}
+	return scope.GetStandings() && m.homes.standingsAt.before(at) ||
+		len(scope.GetEnrolments()) > 0 ||
+		scope.GetFloors() && m.wantsWiring(at) ||
+		scope.GetPorts() != nil && m.ports.unsettled > 0 ||
+		m.survey.wants(scope, at)
+}
+
+// enrol takes the switch's number and key generation from the first record that proves them.
+func (m *Machine) enrol(h *home, sw ident.Switch, enrolments []receipt.Key) error {
+	own := m.config.Key.Public()
+	i := slices.IndexFunc(enrolments, func(k receipt.Key) bool { return k.Switch == sw && k.Public() == own })
+	if i < 0 {
+		return errors.New("the record does not show this key as the switch's")
+	}
+	s := &m.stream
+	s.enrolled, s.id, s.generation = true, sw, enrolments[i].Generation
+	// This only saves the first handshakes a wait, so one home is enough.
+	m.ask(h, &pb.RecordQuery{Neighbours: true})
+	return nil
+}
+
+func (m *Machine) standingsSeen(at stamp, convicted []ident.Member) {
+	hs := &m.homes
+	if at.before(hs.standingsAt) {
+		return
+	}
+	hs.standingsAt = at
+	if !slices.Equal(convicted, hs.choice.convicted) {
+		hs.choice.setConvicted(convicted)
+		m.chooseHomes()
+	}
+}

@@ -1,0 +1,266 @@
+package reporter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// heartbeat is the longest that a quiet switch goes without a report.
+	heartbeat = time.Minute
+	// resendAfter is the first wait for a receipt before a report is sent again. It doubles. An honest
+	// home that is connected and has not refused still holds the report, so this is a last resort,
+	// and a shorter wait would feed an overload.
+	resendAfter, resendLimit = 8 * time.Second, 32 * time.Second
+	// lateAfter is when a report's receipt is late. Until it comes no more are signed, and changes merge. That
+	// begins before the report is copied to more homes, so an overload makes fewer reports before it makes more copies.
+	lateAfter = HedgeAfter - 20*time.Millisecond
+	// A stream is stuck once stuckProofs certificates, each stuckGap after the last, have passed it
+	// by. An outage makes no certificates, so it never looks like this.
+	stuckProofs, stuckGap = 3, time.Second
+	// rebootAfter is the first pause before answering a thief's boot with another. It doubles.
+	rebootAfter, rebootLimit = 100 * time.Millisecond, time.Minute
+)
+
+var (
+	errStuck      = errors.New("the stream is stuck while certificates advance")
+	errRolledBack = errors.New("a recovery has lost reports that were saved")
+)
+
+// stream is the switch's signed reports, and what is proved about them.
+type stream struct {
+	// id and generation are set once enrolled.
+	enrolled   bool
+	id         ident.Switch
+	generation uint32
+
+	// booted says that the claim to a boot number is saved.
+	booted bool
+	claim  claim
+	nonce  [evidence.NonceSize]byte
+	// saved is the stream at the newest version seen.
+	saved  fact.Stream
+	newest stamp
+	// window holds the signed reports without a receipt, oldest first.
+	window []*report
+	last   link
+
+	bootAt, heartbeatAt, resendAt time.Time
+	bootedAt                      time.Time
+	reboots, resends              int
+	// passedBy counts the certificates since the stream last moved; passedAt is the last one's time.
+	passedBy int
+	passedAt int64
+}
+
+// stamp orders versions. A recovery may go back to an earlier version, but never to an earlier epoch.
+type stamp struct{ epoch, version uint64 }
+
+func (s stamp) before(o stamp) bool {
+	return s.epoch < o.epoch || s.epoch == o.epoch && s.version < o.version
+}
+
+// link is a position in the stream, with the running hash there.
+type link struct {
+	at   evidence.Position
+	hash ident.Hash
+}
+
+// report is a signed report, and what waits for its receipt.
+type report struct {
+	link
+	Offer
+	message *pb.SwitchMessage
+	ports   []statement
+	flows   int
+	tags    []Tag
+	// quiet says that it only shows the switch to be alive.
+	quiet bool
+}
+
+func (r *report) holdsChange() bool { return !r.quiet || len(r.tags) > 0 }
+
+func (r *report) saysDown() bool {
+	return slices.ContainsFunc(r.ports, func(s statement) bool { return !s.up })
+}
+
+func (m *Machine) tickStream() {
+	s := &m.stream
+	m.tickBoot()
+	if m.due(s.resendAt) {
+		s.resends++
+		s.resendAt = m.after(doubled(resendAfter, s.resends, resendLimit))
+		m.resend()
+	}
+}
+
+func (m *Machine) streamWake() time.Time {
+	switch s := &m.stream; {
+	case len(s.window) > 0:
+		return earliest(s.resendAt, s.claim.gatherUntil)
+	case s.booted && s.heartbeatAt.After(m.now):
+		return s.heartbeatAt
+	case !s.booted && s.bootAt.After(m.now):
+		return s.bootAt
+	}
+	return time.Time{}
+}
+
+// late reports whether a receipt is overdue, as it is when the cluster has more work than it can do.
+func (m *Machine) late() bool {
+	window := m.stream.window
+	return len(window) > 0 && m.now.Sub(window[0].SignedAt) > lateAfter
+}
+
+// signReports signs the waiting changes, for as long as some home would take them. What must wait
+// goes on merging, so an overloaded cluster gets fewer and fuller reports. A late switch still signs a
+// link-down, unless one is under way already: homes let that overtake, so the next need not wait long.
+func (m *Machine) signReports() {
+	s := &m.stream
+	late := m.late()
+	for s.booted && len(s.window) < m.homes.room(m.now) {
+		if late && (slices.ContainsFunc(s.window, (*report).saysDown) || !slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown)) {
+			return
+		}
+		var d draft
+		if m.draftPorts(&d); !late {
+			m.draftFlows(&d)
+		}
+		if len(d.observations) == 0 && (len(s.window) > 0 || !m.due(s.heartbeatAt)) {
+			return
+		}
+		m.signDraft(&d)
+	}
+}
+
+func (m *Machine) signDraft(d *draft) {
+	d.quiet = len(d.observations) == 0
+	if m.stream.last.at.Seq++; m.stream.last.at.Seq == 1 || len(d.observations) == 0 {
+		d.add(&pb.Observation{Kind: &pb.Observation_Heartbeat{Heartbeat: &pb.Heartbeat{}}})
+	}
+	r := d.report
+	m.sign(&pb.Report{Observations: d.observations}, &r)
+}
+
+// sign completes a report for the position s.last.at, and adds it to the window.
+func (m *Machine) sign(body *pb.Report, r *report) {
+	s := &m.stream
+	body.Switch, body.Generation, body.Boot, body.Seq = uint32(s.id), s.generation, s.last.at.Boot, s.last.at.Seq
+	entry := evidence.SignReport(m.lineage.Cluster(), m.config.Key, body)
+	s.last.hash = evidence.Chain(s.last.hash, ident.Sum(entry[len(entry)-body.SizeVT():]))
+	r.link, r.Offer = s.last, Offer{Seq: s.last.at.Seq, SignedAt: m.now}
+	r.message = &pb.SwitchMessage{Kind: &pb.SwitchMessage_Report{Report: entry}}
+	if s.window = append(s.window, r); len(s.window) == 1 {
+		m.streamMoved()
+	}
+	s.heartbeatAt = m.after(heartbeat / 6).Add(heartbeat * 3 / 4)
+	m.observer.Signed(r.at, entry)
+}
+
+// streamMoved starts the clocks of the oldest unconfirmed report.
+func (m *Machine) streamMoved() {
+	s := &m.stream
+	s.resends, s.passedBy, s.passedAt, s.resendAt = 0, 0, 0, time.Time{}
+	if len(s.window) > 0 {
+		s.resendAt = m.after(resendAfter)
+	}
+}
+
+// streamSeen takes in the stream as a version newer than any before shows it.
+func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
+	s := &m.stream
+	before := s.saved
+	s.saved = seen
+	i := slices.IndexFunc(s.window, func(r *report) bool { return r.link == link{seen.Position, seen.Hash} })
+	switch {
+	case i >= 0:
+		m.observer.Saved(proof)
+		m.homes.choice.Won(m.now, proof.Home, &s.window[0].Offer)
+		m.confirm(i + 1)
+	case !s.booted:
+		m.claimPassed(before)
+	case seen.Compare(before.Position) < 0:
+		m.reboot(errRolledBack)
+	case seen.Position != before.Position || seen.Hash != before.Hash:
+		m.reboot(fmt.Errorf("%w: report %d of boot %d", ErrStolenKey, seen.Seq, seen.Boot))
+	case len(s.window) > 0 && (blockTime >= s.passedAt+stuckGap.Microseconds() || blockTime < s.passedAt) && m.homes.find(proof.Home).calm(m.now):
+		s.passedAt = blockTime
+		if s.passedBy++; s.passedBy > stuckProofs && s.resends >= stuckProofs && !m.homes.allBusy() {
+			m.reboot(errStuck)
+		}
+	}
+}
+
+// confirm retires the oldest n reports of the window.
+func (m *Machine) confirm(n int) {
+	s := &m.stream
+	for _, r := range s.window[:n] {
+		m.certify(r.tags...)
+		m.flows.unconfirmed -= r.flows
+		for _, said := range r.ports {
+			m.portReported(said)
+		}
+	}
+	s.window = slices.Delete(s.window, 0, n)
+	m.streamMoved()
+	m.homes.confirmed(n)
+	if !s.booted {
+		m.claimSaved()
+	}
+}
+
+// reboot gives up the current boot. The survey that follows the next one mends the record.
+func (m *Machine) reboot(why error) {
+	m.observer.Problem(0, why)
+	s := &m.stream
+	if m.now.Sub(s.bootedAt) > 2*rebootLimit {
+		s.reboots = 0
+	}
+	s.booted, s.bootAt = false, m.after(doubled(rebootAfter, s.reboots, rebootLimit))
+	s.reboots++
+	m.dropWindow()
+	m.resetPorts()
+	m.forgetFlowChanges()
+}
+
+func (m *Machine) dropWindow() {
+	s := &m.stream
+	for _, r := range s.window {
+		m.survey.tags = append(m.survey.tags, r.tags...)
+	}
+	s.window, m.flows.unconfirmed = nil, 0
+	m.streamMoved()
+	for _, h := range m.homes.all {
+		h.sent = 0
+	}
+}
+
+// draft is a report in the making.
+type draft struct {
+	report
+	observations []*pb.Observation
+	size, ups    int
+}
+
+// add appends an observation, if the report has room for it.
+func (d *draft) add(o *pb.Observation) bool {
+	// The signature and the report's other fields take less than reserve, and an observation's tag
+	// and length at most framing.
+	const reserve, framing = 256, 4
+	size, ups := d.size+o.SizeVT()+framing, d.ups
+	if o.GetLinkUp() != nil {
+		ups++
+	}
+	if len(d.observations) == evidence.MaxObservations || ups > evidence.MaxLinkUps || size > evidence.MaxReportSize-reserve {
+		return false
+	}
+	d.observations, d.size, d.ups = append(d.observations, o), size, ups
+	return true
+}

@@ -1,0 +1,169 @@
+package reporter
+
+import (
+	"bytes"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// surveyEvery is the usual time between surveys.
+	surveyEvery = 15 * time.Minute
+	// askAgainAfter is how long a survey first waits for a page from homes that stay connected. It doubles.
+	askAgainAfter, askAgainLimit = 4 * time.Second, 15 * time.Second
+)
+
+// survey is a comparison of the certified record with the switch, page by page.
+//
+// The pages need not be of one version. Only this stream changes the certified flows, and whatever
+// it changes during the survey is in the queue or the window anyway. So each page need only be no
+// older than the reports that were signed before the survey began.
+type survey struct {
+	number uint32
+	// scope names the pages that come next. It is nil between surveys.
+	scope *pb.RecordScope
+	// barrier is the last report from before the survey, and base a version that has it.
+	barrier uint64
+	base    stamp
+	begun   bool
+	// askAt is when to ask for scope, and nextAt when to start the next survey.
+	askAt, nextAt time.Time
+	// asks counts the times that scope has been asked for.
+	asks int
+	// tags are certified with the reports that the survey leads to.
+	tags []Tag
+	// portsRead says whether this boot has read all its ports.
+	portsRead bool
+}
+
+func (s *survey) active() bool { return s.scope != nil }
+
+func (s *survey) askAgain(now time.Time) { s.askAt = now }
+
+// wants reports whether a record holds the pages that come next.
+func (s *survey) wants(scope *pb.RecordScope, at stamp) bool {
+	if !s.active() || !s.begun || at.before(s.base) {
+		return false
+	}
+	flows := scope.GetFlows()
+	return proto.Equal(scope.GetPorts(), s.scope.Ports) &&
+		(flows == nil) == (s.scope.Flows == nil) && bytes.Equal(flows.GetFrom(), s.scope.Flows.GetFrom())
+}
+
+// Reconcile starts a survey, with a new listing of the switch. The tag is certified once the view
+// holds the listed flows and no others.
+func (m *Machine) Reconcile(now time.Time, tag Tag) {
+	m.now, m.out.List = now, true
+	m.survey.tags = appendTag(m.survey.tags, tag)
+	if m.stream.booted {
+		m.startSurvey()
+	}
+}
+
+func (m *Machine) startSurvey() {
+	s := &m.survey
+	s.number, s.asks = s.number+1, 0
+	s.barrier, s.begun, s.askAt = m.stream.last.at.Seq, false, m.now
+	s.scope = &pb.RecordScope{Ports: &pb.PortSpan{}, Flows: &pb.FlowSpan{}}
+	for _, p := range m.ports.all {
+		m.demandProof(p, checkLimit)
+	}
+}
+
+// surveyAfterBoot reads no flows if either table is empty, as when a switch is new or has lost power.
+func (m *Machine) surveyAfterBoot() {
+	m.startSurvey()
+	s, certified := &m.survey, m.stream.saved.Flows
+	s.portsRead = false
+	if certified == 0 || len(m.flows.entries) == 0 {
+		m.flows.clear, s.scope.Flows = certified > 0, nil
+		m.finishFlows()
+	}
+}
+
+// surveyPaused reports whether the survey waits for the stream: for its barrier, or for room in the queue.
+func (m *Machine) surveyPaused() bool {
+	return m.stream.saved.Seq < m.survey.barrier || m.flows.deletes > maxQueuedDeletes/2
+}
+
+func (m *Machine) tickSurvey() {
+	s := &m.survey
+	if !m.stream.booted {
+		return
+	}
+	if !s.active() && m.due(s.nextAt) {
+		m.Reconcile(m.now, 0)
+	}
+	if !s.active() || m.surveyPaused() || !m.due(s.askAt) {
+		return
+	}
+	if !s.begun {
+		s.begun, s.base = true, m.stream.newest
+	}
+	s.askAt, s.asks = m.after(doubled(askAgainAfter, s.asks, askAgainLimit)), s.asks+1
+	m.askAll(&pb.RecordQuery{MinVersion: s.base.version, Scope: s.scope})
+}
+
+func (m *Machine) surveyWake() time.Time {
+	switch s := &m.survey; {
+	case !m.stream.booted:
+	case !s.active():
+		return s.nextAt
+	case !m.surveyPaused():
+		return s.askAt
+	}
+	return time.Time{}
+}
+
+func (m *Machine) surveySeen(scope *pb.RecordScope, at stamp, facts *receipt.Facts) {
+	s := &m.survey
+	if !m.stream.booted || !s.wants(scope, at) {
+		return
+	}
+	next := new(pb.RecordScope)
+	if facts.NextPort != "" {
+		next.Ports = &pb.PortSpan{First: facts.NextPort}
+	}
+	if facts.Flows.Next != nil {
+		next.Flows = &pb.FlowSpan{From: facts.Flows.Next}
+	}
+	s.scope, s.askAt, s.portsRead = next, m.now, s.portsRead || next.Ports == nil
+	if s.asks = 0; next.Ports == nil && next.Flows == nil {
+		s.scope, s.nextAt = nil, m.after(surveyEvery)
+	}
+	if scope.Flows == nil {
+		return
+	}
+	number := s.number
+	for _, f := range facts.Flows.Items {
+		m.flowSeen(encodeFlow(f))
+	}
+	if next.Flows == nil && number == s.number {
+		m.finishFlows()
+	}
+}
+
+func (m *Machine) flowSeen(certified Flow) {
+	switch e, ok := m.flows.entries[certified.key]; {
+	case !ok:
+		m.queueFlow(certified, true, 0)
+	case e.value == certified.value:
+		e.surveyed = m.survey.number
+		m.flows.entries[certified.key] = e
+	}
+}
+
+// finishFlows reports the flows that the record lacks or has wrong.
+func (m *Machine) finishFlows() {
+	s, t := &m.survey, &m.flows
+	for _, f := range t.matching(func(e flowEntry) bool { return e.surveyed != s.number }) {
+		m.queueFlow(f, false, 0)
+	}
+	if len(s.tags) > 0 {
+		t.queue, s.tags = append(t.queue, &flowChange{tags: s.tags}), nil
+	}
+}

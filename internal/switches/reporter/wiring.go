@@ -1,0 +1,139 @@
+package reporter
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// wiringAgain is the time between queries for what the machine needs of the plan and still lacks.
+const wiringAgain = 500 * time.Millisecond
+
+// wiringWatch is what the plan says of the switch's links. Every home sends word of a change unasked, and
+// the newest version holds, so one honest home is enough to keep it current.
+type wiringWatch struct {
+	// wires is by port, and from the version at. It is nil until a version no older than a boot of this
+	// run has been read, since a liar could offer one from before any change.
+	wires map[string]plan.Wire
+	at    stamp
+	// neighbours has the far ends of the wires, if the driver fences. unproved counts those yet to be proved.
+	neighbours map[ident.Switch]neighbour
+	unproved   int
+	// wanted says that a handshake waits for the wires.
+	wanted bool
+	askAt  time.Time
+	// trusted is what the driver was last told, and review says that it may be out of date.
+	trusted []string
+	review  bool
+}
+
+// neighbour is a switch's standing at a version. Until it is proved, at is the oldest version that will do.
+type neighbour struct {
+	proved, revoked bool
+	at              stamp
+}
+
+// farEnd is the port at the other end of a cable.
+type farEnd struct {
+	sw   ident.Switch
+	port string
+}
+
+// face notes where a port's cable leads, as the switch at that end has signed. The zero farEnd is unknown.
+func (m *Machine) face(p *port, far farEnd) {
+	if p.recalled = false; p.faces != far {
+		p.faces, m.wiring.review = far, true
+	}
+}
+
+// tickWiring returns when to call it again.
+func (m *Machine) tickWiring() time.Time {
+	w := &m.wiring
+	if m.config.Fences && w.review {
+		m.reviewTrust()
+	}
+	lacksWires := w.wires == nil && (m.config.Fences || w.wanted)
+	if !m.stream.booted || !lacksWires && w.unproved == 0 {
+		return time.Time{}
+	}
+	if m.now.Before(w.askAt) {
+		return w.askAt
+	}
+	w.askAt = m.now.Add(wiringAgain)
+	query := &pb.RecordQuery{MinVersion: m.stream.newest.version, Neighbours: !lacksWires}
+	if lacksWires {
+		query.Scope = &pb.RecordScope{Floors: true}
+	}
+	m.askAll(query)
+	return w.askAt
+}
+
+// reviewTrust tells the driver which ports face the neighbour that the plan gives them, unrevoked. The first
+// word waits until all is known, so that a restart of the agent shuts no working link.
+func (m *Machine) reviewTrust() {
+	w := &m.wiring
+	if w.trusted == nil && (w.wires == nil || w.unproved > 0 || !m.survey.portsRead) {
+		return
+	}
+	trusted := []string{}
+	for _, p := range m.ports.all {
+		wire, planned := w.wires[p.name]
+		if n := w.neighbours[wire.Peer]; planned && p.faces == (farEnd{wire.Peer, wire.PeerPort}) && n.proved && !n.revoked {
+			trusted = append(trusted, p.name)
+		}
+	}
+	slices.Sort(trusted)
+	if w.review = false; w.trusted == nil || !slices.Equal(trusted, w.trusted) {
+		w.trusted, m.out.Trusted = trusted, trusted
+	}
+}
+
+func (m *Machine) wantsWiring(at stamp) bool { return m.wiring.wires == nil || m.wiring.at.before(at) }
+
+// wiringSeen takes the wires and the neighbours' standings from a record, and reports whether the wires are new.
+func (m *Machine) wiringSeen(at stamp, facts *receipt.Facts) bool {
+	w := &m.wiring
+	current := facts.Stream.Boot > 0 && facts.Stream.Nonce == m.stream.nonce
+	rewired := facts.Wires != nil && m.wantsWiring(at) && (current || w.wires != nil)
+	if rewired {
+		w.wires, w.at, w.askAt, w.review = facts.Wires, at, m.now, true
+	}
+	if !m.config.Fences {
+		return rewired
+	}
+	if rewired {
+		w.meetNeighbours()
+	}
+	for _, k := range facts.Keys {
+		if n, wired := w.neighbours[k.Switch]; wired && !at.before(n.at) {
+			if !n.proved {
+				w.unproved--
+			}
+			w.neighbours[k.Switch], w.review = neighbour{true, k.Revoked, at}, true
+		}
+	}
+	return rewired
+}
+
+// meetNeighbours forgets the switches that the wires no longer lead to, since no home tells of those.
+func (w *wiringWatch) meetNeighbours() {
+	known := w.neighbours
+	w.neighbours, w.unproved = map[ident.Switch]neighbour{}, 0
+	for wire := range maps.Values(w.wires) {
+		n, ok := known[wire.Peer]
+		if !ok {
+			n.at = w.at
+		}
+		w.neighbours[wire.Peer] = n
+	}
+	for n := range maps.Values(w.neighbours) {
+		if !n.proved {
+			w.unproved++
+		}
+	}
+}

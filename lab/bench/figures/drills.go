@@ -1,0 +1,109 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/workload/gen"
+)
+
+// drill is a named measurement: the arguments of gen and of drill, and the rows of faults.csv.
+type drill struct {
+	gen, flags string
+	// alone holds more flags, for a drill on one machine.
+	alone string
+	// controllers is 0 for the usual number, and load 0 for the usual time to certify the network.
+	controllers int
+	load        time.Duration
+	faults      []string
+	rounds      []round
+}
+
+const storm = "meridian --seconds 20"
+
+func faulty(faults ...string) drill { return drill{gen: storm, faults: faults} }
+
+// both has the leader and its successor suffer one fault, which ends after ten seconds.
+func both(action, undo string) drill {
+	return faulty("8000,"+action+",leader,", "8000,"+action+",next,", "18000,"+undo+",all,")
+}
+
+// lying has the leader and its successor tell these lies from that time on.
+func lying(at int, lies ...string) drill {
+	d := faulty()
+	for _, lie := range lies {
+		d.faults = append(d.faults, fmt.Sprintf("%d,lie,leader,%s", at, lie), fmt.Sprintf("%d,lie,next,%s", at, lie))
+	}
+	return d
+}
+
+// atBursts is the storm at its full length, with these faults at each burst.
+func atBursts(r round) drill { return drill{gen: "--seconds 120", rounds: []round{r}} }
+
+// tenfold is a storm on ten times the network.
+func tenfold(seconds int, flags string) drill {
+	return drill{
+		gen: fmt.Sprint("tenfold --seconds ", seconds), load: 150 * time.Second,
+		flags: "--shared-connections --switches-per-process 40000 " + flags, alone: "--patience 5m",
+	}
+}
+
+func drills() map[string]drill {
+	all := map[string]drill{
+		"storm":        {gen: storm},
+		"long":         {gen: "--seconds 120"},
+		"pinned":       {gen: storm, flags: "--cores 3"},
+		"copies":       {flags: "--copies"},
+		"normal":       {gen: "normal --seconds 20"},
+		"no-bursts":    {gen: "--bursts=false"},
+		"services":     {gen: "--services 10000"},
+		"tenth":        {gen: "tenth --seconds 20"},
+		"tenfold-boot": tenfold(5, ""),
+		"tenfold":      tenfold(20, ""),
+		"waves":        {flags: "--switches-per-process 5000 --stagger 7s", load: 300 * time.Second},
+
+		"kill-bursts":    atBursts(aimed("kill", "restart")),
+		"pause-bursts":   atBursts(aimed("pause", "resume")),
+		"isolate-bursts": atBursts(aimed("isolate", "heal")),
+		"replan":         faulty("5010,wire,c1,25000", "12000,wire,c1,25000"),
+		"stolen":         faulty("3000,lie,next,jam"),
+		"all-lies":       tour(singleLies()),
+		"all-pairs":      tour(pairsOfLies()),
+		"marathon":       {gen: "--seconds 1800", rounds: []round{everything()}},
+
+		"kill":            both("kill", "restart"),
+		"pause":           both("pause", "resume"),
+		"isolate":         both("isolate", "heal"),
+		"wipe":            faulty("1000,lie,c5,bad-snapshot", "8000,wipe,c3,", "12000,restart,c3,"),
+		"outage":          faulty("8000,isolate,dc1,", "12000,heal,all,"),
+		"long-outage":     faulty("3000,isolate,dc1,", "13000,heal,all,"),
+		"long-blackout":   faulty("3000,kill,dc1,", "3000,kill,dc2,", "3000,kill,dc3,", "13000,restart,all,"),
+		"blackout":        faulty("8000,kill,dc1,", "8000,kill,dc2,", "8000,kill,dc3,", "8300,restart,all,"),
+		"slow-one":        faulty("8000,lie,leader,slow:2000"),
+		"homes":           faulty("3000,lie,c1,censor", "3000,lie,c4,censor", "3000,lie,c1,mute", "3000,lie,c4,mute"),
+		"slow":            lying(8000, "slow:2000"),
+		"creep":           lying(3000, "creep"),
+		"censor":          lying(3000, "censor"),
+		"equivocate":      lying(3000, "equivocate"),
+		"forge":           lying(3000, "forge"),
+		"replay":          lying(3000, "replay"),
+		"flood":           lying(3000, "flood"),
+		"hoard":           lying(3000, "hoard", "echo"),
+		"tease":           lying(3000, "tease", "echo"),
+		"outrun":          lying(3000, "outrun"),
+		"postdate":        lying(3000, "postdate"),
+		"postdate-stolen": faulty("3000,lie,leader,postdate", "3000,lie,next,postdate", "3000,lie,next,jam"),
+		"jam":             faulty("3000,lie,c6,jam", "3000,lie,c7,jam"),
+		"pad":             faulty("3000,kill,c4,", "3200,lie,leader,pad", "6000,restart,c4,"),
+		"quiet-lies":      lying(3000, "dark", "accuse", "bad-route", "stale-read"),
+	}
+	for _, shape := range gen.Shapes {
+		all[shape.Name] = drill{gen: shape.Name + " --seconds 20"}
+	}
+	for _, lie := range everyLie() {
+		if _, named := all[lie]; !named && lie != "slow:2000" {
+			all[lie] = lying(3000, lie)
+		}
+	}
+	return all
+}

@@ -1,0 +1,215 @@
+// Package fleet plays one share of a run's switches. Each runs the public agent, with its own key and
+// its own connections, over a simulated device whose ports and flows follow the schedule, open loop.
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/drill/child"
+	"github.com/cairn-sdn/cairn/lab/drill/clock"
+	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
+	"github.com/cairn-sdn/cairn/lab/drill/trunk"
+)
+
+// surveyEvery is how often the agents are asked whether they have settled. A process with few of them
+// asks less often, since it is one of thousands.
+const surveyEvery = 50 * time.Millisecond
+
+// playEvery is the least time between two wakings for events. Each wakes other threads in turn, which
+// costs more than a report. The wait counts as lag.
+const playEvery = 250 * time.Microsecond
+
+// heapPerSwitch is about the most that a usual switch adds to the heap, garbage included.
+const heapPerSwitch = 800 << 10
+
+// Progress is how far a share has come.
+type Progress struct {
+	// Stage is STARTED, LOADED or SETTLED.
+	Stage history.Stage
+	// Unsettled counts the live switches that have something left to certify.
+	Unsettled int
+	// Saved counts the reports that have receipts.
+	Saved uint64
+	// Headway counts those of them that brought the next stage nearer. A switch that has settled may
+	// go on reporting, and that must not hide another which is stuck.
+	Headway uint64
+	// Carried counts the services that start at these switches, and have been given a path.
+	Carried int
+}
+
+// Fleet is the switches of one process.
+type Fleet struct {
+	share   *runfolder.Share
+	devices []*device
+	fibres  *fibres
+	record  *history.Writer
+
+	sites        *runfolder.Sites
+	dial         transport.DialFunc
+	certificates agent.CertificateCache
+	seals        agent.SealCache
+	carried      atomic.Int64
+	// recorded holds recent versions whose certificates are in the history.
+	recorded [1024]atomic.Uint64
+	problems rate.Sometimes
+	agents   sync.WaitGroup
+
+	turns turns
+
+	// zero is time 0, once that is known.
+	zero atomic.Pointer[time.Time]
+}
+
+// New loads a share and its keys, and no others. The record may be nil.
+func New(dir runfolder.Dir, number int, record *history.Writer) (*Fleet, error) {
+	share, err := dir.Share(number)
+	if err != nil {
+		return nil, err
+	}
+	child.ExpectHeap(len(share.Switches) * heapPerSwitch)
+	f := &Fleet{share: share, record: record, problems: rate.Sometimes{First: 20, Interval: time.Second}}
+	if f.sites, err = dir.Sites(share.RoundTrips); err != nil {
+		return nil, err
+	}
+	if f.dial = f.sites.Dialer(share.Place.Site); share.SharedConnections {
+		f.dial = trunk.Dialer(f.dial)
+	}
+	for i, sw := range share.Switches {
+		key, err := config.ReadKey[keys.Switch](install.SwitchKeyPath(string(dir), sw.Name))
+		if err != nil {
+			return nil, err
+		}
+		f.devices = append(f.devices, newDevice(f, sw, key))
+		share.Switches[i].Flows = nil
+	}
+	for i, step := range share.Steps {
+		d := f.devices[step.Switch]
+		d.steps = append(d.steps, &share.Steps[i])
+	}
+	return f, nil
+}
+
+// Run boots the switches, plays the schedule from the time that zero gives, and then keeps the
+// switches running until ctx ends. It calls tell at each new stage, and about once a second.
+func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progress)) (err error) {
+	f.turns.start(ctx, len(f.devices))
+	if f.fibres, err = listen(ctx, f.share, func(to runfolder.End, frame []byte) { f.devices[to.Switch].receive(ctx, to.Port, frame) }); err != nil {
+		return fmt.Errorf("share %d: %w", f.share.Number, err)
+	}
+	f.record.Reach(time.Now(), history.Stage_STAGE_STARTED)
+	go f.record.RecordUsage(ctx, f.turns.handOverLags)
+	if !clock.Until(ctx, time.Now().Add(f.share.BootAfter)) {
+		return nil
+	}
+	for _, d := range f.devices {
+		d.locked(ctx, (*device).boot)
+	}
+	played := make(chan struct{})
+	go func() {
+		defer close(played)
+		f.play(ctx, zero)
+	}()
+	f.survey(ctx, played, tell)
+	<-played
+	f.catchUp(ctx) // It plays nothing now, but waits for any step that is being played.
+	f.agents.Wait()
+	return nil
+}
+
+// play queues each switch as its steps fall due. It touches none of their memory, so one goroutine keeps up.
+func (f *Fleet) play(ctx context.Context, told <-chan time.Time) {
+	var zero time.Time
+	select {
+	case zero = <-told:
+		f.record.Reach(zero, history.Stage_STAGE_ZERO)
+		f.zero.Store(&zero)
+	case <-ctx.Done():
+		return
+	}
+	woken := time.Since(zero)
+	for _, step := range f.share.Steps {
+		if step.At > woken {
+			next := zero.Add(max(step.At, woken+playEvery))
+			if clock.WakeIn(time.Until(next)); !clock.Until(ctx, next) {
+				return
+			}
+			woken = time.Since(zero)
+		}
+		select {
+		case f.turns.queue <- turn{device: f.devices[step.Switch]}:
+		case <-ctx.Done():
+			return
+		}
+	}
+	f.catchUp(ctx)
+}
+
+func (f *Fleet) catchUp(ctx context.Context) {
+	for _, d := range f.devices {
+		d.locked(ctx, (*device).playDue)
+	}
+}
+
+// survey follows the agents until ctx ends.
+func (f *Fleet) survey(ctx context.Context, played <-chan struct{}, tell func(Progress)) {
+	p := Progress{Stage: history.Stage_STAGE_STARTED}
+	var told time.Time
+	// counted holds each switch's receipts so far, and arrived whether it has settled on the way to the next stage.
+	counted, arrived := make([]uint64, len(f.devices)), make([]bool, len(f.devices))
+	clock.Poll(ctx, max(surveyEvery, time.Second/time.Duration(len(f.devices)+1)), func() bool {
+		next := p.Stage
+		select {
+		case <-played:
+			next = history.Stage_STAGE_SETTLED
+		default:
+		}
+		if p.Stage == history.Stage_STAGE_STARTED {
+			next = history.Stage_STAGE_LOADED
+		}
+		if next == p.Stage && time.Since(told) < time.Second {
+			return false
+		}
+		p.Unsettled, p.Carried = 0, int(f.carried.Load())
+		for i, d := range f.devices {
+			newly := d.saved.Load() - counted[i]
+			if counted[i], p.Saved = counted[i]+newly, p.Saved+newly; !arrived[i] {
+				p.Headway += newly
+			}
+			if d.status().Settled {
+				arrived[i] = next != p.Stage
+			} else {
+				p.Unsettled++
+			}
+		}
+		if p.Unsettled == 0 && next != p.Stage {
+			p.Stage, told = next, time.Time{}
+			clear(arrived)
+			if f.record.Reach(time.Now(), next); next == history.Stage_STAGE_LOADED {
+				f.getReady(ctx)
+			}
+		}
+		if time.Since(told) >= time.Second {
+			tell(p)
+			told = time.Now()
+		}
+		return false
+	})
+	for _, d := range f.devices {
+		if p.Stage != history.Stage_STAGE_SETTLED && !d.status().Settled {
+			slog.Info("stopped before it settled", "switch", d.name)
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package runfolder
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
+	"github.com/cairn-sdn/cairn/lab/workload"
+)
+
+const (
+	// PortsPerController is how many ports in a row a controller listens on. One that replaces
+	// another takes ports further on, on the same machine.
+	PortsPerController = 3
+	// AutoReadRate scales the read load with the network, up to fullReadRate.
+	AutoReadRate, fullReadRate = -1, 2000
+
+	lockFile = "lab.lock"
+)
+
+// Options says how to lay a run out.
+type Options struct {
+	Controllers int
+	// Cores pins each controller to that many cores of its own, unless it is 0.
+	Cores      int
+	RoundTrips wan.RoundTrips
+	// SwitchesPerProcess is chosen to fit this machine's limits if it is 0.
+	SwitchesPerProcess int
+	// SharedConnections is as in Folder.
+	SharedConnections bool
+	// Stagger is the time between the boots of one process's switches and the next one's.
+	Stagger time.Duration
+	// ReadRate is in questions a second, or AutoReadRate.
+	ReadRate int
+	// Copies has each site's reader also keep a local copy of the view, and ask linearizable questions.
+	Copies bool
+	// ControllerHosts, as SpreadOver takes them, and SwitchHosts place the parts on other machines,
+	// with ports from Port up. Without them all is on the loopback address, at free ports.
+	ControllerHosts []string
+	SwitchHosts     []Host
+	Port            int
+}
+
+// Claim empties the folder for a new run, and keeps others out until release is called. It refuses
+// a folder that is in use, or that holds anything but an earlier run.
+func (d Dir) Claim() (release func(), err error) {
+	entries, err := os.ReadDir(string(d))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.MkdirAll(string(d), 0o755)
+	}
+	if err != nil {
+		return nil, err
+	}
+	isLock := func(e fs.DirEntry) bool { return e.Name() == lockFile }
+	if len(entries) > 0 && !slices.ContainsFunc(entries, isLock) {
+		return nil, fmt.Errorf("%s holds files that are not from an earlier run; name a new or empty folder", d)
+	}
+	lock := flock.New(d.Path(lockFile))
+	if held, err := lock.TryLock(); !held {
+		return nil, errors.Join(fmt.Errorf("%s is in use by another cairn-lab", d), err)
+	}
+	release = func() { _ = lock.Close() }
+	for _, e := range slices.DeleteFunc(entries, isLock) {
+		if err := os.RemoveAll(d.Path(e.Name())); err != nil {
+			release()
+			return nil, err
+		}
+	}
+	return release, nil
+}
+
+// Prepare founds a cluster for w in the folder, which the caller has claimed, and deals out the work.
+func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
+	if err := o.check(w); err != nil {
+		return nil, err
+	}
+	f := &Folder{Dir: d, Format: format, Cores: o.Cores, RoundTrips: o.RoundTrips, SharedConnections: o.SharedConnections, Faults: w.Faults, Span: w.Span()}
+	members, err := f.layOut(w, o)
+	if err != nil {
+		return nil, err
+	}
+	if o.ReadRate == AutoReadRate {
+		o.ReadRate = min(fullReadRate, 2*len(w.Network.Switches))
+	}
+	var group errgroup.Group
+	group.Go(func() error {
+		cluster, err := found.New(w.Network, found.Options{Controllers: f.Controllers})
+		if err != nil {
+			return err
+		}
+		return install.Trial(string(d), cluster)
+	})
+	group.Go(func() error { return save(d.Path(questionsFile), chooseQuestions(w, o)) })
+	group.Go(func() error { return f.writeShares(w, members, o.Stagger) })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	manifest, err := json.MarshalIndent(f, "", " ")
+	if err != nil {
+		return nil, err
+	}
+	return f, os.WriteFile(d.Path(manifestFile), manifest, 0o644)
+}
+
+func (o Options) check(w *workload.Workload) error {
+	switch {
+	case o.Controllers < cert.MinMembers || o.Controllers > cert.MaxMembers:
+		return fmt.Errorf("a cluster has %d to %d controllers, not %d", cert.MinMembers, cert.MaxMembers, o.Controllers)
+	case o.SwitchesPerProcess < 0:
+		return fmt.Errorf("a process cannot have %d switches", o.SwitchesPerProcess)
+	case o.ReadRate < AutoReadRate:
+		return fmt.Errorf("readers cannot ask %d questions a second", o.ReadRate)
+	case len(o.ControllerHosts)+len(o.SwitchHosts) > 0 && len(o.ControllerHosts) < len(wan.Sites):
+		return fmt.Errorf("the controllers need a host in each of %d sites, and %d are named; a host may be named twice", len(wan.Sites), len(o.ControllerHosts))
+	}
+	return workload.CheckTargets(w.Faults, o.Controllers)
+}
+
+// layOut gives every controller and share its place, and returns the switches of each share.
+func (f *Folder) layOut(w *workload.Workload, o Options) (members [][]int, err error) {
+	limits, homes := readLimits(), (o.Controllers-1)/3+1
+	perProcess := cmp.Or(o.SwitchesPerProcess, min(switchesPerProcess, limits.mostSwitches(homes)))
+	if o.SharedConnections {
+		limits, perProcess = unlimited, cmp.Or(o.SwitchesPerProcess, switchesPerSharingProcess)
+	}
+	var sites []string
+	for i, switches := range bySite(w.Network) {
+		for _, share := range divide(switches, (len(switches)+perProcess-1)/perProcess) {
+			if len(share) > limits.mostSwitches(homes) {
+				return nil, fmt.Errorf("the limit of %d open files allows %d switches in a process, not %d", limits.files, limits.mostSwitches(homes), len(share))
+			}
+			members, sites = append(members, share), append(sites, wan.Sites[i])
+		}
+	}
+	portsEach := PortsPerController * (1 + workload.Evictions(w.Faults))
+	if len(o.ControllerHosts) == 0 {
+		if err := limits.checkControllers(len(w.Network.Switches), homes, o.Controllers); err != nil {
+			return nil, err
+		}
+		var host string
+		if host, o.Port, err = wan.FreePorts(portsEach*o.Controllers + len(members)); err != nil {
+			return nil, err
+		}
+		o.ControllerHosts = slices.Repeat([]string{host}, o.Controllers)
+		for _, site := range wan.Sites {
+			o.SwitchHosts = append(o.SwitchHosts, Host{site, host})
+		}
+	}
+	o.ControllerHosts = SpreadOver(o.ControllerHosts, o.Controllers)
+	taken := map[string]int{}
+	take := func(host string, ports int) int {
+		taken[host] += ports
+		return o.Port + taken[host] - ports
+	}
+	for i, c := range found.Local(o.Controllers) {
+		f.Controllers = append(f.Controllers, found.At(c.Name, c.Site, o.ControllerHosts[i], take(o.ControllerHosts[i], portsEach)))
+	}
+	for i, site := range sites {
+		hosts := slices.DeleteFunc(slices.Clone(o.SwitchHosts), func(h Host) bool { return h.Site != site })
+		if len(hosts) == 0 {
+			return nil, fmt.Errorf("no host is named for the switches of %s", site)
+		}
+		host := hosts[i%len(hosts)].Name
+		f.Shares = append(f.Shares, Place{site, address(host, take(host, 1))})
+	}
+	return members, nil
+}
+
+func (f *Folder) writeShares(w *workload.Workload, members [][]int, stagger time.Duration) error {
+	if err := os.MkdirAll(f.Dir.Path(sharesDir), 0o755); err != nil {
+		return err
+	}
+	shares := make([]*Share, len(f.Shares))
+	for i, place := range f.Shares {
+		shares[i] = &Share{Number: i, Place: place, RoundTrips: f.RoundTrips, SharedConnections: f.SharedConnections, Neighbours: map[int]Place{}}
+		shares[i].BootAfter = time.Duration(i) * stagger
+	}
+	deal(w, shares, members)
+	var group errgroup.Group
+	group.SetLimit(8)
+	for i, share := range shares {
+		group.Go(func() error { return save(f.Dir.Path(sharesDir, strconv.Itoa(i)), share) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,193 @@
+package supervise
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/drill/child"
+	"github.com/cairn-sdn/cairn/lab/drill/node/wire"
+	"github.com/cairn-sdn/cairn/lab/workload"
+)
+
+// pidFile, in a controller's folder, names its newest process.
+const pidFile = "pid"
+
+// controller is one controller's process and disk. Its methods queue their work for a goroutine of
+// its own, so that a slow kill or copy delays no other controller's fault.
+type controller struct {
+	s      *Supervisor
+	name   string
+	cpus   []int
+	record *history.Writer
+	jobs   chan func() error
+	closed chan struct{}
+	// copies has, by row, a channel that is closed once the job that copies the disk is queued.
+	copies map[int]chan struct{}
+
+	last    atomic.Pointer[wire.Event]
+	running atomic.Bool
+
+	// Only jobs touch these.
+	process *child.Process
+	paused  bool
+	// profileUntil is the end of the schedule, if each life is to be profiled.
+	profileUntil time.Time
+}
+
+func newController(s *Supervisor, name string, cpus []int) *controller {
+	c := &controller{s: s, name: name, cpus: cpus, record: s.newRecord(name), jobs: make(chan func() error, 1024), closed: make(chan struct{})}
+	c.copies = map[int]chan struct{}{}
+	c.last.Store(new(wire.Event))
+	go c.work()
+	return c
+}
+
+func (c *controller) path(elem string) string { return c.s.folder.Dir.Path(c.name, elem) }
+
+func (c *controller) do(job func() error) {
+	select {
+	case c.jobs <- job:
+	case <-c.s.ctx.Done():
+	}
+}
+
+func (c *controller) work() {
+	defer close(c.closed)
+	for c.s.ctx.Err() == nil {
+		var exited <-chan struct{}
+		if c.process != nil {
+			exited = c.process.Done()
+		}
+		select {
+		case job := <-c.jobs:
+			if err := job(); err != nil {
+				c.s.cancel(fmt.Errorf("%s: %w", c.name, err))
+			}
+		case <-exited:
+			c.record.Add(c.fault(0, workload.Kill, history.Crashed))
+			c.s.Say(fmt.Sprintf("%s has exited: %v", c.name, c.process.Wait()))
+			c.forget()
+		case <-c.s.ctx.Done():
+		}
+	}
+	if c.process != nil {
+		c.signal(syscall.SIGCONT)
+		_ = c.process.Stop() // the run is over, and how it ends does not matter
+		c.forget()
+	}
+}
+
+// close waits for the controller's end, once the supervisor's context has ended.
+func (c *controller) close() {
+	<-c.closed
+	_ = c.record.Close()
+}
+
+func (c *controller) forget() {
+	if acts := c.last.Load().Acts; len(acts) > 0 {
+		c.s.Say(fmt.Sprintf("%s has lied: %s", c.name, strings.TrimPrefix(fmt.Sprint(acts), "map")))
+	}
+	c.process, c.paused = nil, false
+	c.running.Store(false)
+}
+
+func (c *controller) signal(sig syscall.Signal) {
+	if c.process != nil {
+		_ = c.process.Signal(sig) // if it is gone, work sees that
+	}
+}
+
+func (c *controller) fault(row int, action workload.Action, arg string) history.Kind {
+	return &history.Record_Fault{Fault: &history.Fault{Row: uint32(row), Action: string(action), Controller: c.name, Arg: arg}}
+}
+
+// note records a fault, just before the jobs that carry it out.
+func (c *controller) note(row int, action workload.Action, arg string) {
+	c.do(func() error {
+		c.record.Add(c.fault(row, action, arg))
+		c.record.Flush()
+		if row > 0 {
+			c.s.Say(strings.TrimSpace(fmt.Sprint(action, " ", c.name, " ", arg)))
+		}
+		return nil
+	})
+}
+
+func (c *controller) start(orders []wire.Order, paused bool) {
+	args := []string{
+		"controller", "--config", c.path(config.ControllerFile), "--rtt", c.s.folder.RoundTrips.String(),
+		"--history", c.s.History, "--profiles", c.s.Profiles, fmt.Sprint("--shared-connections=", c.s.folder.SharedConnections),
+	}
+	for _, order := range orders {
+		args = append(args, "--order", order.String())
+	}
+	c.do(func() (err error) {
+		c.last.Store(new(wire.Event))
+		c.process, err = child.Start(child.Spec{Args: args, Log: filepath.Join(c.s.Logs, c.name+".log"), CPUs: c.cpus, Hear: c.hear})
+		if err != nil {
+			return err
+		}
+		if c.running.Store(true); time.Now().Before(c.profileUntil) {
+			c.process.Profile(time.Now(), c.profileUntil)
+		}
+		return os.WriteFile(c.path(pidFile), fmt.Appendln(nil, c.process.Pid), 0o644)
+	})
+	if paused {
+		c.pause(true)
+	}
+}
+
+func (c *controller) profile(from, to time.Time) {
+	c.do(func() error {
+		if c.profileUntil = to; c.process != nil {
+			c.process.Profile(from, to)
+		}
+		return nil
+	})
+}
+
+func (c *controller) hear(line []byte) {
+	event := new(wire.Event)
+	if json.Unmarshal(line, event) == nil {
+		c.last.Store(event)
+	}
+}
+
+func (c *controller) kill() {
+	c.do(func() error {
+		if c.process != nil {
+			c.signal(syscall.SIGKILL)
+			<-c.process.Done()
+			c.forget()
+		}
+		return nil
+	})
+}
+
+func (c *controller) pause(paused bool) {
+	c.do(func() error {
+		if c.paused = paused; paused {
+			c.signal(syscall.SIGSTOP)
+		} else {
+			c.signal(syscall.SIGCONT)
+		}
+		return nil
+	})
+}
+
+func (c *controller) tell(order wire.Order) {
+	c.do(func() error {
+		if c.process != nil {
+			c.process.Tell(order.String())
+		}
+		return nil
+	})
+}

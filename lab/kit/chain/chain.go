@@ -1,0 +1,164 @@
+// Package chain makes certified blocks of real, signed reports without running
+// consensus, for tests of what stores, serves and follows them. It is
+// deterministic, and panics on failure.
+package chain
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Chain is a cluster of seven, and its history so far.
+type Chain struct {
+	*found.Cluster
+	// Lineage and Head are the newest. A test may set them, to start a new epoch or a fork.
+	Lineage *cert.Lineage
+	Head    durable.Head
+	// Term is the term of the next block.
+	Term uint64
+
+	rng *rand.Rand
+}
+
+// Step is one block, and the version that it makes final.
+type Step struct {
+	Block *pb.Block
+	Lock  *pb.Certificate
+	Head  durable.Head
+}
+
+// New founds a cluster whose switches lie in a line.
+func New(switches int, seed uint64) *Chain {
+	net := new(netfile.Network)
+	for i := range switches {
+		net.Switches = append(net.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: "r", Role: netfile.Edge})
+		if i > 0 {
+			net.Links = append(net.Links, netfile.Link{A: fmt.Sprint("s", i-1), APort: "1", B: fmt.Sprint("s", i), BPort: "2", Cost: 1})
+		}
+	}
+	c := &Chain{Cluster: must.Get(found.New(net, found.Options{Seed: seed})), Term: 1, rng: rand.New(rand.NewPCG(seed, 0))}
+	c.Head, c.Lineage = durable.Founding(c.Plan)
+	return c
+}
+
+// Genesis returns the founding state, in the form that a store asks for.
+func (c *Chain) Genesis() (durable.Head, *cert.Lineage, error) {
+	head, lineage := durable.Founding(c.Plan)
+	return head, lineage, nil
+}
+
+// Next certifies a block of reports by random switches, each of which adds the
+// given number of flows. A switch that has not booted does so first.
+func (c *Chain) Next(reports, flows int) Step {
+	var entries [][]byte
+	at := map[ident.Switch]evidence.Position{}
+	for range reports {
+		id := ident.Switch(c.rng.IntN(len(c.Switches)))
+		if _, seen := at[id]; !seen {
+			at[id] = c.Head.View.Position(id)
+		}
+		sign := func(r *pb.Report) {
+			r.Switch, r.Generation, r.Boot = uint32(id), 1, 1
+			entries = append(entries, evidence.SignReport(c.Plan.Cluster(), c.Switches[id], r))
+			at[id] = evidence.Position{Boot: r.Boot, Seq: r.Seq}
+		}
+		if at[id].Boot == 0 {
+			sign(&pb.Report{Nonce: make([]byte, evidence.NonceSize)})
+		}
+		r := &pb.Report{Seq: at[id].Seq + 1}
+		for range flows {
+			r.Observations = append(r.Observations, &pb.Observation{Kind: &pb.Observation_FlowSet{FlowSet: c.flow()}})
+		}
+		sign(r)
+	}
+	return c.Commit(entries...)
+}
+
+func (c *Chain) flow() *pb.Flow {
+	n := c.rng.Uint32()
+	prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{byte(n >> 16), byte(n >> 8), byte(n), 0}), 24)
+	return &pb.Flow{
+		Priority: 100, Match: &pb.Match{Prefix: evidence.PrefixBytes(prefix)},
+		Actions: []*pb.Action{{Kind: &pb.Action_Output{Output: "1"}}},
+	}
+}
+
+// Commit certifies a block of the given entries.
+func (c *Chain) Commit(entries ...[]byte) Step {
+	parent, roster := &c.Head.Header, c.Lineage.Roster()
+	h := cert.Header{
+		Epoch: parent.Epoch, Term: c.Term, Height: parent.Height + 1, Time: parent.Time + 2000,
+		Proposer: roster.Leader(c.Term), Parent: parent.Hash(), ParentRoot: parent.Root,
+		Entries: cert.ListHash(cert.EntryIDs(entries)),
+	}
+	editor := c.Head.View.Edit()
+	for _, raw := range entries {
+		if err := editor.Apply(must.Get(evidence.Parse(raw)), h.Time); err != nil {
+			panic(err)
+		}
+	}
+	v := editor.Finish(h.Height, h.Time)
+	h.Root = v.Root()
+	if next := v.Plan().Roster(); next.Epoch != h.Epoch {
+		h.NextRoster = next.Hash
+	}
+	c.Head = durable.Head{View: v, Header: h, Certificate: Certify(c.Cluster, roster, cert.Commit, &h)}
+	block := &pb.Block{Header: h.Bytes(), Entries: entries}
+	return Step{block, Certify(c.Cluster, roster, cert.Prepare, &h), c.Head}
+}
+
+// Vote returns a founding member's vote for a block. Its counter follows from the height.
+func (c *Chain) Vote(member ident.Member, kind pb.VoteKind, h *cert.Header) *pb.Vote {
+	return vote(c.Cluster, c.Plan.Roster().Member(member), kind, h)
+}
+
+func vote(c *found.Cluster, m *cert.Member, kind pb.VoteKind, h *cert.Header) *pb.Vote {
+	hash := h.Hash()
+	stamp := &pb.Stamp{Incarnation: m.FirstIncarnation, Counter: 2*h.Height + uint64(kind)}
+	return c.Signer(m.ID).SignVote(&pb.Vote{Kind: kind, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Block: hash[:], Stamp: stamp})
+}
+
+// Certify returns the lock or certificate that a roster's first members would give a header.
+func Certify(c *found.Cluster, roster *cert.Roster, kind pb.VoteKind, h *cert.Header) *pb.Certificate {
+	votes := make([]*pb.Vote, roster.Quorum())
+	for i := range votes {
+		votes[i] = vote(c, &roster.Members[i], kind, h)
+	}
+	return &pb.Certificate{Kind: kind, Header: h.Bytes(), Votes: cert.Endorsements(votes)}
+}
+
+// Records returns what a member stores for a step: the block, its prepare vote,
+// the lock, its commit vote, and the certificate.
+func (c *Chain) Records(member ident.Member, s Step) []*pb.Record {
+	return []*pb.Record{
+		{Kind: &pb.Record_Block{Block: s.Block}},
+		{Kind: &pb.Record_Vote{Vote: c.Vote(member, cert.Prepare, &s.Head.Header)}},
+		{Kind: &pb.Record_Lock{Lock: s.Lock}},
+		{Kind: &pb.Record_Vote{Vote: c.Vote(member, cert.Commit, &s.Head.Header)}},
+		{Kind: &pb.Record_Commit{Commit: s.Head.Certificate}},
+	}
+}
+
+// Remove certifies the removal of a member, and moves on to the next epoch.
+func (c *Chain) Remove(member ident.Member) (Step, *pb.EpochChange) {
+	p := c.Head.View.Plan()
+	next := p.NextRoster()
+	next.Members = slices.DeleteFunc(next.Members, func(m *pb.Member) bool { return m.Id == uint32(member) })
+	roster := must.Get(next.MarshalVT())
+	last := c.Commit(must.Get(c.Sign(p, &pb.PlanEdit{Roster: roster})).Entry())
+	change := &pb.EpochChange{Roster: roster, Proof: &pb.EpochChange_Certificate{Certificate: last.Head.Certificate}}
+	c.Lineage = must.Get(c.Lineage.Follow(change))
+	c.Head, c.Term = c.Head.Enter(c.Lineage), 1
+	return last, change
+}

@@ -1,0 +1,128 @@
+// Package notary stands in for a whole cluster in tests of what talks to one. It holds every
+// controller's key, so it certifies a real view with real certificates, with no consensus.
+package notary
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/accuse"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/lab/kit/chain"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Notary certifies entries. It is safe for concurrent use.
+type Notary struct {
+	*found.Cluster
+	// Ring holds the certified versions. The first is there from the start.
+	Ring *versions.Ring
+
+	mu      sync.Mutex
+	pending []*evidence.Entry
+}
+
+// New returns a notary for a cluster, having certified an empty block at that time.
+func New(c *found.Cluster, now time.Time) *Notary {
+	n := &Notary{Cluster: c, Ring: versions.NewRing(c.Plan, c.Lineage())}
+	n.certify(now, view.Genesis(c.Plan).Edit().Finish(1, now.UnixMicro()))
+	return n
+}
+
+// View returns the latest certified view.
+func (n *Notary) View() *view.View { return n.Ring.Latest().View }
+
+// Submit makes the voter's check of an entry, and holds it until its turn comes.
+func (n *Notary) Submit(raw []byte) error {
+	e, err := evidence.Parse(raw)
+	if err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if slices.ContainsFunc(n.pending, func(p *evidence.Entry) bool { return p.ID == e.ID }) {
+		return nil
+	}
+	v := n.View()
+	if err := v.Screen(e); err != nil {
+		return err
+	}
+	if err := v.Verify([]*evidence.Entry{e})[0]; err != nil {
+		return err
+	}
+	n.pending = append(n.pending, e)
+	return nil
+}
+
+// Pending counts the entries that are held.
+func (n *Notary) Pending() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.pending)
+}
+
+// Commit certifies a block of every held entry whose turn has come, and lists its reporters.
+func (n *Notary) Commit(now time.Time) (*versions.Version, []ident.Switch) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	parent, switches := n.View(), []ident.Switch{}
+	editor := parent.Edit()
+	for held := -1; held != len(n.pending); {
+		held = len(n.pending)
+		n.pending = slices.DeleteFunc(n.pending, func(e *evidence.Entry) bool {
+			err := editor.Apply(e, now.UnixMicro())
+			if err == nil && e.Report != nil {
+				switches = append(switches, e.Report.Switch)
+			}
+			return !errors.Is(err, view.ErrGap)
+		})
+	}
+	return n.certify(now, editor.Finish(parent.Version()+1, now.UnixMicro())), switches
+}
+
+func (n *Notary) certify(now time.Time, v *view.View) *versions.Version {
+	lineage, next := n.Ring.Lineage(), v.Plan().Roster()
+	roster := lineage.Roster()
+	header := cert.Header{Epoch: roster.Epoch, Term: 1, Height: v.Version(), Time: v.Time(), Root: v.Root()}
+	if next.Epoch != roster.Epoch {
+		header.NextRoster = next.Hash
+	}
+	c := chain.Certify(n.Cluster, roster, cert.Commit, &header)
+	if next.Epoch != roster.Epoch {
+		longer, err := lineage.Follow(&pb.EpochChange{Roster: next.Raw, Proof: &pb.EpochChange_Certificate{Certificate: c}})
+		if err != nil {
+			panic(fmt.Sprintf("notary: following its own change: %v", err))
+		}
+		n.Ring.SetLineage(longer)
+	}
+	version := &versions.Version{View: v, Header: header, Block: &pb.Block{}, Proof: &pb.VersionProof{Certificate: c}}
+	n.Ring.Add(now, version)
+	return version
+}
+
+// Change submits a change of the plan, signed by the operators.
+func (n *Notary) Change(edit *pb.PlanEdit) error {
+	change, err := n.Sign(n.View().Plan(), edit)
+	if err != nil {
+		return err
+	}
+	return n.Submit(change.Entry())
+}
+
+// Convict submits proof that a controller voted twice.
+func (n *Notary) Convict(id ident.Member) error {
+	standing, epoch := n.View().Standing(id), n.Ring.Lineage().Roster().Epoch
+	vote := func(block ident.Hash) *pb.Vote {
+		stamp := &pb.Stamp{Incarnation: standing.Incarnation, Pardon: standing.Pardon}
+		return n.Signer(id).SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: epoch, Term: 1, Height: 1, Block: block[:], Stamp: stamp})
+	}
+	return n.Submit(accuse.DoubleVote(vote(ident.Hash{1}), vote(ident.Hash{2})).Raw)
+}
