@@ -9,6 +9,13 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+const (
+	// leastCharge is the least that a batch takes of its lane's rate, as it costs an ack from everyone to everyone.
+	leastCharge = Window / (4 * WindowBatches)
+	// mostIDs bounds the ids that are sent in one message.
+	mostIDs = 2048
+)
+
 // acker gathers what a controller has to tell everyone.
 type acker[P any] struct {
 	held, echoed []ID
@@ -65,7 +72,7 @@ func (t *Term[P]) ack(l *lane[P], b *batch[P], holds bool) {
 	if !b.ackers.has(t.self) {
 		l.acked[b.to], l.stirred = b, true
 		// Echoes are charged too, or an owner could draw on each voter's tokens with other batches.
-		l.tokens.spend(t.now, b.Length, Window, t.rate(l))
+		l.tokens.spend(t.now, t.charge(b), Window, t.rate(l))
 	}
 	if b.seal != nil {
 		t.lead.ripe += b.Length
@@ -94,6 +101,11 @@ func (t *Term[P]) rate(l *lane[P]) evidence.Work {
 	return t.limits.topRate
 }
 
+// charge returns what a batch takes of that rate. The promised rate always pays for a short batch in every tick.
+func (t *Term[P]) charge(b *batch[P]) evidence.Work {
+	return max(b.Length, min(leastCharge, t.limits.Rate/evidence.Work(time.Second/t.limits.Tick)))
+}
+
 // ackHeld acks the batches that have arrived from a lane's owner and continue the lane, as far as its window
 // and its rate allow.
 func (t *Term[P]) ackHeld(l *lane[P]) {
@@ -106,9 +118,9 @@ func (t *Term[P]) ackHeld(l *lane[P]) {
 		case b.holders.has(t.self):
 			return true
 		case b.ackers.has(t.self):
-		case short || !b.within(l.final) || b.From != l.final && l.acked[b.From] == nil:
+		case short || !b.within(l.final, 1) || b.From != l.final && l.acked[b.From] == nil:
 			return false
-		case !t.reached(l.tokens.readyAt(t.now, b.Length, Window, rate)):
+		case !t.reached(l.tokens.readyAt(t.now, t.charge(b), Window, rate)):
 			short = true
 			return false
 		}
@@ -132,12 +144,14 @@ func (t *Term[P]) repeatAcks() {
 
 func (t *Term[P]) sendAcks(sending bool) {
 	a := &t.acks
-	batches := len(a.held)+len(a.echoed) > 0
-	if !batches && len(a.cuts) == 0 || !sending && !t.reached(a.sent+t.limits.Tick) {
+	if len(a.held)+len(a.echoed)+len(a.cuts) == 0 || !sending && !t.reached(a.sent+t.limits.Tick) {
 		return
 	}
-	if batches {
-		t.send(t.others, AcksMessage(t.epoch(), t.config.Term, a.held, a.echoed, t.config.Host.Behind()), false)
+	for held, echoed := a.held, a.echoed; len(held)+len(echoed) > 0; {
+		h := min(len(held), mostIDs)
+		e := min(len(echoed), mostIDs-h)
+		t.send(t.others, AcksMessage(t.epoch(), t.config.Term, held[:h], echoed[:e], t.config.Host.Behind()), false)
+		held, echoed = held[h:], echoed[e:]
 	}
 	for _, m := range a.cuts {
 		t.send(t.others, m, false)

@@ -41,7 +41,8 @@ func (t *Term[P]) enclose(d *draft) {
 		for turn := range t.lanes {
 			i := (turn + int(t.lead.last.Wire.Height%uint64(len(t.lanes)))) % len(t.lanes) //nolint:gosec // It is below n.
 			b := t.lanes[i].nextSealed(&d.to[i], t.self)
-			if b == nil || d.length+b.Length > enclosingLength || len(d.enclosed) == t.mostEnclosed() {
+			// A voter takes the whole window, but may not have seen the newest certificates.
+			if b == nil || !b.within(t.lanes[i].final, 2) || d.length+b.Length > enclosingLength || len(d.enclosed) == t.mostEnclosed() {
 				continue
 			}
 			if i != t.self && !t.sealed(&b.ID, b.seal) {
@@ -103,10 +104,10 @@ func (t *Term[P]) takeEnclosed(peer int, c *heldCut[P], enclosed []*pb.LaneBatch
 	return nil
 }
 
-// encloses reports whether a cut came with one of its batches, under the owner's seal. It is asked only of the next
-// cut to admit, so a leader cannot have seals checked faster than it gets cuts admitted.
+// encloses reports whether a cut came with one of its batches, within the window and under the owner's seal.
+// It is asked only of the next cut to admit, so a leader cannot have seals checked faster than it gets cuts admitted.
 func (t *Term[P]) encloses(c *heldCut[P], i int) bool {
-	if c.enclosure(i) == nil {
+	if id := &c.Batches[i]; c.enclosure(i) == nil || !id.within(t.laneOf(id.Owner).final, 1) {
 		return false
 	}
 	if e := &c.enclosed[i]; !e.fromOwner && !t.sealed(&c.Batches[i], e.seal) {

@@ -3,7 +3,9 @@ package lanes
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -116,5 +118,36 @@ func TestSealsAreCheckedOnlyForTheNextCutToAdmit(t *testing.T) {
 	}
 	if v.hear(next.message, c1); !v.Lied() {
 		t.Error("the false seal passes")
+	}
+}
+
+// Otherwise a leader could put seconds of a fellow's forgeries ahead of every honest batch, and never be late.
+func TestEnclosuresReachNoFurtherThanTheLanesWindow(t *testing.T) {
+	v, cut := opened(t)
+	var cuts []signedCut
+	for _, b := range chain(c2, int(Window/enclosingLength)+1, enclosingLength, "a") {
+		cut = cut.child(b)
+		cuts = append(cuts, cut)
+		v.hear(cut.enclosing(b.sealedBy(c2, 1)), c1)
+		v.wait(limits.Interval)
+	}
+	if v.admitted(cut) || !v.admitted(cuts[len(cuts)-2]) {
+		t.Fatalf("it admitted %d cuts", len(v.cutsSent())-1)
+	}
+	if v.final(cuts[0]); !v.admitted(cut) || v.Lied() {
+		t.Error("the cut was not admitted once the window had moved")
+	}
+}
+
+func TestTheLeaderLeavesHalfAWindowForVotersThatHearLateOfACertificate(t *testing.T) {
+	for _, c := range []struct {
+		length evidence.Work
+		fit    uint64
+	}{{MinLength, WindowBatches / 2}, {shortLength, uint64(Window / 2 / shortLength)}} {
+		v := leading(t)
+		v.giveSealed(chain(c2, int(c.fit)+5, c.length, "a")...)
+		if v.wait(2 * time.Second); v.lead.last.To[1].Count != c.fit {
+			t.Errorf("it enclosed %d batches of length %d", v.lead.last.To[1].Count, c.length)
+		}
 	}
 }

@@ -41,9 +41,9 @@ func (id *ID) To() Position {
 
 func (id *ID) end() uint64 { return id.From.End + uint64(id.Length) }
 
-// within reports whether the batch lies in the window after a position.
-func (id *ID) within(final Position) bool {
-	return id.From.Count-final.Count < WindowBatches && id.end()-final.End <= uint64(Window)
+// within reports whether the batch lies in the first of so many parts of the window after a position.
+func (id *ID) within(final Position, parts uint64) bool {
+	return id.From.Count-final.Count < WindowBatches/parts && id.end()-final.End <= uint64(Window)/parts
 }
 
 // compare orders one lane's ids, with those that follow the same position side by side.

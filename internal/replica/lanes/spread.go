@@ -228,21 +228,22 @@ func (t *Term[P]) fetch() {
 		}
 	}
 	for peer, ids := range asks {
-		if len(ids) > 0 {
-			t.send([]ident.Member{t.lanes[peer].owner}, FetchMessage(t.epoch(), t.config.Term, ids), false)
+		for part := range slices.Chunk(ids, mostIDs) {
+			t.send([]ident.Member{t.lanes[peer].owner}, FetchMessage(t.epoch(), t.config.Term, part), false)
 		}
 	}
 }
 
-// onFetch sends a peer each batch at most once in a heartbeat.
+// onFetch sends a peer each batch at most once in a heartbeat, and in all as much as the liars can have kept from it.
 func (t *Term[P]) onFetch(peer int, ids []byte) error {
+	most := evidence.Work(t.weak-1) * max(Window, t.limits.topRate/evidence.Work(max(time.Second/t.limits.Heartbeat, 1)))
 	return eachID(ids, func(id ID) {
 		l := t.laneOf(id.Owner)
 		if l == nil {
 			return
 		}
 		b := l.find(id)
-		if b == nil || b.content == nil {
+		if b == nil || b.content == nil || t.served[peer] >= most {
 			return
 		}
 		if b.servedIn != t.retries {
@@ -250,6 +251,7 @@ func (t *Term[P]) onFetch(peer int, ids []byte) error {
 		}
 		if !b.served.has(peer) {
 			b.served.add(peer)
+			t.served[peer] += b.Length
 			t.sendBatch([]ident.Member{t.lanes[peer].owner}, b)
 		}
 	})

@@ -164,6 +164,39 @@ func TestALaneIsHeldToItsRate(t *testing.T) {
 	}
 }
 
+// Each batch costs everyone an ack from everyone, however short it is.
+func TestTinyBatchesAreHeldToTheRateOfShortOnes(t *testing.T) {
+	v, cut := opened(t)
+	acked := 0
+	for _, b := range chain(c2, 2*int(Window/leastCharge), MinLength, "a") {
+		if v.give(b); v.ackedPrefix([]parcel{b}) == 0 {
+			break
+		}
+		v.sent, cut, acked = nil, v.final(cut.child(b)), acked+1
+	}
+	if acked != int(Window/leastCharge) {
+		t.Errorf("%d were acked at once", acked)
+	}
+}
+
+func TestLongListsOfIDsGoInSeveralMessages(t *testing.T) {
+	v, count := newVoter(t, c7), 0
+	for _, owner := range []ident.Member{c1, c2, c3} {
+		v.acked(chain(owner, mostIDs/2, MinLength, "a"), c4, c5, c6)
+	}
+	v.sent = nil
+	v.beats(2)
+	for _, m := range v.sent {
+		echoed := len(m.Body.GetLane().GetAcks().GetEchoed()) / IDSize
+		if count += echoed; echoed > mostIDs {
+			t.Errorf("one message has %d", echoed)
+		}
+	}
+	if count != 3*mostIDs/2 {
+		t.Errorf("it repeated %d acks", count)
+	}
+}
+
 func TestEchoesUseUpALanesTokensButLeaveNoDebt(t *testing.T) {
 	v, first := opened(t)
 	v.behind = true
@@ -339,6 +372,18 @@ func TestAPeerIsServedABatchOnceInAHeartbeat(t *testing.T) {
 	v.beats(1)
 	if v.hear(ask, c3); len(v.take(isBatch)) != 1 {
 		t.Error("it was not served again")
+	}
+}
+
+func TestAPeerIsServedOnlyAFewWindowsInAHeartbeat(t *testing.T) {
+	v, all := newVoter(t, c7), slices.Concat(chain(c2, 4, BlockLength, "a"), chain(c3, 4, BlockLength, "a"))
+	v.give(all...)
+	if v.hear(FetchMessage(1, 1, idsOf(all...)), c3); len(v.take(isBatch)) != 4 {
+		t.Error("it was not served one window for each liar that there may be")
+	}
+	v.beats(1)
+	if v.hear(FetchMessage(1, 1, idsOf(all[4:]...)), c3); len(v.take(isBatch)) != 4 {
+		t.Error("it was not served the rest")
 	}
 }
 

@@ -89,6 +89,8 @@ type Term[P any] struct {
 	lead  leader
 	// missing lists the batches that admitted cuts name, until they arrive.
 	missing []*batch[P]
+	// served is the length that each peer has fetched since the last retry.
+	served []evidence.Work
 	// inherited holds batches of earlier terms by digest, until their owners have had time to put them back.
 	inherited map[ident.Hash]heirloom[P]
 	retries   int
@@ -115,7 +117,7 @@ func NewTerm[P any](now time.Duration, config Config[P], before *Term[P]) *Term[
 			t.others = append(t.others, m.ID)
 		}
 	}
-	t.acks.sent = now - t.limits.Tick
+	t.acks.sent, t.served = now-t.limits.Tick, make([]evidence.Work, roster.N())
 	if before != nil {
 		t.inherit(before)
 	}
@@ -171,6 +173,7 @@ func (t *Term[P]) Retry(now time.Duration) {
 	t.now = now
 	t.retries++
 	clear(t.cuts.parsed)
+	clear(t.served)
 	t.resendBatches()
 	t.repeatAcks()
 	t.repeatCuts()
