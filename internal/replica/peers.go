@@ -45,6 +45,7 @@ type peer struct {
 	// What is left of its allowances.
 	requests, fetched int
 	sampled           evidence.Work
+	reading           reading
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 }
@@ -73,6 +74,9 @@ func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
 		return
 	}
 	p.heard, p.heardAwake, p.gone = r.now, r.awake, false
+	if !r.reads(p, m) {
+		return
+	}
 	if err := r.dispatch(from, p, m); err != nil {
 		r.offence(from, err)
 	}
@@ -88,18 +92,20 @@ func (r *Replica) hungUp(from ident.Member) {
 
 // dispatch handles the messages that come with every block, and rations the others.
 func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error {
-	if lane := m.GetLane(); lane != nil {
+	// Those who take these three drop the padding of what they keep.
+	switch k := m.GetKind().(type) {
+	case *pb.PeerMessage_Lane:
 		r.followTerm()
-		return r.lanes.Receive(r.awake, from, lane)
-	}
-	switch m = cert.Bare(m); k := m.GetKind().(type) {
-	case nil:
-		return errors.New("unknown kind of message")
+		return r.lanes.Receive(r.awake, from, k.Lane)
 	case *pb.PeerMessage_Block:
 		return r.core.Receive(from, m)
 	case *pb.PeerMessage_CatchupReply:
 		r.recovery.follower.Receive(r.now, from, k.CatchupReply)
 		return nil
+	}
+	switch m = cert.Bare(m); k := m.GetKind().(type) {
+	case nil:
+		return errors.New("unknown kind of message")
 	case *pb.PeerMessage_Vote:
 		if k.Vote.GetKind() != cert.Complaint {
 			p.hold(k.Vote)
