@@ -104,6 +104,9 @@ func (r *routes) check(rule Rule, whose string, answers []*history.Read, sample 
 		claimed := uint64(unreachable)
 		if a.Found {
 			r.count("routes walked", 1)
+			if len(r.model.weights().absent) > 0 {
+				r.count("routes walked while switches were absent", 1)
+			}
 			var err error
 			if claimed, err = r.model.walk(a, via); err != nil {
 				r.violate(rule, "%s%s %v", whose, describe(a), err)
