@@ -88,6 +88,9 @@ Sixteen thousand seeds had been clean. Three campaigns on hundreds of cores were
 | 3dfd85d | over 750,000 | Five stalls, and five refused recoveries. |
 | 1f3f96b | 1,897,000 | Two stalls of one member. |
 
+The third ran with 4, 5, 7 and 10 controllers, on 512 cores for 14 minutes, before the ordering by lanes. It reached about 88M commits, 6.4M leader
+changes and 40M faults. No seed broke agreement, evidence, durability or freshness. The two that stalled were 113303219 and 114115897.
+
 All but one of the stalls in the first two had one root. A runaway leader leaves two branches of over 500 blocks, a voter
 holds the wrong one, and its bounded tree drops the right one as fast as it is fetched. It took two mends. The voter now learns
 the lock from the term's opening, and a fetched block inherits "locked" from its child at once. In between I guessed that the

@@ -11,7 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Services says how the plan's services fared. docs/services.md defines each figure.
+// Services says how the plan's services fared. docs/forwarding-drills.md defines each figure.
 type Services struct {
 	Planned     int    `json:"planned"`
 	CutToPath   Spread `json:"cut_to_path_ms"`
