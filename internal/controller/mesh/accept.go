@@ -116,7 +116,7 @@ func (m *Mesh) read(ctx context.Context, conn *tls.Conn, p *peer, lane Lane) err
 		if now := time.Now(); in.strained(now) && !p.invited(now, lane) {
 			return errFlood
 		}
-		if err := in.put(ctx, frame); err != nil {
+		if err := in.put(ctx, frame, lane); err != nil {
 			return err
 		}
 		// Messages that came together share a turn.

@@ -14,17 +14,36 @@ const MaxMessageSize = 5 << 20
 // maxWeight bounds the memory that a message takes once it is decoded.
 const maxWeight = 3 * MaxMessageSize
 
+// maxShared bounds a frame that its message may refer to. A batch of typical reports is half as large.
+const maxShared = 128 << 10
+
 // ErrMalformed reports bytes that are not an acceptable message.
 var ErrMalformed = errors.New("malformed message")
 
 var peerMessage = new(pb.PeerMessage).ProtoReflect().Descriptor()
 
-func decode(frame []byte) (*pb.PeerMessage, error) {
+// decode copies what it takes from a frame, since a small part that is kept would hold on to all of it. The exception is
+// a long batch, which is kept whole.
+func decode(frame []byte, lane Lane) (*pb.PeerMessage, error) {
 	message := new(pb.PeerMessage)
+	if lane == Bulk && len(frame) <= maxShared {
+		if message.UnmarshalVTUnsafe(frame) == nil && entriesFill(message.GetLane().GetBatch().GetBatch(), frame) {
+			return message, nil
+		}
+		message.Reset()
+	}
 	if err := message.UnmarshalVT(frame); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return message, nil
+}
+
+func entriesFill(b *pb.Batch, frame []byte) bool {
+	size := 0
+	for _, entry := range b.GetEntries() {
+		size += len(entry)
+	}
+	return size >= len(frame)*3/4
 }
 
 func weigh(frame []byte) (int, error) {

@@ -81,7 +81,7 @@ func (in *inbox) strained(now time.Time) bool {
 }
 
 // put decodes and queues a frame, waiting first until the peer's allowance and queue have room.
-func (in *inbox) put(ctx context.Context, frame []byte) error {
+func (in *inbox) put(ctx context.Context, frame []byte, lane Lane) error {
 	weight, err := weigh(frame)
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func (in *inbox) put(ctx context.Context, frame []byte) error {
 	if err := in.memory.Acquire(ctx, int64(weight)); err != nil {
 		return err
 	}
-	message, err := decode(frame)
+	message, err := decode(frame, lane)
 	if err == nil {
 		select {
 		case in.queue <- received{message, weight}:

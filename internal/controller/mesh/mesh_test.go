@@ -356,7 +356,7 @@ func FuzzDecodingCostsNoMoreThanItsWeight(f *testing.F) {
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, _ = decode(frame)
+		_, _ = decode(frame, Bulk)
 		runtime.ReadMemStats(&after)
 		// Growing slices leave garbage behind, and the fuzzing engine allocates too.
 		if used := int(after.TotalAlloc - before.TotalAlloc); used > 5*weight+1<<20 {
