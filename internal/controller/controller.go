@@ -31,6 +31,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -133,8 +134,8 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		return err
 	}
 	defer func() { err = cmp.Or(err, c.blocks.Close()) }()
-	c.blocks.Add(disk.Replayed())    // A crash may have come between a block's commit and its copy.
-	go state.Head.View.DeriveLinks() // Meanwhile the peers answer the probe.
+	c.blocks.Add(catchup.Keep(disk.Replayed())) // A crash may have come between a block's commit and its copy.
+	go state.Head.View.DeriveLinks()            // Meanwhile the peers answer the probe.
 	self = cmp.Or(state.Lineage.Roster().Member(self.ID), self)
 	if err := c.meetPeers(parts.Network, sockets, state.Lineage.Roster(), self); err != nil {
 		return err

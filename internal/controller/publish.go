@@ -36,7 +36,7 @@ func (c *controller) follow(lineage *cert.Lineage) error {
 // publish shows new versions to readers, and then to the switches that wait for them.
 func (c *controller) publish(now time.Time, commits []replica.Commit, freshUntil time.Time) {
 	for _, commit := range commits {
-		c.feed.Add(now, commit.Blocks, commit.Head)
+		c.feed.Add(now, commit.Kept, commit.Head)
 	}
 	proven, before := prove(commits), c.ring.Plan()
 	c.ring.Add(now, proven...)

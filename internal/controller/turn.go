@@ -121,7 +121,7 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 		return err
 	}
 	for _, commit := range e.Commits { // A checkpoint among these effects must find them queued.
-		c.blocks.Add(commit.Head.Finals(commit.Blocks))
+		c.blocks.Add(commit.Kept)
 	}
 	c.writer.add(e)
 	c.pool.add(e.Jobs)

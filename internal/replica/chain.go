@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -158,7 +159,8 @@ func (r *Replica) publish(c Commit) {
 	} else {
 		r.home.Commit(c.Head.View, c.Switches)
 	}
-	r.recovery.server.Add(r.now, c.Blocks, c.Head)
+	c.Kept = catchup.Keep(c.Head.Finals(c.Blocks))
+	r.recovery.server.Add(r.now, c.Kept, c.Head)
 	r.charges.remember(r.now, c.Head.View)
 	if !c.CaughtUp || c.Head.Certificate != nil {
 		r.out.Commits = append(r.out.Commits, c)

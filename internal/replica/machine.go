@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -118,6 +119,8 @@ type Commit struct {
 	// none, after catching up or at the start, and then Switches is nil and CaughtUp is set.
 	Blocks   []*pb.Block
 	CaughtUp bool
+	// Kept is the same blocks, encoded.
+	Kept []catchup.Kept
 	// Switches lists the reporters in the block, with repeats.
 	Switches []ident.Switch
 }

@@ -56,7 +56,7 @@ type Feed struct {
 
 type arrival struct {
 	at     time.Time
-	blocks []*pb.Block
+	blocks []catchup.Kept
 	head   durable.Head
 }
 
@@ -73,7 +73,7 @@ func NewFeed(older Older) *Feed {
 }
 
 // Add records a new head and the blocks that end in it. It never waits for a mirror.
-func (f *Feed) Add(now time.Time, blocks []*pb.Block, head durable.Head) {
+func (f *Feed) Add(now time.Time, blocks []catchup.Kept, head durable.Head) {
 	f.arriving.Lock()
 	f.arrived = append(f.arrived, arrival{now, blocks, head})
 	f.arriving.Unlock()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -12,7 +13,7 @@ import (
 func TestACommitDoesNotWaitForAMirror(t *testing.T) {
 	feed, step := NewFeed(nil), chain.New(4, 1).Next(1, 1)
 	feed.serving.Lock()
-	feed.Add(time.Now(), []*pb.Block{step.Block}, step.Head)
+	feed.Add(time.Now(), catchup.Keep(step.Head.Finals([]*pb.Block{step.Block})), step.Head)
 	feed.serving.Unlock()
 	reply := feed.serve(caller{}, &pb.CatchupRequest{Epoch: 1, Kind: &pb.CatchupRequest_Run{Run: &pb.RunRequest{}}})()
 	if len(reply.GetRun().GetBlocks()) != 1 {

@@ -330,7 +330,7 @@ func TestViewsGoSoonerOnlyAtAHighRate(t *testing.T) {
 		root := history.Head.View.Root()
 		server.Add(now, nil, history.Head)
 		history.Next(5, 5)
-		server.Add(now, []*pb.Block{{Entries: [][]byte{make([]byte, c.bytes)}}}, history.Head)
+		server.Add(now, Keep(history.Head.Finals([]*pb.Block{{Entries: [][]byte{make([]byte, c.bytes)}}})), history.Head)
 		server.expire(now.Add(c.age))
 		if _, kept := server.pin(now.Add(c.age), 2, root[:]); kept != c.kept {
 			t.Errorf("after %v and %d bytes, kept is %v", c.age, c.bytes, kept)

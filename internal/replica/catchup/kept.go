@@ -15,11 +15,15 @@ type Kept struct {
 	Block, Certificate []byte
 }
 
-// Keep encodes a final block.
-func Keep(f durable.Final) Kept {
-	block, _ := f.Block.MarshalVT() // Neither ever fails.
-	certificate, _ := f.Certificate.MarshalVT()
-	return Kept{f.Place, block, certificate}
+// Keep encodes final blocks. All who keep them share the result.
+func Keep(finals []durable.Final) []Kept {
+	kept := make([]Kept, len(finals))
+	for i, f := range finals {
+		block, _ := f.Block.MarshalVT() // Neither ever fails.
+		certificate, _ := f.Certificate.MarshalVT()
+		kept[i] = Kept{f.Place, block, certificate}
+	}
+	return kept
 }
 
 func (k *Kept) size() int64 { return int64(len(k.Block) + blockOverhead) }

@@ -88,10 +88,10 @@ func NewServer() *Server {
 }
 
 // Add records a new head, and the blocks that end in it, if they are at hand.
-func (s *Server) Add(now time.Time, blocks []*pb.Block, head durable.Head) {
-	for _, f := range head.Finals(blocks) {
-		if f.Compare(durable.Place{Epoch: s.head.Epoch, Height: s.head.Height}) > 0 {
-			b := keptBlock{Keep(f), s.total}
+func (s *Server) Add(now time.Time, blocks []Kept, head durable.Head) {
+	for _, k := range blocks {
+		if k.Compare(durable.Place{Epoch: s.head.Epoch, Height: s.head.Height}) > 0 {
+			b := keptBlock{k, s.total}
 			s.blocks, s.total = append(s.blocks, b), s.total+b.size()
 		}
 	}

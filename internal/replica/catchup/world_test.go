@@ -98,7 +98,7 @@ func (w *world) commit(withBlock bool) {
 		blocks = append(blocks, w.steps[w.height-1].Block)
 	}
 	for _, s := range w.servers {
-		s.Add(w.now, blocks, w.head(w.height))
+		s.Add(w.now, Keep(w.head(w.height).Finals(blocks)), w.head(w.height))
 	}
 }
 

@@ -50,7 +50,7 @@ type Log struct {
 
 	// mu is never held while the disk works.
 	mu       sync.Mutex
-	queue    []durable.Final
+	queue    []catchup.Kept
 	queued   int
 	last     durable.Place
 	segments []segment // oldest first
@@ -128,12 +128,12 @@ func (l *Log) explain(err error) error {
 }
 
 // Add queues those of the blocks that are newer than all before them. It never waits for the disk.
-func (l *Log) Add(finals []durable.Final) {
+func (l *Log) Add(blocks []catchup.Kept) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, f := range finals {
+	for _, f := range blocks {
 		if f.Compare(l.last) > 0 && l.queued < maxQueued && l.budget > 0 {
-			l.queue, l.queued, l.last = append(l.queue, f), l.queued+f.Block.SizeVT(), f.Place
+			l.queue, l.queued, l.last = append(l.queue, f), l.queued+len(f.Block), f.Place
 		}
 	}
 }
@@ -166,14 +166,14 @@ func (l *Log) Flush() error {
 	return l.failure
 }
 
-func (l *Log) write(queue []durable.Final) error {
+func (l *Log) write(queue []catchup.Kept) error {
 	for i, f := range queue {
 		if l.file == nil || l.offset >= segmentSize {
 			if err := l.startSegment(f.Place); err != nil {
 				return err
 			}
 		}
-		l.buffer = appendFrame(l.buffer, catchup.Keep(f))
+		l.buffer = appendFrame(l.buffer, f)
 		if len(l.buffer) < syncEvery && i < len(queue)-1 {
 			continue
 		}

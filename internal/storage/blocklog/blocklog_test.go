@@ -31,7 +31,7 @@ func block(height uint64) durable.Final {
 
 func add(l *Log, first, last uint64) {
 	for height := first; height <= last; height++ {
-		l.Add([]durable.Final{block(height)})
+		l.Add(catchup.Keep([]durable.Final{block(height)}))
 	}
 }
 
@@ -45,7 +45,7 @@ func reach(t *testing.T, l *Log, height uint64) uint64 {
 		}
 		for _, k := range run {
 			height++
-			if want := catchup.Keep(block(height)); k.Place != want.Place || !bytes.Equal(k.Block, want.Block) || !bytes.Equal(k.Certificate, want.Certificate) {
+			if want := catchup.Keep([]durable.Final{block(height)})[0]; k.Place != want.Place || !bytes.Equal(k.Block, want.Block) || !bytes.Equal(k.Certificate, want.Certificate) {
 				t.Fatalf("the block after %d is not the one that was added", height-1)
 			}
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/found"
@@ -113,7 +114,7 @@ func (c *Cluster) Publish(step chain.Step) {
 	for _, s := range c.Servers {
 		if !s.Frozen {
 			s.Ring.SetLineage(c.Lineage)
-			s.Feed.Add(time.Now(), []*pb.Block{step.Block}, step.Head)
+			s.Feed.Add(time.Now(), catchup.Keep(step.Head.Finals([]*pb.Block{step.Block})), step.Head)
 			s.Ring.Add(time.Now(), v)
 		}
 	}
