@@ -53,6 +53,7 @@ type Gateway interface {
 	Refuse(ident.Switch, evidence.Position, error)
 	Decide(ident.Switch, func() *pb.Decision)
 	Silent([]ident.Member)
+	Surge(bool)
 	Connections() int
 }
 

@@ -32,6 +32,10 @@ func (c *controller) setStatus(now time.Time, s replica.Status) {
 	if !slices.Equal(s.Silent, old.Silent) {
 		c.gateway.Silent(s.Silent)
 	}
+	if s.Surge != old.Surge {
+		c.gateway.Surge(s.Surge)
+		c.log.Info("the load has changed", "surge", s.Surge)
+	}
 	if s.Term != old.Term {
 		c.metrics.terms.Inc()
 		c.log.Info("entered a term", "term", s.Term, "leader", c.nameOf(s.Leader))

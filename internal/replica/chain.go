@@ -60,7 +60,7 @@ func (r *Replica) makeBlocks() {
 	for job := c.checker.Next(c.sweep); job != nil; job = c.checker.Next(c.sweep) {
 		r.start(Urgent, func() finished {
 			job.Run()
-			return func(r *Replica) { r.chargeFlaws(c.checker.Done(job)) }
+			return func(r *Replica) { r.checked(job) }
 		})
 	}
 	c.sweep = false

@@ -78,7 +78,7 @@ func (r *Replica) finishDrafts(last *draft) {
 		if made := d.result(); d.parent != nil {
 			block = d.take(d.parent, made)
 		}
-		r.chargeFlaws(c.checker.Done(d.check))
+		r.checked(d.check)
 		if c.drafts = slices.Delete(c.drafts, 0, 1); c.busy() {
 			c.drafts[0].parent = block
 		}

@@ -47,6 +47,7 @@ func (r *Replica) fillLane() {
 		if entries == nil {
 			break
 		}
+		r.countLoad(slices.Values(entries))
 		b := r.signBatch(entries)
 		r.lanes.Offer(r.awake, b, length, derive.Own(b, entries))
 	}

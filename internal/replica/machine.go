@@ -181,6 +181,8 @@ type Status struct {
 	Votes uint64
 	// Deadline is the time that the leader is given, T.
 	Deadline time.Duration
+	// Surge is set while the switches send far more than the promised rate.
+	Surge bool
 	// Pending counts the entries that it has taken as a home, and that are not yet final.
 	Pending int
 	Peers   []Peer

@@ -29,6 +29,7 @@ type Replica struct {
 	self   cert.Signer
 	random *rand.ChaCha8
 	limits lanes.Limits
+	surge  pace.Surge
 
 	lineage *cert.Lineage
 	// head is the newest final version. It is of an older epoch while the anchor is being fetched.
@@ -127,6 +128,7 @@ func (r *Replica) Flush(now time.Time) Effects {
 	}
 	r.catchUp()
 	r.advanceRestart()
+	r.followLoad()
 	r.fillLane()
 	r.runLanes()
 	r.makeBlocks()
@@ -150,7 +152,10 @@ func (r *Replica) tick(now time.Time) {
 
 func (r *Replica) setLimits() {
 	promise, rate := r.head.View.Plan().Promise()
-	if r.limits = lanes.NewLimits(promise, rate, r.roster().N()); r.lanes != nil {
+	if r.limits = lanes.NewLimits(promise, rate, r.roster().N()); r.status.Surge {
+		r.limits = r.limits.InSurge()
+	}
+	if r.lanes != nil {
 		r.lanes.SetLimits(r.limits)
 	}
 }

@@ -1,35 +1,28 @@
 package gateway
 
-import "time"
-
-const (
-	// A cluster is crowded from when it has committed crowdedAt seconds' worth of the promised load, beyond
-	// crowdRate times that load, until it is back within that rate. A burst on top of a stall is too little.
-	// No more than crowdMemory seconds' worth is remembered.
-	crowdRate, crowdedAt, crowdMemory = 2, 1.5, 2
-	// crowdNewsRate is how many switches a second are told when that changes.
-	crowdNewsRate, crowdNewsBurst = 20_000, 256
+import (
+	"sync/atomic"
+	"time"
 )
 
-// crowd is a leaky bucket of committed reports, in seconds of the promised load.
+// crowdNewsRate is how many switches a second are told when the cluster becomes crowded, or no longer is.
+const crowdNewsRate, crowdNewsBurst = 20_000, 512
+
+// crowd tells when copies of reports would only feed an overload.
 type crowd struct {
-	level   float64
-	at      time.Time
-	crowded bool
+	surge atomic.Bool
 	// congested is when reports last waited long at this home's gate.
 	congested time.Time
 }
 
-// commit counts some reports, and reports whether the cluster is now crowded. It is so too, for a second, when
-// reports wait at the gate for as long as a whole commit may take: a cluster that is short of capacity never
-// commits at the rate that would show it.
-func (c *crowd) commit(now time.Time, reports int, gateDelay, promise time.Duration, promisedRate int) bool {
+// Surge says whether the switches are sending far more than the promised rate.
+func (g *Gateway) Surge(on bool) { g.crowd.surge.Store(on) }
+
+// crowded is true in a surge. It is so too, for a second, when reports wait at the gate for as long as a whole
+// commit may take: a cluster that is short of capacity never lets in the rate that would show it.
+func (c *crowd) crowded(now time.Time, gateDelay, promise time.Duration) bool {
 	if gateDelay > promise {
 		c.congested = now
 	}
-	c.level, c.at = max(c.level-crowdRate*now.Sub(c.at).Seconds(), 0), now
-	c.crowded = c.crowded && c.level > 0
-	c.level = min(c.level+float64(reports)/float64(promisedRate), crowdMemory)
-	c.crowded = c.crowded || c.level > crowdedAt
-	return c.crowded || now.Sub(c.congested) < time.Second
+	return c.surge.Load() || now.Sub(c.congested) < time.Second
 }

@@ -142,7 +142,7 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 		r.session.submit(r.entry)
 	}
 	delay := g.gate.load(now).delay
-	promise, promisedRate := v.View.Plan().Promise()
+	promise, _ := v.View.Plan().Promise()
 	fresh, _ := g.config.Ring.Fresh()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -165,7 +165,7 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 		g.news = news
 		g.untold.begin(g)
 	}
-	if crowded := g.crowd.commit(now, len(switches), delay, promise, promisedRate); g.crowded.Swap(crowded) != crowded {
+	if crowded := g.crowd.crowded(now, delay, promise); g.crowded.Swap(crowded) != crowded {
 		g.unwarned.begin(g)
 	}
 	g.untold.advance(now, (*session).tell)

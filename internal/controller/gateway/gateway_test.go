@@ -291,10 +291,11 @@ func TestOtherQueriesDoNotPushOutASurvey(t *testing.T) {
 func TestSwitchesHearWhenTheClusterIsCrowdedAndWhenNoLonger(t *testing.T) {
 	homes := serve(t)
 	c := call(t, homes, 0)
-	for _, g := range homes.Gateways {
-		g.Committed(homes.Ring.Latest(), make([]ident.Switch, 10_000))
-	}
 	for _, want := range []bool{true, false} {
+		for _, g := range homes.Gateways {
+			g.Surge(want)
+			g.Committed(homes.Ring.Latest(), nil)
+		}
 		if got, ok := c.next().GetKind().(*pb.HomeMessage_Crowded); !ok || got.Crowded != want {
 			t.Fatalf("got %v, not a notice of %v", got, want)
 		}

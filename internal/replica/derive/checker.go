@@ -1,6 +1,8 @@
 package derive
 
 import (
+	"iter"
+
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -153,6 +155,21 @@ func (j *Job) Run() {
 			}
 		}
 		in.plan, verdicts = j.head.Plan().Hash(), verdicts[len(in.entries):]
+	}
+}
+
+// Verified yields the entries of the batches in which a job that has run found no bad signature.
+func (j *Job) Verified() iter.Seq[*evidence.Entry] {
+	return func(yield func(*evidence.Entry) bool) {
+		for i := range j.inspections {
+			if in := &j.inspections[i]; in.Batch != nil && len(in.refuted) == 0 {
+				for _, e := range in.entries {
+					if !yield(e) {
+						return
+					}
+				}
+			}
+		}
 	}
 }
 

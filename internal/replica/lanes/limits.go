@@ -70,10 +70,19 @@ type Limits struct {
 	// cutRate pays for empty cuts a quarter faster than an honest leader signs them, and savedCuts for
 	// all those that a hold-up of T puts together.
 	cutRate, savedCuts evidence.Work
-	// acks bounds one peer's acks for one lane. An honest peer echoes no more than the others can hold.
+	// acks bounds one peer's acks for one lane. An honest peer echoes no more than the others can hold, and has twice
+	// that many out if it sees a certificate first.
 	acks int
 	// horizon bounds the cuts above the highest certificate: one for each batch, and some empty ones.
 	horizon uint64
+}
+
+// InSurge returns the limits for a load far past the promised rate. Each batch, ack and block has a fixed cost in packets,
+// signatures and syncs, so they are spaced out. Hosts that are that busy also stall for longer.
+func (l Limits) InSurge() Limits {
+	const spacing, patience = 3, 2
+	l.Tick, l.Interval, l.Deadline = spacing*l.Tick, spacing*l.Interval, patience*l.Deadline
+	return l
 }
 
 // NewLimits returns the limits for n controllers that promise a latency at so many reports a second.
@@ -83,7 +92,7 @@ func NewLimits(promise time.Duration, rate, n int) Limits {
 		Promise: promise, Rate: max(evidence.Work(rate)*evidence.ReportWork, evidence.Work(time.Duration(Window)*time.Second/promise)),
 		Tick: time.Duration(n) * tickPerMember, Interval: time.Duration(n) * intervalPerMember,
 		RoundTrip: promise / 20, Heartbeat: promise / 10,
-		acks: n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
+		acks: 2 * n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
 	}
 	l.Deadline = 2*l.RoundTrip + 2*l.Tick + l.Interval + stall
 	l.idle = 2 * l.Heartbeat

@@ -1,0 +1,49 @@
+package pace
+
+import (
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+)
+
+const (
+	// A surge begins when the reports beyond surgeRate times the promised rate add up to surgeAt seconds of that
+	// rate, which is about twice a storm's burst. No more than surgeMemory seconds' worth is remembered.
+	surgeRate, surgeAt, surgeMemory = 2, 1.5, 2
+	// countEvery is how often one switch counts at most.
+	countEvery = 10 * time.Millisecond
+)
+
+// Surge tells when the switches have for a while been sending far more than the promised rate. It is a leaky bucket
+// that liars cannot fill: a copy or a replay does not count, and a stolen key counts for little. The zero value is empty.
+type Surge struct {
+	// level is in reports, as of at.
+	level float64
+	at    time.Duration
+	on    bool
+	// newest has each switch's last report that counted.
+	newest []counted
+}
+
+type counted struct {
+	evidence.Position
+	next time.Duration
+}
+
+// Count takes a report whose signature holds.
+func (s *Surge) Count(now time.Duration, r *evidence.Report) {
+	if short := int(r.Switch) + 1 - len(s.newest); short > 0 {
+		s.newest = append(s.newest, make([]counted, short)...)
+	}
+	if c := &s.newest[r.Switch]; now >= c.next && r.Compare(c.Position) > 0 {
+		*c = counted{r.Position, now + countEvery}
+		s.level++
+	}
+}
+
+// On reports whether there is a surge. One lasts until its excess has leaked out. Call it often.
+func (s *Surge) On(now time.Duration, promisedRate float64) bool {
+	s.level, s.at = min(max(s.level-surgeRate*promisedRate*(now-s.at).Seconds(), 0), surgeMemory*promisedRate), now
+	s.on = s.on && s.level > 0 || s.level > surgeAt*promisedRate
+	return s.on
+}

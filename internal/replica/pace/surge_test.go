@@ -1,0 +1,56 @@
+package pace
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+// load is switches that report in turn.
+type load struct {
+	Surge
+	switches, copies, sent int
+	now                    time.Duration
+}
+
+// play returns how long there was a surge, against a promise of 5,000 a second.
+func (l *load) play(perSecond int, length time.Duration) (on time.Duration) {
+	for end := l.now + length; l.now < end; l.now += time.Millisecond {
+		for range perSecond / 1000 {
+			for age := range 1 + l.copies {
+				if n := l.sent - age*perSecond/10; n >= 0 {
+					l.Count(l.now, &evidence.Report{Switch: ident.Switch(n % l.switches), Position: evidence.Position{Boot: 1, Seq: uint64(n / l.switches)}})
+				}
+			}
+			l.sent++
+		}
+		if l.On(l.now, 5000) {
+			on += time.Millisecond
+		}
+	}
+	return on
+}
+
+func TestOnlyALoadFarBeyondThePromiseIsASurge(t *testing.T) {
+	l := load{switches: 12_000}
+	if got := l.play(5000, time.Second) + l.play(305_000, 20*time.Millisecond) + l.play(5000, time.Second); got != 0 {
+		t.Errorf("a storm with a burst and a backlog was a surge for %v", got)
+	}
+	if got := l.play(30_000, 10*time.Second); got < 9600*time.Millisecond {
+		t.Errorf("10 s of 30,000 a second were a surge for %v", got)
+	}
+	if got := l.play(5000, 10*time.Second); got > 2100*time.Millisecond {
+		t.Errorf("the storm after that was a surge for %v", got)
+	}
+}
+
+func TestLiarsCannotBringASurgeAbout(t *testing.T) {
+	if got := (&load{switches: 1}).play(100_000, 5*time.Second); got != 0 {
+		t.Errorf("a stolen key made a surge of %v", got)
+	}
+	if got := (&load{switches: 12_000, copies: 6}).play(5000, 5*time.Second); got != 0 {
+		t.Errorf("copies of a storm's reports made a surge of %v", got)
+	}
+}

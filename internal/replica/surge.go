@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"iter"
+
+	"github.com/cairn-sdn/cairn/internal/replica/derive"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+)
+
+// checked takes a check of peers' batches that has run.
+func (r *Replica) checked(job *derive.Job) {
+	r.chargeFlaws(r.chain.checker.Done(job))
+	r.countLoad(job.Verified())
+}
+
+// countLoad takes verified entries. They show a surge well before commits would, which it slows.
+func (r *Replica) countLoad(entries iter.Seq[*evidence.Entry]) {
+	for e := range entries {
+		if e.Report != nil {
+			r.surge.Count(r.awake, e.Report)
+		}
+	}
+}
+
+// followLoad changes the limits when a surge begins or ends.
+func (r *Replica) followLoad() {
+	if on := r.surge.On(r.awake, float64(r.limits.Rate/evidence.ReportWork)); on != r.status.Surge {
+		r.status.Surge = on
+		r.setLimits()
+	}
+}
