@@ -130,8 +130,11 @@ func mesh(t *topology) {
 		}
 	}
 	slices.SortStableFunc(pairs, func(p, q pair) int { return cmp.Compare(p.km, q.km) })
-	for _, p := range pairs[:min(len(pairs), t.preset.Links)] {
-		t.wire(p.a, p.b, 10+uint32(10*p.km))
+	for i, p := range pairs {
+		// A switch in an empty corner gets a longer link, rather than none.
+		if i < t.preset.Links || t.ports[p.a] == 0 || t.ports[p.b] == 0 {
+			t.wire(p.a, p.b, 10+uint32(10*p.km))
+		}
 	}
 }
 

@@ -219,3 +219,13 @@ func TestEveryShapeIsAWorkloadThatCanBeReadAndPlayed(t *testing.T) {
 		}
 	}
 }
+
+func TestAMeshLeavesNoSwitchWithoutALink(t *testing.T) {
+	n := generate(t, "mesh", 6, Overrides{Switches: new(2400), Seconds: new(6)}).Network
+	state := workload.NewState(n)
+	for sw, s := range n.Switches {
+		if len(state.LinksOf(sw)) == 0 {
+			t.Errorf("%s has no link", s.Name)
+		}
+	}
+}

@@ -159,7 +159,9 @@ func (s *storm) changeFlow() {
 		case 0, 1:
 			kind, change = workload.FlowDel, s.tables.remove
 		case 2:
-			change = s.tables.move
+			if s.topo.ports[sw] > 1 {
+				change = s.tables.move
+			}
 		}
 	}
 	f := s.tables.expand(sw, change(sw, s.rng))
