@@ -60,3 +60,20 @@ its earlier life. A batch now counts as in turn if it is so in any life that sen
 Schedules allow 30 s, so none of the attacks above would fail one. The search climbs over lists of moves, and holds the slowest
 report to the protocol's bound. It is a weak optimiser: each plot costs over a second, so it tries twelve for each seed. The
 attacks that passed the bound were found by reading the limits and writing the scenario, and were then added to its moves.
+
+## On separate machines
+
+Each row is one run of 20 s under the storm. None changed the leader, and the checker passed them all.
+
+| Lies | p50 | p99 | p99 of the worst 5 s |
+|---|---|---|---|
+| None | 54 ms | 155 ms | 179 ms |
+| `gaps` | 50 ms | 185 ms | 229 ms |
+| `stuff` with a stolen key | 57 ms | 228 ms | 242 ms |
+| The same with `partial` | 55 ms | 220 ms | 227 ms |
+| The same with `behind` | 61 ms | 233 ms | 250 ms |
+| `rival` | 56 ms | 263 ms | 316 ms |
+
+These are within the protocol's bound, but four rows miss the 200 ms that the design aimed for. The medians hardly move, so the honest
+lanes are not slowed. The likely cause is that these liars' own lanes carry nothing useful, and a switch that favours one waits
+120 ms before it tries another home. That has not been tested.
