@@ -119,6 +119,23 @@ func TestAReplayUnderAnUnknownRootIsOnlyDoubtful(t *testing.T) {
 	}
 }
 
+// A forgery costs many times its length to verify, so there must be no way to send them all day unpunished.
+func TestAForgeryIsCertainOrCostsNoVerifyingWhateverRootItNames(t *testing.T) {
+	n := vt.New(t, vt.Ring(3, 1)).Boot()
+	revoked := forgedBy(n, n.S[0])
+	n.Revoke(n.S[0])
+	if flaws := check(known{head: n.View}, parcelOf(revoked)); len(flaws) != 1 || !flaws[0].Certain {
+		t.Errorf("in the name of a revoked switch, it finds %v", flaws)
+	}
+	head, thief := n.View, *n.S[1]
+	n.Rekey(n.S[2])
+	thief.Key = n.S[0].Key
+	up, _ := vt.Handshake(&thief, "e0", n.S[2], "w0", vt.Floor)
+	if flaws := check(known{head: head}, parcelOf(thief.Report(up))); len(flaws) != 1 || flaws[0].Certain || errors.Is(flaws[0].Err, view.ErrForged) {
+		t.Errorf("beside a key that the head lacks, it finds %v", flaws)
+	}
+}
+
 // Voters check a batch whenever it reaches them, and must agree on the block all the same.
 func TestTheBlockDoesNotDependOnTheViewThatItsBatchesWereCheckedUnder(t *testing.T) {
 	for seed := range uint64(20) {

@@ -157,7 +157,8 @@ func (in *inspection) refute(head *view.View, i int, err error) {
 	e := in.entries[i]
 	in.refuted = append(in.refuted, e)
 	samePlan := in.named != nil && in.named.Plan().Hash() == head.Plan().Hash()
-	if certain := samePlan || e.Kind != evidence.KindChange && head.Screen(e) == nil; certain || in.named == nil {
+	forged := e.Report != nil && errors.Is(err, view.ErrForged)
+	if certain := samePlan || forged || e.Kind != evidence.KindChange && head.Screen(e) == nil; certain || in.named == nil {
 		in.note(in.indexes[i], err, certain)
 	}
 }

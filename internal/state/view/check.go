@@ -55,6 +55,14 @@ func (s *state) screenReport(r *evidence.Report, stream progress) error {
 	case r.Boot == stream.Boot && r.Generation != stream.Generation:
 		return s.reportError(r, errors.New("a new key must start a new boot"))
 	}
+	return s.knowsSigners(r)
+}
+
+// knowsSigners returns nil if the plan has every key that a report names, retired or not.
+func (s *state) knowsSigners(r *evidence.Report) error {
+	if s.plan.SwitchKey(r.Switch, r.Generation) == nil {
+		return s.reportError(r, fmt.Errorf("it names key %d: %w", r.Generation, ErrNotEnrolled))
+	}
 	for _, l := range r.Links {
 		if s.plan.SwitchKey(ident.Switch(l.Peer.Switch), l.Peer.Generation) == nil {
 			return s.reportError(r, fmt.Errorf("a link-up names key %d of switch number %d: %w", l.Peer.Generation, l.Peer.Switch, ErrNotEnrolled))
@@ -99,8 +107,9 @@ func (s *state) screenProof(e *evidence.Entry) (accuse.Claim, error) {
 }
 
 // Verify checks every signature in the entries, and returns a verdict for each.
-// The verdicts hold for any view whose plan has the same hash. A forgery costs many
-// times what a good signature does (see keys.Batch), so keep different senders' entries apart.
+// The verdicts hold for any view whose plan has the same hash. A report's ErrForged holds for every
+// view, since one that names an unknown key is refused unread. A forgery costs many times what a good
+// signature does (see keys.Batch), so keep different senders' entries apart.
 func (v *View) Verify(entries []*evidence.Entry) []error {
 	verdicts := make([]error, len(entries))
 	cluster := v.plan.Cluster()
@@ -112,6 +121,9 @@ func (v *View) Verify(entries []*evidence.Entry) []error {
 			verdicts[i] = v.verifyOther(e)
 			continue
 		}
+		if verdicts[i] = v.knowsSigners(r); verdicts[i] != nil {
+			continue
+		}
 		batch.Add(v.plan.SwitchKey(r.Switch, r.Generation), keys.Report, cluster, e.Digest, e.Signature)
 		for _, l := range r.Links {
 			batch.Add(v.plan.SwitchKey(ident.Switch(l.Peer.Switch), l.Peer.Generation), keys.LinkStatement, cluster, l.Digest, l.Countersignature)
@@ -119,7 +131,7 @@ func (v *View) Verify(entries []*evidence.Entry) []error {
 	}
 	valid := batch.Verify()
 	for i, e := range entries {
-		if r := e.Report; r != nil {
+		if r := e.Report; r != nil && verdicts[i] == nil {
 			switch bad := slices.Index(valid[:1+len(r.Links)], false); {
 			case bad == 0:
 				verdicts[i] = v.reportError(r, ErrForged)
