@@ -1,0 +1,90 @@
+# Taking the leader off the data path
+
+## The problem
+
+The leader used to receive, verify, apply and send on every report. Its delay grew with the load, so a voter could not tell a busy leader
+from a lying one, and the judge answered with excuses: 21 inputs and about 60 tuned numbers ([escalation.md](escalation.md)). Each
+excuse was a door. Three attacks on the promised latency were found at the first attempt and mended ([stalls.md](stalls.md)), and on separate
+machines the mended design still gave two outrunning leaders a p99 of 1,204 ms.
+
+Prime and Autobahn spread the data without the leader, and leave it a duty of constant size. A first design on paper fitted that to Cairn.
+This entry says where the built one departs from it, and why. The models are in [lanes-model.md](lanes-model.md), and the attacks on the
+result in [attacking-lanes.md](attacking-lanes.md).
+
+The last commit of the old design is 3a5b58a, and lanes came in with 422404f.
+
+## Departures from the paper design
+
+| On paper | Built | Why |
+|---|---|---|
+| Lanes run on across terms. Handovers bring their lock's cut, certificates are served with theirs, acks lapse and are made afresh. | **Lanes live for one term.** Each home puts its unfinished batches back, and sends only their ids. | A header holds only the hash of its cut. A head from a snapshot, an anchor, or a block of the old format would each have needed its own way to the lanes' positions, and the last could not even be told from a new one. Now nothing of the lanes is stored, there is no migration, a new epoch needs no rule, and a stuck lane heals with the term. It costs one hop at a change of leader, and the interleaving of unlocked cuts is not kept. |
+| The leader signs a new format | It signs a header with the cut's hash and no roots | Two rival cuts are then the old proof of a double proposal, which released clients can check. A cut's first two fields are those of the old opening for the same reason. |
+| A batch is at least W/128 long | A position has a count as well as a length | At 31 controllers the padding alone would have filled three blocks in each interval. |
+| Idle homes send empty batches | The leader sends empty cuts | Seven homes would have made two or three idle blocks for each that is needed. |
+| Cuts under half full spend a token | A cut costs half a block less its length, which may be negative | Liars could alternate short batches with whole-block ones, and so make an honest leader's cuts short and many. |
+| Plan changes and rejoins are marked in the id | No mark | A plan change is as long as a block, which is enough to keep it alone. A rejoin that voids a handover costs one term, once. |
+| A convicted owner gets no acks but for a rejoin | Its lane gets a thirty-second of the rate | The same bucket that slows lanes for a laggard, and a pardon can travel through any controller. |
+| The limit for a certificate doubles by itself | It leaves out the time that the voter spends making blocks | A large plan change then deposes nobody, even once. |
+
+Two simpler-looking ideas were dropped on paper. Numbered slots without a chain of digests let a lying owner make ten windows due, as
+each voter can hold other rivals. Bracha's two phases give one batch for each slot, but a restarted owner's two attempts can then both
+fall short of a quorum for ever.
+
+## What measurement changed
+
+All runs are on seven 4-core virtual machines with real round trips of 10, 20 and 25 ms. They were slow and noisy: a ping within one site took
+2 to 7 ms when idle and 12 to 27 in the storm, and nearly every second held a stall of 10 to 30 ms. Only runs on the same machines are compared.
+A build that logged the median of each stage every second found all three faults below. Profiles found none of them.
+
+### The extra hop cost far more than 3 ms
+
+The timing model gave lanes 3 ms more at the median: waiting for acks adds 10 ms of wire for a third of the switches. It left out what a hop costs
+besides the wire. From a batch leaving its home to its cut coming back took 25 to 30 ms, where the wire needs 10.
+
+| Option | Verdict |
+|---|---|
+| Accept it | The storm's median was 69, 69 and 71 ms, against 48 and 60 for the old design. The limit set beforehand was 4 ms more. |
+| Name a batch at three acks | Two of them may be liars', so voters might never see it due, and would depose an honest leader. |
+| Name what the leader holds, and let voters fetch it | A lying owner then adds a round trip to cuts that are timed. T would have to grow by R. |
+| **Name what the leader holds, and enclose it, while the cut is short** | Chosen: 55 and 60 ms in the same series. |
+
+Enclosing is a favour and no duty. The clock still times only due batches, and the bytes are bounded, so the argument for the deadline is untouched. The
+price is one more signature for each short batch, since a leader must not be able to write into another's lane, and about a hundred lines.
+
+### A fixed T deposed honest leaders
+
+The paper design said that T is not measured. While 12,000 switches booted, the hosts were starved, pings took 30 to 500 ms, and four to nine honest leaders fell
+before T had doubled enough. At 30,000 reports a second seven fell in ten seconds. The leader's work was constant, as designed, but R had stopped being true.
+
+The objection to measuring was that liars can shrink a quorum's round trip, and stretch the longest. Both halves stand, and together they give the answer:
+use the quorum's, and only to raise T. With T at least twice the slowest recent answer of a quorum, the same boots lost none to two leaders, and the same overload none or one.
+That is a dependence on load, though only through the delay of the hosts and the network, which liars can raise no further than their lanes' limits allow. A first
+version also counted pings that an outage had lost, and so held T at 500 ms just when a quorum came back.
+
+I had blamed Go's scheduler, and expected spare threads to help. With eight of them the storm gave 60 / 181 ms, against 55 / 141 without, and 30,000 a second was worse too.
+
+### The serial step stood idle
+
+At 30,000 a second blocks waited 100 to 300 ms to be made, though making them took only half of the time. Each waited for the loop to take the
+previous result and wake a worker. Now one block is queued behind the one that is being made, and takes its parent's view directly.
+That alone raised what was certified from 24,100 to 28,700 a second, and cut the p99 from 1,404 to 544 ms.
+
+The block of a plan change of 25,000 links held all reports up for 150 to 390 ms, with no change of leader. Its records are now made while the change is
+verified, which no report waits for, and its ports are read on all cores. `BenchmarkRewire` went from 272 to 68 ms.
+
+## Both designs, timed in turn
+
+RESULTS
+
+## Left as it was
+
+- **The leader is not chosen for being near a quorum.** By the wire it matters only in the far site, by 10 ms. And liars could use it: by answering one
+  honest controller slowly and another quickly they could move the leadership along until it reached one of them, which they cannot do today.
+- **A switch still waits 120 ms for its first home.** A burst's p99 on these machines is above that already, so a shorter wait would copy a burst's reports just when cores are scarcest.
+- **A leader that stays just inside T keeps its term.** The old design had a second, slower test for that. It is gone, as such a leader now costs a p99 of about 200 ms and can do no worse.
+
+## Wrong turns
+
+- Every offence was to have the same penalty. But a convicted forger's votes can be the fifth, and a forger that also flooded was never read for long enough to be convicted.
+  Both came back, in about 25 lines. The second also showed that a forged report whose turn had passed was dropped unverified.
+- Reading the code found no gap in its tests. Forcing each of its 214 conditions in turn left 80 unnoticed, among them every check of a malformed id.
