@@ -126,7 +126,8 @@ func (r *Replica) passesNext() bool {
 		return false
 	}
 	p := r.peer(next)
-	return r.lied(p) || r.silent(p) || r.deaf(p)
+	// One that runs pings at every heartbeat. If it stopped with the leader, it has not been silent for a whole deadline yet.
+	return r.lied(p) || p.gone || r.awake-p.heardAwake > r.limits.Heartbeat || r.deaf(p)
 }
 
 // assembled reports whether to open an epoch's first term. Controllers that have just started give
