@@ -20,8 +20,8 @@ const (
 type acker[P any] struct {
 	held, echoed []ID
 	cuts         []*pb.PeerMessage
-	// sent is when it last did.
-	sent time.Duration
+	// sent is when it last did, and due is when it must next, or Never.
+	sent, due time.Duration
 	// slowUntil is when the newest word of a peer that is behind lapses.
 	slowUntil time.Duration
 }
@@ -79,7 +79,15 @@ func (t *Term[P]) ack(l *lane[P], b *batch[P], holds bool) {
 	}
 	t.count(l, b, t.self, holds)
 	t.acks.queue(b, holds)
+	// The leader does not wait for the acks of a batch that it can enclose, so they wait for a vote to travel with.
+	if holds && b.seal != nil && t.cuts.confirmed != nil {
+		t.acks.sendBy(t.now + t.limits.Interval)
+	} else {
+		t.acks.sendBy(t.acks.sent + t.limits.Tick)
+	}
 }
+
+func (a *acker[P]) sendBy(at time.Duration) { a.due = min(a.due, at) }
 
 func (a *acker[P]) queue(b *batch[P], holds bool) {
 	if holds {
@@ -137,6 +145,7 @@ func (t *Term[P]) repeatAcks() {
 		for _, b := range t.lanes[i].batches {
 			if b.ackers.has(t.self) && t.repeats(b.seen) {
 				t.acks.queue(b, b.holders.has(t.self))
+				t.acks.sendBy(t.now)
 			}
 		}
 	}
@@ -144,7 +153,7 @@ func (t *Term[P]) repeatAcks() {
 
 func (t *Term[P]) sendAcks(sending bool) {
 	a := &t.acks
-	if len(a.held)+len(a.echoed)+len(a.cuts) == 0 || !sending && !t.reached(a.sent+t.limits.Tick) {
+	if a.due == Never || !sending && !t.reached(a.due) {
 		return
 	}
 	for held, echoed := a.held, a.echoed; len(held)+len(echoed) > 0; {
@@ -157,5 +166,5 @@ func (t *Term[P]) sendAcks(sending bool) {
 		t.send(t.others, m, false)
 	}
 	clear(a.cuts)
-	a.held, a.echoed, a.cuts, a.sent = a.held[:0], a.echoed[:0], a.cuts[:0], t.now
+	a.held, a.echoed, a.cuts, a.sent, a.due = a.held[:0], a.echoed[:0], a.cuts[:0], t.now, Never
 }

@@ -227,6 +227,7 @@ func (t *Term[P]) admit(c *heldCut[P]) {
 
 func (t *Term[P]) forward(c *heldCut[P]) {
 	t.acks.cuts = append(t.acks.cuts, CutMessage(t.epoch(), t.config.Term, c.signed))
+	t.acks.sendBy(t.now + t.limits.Tick) // The vote for its block is most often ready by then.
 }
 
 // repeatCuts forwards again the cuts that have waited a whole heartbeat for a certificate, up to a

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -148,6 +149,20 @@ func TestTheLeaderLeavesHalfAWindowForVotersThatHearLateOfACertificate(t *testin
 		v.giveSealed(chain(c2, int(c.fit)+5, c.length, "a")...)
 		if v.wait(2 * time.Second); v.lead.last.To[1].Count != c.fit {
 			t.Errorf("it enclosed %d batches of length %d", v.lead.last.To[1].Count, c.length)
+		}
+	}
+}
+
+func TestAcksThatNobodyWaitsForAreHeldForAVoteToTravelWith(t *testing.T) {
+	b := chain(c2, 1, 100, "a")[0]
+	for m, wait := range map[*pb.PeerMessage]time.Duration{
+		SealedBatchMessage(1, 1, b.ID, b.wire, b.sealedBy(c2, 1).Seal): limits.Interval, opening().child().message: limits.Tick,
+	} {
+		v, _ := opened(t)
+		v.wait(limits.Interval)
+		must.Pass(t, v.Receive(v.time, c2, m.GetLane()))
+		if out := v.Flush(v.time, false); len(out.Send) != 0 || out.Wake != v.time+wait || len(v.Flush(out.Wake, false).Send) != 1 {
+			t.Errorf("it sends %d messages at once, and wakes after %v", len(out.Send), out.Wake-v.time)
 		}
 	}
 }

@@ -122,7 +122,7 @@ func (t *Term[P]) sign(wire *pb.Cut, from []Position, enclosed []*pb.LaneBatch) 
 		panic("lanes: its own cut is invalid: " + err.Error())
 	}
 	c := &heldCut[P]{Cut: cut, signed: signed}
-	t.lead.last, t.lead.at, t.acks.sent = cut, t.now, t.now-t.limits.Tick
+	t.lead.last, t.lead.at, t.acks.due = cut, t.now, t.now
 	t.cuts.keep(c)
 	t.admit(c)
 }

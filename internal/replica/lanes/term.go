@@ -117,7 +117,7 @@ func NewTerm[P any](now time.Duration, config Config[P], before *Term[P]) *Term[
 			t.others = append(t.others, m.ID)
 		}
 	}
-	t.acks.sent, t.served = now-t.limits.Tick, make([]evidence.Work, roster.N())
+	t.acks.sent, t.acks.due, t.served = now-t.limits.Tick, Never, make([]evidence.Work, roster.N())
 	if before != nil {
 		t.inherit(before)
 	}
