@@ -74,7 +74,11 @@ verified, which no report waits for, and its ports are read on all cores. `Bench
 
 ## Both designs, timed in turn
 
-RESULTS
+| Drill | Old design: p50 / p99, ms | Lanes at 530374d |
+|---|---|---|
+| A normal day | 41 / 70 | 48 / 72 |
+| The storm | 49 / 159; 42 / 123 | 48 / 123; 51 / 132 |
+| The leader and its successor paused at each burst | 53 / 272; 51 / 278 | 56 / 288; 69 / 303; 56 / 299 |
 
 ## Left as it was
 
