@@ -45,6 +45,7 @@ ends of the veth pair. One run each, on a shared machine. Times are from the hea
 | 14 s | 13,524 ms | 206 ms | 576 / 239 ms | 305 / 242 ms |
 | The third home was cut off until 1 s ago, and now the other two fall silent | 11,785 ms | 153 ms | | |
 
+After the later changes to handshakes, a cut of 60 s gave 384 ms, and agents of the third release still reported to these controllers.
 With 5% of the packets lost each way the slowest of 1,080 changes took 213 ms.
 
 ## The other end of a link

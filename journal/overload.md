@@ -53,3 +53,34 @@ waiting with no goroutine.
 | Homeless switches first, and listening while the disk is read | 1.10 | 6.6 |
 | Spare handshakes held back; faster signatures and the arena | 1.34 | 6.2 |
 | A switch that loses its first home calls afresh; lanes | 1.24 | 4.2 |
+| The final code, two runs | 0.99, 1.04 | 17.2, 8.1 |
+
+The target of 1.5 s is missed, and these runs cannot rank the designs. The simulated switches ran late by up to 0.5, 1.2, 0.8, 1.8, 8.4 and 1.9 s, in the table's order, and the last run's clocks were too far apart
+to pass. One machine plays 4,000 switches, and in the worst run its refused dials were a third of its CPU; their garbage grew the heap, and new pages are very slow on those hosts. In that same run, the stragglers
+of a site whose machine kept up were saved about 3 s after the restart. Of those 3 s, one is the controllers' own start. In the third row's run, handshakes were 29% of a controller's CPU and route searches 13%.
+
+With no restart, when one site of controllers is cut off for 10 s, the backlog drained in 1.9 and 3.2 s.
+
+What could reach 1.5 s is to need no handshake: reports and receipts prove themselves, so a switch could resume under a key that the home derives again from its own. That was not built.
+
+## Overload in the end
+
+Ten seconds at 60,000 updates a second, about twice what the controllers hold there. The checker passed on both.
+
+| | Reports a second; in the worst second | p99; of link-downs, ms | Leader changes | Failed reads |
+|---|---|---|---|---|
+| 51bb423, before a crowded switch kept to one home | 29,208; 23,713 | 2,974; 2,704 | 10 | 8,820 |
+| eeb87dd | 34,840; 31,642 | 2,188; 1,896 | 0 | 0 |
+
+Other parts changed between the two as well. A report is now sent 1.1 to 1.3 times once the word of crowding has spread, which takes about two seconds. Link-downs miss their 500 ms. Their median, about 350 ms, is
+no better than other reports', so most of the wait is behind the gate, or for the switch's earlier report. The window's floor and target have not been tuned.
+
+## 120,000 switches at once
+
+Booting switches are let in at the full rate only while no report has waited a second at the gate. Three tries were spoilt by the lab. The first ran a switch machine out of memory. In the second,
+the library that shared the lab's sockets collapsed: each frame needed several hand-offs, behind hundreds of thousands of runnable goroutines. `lab`'s own batching replaced it. The third never counted as settled, because
+among 40,000 switches some heartbeat is always under way; that no longer counts.
+
+That third run was not checked, and I read one site's history. Nearly all of its 40,000 switches had signed their boots after 55 s, and their links after 80 s. The last to sign were pages of very large tables, until 105 s: the
+largest has a million flows, and one switch may send 50,000 a second. So the boot finishes, but not in the 90 s wanted. Admission also swung: 16,000 switches came in within 5 s after 15 s of almost none, since a switch's work reaches the gate
+a commit or two after its handshake. A rate that follows the delay smoothly would keep the queue shorter.

@@ -61,6 +61,9 @@ Under loss both wait for the hedge, so their p99 is the same. UDP would also hav
 
 ## Where the 9.7 µs goes
 
+That is at 10,000 reports a second. At 30,000, where batches are larger and caches warmer, the final code takes 6.6 µs (one run, eeb87dd), so the
+aim of 6 is narrowly missed. The shares below are read from one profile, and rounded.
+
 | | µs a report |
 |---|---|
 | System calls: write 1.6, read 0.7, poll 0.4 | 2.7 |
