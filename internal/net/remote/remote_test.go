@@ -18,7 +18,10 @@ import (
 
 func TestACallIntoACutEndsWithItsCause(t *testing.T) {
 	var cut wan.Blackhole
-	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/proto")
+	}))
+	cut.Add(server.Listener) // Otherwise a new connection could get its request in before it is cut.
 	server.Config.ConnState = func(c net.Conn, _ http.ConnState) { cut.Add(c) }
 	server.Start()
 	defer server.Close()
@@ -26,7 +29,9 @@ func TestACallIntoACutEndsWithItsCause(t *testing.T) {
 	defer mirror.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, _ = mirror.Head(ctx, &pb.HeadRequest{}) // It leaves a connection open.
+	if _, err := mirror.Head(ctx, &pb.HeadRequest{}); err != nil { // It leaves a connection open.
+		t.Fatal(err)
+	}
 	cut.Set(true)
 	if _, err := mirror.Head(ctx, &pb.HeadRequest{}); !errors.Is(err, transport.ErrUnreachable) {
 		t.Errorf("got %v", err)
