@@ -18,6 +18,8 @@ const (
 	keptCuts, keptBatches = 32, 8
 	// parsedCutBytes bounds the unknown cuts that are read from one peer in a heartbeat. It is more than all lanes can fill.
 	parsedCutBytes = 3 * mostCutBytes
+	// waitingCutBytes bounds the cuts that one peer was the first to bring, and that have not been admitted.
+	waitingCutBytes = 3 * parsedCutBytes
 )
 
 // heldCut is a cut that the leader has signed.
@@ -25,6 +27,8 @@ type heldCut[P any] struct {
 	*Cut
 	signed *pb.SignedCut
 	ackers members
+	// waiting is its bringer's count against waitingCutBytes, for as long as it is part of that.
+	waiting *int
 	// due counts its first batches that are known to be due or enclosed.
 	due      int
 	admitted bool
@@ -53,8 +57,8 @@ type cuts[P any] struct {
 	// awaited lists the newest certified cuts that had not been admitted.
 	awaited []ident.Hash
 	tokens  tokenBucket
-	// parsed counts each peer's bytes against parsedCutBytes.
-	parsed []int
+	// parsed counts each peer's bytes against parsedCutBytes, and waiting against waitingCutBytes.
+	parsed, waiting []int
 	// equivocated is set once the leader has signed two rival cuts, and misopened once it has signed a false opening.
 	equivocated, misopened bool
 	// unsealed is set once it has enclosed a batch that the owner did not seal.
@@ -62,7 +66,7 @@ type cuts[P any] struct {
 }
 
 func newCuts[P any](now time.Duration, n int) cuts[P] {
-	return cuts[P]{byHeight: map[uint64]*heldCut[P]{}, byHash: map[ident.Hash]*heldCut[P]{}, confirmedAt: now, parsed: make([]int, n)}
+	return cuts[P]{byHeight: map[uint64]*heldCut[P]{}, byHash: map[ident.Hash]*heldCut[P]{}, confirmedAt: now, parsed: make([]int, n), waiting: make([]int, n)}
 }
 
 func (c *heldCut[P]) height() uint64 {
@@ -127,7 +131,7 @@ func (t *Term[P]) hold(peer int, signed *pb.SignedCut) (*heldCut[P], error) {
 		rival = s.opening
 	}
 	far := !cut.Opens() && c.height() > max(s.certified, s.opening.height())+t.limits.horizon
-	if far || rival == nil && c.height() <= s.applied || rival != nil && (s.equivocated || rival.Hash == c.Hash) {
+	if far || rival == nil && (c.height() <= s.applied || s.waiting[peer] > waitingCutBytes) || rival != nil && (s.equivocated || rival.Hash == c.Hash) {
 		return nil, nil
 	}
 	if err := cert.VerifyHeader(roster.Cluster, roster.Key(t.leader()), t.proposal(c).Header, signed.Signature); err != nil {
@@ -148,7 +152,16 @@ func (t *Term[P]) hold(peer int, signed *pb.SignedCut) (*heldCut[P], error) {
 		}
 	}
 	s.keep(c)
+	c.waiting = &s.waiting[peer]
+	*c.waiting += len(signed.Cut)
 	return c, nil
+}
+
+func (c *heldCut[P]) stopWaiting() {
+	if c.waiting != nil {
+		*c.waiting -= len(c.signed.Cut)
+		c.waiting = nil
+	}
 }
 
 func (s *cuts[P]) keep(c *heldCut[P]) {
@@ -215,6 +228,7 @@ func (t *Term[P]) admit(c *heldCut[P]) {
 		c.batches[i] = t.name(id, c.enclosure(i))
 	}
 	c.enclosed = nil
+	c.stopWaiting()
 	if c.height() > s.newest.height() {
 		s.newest, t.out.Admitted = c, append(t.out.Admitted, c.Cut)
 	}
@@ -288,6 +302,7 @@ func (t *Term[P]) Applied(height uint64) {
 				return false
 			}
 			delete(s.byHash, c.Hash)
+			c.stopWaiting()
 			return true
 		})
 	}

@@ -334,3 +334,43 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestCutsThatLeadNowhereTakeLittleMemoryAndKeepNoTrueCutOut(t *testing.T) {
+	v, first := opened(t)
+	junk := chain(c2, int(BlockLength/MinLength), MinLength, "junk")
+	for ahead := range uint64(100) {
+		wire := first.draft(junk...)
+		wire.Height += 100 + ahead
+		v.hear(sign(wire).message, c1)
+		v.Retry(v.time)
+	}
+	size := 0
+	for _, c := range v.cuts.byHeight {
+		size += len(c.signed.Cut)
+	}
+	if size > 2<<20 {
+		t.Errorf("it holds %d bytes of them", size)
+	}
+	cut := first.child()
+	if v.hear(cut.message, c2); !v.admitted(cut) {
+		t.Error("a true cut was not taken from another peer")
+	}
+	rival := first.draft()
+	rival.Time++
+	if v.hear(sign(rival).message, c1); !v.Lied() {
+		t.Error("a rival went unnoticed")
+	}
+}
+
+func TestAdmittedCutsLeaveRoomForMore(t *testing.T) {
+	v, cut := opened(t)
+	lane := chain(c2, int(BlockLength/MinLength), MinLength, "a")
+	for range 2 * waitingCutBytes / mostCutBytes {
+		cut = cut.child(lane...)
+		v.hear(cut.message, c1, c2, c3)
+		if v.Retry(v.time); !v.admitted(cut) {
+			t.Fatal("the leader's own copy was dropped")
+		}
+		v.sent = nil
+	}
+}

@@ -29,5 +29,6 @@
 // # Bounds
 //
 // A controller holds two windows of each owner's batches, a fixed number of acks from each peer for each
-// lane, and one cut for each height up to a horizon. Errors from Receive are things that no honest peer does.
+// lane, and one cut for each height up to a horizon, of which about a megabyte from each peer may wait to be admitted.
+// Errors from Receive are things that no honest peer does.
 package lanes
