@@ -21,6 +21,12 @@ func TestACallIntoACutEndsWithItsCause(t *testing.T) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/proto")
 	}))
+	// Go's default listener is multipath TCP, which takes no filter.
+	plain, err := transport.TCP{}.Listen("127.0.0.1:0")
+	if err != nil || server.Listener.Close() != nil {
+		t.Fatal(err)
+	}
+	server.Listener = plain
 	cut.Add(server.Listener) // Otherwise a new connection could get its request in before it is cut.
 	server.Config.ConnState = func(c net.Conn, _ http.ConnState) { cut.Add(c) }
 	server.Start()
