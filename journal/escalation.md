@@ -1,5 +1,7 @@
 # Timing the leader without deposing it under overload
 
+This was part of the ordering up to 3a5b58a. [Lanes](lanes.md) replaced it.
+
 ## The problem
 
 A leader can censor one switch, or throttle a storm, while certifying blocks on time. So homes escalate

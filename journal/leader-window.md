@@ -1,5 +1,7 @@
 # Bursts, and how much a leader keeps in flight
 
+This was part of the ordering up to 3a5b58a. [Lanes](lanes.md) replaced it.
+
 ## The problem
 
 The first storm on separate machines (seven of 4 cores, real delays between sites, full network) had a

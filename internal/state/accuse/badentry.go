@@ -19,19 +19,14 @@ import (
 // ErrNoLie reports an entry that, bad or not, proves nothing against its sender.
 var ErrNoLie = errors.New("the entry is not provably malformed, forged or replayed")
 
-// Prover is the view that a block or batch names. A *view.View is one.
+// Prover is the view that a batch names. A *view.View is one.
 type Prover interface {
 	Tree() merkle.Tree
 	Plan() *plan.Plan
 }
 
-// BadBlock returns the proof that entry index of a block is a lie by its proposer.
+// BadBatch returns the proof that entry index of a batch is a lie by its owner.
 // It fails with ErrNoLie if it is not one. The proof that it returns has been verified.
-func BadBlock(parent Prover, b *pb.Block, index int) (*evidence.Entry, error) {
-	return build(parent, &pb.BadEntryProof{Carrier: &pb.BadEntryProof_Block{Block: bareBlock(b)}}, b.Entries, index)
-}
-
-// BadBatch is BadBlock for a batch.
 func BadBatch(at Prover, b *pb.Batch, index int) (*evidence.Entry, error) {
 	bare := &pb.Batch{Member: b.Member, Version: b.Version, Root: b.Root, Stamp: bareStamp(b.Stamp), Signature: b.Signature, Overdue: b.Overdue}
 	return build(at, &pb.BadEntryProof{Carrier: &pb.BadEntryProof_Batch{Batch: bare}}, b.Entries, index)
