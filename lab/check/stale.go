@@ -46,7 +46,8 @@ func (c *checker) checkStale(read *history.Read, returned int64, versions map[st
 		return
 	}
 	if c.count("stale answers with a known best", 1); read.Version < least {
-		c.violate(Staleness, "%s is stale, but the %d honest controllers in reach had all held version %d since before it was asked", describe(read), inReach, least)
+		c.violate(Staleness, "%s is stale, but the %d honest controllers in reach had all held version %d since before it was asked; it took %d ms",
+			describe(read), inReach, least, (returned-read.Asked)/1000)
 	}
 }
 
