@@ -156,7 +156,7 @@ func TestDrillThroughFaults(t *testing.T) {
 func TestDrillEvictsAControllerOverSharedConnections(t *testing.T) {
 	b := newBench(t, 3, "500,evict,c2")
 	b.run("drill", "net", "--out", "out", "--controllers", "4", "--shared-connections", "--mirror", "--copies")
-	if r := b.passed("c1", "c3", "c4", "c5"); r.Checked["answers from a mirror"] == 0 || r.Checked["versions in local copies"] == 0 || r.Checked["linearizable answers"] == 0 {
+	if r := b.passed("c1", "c3", "c4", "c5"); r.Checked["answers from a mirror"] == 0 || r.Checked["versions told to watchers"] == 0 || r.Checked["linearizable answers"] == 0 {
 		t.Errorf("the answers of the mirror, the copies or the linearizable reads went unchecked: %v", r.Checked)
 	}
 }
