@@ -24,6 +24,9 @@ func (r *Replica) countLoad(entries iter.Seq[*evidence.Entry]) {
 
 // followLoad changes the limits when a surge begins or ends.
 func (r *Replica) followLoad() {
+	if r.behind() { // It verifies nothing, and would otherwise call the end of a surge that it cannot see.
+		r.surge.Hold(r.awake)
+	}
 	if on := r.surge.On(r.awake, float64(r.limits.Rate/evidence.ReportWork)); on != r.status.Surge {
 		r.status.Surge = on
 		r.setLimits()

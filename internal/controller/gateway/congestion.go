@@ -20,6 +20,7 @@ type congestionWindow struct {
 	// quickest is of the interval that began at since, or 0 if nothing has committed in it.
 	quickest time.Duration
 	since    time.Time
+	surge    bool
 }
 
 func (w *congestionWindow) size() evidence.Work { return laneRoom - w.closed }
@@ -31,15 +32,20 @@ func (w *congestionWindow) took(d time.Duration) {
 	}
 }
 
-// adjust ends the interval if it is time. A lane that is half empty is not what makes commits slow.
+// adjust ends the interval if it is time. A lane that is half empty is not what makes commits slow, except
+// in a surge: the homes then share one queue, to which each may have added only a little.
 func (w *congestionWindow) adjust(now time.Time, used evidence.Work, promise time.Duration) {
 	target := promise / 4
 	if now.Sub(w.since) < target {
 		return
 	}
 	size := min(w.size()*9/8, laneRoom)
-	if w.quickest > target && used > w.size()/2 {
+	switch {
+	case w.quickest <= target:
+	case w.surge:
+		size = max(min(w.size(), used)*7/8, leastRoom)
+	case used > w.size()/2:
 		size = max(w.size()*3/4, leastRoom)
 	}
-	*w = congestionWindow{closed: laneRoom - size, since: now}
+	w.closed, w.quickest, w.since = laneRoom-size, 0, now
 }

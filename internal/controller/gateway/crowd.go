@@ -16,7 +16,10 @@ type crowd struct {
 }
 
 // Surge says whether the switches are sending far more than the promised rate.
-func (g *Gateway) Surge(on bool) { g.crowd.surge.Store(on) }
+func (g *Gateway) Surge(on bool) {
+	g.crowd.surge.Store(on)
+	g.gate.setSurge(on)
+}
 
 // crowded is true in a surge. It is so too, for a second, when reports wait at the gate for as long as a whole
 // commit may take: a cluster that is short of capacity never lets in the rate that would show it.

@@ -70,6 +70,7 @@ type ticket struct {
 	at    evidence.Position
 	work  evidence.Work
 	since time.Time
+	copy  bool
 }
 
 // heldReport is a small report, and the session that it came by.
@@ -154,7 +155,7 @@ func (g *gate) offer(now time.Time, r heldReport) verdict {
 	case a.has(report.Position):
 		return admitted
 	case g.held == 0 && g.express < g.room.size():
-		g.issue(report.Switch, ticket{report.Position, r.work, now})
+		g.issue(report.Switch, ticket{report.Position, r.work, now, r.copy})
 		return admitted
 	case slices.ContainsFunc(a.held, func(o heldReport) bool { return o.entry.Report.Position == report.Position }):
 		return held
@@ -233,7 +234,8 @@ func (g *gate) committed(now time.Time, position func(ident.Switch) evidence.Pos
 		saved := position(sw)
 		g.redeem(&g.accounts[sw], func(t ticket) bool {
 			done := t.at.Compare(saved) <= 0
-			if done && t.work <= expressWork {
+			// A copy may commit through another home at once, which says nothing of the queue behind this gate.
+			if done && t.work <= expressWork && !t.copy {
 				g.room.took(now.Sub(t.since))
 			}
 			return done
@@ -245,7 +247,7 @@ func (g *gate) committed(now time.Time, position func(ident.Switch) evidence.Pos
 		for _, r := range a.held {
 			// A report that has committed through another home is never passed on here.
 			if at := r.entry.Report.Position; at.Compare(saved) > 0 {
-				g.issue(sw, ticket{at, r.work, now})
+				g.issue(sw, ticket{at, r.work, now, r.copy})
 				in = append(in, r)
 			}
 		}
@@ -254,7 +256,7 @@ func (g *gate) committed(now time.Time, position func(ident.Switch) evidence.Pos
 	for len(g.large) > 0 && g.slow < laneRoom {
 		a := g.large[0]
 		if a.at.Compare(position(a.sw)) > 0 {
-			g.issue(a.sw, ticket{a.at, a.work, now})
+			g.issue(a.sw, ticket{a.at, a.work, now, a.copy})
 		}
 		close(a.turn)
 		g.large[0], g.large = nil, g.large[1:]
@@ -295,6 +297,12 @@ func (g *gate) release(a *account) {
 	if a.held = a.held[:0]; g.held == 0 {
 		g.queues = [ranks][]place{}
 	}
+}
+
+func (g *gate) setSurge(on bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.room.surge = on
 }
 
 // leave frees the room of a report that was not passed on after all.

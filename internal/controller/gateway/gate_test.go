@@ -29,7 +29,7 @@ func small(sw ident.Switch, seq uint64, linkDown bool) heldReport {
 func fullGate(t *testing.T) (g *gate, queued []*applicant) {
 	g = new(gate)
 	for sw := range ident.Switch(11) {
-		if a := g.apply(sw, ticket{first, laneRoom / 8, start}); a != nil {
+		if a := g.apply(sw, ticket{first, laneRoom / 8, start, false}); a != nil {
 			queued = append(queued, a)
 		}
 	}
@@ -74,7 +74,7 @@ func commit(g *gate, switches ...ident.Switch) (in []ident.Switch) {
 
 func TestGateLetsReportsInAsOthersCommit(t *testing.T) {
 	g, queued := fullGate(t)
-	if g.offer(start, small(20, 0, false)) != admitted || g.apply(0, ticket{first, laneRoom / 8, start}) != nil {
+	if g.offer(start, small(20, 0, false)) != admitted || g.apply(0, ticket{first, laneRoom / 8, start, false}) != nil {
 		t.Error("a small report, or a copy of one that is in, has to queue")
 	}
 	// Switch 8's report has committed through another home, and needs no room.
@@ -90,7 +90,7 @@ func TestGateIsNotHeldShutByReportsThatNeverCommit(t *testing.T) {
 		t.Errorf("%d were called", called(queued))
 	}
 	for seq := range uint64(1000) {
-		if g.apply(0, ticket{evidence.Position{Boot: 9, Seq: seq}, laneRoom / 32, start}) != nil || g.offer(start, small(1, seq, true)) != admitted {
+		if g.apply(0, ticket{evidence.Position{Boot: 9, Seq: seq}, laneRoom / 32, start, false}) != nil || g.offer(start, small(1, seq, true)) != admitted {
 			t.Fatal("one switch has filled a lane")
 		}
 	}
@@ -182,5 +182,45 @@ func TestInALastingOverloadLinkDownsAreQuickAndTheLogStaysFull(t *testing.T) {
 	}
 	if commits != 500*perStep || time.Duration(slowestDown)*step > promise/2 || slowestFlow < 2*slowestDown {
 		t.Errorf("%d commits; the slowest link-down took %d steps, and the slowest flow %d", commits, slowestDown, slowestFlow)
+	}
+}
+
+// standingQueue commits a hundred small reports in each sweep for 3 s, each 300 ms after it came, and returns the room that is
+// left. A copy comes in each sweep too, and commits at once.
+func standingQueue(g *gate, work evidence.Work) evidence.Work {
+	const perSweep, sweepsLate = 100, 6
+	saved := func(ident.Switch) evidence.Position { return first }
+	for i := range ident.Switch(60) {
+		now := start.Add(time.Duration(i) * sweepEvery)
+		done := []ident.Switch{10_000 + i}
+		for sw := i * perSweep; sw < (i+1)*perSweep; sw++ {
+			r := small(sw, 0, false)
+			r.work = work
+			if g.offer(now, r); i >= sweepsLate {
+				done = append(done, sw-sweepsLate*perSweep)
+			}
+		}
+		spare := small(done[0], 0, false)
+		spare.copy = true
+		g.offer(now, spare)
+		g.committed(now.Add(time.Millisecond), saved, done)
+		g.sweep(now.Add(time.Millisecond), true, promise)
+	}
+	return g.room.size()
+}
+
+func TestCopiesDoNotHideAStandingQueue(t *testing.T) {
+	if room := standingQueue(new(gate), expressWork); room == laneRoom {
+		t.Error("the gate is still wide open")
+	}
+}
+
+func TestAHomeThatAddsLittleToAStandingQueueHoldsBackOnlyInASurge(t *testing.T) {
+	if room := standingQueue(new(gate), expressWork/4); room != laneRoom {
+		t.Errorf("with no surge the room is %d", room)
+	}
+	g := new(gate)
+	if g.setSurge(true); standingQueue(g, expressWork/4) > laneRoom/4 {
+		t.Errorf("in a surge the room is %d", g.room.size())
 	}
 }

@@ -46,7 +46,7 @@ func (s *session) report(raw []byte, isCopy bool) (evidence.Work, error) {
 		return size / 256, nil
 	}
 	work, now := evidence.SignatureWork+size/bytesPerWork, time.Now()
-	if work > expressWork && !s.awaitTurn(ticket{at, work, now}) {
+	if work > expressWork && !s.awaitTurn(ticket{at, work, now, isCopy}) {
 		return size / 256, nil
 	}
 

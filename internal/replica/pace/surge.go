@@ -41,6 +41,9 @@ func (s *Surge) Count(now time.Duration, r *evidence.Report) {
 	}
 }
 
+// Hold leaves out the time since the last call, in which nothing could be counted.
+func (s *Surge) Hold(now time.Duration) { s.at = now }
+
 // On reports whether there is a surge. One lasts until its excess has leaked out. Call it often.
 func (s *Surge) On(now time.Duration, promisedRate float64) bool {
 	s.level, s.at = min(max(s.level-surgeRate*promisedRate*(now-s.at).Seconds(), 0), surgeMemory*promisedRate), now

@@ -54,3 +54,11 @@ func TestLiarsCannotBringASurgeAbout(t *testing.T) {
 		t.Errorf("copies of a storm's reports made a surge of %v", got)
 	}
 }
+
+func TestASurgeOutlastsATimeInWhichNothingCouldBeCounted(t *testing.T) {
+	l := load{switches: 12_000}
+	l.play(30_000, time.Second)
+	if l.Hold(l.now + time.Minute); !l.On(l.now+time.Minute, 5000) {
+		t.Error("the surge has ended")
+	}
+}
