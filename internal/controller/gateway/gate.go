@@ -165,11 +165,22 @@ func (g *gate) offer(now time.Time, r heldReport) verdict {
 		a.waits, a.rank = a.waits+1, ranks
 	}
 	a.held, g.held = append(a.held, r), g.held+1
-	// A report commits only after its switch's earlier ones, so it takes them along.
-	if rank := r.rank(); rank < a.rank {
-		a.rank, g.queues[rank] = rank, append(g.queues[rank], place{report.Switch, a.waits, now})
-	}
+	g.promote(now, a, r)
 	return held
+}
+
+// promote gives a switch's held reports the rank of a later one, which can commit only after them.
+func (g *gate) promote(now time.Time, a *account, r heldReport) {
+	if rank := r.rank(); rank < a.rank && len(a.held) > 0 {
+		a.rank, g.queues[rank] = rank, append(g.queues[rank], place{r.entry.Report.Switch, a.waits, now})
+	}
+}
+
+// overtaken takes a large report that has been let in, perhaps ahead of its switch's small ones.
+func (g *gate) overtaken(now time.Time, r heldReport) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.promote(now, g.account(r.entry.Report.Switch), r)
 }
 
 // apply lets a large report in, or else returns its place in the queue.

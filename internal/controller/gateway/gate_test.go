@@ -224,3 +224,15 @@ func TestAHomeThatAddsLittleToAStandingQueueHoldsBackOnlyInASurge(t *testing.T) 
 		t.Errorf("in a surge the room is %d", g.room.size())
 	}
 }
+
+func TestALinkDownInALargeReportTakesItsSwitchsEarlierReportsAlong(t *testing.T) {
+	g := new(gate)
+	fillExpress(g)
+	for sw := range ident.Switch(10) {
+		g.offer(start, small(sw, 0, false))
+	}
+	g.overtaken(start, small(7, 1, true))
+	if next := g.nextSmall(); next != 7 {
+		t.Errorf("switch %d goes first", next)
+	}
+}

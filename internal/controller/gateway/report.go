@@ -65,8 +65,10 @@ func (s *session) report(raw []byte, isCopy bool) (evidence.Work, error) {
 		}
 	}
 	verdict := admitted
-	if work <= expressWork {
-		verdict = g.gate.offer(now, heldReport{e, work, s, isCopy})
+	if r := (heldReport{e, work, s, isCopy}); work <= expressWork {
+		verdict = g.gate.offer(now, r)
+	} else {
+		g.gate.overtaken(now, r)
 	}
 	switch verdict {
 	case admitted:
