@@ -25,12 +25,14 @@ One run each at 15,000 reports a second on separate machines: p50 and p99 went f
 
 ## TLS records without `tls.Conn`
 
-The profile was flat, and full of first touches of cold memory: a mutex, an atomic flag, a poll descriptor. So the gateway now takes the traffic
-keys from `crypto/tls` after the handshake, as kernel TLS does, and seals records itself (54c295e). Callers see plain TLS 1.3, so nothing is
+The profile was flat, and full of first touches of cold memory: a mutex, an atomic flag, a poll descriptor. So the gateway took the traffic
+keys from `crypto/tls` after the handshake, as kernel TLS does, and sealed records itself (54c295e). Callers saw plain TLS 1.3, so nothing was
 negotiated. The same commit finds a home's own reporters in a block through a bitmap, and drops the gateway's allocations but for the report itself.
 
 I expected 1 to 2 µs, and got none that I could measure: 9.2 µs before and 10.1 after, one run each, on hosts that vary by more than that.
-It stays for the memory. `BenchmarkSessionMemory` gives 3,290 bytes a session against 7,380, and a large network has 50,000 on each controller.
+It did save memory: `BenchmarkSessionMemory` gave 3,290 bytes a session against 7,380. That is 24 MB on a controller of the reference network, and about 240 MB at ten
+times. It was kept for that at first, and then removed. Four percent of the memory does not pay for 265 lines of our own TLS, with no key update, that all seven controllers
+would run on input from any switch. The bitmap and the saved allocations stay.
 
 ## Polling each millisecond
 

@@ -129,7 +129,11 @@ func (g *Gateway) sweepUntil(ctx context.Context) {
 // handshake blames nobody when it fails, since nobody has proved who they are.
 func (s *session) handshake(config *tls.Config) bool {
 	_ = s.in.SetDeadline(time.Now().Add(handshakeTimeout)) // If it is closed, the handshake says so.
-	conn, key, err := transport.Handshake(s.in, config)
+	conn := tls.Server(s.in, config)
+	if conn.Handshake() != nil {
+		return false
+	}
+	key, err := transport.PeerKey(conn.ConnectionState())
 	p := s.gateway.config.Ring.Plan()
 	sw, ok := p.WithKey(key)
 	if err != nil || !ok || s.in.SetDeadline(time.Time{}) != nil {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"net"
 	"syscall"
 
@@ -17,8 +16,15 @@ type Shell interface {
 	Transparent() bool
 }
 
-// errIdle says that a session has been read for now.
-var errIdle = errors.New("nothing to read")
+// errIdle says that a session has been read for now. crypto/tls lets reading go on after a temporary
+// error. It does not promise to, and TestIdleSwitchesTakeNoGoroutines would fail if it stopped.
+var errIdle net.Error = idleError{}
+
+type idleError struct{}
+
+func (idleError) Error() string   { return "nothing to read" }
+func (idleError) Timeout() bool   { return true }
+func (idleError) Temporary() bool { return true }
 
 // inlet is the connection under a session's TLS. Its fields belong to whoever reads the session.
 type inlet struct {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,7 +35,7 @@ const (
 // session is one connection of a switch.
 type session struct {
 	gateway *Gateway
-	conn    *transport.Records
+	conn    *tls.Conn
 	frames  transport.FrameReader
 	in      *inlet
 	watch   *watch
@@ -78,7 +79,7 @@ type session struct {
 
 func (s *session) close() {
 	s.cancel()
-	_ = s.in.Close()
+	_ = s.in.Close() // TLS's farewell could block.
 }
 
 // read takes messages until the connection ends, the switch sends bad input, or a watch takes over.
@@ -113,7 +114,9 @@ func (s *session) read() {
 // Read reads part of a frame.
 func (s *session) Read(p []byte) (int, error) {
 	n, err := s.conn.Read(p)
-	s.in.between = s.in.between && n == 0
+	if s.in.between = s.in.between && n == 0; n > 0 && errors.Is(err, errIdle) {
+		err = nil // TLS has looked past the bytes that it gives.
+	}
 	return n, err
 }
 
