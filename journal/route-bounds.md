@@ -79,6 +79,14 @@ With all four, in one 20 s drill each, no read failed. They were not timed apart
 | `random` | 137 | 107 / 256 |
 | 30,000 reports a second | 429 | 173 / 449 |
 
+Then the full 120 s storm on the three slowest shapes, once each at 9577f76, with no failed read and no violation:
+
+| Shape | Link-down p99, ms | Cut to route, p50 / p99 | A read, p50 / p99 |
+|---|--:|--:|--:|
+| `random` | 136 | 91 / 223 | 42 / 140 |
+| `mesh-dear` (its machines' clocks were 5 ms apart, over the 3 that the lab accepts) | 152 | 98 / 217 | 43 / 137 |
+| `far-firewalls` | 143 | 85 / 208 | 38 / 124 |
+
 The target of 120 ms is missed. The cut alone takes longer than that to commit at the 99th percentile, and a verified read then adds its wait for a batch and two round trips.
 A route costs a controller about 100 µs there on `meridian`, and 400 on `random`: several times the benchmark's figure, most likely because each batch starts with cold caches.
 
