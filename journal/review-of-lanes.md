@@ -77,7 +77,7 @@ votes, and a test's flood of small messages tripped it. Those are bounded by num
   honest successor for a round trip. The successor may then open with the liar's old handover, and lose its term at once. By
   estimate that adds 3R, which the formula for the worst delay leaves out. It was not run.
 - **Bursts of forgeries.** With a false signature on the batch they prove nothing, and the ban lasts a second. So two windows of them can
-  come once a second. By estimate that is half a second of one core, where the formula allows 10 to 40 ms for everything. A convicted
+  come once a second. One window of 4,096 took 165 ms of a core to verify, or 234 ms without IFMA (true reports: 10 and 73 ms), where the formula allows 10 to 40 ms for everything. A convicted
   controller's lane can do the same for as long as a fellow leads and encloses it.
 - **Acks at a voter that hears late of certificates.** Rivals at the next count are freed by each certificate, so an honest peer
   may have several sets of acks out. The quota was doubled, which covers one certificate of lag. Longer lags rest on the lane's rate.
