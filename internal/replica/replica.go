@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -60,16 +61,17 @@ type Replica struct {
 
 // New returns a replica that starts from what its disk held.
 func New(now time.Time, config Config, state durable.State) *Replica {
+	memo := new(view.Memo)
 	r := &Replica{
 		self: config.Signer, random: rand.NewChaCha8(config.Seed),
-		lineage: state.Lineage, head: state.Head, home: home.New(state.Head.View, config.Workers),
+		lineage: state.Lineage, head: state.Head, home: home.New(state.Head.View, memo, config.Workers),
 		peers:    peers{known: map[ident.Member]*peer{}, trips: pace.Trips{}},
 		restart:  restart{incarnation: state.Memory.GetIncarnation(), lost: state.Memory.GetLost()},
 		wallAt:   config.Wall,
 		recovery: recovery{server: catchup.NewServer()},
 	}
 	r.recovery.follower = catchup.NewFollower(config.Signer.ID, r.random.Uint64())
-	r.chain = chain{checker: derive.NewChecker(views{r}, config.Workers), whole: map[ident.Hash][]*derive.Parcel{}}
+	r.chain = chain{checker: derive.NewChecker(views{r}, memo, config.Workers), whole: map[ident.Hash][]*derive.Parcel{}}
 	r.setLimits()
 	r.tick(now)
 	r.startEpoch(consensus.Memory{

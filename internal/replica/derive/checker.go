@@ -23,6 +23,7 @@ type Views interface {
 // Checker queues the parcels that have not been checked.
 type Checker struct {
 	views            Views
+	memo             *view.Memo
 	workers, running int
 	// urgent holds those that a cut has named, and rest the others. Both may hold some that have been taken since.
 	urgent, rest []*Parcel
@@ -31,8 +32,8 @@ type Checker struct {
 }
 
 // NewChecker returns a checker that runs that many jobs at once.
-func NewChecker(views Views, workers int) *Checker {
-	return &Checker{views: views, workers: max(workers, 1)}
+func NewChecker(views Views, memo *view.Memo, workers int) *Checker {
+	return &Checker{views: views, memo: memo, workers: max(workers, 1)}
 }
 
 // Add queues a parcel that a cut is likely to name.
@@ -69,6 +70,7 @@ func (c *Checker) Clear() {
 // Job checks some parcels. It is run once, on any goroutine, and then given to Done.
 type Job struct {
 	head        *view.View
+	memo        *view.Memo
 	inspections []inspection
 	length      evidence.Work
 	counted     bool
@@ -94,7 +96,7 @@ func (c *Checker) Next(all bool) *Job {
 	if idle <= 0 || c.waiting == 0 || c.waiting < minJob && !all {
 		return nil
 	}
-	j, limit := &Job{head: c.views.Head(), counted: true}, min(max(c.waiting/evidence.Work(idle), minJob), lanes.BatchLength)
+	j, limit := &Job{head: c.views.Head(), memo: c.memo, counted: true}, min(max(c.waiting/evidence.Work(idle), minJob), lanes.BatchLength)
 	for _, queue := range []*[]*Parcel{&c.urgent, &c.rest} {
 		for ; len(*queue) > 0 && j.length < limit; *queue = (*queue)[1:] {
 			c.take(j, (*queue)[0])
@@ -119,7 +121,7 @@ func (c *Checker) Finish(parcels []*Parcel) *Job {
 	if left >= minJob {
 		return nil
 	}
-	j := &Job{head: c.views.Head()}
+	j := &Job{head: c.views.Head(), memo: c.memo}
 	for _, p := range parcels {
 		c.take(j, p)
 	}
@@ -143,7 +145,7 @@ func (j *Job) Run() {
 	if len(entries) == 0 {
 		return
 	}
-	verdicts := j.head.Verify(entries)
+	verdicts := j.memo.Verify(j.head, entries)
 	for i := range j.inspections {
 		in := &j.inspections[i]
 		if in.trusted {

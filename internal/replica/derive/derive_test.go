@@ -32,7 +32,7 @@ func parcelOf(entries ...*evidence.Entry) *Parcel {
 }
 
 func check(k known, parcels ...*Parcel) (flaws []Flaw) {
-	c := NewChecker(k, 1)
+	c := NewChecker(k, new(view.Memo), 1)
 	c.Hurry(parcels)
 	for j := c.Next(true); j != nil; j = c.Next(true) {
 		j.Run()
@@ -195,7 +195,7 @@ func TestABlockThatCameWholeIsVerifiedUnlessItIsCertified(t *testing.T) {
 }
 
 func TestALittleIsLeftToWhoeverMakesTheBlockAndNamedBatchesGoFirst(t *testing.T) {
-	c := NewChecker(known{head: vt.New(t, vt.Ring(2, 1)).View}, 1)
+	c := NewChecker(known{head: vt.New(t, vt.Ring(2, 1)).View}, new(view.Memo), 1)
 	small, early, named := NewParcel(&pb.Batch{}, minJob-1), NewParcel(&pb.Batch{}, lanes.BatchLength), NewParcel(&pb.Batch{}, lanes.BatchLength)
 	if c.Add(small); c.Next(false) != nil || c.Finish([]*Parcel{small}) == nil || c.Next(true) != nil {
 		t.Error("a small batch must be left to the block's job, and checked once")

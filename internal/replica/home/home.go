@@ -77,8 +77,8 @@ type Home struct {
 }
 
 // New returns an empty home over the newest final view. It runs that many verifications at once.
-func New(v *view.View, workers int) *Home {
-	return &Home{view: v, streams: make([]stream, v.Plan().NumSwitches()), verifier: verifier{workers: max(workers, 1)}}
+func New(v *view.View, memo *view.Memo, workers int) *Home {
+	return &Home{view: v, streams: make([]stream, v.Plan().NumSwitches()), verifier: verifier{memo: memo, workers: max(workers, 1)}}
 }
 
 // Len returns the number of entries held.

@@ -26,7 +26,7 @@ type bench struct {
 
 func newBench(tb testing.TB, switches int) *bench {
 	net := vt.New(tb, vt.Ring(switches, 1)).Boot()
-	return &bench{Home: New(net.View, 2), net: net, tb: tb}
+	return &bench{Home: New(net.View, new(view.Memo), 2), net: net, tb: tb}
 }
 
 func (b *bench) submit(entries ...*evidence.Entry) {

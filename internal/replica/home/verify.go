@@ -13,6 +13,7 @@ const minJob, maxJob = 48, int(lanes.BatchLength / evidence.ReportWork)
 
 // verifier queues the entries whose signatures have not been checked.
 type verifier struct {
+	memo             *view.Memo
 	waiting          queue[*evidence.Entry]
 	workers, running int
 	// due is when the next job may start, however little it holds.
@@ -33,13 +34,14 @@ func (h *Home) reverify(it *item) {
 // Job is a set of signatures to check. It is run once, on any goroutine, and then given to Done.
 type Job struct {
 	view     *view.View
+	memo     *view.Memo
 	entries  []*evidence.Entry
 	verdicts []error
 	restarts int
 }
 
 // Run does the work.
-func (j *Job) Run() { j.verdicts = j.view.Verify(j.entries) }
+func (j *Job) Run() { j.verdicts = j.memo.Verify(j.view, j.entries) }
 
 // Next returns a job for an idle worker, or else nil and when to ask again if nothing else happens. Jobs start
 // a tick apart unless many entries wait, and each brings a batch, so this is what spaces the batches.
@@ -52,7 +54,7 @@ func (h *Home) Next(now, tick time.Duration) (*Job, time.Duration) {
 	case now < v.due && v.waiting.len() < minJob:
 		return nil, v.due
 	}
-	j := &Job{view: h.view, restarts: v.restarts, entries: make([]*evidence.Entry, min(v.waiting.len(), max(v.waiting.len()/idle, minJob), maxJob))}
+	j := &Job{view: h.view, memo: v.memo, restarts: v.restarts, entries: make([]*evidence.Entry, min(v.waiting.len(), max(v.waiting.len()/idle, minJob), maxJob))}
 	for i := range j.entries {
 		j.entries[i] = v.waiting.pop()
 	}
