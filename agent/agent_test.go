@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/notary"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -84,7 +85,7 @@ func (r *ring) start() *ring {
 
 func (r *ring) settle() {
 	r.t.Helper()
-	notary.Await(r.t, "all agents are settled", func() bool {
+	must.Await(r.t, "all agents are settled", func() bool {
 		return !slices.ContainsFunc(r.boxes, func(b *box) bool { s := b.agent.Load().Status(); return !s.Settled || s.Connected == 0 })
 	})
 	v := r.View()
@@ -173,7 +174,7 @@ func (b *box) change() {
 
 func (b *box) awaitSaved() {
 	b.ring.t.Helper()
-	notary.Await(b.ring.t, "the change is certified", func() bool { return len(b.saved) > 0 })
+	must.Await(b.ring.t, "the change is certified", func() bool { return len(b.saved) > 0 })
 	<-b.saved
 }
 
@@ -209,15 +210,15 @@ func TestChangesOutlastRefusalsAndBrokenConnections(t *testing.T) {
 	b := r.boxes[0]
 
 	r.Stale.Store(true)
-	notary.Await(t, "the homes are stale", func() bool { fresh, _ := r.Ring.Fresh(); return !fresh })
+	must.Await(t, "the homes are stale", func() bool { fresh, _ := r.Ring.Fresh(); return !fresh })
 	b.change()
-	notary.Await(t, "all three refuse", func() bool { return b.stale.Load() >= 3 })
+	must.Await(t, "all three refuse", func() bool { return b.stale.Load() >= 3 })
 	r.Stale.Store(false)
 	b.awaitSaved()
 
 	r.Busy.Store(true)
 	b.change()
-	notary.Await(t, "the report is tried again", func() bool { return b.busy.Load() > 3 })
+	must.Await(t, "the report is tried again", func() bool { return b.busy.Load() > 3 })
 	b.dialed.Range(func(_, conn any) bool { return conn.(net.Conn).Close() == nil })
 	r.Busy.Store(false)
 	b.awaitSaved()
@@ -231,8 +232,8 @@ func TestN2AgentLeavesAConvictedHomeAndFollowsAnEpoch(t *testing.T) {
 	if err := r.Convict(homes[0].ID); err != nil {
 		t.Fatal(err)
 	}
-	notary.Await(t, "no switch uses the convicted controller", func() bool { return r.Gateways[homes[0].ID-1].Connections() == 0 })
-	notary.Await(t, "the switch has three homes again", func() bool { return b.agent.Load().Status().Connected == 3 })
+	must.Await(t, "no switch uses the convicted controller", func() bool { return r.Gateways[homes[0].ID-1].Connections() == 0 })
+	must.Await(t, "the switch has three homes again", func() bool { return b.agent.Load().Status().Connected == 3 })
 
 	roster := r.Plan.NextRoster()
 	roster.Members = slices.DeleteFunc(roster.Members, func(m *pb.Member) bool { return ident.Member(m.Id) == homes[1].ID })
@@ -240,7 +241,7 @@ func TestN2AgentLeavesAConvictedHomeAndFollowsAnEpoch(t *testing.T) {
 	if err := r.Change(&pb.PlanEdit{Roster: raw}); err != nil {
 		t.Fatal(err)
 	}
-	notary.Await(t, "the new trust is saved", func() bool { return b.trust.Load().Roster().Epoch == 2 })
+	must.Await(t, "the new trust is saved", func() bool { return b.trust.Load().Roster().Epoch == 2 })
 	b.change()
 	b.awaitSaved()
 	r.settle()
@@ -253,7 +254,7 @@ func TestN2RetiredKeyIsCutOffAndTheNewOneCarriesOn(t *testing.T) {
 	if err := r.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "s0", Region: "r", Role: "core", Key: b.key.Public().Bytes()}}}); err != nil {
 		t.Fatal(err)
 	}
-	notary.Await(t, "the old key has no home", func() bool { return b.agent.Load().Status().Connected == 0 })
+	must.Await(t, "the old key has no home", func() bool { return b.agent.Load().Status().Connected == 0 })
 	b.stop()
 	b.start()
 	if r.settle(); r.View().Port(1, "-1").Peer.Generation != 2 {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
-	"github.com/cairn-sdn/cairn/lab/kit/notary"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 // uplink is a switch's way to its homes. Whatever a cut touches stays dead, as if TCP's backoff had
@@ -57,7 +57,7 @@ func withUplink(t *testing.T) (*ring, *box, *uplink) {
 	b := r.boxes[0]
 	b.uplink = u.dial
 	r.start()
-	notary.Await(t, "the switch has three homes", func() bool { return b.agent.Load().Status().Connected == 3 })
+	must.Await(t, "the switch has three homes", func() bool { return b.agent.Load().Status().Connected == 3 })
 	return r, b, u
 }
 
@@ -65,7 +65,7 @@ func TestASwitchThatIsCutOffDialsAgainWhileItsDialsHang(t *testing.T) {
 	_, b, u := withUplink(t)
 	u.set(true)
 	b.change()
-	notary.Await(t, "each home is dialled a second time", func() bool { return u.hanging.Load() > 3 })
+	must.Await(t, "each home is dialled a second time", func() bool { return u.hanging.Load() > 3 })
 	if n := b.agent.Load().Status().Connected; n > 1 {
 		t.Errorf("%d homes count as in reach", n)
 	}
@@ -76,9 +76,9 @@ func TestASwitchThatIsCutOffDialsAgainWhileItsDialsHang(t *testing.T) {
 func TestAReceiptThatIsLostInACutIsFetchedAgain(t *testing.T) {
 	r, b, u := withUplink(t)
 	r.Stale.Store(true)
-	notary.Await(t, "the homes are stale", func() bool { fresh, _ := r.Ring.Fresh(); return !fresh })
+	must.Await(t, "the homes are stale", func() bool { fresh, _ := r.Ring.Fresh(); return !fresh })
 	b.change()
-	notary.Await(t, "all three refuse", func() bool { return b.stale.Load() >= 3 })
+	must.Await(t, "all three refuse", func() bool { return b.stale.Load() >= 3 })
 	// The switch now has nothing to send, so only a probe can show that its homes' next words are lost.
 	time.Sleep(100 * time.Millisecond)
 	u.set(true)
@@ -94,7 +94,7 @@ func TestAHomeThatIsOnlySlowKeepsItsConnection(t *testing.T) {
 	u.mu.Unlock()
 	r.Busy.Store(true)
 	b.change()
-	notary.Await(t, "the report has waited for seconds", func() bool { return b.busy.Load() >= 3*7 })
+	must.Await(t, "the report has waited for seconds", func() bool { return b.busy.Load() >= 3*7 })
 	r.Busy.Store(false)
 	if b.awaitSaved(); u.hanging.Load() > 0 {
 		t.Error("a home was dialled again")

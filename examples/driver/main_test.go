@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/notary"
 )
 
@@ -45,7 +46,7 @@ func TestTwoToysGetTheirLinkAndFlowsCertified(t *testing.T) {
 			}
 		})
 	}
-	notary.Await(t, "the link and one flow each are certified", func() bool {
+	must.Await(t, "the link and one flow each are certified", func() bool {
 		v := homes.View()
 		return v.Costs().At(0) == 42 && v.Stream(0).Flows == 1 && v.Stream(1).Flows == 1
 	})

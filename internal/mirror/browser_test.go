@@ -48,7 +48,7 @@ func newBrowser(t *testing.T) browser {
 // await waits until an expression of JavaScript gives text with each of the parts in it.
 func (b browser) await(expression string, parts ...string) (text string) {
 	b.t.Helper()
-	until(b.t, func() (err error) {
+	must.Eventually(b.t, func() (err error) {
 		text, err = chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
 		for _, part := range parts {
 			if err == nil && !strings.Contains(text, part) {

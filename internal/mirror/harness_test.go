@@ -25,19 +25,6 @@ import (
 // patience only turns a hang into a failure.
 const patience = time.Minute
 
-func until(t testing.TB, holds func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
-		err := holds()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatal(err)
-		}
-	}
-}
-
 // running is a mirror, and a client that reads from it.
 type running struct {
 	*client.Client
@@ -85,7 +72,7 @@ func follow(t testing.TB, cluster *standin.Cluster, archive bool) *running {
 // await waits until the mirror has reached a version, and is stale or not.
 func (m *running) await(version uint64, stale bool) (asOf client.AsOf) {
 	m.t.Helper()
-	until(m.t, func() (err error) {
+	must.Eventually(m.t, func() (err error) {
 		if asOf, err = m.Version(m.t.Context()); err == nil && (asOf.Version < version || asOf.Stale != stale) {
 			err = fmt.Errorf("the mirror is at %+v, want version %d with stale %v", asOf, version, stale)
 		}
@@ -113,7 +100,7 @@ func (m *running) get(path string, headers ...string) (status int, body string) 
 
 func (m *running) awaitMetric(text string) {
 	m.t.Helper()
-	until(m.t, func() error {
+	must.Eventually(m.t, func() error {
 		if _, metrics := m.get("/metrics"); !strings.Contains(metrics, text) {
 			return fmt.Errorf("no %s among the metrics", text)
 		}

@@ -80,7 +80,7 @@ func TestFreshnessNeedsAnHonestWordForAVersionThatIsHeld(t *testing.T) {
 	}
 	m := follow(t, cluster, false)
 	// A mirror that is kept from running for half a second is rightly stale for a moment.
-	until(t, func() error {
+	must.Eventually(t, func() error {
 		if status, body := m.get("/readyz"); status != http.StatusOK {
 			return fmt.Errorf("readyz of a fresh mirror: %d %s", status, body)
 		}

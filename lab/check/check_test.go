@@ -15,13 +15,14 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func smallDrill(t testing.TB, seed uint64, seconds int) *drill {
-	d := newDrill(t, must(gen.Generate("small", seed, gen.Overrides{Seconds: &seconds})))
+	d := newDrill(t, must.Get(gen.Generate("small", seed, gen.Overrides{Seconds: &seconds})))
 	d.play(100*time.Millisecond, 20)
 	return d
 }
@@ -35,8 +36,8 @@ func (d *drill) expectClean(report *check.Report) {
 
 // recover starts an epoch on the operators' word, from the tip.
 func (d *drill) recover(signers int) {
-	roster := must(d.view.Plan().NextRoster().MarshalVT())
-	d.view = must(d.view.Recover(roster))
+	roster := must.Get(d.view.Plan().NextRoster().MarshalVT())
+	d.view = must.Get(d.view.Recover(roster))
 	root := d.view.Root()
 	order := &pb.Recovery{Version: d.view.Version(), Root: root[:], Time: d.now}
 	for _, key := range d.Operators[:signers] {
@@ -156,7 +157,7 @@ func TestModelAgreesWithView(t *testing.T) {
 		}))
 		d.ask(d.w.Queries...)
 		out := d.write()
-		d.expectClean(must(check.Run(filepath.Join(out, "history"), check.WithExports(filepath.Join(out, "export")))))
+		d.expectClean(must.Get(check.Run(filepath.Join(out, "history"), check.WithExports(filepath.Join(out, "export")))))
 	}
 }
 
@@ -172,11 +173,11 @@ func TestCommand(t *testing.T) {
 		return text.String(), err
 	}
 	out, net := d.write(), t.TempDir()
-	must(0, workload.Write(net, d.w))
+	must.Get(0, workload.Write(net, d.w))
 	if text, err := run(out, "--workload", net); err != nil || !strings.Contains(text, "as the workload leaves them") || !strings.HasSuffix(text, "no violation\n") {
 		t.Errorf("an honest history: %v\n%s", err, text)
 	}
-	must(0, os.WriteFile(filepath.Join(out, "export", "version"), []byte("99999\n"), 0o600))
+	must.Get(0, os.WriteFile(filepath.Join(out, "export", "version"), []byte("99999\n"), 0o600))
 	if text, err := run(out, "--json"); err == nil || !strings.Contains(text, `"export: the exports are of version 99999`) {
 		t.Errorf("exports past the log: %v\n%s", err, text)
 	}
@@ -191,27 +192,27 @@ func FuzzRecord(f *testing.F) {
 	d := smallDrill(f, 1, 1)
 	for _, to := range []party{controller(1), switchFile, readerFile} {
 		for _, rec := range d.files[to][len(d.files[to])-5:] {
-			f.Add(must(rec.MarshalVT()))
+			f.Add(must.Get(rec.MarshalVT()))
 		}
 	}
 	dir := filepath.Join(d.write(), "history")
-	honest := must(history.Files(dir))
+	honest := must.Get(history.Files(dir))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		var rec history.Record
 		if rec.UnmarshalVT(raw) != nil {
 			return
 		}
 		for _, role := range []history.Role{history.Controller, history.Switches, history.Readers} {
-			w := must(history.Create(dir, role, "c9"))
+			w := must.Get(history.Create(dir, role, "c9"))
 			w.AddAt(time.UnixMicro(rec.Time), rec.Kind)
-			must(0, w.Close())
+			must.Get(0, w.Close())
 		}
 		if report, err := check.Run(dir); err == nil && report.Checked["signatures"] == 0 {
 			t.Error("the rest of the history went unchecked")
 		}
-		for _, file := range must(history.Files(dir)) {
+		for _, file := range must.Get(history.Files(dir)) {
 			if !slices.Contains(honest, file) {
-				must(0, os.Remove(file.Path))
+				must.Get(0, os.Remove(file.Path))
 			}
 		}
 	})
@@ -219,7 +220,7 @@ func FuzzRecord(f *testing.F) {
 
 // BenchmarkMeridian checks the reference storm: a block every 5 ms, and 2,000 questions a second.
 func BenchmarkMeridian(b *testing.B) {
-	d := newDrill(b, must(gen.Generate("meridian", 1, gen.Overrides{})))
+	d := newDrill(b, must.Get(gen.Generate("meridian", 1, gen.Overrides{})))
 	d.play(5*time.Millisecond, 10)
 	out := d.write()
 	d.files, d.view = nil, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -52,7 +53,7 @@ var doctored = []struct {
 	{"root from nowhere", check.Chain, "changes the root", withHeader(func(h *cert.Header) { h.Root[0]++ })},
 	{"a fact that no report gave", check.Root, "hash to", func(d *drill) {
 		editor := d.view.Edit()
-		must(0, editor.Apply(must(evidence.Parse(d.report(0))), d.now))
+		must.Get(0, editor.Apply(must.Get(evidence.Parse(d.report(0))), d.now))
 		d.view = editor.Finish(d.tip.Height, d.now)
 		d.commit(d.report(1))
 	}},
@@ -153,7 +154,7 @@ var doctored = []struct {
 		d.commit(d.report(0))
 	}},
 	{"change by one operator", check.Evidence, "operators did not sign", func(d *drill) {
-		change := must(d.Sign(d.Plan, &pb.PlanEdit{Pardons: []uint32{1}}))
+		change := must.Get(d.Sign(d.Plan, &pb.PlanEdit{Pardons: []uint32{1}}))
 		change.Signatures[1] = change.Signatures[0]
 		d.commit(change.Entry())
 	}},
@@ -336,7 +337,7 @@ func (d *drill) longRoute() *history.Read { return d.give(d.answerLong()) }
 func (d *drill) copied() *history.Copied {
 	root := d.view.Root()
 	copied := &history.Copied{Version: d.view.Version(), Root: root[:]}
-	for _, l := range must(lookup.NetworkOf(d.view)).Links() {
+	for _, l := range must.Get(lookup.NetworkOf(d.view)).Links() {
 		if l.Usable {
 			copied.UsableCost += uint64(l.Cost)
 		}
@@ -370,7 +371,7 @@ func TestOnlyALiarsExportMayFail(t *testing.T) {
 	d := smallDrill(t, 1, 1)
 	withoutC2 := func() *check.Report {
 		out := d.write()
-		must(0, os.Remove(filepath.Join(out, "export", "c2", "links.csv")))
+		must.Get(0, os.Remove(filepath.Join(out, "export", "c2", "links.csv")))
 		return d.checkIn(out)
 	}
 	expectViolation(t, withoutC2(), check.Export, "c2")
@@ -395,7 +396,7 @@ func TestDoctoredExportsAreCaught(t *testing.T) {
 	} {
 		out := d.write()
 		path := filepath.Join(out, "export", "c2", c.file)
-		must(0, os.WriteFile(path, []byte(c.edit(string(must(os.ReadFile(path))))), 0o600))
+		must.Get(0, os.WriteFile(path, []byte(c.edit(string(must.Get(os.ReadFile(path))))), 0o600))
 		expectViolation(t, d.checkIn(out), check.Export, c.says)
 	}
 }

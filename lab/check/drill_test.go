@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -69,15 +70,8 @@ var (
 
 func controller(id int) party { return party{history.Controller, fmt.Sprint("c", id)} }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newDrill(t testing.TB, w *workload.Workload) *drill {
-	d := &drill{TB: t, w: w, Cluster: must(found.New(w.Network, found.Options{Seed: 1})), epoch: 1, files: map[party][]*history.Record{}}
+	d := &drill{TB: t, w: w, Cluster: must.Get(found.New(w.Network, found.Options{Seed: 1})), epoch: 1, files: map[party][]*history.Record{}}
 	d.view, d.now = view.Genesis(d.Plan), d.Plan.Founded()
 	d.tip = cert.Anchor(1, 0, d.now, d.view.Root())
 	d.open(1)
@@ -155,12 +149,12 @@ func (d *drill) cut(h *cert.Header) ([]byte, []lanes.Position) {
 	for _, id := range d.named {
 		c.Batches = append(c.Batches, &pb.CutBatch{Owner: uint32(id.Owner), Length: uint32(id.Length), Digest: id.Digest[:]})
 	}
-	after := must(lanes.ParseCut(d.Plan.Roster(), must(c.MarshalVT()))).To
+	after := must.Get(lanes.ParseCut(d.Plan.Roster(), must.Get(c.MarshalVT()))).To
 	if d.editCut != nil {
 		d.editCut(c)
 	}
 	d.handovers, d.named, d.editCut = nil, nil, nil
-	return must(c.MarshalVT()), after
+	return must.Get(c.MarshalVT()), after
 }
 
 // propose records a child of the tip. Unless batches have been named for it, its entries are one batch of c7's.
@@ -192,7 +186,7 @@ func (d *drill) commit(entries ...[]byte) {
 	editor := d.view.Edit()
 	var reporters []ident.Switch
 	for _, raw := range entries {
-		if e := must(evidence.Parse(raw)); editor.Apply(e, d.now+1000) == nil && e.Report != nil {
+		if e := must.Get(evidence.Parse(raw)); editor.Apply(e, d.now+1000) == nil && e.Report != nil {
 			reporters = append(reporters, e.Report.Switch)
 		}
 	}
@@ -214,11 +208,13 @@ func (d *drill) commit(entries ...[]byte) {
 	}
 }
 
-func (d *drill) change(edit *pb.PlanEdit) []byte { return must(d.Sign(d.view.Plan(), edit)).Entry() }
+func (d *drill) change(edit *pb.PlanEdit) []byte {
+	return must.Get(d.Sign(d.view.Plan(), edit)).Entry()
+}
 
 // nextEpoch ends the epoch with a change and a closing block, and opens the next.
 func (d *drill) nextEpoch() {
-	roster := must(d.view.Plan().NextRoster().MarshalVT())
+	roster := must.Get(d.view.Plan().NextRoster().MarshalVT())
 	d.edit = func(h *cert.Header) { h.NextRoster = ident.Sum(roster) }
 	d.commit(d.change(&pb.PlanEdit{Roster: roster}))
 	end := d.tip
@@ -268,19 +264,19 @@ func (d *drill) ask(queries ...workload.Query) {
 func (d *drill) write() string {
 	out := d.TempDir()
 	dir := filepath.Join(out, "history")
-	must(0, os.Mkdir(dir, 0o750))
+	must.Get(0, os.Mkdir(dir, 0o750))
 	lives := slices.Clone(d.killed)
 	for who, records := range d.files {
 		lives = append(lives, life{who, records})
 	}
 	for _, l := range lives {
-		w := must(history.Create(dir, l.role, l.name))
+		w := must.Get(history.Create(dir, l.role, l.name))
 		for _, rec := range l.records {
 			w.AddAt(time.UnixMicro(rec.Time), rec.Kind)
 		}
-		must(0, w.Close())
+		must.Get(0, w.Close())
 	}
-	must(0, os.WriteFile(filepath.Join(dir, history.PlanFile), d.Genesis, 0o600))
+	must.Get(0, os.WriteFile(filepath.Join(dir, history.PlanFile), d.Genesis, 0o600))
 	for _, name := range []string{"c1", "c2"} {
 		d.export(filepath.Join(out, "export", name))
 	}
@@ -288,9 +284,9 @@ func (d *drill) write() string {
 }
 
 func (d *drill) export(dir string) {
-	must(0, os.MkdirAll(dir, 0o750))
+	must.Get(0, os.MkdirAll(dir, 0o750))
 	p := d.view.Plan()
-	must(0, netfile.WriteTable(filepath.Join(dir, "links.csv"), strings.Fields("a a_port b b_port cost state"), func(t *netfile.TableWriter) {
+	must.Get(0, netfile.WriteTable(filepath.Join(dir, "links.csv"), strings.Fields("a a_port b b_port cost state"), func(t *netfile.TableWriter) {
 		for id := range uint32(p.NumLinks()) {
 			l, held, state := p.Link(id), d.view.Link(id), "down"
 			if held.Cost() > 0 {
@@ -302,12 +298,12 @@ func (d *drill) export(dir string) {
 	var flows []netfile.Flow
 	for sw := range ident.Switch(p.NumSwitches()) {
 		for f := range d.view.Flows(sw) {
-			prefix := must(evidence.ParsePrefix(f.Match.Prefix))
+			prefix := must.Get(evidence.ParsePrefix(f.Match.Prefix))
 			flows = append(flows, netfile.Flow{Switch: p.Switch(sw).Name, Priority: f.Priority, Prefix: prefix, OutPort: f.Actions[0].GetOutput()})
 		}
 	}
-	must(0, netfile.WriteFlows(dir, flows))
-	must(0, netfile.WriteTable(filepath.Join(dir, "routes.csv"), strings.Fields("src dst cost path"), func(t *netfile.TableWriter) {
+	must.Get(0, netfile.WriteFlows(dir, flows))
+	must.Get(0, netfile.WriteTable(filepath.Join(dir, "routes.csv"), strings.Fields("src dst cost path"), func(t *netfile.TableWriter) {
 		for _, q := range d.w.Queries {
 			a, cost := d.answer(q), ""
 			if a.Found {
@@ -319,5 +315,5 @@ func (d *drill) export(dir string) {
 }
 
 func (d *drill) checkIn(out string) *check.Report {
-	return must(check.Run(filepath.Join(out, "history"), check.WithExports(filepath.Join(out, "export")), check.WithWorkload(d.w)))
+	return must.Get(check.Run(filepath.Join(out, "history"), check.WithExports(filepath.Join(out, "export")), check.WithWorkload(d.w)))
 }

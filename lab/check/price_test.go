@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/lab/check"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -31,5 +32,5 @@ func TestCheckerAndViewAgreeOnLinksThatTakeThePlansCost(t *testing.T) {
 	}
 	d.ask(d.w.Queries[:50]...)
 	out := d.write()
-	d.expectClean(must(check.Run(filepath.Join(out, "history"), check.WithExports(filepath.Join(out, "export")))))
+	d.expectClean(must.Get(check.Run(filepath.Join(out, "history"), check.WithExports(filepath.Join(out, "export")))))
 }

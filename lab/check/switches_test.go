@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/accuse"
 	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -56,7 +57,7 @@ func (d *drill) upBetween(reporter, other *pb.End, cost uint32) *pb.Observation 
 	if s.Low.Switch > s.High.Switch {
 		s.Low, s.High = s.High, s.Low
 	}
-	raw := must(s.MarshalVT())
+	raw := must.Get(s.MarshalVT())
 	return &pb.Observation{Kind: &pb.Observation_LinkUp{LinkUp: &pb.LinkUp{Statement: raw, Countersignature: evidence.Countersign(d.Plan.Cluster(), peer, raw)}}}
 }
 

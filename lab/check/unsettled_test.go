@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
@@ -20,9 +21,9 @@ func (d *drill) exportEarly(later func()) string {
 	early, version := d.write(), d.view.Version()
 	later()
 	out := d.write()
-	must(0, os.RemoveAll(filepath.Join(out, "export")))
-	must(0, os.Rename(filepath.Join(early, "export"), filepath.Join(out, "export")))
-	must(0, os.WriteFile(filepath.Join(out, "export", "c1", "version"), fmt.Appendln(nil, version), 0o600))
+	must.Get(0, os.RemoveAll(filepath.Join(out, "export")))
+	must.Get(0, os.Rename(filepath.Join(early, "export"), filepath.Join(out, "export")))
+	must.Get(0, os.WriteFile(filepath.Join(out, "export", "c1", "version"), fmt.Appendln(nil, version), 0o600))
 	return out
 }
 

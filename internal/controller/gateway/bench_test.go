@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/notary"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -129,7 +130,7 @@ func BenchmarkSessionMemory(b *testing.B) {
 	for _, socket := range sockets {
 		_ = socket.Close()
 	}
-	notary.Await(b, "the sessions have ended", func() bool { return homes.Gateways[0].Connections() == 0 })
+	must.Await(b, "the sessions have ended", func() bool { return homes.Gateways[0].Connections() == 0 })
 	b.ReportMetric((with-heap())/sessions, "B/session")
 	runtime.KeepAlive(callers)
 }

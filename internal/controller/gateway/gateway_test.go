@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/notary"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -172,7 +173,7 @@ func TestStaleHomeRefusesAndSaysWhenItIsFresh(t *testing.T) {
 	c.report(0)
 	c.expectReceipt(0)
 	homes.Stale.Store(true)
-	notary.Await(t, "the home is stale", func() bool { fresh, _ := homes.Ring.Fresh(); return !fresh })
+	must.Await(t, "the home is stale", func() bool { fresh, _ := homes.Ring.Fresh(); return !fresh })
 	c.report(1)
 	c.expectRefusal(pb.RefusalReason_REFUSAL_REASON_STALE)
 	c.report(0)
@@ -347,7 +348,7 @@ func TestIdleSwitchesTakeNoGoroutines(t *testing.T) {
 		c.report(0)
 		c.expectReceipt(0)
 	}
-	notary.Await(t, "no goroutine waits for one switch", func() bool {
+	must.Await(t, "no goroutine waits for one switch", func() bool {
 		stacks := make([]byte, 1<<20)
 		return !bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("gateway.(*session).read"))
 	})
@@ -371,7 +372,7 @@ func TestSilentStrangersCannotKeepASwitchOut(t *testing.T) {
 		}
 		t.Cleanup(func() { _ = conn.Close() })
 	}
-	notary.Await(t, "a switch gets in", func() bool {
+	must.Await(t, "a switch gets in", func() bool {
 		conn, err := transport.NewIdentity(homes.Switches[0]).Dial(t.Context(), nil, l.Addr().String(), homes.Controllers[0].Public().Array())
 		if err == nil {
 			t.Cleanup(func() { _ = conn.NetConn().Close() })

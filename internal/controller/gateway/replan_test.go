@@ -5,7 +5,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
-	"github.com/cairn-sdn/cairn/lab/kit/notary"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -14,7 +13,7 @@ func TestSwitchIsToldUnaskedOfThePlanChangesThatConcernIt(t *testing.T) {
 	wire := func(a, b uint32, port string) {
 		before := homes.View().Plan()
 		must.Pass(t, homes.Change(&pb.PlanEdit{Wire: []*pb.PlanLink{{A: a, APort: port, B: b, BPort: port, Floor: 7}}}))
-		notary.Await(t, "the change commits", func() bool { return homes.View().Plan() != before })
+		must.Await(t, "the change commits", func() bool { return homes.View().Plan() != before })
 	}
 	plain := call(t, homes, 0)
 	wire(1, 2, "far")

@@ -8,16 +8,23 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"time"
 
+	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/accuse"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+// blockEvery is the block time from one block to the next.
+const blockEvery = 2 * time.Millisecond
 
 // Chain is a cluster of seven, and its history so far.
 type Chain struct {
@@ -47,7 +54,19 @@ func New(switches int, seed uint64) *Chain {
 			net.Links = append(net.Links, netfile.Link{A: fmt.Sprint("s", i-1), APort: "1", B: fmt.Sprint("s", i), BPort: "2", Cost: 1})
 		}
 	}
-	c := &Chain{Cluster: must.Get(found.New(net, found.Options{Seed: seed})), Term: 1, rng: rand.New(rand.NewPCG(seed, 0))}
+	return Found(net, found.Options{Seed: seed})
+}
+
+// Found founds a cluster on any network.
+func Found(network *netfile.Network, o found.Options) *Chain {
+	c := Of(must.Get(found.New(network, o)))
+	c.rng = rand.New(rand.NewPCG(o.Seed, 0))
+	return c
+}
+
+// Of starts the history of a cluster that has been founded.
+func Of(cluster *found.Cluster) *Chain {
+	c := &Chain{Cluster: cluster, Term: 1, rng: rand.New(rand.NewPCG(0, 0))}
 	c.Head, c.Lineage = durable.Founding(c.Plan)
 	return c
 }
@@ -95,27 +114,50 @@ func (c *Chain) flow() *pb.Flow {
 }
 
 // Commit certifies a block of the given entries.
-func (c *Chain) Commit(entries ...[]byte) Step {
-	parent, roster := &c.Head.Header, c.Lineage.Roster()
-	h := cert.Header{
-		Epoch: parent.Epoch, Term: c.Term, Height: parent.Height + 1, Time: parent.Time + 2000,
-		Proposer: roster.Leader(c.Term), Parent: parent.Hash(), ParentRoot: parent.Root,
-		Entries: cert.ListHash(cert.EntryIDs(entries)),
-	}
-	editor := c.Head.View.Edit()
+func (c *Chain) Commit(entries ...[]byte) Step { return c.commitAfter(0, entries) }
+
+// Pause certifies an empty block that comes so much later than the next would.
+func (c *Chain) Pause(d time.Duration) Step { return c.commitAfter(d, nil) }
+
+func (c *Chain) commitAfter(pause time.Duration, entries [][]byte) Step {
+	editor, at := c.Head.View.Edit(), c.Head.Header.Time+(blockEvery+pause).Microseconds()
 	for _, raw := range entries {
-		if err := editor.Apply(must.Get(evidence.Parse(raw)), h.Time); err != nil {
+		if err := editor.Apply(must.Get(evidence.Parse(raw)), at); err != nil {
 			panic(err)
 		}
 	}
-	v := editor.Finish(h.Height, h.Time)
-	h.Root = v.Root()
+	return c.Append(editor.Finish(c.Head.Header.Height+1, at), entries)
+}
+
+// Append certifies the block whose entries lead from the head to the given view.
+func (c *Chain) Append(v *view.View, entries [][]byte) Step {
+	parent, roster := &c.Head.Header, c.Lineage.Roster()
+	h := cert.Header{
+		Epoch: parent.Epoch, Term: c.Term, Height: v.Version(), Time: v.Time(),
+		Proposer: roster.Leader(c.Term), Parent: parent.Hash(), ParentRoot: parent.Root,
+		Entries: cert.ListHash(cert.EntryIDs(entries)), Root: v.Root(),
+	}
 	if next := v.Plan().Roster(); next.Epoch != h.Epoch {
 		h.NextRoster = next.Hash
 	}
 	c.Head = durable.Head{View: v, Header: h, Certificate: Certify(c.Cluster, roster, cert.Commit, &h)}
 	block := &pb.Block{Header: h.Bytes(), Entries: entries}
 	return Step{block, Certify(c.Cluster, roster, cert.Prepare, &h), c.Head}
+}
+
+// Version returns a step in the form that a server gives out.
+func (s Step) Version() *versions.Version {
+	return &versions.Version{View: s.Head.View, Header: s.Head.Header, Block: s.Block, Proof: &pb.VersionProof{Certificate: s.Head.Certificate}}
+}
+
+// DoubleVote returns an entry that proves that a member voted twice.
+func (c *Chain) DoubleVote(m ident.Member) []byte {
+	standing := c.Head.View.Standing(m)
+	vote := func(block ident.Hash) *pb.Vote {
+		stamp := &pb.Stamp{Incarnation: standing.Incarnation, Pardon: standing.Pardon}
+		return c.Signer(m).SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: c.Head.Header.Epoch, Term: 1, Height: 1, Block: block[:], Stamp: stamp})
+	}
+	return accuse.DoubleVote(vote(ident.Hash{1}), vote(ident.Hash{2})).Raw
 }
 
 // Vote returns a founding member's vote for a block. Its counter follows from the height.
@@ -157,8 +199,13 @@ func (c *Chain) Remove(member ident.Member) (Step, *pb.EpochChange) {
 	next.Members = slices.DeleteFunc(next.Members, func(m *pb.Member) bool { return m.Id == uint32(member) })
 	roster := must.Get(next.MarshalVT())
 	last := c.Commit(must.Get(c.Sign(p, &pb.PlanEdit{Roster: roster})).Entry())
-	change := &pb.EpochChange{Roster: roster, Proof: &pb.EpochChange_Certificate{Certificate: last.Head.Certificate}}
+	return last, c.NextEpoch()
+}
+
+// NextEpoch moves on to the roster that the head's block names.
+func (c *Chain) NextEpoch() *pb.EpochChange {
+	change := &pb.EpochChange{Roster: c.Head.View.Plan().Roster().Raw, Proof: &pb.EpochChange_Certificate{Certificate: c.Head.Certificate}}
 	c.Lineage = must.Get(c.Lineage.Follow(change))
 	c.Head, c.Term = c.Head.Enter(c.Lineage), 1
-	return last, change
+	return change
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 // blockEvery is the time between the blocks of Homes.
@@ -35,16 +36,10 @@ func Serve(t testing.TB, network *netfile.Network) *Homes {
 	controllers := found.Local(7)
 	listeners := make([]net.Listener, len(controllers))
 	for i := range controllers {
-		l, err := transport.TCP{}.Listen("127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		l := must.Get(transport.TCP{}.Listen("127.0.0.1:0"))
 		listeners[i], controllers[i].SwitchAddress = l, l.Addr().String()
 	}
-	cluster, err := found.New(network, found.Options{Controllers: controllers, Seed: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
+	cluster := must.Get(found.New(network, found.Options{Controllers: controllers, Seed: 1}))
 	h := &Homes{Notary: New(cluster, time.Now()), Offences: make(chan error, 64)}
 	ctx := t.Context()
 	var running sync.WaitGroup
@@ -95,16 +90,6 @@ func (h *Homes) commitUntil(ctx context.Context) {
 		h.Ring.SetFreshUntil(now.Add(time.Hour))
 		for _, g := range h.Gateways {
 			g.Committed(v, switches)
-		}
-	}
-}
-
-// Await fails the test unless a condition comes true. Its time limit only keeps a failure from hanging.
-func Await(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for limit := time.Now().Add(time.Minute); !holds(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(limit) {
-			t.Fatalf("still waiting until %s", what)
 		}
 	}
 }

@@ -4,17 +4,14 @@ package notary
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/setup/found"
-	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/accuse"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -27,13 +24,14 @@ type Notary struct {
 	Ring *versions.Ring
 
 	mu      sync.Mutex
+	chain   *chain.Chain
 	pending []*evidence.Entry
 }
 
 // New returns a notary for a cluster, having certified an empty block at that time.
 func New(c *found.Cluster, now time.Time) *Notary {
-	n := &Notary{Cluster: c, Ring: versions.NewRing(c.Plan, c.Lineage())}
-	n.certify(now, view.Genesis(c.Plan).Edit().Finish(1, now.UnixMicro()))
+	n := &Notary{Cluster: c, Ring: versions.NewRing(c.Plan, c.Lineage()), chain: chain.Of(c)}
+	n.certify(now, n.chain.Head.View.Edit().Finish(1, now.UnixMicro()))
 	return n
 }
 
@@ -89,21 +87,11 @@ func (n *Notary) Commit(now time.Time) (*versions.Version, []ident.Switch) {
 }
 
 func (n *Notary) certify(now time.Time, v *view.View) *versions.Version {
-	lineage, next := n.Ring.Lineage(), v.Plan().Roster()
-	roster := lineage.Roster()
-	header := cert.Header{Epoch: roster.Epoch, Term: 1, Height: v.Version(), Time: v.Time(), Root: v.Root()}
-	if next.Epoch != roster.Epoch {
-		header.NextRoster = next.Hash
+	version := n.chain.Append(v, nil).Version()
+	if v.Plan().Roster().Epoch != version.Header.Epoch {
+		n.chain.NextEpoch()
+		n.Ring.SetLineage(n.chain.Lineage)
 	}
-	c := chain.Certify(n.Cluster, roster, cert.Commit, &header)
-	if next.Epoch != roster.Epoch {
-		longer, err := lineage.Follow(&pb.EpochChange{Roster: next.Raw, Proof: &pb.EpochChange_Certificate{Certificate: c}})
-		if err != nil {
-			panic(fmt.Sprintf("notary: following its own change: %v", err))
-		}
-		n.Ring.SetLineage(longer)
-	}
-	version := &versions.Version{View: v, Header: header, Block: &pb.Block{}, Proof: &pb.VersionProof{Certificate: c}}
 	n.Ring.Add(now, version)
 	return version
 }
@@ -119,10 +107,8 @@ func (n *Notary) Change(edit *pb.PlanEdit) error {
 
 // Convict submits proof that a controller voted twice.
 func (n *Notary) Convict(id ident.Member) error {
-	standing, epoch := n.View().Standing(id), n.Ring.Lineage().Roster().Epoch
-	vote := func(block ident.Hash) *pb.Vote {
-		stamp := &pb.Stamp{Incarnation: standing.Incarnation, Pardon: standing.Pardon}
-		return n.Signer(id).SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: epoch, Term: 1, Height: 1, Block: block[:], Stamp: stamp})
-	}
-	return n.Submit(accuse.DoubleVote(vote(ident.Hash{1}), vote(ident.Hash{2})).Raw)
+	n.mu.Lock()
+	proof := n.chain.DoubleVote(id)
+	n.mu.Unlock()
+	return n.Submit(proof)
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -16,10 +15,9 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-const patience = time.Minute
 
 // Network is the rig's network. Routes from w1 to e1 must pass fw, though a direct link is cheaper.
 func Network() *netfile.Network {
@@ -55,26 +53,19 @@ func New(t testing.TB, n int) *Rig {
 	t.Helper()
 	r := &Rig{Dir: t.TempDir(), t: t}
 	host, port, err := wan.FreePorts(3*n + 1)
-	r.must(err)
+	must.Pass(r.t, err)
 	controllers := found.Local(n)
 	for i, c := range controllers {
 		controllers[i], r.Names = found.At(c.Name, c.Site, host, port+3*i), append(r.Names, c.Name)
 	}
 	r.Spare = fmt.Sprintf("%s:%d", host, port+3*n)
 	r.Cluster, err = found.New(Network(), found.Options{Controllers: controllers})
-	r.must(err)
-	r.must(install.Trial(r.Dir, r.Cluster))
+	must.Pass(r.t, err)
+	must.Pass(r.t, install.Trial(r.Dir, r.Cluster))
 	r.Client, err = client.Open(filepath.Join(r.Dir, config.ClientFile))
-	r.must(err)
+	must.Pass(r.t, err)
 	t.Cleanup(r.Client.Close)
 	return r
-}
-
-func (r *Rig) must(err error) {
-	r.t.Helper()
-	if err != nil {
-		r.t.Fatal(err)
-	}
 }
 
 // Config returns the path of a controller's configuration.
@@ -93,7 +84,7 @@ func (r *Rig) Go(run func(context.Context) error) (stop func() error) {
 	}
 	r.t.Cleanup(func() {
 		if !stopped {
-			r.must(stop())
+			must.Pass(r.t, stop())
 		}
 	})
 	return stop
@@ -102,15 +93,7 @@ func (r *Rig) Go(run func(context.Context) error) (stop func() error) {
 // Until calls check until it returns nil, and fails the test with its last error if it never does.
 func (r *Rig) Until(check func() error) {
 	r.t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
-		err := check()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			r.t.Fatal(err)
-		}
-	}
+	must.Eventually(r.t, check)
 }
 
 // AwaitStatus returns a controller's status once it is as wanted.
@@ -141,9 +124,9 @@ func (r *Rig) AwaitReady(names ...string) {
 func (r *Rig) Change(edit *pb.PlanEdit) {
 	r.t.Helper()
 	change, err := r.Sign(r.Plan, edit)
-	r.must(err)
+	must.Pass(r.t, err)
 	next, err := r.Plan.After(change)
-	r.must(err)
+	must.Pass(r.t, err)
 	r.Until(func() error {
 		if p, _, err := r.Client.Plan(r.t.Context()); err == nil && p.Hash() == next.Hash() {
 			return nil

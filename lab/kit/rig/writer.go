@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -96,7 +97,7 @@ func (r *Rig) StartSwitches() {
 	for i, w := range r.writers {
 		var err error
 		w.agent, err = agent.New(agent.Config{Key: r.Switches[i], Trust: r.Lineage(), Driver: w, Observer: w})
-		r.must(err)
+		must.Pass(r.t, err)
 	}
 	for _, w := range r.writers {
 		r.Go(w.agent.Run)

@@ -3,11 +3,10 @@ package standin
 import (
 	"net/netip"
 
-	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/accuse"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -87,13 +86,9 @@ func (c *Cluster) Heartbeat(sw string) { c.report(c.named(sw), viewtest.Heartbea
 // Change certifies a change of the plan.
 func (c *Cluster) Change(edit *pb.PlanEdit) {
 	change, err := c.Sign(c.Head.View.Plan(), edit)
-	c.check(err)
+	must.Pass(c.tb, err)
 	c.Certify(change.Entry())
 }
 
 // Convict certifies a proof that a controller voted twice.
-func (c *Cluster) Convict(m ident.Member) {
-	rival := c.Head.Header
-	rival.Time++
-	c.Certify(accuse.DoubleVote(c.Vote(m, cert.Prepare, &c.Head.Header), c.Vote(m, cert.Prepare, &rival)).Raw)
-}
+func (c *Cluster) Convict(m ident.Member) { c.Certify(c.DoubleVote(m)) }

@@ -23,13 +23,13 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
-	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -78,10 +78,8 @@ func start(tb testing.TB, network *netfile.Network, dial transport.DialFunc, new
 		s.http = newServer(http.HandlerFunc(s.serve))
 		controllers[i].APIAddress, c.Servers = s.http.Listener.Addr().String(), append(c.Servers, s)
 	}
-	founded, err := found.New(network, found.Options{Controllers: controllers, Seed: 1})
-	c.check(err)
-	c.Chain, c.net = &chain.Chain{Cluster: founded, Term: 1}, viewtest.Of(tb, founded)
-	c.Head, c.Lineage = durable.Founding(c.Plan)
+	c.Chain = chain.Found(network, found.Options{Controllers: controllers, Seed: 1})
+	c.net = viewtest.Of(tb, c.Cluster)
 	for i, s := range c.Servers {
 		s.Ring, s.Signer = versions.NewRing(c.Plan, c.Lineage), c.Signer(ident.Member(i+1))
 		s.Feed = api.NewFeed(nil)
@@ -90,19 +88,12 @@ func start(tb testing.TB, network *netfile.Network, dial transport.DialFunc, new
 	}
 	dir := tb.TempDir()
 	c.Config = filepath.Join(dir, config.ClientFile)
-	c.check(os.WriteFile(c.Config, config.ClientText(), 0o600))
-	c.check(os.WriteFile(filepath.Join(dir, config.KeyFile), config.KeyText(c.Reader), 0o600))
-	c.check(config.SaveTrust(filepath.Join(dir, config.TrustFile), c.Lineage))
-	c.check(os.WriteFile(filepath.Join(dir, config.GenesisFile), founded.Genesis, 0o600))
+	must.Pass(tb, os.WriteFile(c.Config, config.ClientText(), 0o600))
+	must.Pass(tb, os.WriteFile(filepath.Join(dir, config.KeyFile), config.KeyText(c.Reader), 0o600))
+	must.Pass(tb, config.SaveTrust(filepath.Join(dir, config.TrustFile), c.Lineage))
+	must.Pass(tb, os.WriteFile(filepath.Join(dir, config.GenesisFile), c.Cluster.Genesis, 0o600))
 	c.certify(append(c.net.Boots(), c.net.Ups()...))
 	return c
-}
-
-func (c *Cluster) check(err error) {
-	c.tb.Helper()
-	if err != nil {
-		c.tb.Fatal(err)
-	}
 }
 
 // Certify commits a block of entries, and publishes it.
@@ -110,7 +101,7 @@ func (c *Cluster) Certify(entries ...[]byte) { c.Publish(c.Commit(entries...)) }
 
 // Publish gives a version to the servers that are not frozen.
 func (c *Cluster) Publish(step chain.Step) {
-	v := &versions.Version{View: step.Head.View, Header: step.Head.Header, Block: step.Block, Proof: &pb.VersionProof{Certificate: step.Head.Certificate}}
+	v := step.Version()
 	for _, s := range c.Servers {
 		if !s.Frozen {
 			s.Ring.SetLineage(c.Lineage)
