@@ -17,8 +17,8 @@ import (
 // sees that. If two runs' claims mingle neither does, and they go on to the next number.
 //
 // A claim of two reports lets the second carry the switch's links, which then take one commit and not
-// two. All who try for a number must agree on the claim's length, and the first release's is one report.
-// So it is two only if the nonce of the boot before starts with claimMark.
+// two. All who try for a number must agree on the claim's length, so the view decides it: it is two
+// if the nonce of the boot before starts with claimMark, and otherwise one, as in a switch's first boot.
 const (
 	claimMark = "two:"
 	// gatherFor is how long the second report waits for the neighbours' answers.

@@ -42,7 +42,7 @@ func TestARebootedSwitchReportsItsLinksWithoutWaitingForItsBoot(t *testing.T) {
 }
 
 func TestAClaimIsAllThatIsSignedBeforeItsReceipt(t *testing.T) {
-	for nonce, want := range map[string]int{"two:of this kind": 2, "of first release": 1} {
+	for nonce, want := range map[string]int{"two:of this kind": 2, "without the mark": 1} {
 		w := started(t, 3, 1)
 		n := w.nodes[1]
 		n.stop()

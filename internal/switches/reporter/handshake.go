@@ -104,7 +104,7 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	case from.Switch == m.stream.id, p.outdates(from):
 		return nil
 	case !m.stream.booted && order <= 0:
-		// This end's offer stands. The repeat is paced, since a neighbour of the first release answers it with its own.
+		// This end's offer stands. The repeat is paced, since a neighbour may answer it with a repeat of its own.
 		if m.atMostEvery(offerAgain/2, &p.provokedAt) {
 			m.repeatFrame(p)
 		}
