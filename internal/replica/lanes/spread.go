@@ -12,8 +12,12 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// heirloomLife is how many heartbeats a batch of an earlier term is kept for.
-const heirloomLife = 10
+const (
+	// heirloomLife is how many heartbeats a batch of an earlier term is kept for.
+	heirloomLife = 10
+	// lingering is after how many heartbeats an owner stops relying on the acks of a batch that is not yet final.
+	lingering = 4
+)
 
 // ownLane is the controller's own branch of its lane.
 type ownLane[P any] struct {
@@ -67,19 +71,32 @@ func (t *Term[P]) place(c *content[P], digest ident.Hash, holders members) {
 		t.sendBatch(t.others, b)
 		return
 	}
-	t.send(t.list(holders), SealedBatchMessage(t.epoch(), t.config.Term, id, nil, b.seal), false)
+	t.sendID(t.list(holders), b)
 	t.sendBatch(t.list(^holders), b)
+}
+
+func (t *Term[P]) sendID(to []ident.Member, b *batch[P]) {
+	t.send(to, SealedBatchMessage(t.epoch(), t.config.Term, b.ID, nil, b.seal), false)
 }
 
 func (t *Term[P]) sendBatch(to []ident.Member, b *batch[P]) {
 	t.send(to, SealedBatchMessage(t.epoch(), t.config.Term, b.ID, b.content.wire, b.seal), b.Length > shortLength)
 }
 
-// resendBatches leaves out those that are due: whoever lacks one fetches it once a cut names it.
+// resendBatches sends a batch that is not due to those that lack it. An ack does not outlast a restart, so once a
+// batch has lingered everyone else is sent its id, and whoever has forgotten it or never had it fetches it.
 func (t *Term[P]) resendBatches() {
 	for _, b := range t.own.batches {
-		if b.dueAt == Never && t.repeats(b.seen) {
-			t.sendBatch(t.list(^b.holders), b)
+		if !t.repeats(b.seen) {
+			continue
+		}
+		var lacking members
+		if b.dueAt == Never {
+			lacking = ^b.holders
+			t.sendBatch(t.list(lacking), b)
+		}
+		if t.retries-b.seen > lingering {
+			t.sendID(t.list(^lacking), b)
 		}
 	}
 }

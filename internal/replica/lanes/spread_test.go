@@ -279,11 +279,12 @@ func TestWhatIsNotDueIsSentAgainLessAndLessOften(t *testing.T) {
 	if held, _ := v.acksOf(v.placed()[0]); held != 5 {
 		t.Errorf("the ack was repeated %d times", held)
 	}
-	if sent := v.take(isBatch); len(sent) != 5 || !slices.Equal(sent[0].To, []ident.Member{c3, c4, c5, c6}) {
+	isWhole := func(m *pb.LaneMessage) bool { return m.GetBatch().GetBatch() != nil }
+	if sent := v.take(isWhole); len(sent) != 5 || !slices.Equal(sent[0].To, []ident.Member{c3, c4, c5, c6}) {
 		t.Errorf("it sent %v", sent)
 	}
 	v.acked(v.placed(), c3, c4)
-	if v.beats(20); len(v.take(isBatch)) != 0 {
+	if v.beats(20); len(v.take(isWhole)) != 0 {
 		t.Error("a batch that is due was sent again")
 	}
 }
@@ -399,5 +400,30 @@ func TestNothingUnsignedIsPassedOn(t *testing.T) {
 		if l := m.Body.GetLane(); len(l.GetCut().ProtoReflect().GetUnknown())+len(l.GetBatch().GetBatch().ProtoReflect().GetUnknown()) > 0 {
 			t.Errorf("it sent %v", m.Body)
 		}
+	}
+}
+
+// Those that acked a batch may restart and forget it. Too few are then left for an echo, although it is due at its owner.
+func TestADueBatchThatItsHoldersForgotIsOfferedAgain(t *testing.T) {
+	owner := newVoter(t, c2)
+	owner.offer(100, "a")
+	sent := owner.placed()
+	owner.acked(sent, c3, c4, c5, c7)
+	owner.sent = nil
+	owner.beats(5)
+	offers := owner.take(isBatch)
+	if len(offers) != 1 || len(offers[0].To) != 6 || offers[0].Body.GetLane().GetBatch().Batch != nil {
+		t.Fatalf("it sent %v, not the bare id to everyone", offers)
+	}
+	restarted := newVoter(t, c7)
+	restarted.hear(offers[0].Body, c2)
+	for _, m := range restarted.take(isFetch) {
+		owner.hear(m.Body, c7)
+	}
+	for _, m := range owner.take(isBatch) {
+		restarted.hear(m.Body, c2)
+	}
+	if restarted.ackedPrefix(sent) != 1 {
+		t.Error("the restarted controller does not ack it again")
 	}
 }
