@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 
 	"golang.org/x/net/http2"
@@ -24,15 +25,29 @@ type door struct {
 	*testing.T
 	address string
 	key     transport.Key
+	// states holds the last state that the ration has heard of, by the caller's address.
+	states *sync.Map
+}
+
+// doorTo takes a server that is not yet serving.
+func doorTo(t *testing.T, server *http.Server, l net.Listener) door {
+	d, follow := door{T: t, address: l.Addr().String(), states: new(sync.Map)}, server.ConnState
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		follow(conn, state)
+		d.states.Store(conn.RemoteAddr().String(), state)
+	}
+	return d
 }
 
 func newDoor(t *testing.T) door {
 	key, l := keys.Generate[keys.Controller](), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	server := NewServer(Check(func() error { return nil }), seats, slog.New(slog.DiscardHandler))
 	server.TLSConfig, server.ReadHeaderTimeout = transport.NewIdentity(key).Server(func(transport.Key) error { return nil }), 0
+	d := doorTo(t, server, l)
+	d.key = key.Public().Array()
 	go func() { _ = server.ServeTLS(l, "", "") }()
 	t.Cleanup(func() { _ = server.Close() })
-	return door{t, l.Addr().String(), key.Public().Array()}
+	return d
 }
 
 func newReader() *transport.Identity { return transport.NewIdentity(keys.Generate[keys.Reader]()) }
@@ -45,7 +60,7 @@ func (d door) knock() net.Conn {
 
 func (d door) http1(as *transport.Identity) net.Conn {
 	conn := tls.Client(d.knock(), as.Client(d.key))
-	if !answers(conn) {
+	if !d.answers(conn) {
 		d.Fatal("a new connection was not served")
 	}
 	return conn
@@ -68,9 +83,14 @@ func (d door) http2(as *transport.Identity) (_ net.Conn, largest uint32) {
 	return conn, largest
 }
 
-func answers(conn net.Conn) bool {
+// answers returns once the server counts the connection as idle again, which it does only after it has answered.
+func (d door) answers(conn net.Conn) bool {
 	_, _ = io.WriteString(conn, "HEAD / HTTP/1.1\r\nHost: cairn\r\n\r\n")
 	response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+	must.Await(d, "the connection is idle", func() bool {
+		state, _ := d.states.Load(conn.LocalAddr().String())
+		return state != http.StateActive
+	})
 	return err == nil && response.Body.Close() == nil
 }
 
@@ -92,7 +112,7 @@ func TestNobodyKeepsAReaderOut(t *testing.T) {
 				taken = append(taken, occupy(d))
 			}
 			d.http1(newReader())
-			if !answers(early) {
+			if !d.answers(early) {
 				t.Error("a reader with one connection lost it")
 			}
 			for _, conn := range taken[:2*seats+2] {
@@ -124,14 +144,14 @@ func TestTheIdleMakeRoomBeforeTheBusy(t *testing.T) {
 		protocols.SetHTTP1(!multiplexed)
 		server.Protocols = new(*protocols)
 		server.Protocols.SetHTTP1(true)
+		d := doorTo(t, server, l)
 		go func() { _ = server.Serve(l) }()
 		context.AfterFunc(t.Context(), func() { _ = server.Close() })
 
 		stream := must.Get((&http.Client{Transport: &http.Transport{Protocols: protocols}}).Get("http://" + l.Addr().String())) //nolint:bodyclose // It is closed below.
-		d := door{T: t, address: l.Addr().String()}
 		var idle []net.Conn
 		for i := range 3 * seats {
-			if idle = append(idle, d.knock()); i%2 == 0 && !answers(idle[i]) {
+			if idle = append(idle, d.knock()); i%2 == 0 && !d.answers(idle[i]) {
 				t.Fatal("a new connection was not served")
 			}
 		}
