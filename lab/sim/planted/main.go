@@ -14,11 +14,18 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/lab/sim"
 )
+
+// Most of a bug's time goes to its build, which keeps only a few cores busy. So bugs are tried side by side.
+const coresPerBug = 6
 
 func main() {
 	seeds := flag.Uint64("seeds", 5000, "how many seeds a bug may survive")
@@ -32,29 +39,31 @@ func main() {
 }
 
 func run(ctx context.Context, seeds uint64, names []string) error {
-	dir, err := os.MkdirTemp("", "planted")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	tried, missed := 0, 0
+	var hunts errgroup.Group
+	hunts.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerBug))
+	var missed atomic.Int64
+	tried := 0
 	for _, b := range slices.Concat(bugs, subtle) {
 		if ctx.Err() != nil || len(names) > 0 && !slices.ContainsFunc(names, func(s string) bool { return strings.Contains(b.name, s) }) {
 			continue
 		}
 		tried++
-		if how, err := b.catch(ctx, dir, seeds); err != nil {
-			missed++
-			fmt.Printf("MISSED %s: %v\n", b.name, err)
-		} else {
-			fmt.Printf("caught %s: %s\n", b.name, how)
-		}
+		hunts.Go(func() error {
+			if how, err := b.catch(ctx, seeds); err != nil {
+				missed.Add(1)
+				fmt.Printf("MISSED %s: %v\n", b.name, err)
+			} else {
+				fmt.Printf("caught %s: %s\n", b.name, how)
+			}
+			return nil
+		})
 	}
+	_ = hunts.Wait() // A miss is counted, not returned.
 	switch {
 	case tried == 0:
 		return fmt.Errorf("no bug's name contains any of %q", names)
-	case missed > 0:
-		return fmt.Errorf("%d of %d bugs were not caught", missed, tried)
+	case missed.Load() > 0:
+		return fmt.Errorf("%d of %d bugs were not caught", missed.Load(), tried)
 	}
 	return ctx.Err()
 }
@@ -83,7 +92,12 @@ func (b bug) overlay(dir string) (string, error) {
 }
 
 // catch says how the bug showed.
-func (b bug) catch(ctx context.Context, dir string, seeds uint64) (string, error) {
+func (b bug) catch(ctx context.Context, seeds uint64) (string, error) {
+	dir, err := os.MkdirTemp("", "planted")
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
 	overlay, err := b.overlay(dir)
 	if err != nil {
 		return "", err
