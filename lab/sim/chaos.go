@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/lab/kit/memfs"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -178,7 +179,11 @@ func (c *chaos) disaster() bool {
 		n.Forgetful = !slices.Contains(survivors, n)
 	}
 	if liars := where(c.Members(), func(n *Node) bool { return n.Faulty && !n.failing }); len(liars) > 0 && c.oneIn(2) {
-		survivors = append(survivors, pick(c.World, liars))
+		// One that has not run since it lost its disk has nothing to seal.
+		liar := pick(c.World, liars)
+		if _, err := store.ReadOwner(liar.folder().Disk, liar.folder().Dir); err == nil {
+			survivors = append(survivors, liar)
+		}
 	}
 	// Under the founding roster these survivors hold all that is needed, so a refusal is a fault.
 	mayRefuse := c.reshuffled
