@@ -61,6 +61,24 @@ Schedules allow 30 s, so none of the attacks above would fail one. The search cl
 report to the protocol's bound. It is a weak optimiser: each plot costs over a second, so it tries twelve for each seed. The
 attacks that passed the bound were found by reading the limits and writing the scenario, and were then added to its moves.
 
+## What a large campaign found
+
+Some 11,000 seeds on one machine had shown no fault in the product. Of at least 916,430 at commit 2fda850, nine failed. None broke
+agreement, evidence, durability or freshness.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 11206209, 11723137 | One honest lane stalled for the rest of its term, while blocks went on. | Fixed. |
+| 9519404, 10409813, 10813907, 11515280 | A member slept while all the honest peers that it knew were replaced or destroyed. In the first, the quorum needed it, so nothing committed. | Not fixed. It needs a current trust file, as it did before the lanes. |
+| 8911264, 10015981, 11913801 | The simulated operators asked for the seal of a liar whose disk was blank, which is rightly refused. | Fixed in the simulator. |
+
+In the stall, a batch was due at its owner, who therefore never sent it again. The leader had missed it, and a controller that had
+acked it restarted and forgot. Too few acks were left for an echo, and the owner's complaint stood alone. The argument that a batch
+due anywhere is soon due everywhere had assumed that an ack lasts. An owner now announces a lingering batch again, by its id.
+
+Any change to what is sent changes a schedule, so a seed that passes afterwards proves nothing. The announcement was therefore put
+off until well into the stall. Both seeds then ran as before up to the first announcement, and recovered after it.
+
 ## On separate machines
 
 Each row is one run of 20 s under the storm. None changed the leader, and the checker passed them all.
