@@ -36,7 +36,12 @@ func (r *Replica) catchUp() {
 	if base.Checked() && (target.Height <= base.Header.Height || r.chain.busy()) {
 		c.moved = r.awake
 	}
-	far := !base.Checked() || target.Height > base.Header.Height+consensus.Reach || r.awake-c.moved > 3*r.limits.Heartbeat
+	// At a high rate each of the follower's steps takes long. If that moved its target, it would chase the head for ever.
+	patience := 3 * r.limits.Heartbeat
+	if c.follower.Active() {
+		patience = 2 * r.limits.Promise
+	}
+	far := !base.Checked() || target.Height > base.Header.Height+consensus.Reach || r.awake-c.moved > patience
 	if far && (target != c.wanted || !c.follower.Active()) {
 		header := base.Header
 		if certificate != nil {

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/workload"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // surge starts a load of eight times the promised rate, and runs until all have noticed.
@@ -41,4 +43,30 @@ func TestASlowLeaderIsReplacedInASurge(t *testing.T) {
 	s.surge()
 	gang.Lie(s.Nodes[0], lieOf(workload.Slow))
 	s.awaitTerm(2, 250*time.Millisecond)
+}
+
+// At a high rate, each run of blocks takes long to fetch and apply, and they go one at a time.
+func TestAControllerThatCatchesUpInSlowStepsDoesNotChaseTheHeadForEver(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	late := s.Nodes[6]
+	s.Load(100)
+	late.Kill()
+	s.run(3 * time.Second)
+	underWay := false
+	s.Network.Filter = func(from, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
+		if m.GetCatchupReply() == nil {
+			return m
+		}
+		if !underWay {
+			underWay = true
+			s.After(200*time.Millisecond, func() {
+				underWay = false
+				to.Deliver(replica.Received{From: from.Signer.ID, Message: m})
+			})
+		}
+		return nil
+	}
+	late.Start()
+	s.awaitVote(late, 2*time.Second)
 }
