@@ -22,7 +22,7 @@ func (r *Replica) countLoad(entries iter.Seq[*evidence.Entry]) {
 	}
 }
 
-// followLoad changes the limits when a surge begins or ends.
+// followLoad changes the limits when a surge begins or ends, and tells the lanes the load.
 func (r *Replica) followLoad() {
 	if r.behind() { // It verifies nothing, and would otherwise call the end of a surge that it cannot see.
 		r.surge.Hold(r.awake)
@@ -31,4 +31,5 @@ func (r *Replica) followLoad() {
 		r.status.Surge = on
 		r.setLimits()
 	}
+	r.lanes.SetLoad(evidence.Work(r.surge.Rate()) * evidence.ReportWork)
 }

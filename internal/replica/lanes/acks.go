@@ -24,6 +24,8 @@ type acker[P any] struct {
 	sent, due time.Duration
 	// slowUntil is when the newest word of a peer that is behind lapses.
 	slowUntil time.Duration
+	// load is the length a second that the switches are known to send.
+	load evidence.Work
 }
 
 func (t *Term[P]) onAcks(peer int, m *pb.Acks) error {
@@ -97,14 +99,18 @@ func (a *acker[P]) queue(b *batch[P], holds bool) {
 	}
 }
 
+// SetLoad gives the length a second that the switches have lately sent, by a count that liars cannot raise.
+func (t *Term[P]) SetLoad(load evidence.Work) { t.acks.load = load }
+
 // rate returns the length a second that a lane is held to. Two lying lanes, full of a stolen key's true
-// reports, could otherwise outrun the slowest honest voters.
+// reports, could otherwise outrun the slowest honest voters. Under a load far past the promised rate the limit follows
+// that load, or one slow controller would hold back the other six.
 func (t *Term[P]) rate(l *lane[P]) evidence.Work {
 	switch {
 	case t.config.Host.Convicted(l.owner):
 		return max(t.limits.Rate/convictedShare, 1)
 	case t.now < t.acks.slowUntil || t.config.Host.Behind():
-		return t.limits.Rate
+		return min(max(t.limits.Rate, t.acks.load/loadShare), t.limits.topRate)
 	}
 	return t.limits.topRate
 }

@@ -32,6 +32,9 @@ const (
 	// leastTopRate is the length a second that a lane may always have: 20,000 reports, or 16 MiB. Two lying lanes
 	// can make one honest holder pass on all their bytes, and that must fit in a connection's allowance.
 	leastTopRate = 16 * BlockLength
+	// loadShare is how much less than the whole load a lane may have while a controller is behind. A home has up to a
+	// third of it when its neighbour lags.
+	loadShare = 3
 	// convictedShare is how much less than the promised rate a convicted controller's lane gets. That
 	// is enough for a rejoin or a pardon, and too little for its forgeries to cost anything.
 	convictedShare = 32

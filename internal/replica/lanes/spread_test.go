@@ -148,6 +148,8 @@ func TestALaneIsHeldToItsRate(t *testing.T) {
 		"at all times":           {func(*voter) {}, leastTopRate},
 		"while it is behind":     {func(v *voter) { v.behind = true }, limits.Rate},
 		"while a peer is behind": {func(v *voter) { v.hear(AcksMessage(1, 1, nil, nil, true), c6) }, limits.Rate},
+		"behind, in a storm":     {func(v *voter) { v.behind = true; v.SetLoad(loadShare * limits.Rate) }, limits.Rate},
+		"behind, in a surge":     {func(v *voter) { v.behind = true; v.SetLoad(2 * loadShare * limits.Rate) }, 2 * limits.Rate},
 		"of a convicted owner":   {func(v *voter) { v.convicted = c2 }, limits.Rate / convictedShare},
 	} {
 		const length, span = BlockLength / 32, 500 * ms

@@ -21,6 +21,8 @@ type Surge struct {
 	level float64
 	at    time.Duration
 	on    bool
+	// recent counts reports too, and fades with a time constant of a second.
+	recent float64
 	// newest has each switch's last report that counted.
 	newest []counted
 }
@@ -37,15 +39,19 @@ func (s *Surge) Count(now time.Duration, r *evidence.Report) {
 	}
 	if c := &s.newest[r.Switch]; now >= c.next && r.Compare(c.Position) > 0 {
 		*c = counted{r.Position, now + countEvery}
-		s.level++
+		s.level, s.recent = s.level+1, s.recent+1
 	}
 }
+
+// Rate returns the reports a second that have counted lately, as of the last call of On.
+func (s *Surge) Rate() float64 { return s.recent }
 
 // Hold leaves out the time since the last call, in which nothing could be counted.
 func (s *Surge) Hold(now time.Duration) { s.at = now }
 
 // On reports whether there is a surge. One lasts until its excess has leaked out. Call it often.
 func (s *Surge) On(now time.Duration, promisedRate float64) bool {
+	s.recent /= 1 + (now - s.at).Seconds()
 	s.level, s.at = min(max(s.level-surgeRate*promisedRate*(now-s.at).Seconds(), 0), surgeMemory*promisedRate), now
 	s.on = s.on && s.level > 0 || s.level > surgeAt*promisedRate
 	return s.on

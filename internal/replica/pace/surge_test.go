@@ -62,3 +62,11 @@ func TestASurgeOutlastsATimeInWhichNothingCouldBeCounted(t *testing.T) {
 		t.Error("the surge has ended")
 	}
 }
+
+func TestTheRateIsThatOfTheHonestSwitches(t *testing.T) {
+	for want, l := range map[float64]*load{30_000: {switches: 12_000, copies: 2}, 100: {switches: 1}} {
+		if l.play(30_000, 5*time.Second); l.Rate() < want*0.95 || l.Rate() > want*1.05 {
+			t.Errorf("%d switches have a rate of %.0f, not %.0f", l.switches, l.Rate(), want)
+		}
+	}
+}
