@@ -74,11 +74,36 @@ verified, which no report waits for, and its ports are read on all cores. `Bench
 
 ## Both designs, timed in turn
 
-| Drill | Old design: p50 / p99, ms | Lanes at 530374d |
-|---|---|---|
-| A normal day | 41 / 70 | 48 / 72 |
-| The storm | 49 / 159; 42 / 123 | 48 / 123; 51 / 132 |
-| The leader and its successor paused at each burst | 53 / 272; 51 / 278 | 56 / 288; 69 / 303; 56 / 299 |
+Each cell gives the median and the p99 in ms of every run, of 20 or 30 s. The two designs alternated on the same machines. The old one is 3a5b58a, which has the same signature
+verifier and Merkle tree, but lacks later work on the gateway, the runtime and the harness, so the comparison is close and not exact. Every run certified or excused every update, with no violation.
+
+| Drill | Old design | Lanes at 530374d | With held acks and the quicker skip, at 2fda850 |
+|---|---|---|---|
+| A normal day | 41 / 70; 37 / 65 | 48 / 72 | 36 / 63 |
+| The storm | 49 / 159; 42 / 123; 40 / 121 | 48 / 123; 51 / 132 | 47 / 131 |
+| The leader and its successor paused at each burst | 53 / 272; 51 / 278 | 56 / 288; 69 / 303; 56 / 299 | 55 / 304 |
+| Two outrunning leaders | p99 1,204, on other machines | | 47 / 171 |
+| A plan change of 25,000 links | | worst window 815, a little earlier | 49 / 216, worst window 265 |
+| 30,000 a second for 10 s | 565 / 1,432, and 22,800 certified a second | 170 / 544 and 28,700, a little earlier | |
+
+Lanes were kept for the fourth row, and because the attacks that the old design invited have no counterpart. They did not win everywhere:
+
+- The storm's median is about 5 ms higher, by the means of these runs, where 4 was the limit set beforehand. The runs of one design differ by more than that. A controller uses about 1.3 cores where it used 1.1.
+- Faults aimed at a burst are no better, and are 25 ms worse at the p99. Neither design is near the 180 ms that was the aim. The gap between blocks is about 170 ms in both: the deadline, the slowest of five
+  complaints, and then a new term's hops with every remaining controller needed. The burst's own 130 ms comes on top.
+- A boot of all switches still costs up to two honest leaders their terms on these machines.
+
+Two late changes were checked by one run each. Acks that nobody waits for now travel with the next vote, which should save nearly half of the packets at a light load. And a successor that has been
+silent for a heartbeat is passed over with the leader. The logs had shown many double failures costing a further term, but the p99 did not move.
+
+### Slow controllers in a bare quorum
+
+A long tour of lies on other machines gave a p99 of 768 ms with three controllers lacking AVX-512. Short drills of its worst rounds did not repeat that here: with two mute liars the p99 was
+171 ms, 169 once each report was verified only once, and 190 with a stolen key too. With two that equivocate it was 210 to 270, and with two that also stuff their lanes 305.
+
+A voter says that it is behind only when certificates are ahead of it, which cannot happen while the quorum waits for it. I guessed that this let stuffed lanes run at their top rate, and had it say so
+for its own backlog too, with one worker fewer. That gave 334 ms against 305, and a load of 17 s against 11, so it was dropped. One worker fewer alone gave 139 against 190 in one pair of runs,
+which is within the noise and was not followed up. The stuffing liar sends the same reports again and again, which are now verified once, so a liar that signs fresh ones has not been timed.
 
 ## Left as it was
 
