@@ -102,18 +102,37 @@ func (b bug) catch(ctx context.Context, seeds uint64) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if slices.Contains(subtle, b) {
-		return failingScenario(ctx, overlay)
-	}
-	failure, err := hunt(ctx, overlay, seeds)
+	return b.lastCaughtBy.search(ctx, overlay, seeds)
+}
+
+// catcher is a seed or a scenario.
+type catcher interface {
+	// search tries it and then others of its kind under an overlay, and says how one failed.
+	search(ctx context.Context, overlay string, seeds uint64) (string, error)
+}
+
+type seed uint64
+
+func (s seed) search(ctx context.Context, overlay string, seeds uint64) (string, error) {
+	failure, err := hunt(ctx, overlay, uint64(s), seeds)
 	how, _, _ := strings.Cut(failure.Error, "\n")
 	return how, err
 }
 
-// failingScenario returns the name of a test of the simulator that fails under an overlay.
-func failingScenario(ctx context.Context, overlay string) (string, error) {
+// scenario is the name of a test of the simulator.
+type scenario string
+
+func (s scenario) search(ctx context.Context, overlay string, _ uint64) (string, error) {
+	if name, err := failingScenario(ctx, overlay, "^"+string(s)+"$"); err == nil {
+		return name, nil
+	}
+	return failingScenario(ctx, overlay, "")
+}
+
+// failingScenario returns the name of a scenario that matches a pattern, and fails under an overlay.
+func failingScenario(ctx context.Context, overlay, pattern string) (string, error) {
 	// Its exit status is 1 for a failed build too, so only its output tells.
-	out, _ := exec.CommandContext(ctx, "go", "test", "-vet=off", "-failfast", "-skip=Chaos|Seeds|NoPlot", "-overlay", overlay, "./lab/sim").CombinedOutput() //nolint:gosec // The path is this program's own.
+	out, _ := exec.CommandContext(ctx, "go", "test", "-vet=off", "-failfast", "-run="+pattern, "-skip=Chaos|Seeds|NoPlot", "-overlay", overlay, "./lab/sim").CombinedOutput() //nolint:gosec // The path is this program's own.
 	_, failure, found := strings.Cut(string(out), "--- FAIL: ")
 	if !found {
 		return "", fmt.Errorf("no scenario fails: %s", out)
@@ -133,13 +152,13 @@ func build(ctx context.Context, overlay string) (string, error) {
 }
 
 // hunt returns a schedule that fails with the bug, and passes without it.
-func hunt(ctx context.Context, overlay string, seeds uint64) (sim.Failure, error) {
+func hunt(ctx context.Context, overlay string, first, seeds uint64) (sim.Failure, error) {
 	program, err := build(ctx, overlay)
 	if err != nil {
 		return sim.Failure{}, err
 	}
 	// Its exit status is 1 when a schedule fails, so only its output tells whether it ran.
-	out, err := exec.CommandContext(ctx, program, "simulate", "--json", "--max-failures=1", fmt.Sprint("--seeds=", seeds)).Output() //nolint:gosec // It was just built.
+	out, err := exec.CommandContext(ctx, program, "simulate", "--json", "--max-failures=1", fmt.Sprint("--first=", first), fmt.Sprint("--seeds=", seeds)).Output() //nolint:gosec // It was just built.
 	var result sim.Result
 	if json.Unmarshal(out, &result) != nil {
 		return sim.Failure{}, fmt.Errorf("the simulator gave no result: %w", err)
