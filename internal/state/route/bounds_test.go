@@ -85,6 +85,32 @@ func TestBoundsAreRenewedAfterACutMisleadsThem(t *testing.T) {
 	})
 }
 
+func TestBoundsThatWereBuiltJustBeforeASplitAreSoonRenewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const side = 60
+		g, table := lattice(t, side)
+		g.At(table).Prepare()
+		split := table.Edit()
+		for id, l := range g.links {
+			if l.A < side*side/2 && l.B >= side*side/2 {
+				split.Set(uint32(id), costs.Unusable)
+			}
+		}
+		r, across := g.At(split.Table()), question{src: 0, dst: side*side - 1}
+		for lost := int64(0); lost < 2*landmarksPrice(g); synctest.Wait() {
+			s := r.begin()
+			known, found := s.metric.landmarks.islands.separate(across), s.run(across)
+			lost += s.work()
+			if s.end(); found {
+				t.Fatal("a route crosses the split")
+			} else if known {
+				return
+			}
+		}
+		t.Error("searches that found nothing have cost twice as much as new bounds, which would answer them at once")
+	})
+}
+
 func TestRepairedBoundsAreTheDistancesOverTheirEnvelope(t *testing.T) {
 	for seed := range uint64(30) {
 		rng := rand.New(rand.NewPCG(seed, 0))

@@ -19,7 +19,9 @@ func (s *search) run(q question) bool {
 		s.byLandmarks.aim(m.landmarks, q)
 		s.start(q, &s.byLandmarks)
 		s.meet()
-		if work += s.work(); telling || m.landmarks == nil {
+		if work += s.work(); telling && m.landmarks != nil && s.best >= unreached {
+			m.chargeSplit(s.work())
+		} else if telling || m.landmarks == nil {
 			m.chargeLandmarks(s.work())
 		}
 	}

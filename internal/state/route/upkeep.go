@@ -52,6 +52,19 @@ func (m *metric) chargeLandmarks(work int64) {
 	}
 }
 
+// chargeSplit notes the work of a search by landmarks that found no route. It needs the read lock.
+func (m *metric) chargeSplit(work int64) {
+	if m.landmarks.wear.waste(work, landmarksPrice(m.graph), m.admitted) {
+		inBackground(&m.upkeep.buildingLandmarks, func() {
+			// Until the era ends its arcs keep the weights from before the cut, and on a quiet network it may not end.
+			m.mu.Lock()
+			m.beginEra()
+			m.mu.Unlock()
+			m.renewLandmarks()
+		})
+	}
+}
+
 // chargeHubs notes the work of a search that began with hub labels. It needs the read lock.
 func (m *metric) chargeHubs(work int64) {
 	if h := m.hubs; h.wear.add(work, h.built, m.admitted) {

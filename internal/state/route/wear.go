@@ -36,5 +36,19 @@ func (w *wear) add(work, price int64, admitted uint64) bool {
 		usual = min(usual, w.formerUsual)
 	}
 	w.total, w.excess = w.total+work, max(0, w.excess+work-usual*3/2)
+	return w.worn(price, admitted)
+}
+
+// waste is add for a search that found no route. New bounds would have known that at once, so all of its work is
+// excess. Taken for usual, it would keep bounds that were built just before the network split.
+func (w *wear) waste(work, price int64, admitted uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.excess += work
+	return w.worn(price, admitted)
+}
+
+// worn needs the lock.
+func (w *wear) worn(price int64, admitted uint64) bool {
 	return admitted > w.admitted && (w.excess > price || w.total > lifetime*price)
 }
