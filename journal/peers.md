@@ -74,3 +74,24 @@ run of two minutes the stall would fall outside the 99th percentile. That run wa
   it easily at 5,000 a second. What stands is the healthy latency. It was also let off using one timeout for both faults and load.
 - The target assumed that CometBFT's limit was about 18,000 a second. With the work for each report taken out of its hands, and three cores in
   place of two, it is twice that.
+
+## With lanes
+
+The targets are now twice CometBFT's rate, 0.45 of its healthy p99 and 0.4 of its p99 with two faults. Three runs at 5c92d5f, on a
+Zen 3 without AVX-512, so the vector verifier was not in use on either side. The wait is how long the virtual cores waited for the host's, in
+about 3,500 s of work.
+
+| Run | Wait, s | Highest rate: Cairn, CometBFT, etcd | Healthy p99, ms | Two stopped, ms |
+|---|---|---|---|---|
+| 1 | 87 | 37,500; 28,125; 60,000 | 46.1; 109.0; 43.5 | 96.0; 214.0; 305.6 |
+| 2 | 79 | 48,750; 37,500; 60,000 | 46.9; 116.8; 39.1 | 98.3; 211.9; 112.2 |
+| 3 | 6 | 48,750; 45,000; 60,000 | 45.1; 91.2; 120.8 | 103.7; 202.2; 124.1 |
+| e893127, before lanes: medians, on another day | | 50,000; 50,000; 72,000 | 46; 89; 38 | 98; 195; 269 |
+
+The ratios of the medians went from 1.0, 0.52 and 0.50 to 1.30, 0.42 and 0.46. That should not be read as a gain of that size. Cairn's two
+latencies are what they were. What moved is CometBFT's figures, and most in the runs with a busy host; the quiet run gives 1.08, 0.49 and
+0.51. etcd, whose code did not change, held a sixth less than before, so this machine is probably slower, and Cairn's equal rate may hide a
+gain. The two commits were not timed on one machine, so that is a guess. A Cairn node used 1.3 to 1.5 cores at 5,000 a second, where it had used 0.9.
+
+Where both hold a rate, Cairn's wait is about half: at 45,000 a second in the third run, its median and p99 were 99 and 172 ms against 222 and 398.
+Past its limit it falls off faster: at 52,500 the p99 was 999 ms against 634. This workload has no bursts, no readers and no liars.
