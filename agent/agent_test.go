@@ -225,7 +225,7 @@ func TestChangesOutlastRefusalsAndBrokenConnections(t *testing.T) {
 	r.settle()
 }
 
-func TestN2AgentLeavesAConvictedHomeAndFollowsAnEpoch(t *testing.T) {
+func TestAgentLeavesAConvictedHomeAndFollowsAnEpoch(t *testing.T) {
 	r := newRing(t, 3, 1, 1).start()
 	b := r.boxes[0]
 	homes := reporter.Homes(r.Plan.Roster(), b.key.Public(), nil)
@@ -247,7 +247,7 @@ func TestN2AgentLeavesAConvictedHomeAndFollowsAnEpoch(t *testing.T) {
 	r.settle()
 }
 
-func TestN2RetiredKeyIsCutOffAndTheNewOneCarriesOn(t *testing.T) {
+func TestRetiredKeyIsCutOffAndTheNewOneCarriesOn(t *testing.T) {
 	r := newRing(t, 3, 1, 1).start()
 	b := r.boxes[0]
 	b.key = keys.Generate[keys.Switch]()

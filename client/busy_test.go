@@ -23,16 +23,16 @@ type crew struct {
 	routes atomic.Int64
 }
 
-// member takes turns of 16 routes, one at a time, and none while its lane is held.
-func (c *crew) member(lane chan struct{}, distance time.Duration) standin.Behaviour {
+// member takes turns of 16 routes, one at a time, and none while its slot is held.
+func (c *crew) member(slot chan struct{}, distance time.Duration) standin.Behaviour {
 	return func(honest http.Handler) http.Handler {
 		return away(distance)(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			for some := range slices.Chunk(askOf(r).GetQuestions(), 16) {
-				if lane <- struct{}{}; r.Context().Err() == nil {
+				if slot <- struct{}{}; r.Context().Err() == nil {
 					c.routes.Add(int64(len(some)))
 					time.Sleep(c.perRoute * time.Duration(len(some)))
 				}
-				<-lane
+				<-slot
 			}
 			honest.ServeHTTP(w, r)
 		}))
@@ -51,13 +51,13 @@ func TestReadersDoNotSwampBusyControllers(t *testing.T) {
 				s.Stop()
 				continue
 			}
-			lane := make(chan struct{}, 1)
-			s.Behave(busy.member(lane, time.Duration(i/3)*20*time.Millisecond))
+			slot := make(chan struct{}, 1)
+			s.Behave(busy.member(slot, time.Duration(i/3)*20*time.Millisecond))
 			asking.Go(func() {
 				time.Sleep(time.Second)
-				lane <- struct{}{}
+				slot <- struct{}{}
 				time.Sleep(stall)
-				<-lane
+				<-slot
 			})
 		}
 		var answered atomic.Int64

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// copyBacklog is about how many bytes of differences wait for a slow watcher: half a minute of a storm.
-	copyBacklog = 32 << 20
+	// copyFeedBytes is about how many bytes of differences wait for a slow watcher: half a minute of a storm.
+	copyFeedBytes = 32 << 20
 	// A copy that has been loaded gets freshWithin to catch up with what committed meanwhile.
 	freshWithin, loadPoll = time.Second, 5 * time.Millisecond
 )
@@ -44,7 +44,7 @@ func (c *Client) Copy(ctx context.Context) (*Copy, error) {
 		return nil, errors.New("a copy follows the controllers; through a mirror, use Network and Watch")
 	}
 	local := &Copy{done: make(chan struct{}), follower: follow.New(follow.Config{
-		Identity: c.identity, Dial: c.dial, Lineage: c.members.Load().lineage, Backlog: copyBacklog, Log: slog.New(slog.DiscardHandler),
+		Identity: c.identity, Dial: c.dial, Lineage: c.members.Load().lineage, FeedBytes: copyFeedBytes, Log: slog.New(slog.DiscardHandler),
 		Caught:   func(name string, err error) { c.alarm(&LieError{Controller: name, Err: err}) },
 		Advanced: func(follow.Step) error { return nil },
 		Entered: func(lineage *cert.Lineage) error {

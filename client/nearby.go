@@ -25,7 +25,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 		return nil, AsOf{}, false
 	}
 	h.version, h.brisk = max(h.version, h.newest.Load(), atLeast), true
-	order := h.inOrder(quickLane, timeFor(questions))
+	order := h.inOrder(quickQueue, timeFor(questions))
 	lead := c.askLead(ctx, h, order, questions)
 	if version := lead.version(); lead != nil && version >= h.version {
 		h.hearsay = version > h.version

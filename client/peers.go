@@ -78,8 +78,8 @@ type peer struct {
 	// boastedTil is until when it may not choose the version of a read.
 	boastedTil time.Time
 	roundTrip  time.Duration
-	// queuedTil is when each of its lanes is expected to be free.
-	queuedTil [bulkLane + 1]time.Time
+	// queuedTil is when each of its queues is expected to be free.
+	queuedTil [bulkQueue + 1]time.Time
 }
 
 func (p *peer) distance() time.Duration {
@@ -190,7 +190,7 @@ func (p *peer) rank(since time.Time, version uint64) int {
 
 // inOrder returns h's peers best first, and those of one rank by their distance and queue. Chance
 // blurs those by as long as the work will take, so that heavy reads are spread over all.
-func (h head) inOrder(in lane, work time.Duration) []*peer {
+func (h head) inOrder(in queueKind, work time.Duration) []*peer {
 	type standing struct {
 		rank     int
 		distance time.Duration

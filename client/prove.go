@@ -48,9 +48,9 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 	defer cancel()
 	request := &pb.ProveRequest{Version: h.version, Lookup: q.request.Lookup}
 	const timePerProof = 100 * time.Millisecond
-	in, work := quickLane, time.Duration(0)
+	in, work := quickQueue, time.Duration(0)
 	if len(request.GetScan().GetRanges()) > 1 {
-		in, work = bulkLane, timePerProof
+		in, work = bulkQueue, timePerProof
 	}
 	err = race[proved[T]]{
 		head:     h,

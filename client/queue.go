@@ -10,19 +10,19 @@ import (
 // longestPatience bounds the wait for busy controllers before others are asked.
 const longestPatience = time.Second
 
-// lane is where a request waits at a controller.
-type lane uint8
+// queueKind is where a request waits at a controller.
+type queueKind uint8
 
 const (
-	quickLane lane = iota
-	bulkLane
+	quickQueue queueKind = iota
+	bulkQueue
 )
 
-func laneOf(questions []*pb.RouteQuestion) lane {
+func queueOf(questions []*pb.RouteQuestion) queueKind {
 	if len(questions) > nearbyQuestions || asksForTable(questions) {
-		return bulkLane
+		return bulkQueue
 	}
-	return quickLane
+	return quickQueue
 }
 
 // waited notes how long a request for routes took, or had taken when it was given up. One that was
@@ -30,7 +30,7 @@ func laneOf(questions []*pb.RouteQuestion) lane {
 func (p *peer) waited(questions []*pb.RouteQuestion, took time.Duration, answered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	queuedTil := &p.queuedTil[laneOf(questions)]
+	queuedTil := &p.queuedTil[queueOf(questions)]
 	var until time.Time
 	if took >= generous(p.roundTrip)+timeFor(questions) {
 		until = time.Now().Add(min(took, longestPatience))
@@ -40,8 +40,8 @@ func (p *peer) waited(questions []*pb.RouteQuestion, took time.Duration, answere
 	}
 }
 
-// queue returns how long a request would wait in a lane, as far as the controller's last answers show.
-func (p *peer) queue(in lane) time.Duration {
+// queue returns how long a request would wait in one queue, as far as the controller's last answers show.
+func (p *peer) queue(in queueKind) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return max(time.Until(p.queuedTil[in]), 0)
@@ -53,7 +53,7 @@ func (h head) backlog(questions []*pb.RouteQuestion) time.Duration {
 	var queues []time.Duration
 	for _, p := range h.peers {
 		if p.rank(h.began, h.version) < unheardRank {
-			queues = append(queues, p.queue(laneOf(questions)))
+			queues = append(queues, p.queue(queueOf(questions)))
 		}
 	}
 	if len(queues) < h.need {

@@ -144,7 +144,7 @@ func checkNames(q *pb.RouteQuestion) error {
 
 // askAll returns the agreed answers to questions, all at one version.
 func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o readOptions) ([]*pb.RouteAnswer, AsOf, error) {
-	if !o.special() && laneOf(questions) == quickLane {
+	if !o.special() && queueOf(questions) == quickQueue {
 		if agreed, asOf, ok := c.askNearby(ctx, questions, o.atLeast); ok {
 			return agreed, asOf, nil
 		}
@@ -158,7 +158,7 @@ func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o re
 		for from := 0; from < len(questions); from += maxQuestions {
 			group.Go(func() error {
 				some := questions[from:min(from+maxQuestions, len(questions))]
-				agreed, err := c.agree(ctx, h, h.inOrder(laneOf(some), timeFor(some)), some, nil)
+				agreed, err := c.agree(ctx, h, h.inOrder(queueOf(some), timeFor(some)), some, nil)
 				copy(answers[from:], agreed.GetAnswers())
 				if from == 0 {
 					of = stampOf(agreed)

@@ -13,14 +13,14 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/ovs"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 // refusal runs an agent that has no controllers in reach, and returns why it gave up.
 func refusal(t *testing.T, c ovs.Config) error {
-	cluster := must.Get(found.New(&netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Edge}}}, found.Options{Seed: 1}))
+	cluster := must.Get(bootstrap.New(&netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Edge}}}, bootstrap.Options{Seed: 1}))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	c.Agent = agent.Config{Key: cluster.Switches[0], Trust: cluster.Lineage(), Dial: func(context.Context, string) (net.Conn, error) {

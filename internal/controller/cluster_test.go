@@ -108,7 +108,7 @@ func TestLeadersAreStoppedAndRestartedUnderWrites(t *testing.T) {
 	c.CheckSaved(c.Names...)
 }
 
-func TestD4EveryControllerLosesPowerAtOnce(t *testing.T) {
+func TestEveryControllerLosesPowerAtOnce(t *testing.T) {
 	c := newCluster(t, 7)
 	c.useFakeDisks(c.Names...)
 	c.start(c.Names...)

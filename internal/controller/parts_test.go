@@ -17,7 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -126,7 +126,7 @@ func TestTheTallyIsBoundedAndKeepsControllers(t *testing.T) {
 
 func TestAStaleControllerHearsItsBannedPeersAgain(t *testing.T) {
 	network := &netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Edge}}}
-	cluster, err := found.New(network, found.Options{Seed: 1})
+	cluster, err := bootstrap.New(network, bootstrap.Options{Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -155,7 +155,7 @@ func TestALowFileLimitIsNamedAndTheAdviceSuffices(t *testing.T) {
 	for i := range 700 {
 		network.Switches = append(network.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: "r", Role: netfile.Edge})
 	}
-	c, err := found.New(network, found.Options{Seed: 1})
+	c, err := bootstrap.New(network, bootstrap.Options{Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -40,8 +40,8 @@ func (c *controller) setStatus(now time.Time, s replica.Status) {
 		c.metrics.terms.Inc()
 		c.log.Info("entered a term", "term", s.Term, "leader", c.nameOf(s.Leader))
 	}
-	if s.Doubt != "" && (s.Doubt != old.Doubt || s.Term != old.Term) {
-		c.log.Warn("complaining about the term", "term", s.Term, "why", s.Doubt, "deadline", s.Deadline)
+	if s.Complaint != "" && (s.Complaint != old.Complaint || s.Term != old.Term) {
+		c.log.Warn("complaining about the term", "term", s.Term, "why", s.Complaint, "deadline", s.Deadline)
 	}
 	switch {
 	case next.fresh() == old.fresh():

@@ -126,11 +126,11 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	c.writer.add(e)
 	c.pool.add(e.Jobs)
 	for _, envelope := range e.Send {
-		lane := mesh.Normal
+		channel := mesh.Normal
 		if envelope.Bulk {
-			lane = mesh.Bulk
+			channel = mesh.Bulk
 		}
-		c.mesh.Send(now, envelope.To, lane, envelope.Message)
+		c.mesh.Send(now, envelope.To, channel, envelope.Message)
 	}
 	if len(e.Send) > 0 {
 		c.mesh.Flush()

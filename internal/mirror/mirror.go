@@ -30,8 +30,8 @@ const (
 	// archivePatience is how long an archive waits for controllers that may hold the blocks that others
 	// lack. It is long enough for them to restart.
 	archivePatience = time.Minute
-	// backlog is the bytes of differences kept for watchers: a minute of a storm, or six of an ordinary day.
-	backlog = 128 << 20
+	// feedBytes is the bytes of differences kept for watchers: a minute of a storm, or six of an ordinary day.
+	feedBytes = 128 << 20
 )
 
 // Mirror is a mirror that is ready to run.
@@ -74,7 +74,7 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 	}
 	following := follow.Config{
 		Identity: transport.NewIdentity(conf.Key), Dial: transport.TCP{}.Dial, Lineage: conf.Lineage, Head: head,
-		Routes: true, Flows: true, Backlog: backlog, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
+		Routes: true, Flows: true, FeedBytes: feedBytes, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
 	}
 	if m.archive != nil {
 		following.Patience = archivePatience

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -60,7 +60,7 @@ type member struct {
 
 // foundCluster returns n controllers that have not been started, with founding disks.
 func foundCluster(tb testing.TB, n, switches int) *cluster {
-	c := &cluster{tb: tb, Net: viewtest.Of(tb, must.Get(found.New(viewtest.Ring(switches, 1), found.Options{N: n, Seed: 1})))}
+	c := &cluster{tb: tb, Net: viewtest.Of(tb, must.Get(bootstrap.New(viewtest.Ring(switches, 1), bootstrap.Options{N: n, Seed: 1})))}
 	head, lineage := durable.Founding(c.Plan)
 	for _, m := range c.Plan.Roster().Members {
 		c.members = append(c.members, &member{id: m.ID, stored: durable.State{Head: head, Lineage: lineage, Memory: &pb.Memory{Incarnation: m.FirstIncarnation}}})

@@ -24,7 +24,7 @@ func (r *Replica) startEpoch(memory consensus.Memory) {
 		r.core = consensus.New[applied](r.self, roster, anchor, nil, memory)
 	}
 	r.setLimits()
-	r.watch, r.order, r.lanes = watch{judge: pace.NewJudge(roster.N(), roster.F())}, order{}, nil
+	r.monitor, r.order, r.lanes = monitor{judge: pace.NewJudge(roster.N(), roster.F())}, order{}, nil
 	r.chain.checker.Clear()
 	r.home.Restart()
 	r.beginTerm()

@@ -169,8 +169,8 @@ type Status struct {
 	Lineage *cert.Lineage
 	Term    uint64
 	Leader  ident.Member
-	// Doubt says why the controller is complaining about the term, if it is.
-	Doubt pace.Doubt
+	// Complaint says why the controller is complaining about the term, if it is.
+	Complaint pace.ComplaintReason
 	// Silent lists the peers that have said nothing for too long, unless they are more than f.
 	Silent []ident.Member
 	// Confirmed is a time before which nothing was saved that the commits so far lack.

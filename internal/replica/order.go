@@ -36,7 +36,7 @@ func (r *Replica) beginTerm() {
 	r.lanes = lanes.NewTerm(r.awake, config, r.lanes)
 	r.order.certified = cert.Mark{}
 	r.followCertificates()
-	r.watchTerm()
+	r.monitorTerm()
 	r.wakeAt(r.now)
 }
 
@@ -54,7 +54,7 @@ func (r *Replica) followCertificates() bool {
 	o.certified = target
 	header, _ := cert.ParseHeader(certificate.GetHeader()) // An anchor has no certificate, and no cut.
 	if r.lanes.Certified(r.awake, target.Height, header.Opening); target.Term == r.core.Term() {
-		r.watch.judge.Certified(r.awake)
+		r.monitor.judge.Certified(r.awake)
 	}
 	return true
 }
@@ -78,7 +78,7 @@ func (r *Replica) runLanes() {
 		r.chain.checker.Add(p)
 	}
 	for _, c := range out.Admitted {
-		r.watch.dates.Observe(blocktime.Arrival{Awake: r.awake, Wall: r.wall()}, c.Wire.Time)
+		r.monitor.dates.Observe(blocktime.Arrival{Awake: r.awake, Wall: r.wall()}, c.Wire.Time)
 	}
 	if out.Rivals != nil {
 		r.chargeRivals(out.Rivals[0], out.Rivals[1])

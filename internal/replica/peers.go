@@ -171,7 +171,7 @@ func (r *Replica) ping() {
 	nonce := r.random.Uint64()
 	r.peers.freshness.Ask(r.now, nonce, lock)
 	r.send(r.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Ping{Ping: &pb.Ping{Nonce: nonce, Term: r.core.Term(), Committed: wireMark(target)}}})
-	r.watch.trip = r.peers.trips.Quorum(r.core.Others(), r.roster().Quorum())
+	r.monitor.trip = r.peers.trips.Quorum(r.core.Others(), r.roster().Quorum())
 }
 
 // onPing brings a peer that has fallen behind up to date, and tells it this controller's lock.

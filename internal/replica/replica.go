@@ -49,7 +49,7 @@ type Replica struct {
 	disk     disk
 	chain    chain
 	peers    peers
-	watch    watch
+	monitor  monitor
 	restart  restart
 	recovery recovery
 	charges  charges
@@ -147,7 +147,7 @@ func (r *Replica) Flush(now time.Time) Effects {
 	return out
 }
 
-// tick reads the clock. The watch has the replica woken four times in a heartbeat, so a longer gap is a pause.
+// tick reads the clock. The monitor has the replica woken four times in a heartbeat, so a longer gap is a pause.
 func (r *Replica) tick(now time.Time) {
 	r.now, r.awake = now, r.clock.Advance(now, r.limits.Heartbeat*3/10)
 }
@@ -179,7 +179,7 @@ func (r *Replica) beat() {
 	r.core.Retry()
 	r.lanes.Retry(r.awake)
 	r.home.Sweep(r.awake)
-	r.watch.repeat, r.chain.sweep = true, true
+	r.monitor.repeat, r.chain.sweep = true, true
 	r.status.Peers = r.describePeers()
 }
 

@@ -46,9 +46,9 @@ func (r *Replica) phase() (Phase, string) {
 		return CatchingUp, "fetching the blocks that its peers have certified"
 	case r.head.Header.Time > r.wall().Add(blocktime.MaxSkew).UnixMicro():
 		return Voting, fmt.Sprintf("its clock is over %v behind the certified blocks, and it prepares none from that far ahead", blocktime.MaxSkew)
-	case r.watch.trip > r.limits.RoundTrip*3/2:
+	case r.monitor.trip > r.limits.RoundTrip*3/2:
 		return Voting, fmt.Sprintf("a quorum answers it in %v, and the promise of %v allows round trips of %v",
-			r.watch.trip.Round(time.Millisecond), r.limits.Promise, r.limits.RoundTrip)
+			r.monitor.trip.Round(time.Millisecond), r.limits.Promise, r.limits.RoundTrip)
 	}
 	return Voting, ""
 }

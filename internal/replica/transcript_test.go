@@ -61,8 +61,8 @@ func (c *cluster) narrate(m *member, e *Effects) {
 			c.say("c%d commits block %d with %d entries", m.id, commit.Head.Header.Height, len(commit.Blocks[0].Entries))
 		}
 	}
-	if s.Doubt != "" && s.Doubt != m.last.Doubt {
-		c.say("c%d doubts: %s", m.id, s.Doubt)
+	if s.Complaint != "" && s.Complaint != m.last.Complaint {
+		c.say("c%d doubts: %s", m.id, s.Complaint)
 	}
 	if s.Phase != m.last.Phase {
 		c.say("c%d is %s", m.id, s.Phase)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -28,7 +28,7 @@ import (
 // test also compares the checker's reading of the rules with the controller's.
 type drill struct {
 	testing.TB
-	*found.Cluster
+	*bootstrap.Cluster
 	w       *workload.Workload
 	view    *view.View
 	routers routers.Cache
@@ -71,7 +71,7 @@ var (
 func controller(id int) party { return party{history.Controller, fmt.Sprint("c", id)} }
 
 func newDrill(t testing.TB, w *workload.Workload) *drill {
-	d := &drill{TB: t, w: w, Cluster: must.Get(found.New(w.Network, found.Options{Seed: 1})), epoch: 1, files: map[party][]*history.Record{}}
+	d := &drill{TB: t, w: w, Cluster: must.Get(bootstrap.New(w.Network, bootstrap.Options{Seed: 1})), epoch: 1, files: map[party][]*history.Record{}}
 	d.view, d.now = view.Genesis(d.Plan), d.Plan.Founded()
 	d.tip = cert.Anchor(1, 0, d.now, d.view.Root())
 	d.open(1)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/child"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
@@ -67,7 +67,7 @@ func prepareCommand() *cobra.Command {
 	requiredFolder(cmd, &run, "run", "folder to write, and then to copy to every machine")
 	cmd.Flags().StringSliceVar(&o.ControllerHosts, "controller-hosts", nil, "the machines of c1, c2 and so on, over which another number of --controllers is spread (default: all on this one)")
 	cmd.Flags().StringSliceVar(&switchHosts, "switch-hosts", nil, "the machines for each site's switches, as SITE=HOST")
-	cmd.Flags().IntVar(&o.Port, "port", found.DefaultPort, "the first port to use on each named machine")
+	cmd.Flags().IntVar(&o.Port, "port", bootstrap.DefaultPort, "the first port to use on each named machine")
 	return cmd
 }
 

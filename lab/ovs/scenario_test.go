@@ -99,7 +99,7 @@ func has(text string) func(string) bool {
 	return func(listing string) bool { return strings.Contains(listing, text) }
 }
 
-func TestN5OneWayFailureCarriesNoRoute(t *testing.T) {
+func TestOneWayFailureCarriesNoRoute(t *testing.T) {
 	s, ctx := busy(t), t.Context()
 	// The second failure is against the watched traffic, which could still cross.
 	for _, port := range []netfile.Port{{Switch: "a", Name: firewall}, {Switch: firewall, Name: "a"}} {
@@ -121,7 +121,7 @@ func TestN5OneWayFailureCarriesNoRoute(t *testing.T) {
 	}
 }
 
-func TestN10AgentRestartLosesNoPacket(t *testing.T) {
+func TestAgentRestartLosesNoPacket(t *testing.T) {
 	s, ctx := busy(t), t.Context()
 	began := time.Now()
 	for _, sw := range direct {
@@ -151,7 +151,7 @@ func TestN10AgentRestartLosesNoPacket(t *testing.T) {
 	}
 }
 
-func TestN10SwitchRestartBringsRulesBack(t *testing.T) {
+func TestSwitchRestartBringsRulesBack(t *testing.T) {
 	s, ctx := busy(t), t.Context()
 	for _, sw := range []string{firewall, "a"} {
 		s.Bridges[sw].Crash()
@@ -168,7 +168,7 @@ func TestN10SwitchRestartBringsRulesBack(t *testing.T) {
 	must.Pass(t, s.taking(ctx, "b", direct))
 }
 
-func TestN11ReusedPortNumberInheritsNothing(t *testing.T) {
+func TestReusedPortNumberInheritsNothing(t *testing.T) {
 	for name, agentAway := range map[string]bool{"watched": false, "while the agent is away": true} {
 		t.Run(name, func(t *testing.T) {
 			s, ctx := busy(t), t.Context()
@@ -207,7 +207,7 @@ func TestN11ReusedPortNumberInheritsNothing(t *testing.T) {
 	}
 }
 
-func TestN11RulesOutliveTheControllersButNotTheirPort(t *testing.T) {
+func TestRulesOutliveTheControllersButNotTheirPort(t *testing.T) {
 	s, ctx := busy(t), t.Context()
 	must.Pass(t, s.StopControllers())
 	must.Pass(t, clock.Sleep(ctx, 5*s.KeepAlive))

@@ -102,7 +102,7 @@ func TestBadLeadersAreReplacedInTime(t *testing.T) {
 	}
 }
 
-func TestA8StarvedOrMisledPeersKeepUp(t *testing.T) {
+func TestStarvedOrMisledPeersKeepUp(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []workload.LieKind{workload.Dark, workload.Equivocate} {
 		s, _ := attack(t, 0, 500*time.Millisecond, lieOf(kind))

@@ -18,7 +18,7 @@ import (
 
 // A victim gets one kind of signed message only with one field altered, and no other way to learn
 // what it says. It must never act on it, though it does when nothing is altered.
-func TestA1ReplicaRejectsEachAlteredField(t *testing.T) {
+func TestReplicaRejectsEachAlteredField(t *testing.T) {
 	t.Parallel()
 	const relayed = Certificates | TermEnds | Probes | Transfers | EpochChanges
 	certified := func(_ scene, victim *Node, before uint64) bool { return victim.Head.Header.Height > before+2 }
@@ -105,7 +105,7 @@ func TestA1ReplicaRejectsEachAlteredField(t *testing.T) {
 	}
 }
 
-func TestA2RepeatedVotesNeitherMakeNorBlockAQuorum(t *testing.T) {
+func TestRepeatedVotesNeitherMakeNorBlockAQuorum(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 2}).boot()
 	s.Network.Duplication = 0.7
@@ -139,7 +139,7 @@ func TestA2RepeatedVotesNeitherMakeNorBlockAQuorum(t *testing.T) {
 	}
 }
 
-func TestA3ForgedLockDoesNotStallTheChangeOfLeader(t *testing.T) {
+func TestForgedLockDoesNotStallTheChangeOfLeader(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 3}).boot()
 	liar := s.Nodes[2]
@@ -165,7 +165,7 @@ func TestA3ForgedLockDoesNotStallTheChangeOfLeader(t *testing.T) {
 }
 
 // It is not parallel, since it weighs the whole heap.
-func TestA5FloodsLeaveMemoryFlat(t *testing.T) {
+func TestFloodsLeaveMemoryFlat(t *testing.T) {
 	s := stage(t, Config{Seed: 5, Controllers: 4}).boot()
 	liar, victim := s.Nodes[0], s.Nodes[1]
 	liar.Faulty = true

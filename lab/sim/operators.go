@@ -7,7 +7,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cli/rescue"
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -85,7 +85,7 @@ func (op *Operators) draftRoster(p *plan.Plan, remove []*Node, add int) (roster 
 	}
 	for id := p.NextMember(); len(joiners) < add; id++ {
 		key := keys.FromSeed[keys.Controller](op.seed())
-		member := found.Member{Controller: found.Local(int(id))[id-1], Key: key.Public(), Incarnation: w.Rand.Uint64() | 1}
+		member := bootstrap.Member{Controller: bootstrap.Local(int(id))[id-1], Key: key.Public(), Incarnation: w.Rand.Uint64() | 1}
 		roster.Members = append(roster.Members, member.Wire(id))
 		n := w.addNode(cert.Signer{Cluster: p.Cluster(), ID: id, Key: key}, member.Incarnation)
 		n.trusted, joiners = w.Oracle.lineage, append(joiners, n)

@@ -12,7 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-func TestA9CommitsResumeAfterHoursWithoutAQuorum(t *testing.T) {
+func TestCommitsResumeAfterHoursWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 9, Controllers: 4}).boot()
 	s.Nodes[0].CutPower()
@@ -27,7 +27,7 @@ func TestA9CommitsResumeAfterHoursWithoutAQuorum(t *testing.T) {
 	s.save(time.Second)
 }
 
-func TestN1SplitsChangeNoLink(t *testing.T) {
+func TestSplitsChangeNoLink(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1}).boot()
 	stop := s.Load(200)
@@ -51,7 +51,7 @@ func TestN1SplitsChangeNoLink(t *testing.T) {
 	}
 }
 
-func TestD1RestartAtEachStepOfALeaderChange(t *testing.T) {
+func TestRestartAtEachStepOfALeaderChange(t *testing.T) {
 	t.Parallel()
 	for victim := 1; victim <= 5; victim++ {
 		for _, step := range []Kinds{Complaints, TermEnds, Handovers, Cuts, Prepares, Commits} {
@@ -74,7 +74,7 @@ func TestD1RestartAtEachStepOfALeaderChange(t *testing.T) {
 	}
 }
 
-func TestD2VoterForARivalFollowsTheOthers(t *testing.T) {
+func TestVoterForARivalFollowsTheOthers(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 2}).boot()
 	leader, victim, rival := s.Nodes[0], s.Nodes[3], new(pb.Cut)
@@ -102,7 +102,7 @@ func TestD2VoterForARivalFollowsTheOthers(t *testing.T) {
 	}
 }
 
-func TestD3EachDiskIsWipedAndRolledBackInTurn(t *testing.T) {
+func TestEachDiskIsWipedAndRolledBackInTurn(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 3}).boot()
 	s.Load(30)
@@ -123,7 +123,7 @@ func TestD3EachDiskIsWipedAndRolledBackInTurn(t *testing.T) {
 }
 
 // The request to rejoin may commit after the disk that made it is gone.
-func TestD3RollbackAtEachStepOfARejoin(t *testing.T) {
+func TestRollbackAtEachStepOfARejoin(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 3, Controllers: 4}).boot()
 	s.Load(30)
@@ -144,7 +144,7 @@ func TestD3RollbackAtEachStepOfARejoin(t *testing.T) {
 	}
 }
 
-func TestD4PowerFailsAtEveryWrite(t *testing.T) {
+func TestPowerFailsAtEveryWrite(t *testing.T) {
 	t.Parallel()
 	for write := range 30 {
 		for _, count := range []int{1, 4} {
@@ -167,7 +167,7 @@ func TestD4PowerFailsAtEveryWrite(t *testing.T) {
 	}
 }
 
-func TestD6CatchUpEndsDespiteTwoLiars(t *testing.T) {
+func TestCatchUpEndsDespiteTwoLiars(t *testing.T) {
 	t.Parallel()
 	for _, rate := range []int{1, 300} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
@@ -206,7 +206,7 @@ func TestD6CatchUpEndsDespiteTwoLiars(t *testing.T) {
 }
 
 // Blocks are held back for ever longer, so that they arrive at each step of a catch-up.
-func TestD7EachUpdateAppliesOnceWheneverCatchUpStarts(t *testing.T) {
+func TestEachUpdateAppliesOnceWheneverCatchUpStarts(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 7, Controllers: 4})
 	victim, height, caughtUp := s.Nodes[3], uint64(0), 0
@@ -230,7 +230,7 @@ func TestD7EachUpdateAppliesOnceWheneverCatchUpStarts(t *testing.T) {
 	}
 }
 
-func TestD8PausedControllerIsStaleUntilCurrent(t *testing.T) {
+func TestPausedControllerIsStaleUntilCurrent(t *testing.T) {
 	t.Parallel()
 	for _, i := range []int{0, 4} {
 		s := stage(t, Config{Seed: 8}).boot()

@@ -34,7 +34,7 @@ func describeView(v *view.View) string {
 	return text
 }
 
-func TestA11OneLogGivesTheSameRootsAndRoutesInSeparateProcesses(t *testing.T) {
+func TestOneLogGivesTheSameRootsAndRoutesInSeparateProcesses(t *testing.T) {
 	t.Parallel()
 	s := stage(t, replayConfig)
 	var log pb.CertifiedRun
@@ -67,7 +67,7 @@ func TestA11OneLogGivesTheSameRootsAndRoutesInSeparateProcesses(t *testing.T) {
 func TestReplayLog(t *testing.T) {
 	path := os.Getenv(logVariable)
 	if path == "" {
-		t.Skip("it runs as a child of the test of scenario A11")
+		t.Skip("it runs only as a child of another test")
 	}
 	check := func(err error) {
 		t.Helper()

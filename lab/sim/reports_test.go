@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-func TestA6RivalReportsBlameNobody(t *testing.T) {
+func TestRivalReportsBlameNobody(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 6}).boot()
 	complaints := s.sent(Complaints, nil)
@@ -31,7 +31,7 @@ func TestA6RivalReportsBlameNobody(t *testing.T) {
 	}
 }
 
-func TestA7CopiesFireNoTimer(t *testing.T) {
+func TestCopiesFireNoTimer(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 7}).boot()
 	alarms := s.sent(Complaints, nil)

@@ -14,7 +14,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
@@ -36,7 +36,7 @@ type Config struct {
 
 // World is a cluster, its switches, and all that lies between them.
 type World struct {
-	Cluster *found.Cluster
+	Cluster *bootstrap.Cluster
 	// Nodes[i] is founding member i+1. Twins and later members come after them.
 	Nodes    []*Node
 	Network  Network
@@ -64,7 +64,7 @@ func New(config Config) (*World, error) {
 	if config.Switches == 0 {
 		config.Switches = 6
 	}
-	cluster, err := found.New(viewtest.Ring(config.Switches, 1), found.Options{N: config.Controllers, Rate: config.Rate, Seed: config.Seed%16 + 1})
+	cluster, err := bootstrap.New(viewtest.Ring(config.Switches, 1), bootstrap.Options{N: config.Controllers, Rate: config.Rate, Seed: config.Seed%16 + 1})
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -36,7 +36,7 @@ func line(size int) *netfile.Network {
 	return n
 }
 
-func pardon(c *found.Cluster, base *plan.Plan, who string) *change.Proposal {
+func pardon(c *bootstrap.Cluster, base *plan.Plan, who string) *change.Proposal {
 	d := change.NewDraft(base)
 	d.Pardon(who)
 	p := must.Get(d.Finish(""))
@@ -84,7 +84,7 @@ func (c *cluster) Membership() client.Membership {
 }
 
 func TestApplyBelievesOnlyTheCertifiedPlan(t *testing.T) {
-	f := must.Get(found.New(line(3), found.Options{Seed: 1}))
+	f := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1}))
 	mine, rival := pardon(f, f.Plan, "c1"), pardon(f, f.Plan, "c2")
 	for title, test := range map[string]struct {
 		submit func(c *cluster, body []byte)
@@ -116,7 +116,7 @@ func TestApplyBelievesOnlyTheCertifiedPlan(t *testing.T) {
 
 func TestCommitWaitsUntilTheTrustFileListsTheNewRoster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := must.Get(found.New(line(3), found.Options{Seed: 1}))
+		f := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1}))
 		c := &cluster{plan: f.Plan, unfollowed: 5}
 		c.submit = c.commit
 		must.Get(change.Commit(t.Context(), c, f.Operators, func(d *change.Draft) { d.RemoveController("c2") }))
@@ -128,7 +128,7 @@ func TestCommitWaitsUntilTheTrustFileListsTheNewRoster(t *testing.T) {
 
 func TestOnCallChangeIsDraftedAgainAndClearsExpiredDrains(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := must.Get(found.New(line(3), found.Options{Seed: 1}))
+		f := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1}))
 		short := must.Get(change.Drain(f.Plan, time.UnixMicro(f.Plan.Founded()), netfile.Port{Switch: "s0"}, time.Minute, ""))
 		short.Change.SignOnCall(f.OnCall)
 		c := &cluster{plan: f.Plan}
@@ -181,7 +181,7 @@ func rows(n *netfile.Network) []string {
 func TestDraftReachesAnyNetwork(t *testing.T) {
 	for seed := range uint64(200) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		base, target := must.Get(found.New(randomNetwork(r), found.Options{Seed: 1, N: 4})).Plan, randomNetwork(r)
+		base, target := must.Get(bootstrap.New(randomNetwork(r), bootstrap.Options{Seed: 1, N: 4})).Plan, randomNetwork(r)
 		want, added := rows(target), map[string]keys.Public[keys.Switch]{}
 		for i, s := range target.Switches {
 			if _, known := base.Named(s.Name); !known {
@@ -190,14 +190,14 @@ func TestDraftReachesAnyNetwork(t *testing.T) {
 		}
 		d := change.NewDraft(base)
 		d.SetNetwork(target)
-		d.Add(found.Keys{Switches: added})
+		d.Add(bootstrap.Keys{Switches: added})
 		p := must.Get(change.ParseProposal(must.Get(d.Finish("")).Bytes()))
 		if got := rows(p.Next.Network()); !slices.Equal(got, want) {
 			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
 		}
 		again := change.NewDraft(p.Next)
 		again.SetNetwork(target)
-		again.Add(found.Keys{Switches: added})
+		again.Add(bootstrap.Keys{Switches: added})
 		if _, err := again.Finish(""); !errors.Is(err, change.ErrEmpty) {
 			t.Fatalf("seed %d: a second draft gave %v", seed, err)
 		}
@@ -205,7 +205,7 @@ func TestDraftReachesAnyNetwork(t *testing.T) {
 }
 
 func TestEffectOnALargeNetworkNamesEverySwitchCutOff(t *testing.T) {
-	d := change.NewDraft(must.Get(found.New(line(300), found.Options{Seed: 1})).Plan)
+	d := change.NewDraft(must.Get(bootstrap.New(line(300), bootstrap.Options{Seed: 1})).Plan)
 	d.Unwire(netfile.Port{Switch: "s1", Name: "r"})
 	e := must.Get(change.EffectOf(must.Get(d.Finish("")), time.Time{}))
 	if e.Complete || !slices.Equal(e.CutOff, []string{"s0", "s1"}) || e.Pairs.Lost == 0 || e.Pairs.Moved+e.Pairs.Gained > 0 {
@@ -217,7 +217,7 @@ func TestEffectOnALargeNetworkNamesEverySwitchCutOff(t *testing.T) {
 }
 
 func TestProposalWithAnAlteredPlanIsRefused(t *testing.T) {
-	f := must.Get(found.New(line(3), found.Options{Seed: 1}))
+	f := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1}))
 	var wire pb.PlanProposal
 	if err := wire.UnmarshalVT(pardon(f, f.Plan, "c1").Bytes()); err != nil {
 		t.Fatal(err)
@@ -231,7 +231,7 @@ func TestProposalWithAnAlteredPlanIsRefused(t *testing.T) {
 }
 
 func FuzzParseProposal(f *testing.F) {
-	c := must.Get(found.New(line(3), found.Options{Seed: 1, N: 4}))
+	c := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1, N: 4}))
 	valid := pardon(c, c.Plan, "c1")
 	f.Add(valid.Bytes())
 	f.Fuzz(func(t *testing.T, raw []byte) {

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -72,7 +72,7 @@ func (d *Draft) Finish(note string) (*Proposal, error) {
 
 // Add lists public keys: it adds controllers, operators, readers and on-call keys, and gives new
 // switches their first keys and others their next. Keys that the plan already lists are passed over.
-func (d *Draft) Add(set found.Keys) {
+func (d *Draft) Add(set bootstrap.Keys) {
 	maps.Copy(d.switchKeys, set.Switches)
 	for _, m := range set.Members {
 		d.addController(m)

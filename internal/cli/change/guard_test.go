@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cli/change"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -44,7 +44,7 @@ func TestADrainIsRefusedExactlyWhenTheRouterLosesRoutes(t *testing.T) {
 		n := randomNetwork(r)
 		n.Switches[r.IntN(5)].Role = netfile.Firewall
 		n.Policies = []netfile.Policy{{FromRegion: n.Switches[0].Region, ToRegion: n.Switches[1].Region, Via: netfile.Firewall}}
-		base := must.Get(found.New(n, found.Options{Seed: 1, N: 4})).Plan
+		base := must.Get(bootstrap.New(n, bootstrap.Options{Seed: 1, N: 4})).Plan
 		target, skipped := n.Links[r.IntN(len(n.Links))].Ends()[0], ""
 		if r.IntN(2) == 0 {
 			target.Name, skipped = "", target.Switch

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -25,7 +25,7 @@ func (d *Draft) RemoveController(name string) {
 }
 
 // MoveController gives a controller another site or other addresses. It keeps its key and data.
-func (d *Draft) MoveController(c found.Controller) {
+func (d *Draft) MoveController(c bootstrap.Controller) {
 	if m := d.member(c.Name); m != nil {
 		m.Site, m.PeerAddress, m.SwitchAddress, m.ApiAddress = c.Site, c.PeerAddress, c.SwitchAddress, c.APIAddress
 	}
@@ -43,7 +43,7 @@ func (d *Draft) member(name string) *pb.Member {
 	return d.roster.Members[i]
 }
 
-func (d *Draft) addController(add found.Member) {
+func (d *Draft) addController(add bootstrap.Member) {
 	id := d.base.NextMember()
 	for _, m := range d.roster.Members {
 		if bytes.Equal(m.Key, add.Key.Bytes()) {

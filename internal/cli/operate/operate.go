@@ -15,8 +15,8 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
@@ -143,17 +143,17 @@ func keyFlag(cmd *cobra.Command, usage string) *string {
 // placeSyntax is how a flag says where a controller is. It listens on PORT and the next two.
 const placeSyntax = "SITE=HOST[:PORT]"
 
-func parsePlace(name, text string) (found.Controller, error) {
+func parsePlace(name, text string) (bootstrap.Controller, error) {
 	site, address, ok := strings.Cut(text, "=")
 	if !ok {
-		return found.Controller{}, fmt.Errorf("%q is not %s", text, placeSyntax)
+		return bootstrap.Controller{}, fmt.Errorf("%q is not %s", text, placeSyntax)
 	}
-	host, port := strings.Trim(address, "[]"), found.DefaultPort
+	host, port := strings.Trim(address, "[]"), bootstrap.DefaultPort
 	if h, p, err := net.SplitHostPort(address); err == nil {
 		if port, err = strconv.Atoi(p); err != nil {
-			return found.Controller{}, fmt.Errorf("%q is not %s", text, placeSyntax)
+			return bootstrap.Controller{}, fmt.Errorf("%q is not %s", text, placeSyntax)
 		}
 		host = h
 	}
-	return found.At(name, site, host, port), nil
+	return bootstrap.At(name, site, host, port), nil
 }

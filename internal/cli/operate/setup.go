@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/card"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -69,7 +69,7 @@ ROLE is controller, oncall, operator, reader or switch.`,
 }
 
 type founding struct {
-	found.Options
+	bootstrap.Options
 	places, cards []string
 }
 
@@ -129,7 +129,7 @@ func (f *founding) trial(network *netfile.Network, dir string) (p *plan.Plan, ne
 	if f.N == 0 || f.Operators == 0 {
 		return nil, "", errors.New("a cluster needs controllers and operators")
 	}
-	c, err := found.New(network, f.Options)
+	c, err := bootstrap.New(network, f.Options)
 	if err != nil {
 		return nil, "", err
 	}
@@ -137,12 +137,12 @@ func (f *founding) trial(network *netfile.Network, dir string) (p *plan.Plan, ne
 }
 
 func (f *founding) fromCards(network *netfile.Network, dir string) (p *plan.Plan, next string, err error) {
-	spec := found.Spec{Network: network, Threshold: f.Threshold, Latency: f.Latency, Rate: f.Rate, Founded: time.Now()}
+	spec := bootstrap.Spec{Network: network, Threshold: f.Threshold, Latency: f.Latency, Rate: f.Rate, Founded: time.Now()}
 	_, _ = rand.Read(spec.Nonce[:]) // It never fails.
 	if spec.Keys, err = card.Read(f.cards...); err != nil {
 		return nil, "", err
 	}
-	g, err := found.Draft(spec)
+	g, err := bootstrap.Draft(spec)
 	if err != nil {
 		return nil, "", err
 	}

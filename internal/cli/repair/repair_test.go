@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
@@ -111,7 +111,7 @@ func TestAnOperatorSignsOneOrderForAnEpoch(t *testing.T) {
 		expect(t, "recover seal "+name+" "+name+".sealed --for "+must.Get(readName("r")), "memory   whole")
 	}
 	must.Pass(t, os.CopyFS("rival", os.DirFS("r")))
-	must.Get(install.NewController("c8", found.At("c8", "dc4", "127.0.0.1", 9000)))
+	must.Get(install.NewController("c8", bootstrap.At("c8", "dc4", "127.0.0.1", 9000)))
 	const evidence = " c4.sealed c5.sealed c6.sealed c7.sealed --remove c1,c2,c3"
 	expect(t, "recover draft r"+evidence, "Not ready")
 	expect(t, "recover draft rival"+evidence+" --add c8", "Not ready")
@@ -154,7 +154,7 @@ func TestRecoverFromTheLossOfASite(t *testing.T) {
 	expect(t, "recover unseal c3", "!abandoned")
 	expect(t, "recover unseal c3 --abandon", "may vote again")
 	expect(t, "recover draft r c3.sealed c4.bak c5.bak c6.bak c7.bak --remove c1,c2,c3", "!only 0 of the controllers were sealed")
-	_, err = install.NewController("c8", found.At("c8", "dc4", "127.0.0.1", 9000))
+	_, err = install.NewController("c8", bootstrap.At("c8", "dc4", "127.0.0.1", 9000))
 	must.Pass(t, err)
 
 	const draft = "recover draft r c4.sealed c5.sealed c6.sealed c7.sealed"

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -33,7 +33,7 @@ func audit(t *testing.T, flows ...string) (findings []string, coverage trace.Cov
 	for _, far := range []string{"w", "fw", "e", "dark"} {
 		network.Links = append(network.Links, netfile.Link{A: "hub", APort: far, B: far, BPort: "hub", Cost: 1})
 	}
-	cluster, err := found.New(network, found.Options{Seed: 1})
+	cluster, err := bootstrap.New(network, bootstrap.Options{Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}

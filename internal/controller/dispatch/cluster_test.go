@@ -154,7 +154,7 @@ func newNetwork(t *testing.T) (n *network, stops []func() error) {
 	return n, stops
 }
 
-func TestN10RulesOutlastAgentsAndReturnToSwitches(t *testing.T) {
+func TestRulesOutlastAgentsAndReturnToSwitches(t *testing.T) {
 	const carried = "w1 w2 fw e1: delivered"
 	n, stops := newNetwork(t)
 	fw := n.devices["fw"]

@@ -112,7 +112,7 @@ func TestEditedAndRemovedServicesLeaveNothingBehind(t *testing.T) {
 	}
 }
 
-func TestN10RulesReturnAfterASwitchRestarts(t *testing.T) {
+func TestRulesReturnAfterASwitchRestarts(t *testing.T) {
 	for _, name := range []string{"w", "hub", "fw", "e"} {
 		w := spur(t)
 		w.Commit(w.S[w.id(name)].Boot())
@@ -125,7 +125,7 @@ func TestN10RulesReturnAfterASwitchRestarts(t *testing.T) {
 	}
 }
 
-func TestN11ARuleDoesNotFollowItsPortToAnotherLink(t *testing.T) {
+func TestARuleDoesNotFollowItsPortToAnotherLink(t *testing.T) {
 	w := spur(t)
 	hub, e := uint32(w.id("hub")), uint32(w.id("e"))
 	w.Commit(w.Change(&pb.PlanEdit{

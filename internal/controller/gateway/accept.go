@@ -50,15 +50,15 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	defer cancel()
 	running.Go(func() { g.sweepUntil(ctx) })
 	running.Go(func() { g.raiseAlarms(ctx) })
-	watches := make([]*watch, g.crew.size)
-	for i := range watches {
+	loops := make([]*pollLoop, g.crew.size)
+	for i := range loops {
 		p, err := newPoller()
 		if err != nil {
 			return fmt.Errorf("watching switches' connections: %w", err)
 		}
 		defer p.close()
-		watches[i] = &watch{poller: p, running: &running, sessions: map[uint64]*session{}}
-		running.Go(func() { watches[i].run(nil) })
+		loops[i] = &pollLoop{poller: p, running: &running, sessions: map[uint64]*session{}}
+		running.Go(func() { loops[i].run(nil) })
 	}
 
 	config := transport.NewIdentity(g.config.Key).Server(func(key transport.Key) error {
@@ -69,7 +69,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	})
 	running.Go(func() {
 		d.admit(&g.gate, func(c caller) {
-			g.begin(ctx, c, config, watches[rand.N(len(watches))], d.lobby.seat(c.conn), func() { d.open.Add(-1) })
+			g.begin(ctx, c, config, loops[rand.N(len(loops))], d.lobby.seat(c.conn), func() { d.open.Add(-1) })
 		})
 	})
 	pace, warn := rate.NewLimiter(acceptRate, acceptRate/100), rate.Sometimes{Interval: time.Minute}
@@ -87,11 +87,11 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 }
 
 // begin starts a connection's session. It calls shaken when the handshake is over, and ended when the session is.
-func (g *Gateway) begin(ctx context.Context, c caller, config *tls.Config, w *watch, shaken, ended func()) {
+func (g *Gateway) begin(ctx context.Context, c caller, config *tls.Config, w *pollLoop, shaken, ended func()) {
 	raw := c.conn
 	transport.LimitBackoff(raw, backoffLimit)
 	in := &inlet{Eager: transport.Eager{Conn: raw}, hello: c.hello}
-	s := &session{gateway: g, in: in, watch: w}
+	s := &session{gateway: g, in: in, pollLoop: w}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	w.running.Add(1)
 	context.AfterFunc(s.ctx, func() {

@@ -7,15 +7,15 @@ import (
 )
 
 // leastRoom carries the promised rate even if every commit takes as long as is promised.
-const leastRoom = laneRoom / 8
+const leastRoom = classRoom / 8
 
-// congestionWindow sizes the express lane. A burst should go in whole, but in a lasting overload the queue
+// congestionWindow sizes the express class. A burst should go in whole, but in a lasting overload the queue
 // belongs at the gate, where link-downs can overtake, and not in the log's pipeline, where they cannot.
 //
 // As CoDel does, it tells the two apart by the quickest report of an interval: only a standing queue makes
 // that one slow, and reports that never commit have no say. The zero value is wide open.
 type congestionWindow struct {
-	// closed is how much of laneRoom is withheld.
+	// closed is how much of classRoom is withheld.
 	closed evidence.Work
 	// quickest is of the interval that began at since, or 0 if nothing has committed in it.
 	quickest time.Duration
@@ -23,7 +23,7 @@ type congestionWindow struct {
 	surge    bool
 }
 
-func (w *congestionWindow) size() evidence.Work { return laneRoom - w.closed }
+func (w *congestionWindow) size() evidence.Work { return classRoom - w.closed }
 
 // took notes the time from a report's admission until its commit.
 func (w *congestionWindow) took(d time.Duration) {
@@ -32,14 +32,14 @@ func (w *congestionWindow) took(d time.Duration) {
 	}
 }
 
-// adjust ends the interval if it is time. A lane that is half empty is not what makes commits slow, except
+// adjust ends the interval if it is time. A class that is half empty is not what makes commits slow, except
 // in a surge: the homes then share one queue, to which each may have added only a little.
 func (w *congestionWindow) adjust(now time.Time, used evidence.Work, promise time.Duration) {
 	target := promise / 4
 	if now.Sub(w.since) < target {
 		return
 	}
-	size := min(w.size()*9/8, laneRoom)
+	size := min(w.size()*9/8, classRoom)
 	switch {
 	case w.quickest <= target:
 	case w.surge:
@@ -47,5 +47,5 @@ func (w *congestionWindow) adjust(now time.Time, used evidence.Work, promise tim
 	case used > w.size()/2:
 		size = max(w.size()*3/4, leastRoom)
 	}
-	w.closed, w.quickest, w.since = laneRoom-size, 0, now
+	w.closed, w.quickest, w.since = classRoom-size, 0, now
 }

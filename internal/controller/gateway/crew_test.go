@@ -8,7 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
@@ -30,7 +30,7 @@ func (j *jammed) Write(p []byte) (int, error) {
 }
 
 func TestBlockedSwitchesCannotUseUpTheCrew(t *testing.T) {
-	cluster, err := found.New(&netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Core}}}, found.Options{})
+	cluster, err := bootstrap.New(&netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Core}}}, bootstrap.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

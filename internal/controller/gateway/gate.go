@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// laneRoom is the most uncommitted work that each of the gate's two lanes lets in. Together they fill
+	// classRoom is the most uncommitted work that each of the gate's two classes lets in. Together they fill
 	// the room that a controller keeps for its own switches, so that it seldom has to refuse.
-	laneRoom = 4 * evidence.MaxBlockWork
+	classRoom = 4 * evidence.MaxBlockWork
 	// expressWork is the most work of a small report: a few changes, not a table.
 	expressWork evidence.Work = 128
 	// switchRoom bounds what one switch is charged, so that its reports, which may never commit,
 	// cannot shut the gate. The controller itself refuses more than this from one switch.
-	switchRoom = laneRoom / 4
+	switchRoom = classRoom / 4
 	// maxHeld bounds the small reports that wait, of all switches together.
 	maxHeld = 1 << 16
 	// One turn in otherTurn goes to a less pressing small report, so that none starves.
@@ -35,11 +35,11 @@ const (
 // gate is the home's backpressure: it lets reports in as fast as earlier ones commit, and has the others
 // wait. Refusing them instead would have thousands of switches send the same reports over and over.
 //
-// Small reports wait decoded, and link-downs go first, and copies of what another home has last. Large ones have a lane of their own, where they
+// Small reports wait decoded, and link-downs go first, and copies of what another home has last. Large ones have a class of their own, where they
 // wait undecoded, one for each connection, with the rest behind them in the socket.
 type gate struct {
 	mu sync.Mutex
-	// express and slow are the work that is in each lane, and room what the express lane may now take.
+	// express and slow are the work that is in each class, and room what the express class may now take.
 	express, slow evidence.Work
 	room          congestionWindow
 	// queues lists the switches that hold small reports. An entry may be left over from an earlier wait.
@@ -189,7 +189,7 @@ func (g *gate) apply(sw ident.Switch, t ticket) *applicant {
 	defer g.mu.Unlock()
 	switch {
 	case g.account(sw).has(t.at):
-	case len(g.large) == 0 && g.slow < laneRoom:
+	case len(g.large) == 0 && g.slow < classRoom:
 		g.issue(sw, t)
 	default:
 		a := &applicant{sw, t, make(chan struct{})}
@@ -199,7 +199,7 @@ func (g *gate) apply(sw ident.Switch, t ticket) *applicant {
 	return nil
 }
 
-func (g *gate) laneOf(t ticket) *evidence.Work {
+func (g *gate) classOf(t ticket) *evidence.Work {
 	if t.work <= expressWork {
 		return &g.express
 	}
@@ -214,7 +214,7 @@ func (g *gate) issue(sw ident.Switch, t ticket) {
 	if total > switchRoom || len(a.tickets) == maxAwaited {
 		return
 	}
-	*g.laneOf(t) += t.work
+	*g.classOf(t) += t.work
 	if a.tickets = append(a.tickets, t); !a.charged {
 		a.charged, g.charged = true, append(g.charged, sw)
 	}
@@ -225,7 +225,7 @@ func (g *gate) redeem(a *account, spent func(ticket) bool) {
 		if !spent(t) {
 			return false
 		}
-		*g.laneOf(t) -= t.work
+		*g.classOf(t) -= t.work
 		return true
 	})
 }
@@ -264,7 +264,7 @@ func (g *gate) committed(now time.Time, position func(ident.Switch) evidence.Pos
 		}
 		g.release(a)
 	}
-	for len(g.large) > 0 && g.slow < laneRoom {
+	for len(g.large) > 0 && g.slow < classRoom {
 		a := g.large[0]
 		if a.at.Compare(position(a.sw)) > 0 {
 			g.issue(a.sw, ticket{a.at, a.work, now, a.copy})
@@ -336,7 +336,7 @@ func (g *gate) load(now time.Time) (l load) {
 	return l
 }
 
-// sweep forgets old tickets, and sizes the express lane. If the controller stays stale it lets large reports
+// sweep forgets old tickets, and sizes the express class. If the controller stays stale it lets large reports
 // go to be refused, and returns the small ones.
 func (g *gate) sweep(now time.Time, fresh bool, promise time.Duration) (refused []heldReport) {
 	g.mu.Lock()

@@ -29,7 +29,7 @@ func small(sw ident.Switch, seq uint64, linkDown bool) heldReport {
 func fullGate(t *testing.T) (g *gate, queued []*applicant) {
 	g = new(gate)
 	for sw := range ident.Switch(11) {
-		if a := g.apply(sw, ticket{first, laneRoom / 8, start, false}); a != nil {
+		if a := g.apply(sw, ticket{first, classRoom / 8, start, false}); a != nil {
 			queued = append(queued, a)
 		}
 	}
@@ -41,7 +41,7 @@ func fullGate(t *testing.T) (g *gate, queued []*applicant) {
 
 // fillExpress lets in one small report from each of the switches from 1000 on, until there is no room.
 func fillExpress(g *gate) {
-	for sw := range ident.Switch(laneRoom / expressWork) {
+	for sw := range ident.Switch(classRoom / expressWork) {
 		g.offer(start, small(1000+sw, 0, false))
 	}
 }
@@ -74,7 +74,7 @@ func commit(g *gate, switches ...ident.Switch) (in []ident.Switch) {
 
 func TestGateLetsReportsInAsOthersCommit(t *testing.T) {
 	g, queued := fullGate(t)
-	if g.offer(start, small(20, 0, false)) != admitted || g.apply(0, ticket{first, laneRoom / 8, start, false}) != nil {
+	if g.offer(start, small(20, 0, false)) != admitted || g.apply(0, ticket{first, classRoom / 8, start, false}) != nil {
 		t.Error("a small report, or a copy of one that is in, has to queue")
 	}
 	// Switch 8's report has committed through another home, and needs no room.
@@ -90,8 +90,8 @@ func TestGateIsNotHeldShutByReportsThatNeverCommit(t *testing.T) {
 		t.Errorf("%d were called", called(queued))
 	}
 	for seq := range uint64(1000) {
-		if g.apply(0, ticket{evidence.Position{Boot: 9, Seq: seq}, laneRoom / 32, start, false}) != nil || g.offer(start, small(1, seq, true)) != admitted {
-			t.Fatal("one switch has filled a lane")
+		if g.apply(0, ticket{evidence.Position{Boot: 9, Seq: seq}, classRoom / 32, start, false}) != nil || g.offer(start, small(1, seq, true)) != admitted {
+			t.Fatal("one switch has filled a class")
 		}
 	}
 }
@@ -210,17 +210,17 @@ func standingQueue(g *gate, work evidence.Work) evidence.Work {
 }
 
 func TestCopiesDoNotHideAStandingQueue(t *testing.T) {
-	if room := standingQueue(new(gate), expressWork); room == laneRoom {
+	if room := standingQueue(new(gate), expressWork); room == classRoom {
 		t.Error("the gate is still wide open")
 	}
 }
 
 func TestAHomeThatAddsLittleToAStandingQueueHoldsBackOnlyInASurge(t *testing.T) {
-	if room := standingQueue(new(gate), expressWork/4); room != laneRoom {
+	if room := standingQueue(new(gate), expressWork/4); room != classRoom {
 		t.Errorf("with no surge the room is %d", room)
 	}
 	g := new(gate)
-	if g.setSurge(true); standingQueue(g, expressWork/4) > laneRoom/4 {
+	if g.setSurge(true); standingQueue(g, expressWork/4) > classRoom/4 {
 		t.Errorf("in a surge the room is %d", g.room.size())
 	}
 }

@@ -103,7 +103,7 @@ func (r *round) advance(now time.Time, do func(*session)) {
 	}
 }
 
-// client is one switch. It outlives its connections, so that a new one brings no new allowance.
+// client is one switch. It outlives its connections, so that a new one brings no new tokens.
 type client struct {
 	// sessions is oldest first. It is replaced, never changed.
 	sessions []*session

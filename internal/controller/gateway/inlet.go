@@ -32,14 +32,14 @@ type inlet struct {
 	session *session
 	// hello is what was read before the handshake began.
 	hello []byte
-	// socket is nil if the connection cannot be watched, and shell if it is the socket itself.
+	// socket is nil if the connection cannot be polled, and shell if it is the socket itself.
 	socket syscall.RawConn
 	shell  Shell
 	tryReader
-	// relieve is set while the reader is a watch's goroutine.
+	// relieve is set while the reader is a poll loop's goroutine.
 	relieve func(*session)
 	// between says that no byte of the next frame has been read, and spent that this turn has had its
-	// one read of the socket, which is what keeps a watch fair.
+	// one read of the socket, which is what keeps a poll loop fair.
 	between, spent bool
 }
 

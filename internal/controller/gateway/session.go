@@ -34,13 +34,13 @@ const (
 
 // session is one connection of a switch.
 type session struct {
-	gateway *Gateway
-	conn    *tls.Conn
-	frames  transport.FrameReader
-	in      *inlet
-	watch   *watch
-	// watchID is guarded by the watch.
-	watchID uint64
+	gateway  *Gateway
+	conn     *tls.Conn
+	frames   transport.FrameReader
+	in       *inlet
+	pollLoop *pollLoop
+	// pollID is guarded by the poll loop.
+	pollID uint64
 	// listed is guarded by the gateway.
 	listed  bool
 	sw      ident.Switch
@@ -82,13 +82,13 @@ func (s *session) close() {
 	_ = s.in.Close() // TLS's farewell could block.
 }
 
-// read takes messages until the connection ends, the switch sends bad input, or a watch takes over.
+// read takes messages until the connection ends, the switch sends bad input, or a poll loop takes over.
 func (s *session) read() {
 	for s.in.spent = false; ; {
 		s.in.between = true
 		frame, err := s.frames.Read(s, receipt.MaxSwitchMessage)
 		if errors.Is(err, errIdle) {
-			if s.in.relieve != nil || s.watch.take(s) {
+			if s.in.relieve != nil || s.pollLoop.take(s) {
 				return
 			}
 			s.in.socket = nil
@@ -120,7 +120,7 @@ func (s *session) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// charge waits until the switch's allowance covers some work. It returns false if the session ends first.
+// charge waits until the switch's token bucket covers some work. It returns false if the session ends first.
 func (s *session) charge(work evidence.Work) bool {
 	if s.limiter.AllowN(time.Now(), int(work)) {
 		return s.ctx.Err() == nil

@@ -64,8 +64,8 @@ func (m *Mesh) admit(handshake context.Context, conn *tls.Conn) {
 	if p == nil {
 		return
 	}
-	lane := Lane(slices.Index(protocols[:], state.NegotiatedProtocol))
-	if lane < 0 {
+	channel := Channel(slices.Index(protocols[:], state.NegotiatedProtocol))
+	if channel < 0 {
 		m.config.Offence(p.name, fmt.Errorf("it does not speak %s", protocols[Normal]))
 		return
 	}
@@ -74,14 +74,14 @@ func (m *Mesh) admit(handshake context.Context, conn *tls.Conn) {
 	}
 	ctx, stop := context.WithCancel(p.ctx)
 	defer stop()
-	p.in[lane].attach(stop)
+	p.in[channel].attach(stop)
 	defer closeWith(ctx, conn.NetConn())()
 	m.tasks.Go(func() { beat(ctx, conn) })
-	if err := m.read(ctx, conn, p, lane); errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize) || errors.Is(err, errFlood) {
+	if err := m.read(ctx, conn, p, channel); errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize) || errors.Is(err, errFlood) {
 		p.ban.impose(time.Now(), 0)
 		m.config.Offence(p.name, err)
-	} else if lane == Normal && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)) {
-		p.in[lane].hangUp()
+	} else if channel == Normal && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)) {
+		p.in[channel].hangUp()
 		m.config.Arrived()
 	}
 }
@@ -97,9 +97,9 @@ func chosen(ctx context.Context, conn *tls.Conn) bool {
 	return err == nil
 }
 
-func (m *Mesh) read(ctx context.Context, conn *tls.Conn, p *peer, lane Lane) error {
-	in := p.in[lane]
-	// A peer that is in debt cannot get round its allowance by calling again.
+func (m *Mesh) read(ctx context.Context, conn *tls.Conn, p *peer, channel Channel) error {
+	in := p.in[channel]
+	// A peer that is in debt cannot get round its token bucket by calling again.
 	if err := in.limiter.WaitN(ctx, messageCharge); err != nil {
 		return err
 	}
@@ -113,10 +113,10 @@ func (m *Mesh) read(ctx context.Context, conn *tls.Conn, p *peer, lane Lane) err
 			return err
 		}
 		p.received.Add(uint64(transport.FrameHeaderSize + len(frame)))
-		if now := time.Now(); in.strained(now) && !p.invited(now, lane) {
+		if now := time.Now(); in.strained(now) && !p.invited(now, channel) {
 			return errFlood
 		}
-		if err := in.put(ctx, frame, lane); err != nil {
+		if err := in.put(ctx, frame, channel); err != nil {
 			return err
 		}
 		// Messages that came together share a turn.

@@ -24,9 +24,9 @@ var peerMessage = new(pb.PeerMessage).ProtoReflect().Descriptor()
 
 // decode copies what it takes from a frame, since a small part that is kept would hold on to all of it. The exception is
 // a long batch, which is kept whole.
-func decode(frame []byte, lane Lane) (*pb.PeerMessage, error) {
+func decode(frame []byte, channel Channel) (*pb.PeerMessage, error) {
 	message := new(pb.PeerMessage)
-	if lane == Bulk && len(frame) <= maxShared {
+	if channel == Bulk && len(frame) <= maxShared {
 		if message.UnmarshalVTUnsafe(frame) == nil && entriesFill(message.GetLane().GetBatch().GetBatch(), frame) {
 			return message, nil
 		}

@@ -36,14 +36,14 @@ const noApplicationProtocol tls.AlertError = 120
 
 var heartbeat = []byte{0}
 
-// maintain keeps one lane to a peer connected. A silent connection stays in use until its
+// maintain keeps one channel to a peer connected. A silent connection stays in use until its
 // replacement is up, so a false alarm loses nothing.
-func (m *Mesh) maintain(p *peer, lane Lane) {
-	out := p.out[lane]
+func (m *Mesh) maintain(p *peer, channel Channel) {
+	out := p.out[channel]
 	retire := func() {}
 	for {
 		began := time.Now()
-		conn := m.connect(p, lane)
+		conn := m.connect(p, channel)
 		retire()
 		if conn == nil {
 			return
@@ -84,11 +84,11 @@ func listen(conn *tls.Conn) error {
 }
 
 // connect returns the first connection that the peer admits, or nil once the peer is dropped.
-func (m *Mesh) connect(p *peer, lane Lane) *tls.Conn {
+func (m *Mesh) connect(p *peer, channel Channel) *tls.Conn {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	answered, connected, failed := make(chan struct{}), make(chan *tls.Conn), make(chan error)
-	next, began, logged := time.NewTimer(0), time.Now(), lane != Normal
+	next, began, logged := time.NewTimer(0), time.Now(), channel != Normal
 	defer next.Stop()
 	for {
 		select {
@@ -96,11 +96,11 @@ func (m *Mesh) connect(p *peer, lane Lane) *tls.Conn {
 			return nil
 		case <-next.C:
 			next.Reset(attemptEvery)
-			m.tasks.Go(func() { m.attempt(ctx, p, lane, answered, connected, failed) })
+			m.tasks.Go(func() { m.attempt(ctx, p, channel, answered, connected, failed) })
 		case <-answered:
 			next.Reset(answeredPause)
 		case conn := <-connected:
-			if logged && lane == Normal {
+			if logged && channel == Normal {
 				m.config.Log.Info("reached a peer again", "peer", p.name)
 			}
 			return conn
@@ -114,8 +114,8 @@ func (m *Mesh) connect(p *peer, lane Lane) *tls.Conn {
 	}
 }
 
-func (m *Mesh) attempt(ctx context.Context, p *peer, lane Lane, answered chan<- struct{}, connected chan<- *tls.Conn, failed chan<- error) {
-	conn, err := m.dial(ctx, p, lane, answered)
+func (m *Mesh) attempt(ctx context.Context, p *peer, channel Channel, answered chan<- struct{}, connected chan<- *tls.Conn, failed chan<- error) {
+	conn, err := m.dial(ctx, p, channel, answered)
 	p.mismatched.Store(errors.Is(err, ErrProtocol))
 	if err != nil {
 		offer(ctx, failed, err)
@@ -135,7 +135,7 @@ func offer[T any](ctx context.Context, to chan<- T, value T) bool {
 }
 
 // dial returns once the first heartbeat shows that the peer has admitted us.
-func (m *Mesh) dial(ctx context.Context, p *peer, lane Lane, answered chan<- struct{}) (*tls.Conn, error) {
+func (m *Mesh) dial(ctx context.Context, p *peer, channel Channel, answered chan<- struct{}) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
 	defer cancel()
 	raw, err := m.config.Dial(ctx, p.address)
@@ -145,7 +145,7 @@ func (m *Mesh) dial(ctx context.Context, p *peer, lane Lane, answered chan<- str
 	offer(ctx, answered, struct{}{})
 	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	config := m.config.Identity.Client(p.key)
-	config.NextProtos = []string{protocols[lane]}
+	config.NextProtos = []string{protocols[channel]}
 	conn := tls.Client(&transport.Eager{Conn: raw}, config)
 	_, err = conn.Read(make([]byte, 1))
 	if !keep() {

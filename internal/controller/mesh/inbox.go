@@ -12,13 +12,13 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// The allowance of one lane of one peer, in bytes of decoded memory. An honest leader at ten times
+// The token bucket of one channel of one peer, in bytes of decoded memory. An honest leader at ten times
 // the promised rate sends about 2,000 messages and 15 MB a second.
 const (
-	allowance     = 96 << 20 // a second
-	burst         = allowance / 2
-	messageCharge = allowance / 10000
-	// A peer that has used all its allowance for this long is flooding. An honest backlog is bounded
+	refillRate    = 96 << 20 // a second
+	burst         = refillRate / 2
+	messageCharge = refillRate / 10000
+	// A peer that has used all its tokens for this long is flooding. An honest backlog is bounded
 	// by maxQueued, and clears sooner.
 	maxStrain = time.Second
 
@@ -37,7 +37,7 @@ type received struct {
 	weight  int
 }
 
-// inbox holds the messages from one lane of one peer. When it is full the readers stop, and TCP
+// inbox holds the messages from one channel of one peer. When it is full the readers stop, and TCP
 // pushes back on the peer.
 type inbox struct {
 	queue   chan received
@@ -46,7 +46,7 @@ type inbox struct {
 
 	mu                        sync.Mutex
 	stopCurrent, stopPrevious context.CancelFunc
-	// eased is when a message last left some allowance to spare.
+	// eased is when a message last left some tokens to spare.
 	eased time.Time
 }
 
@@ -54,7 +54,7 @@ func newInbox() *inbox {
 	return &inbox{
 		queue:        make(chan received, queuedMessages),
 		memory:       semaphore.NewWeighted(maxWeight),
-		limiter:      rate.NewLimiter(allowance, burst),
+		limiter:      rate.NewLimiter(refillRate, burst),
 		stopCurrent:  func() {},
 		stopPrevious: func() {},
 	}
@@ -70,7 +70,7 @@ func (in *inbox) attach(stop context.CancelFunc) {
 	time.AfterFunc(handoverGrace, in.stopPrevious)
 }
 
-// strained reports whether the peer has used all its allowance for maxStrain. Call it for each message.
+// strained reports whether the peer has used all its tokens for maxStrain. Call it for each message.
 func (in *inbox) strained(now time.Time) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -80,8 +80,8 @@ func (in *inbox) strained(now time.Time) bool {
 	return now.Sub(in.eased) > maxStrain
 }
 
-// put decodes and queues a frame, waiting first until the peer's allowance and queue have room.
-func (in *inbox) put(ctx context.Context, frame []byte, lane Lane) error {
+// put decodes and queues a frame, waiting first until the peer's token bucket and queue have room.
+func (in *inbox) put(ctx context.Context, frame []byte, channel Channel) error {
 	weight, err := weigh(frame)
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func (in *inbox) put(ctx context.Context, frame []byte, lane Lane) error {
 	if err := in.memory.Acquire(ctx, int64(weight)); err != nil {
 		return err
 	}
-	message, err := decode(frame, lane)
+	message, err := decode(frame, channel)
 	if err == nil {
 		select {
 		case in.queue <- received{message, weight}:

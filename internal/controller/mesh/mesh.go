@@ -1,6 +1,6 @@
 // Package mesh connects a controller to its peers.
 //
-// A controller dials each peer once for each lane, and sends only on the connections that it
+// A controller dials each peer once for each channel, and sends only on the connections that it
 // dialled. Sending never blocks, and may lose messages. Each peer's input is bounded in size and
 // rate and has its own queue, so a peer that floods slows only itself. One that offends is not read
 // at all for a while.
@@ -21,18 +21,18 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Lane is one of the connections to a peer.
-type Lane int
+// Channel is one of the connections to a peer.
+type Channel int
 
-// The lanes. Nothing on Bulk delays anything on Normal.
+// The channels. Nothing on Bulk delays anything on Normal.
 const (
-	Normal Lane = iota
+	Normal Channel = iota
 	Bulk
-	lanes
+	channels
 )
 
-// protocols names the lanes in the TLS handshake. The number is the version of the peer protocol.
-var protocols = [lanes]string{"cairn-peer/2", "cairn-bulk/2"}
+// protocols names the channels in the TLS handshake. The number is the version of the peer protocol.
+var protocols = [channels]string{"cairn-peer/2", "cairn-bulk/2"}
 
 // Config is what a mesh needs.
 type Config struct {
@@ -62,8 +62,8 @@ type peer struct {
 	// ctx ends when the peer leaves the roster.
 	ctx  context.Context
 	drop context.CancelFunc
-	out  [lanes]*outbox
-	in   [lanes]*inbox
+	out  [channels]*outbox
+	in   [channels]*inbox
 	ban  ban
 	// asked is when the peer was last sent a catch-up request.
 	asked atomic.Pointer[time.Time]
@@ -74,13 +74,13 @@ type peer struct {
 	received, dropped atomic.Uint64
 }
 
-// invitation is how long after a catch-up request a peer may use all of the Bulk lane's allowance.
+// invitation is how long after a catch-up request a peer may empty the Bulk channel's token bucket.
 const invitation = 10 * time.Second
 
-// invited reports whether the peer has been asked for as much as it can send on a lane.
-func (p *peer) invited(now time.Time, lane Lane) bool {
+// invited reports whether the peer has been asked for as much as it can send on a channel.
+func (p *peer) invited(now time.Time, channel Channel) bool {
 	asked := p.asked.Load()
-	return lane == Bulk && asked != nil && now.Sub(*asked) < invitation
+	return channel == Bulk && asked != nil && now.Sub(*asked) < invitation
 }
 
 // New starts dialling the members of a roster.
@@ -124,9 +124,9 @@ func (m *Mesh) SetRoster(roster *cert.Roster) {
 func (m *Mesh) addPeer(member cert.Member) *peer {
 	p := &peer{id: member.ID, name: member.Name, address: member.PeerAddress, key: member.Key.Public().Array()}
 	p.ctx, p.drop = context.WithCancel(m.ctx)
-	for lane := range lanes {
-		p.out[lane], p.in[lane] = newOutbox(), newInbox()
-		m.tasks.Go(func() { m.maintain(p, lane) })
+	for channel := range channels {
+		p.out[channel], p.in[channel] = newOutbox(), newInbox()
+		m.tasks.Go(func() { m.maintain(p, channel) })
 	}
 	return p
 }
@@ -148,11 +148,11 @@ func (m *Mesh) withKey(key transport.Key) *peer {
 }
 
 // Send queues a message for some peers, encoding it once. Call Flush after the last one.
-func (m *Mesh) Send(now time.Time, to []ident.Member, lane Lane, message *pb.PeerMessage) {
+func (m *Mesh) Send(now time.Time, to []ident.Member, channel Channel, message *pb.PeerMessage) {
 	frame := transport.AppendMessage(nil, message)
 	for _, id := range to {
 		if p := m.withID(id); p != nil {
-			p.dropped.Add(p.out[lane].push(now, frame))
+			p.dropped.Add(p.out[channel].push(now, frame))
 			if message.GetCatchupRequest() != nil {
 				p.asked.Store(new(now))
 			}
@@ -178,9 +178,9 @@ func (m *Mesh) Waiting() bool {
 // A nil message says that the peer has closed its connection. One goroutine at a time may call it.
 func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) int {
 	total := 0
-	for lane := range lanes {
+	for channel := range channels {
 		for _, p := range *m.peers.Load() {
-			total += p.in[lane].drain(func(message *pb.PeerMessage) { receive(p.id, message) })
+			total += p.in[channel].drain(func(message *pb.PeerMessage) { receive(p.id, message) })
 		}
 	}
 	return total

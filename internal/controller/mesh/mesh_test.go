@@ -68,8 +68,8 @@ func ping(nonce uint64) *pb.PeerMessage {
 	return &pb.PeerMessage{Kind: &pb.PeerMessage_Ping{Ping: &pb.Ping{Nonce: nonce}}}
 }
 
-func (n *node) send(to ident.Member, lane Lane, message *pb.PeerMessage) {
-	n.Send(time.Now(), []ident.Member{to}, lane, message)
+func (n *node) send(to ident.Member, channel Channel, message *pb.PeerMessage) {
+	n.Send(time.Now(), []ident.Member{to}, channel, message)
 	n.Flush()
 }
 
@@ -148,7 +148,7 @@ func TestAPeersEndFollowsItsLastMessage(t *testing.T) {
 	}
 }
 
-func TestA5AFloodFillsOnlyItsOwnQueue(t *testing.T) {
+func TestAFloodFillsOnlyItsOwnQueue(t *testing.T) {
 	_, nodes, _ := start(t, 3)
 	for range 20 * queuedMessages {
 		nodes[1].send(1, Normal, ping(0))
@@ -221,7 +221,7 @@ func TestASlowPeerIsNotSwampedWithHandshakes(t *testing.T) {
 		time.Sleep(time.Minute)
 		m.Close()
 		if each := dials.Load() / int64(len(protocols)); each < 60 || each > 180 {
-			t.Errorf("%d handshakes on each lane in a minute", each)
+			t.Errorf("%d handshakes on each channel in a minute", each)
 		}
 	})
 }
@@ -329,10 +329,10 @@ func TestOnlyALastingUninvitedExcessIsAFlood(t *testing.T) {
 		}
 		return strained
 	}
-	if send(allowance*9/10, time.Minute) || send(100*allowance, maxStrain/2) || send(0, time.Second) {
+	if send(refillRate*9/10, time.Minute) || send(100*refillRate, maxStrain/2) || send(0, time.Second) {
 		t.Error("a busy peer, or a backlog, counts as a flood")
 	}
-	if !send(2*allowance, 2*maxStrain) {
+	if !send(2*refillRate, 2*maxStrain) {
 		t.Error("a flood is not seen")
 	}
 	_, nodes, _ := start(t, 1)

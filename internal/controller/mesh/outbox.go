@@ -26,7 +26,7 @@ type queued struct {
 	frame []byte
 }
 
-// outbox holds the frames for one lane of one peer, and drops the oldest when they pile up.
+// outbox holds the frames for one channel of one peer, and drops the oldest when they pile up.
 type outbox struct {
 	wake      chan struct{}
 	connected atomic.Bool

@@ -87,11 +87,11 @@ func (s *service) Prove(ctx context.Context, req *pb.ProveRequest) (*pb.ProveRes
 		return nil, err
 	}
 	response := &pb.ProveResponse{Version: v.Proof}
-	lane := s.turns.quick
+	queue := s.turns.quick
 	if len(req.GetScan().GetRanges()) > 1 {
-		lane = s.turns.bulk
+		queue = s.turns.bulk
 	}
-	if err := readerOf(ctx).run(ctx, lane, func() { response.Proof = prove(v.View.Tree(), v.Header.Time) }); err != nil {
+	if err := readerOf(ctx).run(ctx, queue, func() { response.Proof = prove(v.View.Tree(), v.Header.Time) }); err != nil {
 		return nil, err
 	}
 	return response, readerOf(ctx).charge(ctx, len(response.Proof)/proofBytesPerRequest)

@@ -23,19 +23,19 @@ const (
 	// Pressure is taken to last this long after it was seen, as receipts go out once the backlog has gone.
 	pressedFor = 30 * time.Millisecond
 
-	// While commits are pressed, a lane works for only a share of the time, once it has used its burst.
+	// While commits are pressed, a queue works for only a share of the time, once it has used its burst.
 	quickShare, quickBurst = 0.7, 50 * time.Millisecond
 	bulkShare, bulkBurst   = 0.04, 2 * time.Millisecond
 )
 
 var errBusy = errors.New("this reader has too many requests in progress")
 
-// scheduler shares the cores that reads may use among the readers. Small requests have a lane of
+// scheduler shares the cores that reads may use among the readers. Small requests have a queue of
 // their own, so that bulk work can all but stop while commits need the cores.
 type scheduler struct {
-	quick, bulk *lane
+	quick, bulk *turnQueue
 	// door paces the requests themselves. Only a server that commits has pressed, and uses it.
-	door      *lane
+	door      *turnQueue
 	pressed   func() bool
 	pressedAt atomic.Pointer[time.Time]
 
@@ -51,11 +51,11 @@ type reader struct {
 	open     int
 }
 
-// newScheduler returns a scheduler with so many slots in each lane.
+// newScheduler returns a scheduler with so many slots in each queue.
 func newScheduler(slots int) *scheduler {
 	return &scheduler{
-		quick: newLane(slots, quickShare, quickBurst), bulk: newLane(slots, bulkShare, bulkBurst),
-		door: newLane(slots, 1, requestBurst*requestCost), readers: map[string]*reader{},
+		quick: newTurnQueue(slots, quickShare, quickBurst), bulk: newTurnQueue(slots, bulkShare, bulkBurst),
+		door: newTurnQueue(slots, 1, requestBurst*requestCost), readers: map[string]*reader{},
 	}
 }
 
@@ -128,8 +128,8 @@ func (r *reader) leave(weight int) {
 	r.open -= weight
 }
 
-// run does one short piece of work in a turn of a lane.
-func (r *reader) run(ctx context.Context, in *lane, work func()) error {
+// run does one short piece of work in a turn of a queue.
+func (r *reader) run(ctx context.Context, in *turnQueue, work func()) error {
 	if err := in.acquire(ctx, r); err != nil {
 		return err
 	}

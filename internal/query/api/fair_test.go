@@ -102,7 +102,7 @@ func TestReadsGiveWayWhileCommitsArePressed(t *testing.T) {
 			s.pressed = func() bool { return pressed }
 			r := admit(t, s, "a")
 			var working sync.WaitGroup
-			for in, share := range map[*lane]float64{s.quick: quickShare, s.bulk: bulkShare} {
+			for in, share := range map[*turnQueue]float64{s.quick: quickShare, s.bulk: bulkShare} {
 				working.Go(func() {
 					var worked time.Duration
 					for start := time.Now(); time.Since(start) < time.Second; worked += turn {
@@ -110,10 +110,10 @@ func TestReadsGiveWayWhileCommitsArePressed(t *testing.T) {
 					}
 					want := time.Second
 					if pressed {
-						want = time.Duration(share*float64(time.Second)) + time.Duration(in.allowance.Burst())
+						want = time.Duration(share*float64(time.Second)) + time.Duration(in.bucket.Burst())
 					}
 					if (worked - want).Abs() > turn {
-						t.Errorf("with pressed=%t a lane worked for %v of a second, want %v", pressed, worked, want)
+						t.Errorf("with pressed=%t a queue worked for %v of a second, want %v", pressed, worked, want)
 					}
 				})
 			}

@@ -42,7 +42,7 @@ var (
 // peers, so that mirrors take nothing from them.
 type Feed struct {
 	pace  *rate.Limiter
-	polls *lane
+	polls *turnQueue
 	older Older
 
 	// A commit waits only for arriving, which nobody holds for more than a moment.
@@ -67,7 +67,7 @@ type Older func(durable.Place) (catchup.Run, error)
 func NewFeed(older Older) *Feed {
 	return &Feed{
 		older: older,
-		pace:  rate.NewLimiter(feedRate, catchup.MaxReply), polls: newLane(1, 1, pollBurst*pollCost), server: catchup.NewServer(),
+		pace:  rate.NewLimiter(feedRate, catchup.MaxReply), polls: newTurnQueue(1, 1, pollBurst*pollCost), server: catchup.NewServer(),
 		runs: seats{first: pieceSeats, list: make([]seat, runSeats)}, pieces: seats{list: make([]seat, pieceSeats)},
 	}
 }
@@ -176,7 +176,7 @@ func (s *service) Catchup(ctx context.Context, req *pb.CatchupRequest) (reply *p
 	return reply, s.Feed.pay(ctx, reply)
 }
 
-// pay waits until the reader's allowance, and that of all mirrors, cover a reply.
+// pay waits until the reader's token bucket, and that of all mirrors, cover a reply.
 func (f *Feed) pay(ctx context.Context, reply *pb.CatchupReply) error {
 	size := min(max(reply.SizeVT(), minReply), catchup.MaxReply)
 	if err := readerOf(ctx).charge(ctx, size/feedBytesPerRequest); err != nil {

@@ -105,13 +105,13 @@ func (s *service) answerPlainly(ctx context.Context, version uint64, q *pb.Route
 
 // answer gives take the answers in order. Each is overwritten by the next.
 func (s *service) answer(ctx context.Context, v *versions.Version, questions []*pb.RouteQuestion, take func(*pb.RouteAnswer)) error {
-	lane := s.turns.quick
+	queue := s.turns.quick
 	if len(questions) > quickQuestions || len(questions) == 1 && questions[0].Table {
-		lane = s.turns.bulk
+		queue = s.turns.bulk
 	}
 	a, ctx := &answerer{plan: v.View.Plan()}, withTicket(ctx, lotOf(v, questions))
 	for some := range slices.Chunk(questions, questionsPerTurn) {
-		err := readerOf(ctx).run(ctx, lane, func() {
+		err := readerOf(ctx).run(ctx, queue, func() {
 			if a.router == nil {
 				a.router = s.Routers.At(v.View)
 			}

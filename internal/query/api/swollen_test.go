@@ -14,7 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
@@ -24,7 +24,7 @@ var emptyQuestions = bytes.Repeat([]byte{2<<3 | 2, 0}, 128<<10-1)
 
 // anonymous returns an API with no version, which tells readers apart by address.
 func anonymous(t *testing.T) http.Handler {
-	cluster, err := found.New(standin.Sample(), found.Options{N: 4, Seed: 1})
+	cluster, err := bootstrap.New(standin.Sample(), bootstrap.Options{N: 4, Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -46,9 +46,9 @@ type Config struct {
 	Routes bool
 	// Flows makes it list the flows among each version's differences.
 	Flows bool
-	// Backlog is about how many bytes of differences it keeps for watchers.
-	Backlog int
-	Log     *slog.Logger
+	// FeedBytes is about how many bytes of differences it keeps for watchers.
+	FeedBytes int
+	Log       *slog.Logger
 
 	// Advanced hears of each step. An error from it, or from Entered, ends Run.
 	Advanced func(Step) error
@@ -65,7 +65,7 @@ type Follower struct {
 	Ring *versions.Ring
 
 	config   Config
-	backlog  *backlog
+	feed     *feed
 	barriers coalesce.Group[struct{}]
 	events   chan func() error
 	workers  chan struct{}
@@ -87,7 +87,7 @@ type Follower struct {
 // New returns a follower. The caller must call Run.
 func New(config Config) *Follower {
 	f := &Follower{
-		config: config, backlog: newBacklog(config.Backlog), have: config.Head, catchup: catchup.NewFollower(0, rand.Uint64()),
+		config: config, feed: newFeed(config.FeedBytes), have: config.Head, catchup: catchup.NewFollower(0, rand.Uint64()),
 		events: make(chan func() error, 64), workers: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	f.config.Head, f.have.View = durable.Head{}, cmp.Or(f.have.View, new(view.View))

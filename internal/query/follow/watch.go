@@ -34,7 +34,7 @@ func (f *Follower) Watch(ctx context.Context, after uint64, root []byte, flows b
 	w := watcher{ring: f.Ring, send: send, flows: flows, told: after}
 	began, seen := time.Now(), after
 	for {
-		updates, changed, err := f.backlog.from(seen, root)
+		updates, changed, err := f.feed.from(seen, root)
 		switch {
 		case err != nil:
 			return GapError{err}

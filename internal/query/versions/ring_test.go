@@ -58,7 +58,7 @@ func TestAwait(t *testing.T) {
 	})
 }
 
-func TestD8FreshnessLapsesWithoutAWriter(t *testing.T) {
+func TestFreshnessLapsesWithoutAWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := NewRing(nil, nil)
 		r.SetFreshUntil(time.Now().Add(500 * time.Millisecond))

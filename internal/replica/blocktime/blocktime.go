@@ -34,8 +34,8 @@ func Opening(now time.Time, parent int64, promise time.Duration, wary bool) int6
 	return now.UnixMicro()
 }
 
-// Watch follows the times of one term's blocks. Its zero value is ready for a new term.
-type Watch struct {
+// Monitor follows the times of one term's blocks. Its zero value is ready for a new term.
+type Monitor struct {
 	started bool
 	// first and last are when the term's first and newest blocks arrived, and time is the newest one's.
 	first, last time.Duration
@@ -52,9 +52,9 @@ type Arrival struct {
 }
 
 // Observe takes the term's blocks in order.
-func (w *Watch) Observe(at Arrival, blockTime int64) {
+func (w *Monitor) Observe(at Arrival, blockTime int64) {
 	if !w.started {
-		*w = Watch{started: true, first: at.Awake, last: at.Awake, time: blockTime}
+		*w = Monitor{started: true, first: at.Awake, last: at.Awake, time: blockTime}
 	}
 	moved := time.UnixMicro(blockTime).Sub(time.UnixMicro(w.time))
 	w.lag = max(w.lag+(at.Awake-w.last)/2-moved, 0)
@@ -64,6 +64,6 @@ func (w *Watch) Observe(at Arrival, blockTime int64) {
 // Wrong reports whether the leader should lose its term: time has stood still for a promise, or has run slow
 // to the same effect, or is not near the clock. The last needs two promises in office, so that every
 // leader gets something done even if no two clocks agree.
-func (w *Watch) Wrong(promise time.Duration) bool {
+func (w *Monitor) Wrong(promise time.Duration) bool {
 	return w.lag > promise/2 || w.off > MaxSkew && w.last-w.first > 2*promise
 }

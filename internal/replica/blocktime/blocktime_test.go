@@ -44,7 +44,7 @@ func TestOpeningGoesBackUnlessTheStepIsSmallOrTheLeaderWary(t *testing.T) {
 	}
 }
 
-func TestWatchFindsTimeThatDoesNotKeepPace(t *testing.T) {
+func TestAMonitorFindsTimeThatDoesNotKeepPace(t *testing.T) {
 	const never = time.Minute
 	for name, c := range map[string]struct {
 		dated func(passed time.Duration) time.Duration
@@ -57,7 +57,7 @@ func TestWatchFindsTimeThatDoesNotKeepPace(t *testing.T) {
 		"half speed":            {func(d time.Duration) time.Duration { return d / 2 }, 20050 * time.Millisecond},
 		"at pace, an hour late": {func(d time.Duration) time.Duration { return d - time.Hour }, 1050 * time.Millisecond},
 	} {
-		var w Watch
+		var w Monitor
 		passed := time.Duration(0)
 		for ; passed < never; passed += 50 * time.Millisecond {
 			if w.Observe(Arrival{passed, now.Add(passed)}, at(c.dated(passed))); w.Wrong(promise) {

@@ -53,7 +53,7 @@ func TestPreferBlocksTakesALongHistory(t *testing.T) {
 	}
 }
 
-func TestD5MisplacedOrAlteredPieceIsRejected(t *testing.T) {
+func TestMisplacedOrAlteredPieceIsRejected(t *testing.T) {
 	var previous []byte
 	for name, alter := range map[string]func([]byte) []byte{
 		"misplaced": func(p []byte) []byte {
@@ -83,7 +83,7 @@ func TestD5MisplacedOrAlteredPieceIsRejected(t *testing.T) {
 	}
 }
 
-func TestD5EachAlteredFieldOfARunIsRejected(t *testing.T) {
+func TestEachAlteredFieldOfARunIsRejected(t *testing.T) {
 	alterations := map[string]func(*pb.CertifiedRun){
 		"no certificate":    func(r *pb.CertifiedRun) { r.Certificate = nil },
 		"a lock":            func(r *pb.CertifiedRun) { r.Certificate = shared().steps[loaded+99].Lock },
@@ -112,7 +112,7 @@ func TestD5EachAlteredFieldOfARunIsRejected(t *testing.T) {
 	}
 }
 
-func TestD6CatchUpEndsWhateverTwoPeersDo(t *testing.T) {
+func TestCatchUpEndsWhateverTwoPeersDo(t *testing.T) {
 	const justInTime = hedgeAfter - 3*oneWay
 	lies := map[string]lie{
 		"silent": func(*pb.CatchupRequest, *pb.CatchupReply) (*pb.CatchupReply, time.Duration) { return nil, 0 },
@@ -214,7 +214,7 @@ func TestTransferMovesOnWhenItsViewIsGone(t *testing.T) {
 	w.catchUp(time.Second)
 }
 
-func TestD7HeadAdvancesByOtherMeansAtEveryStep(t *testing.T) {
+func TestHeadAdvancesByOtherMeansAtEveryStep(t *testing.T) {
 	for _, build := range []func(testing.TB) *world{behind, wiped} {
 		for at := time.Duration(0); at < 160*time.Millisecond; at += 11 * time.Millisecond {
 			for _, to := range []int{loaded + 50, loaded + 100} {

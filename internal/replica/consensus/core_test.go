@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -12,7 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-var cluster = must.Get(found.New(viewtest.Ring(2, 1), found.Options{Seed: 1}))
+var cluster = must.Get(bootstrap.New(viewtest.Ring(2, 1), bootstrap.Options{Seed: 1}))
 
 var anchor = cert.Anchor(1, 0, 0, ident.Hash{1})
 

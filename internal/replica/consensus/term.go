@@ -11,7 +11,7 @@ import (
 )
 
 // complaintLife is how many retries a complaint counts for after it was last sent. Without a limit,
-// rare and unrelated doubts would add up over hours and depose a good leader.
+// rare and unrelated complaints would add up over hours and depose a good leader.
 const complaintLife = 20
 
 // complaintEcho is how many retries a complaint may age while its sender still repeats it.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	cluster = must.Get(found.New(viewtest.Ring(2, 1), found.Options{Seed: 1}))
+	cluster = must.Get(bootstrap.New(viewtest.Ring(2, 1), bootstrap.Options{Seed: 1}))
 	roster  = cluster.Plan.Roster()
 	limits  = NewLimits(500*ms, 5000, 7)
 )

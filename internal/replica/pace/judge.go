@@ -8,19 +8,19 @@ const (
 	stalledDeadlines = 10
 )
 
-// Doubt is a reason to complain about a term. The empty Doubt is none.
-type Doubt string
+// ComplaintReason is a reason to complain about a term. The empty one is none.
+type ComplaintReason string
 
-// The doubts.
+// The reasons.
 const (
-	Resigned Doubt = "the leader has resigned"
-	Lied     Doubt = "the leader has lied"
-	Gone     Doubt = "the leader has hung up"
-	Silent   Doubt = "the leader is silent"
-	Late     Doubt = "the leader has not had a cut confirmed in time"
-	Stalled  Doubt = "no block was certified in time"
-	Voided   Doubt = "the term's opening holds a handover from a replaced incarnation"
-	Mistimed Doubt = "the leader's block time does not follow the clock"
+	Resigned ComplaintReason = "the leader has resigned"
+	Lied     ComplaintReason = "the leader has lied"
+	Gone     ComplaintReason = "the leader has hung up"
+	Silent   ComplaintReason = "the leader is silent"
+	Late     ComplaintReason = "the leader has not had a cut confirmed in time"
+	Stalled  ComplaintReason = "no block was certified in time"
+	Voided   ComplaintReason = "the term's opening holds a handover from a replaced incarnation"
+	Mistimed ComplaintReason = "the leader's block time does not follow the clock"
 )
 
 // Judge keeps the deadline for the leaders of one epoch. Its times are readings of a Clock.
@@ -78,8 +78,8 @@ func (j *Judge) Heeds() bool { return j.barren <= j.n }
 // Skip notes that the term is not held against the deadline.
 func (j *Judge) Skip() { j.timed = false }
 
-// Doubts returns why the leader is late, if it is. It has owed a confirmed cut since owed.
-func (j *Judge) Doubts(now, least, owed time.Duration) Doubt {
+// Complaint returns why the leader is late, if it is. It has owed a confirmed cut since owed.
+func (j *Judge) Complaint(now, least, owed time.Duration) ComplaintReason {
 	switch deadline := j.Deadline(least); {
 	case now-owed >= deadline:
 		return Late

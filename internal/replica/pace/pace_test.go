@@ -125,13 +125,13 @@ func TestTheLeaderHasOneDeadlineForACutAndTenForACertificate(t *testing.T) {
 	j := begun()
 	for _, c := range []struct {
 		now, owed time.Duration
-		want      Doubt
+		want      ComplaintReason
 	}{{least - 1, 0, ""}, {least, 0, Late}, {10*least - 1, 10 * least, ""}, {10 * least, 10 * least, Stalled}} {
-		if got := j.Doubts(c.now, least, c.owed); got != c.want {
-			t.Errorf("at %v, with a cut owed since %v, the doubt is %q", c.now, c.owed, got)
+		if got := j.Complaint(c.now, least, c.owed); got != c.want {
+			t.Errorf("at %v, with a cut owed since %v, the reason is %q", c.now, c.owed, got)
 		}
 	}
-	if j.Worked(10*least, least); j.Doubts(10*least, least, 10*least) != "" || j.Doubts(10*least, least, 0) != Late {
+	if j.Worked(10*least, least); j.Complaint(10*least, least, 10*least) != "" || j.Complaint(10*least, least, 0) != Late {
 		t.Error("its own work must put off the certificate, and must not put off the cut")
 	}
 }

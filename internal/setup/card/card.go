@@ -15,7 +15,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -43,7 +43,7 @@ const incarnationPrefix = "i"
 func Of[R keys.Role](name string, key keys.Public[R]) []byte { return table(name, key.String()) }
 
 // OfMember returns a controller's card.
-func OfMember(m found.Member) []byte {
+func OfMember(m bootstrap.Member) []byte {
 	return table(m.Name, m.Key.String(), m.Site, m.PeerAddress, m.SwitchAddress, m.APIAddress, FormatIncarnation(m.Incarnation))
 }
 
@@ -60,8 +60,8 @@ func table(cells ...string) []byte {
 
 // Read reads cards. A folder stands for the .pub files in it. Controllers come out in the order of
 // their names, c9 before c10.
-func Read(paths ...string) (found.Keys, error) {
-	set := found.Keys{
+func Read(paths ...string) (bootstrap.Keys, error) {
+	set := bootstrap.Keys{
 		Switches: map[string]keys.Public[keys.Switch]{},
 		Readers:  map[string]keys.Public[keys.Reader]{},
 		OnCall:   map[string]keys.Public[keys.OnCall]{},
@@ -81,7 +81,7 @@ func Read(paths ...string) (found.Keys, error) {
 			}
 		}
 	}
-	slices.SortFunc(set.Members, func(a, b found.Member) int {
+	slices.SortFunc(set.Members, func(a, b bootstrap.Member) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	return set, nil
@@ -107,7 +107,7 @@ func expand(path string) ([]string, error) {
 	return files, nil
 }
 
-func readRow(set *found.Keys, r *netfile.Row) error {
+func readRow(set *bootstrap.Keys, r *netfile.Row) error {
 	role, _, _ := strings.Cut(r.Text(keyColumn), ":")
 	switch role {
 	case "key": // The header of another card, joined to this one.
@@ -140,13 +140,13 @@ func readNamed[R keys.Role](named map[string]keys.Public[R], r *netfile.Row) err
 	return err
 }
 
-func readMember(set *found.Keys, r *netfile.Row) error {
+func readMember(set *bootstrap.Keys, r *netfile.Row) error {
 	key, err := keys.ParsePublic[keys.Controller](r.Text(keyColumn))
 	address := func(column int) string {
 		r.Check(column, plan.CheckAddress(r.Text(column)))
 		return r.Text(column)
 	}
-	m := found.Member{Key: key, Controller: found.Controller{
+	m := bootstrap.Member{Key: key, Controller: bootstrap.Controller{
 		Name: r.Name(nameColumn), Site: r.Label(siteColumn),
 		PeerAddress: address(peerColumn), SwitchAddress: address(switchColumn), APIAddress: address(apiColumn),
 	}}

@@ -7,19 +7,19 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/card"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 )
 
 var (
 	switchKey = keys.FromSeed[keys.Switch]([32]byte{1})
-	c9        = found.Member{Controller: found.At("c9", "=North, East", "::1", 7400), Key: keys.FromSeed[keys.Controller]([32]byte{2}).Public(), Incarnation: 1<<64 - 1}
-	c10       = found.Member{Controller: found.At("c10", "dc1", "ten.example", 7400), Key: keys.FromSeed[keys.Controller]([32]byte{3}).Public(), Incarnation: 5}
+	c9        = bootstrap.Member{Controller: bootstrap.At("c9", "=North, East", "::1", 7400), Key: keys.FromSeed[keys.Controller]([32]byte{2}).Public(), Incarnation: 1<<64 - 1}
+	c10       = bootstrap.Member{Controller: bootstrap.At("c10", "dc1", "ten.example", 7400), Key: keys.FromSeed[keys.Controller]([32]byte{3}).Public(), Incarnation: 5}
 	joined    = string(card.OfMember(c10)) + string(card.OfMember(c9)) + string(card.Of("-s1", switchKey.Public()))
 )
 
-func read(t *testing.T, text string) (found.Keys, error) {
+func read(t *testing.T, text string) (bootstrap.Keys, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "all.pub")
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
@@ -31,7 +31,7 @@ func read(t *testing.T, text string) (found.Keys, error) {
 func TestJoinedCardsReadBack(t *testing.T) {
 	for _, text := range []string{joined, "\ufeff" + strings.ReplaceAll(joined, "\n", "\r\n\r\n")} {
 		set, err := read(t, text)
-		if err != nil || !reflect.DeepEqual(set.Members, []found.Member{c9, c10}) || set.Switches["-s1"] != switchKey.Public() {
+		if err != nil || !reflect.DeepEqual(set.Members, []bootstrap.Member{c9, c10}) || set.Switches["-s1"] != switchKey.Public() {
 			t.Errorf("%+v, %v", set, err)
 		}
 	}

@@ -11,17 +11,17 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
-func trial(t testing.TB) (string, *found.Cluster) {
+func trial(t testing.TB) (string, *bootstrap.Cluster) {
 	t.Helper()
-	c, err := found.New(&netfile.Network{Switches: []netfile.Switch{{Name: "s1", Region: "r", Role: netfile.Edge}}}, found.Options{N: 4})
+	c, err := bootstrap.New(&netfile.Network{Switches: []netfile.Switch{{Name: "s1", Region: "r", Role: netfile.Edge}}}, bootstrap.Options{N: 4})
 	must.Pass(t, err)
 	dir := t.TempDir()
 	must.Pass(t, install.Trial(dir, c))

@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/card"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -52,17 +52,17 @@ func newKey[R keys.Role](dir, name string, others ...file) error {
 
 // NewController makes a controller's key, first incarnation, configuration and card in dir. Once the
 // plan lists it, Join completes the folder.
-func NewController(dir string, c found.Controller) (found.Member, error) {
+func NewController(dir string, c bootstrap.Controller) (bootstrap.Member, error) {
 	if err := cmp.Or(plan.CheckAddress(c.PeerAddress), plan.CheckAddress(c.SwitchAddress), plan.CheckAddress(c.APIAddress)); err != nil {
-		return found.Member{}, err
+		return bootstrap.Member{}, err
 	}
 	if err := netfile.CheckLabel(c.Site); err != nil {
-		return found.Member{}, fmt.Errorf("site: %w", err)
+		return bootstrap.Member{}, fmt.Errorf("site: %w", err)
 	}
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // It never fails.
 	key := keys.Generate[keys.Controller]()
-	m := found.Member{Controller: c, Key: key.Public(), Incarnation: binary.BigEndian.Uint64(random[:]) | 1}
+	m := bootstrap.Member{Controller: c, Key: key.Public(), Incarnation: binary.BigEndian.Uint64(random[:]) | 1}
 	return m, createHome(dir, c.Name, config.KeyText(key), card.OfMember(m),
 		file{config.ControllerFile, config.ControllerText(c.Name)}, file{ticketFile, []byte(card.FormatIncarnation(m.Incarnation) + "\n")})
 }

@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -44,7 +44,7 @@ func OnCallKeyPath(dir string) string { return filepath.Join(dir, operatorsFolde
 //	c1/ and so on             a controller: cairn.toml, key, trust, plan and data/
 //	operators/                operator1.key and so on, and oncall.key
 //	switches/                 NAME.key for each switch
-func Trial(dir string, c *found.Cluster) error {
+func Trial(dir string, c *bootstrap.Cluster) error {
 	roster := c.Plan.Roster()
 	names := []string{config.ClientFile, config.MirrorFile, config.KeyFile, config.TrustFile, config.GenesisFile, operatorsFolder, switchesFolder}
 	for _, m := range roster.Members {

@@ -98,7 +98,7 @@ func flips[M proto.Message](t *testing.T, m M, try func(M) error) {
 	}
 }
 
-func TestA1EveryAlteredFieldIsRejected(t *testing.T) {
+func TestEveryAlteredFieldIsRejected(t *testing.T) {
 	c := newCommittee(t, 1, 1, 4)
 	s, hash := c.signers[0], block.Hash()
 	verifyVote := func(v *pb.Vote) error { return VerifyVote(c.Cluster, c.Key(ident.Member(v.Member)), v) }
@@ -122,7 +122,7 @@ func TestA1EveryAlteredFieldIsRejected(t *testing.T) {
 	})
 }
 
-func TestA2SignersAreDistinctMembers(t *testing.T) {
+func TestSignersAreDistinctMembers(t *testing.T) {
 	c := newCommittee(t, 1, 1, 7)
 	for name, damage := range map[string]func(*pb.Certificate){
 		"repeated":     func(m *pb.Certificate) { m.Votes[1] = m.Votes[0] },
@@ -142,7 +142,7 @@ func TestA2SignersAreDistinctMembers(t *testing.T) {
 	}
 }
 
-func TestA4CertificateServesOnlyItsOwnBlock(t *testing.T) {
+func TestCertificateServesOnlyItsOwnBlock(t *testing.T) {
 	c := newCommittee(t, 1, 1, 7)
 	good, rival := c.certify(Commit, block), block
 	rival.Root[0]++

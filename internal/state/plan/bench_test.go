@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -15,7 +15,7 @@ import (
 )
 
 // mesh founds a cluster with 15 links for each switch, between random switches and in random order.
-func mesh(size int) *found.Cluster {
+func mesh(size int) *bootstrap.Cluster {
 	r, n, used := rand.New(rand.NewPCG(1, 0)), new(netfile.Network), make([]int, size)
 	for i := range size {
 		n.Switches = append(n.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: fmt.Sprint("region", i%40), Role: netfile.Edge})
@@ -29,7 +29,7 @@ func mesh(size int) *found.Cluster {
 			A: n.Switches[a].Name, APort: strconv.Itoa(used[a]), B: n.Switches[b].Name, BPort: strconv.Itoa(used[b]), Cost: 1 + r.Uint32N(1000),
 		})
 	}
-	return must.Get(found.New(n, found.Options{Seed: 1}))
+	return must.Get(bootstrap.New(n, bootstrap.Options{Seed: 1}))
 }
 
 func heap() float64 {
@@ -45,7 +45,7 @@ func BenchmarkPlan(b *testing.B) {
 	}
 }
 
-func benchmarkPlan(b *testing.B, c *found.Cluster) {
+func benchmarkPlan(b *testing.B, c *bootstrap.Cluster) {
 	p := c.Plan
 	b.Run("ParseGenesis", func(b *testing.B) {
 		var parsed *plan.Plan

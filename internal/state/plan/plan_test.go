@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -20,7 +20,7 @@ import (
 )
 
 // ring founds a cluster whose switch i has port "r" wired to port "l" of the next.
-func ring(seed uint64) *found.Cluster {
+func ring(seed uint64) *bootstrap.Cluster {
 	const size = 5
 	n := new(netfile.Network)
 	for i := range size {
@@ -28,7 +28,7 @@ func ring(seed uint64) *found.Cluster {
 		n.Links = append(n.Links, netfile.Link{A: fmt.Sprint("s", i), APort: "r", B: fmt.Sprint("s", (i+1)%size), BPort: "l", Cost: 10})
 	}
 	n.Policies = []netfile.Policy{{FromRegion: "west", ToRegion: "west", Via: netfile.Firewall}}
-	return must.Get(found.New(n, found.Options{Seed: seed}))
+	return must.Get(bootstrap.New(n, bootstrap.Options{Seed: seed}))
 }
 
 func publicKey(n int) []byte {
@@ -43,13 +43,13 @@ func drain(p *plan.Plan, sw ident.Switch, port string) *pb.PlanEdit {
 	return &pb.PlanEdit{Drains: []*pb.PlanDrain{plan.Drain{Switch: sw, Port: port, Until: p.Founded() + 100}.Wire()}}
 }
 
-func onCall(c *found.Cluster, p *plan.Plan, edit *pb.PlanEdit) []byte {
+func onCall(c *bootstrap.Cluster, p *plan.Plan, edit *pb.PlanEdit) []byte {
 	change := must.Get(p.NewOnCallChange(edit, ""))
 	change.SignOnCall(c.OnCall)
 	return change.Bytes()
 }
 
-func after(c *found.Cluster, p *plan.Plan, edit *pb.PlanEdit) *plan.Plan {
+func after(c *bootstrap.Cluster, p *plan.Plan, edit *pb.PlanEdit) *plan.Plan {
 	return must.Get(p.Apply(must.Get(c.Sign(p, edit)).Bytes()))
 }
 
@@ -61,7 +61,7 @@ func roster(p *plan.Plan, edit func(*pb.Roster)) *pb.PlanEdit {
 
 func member(id int) *pb.Member {
 	key := must.Get(keys.NewPublic[keys.Controller](publicKey(id)))
-	return found.Member{Controller: found.At(fmt.Sprint("c", id), "dc4", "127.0.0.1", 9000+10*id), Key: key, Incarnation: 1}.Wire(ident.Member(id))
+	return bootstrap.Member{Controller: bootstrap.At(fmt.Sprint("c", id), "dc4", "127.0.0.1", 9000+10*id), Key: key, Incarnation: 1}.Wire(ident.Member(id))
 }
 
 func wantError(t *testing.T, err error, text string) {
@@ -168,7 +168,7 @@ func TestWhoMaySign(t *testing.T) {
 	wantError(t, err, "1 of the 2")
 }
 
-func TestA1AlteredChangesAndFoundingPlansAreRejected(t *testing.T) {
+func TestAlteredChangesAndFoundingPlansAreRejected(t *testing.T) {
 	c := ring(1)
 	parseGenesis := func(b []byte) error {
 		_, err := plan.ParseGenesis(b)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
@@ -15,7 +15,7 @@ import (
 
 func cluster(t testing.TB, seed uint64) *notary.Notary {
 	network := &netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Core}}}
-	c, err := found.New(network, found.Options{Seed: seed})
+	c, err := bootstrap.New(network, bootstrap.Options{Seed: seed})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -20,7 +20,7 @@ type Editor struct {
 	costs       *costs.Editor
 	quarantine  *merkle.Batch
 	progressing column.Editor[progress]
-	backlog     *backlog
+	writeSet    *writeSet
 	// last is the entry just applied, if it is a report.
 	last       *evidence.Entry
 	superseded []int

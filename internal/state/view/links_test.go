@@ -58,7 +58,7 @@ func checkpoint(t *testing.T, v *view.View) *view.View {
 	return loaded
 }
 
-func TestN3ReplayedUpAfterDown(t *testing.T) {
+func TestReplayedUpAfterDown(t *testing.T) {
 	n := ring(t)
 	a, b := n.S[0], n.S[1]
 	byA, byB := vt.Handshake(a, "e0", b, "w0", 20)
@@ -80,7 +80,7 @@ func TestN3ReplayedUpAfterDown(t *testing.T) {
 	}
 }
 
-func TestN3WithheldUpDoesNotOutliveABootOrKey(t *testing.T) {
+func TestWithheldUpDoesNotOutliveABootOrKey(t *testing.T) {
 	for name, then := range map[string]func(n *vt.Net){
 		"reporter boots":      func(n *vt.Net) { n.Commit(n.S[0].Boot()) },
 		"countersigner boots": func(n *vt.Net) { n.Commit(n.S[1].Boot()) },
@@ -109,7 +109,7 @@ func TestBootsAndNewKeysDropNoLink(t *testing.T) {
 	wantLink(t, n.View, 0, "e0", fact.Usable, vt.Floor)
 }
 
-func TestN4RecabledWhileTheOldPeerIsSilent(t *testing.T) {
+func TestRecabledWhileTheOldPeerIsSilent(t *testing.T) {
 	n := ring(t)
 	_, byC := vt.Handshake(n.S[0], "e0", n.S[2], "spare", 15)
 	n.Commit(n.S[2].Report(byC))
@@ -128,7 +128,7 @@ func TestN4RecabledWhileTheOldPeerIsSilent(t *testing.T) {
 	}
 }
 
-func TestN6RelayedHandshakeIsQuarantined(t *testing.T) {
+func TestRelayedHandshakeIsQuarantined(t *testing.T) {
 	n := ring(t)
 	up, _ := vt.Handshake(n.S[0], "e0", n.S[3], "w0", vt.Floor)
 	n.Commit(n.S[0].Report(up))
@@ -146,7 +146,7 @@ func TestN6RelayedHandshakeIsQuarantined(t *testing.T) {
 	}
 }
 
-func TestN7FlappingLinkEndsInItsLastState(t *testing.T) {
+func TestFlappingLinkEndsInItsLastState(t *testing.T) {
 	for seed := range uint64(40) {
 		rng := rand.New(rand.NewPCG(seed, 7))
 		n := vt.New(t, vt.Ring(3, 1)).Boot()
@@ -183,7 +183,7 @@ func TestN7FlappingLinkEndsInItsLastState(t *testing.T) {
 	}
 }
 
-func TestN8OneOfParallelLinksIsCut(t *testing.T) {
+func TestOneOfParallelLinksIsCut(t *testing.T) {
 	n := vt.New(t, vt.Ring(3, 3)).Boot().Connect()
 	n.Commit(n.S[0].Report(n.S[0].Down("e1")))
 	wantLink(t, n.View, 1, "w0", fact.Usable, vt.Floor)

@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// parseAhead is how many blocks are decoded before their turn: in a storm, about one backlog.
+// parseAhead is how many blocks are decoded before their turn: in a storm, about one write set.
 const parseAhead = 128
 
 // Replay applies a run of blocks that are known to be final, and so checks no

@@ -10,13 +10,13 @@ import (
 )
 
 // A report is applied in three steps. It is judged in its turn, from the progress table alone, and
-// joins a backlog. The backlog is written to the tree switch by switch, on several cores if it is
+// joins a write set. The write set is written to the tree switch by switch, on several cores if it is
 // long: what becomes of a switch's records depends on no other switch's. Then the links that changed
 // are settled, in the reports' order.
 
 const (
-	// maxBacklog bounds the tasks and statements that wait to be written.
-	maxBacklog = 8192
+	// maxWriteSet bounds the tasks and statements that wait to be written.
+	maxWriteSet = 8192
 	// workPerWorker is the least work that repays waking another core.
 	workPerWorker = 48 * evidence.ReportWork
 )
@@ -33,13 +33,13 @@ func (ed *Editor) applyReport(e *evidence.Entry, time int64) error {
 	// Screening has made sure that only a boot changes the generation.
 	ed.setProgress(r.Switch, progress{r.Position, r.Generation, at.absent, time})
 	ed.hear(r, time)
-	if b := ed.backlog; b != nil && len(b.tasks)+len(b.statements) >= maxBacklog {
+	if b := ed.writeSet; b != nil && len(b.tasks)+len(b.statements) >= maxWriteSet {
 		ed.flush()
 	}
-	if ed.backlog == nil {
-		ed.backlog = takeBacklog()
+	if ed.writeSet == nil {
+		ed.writeSet = takeWriteSet()
 	}
-	b, links := ed.backlog, r.Links
+	b, links := ed.writeSet, r.Links
 	b.addTask(r.Switch, task{entry: e, time: time, statement: len(b.statements)})
 	b.work += e.Work()
 	for _, s := range r.Statements {
@@ -59,7 +59,7 @@ func (ed *Editor) applyReport(e *evidence.Entry, time int64) error {
 // queueLinkUp offers the statement to each end. Each end is judged alone, so the
 // result does not depend on how the two switches' reports interleave.
 func (ed *Editor) queueLinkUp(r *evidence.Report, l *evidence.Link, time int64) {
-	b, own, peer := ed.backlog, endOf(&l.Own), endOf(&l.Peer)
+	b, own, peer := ed.writeSet, endOf(&l.Own), endOf(&l.Peer)
 	if own.Generation != r.Generation || own.Boot != r.Boot || !ed.isCurrent(peer) {
 		b.statements = append(b.statements, statement{void: true})
 		return
@@ -86,11 +86,11 @@ func (ed *Editor) isCurrent(end fact.End) bool {
 
 // flush brings the tree, the costs and the quarantine up to date with the reports applied so far.
 func (ed *Editor) flush() {
-	b := ed.backlog
+	b := ed.writeSet
 	if b == nil {
 		return
 	}
-	ed.backlog, b.plan, b.last, b.wantsWires = nil, ed.plan, ed.last, ed.keepsLinks()
+	ed.writeSet, b.plan, b.last, b.wantsWires = nil, ed.plan, ed.last, ed.keepsLinks()
 	b.sort()
 	ed.batch.EditGroups(b, b.workers())
 	ed.changed()

@@ -354,7 +354,7 @@ func TestRecover(t *testing.T) {
 	wantLink(t, v, 0, "e0", fact.Usable, vt.Floor)
 }
 
-func TestD5WrongBlocksAndTreesAreRefused(t *testing.T) {
+func TestWrongBlocksAndTreesAreRefused(t *testing.T) {
 	n := ring(t)
 	genesis := view.Genesis(n.Plan)
 	short := &pb.Block{Header: n.Blocks[1].Header, Entries: n.Blocks[1].Entries[1:]}

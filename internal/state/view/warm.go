@@ -90,7 +90,7 @@ func (v *View) WarmStreams(switches iter.Seq[ident.Switch]) {
 }
 
 // eachHinted visits the first tasks of some groups.
-func (b *backlog) eachHinted(lo, hi int, visit func(ident.Switch, *task)) {
+func (b *writeSet) eachHinted(lo, hi int, visit func(ident.Switch, *task)) {
 	for _, g := range b.groups[lo:hi] {
 		for _, o := range g.order[:min(len(g.order), hintedTasks)] {
 			visit(g.sw, &b.tasks[uint32(o)])
@@ -99,7 +99,7 @@ func (b *backlog) eachHinted(lo, hi int, visit func(ident.Switch, *task)) {
 }
 
 // Prepare finds the wires of some switches' statements, and lists the keys that their tasks will write.
-func (b *backlog) Prepare(lo, hi int, hints *merkle.Hints) {
+func (b *writeSet) Prepare(lo, hi int, hints *merkle.Hints) {
 	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) { prefetch.Value(t) })
 	b.eachHinted(lo, hi, func(sw ident.Switch, t *task) {
 		if b.plan.PrefetchSwitch(sw); t.entry != nil {

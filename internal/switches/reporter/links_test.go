@@ -64,7 +64,7 @@ func TestLinkWithNoCostTakesThePlannedFloor(t *testing.T) {
 	w.start()
 }
 
-func TestN4RecabledPortLeavesTheOldLinkAndItsCost(t *testing.T) {
+func TestRecabledPortLeavesTheOldLinkAndItsCost(t *testing.T) {
 	w := started(t, 3, 1)
 	old := w.fibres[0]
 	w.timeTo(old.tell(1, 500))
@@ -104,7 +104,7 @@ func TestSupersededLinkUpIsNotCertified(t *testing.T) {
 	w.settle()
 }
 
-func TestN2NoHealthyLinkDrops(t *testing.T) {
+func TestNoHealthyLinkDrops(t *testing.T) {
 	for _, keepAlive := range []time.Duration{0, 100 * time.Millisecond} {
 		t.Run(fmt.Sprint("keep-alive ", keepAlive), func(t *testing.T) {
 			w := newWorld(t, 3, 1)
@@ -152,7 +152,7 @@ func TestN2NoHealthyLinkDrops(t *testing.T) {
 	}
 }
 
-func TestN3ReplayedUpLeavesTheLinkDown(t *testing.T) {
+func TestReplayedUpLeavesTheLinkDown(t *testing.T) {
 	w := started(t, 2, 1)
 	f, low, high := w.fibres[0], w.nodes[0], w.nodes[1]
 	oldFrames := [2][][]byte{slices.Clone(high.frames), slices.Clone(low.frames)}
@@ -190,7 +190,7 @@ func TestN3ReplayedUpLeavesTheLinkDown(t *testing.T) {
 	}
 }
 
-func TestN5OneWayFailureTakesTheLinkDown(t *testing.T) {
+func TestOneWayFailureTakesTheLinkDown(t *testing.T) {
 	for end := range 2 {
 		w := newWorld(t, 2, 1)
 		w.keepAlive = 50 * time.Millisecond
@@ -215,7 +215,7 @@ func TestN5OneWayFailureTakesTheLinkDown(t *testing.T) {
 	}
 }
 
-func TestN6RelayedHandshakeIsQuarantined(t *testing.T) {
+func TestRelayedHandshakeIsQuarantined(t *testing.T) {
 	w := newWorld(t, 3, 1)
 	w.fibres = []*fibre{{ends: [2]*node{w.nodes[0], w.nodes[2]}, port: [2]string{"east", "west"}, cost: floor}}
 	links := slices.Collect(w.start().View().Quarantined())
@@ -224,7 +224,7 @@ func TestN6RelayedHandshakeIsQuarantined(t *testing.T) {
 	}
 }
 
-func TestN7FlappingLinkEndsInItsLastState(t *testing.T) {
+func TestFlappingLinkEndsInItsLastState(t *testing.T) {
 	for seed := range uint64(30) {
 		w := started(t, 2, seed)
 		f := w.fibres[0]

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -23,7 +23,7 @@ func TestHomesAreSpreadOverSitesAndControllers(t *testing.T) {
 	}
 	network := &netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Core}}}
 	for _, n := range []int{4, 7, 13, 31} {
-		roster := must.Get(found.New(network, found.Options{N: n, Seed: 1})).Plan.Roster()
+		roster := must.Get(bootstrap.New(network, bootstrap.Options{N: n, Seed: 1})).Plan.Roster()
 		for _, convicted := range [][]ident.Member{nil, {2}} {
 			load := map[ident.Member]int{}
 			for _, key := range switches {
@@ -61,7 +61,7 @@ func TestHomesAreSpreadOverSitesAndControllers(t *testing.T) {
 
 func TestASwitchWithNoHomeInReachTriesEveryControllerInTurn(t *testing.T) {
 	network := &netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Core}}}
-	cluster := must.Get(found.New(network, found.Options{Seed: 1}))
+	cluster := must.Get(bootstrap.New(network, bootstrap.Options{Seed: 1}))
 	for seed := range byte(20) {
 		now, tried := time.Unix(1, 0), map[ident.Member]bool{}
 		m := reporter.New(now, reporter.Config{Key: cluster.Switches[0], Lineage: cluster.Lineage(), Seed: [32]byte{seed}})

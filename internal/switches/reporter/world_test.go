@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
@@ -92,7 +92,7 @@ func newWorldOf(t testing.TB, controllers, switches int, seed uint64) *world {
 			network.Links = append(network.Links, netfile.Link{A: fmt.Sprint("s", i-1), APort: "east", B: fmt.Sprint("s", i), BPort: "west", Cost: floor})
 		}
 	}
-	cluster, err := found.New(network, found.Options{N: controllers, Seed: 1})
+	cluster, err := bootstrap.New(network, bootstrap.Options{N: controllers, Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}

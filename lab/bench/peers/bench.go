@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/lab/bench/peers/load"
 	"github.com/cairn-sdn/cairn/lab/bench/peers/stage"
@@ -22,7 +22,7 @@ import (
 type bench struct {
 	options
 	stage   stage.Stage
-	founded found.Cluster
+	founded bootstrap.Cluster
 	// cpus has Cores for each node, and then the harness's. It is empty if nothing is pinned.
 	cpus    []int
 	harness []*child.Process
@@ -57,11 +57,11 @@ func (b *bench) found() error {
 	if err != nil {
 		return err
 	}
-	nodes := found.Local(stage.Nodes)
+	nodes := bootstrap.Local(stage.Nodes)
 	for i, c := range nodes {
-		nodes[i] = found.At(c.Name, c.Site, b.stage.Host, b.stage.FirstPort+3*i)
+		nodes[i] = bootstrap.At(c.Name, c.Site, b.stage.Host, b.stage.FirstPort+3*i)
 	}
-	cluster, err := found.New(work.Network, found.Options{Controllers: nodes})
+	cluster, err := bootstrap.New(work.Network, bootstrap.Options{Controllers: nodes})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -40,7 +40,7 @@ func testMeasure(t *testing.T, recovered bool) {
 		Events: []workload.Event{{At: 100 * time.Millisecond, Kind: workload.LinkDown, Switch: "a", Port: "1"}},
 		Faults: []workload.Fault{{At: 2 * time.Second}},
 	}
-	cluster, err := found.New(w.Network, found.Options{N: 4, Seed: 1})
+	cluster, err := bootstrap.New(w.Network, bootstrap.Options{N: 4, Seed: 1})
 	must(err)
 	dir := t.TempDir()
 	must(os.WriteFile(filepath.Join(dir, history.PlanFile), cluster.Genesis, 0o644))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
-	"github.com/cairn-sdn/cairn/lab/check/mending"
+	"github.com/cairn-sdn/cairn/lab/check/convergence"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -33,7 +33,7 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 	if len(w.Network.Services) == 0 {
 		return
 	}
-	var reports []mending.Report
+	var reports []convergence.Report
 	for i, sw := range w.Network.Switches {
 		id, known := rec.plan.Named(sw.Name)
 		if !known {
@@ -42,11 +42,11 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 		for _, s := range rec.switches[id] {
 			e, _ := evidence.Parse(s.entry) // checked on loading
 			if boot := s.position.Seq == 0; boot || slices.ContainsFunc(e.Report.Observations(), aboutRule) {
-				reports = append(reports, mending.Report{At: rec.at(s.signed), Switch: i, Boot: boot, Observations: e.Report.Observations()})
+				reports = append(reports, convergence.Report{At: rec.at(s.signed), Switch: i, Boot: boot, Observations: e.Report.Observations()})
 			}
 		}
 	}
-	m := mending.Measure(w.Network, w.Events, reports)
+	m := convergence.Measure(w.Network, w.Events, reports)
 	r.Violations = append(r.Violations, m.Violations...)
 	r.Services = &Services{
 		Planned: len(w.Network.Services), CutToPath: spread(m.Mended), Mended: len(m.Mended), Repaired: len(m.Repaired),

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 )
@@ -40,7 +40,7 @@ type host struct {
 
 func newHosts() []*host {
 	var hosts []*host
-	for _, c := range found.Local(controllers) {
+	for _, c := range bootstrap.Local(controllers) {
 		hosts = append(hosts, &host{name: c.Name, site: c.Site, controller: true})
 	}
 	for _, site := range wan.Sites {

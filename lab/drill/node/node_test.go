@@ -294,7 +294,7 @@ func TestAWipedControllerCatchesUpPastBadSnapshots(t *testing.T) {
 	c.checkPromises([]string{"c1", "c4", "c5", "c6", "c7"})
 }
 
-func TestN1ASplitTurnsBothSidesStaleAndHeals(t *testing.T) {
+func TestASplitTurnsBothSidesStaleAndHeals(t *testing.T) {
 	c := newCluster(t)
 	cut := time.Now()
 	c.order(wire.Isolate, "", c.Names[:3]...)

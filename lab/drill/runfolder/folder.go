@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -37,7 +37,7 @@ type Folder struct {
 	// Cores is as in Options.
 	Cores int
 	// Controllers are the founding ones.
-	Controllers []found.Controller
+	Controllers []bootstrap.Controller
 	Faults      []workload.Fault
 	// Shares are the places of the processes that play the switches.
 	Shares []Place

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 )
@@ -29,11 +29,11 @@ func ParseHost(text string) (Host, error) {
 // many controllers would be, so seven are placed 3+2+2, and each site's controllers take its hosts in turn.
 func SpreadOver(hosts []string, controllers int) []string {
 	inSite := map[string][]string{}
-	for i, c := range found.Local(len(hosts)) {
+	for i, c := range bootstrap.Local(len(hosts)) {
 		inSite[c.Site] = append(inSite[c.Site], hosts[i])
 	}
 	var spread []string
-	for _, c := range found.Local(controllers) {
+	for _, c := range bootstrap.Local(controllers) {
 		if turn := inSite[c.Site]; len(turn) > 0 {
 			spread, inSite[c.Site] = append(spread, turn[0]), append(turn[1:], turn[0])
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
@@ -97,7 +97,7 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 	}
 	var group errgroup.Group
 	group.Go(func() error {
-		cluster, err := found.New(w.Network, found.Options{Controllers: f.Controllers})
+		cluster, err := bootstrap.New(w.Network, bootstrap.Options{Controllers: f.Controllers})
 		if err != nil {
 			return err
 		}
@@ -165,8 +165,8 @@ func (f *Folder) layOut(w *workload.Workload, o Options) (members [][]int, err e
 		taken[host] += ports
 		return o.Port + taken[host] - ports
 	}
-	for i, c := range found.Local(o.Controllers) {
-		f.Controllers = append(f.Controllers, found.At(c.Name, c.Site, o.ControllerHosts[i], take(o.ControllerHosts[i], portsEach)))
+	for i, c := range bootstrap.Local(o.Controllers) {
+		f.Controllers = append(f.Controllers, bootstrap.At(c.Name, c.Site, o.ControllerHosts[i], take(o.ControllerHosts[i], portsEach)))
 	}
 	for i, site := range sites {
 		hosts := slices.DeleteFunc(slices.Clone(o.SwitchHosts), func(h Host) bool { return h.Site != site })

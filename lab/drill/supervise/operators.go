@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -75,7 +75,7 @@ func (s *Supervisor) evict(row int, hit []*member, live bool) {
 		k := workload.Evictions(s.folder.Faults[:row])
 		host, port, _ := net.SplitHostPort(old.PeerAddress) // the plan has checked it
 		first, _ := strconv.Atoi(port)
-		place := found.At("c"+strconv.Itoa(len(s.folder.Controllers)+k), old.Site, host, first+(k-old.spare)*runfolder.PortsPerController)
+		place := bootstrap.At("c"+strconv.Itoa(len(s.folder.Controllers)+k), old.Site, host, first+(k-old.spare)*runfolder.PortsPerController)
 		var cpus []int
 		if old.own != nil {
 			cpus = old.own.cpus
@@ -92,7 +92,7 @@ func (s *Supervisor) evict(row int, hit []*member, live bool) {
 }
 
 // replace does what operators would: make a new key, change the plan, and complete the new folder.
-func (s *Supervisor) replace(old *controller, place found.Controller) error {
+func (s *Supervisor) replace(old *controller, place bootstrap.Controller) error {
 	home := s.folder.Dir.Path(place.Name)
 	successor, err := install.NewController(home, place)
 	if err != nil {
@@ -100,7 +100,7 @@ func (s *Supervisor) replace(old *controller, place found.Controller) error {
 	}
 	replaced := s.change(old.record, fmt.Sprintf("replace %s by %s", old.name, place.Name), time.Time{}, func(d *change.Draft) {
 		d.RemoveController(old.name)
-		d.Add(found.Keys{Members: []found.Member{successor}})
+		d.Add(bootstrap.Keys{Members: []bootstrap.Member{successor}})
 	})
 	var lineage *cert.Lineage
 	followed := replaced && clock.Poll(s.ctx, 20*time.Millisecond, func() bool {

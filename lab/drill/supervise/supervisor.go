@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/drill/node/wire"
@@ -51,7 +51,7 @@ type Supervisor struct {
 
 // member is what the schedule has done to one controller.
 type member struct {
-	found.Controller
+	bootstrap.Controller
 	workload.Condition
 	lies []string
 	// group is whom it still reaches while it is isolated.
@@ -65,7 +65,7 @@ type member struct {
 // New returns a supervisor whose controllers have yet to start. The caller must call Stop.
 func New(ctx context.Context, folder *runfolder.Folder, o Options) (*Supervisor, error) {
 	for _, name := range o.Names {
-		if !slices.ContainsFunc(folder.Controllers, func(c found.Controller) bool { return c.Name == name }) {
+		if !slices.ContainsFunc(folder.Controllers, func(c bootstrap.Controller) bool { return c.Name == name }) {
 			return nil, fmt.Errorf("%s has no controller named %q", folder.Dir, name)
 		}
 	}
@@ -81,7 +81,7 @@ func New(ctx context.Context, folder *runfolder.Folder, o Options) (*Supervisor,
 	return s, nil
 }
 
-func (s *Supervisor) add(c found.Controller, own bool, cpus []int) *member {
+func (s *Supervisor) add(c bootstrap.Controller, own bool, cpus []int) *member {
 	m := &member{Controller: c}
 	if own {
 		m.own = newController(s, c.Name, cpus)

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -28,7 +28,7 @@ const blockEvery = 2 * time.Millisecond
 
 // Chain is a cluster of seven, and its history so far.
 type Chain struct {
-	*found.Cluster
+	*bootstrap.Cluster
 	// Lineage and Head are the newest. A test may set them, to start a new epoch or a fork.
 	Lineage *cert.Lineage
 	Head    durable.Head
@@ -54,18 +54,18 @@ func New(switches int, seed uint64) *Chain {
 			net.Links = append(net.Links, netfile.Link{A: fmt.Sprint("s", i-1), APort: "1", B: fmt.Sprint("s", i), BPort: "2", Cost: 1})
 		}
 	}
-	return Found(net, found.Options{Seed: seed})
+	return Found(net, bootstrap.Options{Seed: seed})
 }
 
 // Found founds a cluster on any network.
-func Found(network *netfile.Network, o found.Options) *Chain {
-	c := Of(must.Get(found.New(network, o)))
+func Found(network *netfile.Network, o bootstrap.Options) *Chain {
+	c := Of(must.Get(bootstrap.New(network, o)))
 	c.rng = rand.New(rand.NewPCG(o.Seed, 0))
 	return c
 }
 
 // Of starts the history of a cluster that has been founded.
-func Of(cluster *found.Cluster) *Chain {
+func Of(cluster *bootstrap.Cluster) *Chain {
 	c := &Chain{Cluster: cluster, Term: 1, rng: rand.New(rand.NewPCG(0, 0))}
 	c.Head, c.Lineage = durable.Founding(c.Plan)
 	return c
@@ -165,14 +165,14 @@ func (c *Chain) Vote(member ident.Member, kind pb.VoteKind, h *cert.Header) *pb.
 	return vote(c.Cluster, c.Plan.Roster().Member(member), kind, h)
 }
 
-func vote(c *found.Cluster, m *cert.Member, kind pb.VoteKind, h *cert.Header) *pb.Vote {
+func vote(c *bootstrap.Cluster, m *cert.Member, kind pb.VoteKind, h *cert.Header) *pb.Vote {
 	hash := h.Hash()
 	stamp := &pb.Stamp{Incarnation: m.FirstIncarnation, Counter: 2*h.Height + uint64(kind)}
 	return c.Signer(m.ID).SignVote(&pb.Vote{Kind: kind, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Block: hash[:], Stamp: stamp})
 }
 
 // Certify returns the lock or certificate that a roster's first members would give a header.
-func Certify(c *found.Cluster, roster *cert.Roster, kind pb.VoteKind, h *cert.Header) *pb.Certificate {
+func Certify(c *bootstrap.Cluster, roster *cert.Roster, kind pb.VoteKind, h *cert.Header) *pb.Certificate {
 	votes := make([]*pb.Vote, roster.Quorum())
 	for i := range votes {
 		votes[i] = vote(c, &roster.Members[i], kind, h)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -33,13 +33,13 @@ type Homes struct {
 // Serve founds a cluster of seven for a network, and serves its switches until the test ends.
 func Serve(t testing.TB, network *netfile.Network) *Homes {
 	t.Helper()
-	controllers := found.Local(7)
+	controllers := bootstrap.Local(7)
 	listeners := make([]net.Listener, len(controllers))
 	for i := range controllers {
 		l := must.Get(transport.TCP{}.Listen("127.0.0.1:0"))
 		listeners[i], controllers[i].SwitchAddress = l, l.Addr().String()
 	}
-	cluster := must.Get(found.New(network, found.Options{Controllers: controllers, Seed: 1}))
+	cluster := must.Get(bootstrap.New(network, bootstrap.Options{Controllers: controllers, Seed: 1}))
 	h := &Homes{Notary: New(cluster, time.Now()), Offences: make(chan error, 64)}
 	ctx := t.Context()
 	var running sync.WaitGroup

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/query/versions"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -19,7 +19,7 @@ import (
 
 // Notary certifies entries. It is safe for concurrent use.
 type Notary struct {
-	*found.Cluster
+	*bootstrap.Cluster
 	// Ring holds the certified versions. The first is there from the start.
 	Ring *versions.Ring
 
@@ -29,7 +29,7 @@ type Notary struct {
 }
 
 // New returns a notary for a cluster, having certified an empty block at that time.
-func New(c *found.Cluster, now time.Time) *Notary {
+func New(c *bootstrap.Cluster, now time.Time) *Notary {
 	n := &Notary{Cluster: c, Ring: versions.NewRing(c.Plan, c.Lineage()), chain: chain.Of(c)}
 	n.certify(now, n.chain.Head.View.Edit().Finish(1, now.UnixMicro()))
 	return n

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
@@ -36,7 +36,7 @@ func Network() *netfile.Network {
 
 // Rig is a founded cluster.
 type Rig struct {
-	*found.Cluster
+	*bootstrap.Cluster
 	// Dir holds what cairnctl init would write.
 	Dir    string
 	Names  []string
@@ -54,12 +54,12 @@ func New(t testing.TB, n int) *Rig {
 	r := &Rig{Dir: t.TempDir(), t: t}
 	host, port, err := wan.FreePorts(3*n + 1)
 	must.Pass(r.t, err)
-	controllers := found.Local(n)
+	controllers := bootstrap.Local(n)
 	for i, c := range controllers {
-		controllers[i], r.Names = found.At(c.Name, c.Site, host, port+3*i), append(r.Names, c.Name)
+		controllers[i], r.Names = bootstrap.At(c.Name, c.Site, host, port+3*i), append(r.Names, c.Name)
 	}
 	r.Spare = fmt.Sprintf("%s:%d", host, port+3*n)
-	r.Cluster, err = found.New(Network(), found.Options{Controllers: controllers})
+	r.Cluster, err = bootstrap.New(Network(), bootstrap.Options{Controllers: controllers})
 	must.Pass(r.t, err)
 	must.Pass(r.t, install.Trial(r.Dir, r.Cluster))
 	r.Client, err = client.Open(filepath.Join(r.Dir, config.ClientFile))

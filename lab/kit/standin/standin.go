@@ -23,8 +23,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -72,13 +72,13 @@ func New(tb testing.TB, network *netfile.Network) *Cluster {
 func start(tb testing.TB, network *netfile.Network, dial transport.DialFunc, newServer func(http.Handler) *httptest.Server) *Cluster {
 	tb.Helper()
 	c := &Cluster{Dial: dial, tb: tb}
-	controllers := found.Local(7)
+	controllers := bootstrap.Local(7)
 	for i := range controllers {
 		s := new(Server)
 		s.http = newServer(http.HandlerFunc(s.serve))
 		controllers[i].APIAddress, c.Servers = s.http.Listener.Addr().String(), append(c.Servers, s)
 	}
-	c.Chain = chain.Found(network, found.Options{Controllers: controllers, Seed: 1})
+	c.Chain = chain.Found(network, bootstrap.Options{Controllers: controllers, Seed: 1})
 	c.net = viewtest.Of(tb, c.Cluster)
 	for i, s := range c.Servers {
 		s.Ring, s.Signer = versions.NewRing(c.Plan, c.Lineage), c.Signer(ident.Member(i+1))

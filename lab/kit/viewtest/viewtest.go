@@ -9,7 +9,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -39,7 +39,7 @@ func Ring(switches, parallel int) *netfile.Network {
 
 // Net is a cluster's keys, its switches and its newest view.
 type Net struct {
-	*found.Cluster
+	*bootstrap.Cluster
 	View *view.View
 	// S[i] is switch i.
 	S []*Switch
@@ -54,7 +54,7 @@ type Net struct {
 // New founds a cluster on a network. Its switches have not booted.
 func New(tb testing.TB, network *netfile.Network) *Net {
 	tb.Helper()
-	cluster, err := found.New(network, found.Options{Seed: 1})
+	cluster, err := bootstrap.New(network, bootstrap.Options{Seed: 1})
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -62,7 +62,7 @@ func New(tb testing.TB, network *netfile.Network) *Net {
 }
 
 // Of is New for a cluster that has been founded.
-func Of(tb testing.TB, cluster *found.Cluster) *Net {
+func Of(tb testing.TB, cluster *bootstrap.Cluster) *Net {
 	n := &Net{Cluster: cluster, View: view.Genesis(cluster.Plan), tb: tb}
 	for i, key := range cluster.Switches {
 		n.S = append(n.S, &Switch{ID: ident.Switch(i), Key: key, Generation: 1, net: n, counters: map[string]uint64{}})

@@ -15,8 +15,8 @@ import (
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
@@ -54,11 +54,11 @@ func (t *Testbed) startCluster(context.Context) error {
 	if err != nil {
 		return err
 	}
-	members := found.Local(t.Controllers)
+	members := bootstrap.Local(t.Controllers)
 	for i, c := range members {
-		members[i] = found.At(c.Name, c.Site, host, port+3*i)
+		members[i] = bootstrap.At(c.Name, c.Site, host, port+3*i)
 	}
-	if t.Cluster, err = found.New(t.Network, found.Options{Controllers: members}); err != nil {
+	if t.Cluster, err = bootstrap.New(t.Network, bootstrap.Options{Controllers: members}); err != nil {
 		return err
 	}
 	if err := install.Trial(dir, t.Cluster); err != nil {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
@@ -44,7 +44,7 @@ type Testbed struct {
 	// Bridges and Hosts are by the name of their switch.
 	Bridges map[string]*Bridge
 	Hosts   map[string]*Host
-	Cluster *found.Cluster
+	Cluster *bootstrap.Cluster
 	Client  *client.Client
 	// ClientConfig is the path of a configuration for cairnctl.
 	ClientConfig string

@@ -47,8 +47,8 @@ var bugs = []bug{
 
 // subtle are bugs that a scenario must catch. Most only cost time, of which a schedule allows too much to show them.
 var subtle = []bug{
-	{"a fetched block that need not match its header", "internal/replica/consensus/block.go", "n.matchBody(); err != nil", "n.matchBody(); false", scenario("TestA1ReplicaRejectsEachAlteredField")},
-	{"a batch that need not match its id", "internal/replica/lanes/id.go", " || Digest(b, id.Length) != id.Digest", "", scenario("TestA1ReplicaRejectsEachAlteredField")},
+	{"a fetched block that need not match its header", "internal/replica/consensus/block.go", "n.matchBody(); err != nil", "n.matchBody(); false", scenario("TestReplicaRejectsEachAlteredField")},
+	{"a batch that need not match its id", "internal/replica/lanes/id.go", " || Digest(b, id.Length) != id.Digest", "", scenario("TestReplicaRejectsEachAlteredField")},
 	{"a rival cut taken for the certified one", "internal/replica/lanes/admit.go", "s.byHash[cut]; c != nil", "s.byHeight[height]; c != nil", scenario("TestOwnerKeepsABatchThatOnlyARivalCutNamed")},
 	{"acks that are not echoed", "internal/replica/lanes/acks.go", "b.ackers.count() >= t.weak {", "false {", scenario("TestAStolenKeyDeposesNoHonestLeader")},
 	{"a clock that times only empty cuts", "internal/replica/lanes/clock.go", "owed = min(owed, max(l.since, b.dueAt))", "_ = b", scenario("TestABurstGivesAPausedLeaderNoMoreTime")},
@@ -56,7 +56,7 @@ var subtle = []bug{
 	{"cuts that cost no tokens", "internal/replica/lanes/admit.go", "s.tokens.spend(t.now, freeLength-c.Length, t.limits.savedCuts, t.limits.cutRate)", "", scenario("TestALeaderThatCutsTooFastOrOutOfOrderOrFreezesTimeIsDeposed")},
 	{"a cut admitted before its batches are due", "internal/replica/lanes/admit.go", " || !t.allDue(c)", "", scenario("TestALeaderThatCutsTooFastOrOutOfOrderOrFreezesTimeIsDeposed")},
 	{"a change of leader that moves the data again", "internal/replica/lanes/spread.go", "t.place(b.content, b.Digest, b.holders)", "t.place(b.content, b.Digest, 0)", scenario("TestChangeOfLeaderLosesNoBatchAndMovesNoData")},
-	{"a dead successor that is waited for", "internal/replica/watch.go", "passes := r.passesNext();", "passes := false;", scenario("TestAVoterThatWasPausedJoinsTheOthersAgainstAStoppedLeader")},
+	{"a dead successor that is waited for", "internal/replica/monitor.go", "passes := r.passesNext();", "passes := false;", scenario("TestAVoterThatWasPausedJoinsTheOthersAgainstAStoppedLeader")},
 	{"no heed of a leader that hangs up", "internal/replica/peers.go", "r.peer(from).gone = true", "", scenario("TestChangeOfLeaderLosesNoBatchAndMovesNoData")},
 	{"a leader that may hold time still", "internal/replica/blocktime/blocktime.go", "w.lag > promise/2 || ", "", scenario("TestLeaderThatHoldsTimeBackLosesItsTerm")},
 }

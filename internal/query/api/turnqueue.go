@@ -10,11 +10,11 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// lane runs at most a fixed number of turns at once, and gives the readers that wait one turn
+// turnQueue runs at most a fixed number of turns at once, and gives the readers that wait one turn
 // each, in rotation.
-type lane struct {
-	// allowance paces the lane when it rests, in nanoseconds of work.
-	allowance *rate.Limiter
+type turnQueue struct {
+	// bucket paces the queue when it rests, in nanoseconds of work.
+	bucket *rate.Limiter
 
 	mu      sync.Mutex
 	free    int
@@ -61,13 +61,13 @@ func (q *queued) next() int {
 	return slices.Index(q.turns, first)
 }
 
-// newLane returns a lane that, if it rests, works for share of the time on each slot, after a first burst.
-func newLane(slots int, share float64, burst time.Duration) *lane {
-	return &lane{free: slots, allowance: rate.NewLimiter(rate.Limit(share*float64(slots)*float64(time.Second)), int(burst))}
+// newTurnQueue returns a queue that, if it rests, works for share of the time on each slot, after a first burst.
+func newTurnQueue(slots int, share float64, burst time.Duration) *turnQueue {
+	return &turnQueue{free: slots, bucket: rate.NewLimiter(rate.Limit(share*float64(slots)*float64(time.Second)), int(burst))}
 }
 
 // acquire waits for a turn. Unless it fails, the caller must release the turn soon.
-func (l *lane) acquire(ctx context.Context, r *reader) error {
+func (l *turnQueue) acquire(ctx context.Context, r *reader) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (l *lane) acquire(ctx context.Context, r *reader) error {
 }
 
 // withdraw takes a turn out of the queue, unless it has been given.
-func (l *lane) withdraw(r *reader, t *turn) bool {
+func (l *turnQueue) withdraw(r *reader, t *turn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i := range l.waiting {
@@ -115,7 +115,7 @@ func (l *lane) withdraw(r *reader, t *turn) bool {
 	return false
 }
 
-func (l *lane) release() {
+func (l *turnQueue) release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiting) == 0 {
@@ -131,14 +131,14 @@ func (l *lane) release() {
 	}
 }
 
-// rest waits until the allowance has paid for some work.
-func (l *lane) rest(work time.Duration) {
+// rest waits until the bucket has paid for some work.
+func (l *turnQueue) rest(work time.Duration) {
 	now := time.Now()
-	time.Sleep(l.allowance.ReserveN(now, min(int(work), l.allowance.Burst())).DelayFrom(now))
+	time.Sleep(l.bucket.ReserveN(now, min(int(work), l.bucket.Burst())).DelayFrom(now))
 }
 
 // pass takes a turn only to pay for work that is done outside it.
-func (l *lane) pass(ctx context.Context, r *reader, work time.Duration) error {
+func (l *turnQueue) pass(ctx context.Context, r *reader, work time.Duration) error {
 	if err := l.acquire(ctx, r); err != nil {
 		return err
 	}

@@ -1,9 +1,9 @@
-// Package mending measures how long a drill's services were out. It plays the schedule and the
+// Package convergence measures how long a drill's services were out. It plays the schedule and the
 // switches' own reports of their rules side by side, and after each step follows a packet of every
 // service that the step touched, over the fibres as they really were.
 //
 // A rule counts from when its switch signed the report of it, which is a little after it was installed.
-package mending
+package convergence
 
 import (
 	"cmp"

@@ -35,8 +35,8 @@ func newUpdate(h *cert.Header, differences []*pb.Difference) update {
 
 func (u *update) size() int { return updateSize + differenceSize*len(u.differences) }
 
-// backlog holds the recent updates, with no gap, for watchers. It never waits for one.
-type backlog struct {
+// feed holds the recent updates, with no gap, for watchers. It never waits for one.
+type feed struct {
 	limit int
 
 	mu      sync.Mutex
@@ -45,54 +45,54 @@ type backlog struct {
 	changed chan struct{}
 }
 
-func newBacklog(limit int) *backlog { return &backlog{limit: limit, changed: make(chan struct{})} }
+func newFeed(limit int) *feed { return &feed{limit: limit, changed: make(chan struct{})} }
 
-func (b *backlog) restart(at update) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.updates, b.size = []update{at}, 0
-	b.announce()
+func (f *feed) restart(at update) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.updates, f.size = []update{at}, 0
+	f.announce()
 }
 
-func (b *backlog) add(updates []update) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+func (f *feed) add(updates []update) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	for _, u := range updates {
-		u.until = b.updates[len(b.updates)-1].until
-		b.updates, b.size = append(b.updates, u), b.size+u.size()
+		u.until = f.updates[len(f.updates)-1].until
+		f.updates, f.size = append(f.updates, u), f.size+u.size()
 	}
-	for b.size > b.limit && len(b.updates) > 1 {
-		b.updates[0], b.updates = update{}, b.updates[1:]
-		b.size -= b.updates[0].size()
-		b.updates[0].differences = nil
+	for f.size > f.limit && len(f.updates) > 1 {
+		f.updates[0], f.updates = update{}, f.updates[1:]
+		f.size -= f.updates[0].size()
+		f.updates[0].differences = nil
 	}
-	b.announce()
+	f.announce()
 }
 
 // renew says until when the newest version may pass for fresh.
-func (b *backlog) renew(until time.Time) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.updates[len(b.updates)-1].until = until
+func (f *feed) renew(until time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.updates[len(f.updates)-1].until = until
 }
 
-func (b *backlog) announce() {
-	close(b.changed)
-	b.changed = make(chan struct{})
+func (f *feed) announce() {
+	close(f.changed)
+	f.changed = make(chan struct{})
 }
 
 // from returns the update of a version and some of those after it, and a channel that is closed when
 // there are more. It returns none for a version that is yet to come. The root may be empty.
-func (b *backlog) from(version uint64, root []byte) (_ []update, changed <-chan struct{}, _ error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	first := b.updates[0].version
+func (f *feed) from(version uint64, root []byte) (_ []update, changed <-chan struct{}, _ error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	first := f.updates[0].version
 	if version < first {
 		return nil, nil, fmt.Errorf("the changes after version %d are held, and not those after %d", first, version)
 	}
-	rest := b.updates[min(version-first, uint64(len(b.updates))):]
+	rest := f.updates[min(version-first, uint64(len(f.updates))):]
 	if len(rest) > 0 && len(root) > 0 && !slices.Equal(root, rest[0].root[:]) {
 		return nil, nil, fmt.Errorf("version %d has another root here", version)
 	}
-	return slices.Clone(rest[:min(len(rest), maxBatch)]), b.changed, nil
+	return slices.Clone(rest[:min(len(rest), maxBatch)]), f.changed, nil
 }

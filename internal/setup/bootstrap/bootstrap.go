@@ -1,6 +1,6 @@
-// Package found founds clusters. [Draft] makes a founding plan from public keys alone. [New] also
+// Package bootstrap founds clusters. [Draft] makes a founding plan from public keys alone. [New] also
 // makes every key and signs the plan, for trials and tests.
-package found
+package bootstrap
 
 import (
 	"cmp"

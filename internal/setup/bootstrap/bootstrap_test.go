@@ -1,10 +1,10 @@
-package found_test
+package bootstrap_test
 
 import (
 	"bytes"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/setup/found"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
@@ -17,9 +17,9 @@ var pair = &netfile.Network{
 	},
 }
 
-func mustFound(t *testing.T, opts found.Options) *found.Cluster {
+func mustFound(t *testing.T, opts bootstrap.Options) *bootstrap.Cluster {
 	t.Helper()
-	c, err := found.New(pair, opts)
+	c, err := bootstrap.New(pair, opts)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,7 +28,7 @@ func mustFound(t *testing.T, opts found.Options) *found.Cluster {
 
 func TestEverySizeFounds(t *testing.T) {
 	for n := 4; n <= 31; n++ {
-		p, err := plan.ParseGenesis(mustFound(t, found.Options{N: n}).Genesis)
+		p, err := plan.ParseGenesis(mustFound(t, bootstrap.Options{N: n}).Genesis)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -37,18 +37,18 @@ func TestEverySizeFounds(t *testing.T) {
 			t.Fatalf("n = %d: %d controllers, %d links", n, p.Roster().N(), p.NumLinks())
 		}
 	}
-	for _, opts := range []found.Options{{N: 3}, {N: 32}, {N: -1}, {Threshold: 4}, {Threshold: -1}, {Operators: -1}, {Rate: -1}} {
-		if _, err := found.New(pair, opts); err == nil {
+	for _, opts := range []bootstrap.Options{{N: 3}, {N: 32}, {N: -1}, {Threshold: 4}, {Threshold: -1}, {Operators: -1}, {Rate: -1}} {
+		if _, err := bootstrap.New(pair, opts); err == nil {
 			t.Errorf("%+v was accepted", opts)
 		}
 	}
 }
 
 func TestOnlyASeedRepeatsKeys(t *testing.T) {
-	if !bytes.Equal(mustFound(t, found.Options{Seed: 1}).Genesis, mustFound(t, found.Options{Seed: 1}).Genesis) {
+	if !bytes.Equal(mustFound(t, bootstrap.Options{Seed: 1}).Genesis, mustFound(t, bootstrap.Options{Seed: 1}).Genesis) {
 		t.Error("one seed gave two plans")
 	}
-	if a, b := mustFound(t, found.Options{}), mustFound(t, found.Options{}); a.Reader.Public() == b.Reader.Public() {
+	if a, b := mustFound(t, bootstrap.Options{}), mustFound(t, bootstrap.Options{}); a.Reader.Public() == b.Reader.Public() {
 		t.Error("two clusters share a key")
 	}
 }

@@ -22,9 +22,9 @@ const (
 	MaxFlowBytes = 32 << 20
 )
 
-// backlog holds reports that have been judged, until they are written. It is a merkle.Groups with a
+// writeSet holds reports that have been judged, until they are written. It is a merkle.Groups with a
 // group for each switch.
-type backlog struct {
+type writeSet struct {
 	tasks      []task
 	statements []statement
 	work       evidence.Work
@@ -76,13 +76,13 @@ type group struct {
 	order  []uint64
 }
 
-func (b *backlog) addTask(sw ident.Switch, t task) {
+func (b *writeSet) addTask(sw ident.Switch, t task) {
 	b.order = append(b.order, uint64(sw)<<32|uint64(len(b.tasks)))
 	b.tasks = append(b.tasks, t)
 }
 
 // sort makes the groups. Each switch's tasks keep their order.
-func (b *backlog) sort() {
+func (b *writeSet) sort() {
 	slices.Sort(b.order)
 	for rest := b.order; len(rest) > 0; {
 		sw, n := ident.Switch(rest[0]>>32), 1
@@ -93,44 +93,44 @@ func (b *backlog) sort() {
 	}
 }
 
-func (b *backlog) workers() int {
+func (b *writeSet) workers() int {
 	if b.work < 2*workPerWorker {
 		return 1
 	}
 	return min(int(b.work/workPerWorker), runtime.GOMAXPROCS(0))
 }
 
-// spareBacklogs saves making a backlog for each block. A sync.Pool would keep one for each core, and
+// spareWriteSets saves making a write set for each block. A sync.Pool would keep one for each core, and
 // lose the large ones between bursts.
-var spareBacklogs = make(chan *backlog, 2)
+var spareWriteSets = make(chan *writeSet, 2)
 
-func takeBacklog() *backlog {
+func takeWriteSet() *writeSet {
 	select {
-	case b := <-spareBacklogs:
+	case b := <-spareWriteSets:
 		return b
 	default:
-		return new(backlog)
+		return new(writeSet)
 	}
 }
 
-func (b *backlog) release() {
+func (b *writeSet) release() {
 	clear(b.tasks)
 	clear(b.statements)
-	*b = backlog{tasks: b.tasks[:0], statements: b.statements[:0], order: b.order[:0], groups: b.groups[:0]}
+	*b = writeSet{tasks: b.tasks[:0], statements: b.statements[:0], order: b.order[:0], groups: b.groups[:0]}
 	select {
-	case spareBacklogs <- b:
+	case spareWriteSets <- b:
 	default:
 	}
 }
 
-func (b *backlog) Len() int { return len(b.groups) }
+func (b *writeSet) Len() int { return len(b.groups) }
 
-func (b *backlog) Prefix(i int) []byte { return b.groups[i].prefix[:] }
+func (b *writeSet) Prefix(i int) []byte { return b.groups[i].prefix[:] }
 
 // Edit writes one switch's tasks.
-func (b *backlog) Edit(i int, batch *merkle.Batch) {
+func (b *writeSet) Edit(i int, batch *merkle.Batch) {
 	g := &b.groups[i]
-	w := writer{backlog: b, batch: batch, sw: g.sw}
+	w := writer{writeSet: b, batch: batch, sw: g.sw}
 	for _, o := range g.order {
 		if t := &b.tasks[uint32(o)]; t.entry != nil {
 			w.report(t)
@@ -144,7 +144,7 @@ func (b *backlog) Edit(i int, batch *merkle.Batch) {
 }
 
 // ownStatements yields the statements of a task that are about its own switch.
-func (b *backlog) ownStatements(t *task) iter.Seq[*statement] {
+func (b *writeSet) ownStatements(t *task) iter.Seq[*statement] {
 	return func(yield func(*statement) bool) {
 		count, next := 1, t.statement
 		if t.entry != nil {
@@ -157,7 +157,7 @@ func (b *backlog) ownStatements(t *task) iter.Seq[*statement] {
 }
 
 // findWires looks up the planned links at the ports that some groups speak of.
-func (b *backlog) findWires(lo, hi int) {
+func (b *writeSet) findWires(lo, hi int) {
 	var (
 		searches [32]plan.LinkSearch
 		asking   [len(searches)]*statement
@@ -184,7 +184,7 @@ func (b *backlog) findWires(lo, hi int) {
 }
 
 // superseded appends the indexes of the last report's observations that were set aside.
-func (b *backlog) superseded(list []int) []int {
+func (b *writeSet) superseded(list []int) []int {
 	i := len(b.tasks) - 1
 	for b.tasks[i].entry == nil {
 		i--
@@ -203,7 +203,7 @@ func (b *backlog) superseded(list []int) []int {
 
 // writer edits the records of one switch.
 type writer struct {
-	*backlog
+	*writeSet
 	batch *merkle.Batch
 	sw    ident.Switch
 	// stream has been read once reported is set.

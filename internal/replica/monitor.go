@@ -10,12 +10,12 @@ import (
 )
 
 // leaderless is the reason to end an epoch's term 0.
-const leaderless pace.Doubt = "the epoch has no leader yet"
+const leaderless pace.ComplaintReason = "the epoch has no leader yet"
 
-// watch is a controller's eye on the leader.
-type watch struct {
+// monitor is a controller's eye on the leader.
+type monitor struct {
 	judge *pace.Judge
-	dates blocktime.Watch
+	dates blocktime.Monitor
 	// began is when the term began, and reviewed when the controller last looked.
 	began, reviewed time.Duration
 	// trip is the round trip to a quorum.
@@ -29,19 +29,19 @@ type watch struct {
 	complained, passed, repeat bool
 }
 
-func (r *Replica) deadline() time.Duration { return r.watch.judge.Deadline(r.watch.least) }
+func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.monitor.least) }
 
-func (r *Replica) watchTerm() {
-	w := &r.watch
+func (r *Replica) monitorTerm() {
+	w := &r.monitor
 	w.least = max(w.least, r.limits.Deadline)
-	w.began, w.complained, w.dates = r.awake, false, blocktime.Watch{}
+	w.began, w.complained, w.dates = r.awake, false, blocktime.Monitor{}
 	w.judge.Begin(r.awake, w.least, r.core.Leader() != 0)
 }
 
 // review complains if there is a reason to.
 func (r *Replica) review() {
 	r.followTerm()
-	w := &r.watch
+	w := &r.monitor
 	if r.chain.busy() {
 		w.judge.Worked(r.awake, r.awake-w.reviewed)
 	}
@@ -49,8 +49,8 @@ func (r *Replica) review() {
 	// The leader's four hops are two round trips. Where even a quorum takes longer than the plan assumes, so may it.
 	w.least = max(r.limits.Deadline, 2*r.peers.freshness.Slowest(r.now, r.roster().Quorum(), r.limits.Promise/2))
 	w.judge.Relax(r.awake, 20*r.limits.Promise)
-	r.status.Doubt, r.status.Silent = r.doubts(), r.silentPeers()
-	if r.status.Doubt != "" {
+	r.status.Complaint, r.status.Silent = r.complaint(), r.silentPeers()
+	if r.status.Complaint != "" {
 		if passes := r.passesNext(); !w.complained || w.repeat || passes && !w.passed {
 			w.complained, w.passed = true, passes
 			r.core.Complain(passes)
@@ -60,8 +60,8 @@ func (r *Replica) review() {
 	r.wakeAt(r.now.Add(r.limits.Heartbeat / 4))
 }
 
-func (r *Replica) doubts() pace.Doubt {
-	w, leader := &r.watch, r.core.Leader()
+func (r *Replica) complaint() pace.ComplaintReason {
+	w, leader := &r.monitor, r.core.Leader()
 	switch {
 	case !r.member() || r.restart.probing() || leader == 0 && (!r.core.Voting() || !r.assembled()):
 		w.excused = r.awake
@@ -70,9 +70,9 @@ func (r *Replica) doubts() pace.Doubt {
 	case leader == 0:
 		return leaderless
 	}
-	if doubt := r.skips(leader); doubt != "" {
+	if reason := r.skips(leader); reason != "" {
 		w.judge.Skip()
-		return doubt
+		return reason
 	}
 	// The others judge the leader. It joins them if it agrees, as a bare quorum needs its complaint.
 	if leader == r.self.ID && !r.core.Seconded() {
@@ -88,15 +88,15 @@ func (r *Replica) doubts() pace.Doubt {
 	if at := owed + r.deadline(); at > r.awake {
 		r.wakeWhen(at)
 	}
-	return w.judge.Doubts(r.awake, w.least, owed)
+	return w.judge.Complaint(r.awake, w.least, owed)
 }
 
 // skips returns why there is no point in waiting for the leader, if there is none.
-func (r *Replica) skips(leader ident.Member) pace.Doubt {
+func (r *Replica) skips(leader ident.Member) pace.ComplaintReason {
 	if leader == r.self.ID && r.core.Barred() || leader != r.self.ID && r.core.Resigned() {
 		return pace.Resigned
 	}
-	if leader == r.self.ID || !r.watch.judge.Heeds() {
+	if leader == r.self.ID || !r.monitor.judge.Heeds() {
 		return ""
 	}
 	switch p := r.peer(leader); {
@@ -104,7 +104,7 @@ func (r *Replica) skips(leader ident.Member) pace.Doubt {
 		return pace.Lied
 	case p.gone:
 		return pace.Gone
-	case r.deaf(p) && r.watch.began-p.answered > r.limits.Heartbeat+r.limits.RoundTrip:
+	case r.deaf(p) && r.monitor.began-p.answered > r.limits.Heartbeat+r.limits.RoundTrip:
 		return pace.Silent
 	}
 	return ""
@@ -122,7 +122,7 @@ func (r *Replica) deaf(p *peer) bool {
 // passesNext reports whether to complain about the next term along with this one, so that two dead leaders cost one deadline.
 func (r *Replica) passesNext() bool {
 	next := r.roster().Leader(r.core.Term() + 1)
-	if next == r.self.ID || r.core.Leader() == 0 || !r.watch.judge.Heeds() {
+	if next == r.self.ID || r.core.Leader() == 0 || !r.monitor.judge.Heeds() {
 		return false
 	}
 	p := r.peer(next)

@@ -6,9 +6,9 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-func TestATrimmedBacklogRefusesALateWatcher(t *testing.T) {
-	const maxBacklog = 128 << 20
-	b, quarter := newBacklog(maxBacklog), make([]*pb.Difference, maxBacklog/differenceSize/4)
+func TestATrimmedFeedRefusesALateWatcher(t *testing.T) {
+	const maxFeed = 128 << 20
+	b, quarter := newFeed(maxFeed), make([]*pb.Difference, maxFeed/differenceSize/4)
 	b.restart(update{version: 10})
 	for version := uint64(11); version <= 20; version++ {
 		b.add([]update{{version: version, differences: quarter}})
