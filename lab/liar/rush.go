@@ -27,7 +27,16 @@ func (a *rush) speak(s *scene) {
 	if s.Gentle {
 		every = gentleRushEvery
 	}
-	if a.writing(s) && s.every(every, &a.next) && a.ahead(s) < rushAhead {
+	if !a.writing(s) {
+		a.next = time.Time{}
+		return
+	}
+	// A liar that is woken late makes up for it. On a busy machine it would otherwise keep to an honest pace.
+	owed := 1
+	if !a.next.IsZero() {
+		owed += int(s.now.Sub(a.next) / every)
+	}
+	for due := s.every(every, &a.next); due && owed > 0 && a.ahead(s) < rushAhead; owed-- {
 		s.sendTo(s.others(), a.write(s, s.now.UnixMicro(), nil))
 		s.acted(workload.Rush, "cut")
 	}
