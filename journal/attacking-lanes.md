@@ -63,7 +63,7 @@ attacks that passed the bound were found by reading the limits and writing the s
 
 ## What a large campaign found
 
-Some 11,000 seeds on one machine had shown no fault in the product. Of at least 916,430 at commit 2fda850, nine failed. None broke
+Some 11,000 seeds on one machine had shown no fault in the product. Of 925,821 at commit 2fda850, nine failed. None broke
 agreement, evidence, durability or freshness.
 
 | Seeds | Cause | Outcome |
@@ -78,6 +78,9 @@ due anywhere is soon due everywhere had assumed that an ack lasts. An owner now 
 
 Any change to what is sent changes a schedule, so a seed that passes afterwards proves nothing. The announcement was therefore put
 off until well into the stall. Both seeds then ran as before up to the first announcement, and recovered after it.
+
+With both fixes, at cbd1d79, 418,389 seeds passed. That says little about the stall, which had shown once in 460,000.
+Just after the first campaign, 295 searches for delays found nothing worse than 329 ms, against a bound of 365 ms.
 
 ## On separate machines
 
