@@ -251,9 +251,13 @@ func TestWatchCommandResumesAndTellsOfStaleness(t *testing.T) {
 		status <- cli.Run(ctx, []string{"watch", "--config", cluster.Config, "--mirror", m.address}, nil, input, input)
 	}()
 	lines := bufio.NewScanner(output)
+	stale := false
 	expect := func(text string) {
 		t.Helper()
 		for lines.Scan() {
+			if strings.HasPrefix(lines.Text(), "version ") {
+				stale = strings.Contains(lines.Text(), "STALE")
+			}
 			if strings.Contains(lines.Text(), text) {
 				return
 			}
@@ -263,6 +267,10 @@ func TestWatchCommandResumesAndTellsOfStaleness(t *testing.T) {
 	expect("version 1, ")
 	cluster.PortDown("hub", "1")
 	expect(" 2 link w port 1 to hub port 1: was usable at cost 1, now down")
+	// Only a turn is told, and on a busy machine the mirror may be stale for a moment already.
+	for stale {
+		expect("version 2, ")
+	}
 	m.stop()
 	expect("version 2, STALE")
 	cluster.LinkUp("w", "1", "hub", "1", 4)

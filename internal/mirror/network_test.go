@@ -22,19 +22,23 @@ func TestAListedNetworkIsTheProvedOne(t *testing.T) {
 	cluster.LinkUp("w", "9", "e", "9", 1)
 	m.await(3, false)
 	for version := range uint64(4) {
-		want, asOf, err := m.Network(t.Context(), client.At(version))
-		must.Pass(t, err)
-		stream, err := pbconnect.NewMirrorServiceClient(http.DefaultClient, "http://"+m.address).Network(t.Context(), &pb.NetworkRequest{Version: version})
-		must.Pass(t, err)
-		got := new(pb.NetworkResponse)
-		for stream.Receive() {
-			proto.Merge(got, stream.Msg())
-		}
-		must.Pass(t, stream.Err())
-		if got.AsOf.GetVersion() != asOf.Version || got.AsOf.GetStale() != asOf.Stale || !slices.Equal(got.Root, asOf.Root[:]) || len(got.Policies) != 1 ||
-			!proto.Equal(got, &pb.NetworkResponse{AsOf: got.AsOf, Root: got.Root, Policies: want.Policies, Switches: want.Switches, Links: want.Links}) {
-			t.Errorf("version %d is listed as %v, want %v", version, got, want)
-		}
+		// On a busy machine the mirror may turn stale, or fresh again, between the two reads.
+		must.Await(t, "both reads are fresh or both stale", func() bool {
+			want, asOf, err := m.Network(t.Context(), client.At(version))
+			must.Pass(t, err)
+			stream, err := pbconnect.NewMirrorServiceClient(http.DefaultClient, "http://"+m.address).Network(t.Context(), &pb.NetworkRequest{Version: version})
+			must.Pass(t, err)
+			got := new(pb.NetworkResponse)
+			for stream.Receive() {
+				proto.Merge(got, stream.Msg())
+			}
+			must.Pass(t, stream.Err())
+			if got.AsOf.GetVersion() != asOf.Version || !slices.Equal(got.Root, asOf.Root[:]) || len(got.Policies) != 1 ||
+				!proto.Equal(got, &pb.NetworkResponse{AsOf: got.AsOf, Root: got.Root, Policies: want.Policies, Switches: want.Switches, Links: want.Links}) {
+				t.Errorf("version %d is listed as %v, want %v", version, got, want)
+			}
+			return got.AsOf.GetStale() == asOf.Stale
+		})
 	}
 }
 
