@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,21 @@ import (
 func sample(t *testing.T) *standin.Cluster {
 	t.Parallel()
 	return standin.New(t, standin.Sample())
+}
+
+// holdCatchup answers no request for blocks or a snapshot until release is closed.
+func holdCatchup(release <-chan struct{}) standin.Behaviour {
+	return func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == pbconnect.ViewServiceCatchupProcedure {
+				select {
+				case <-release:
+				case <-r.Context().Done():
+				}
+			}
+			honest.ServeHTTP(w, r)
+		})
+	}
 }
 
 func TestTwoLiarsNeitherStallNorMislead(t *testing.T) {
@@ -56,15 +72,22 @@ func TestTwoLiarsNeitherStallNorMislead(t *testing.T) {
 			cluster := sample(t)
 			cluster.Servers[0].Behave(c.lie) // A mirror asks this one first.
 			cluster.Servers[1].Behave(c.lie)
-			m := follow(t, cluster, false)
+			// A liar that is slow on a busy machine would be passed over unheard. So the honest wait until it is caught.
+			caught := make(chan struct{})
+			for _, s := range cluster.Servers[2:] {
+				s.Behave(holdCatchup(caught))
+			}
+			m := start(t, filepath.Dir(cluster.Config), false)
+			if c.proven {
+				m.awaitMetric(`cairn_mirror_offences_total{from="c1"}`)
+			}
+			close(caught)
+			m.await(cluster.Head.Header.Version(), false)
 			for range 3 {
 				cluster.PortDown("hub", "1")
 				if asOf := m.await(cluster.Head.Header.Version(), false); asOf.Root != cluster.Head.Header.Root {
 					t.Fatalf("the mirror is at %+v", asOf)
 				}
-			}
-			if c.proven {
-				m.awaitMetric(`cairn_mirror_offences_total{from="c1"}`)
 			}
 			if _, metrics := m.get("/metrics"); strings.Count(metrics, "offences_total{") != strings.Count(metrics, `from="c1"`)+strings.Count(metrics, `from="c2"`) {
 				t.Errorf("an honest controller was blamed:\n%s", metrics)
