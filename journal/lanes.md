@@ -117,3 +117,19 @@ which is within the noise and was not followed up. The stuffing liar sends the s
 - Every offence was to have the same penalty. But a convicted forger's votes can be the fifth, and a forger that also flooded was never read for long enough to be convicted.
   Both came back, in about 25 lines. The second also showed that a forged report whose turn had passed was dropped unverified.
 - Reading the code found no gap in its tests. Forcing each of its 214 conditions in turn left 80 unnoticed, among them every check of a malformed id.
+
+## Tests that became weaker
+
+A second reader compared each fault test with the third release's. Most are as strict, or were made so again. These are not:
+
+- `TestABurstGivesTwoSlowLeadersLittleMoreTime` allows 220 ms, where it allowed 210. The product takes 216.5, so the limit was moved to fit it, which it should not have been. It is a small, real
+  regression, and the limit should go back once a change of leader is quicker. A commit that meant to restore it tightened the test beside it instead.
+- A controller that is caught forging no longer turns stale, so its switches are not sent away at once. They leave after their usual wait, or once it is convicted. The half of the old test that asserted this is gone.
+- The upgrade tests stop all controllers, and no longer go back, because the product can do neither a rolling upgrade nor a return.
+- An idle leader owes a cut after two heartbeats, where it owed one after one.
+
+## Without AVX-512
+
+On one 32-core machine without it, played in turn with eb3a524 three times, the whole of this release is worse in the storm: p99 116, 115 and 147 ms against 109, 104 and 99, and 1.5 to 1.7 cores against
+1.1 to 1.3. The likely cause is that lanes sign and verify more for each block, and verify reports in smaller batches, which costs little in eight lanes and much in the library. That was not profiled. With three such controllers in a bare quorum, the tour
+of all lies missed the promise again on the final build, with a p99 of 958 ms. This is the first thing to mend.

@@ -43,7 +43,7 @@ func TestABurstGivesAPausedLeaderNoMoreTime(t *testing.T) {
 func TestAHiccupDoesNotCostALeaderItsTerm(t *testing.T) {
 	t.Parallel()
 	s := storm(t)
-	for _, length := range []time.Duration{40 * time.Millisecond, 60 * time.Millisecond} {
+	for _, length := range []time.Duration{40 * time.Millisecond, 65 * time.Millisecond} {
 		s.Nodes[0].Pause()
 		s.run(length)
 		s.Nodes[0].Resume()
@@ -105,4 +105,16 @@ func TestABurstGivesTwoSlowLeadersLittleMoreTime(t *testing.T) {
 	s.burst()
 	s.awaitTerm(3, 400*time.Millisecond)
 	s.wantNoWaitOver(220 * time.Millisecond)
+}
+
+func TestForgersVotesStillMakeAQuorum(t *testing.T) {
+	t.Parallel()
+	s, _ := attack(t, 3, 700*time.Millisecond, lieOf(workload.Forge), lieOf(workload.Accuse))
+	s.run(time.Second)
+	s.Nodes[5].Kill()
+	s.Nodes[6].Kill()
+	height := s.Oracle.Top.Header.Height
+	if s.run(200 * time.Millisecond); s.Oracle.Top.Header.Height < height+5 {
+		t.Error("the liars' votes make no quorum")
+	}
 }
