@@ -29,11 +29,11 @@ type libraryTables struct {
 
 // expanded returns nil for a key that is no point.
 func (v *verifier) expanded() *ed25519.ExpandedPublicKey {
-	e := v.library.expanded.Load()
+	e := v.voi.expanded.Load()
 	if e == nil {
 		key := v.fast.Encoded()
 		e, _ = ed25519.NewExpandedPublicKey(key[:])
-		v.library.expanded.Store(e)
+		v.voi.expanded.Store(e)
 	}
 	return e
 }
@@ -41,14 +41,14 @@ func (v *verifier) expanded() *ed25519.ExpandedPublicKey {
 // encodesToR reports whether [s]B - [k]A encodes to the signature's R, as it does for every honest signer.
 // That implies the rule, and with tables for both points takes 60% of its time.
 func (v *verifier) encodesToR(message, sig []byte) bool {
-	key, table := v.fast.Encoded(), v.library.multiples.Load()
+	key, table := v.fast.Encoded(), v.voi.multiples.Load()
 	if table == nil {
 		point, err := decodePoint(key[:])
 		if err != nil {
 			return false
 		}
 		table = curve.NewEdwardsBasepointTable(point)
-		v.library.multiples.Store(table)
+		v.voi.multiples.Store(table)
 	}
 	var s, k scalar.Scalar
 	if len(sig) != SignatureSize {
@@ -77,7 +77,7 @@ const (
 
 // deservesTable counts a use of a busy key, and reports whether there have been enough for a table.
 func (v *verifier) deservesTable() bool {
-	return v.fast.Busy() && (v.library.multiples.Load() != nil || v.library.uses.Add(1) > tablePays)
+	return v.fast.Busy() && (v.voi.multiples.Load() != nil || v.voi.uses.Add(1) > tablePays)
 }
 
 // libraryVerify sets the verdicts of the claims that are true.

@@ -22,9 +22,9 @@ func (p Public[R]) Verify(purpose Purpose[R], cluster ident.Cluster, digest iden
 type Verifier[R Role] struct{ verifier }
 
 type verifier struct {
-	fast        ifma.Key
-	library     libraryTables
-	libraryOnly bool
+	fast    ifma.Key
+	voi     libraryTables
+	voiOnly bool
 }
 
 // NewVerifier returns a Verifier for key.
@@ -49,7 +49,7 @@ func (v *Verifier[R]) LibraryOnly() *Verifier[R] {
 		return nil
 	}
 	only := NewVerifier(v.Public())
-	only.libraryOnly = true
+	only.voiOnly = true
 	return only
 }
 
@@ -108,7 +108,7 @@ func (b *Batch[R]) decide(verdicts []bool) {
 	r := b.room
 	switch {
 	// This short loop is the first to read the keys, so their cache misses overlap.
-	case slices.ContainsFunc(r.verifiers, func(v *verifier) bool { return v != nil && v.libraryOnly }):
+	case slices.ContainsFunc(r.verifiers, func(v *verifier) bool { return v != nil && v.voiOnly }):
 		judge(r.claims, verdicts)
 	case Accelerated() != nil:
 		libraryVerify(r.claims, r.verifiers, verdicts)
