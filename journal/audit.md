@@ -154,3 +154,58 @@ machine. No race showed. Three tests failed, once each. The drill through faults
 In the lab's shared sockets, a dial that had already given up could still take the place of another and open a stream. And the test of
 durability had a minute for all of its 37 or more cuts of power, which take half that under the detector; it now has a minute for each.
 Each of the 48 fuzz tests then in the tree ran for 20 s, and none failed.
+
+## The check after the lanes
+
+The ordering, the verifier, the tree's memory, the checkpoints, the route engine and the switches' connections were all replaced in one day, and the checker
+was rewritten for speed on the same day. So it was read first, against `eb3a524`, for anything that it no longer saw.
+
+### What the checker had lost, or never had
+
+| Found by reading | Why it matters | Now |
+|---|---|---|
+| Block time may fall at a change of term, and the rule that it never falls had been relaxed with nothing in its place. | A new leader could have set it to 1970 unseen. | The rule `block time`: within 10 s of when the block, or its parent, was stored. |
+| The leader's signature on a block was no longer verified, even on blocks from before the upgrade, which have one. | The upgrade's record was checked less than the release's own. | Verified again. |
+| A local copy was checked by its root alone, which the copy takes from a certificate. | A watch that dropped every difference would have passed. | The rule `watch`. The reader adds up the usable links' costs from the listing and the differences alone, and the model keeps the same sum. One missed change spoils every later version. |
+| Nothing watched the mirror. | A leap of the archive passed. | The same rule, through the mirror's watch. |
+| Offences were recorded and never read. | Every offence now shuts the peer out, so a false one is a fault that the cluster inflicts on itself. | The rule `blame`. |
+
+Recording each difference was the other option for `watch`. It would have added 3,000 records a second for each watcher; the sum costs one number, and misses only changes that cancel exactly.
+The rule `in-flight` is gone by design, and `lane` is stricter in its place: it follows every batch, where the old rule followed only the leader's own blocks.
+None of the new rules found a fault in the controller.
+
+### Runs before the last commit
+
+All are at full size on separate machines, and none has a violation or a lost update. "Mixed" is three of seven without AVX-512.
+
+| Commit | Drill | Seed | p50 | p99 | Notes |
+|---|---|---|---|---|---|
+| `d236352` | 130 s; two lose power at a burst, then all seven; mixed | 71302 | 75 | 8,875 | 486 in the second of the two; commits resumed 2.1 s after the restart |
+| `d236352` | `crashes.csv+copies`, mixed | 71304 | 110 | **601** | |
+| `d236352` | `mesh+lanes.csv+copies`, mixed | 71304 | 85 | **543** | The clocks were 6.5 ms apart. |
+| `d236352` | `eviction.csv+copies`, mixed | 71304 | 82 | 389 | |
+| `d236352` | `all-lies+copies`, mixed | 71304 | 71 | **768** | Its worst seconds: `equivocate` 1,547, `mute` 1,415, `tease` 906. |
+| `fc03072` | 280 s of `normal`, switches cut off for 12, 30 and 175 s | 71305 | 53 | | One home alive: 235 in the worst second. The 30 s backlog was saved 2.6 s after the heal. |
+| `38860d8` | `storm+copies` and `kill-bursts+seconds-30`, with 1% of packets lost | 71308 | 60, 81 | 171, 385 | |
+| `38860d8` | `crashes.csv` | 71308 | 62 | 432 | |
+| `2395e0a` | `all-lies` and `random+lanes.csv` | 71310 | 56, 60 | 283, 357 | |
+| `2395e0a` | `mute+stolen` and `kill-bursts+seconds-20`, none with AVX-512 | 71311 | 76, 69 | 479, 484 | `eb3a524` had 576 in the second. |
+| `6ae8096` | two liars throughout, and four partitions of 5 s, two of them one-way | 71312 | 89 | 5,703 | No read failed. |
+@MORE
+
+**The mixed cluster was the finding.** Its bad rounds were those in which two liars withhold their votes, so that the quorum needs all three slow controllers. The backlog then
+grew for seconds, which one slow burst does not explain. A late switch sends its report through all three homes, and each copy was verified, so a controller that was late got three times the work.
+`6ae8096` verifies a report once. The same tour with AVX-512 everywhere had no such round, and healthy mixed storms did not show it.
+
+### Two failures that were none
+
+A build with the race detector played `crashes.csv` and `eviction.csv` on a small network, on a busy machine. It found no race, but both drills failed.
+
+- `crashes.csv` stopped for good. Starts took 4 s, so c2 had not yet rejoined after its rollback when c1 and c6 were wiped. Three had lost their memory, which only a recovery mends. The first guess, a stall in the lanes, was wrong.
+- `eviction.csv` broke `staleness` 57 times. The 20 reads that were listed had each taken over a second, which is how long a client waits for more replies before it settles for what it has. The rule was left as it is, and now prints the read's time.
+
+### The upgrade, by the runbook
+
+The released lab ran a tenth of the network at 2,000 updates a second, with the released `cairn` as its controllers and as an archiving mirror. The mirror was upgraded, and then all controllers together.
+One was restored from a released backup, and all were killed. Both releases' `inspect` gave the same root for a released folder. The new mirror exported a version from the released archive with the same links and flows
+as the released one had, and its history named no gap after the mirror's first version. The released `inspect` read a new backup, and the released client exported the same final view.
