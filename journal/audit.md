@@ -191,11 +191,32 @@ All are at full size on separate machines, and none has a violation or a lost up
 | `2395e0a` | `all-lies` and `random+lanes.csv` | 71310 | 56, 60 | 283, 357 | |
 | `2395e0a` | `mute+stolen` and `kill-bursts+seconds-20`, none with AVX-512 | 71311 | 76, 69 | 479, 484 | `eb3a524` had 576 in the second. |
 | `6ae8096` | two liars throughout, and four partitions of 5 s, two of them one-way | 71312 | 89 | 5,703 | No read failed. |
-@MORE
+| `f1cc70b` | `replan+kill-bursts+seconds-20+copies` and `replan+wipe+copies` | 71313, 71314 | 69, 56 | **548, 504** | A plan change of 25,000 links on top of the faults |
+| `f1cc70b` | `firewalls+pause-bursts`, `grid+isolate-bursts` (20 s each) and `dear-50+equivocate+stolen` | 71313, 71314 | 56, 57, 59 | 284, 297, 216 | |
+| `f1cc70b` | `outages.csv+copies` | 71314 | 90 | 5,520 | The switches' machines lagged by 3 s. |
+| `f1cc70b` | `islands+wipe` | 71313 | 63 | 263 | **Reads' p99 was 3,530, and 541 failed.** |
 
-**The mixed cluster was the finding.** Its bad rounds were those in which two liars withhold their votes, so that the quorum needs all three slow controllers. The backlog then
-grew for seconds, which one slow burst does not explain. A late switch sends its report through all three homes, and each copy was verified, so a controller that was late got three times the work.
-`6ae8096` verifies a report once. The same tour with AVX-512 everywhere had no such round, and healthy mixed storms did not show it.
+[promises.md](../docs/promises.md) has the runs of `cbd1d79`. Later commits rename things, and the tests that it names ran at `cbd1d79`, under their former names.
+
+### The mixed cluster, which is still open
+
+Its bad rounds were those in which two liars withhold their votes, so that the quorum needs every slow controller that is honest. The backlog then grew for seconds, which one slow burst does not explain.
+The first guess was that a late switch sends its report through all three homes, and that each copy was verified. `6ae8096` verifies a report once, but the tour at `cbd1d79` was no better: 958 ms, on other machines and with another seed.
+In its worst round c4, which has no AVX-512, was already 69 versions behind when the equivocators were shut out, three seconds before the burst. A cluster of seven hides two controllers that cannot keep up, until it needs them.
+What holds such a controller back was not profiled. With no AVX-512 at all, two 20 s runs had 479 and 484 ms, so it may be worse to be slower than the others, who set the pace of blocks, than for all to be slow.
+
+### Reads stalled after a split
+
+`islands` cuts every trunk at time 0, just as the readers begin. The first landmarks were taken before the cuts committed, so their first 64 searches each covered a whole region and found nothing. Those searches define
+what is usual, so nothing later counted as excess, and the landmarks were kept for their whole lifetime. The benchmark of that shape had shown over 32,000 routes a second, because it builds its bounds after the cuts.
+
+| Change | Reads' p50 | Reads' p99 | Failed |
+|---|---|---|---|
+| None | 190 | 3,530 | 541 |
+| A search that finds no route is all excess | 26 | 918 | 0 |
+| And the renewal starts a new era | 28 | 312 | 0 |
+
+Each is one run of seed 71313, and the last was on other machines. The test still failed after the first change, which showed the second fault: a renewal copies the era's least weights, in which the cut links are still up, and on a quiet network the era never ends.
 
 ### Two failures that were none
 
@@ -209,3 +230,8 @@ A build with the race detector played `crashes.csv` and `eviction.csv` on a smal
 The released lab ran a tenth of the network at 2,000 updates a second, with the released `cairn` as its controllers and as an archiving mirror. The mirror was upgraded, and then all controllers together.
 One was restored from a released backup, and all were killed. Both releases' `inspect` gave the same root for a released folder. The new mirror exported a version from the released archive with the same links and flows
 as the released one had, and its history named no gap after the mirror's first version. The released `inspect` read a new backup, and the released client exported the same final view.
+
+### A recovery that failed once
+
+At `cbd1d79`, on a machine with a load of over 100, c6 exited 33 ms after `recovery.csv` restarted it. The other three went on, and the checker found nothing else. The script that ran it deleted the logs, which was a mistake. The likely cause is that
+`recover apply` had not finished in the 8 s that the schedule allows, so that c6 was still sealed. The same seed then passed, with the operators done in 2 s. Both runs are reported.
