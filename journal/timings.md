@@ -33,3 +33,20 @@ Measured at c613143, on 32 cores (AMD EPYC), with `--cores 3`.
 | none |  | 152–205 | 164–217 | 1.11–1.18 |
 | verified | 21,430–31,553 | 204–269 | 240–312 | 1.53–1.71 |
 | 4 mirrors |  | 181–699 | 227–1,423 | 1.05–1.17 |
+
+The row for four mirrors was not measured again, for lack of time. The new rows are of cbd1d79 and were not pinned, so the two tables do not compare.
+
+## The storm without AVX-512
+
+The same files of a 20 s storm, played alternately by an old commit and by cbd1d79, three times each, on one quiet 32-core Zen 3:
+`cairn-lab drill net --rtt 10,20,25 --switches-per-process 4000`. Each commit brings its own lab. The checker passed every run.
+
+| | p50, ms | p99, ms | Worst 5 s, ms | Cut to route p99, ms | Load, s | Cores | MiB |
+|---|---|---|---|---|---|---|---|
+| eb3a524 | 38.4, 35.0, 35.6 | 109, 104, 99 | 118, 108, 102 | 144, 124, 122 | 16.9, 13.1, 13.1 | 1.07–1.30 | 929–961 |
+| cbd1d79 | 34.0, 34.0, 35.8 | 116, 115, 147 | 130, 126, 153 | 153, 167, 244 | 12.4, 11.1, 13.1 | 1.50–1.67 | 479–558 |
+| e82bdf2 | 39.4, 37.8, 40.8 | 295, 293, 283 | 306, 309, 311 | 332, 335, 351 | 20.4, 16.3, 17.3 | 1.94–2.26 | 823–906 |
+| cbd1d79 | 34.6, 34.6, 34.8 | 114, 111, 124 | 134, 116, 131 | 160, 240, 206 | 14.6, 11.9, 11.8 | 1.56–1.69 | 479–550 |
+
+On such a processor the present product has half the memory of eb3a524, but a longer tail and a third more CPU, in every pair. I have not profiled it.
+My guess is that lanes check signatures in smaller batches, which costs little with the vector verifier and much with the library.
