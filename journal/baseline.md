@@ -48,3 +48,25 @@ These are single storms of 20 s on seven 4-core virtual machines, with the leade
 So the smallest fix did depose both outrunning leaders, which eb3a524 never did in the simulator, but on real machines it took too long for the promise. The simulator had given 326 ms.
 No further patch was tried, since lanes remove the attack: a leader that carries no data cannot bury its voters in blocks.
 The two `storm` rows are fifteen minutes apart, and so say nothing about the code between.
+
+## The whole release, in turn with the earlier ones
+
+One 32-core machine without AVX-512, nothing pinned. Each run is `cairn-lab gen meridian --seconds 20`, then `drill --rtt 10,20,25 --switches-per-process 4000`. The checker passed each.
+
+| commit, run | p50 | p99 | worst window | link-down p99 | cut to route p50 / p99 | load s | cores (7 controllers) | MiB | host wait s |
+|---|---|---|---|---|---|---|---|---|---|
+| eb3a524 1 | 38.4 | 109.4 | 117.6 | 117.0 | 61 / 144 | 16.9 | 1.23-1.30 | 945-960 | 22 |
+| cbd1d79 1 | 34.0 | 116.3 | 129.7 | 120.1 | 54 / 153 | 12.4 | 1.50-1.56 | 500-541 | 9 |
+| eb3a524 2 | 35.0 | 103.8 | 107.8 | 107.2 | 53 / 124 | 13.1 | 1.07-1.17 | 929-958 | 2 |
+| cbd1d79 2 | 34.0 | 115.0 | 126.4 | 124.2 | 56 / 167 | 11.1 | 1.50-1.55 | 479-551 | 2 |
+| eb3a524 3 | 35.6 | 98.6 | 101.7 | 101.3 | 55 / 122 | 13.1 | 1.12-1.21 | 936-961 | 5 |
+| cbd1d79 3 | 35.8 | 146.6 | 153.2 | 152.6 | 55 / 244 | 13.1 | 1.62-1.67 | 500-558 | 35 |
+
+| commit, run | p50 | p99 | worst window | max | cut to route p50 / p99 | load s | cores | MiB | leader changes |
+|---|---|---|---|---|---|---|---|---|---|
+| e82bdf2 1 | 39.4 | 295.1 | 306.0 | 330 | 81 / 332 | 20.4 | 2.03-2.23 | 858-889 | 0 |
+| cbd1d79 1 | 34.6 | 114.1 | 134.3 | 188 | 55 / 160 | 14.6 | 1.59-1.64 | 479-538 | 0 |
+| e82bdf2 2 | 37.8 | 293.2 | 308.7 | 324 | 78 / 335 | 16.3 | 2.07-2.26 | 823-887 | 0 |
+| cbd1d79 2 | 34.6 | 111.4 | 116.4 | 143 | 55 / 240 | 11.9 | 1.56-1.60 | 480-548 | 0 |
+| e82bdf2 3 | 40.8 | 282.9 | 311.1 | 324 | 86 / 351 | 17.3 | 1.94-2.11 | 837-906 | 1 |
+| cbd1d79 3 | 34.8 | 124.5 | 131.3 | 363 | 60 / 206 | 11.8 | 1.62-1.69 | 493-550 | 0 |
