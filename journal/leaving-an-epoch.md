@@ -46,3 +46,20 @@ Decoding keeps fields that the schema lacks. Limits on size had been put round s
 within a vote's limit could overflow a certificate's. Refusing such messages was considered. It would ban an honest peer that
 serves a padded block which an earlier release had stored. So they are stripped, in one place, at any depth. Plan changes and
 proofs travel as bytes with an unsigned envelope. Those are refused if padded, when they are verified and not when they are replayed.
+
+## A member that slept through the replacement of its peers
+
+Four of 925,821 seeds ended with a member that never voted again, and in one the quorum needed it. Every honest peer that it knew
+had gone. Their successors called it all along, and its handshake refused their keys. The manual said to copy a trust file, which is
+a halted cluster until somebody reads the manual.
+
+| Option | Verdict |
+|---|---|
+| The sleeper asks a mirror, or the API of an address in its roster | Those addresses may all be gone too. The callers are the one thing that must exist. |
+| A third protocol on the peers' port, tried after a refusal | Doubles the handshakes of an evicted member that keeps calling, and first records an honest caller as an offender. |
+| Admit strangers to the replica, and let it drop all but epoch changes | Gives anyone a queue on the loop. |
+| **Finish the handshake, tell the stranger our epoch, and verify its changes on its own goroutine** | Chosen. Only proved changes reach the loop. |
+
+A stranger already cost a whole handshake before its key was refused, so it now costs one certificate's check more, within the same 512
+places and 3 s. It learns the epoch's number. Nobody new is trusted: a change needs the old roster's quorum, and whoever holds those keys
+could call as one of the old members anyway. `TestMemberThatSleptThroughTheReplacementOfAllItsPeersVotesAgain` fails without it.

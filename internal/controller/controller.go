@@ -96,6 +96,7 @@ type controller struct {
 	writer    *writer
 	pool      *pool
 	mesh      *mesh.Mesh
+	lineage   atomic.Pointer[cert.Lineage] // The mesh needs it before there is a ring.
 	gateway   Gateway
 	ring      *versions.Ring
 	routers   routers.Cache
@@ -124,7 +125,7 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	sockets := new(listeners)
 	defer sockets.close()
 	// The peers and the switches connect while the folder is read. A failure here is met again below, after the folder's own.
-	_ = c.meetPeers(parts.Network, sockets, conf.Lineage.Roster(), self)
+	_ = c.meetPeers(parts.Network, sockets, conf.Lineage, self)
 	_ = sockets.listenForSwitches(parts.Network, conf, self)
 	disk, state, err := open(parts.Disk, conf, self.ID)
 	if err != nil {
@@ -138,7 +139,7 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	c.blocks.Add(catchup.Keep(disk.Replayed())) // A crash may have come between a block's commit and its copy.
 	go state.Head.View.DeriveLinks()            // Meanwhile the peers answer the probe.
 	self = cmp.Or(state.Lineage.Roster().Member(self.ID), self)
-	if err := c.meetPeers(parts.Network, sockets, state.Lineage.Roster(), self); err != nil {
+	if err := c.meetPeers(parts.Network, sockets, state.Lineage, self); err != nil {
 		return err
 	}
 	if err := sockets.listen(parts.Network, conf, self); err != nil {
@@ -169,6 +170,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 	}, c.metrics.offences, log)
 	c.mesh = mesh.New(mesh.Config{
 		Self: self, Identity: c.identity, Dial: parts.Network.Dial, Offence: c.tally.record, Arrived: c.loop.help, Log: log,
+		Lineage: c.lineage.Load, Introduced: func(change *pb.EpochChange) { c.post(replica.Introduced{Change: change}) },
 	}, new(cert.Roster))
 	return c
 }

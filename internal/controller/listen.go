@@ -17,7 +17,7 @@ type listeners struct {
 
 // meetPeers has the mesh serve and dial a roster. It dials only once it holds the controller's address, so
 // that a second process does not take the place of the first at the peers.
-func (c *controller) meetPeers(network transport.Network, l *listeners, roster *cert.Roster, self *cert.Member) error {
+func (c *controller) meetPeers(network transport.Network, l *listeners, lineage *cert.Lineage, self *cert.Member) error {
 	address := cmp.Or(c.config.Listen.Peer, self.PeerAddress)
 	if l.peers == nil || address != l.peerAddress {
 		if l.peers != nil {
@@ -30,8 +30,13 @@ func (c *controller) meetPeers(network transport.Network, l *listeners, roster *
 		l.peers, l.peerAddress = peers, address
 		defer c.mesh.Serve(peers)
 	}
-	c.mesh.SetRoster(roster)
+	c.setPeers(lineage)
 	return nil
+}
+
+func (c *controller) setPeers(lineage *cert.Lineage) {
+	c.lineage.Store(lineage)
+	c.mesh.SetRoster(lineage.Roster())
 }
 
 // listenForSwitches may come before anything accepts. Their calls then wait in the kernel, and need not be repeated.

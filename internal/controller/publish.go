@@ -26,7 +26,7 @@ func (c *controller) follow(lineage *cert.Lineage) error {
 	roster := lineage.Roster()
 	c.log.Info("entered a new epoch", "epoch", roster.Epoch, "controllers", roster.N())
 	c.ring.SetLineage(lineage)
-	c.mesh.SetRoster(roster)
+	c.setPeers(lineage)
 	if err := config.SaveTrust(c.config.Trust, lineage); err != nil {
 		return fmt.Errorf("cannot save the new roster: %w", err)
 	}

@@ -45,6 +45,9 @@ type Received struct {
 // HungUp says that a peer has closed the connection that its messages came by, after the last of them.
 type HungUp struct{ From ident.Member }
 
+// Introduced is a change of epoch that a caller outside the roster has proved.
+type Introduced struct{ Change *pb.EpochChange }
+
 // Submitted is a report from the switch that it names, or a plan change from an operator.
 type Submitted struct{ Entry *evidence.Entry }
 
@@ -59,6 +62,7 @@ type Checkpointed struct{ Version uint64 }
 
 func (Received) event()      {}
 func (HungUp) event()        {}
+func (Introduced) event()    {}
 func (Submitted) event()     {}
 func (Synced) event()        {}
 func (CheckpointDue) event() {}

@@ -94,6 +94,8 @@ func (r *Replica) Step(now time.Time, event Event) {
 		r.receive(e.From, e.Message)
 	case HungUp:
 		r.hungUp(e.From)
+	case Introduced:
+		_ = r.onEpochChange(e.Change) // There is no peer to blame.
 	case Submitted:
 		r.submit(e.Entry)
 	case Synced:

@@ -93,3 +93,23 @@ func TestChangeThatNoLongerAppliesIsDropped(t *testing.T) {
 		t.Errorf("%d refusals: %s", refused, s.Summary())
 	}
 }
+
+// The sleeper's only way to the new roster is through callers that it has never heard of, and the quorum needs it.
+func TestMemberThatSleptThroughTheReplacementOfAllItsPeersVotesAgain(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Controllers: 4}).boot()
+	sleeper, old := s.Nodes[0], s.Nodes[1:4]
+	sleeper.Kill()
+	for _, n := range old {
+		joiner := s.Operators.Reshuffle([]*Node{n}, 1)[0]
+		s.await("the epoch ends", time.Second, func() bool { return s.Oracle.Roster().Member(n.Signer.ID) == nil })
+		joiner.Start()
+		s.awaitVote(joiner, 2*time.Second)
+		s.save(2 * time.Second)
+		n.Kill()
+	}
+	s.Nodes[4].Kill()
+	sleeper.Start()
+	s.awaitVote(sleeper, 2*time.Second)
+	s.save(2 * time.Second)
+}

@@ -146,6 +146,20 @@ func (nw *Network) carry(from, to *Node, m *pb.PeerMessage) {
 		if nw.Jitter > 0 {
 			delay += w.Within(nw.Jitter)
 		}
-		w.After(delay, func() { to.Deliver(replica.Received{From: from.Signer.ID, Message: m}) })
+		w.After(delay, func() {
+			introduce(from, to)
+			to.Deliver(replica.Received{From: from.Signer.ID, Message: m})
+		})
+	}
+}
+
+// introduce does what the mesh does for a caller that the callee takes for a stranger. Faulty nodes do not help.
+func introduce(from, to *Node) {
+	theirs, known := from.Status.Lineage, to.Status.Lineage
+	if from.Faulty || theirs == nil || known == nil || known.Roster().Member(from.Signer.ID) != nil {
+		return
+	}
+	for _, change := range theirs.Since(known.Roster().Epoch) {
+		to.Deliver(replica.Introduced{Change: change})
 	}
 }

@@ -22,16 +22,9 @@ const maxHandshakes = 512
 // readBuffer holds one TLS record.
 const readBuffer = 16 << 10
 
-var errStranger = errors.New("the key is not that of a controller in the newest roster")
-
 // Serve takes the peers' connections until the mesh is closed, and closes the listener.
 func (m *Mesh) Serve(l net.Listener) {
-	config := m.config.Identity.Server(func(key transport.Key) error {
-		if m.withKey(key) == nil {
-			return errStranger
-		}
-		return nil
-	})
+	config := m.config.Identity.Server(func(transport.Key) error { return nil }) // admit judges the key.
 	config.NextProtos = protocols[:]
 	m.tasks.Go(func() {
 		var recent [maxHandshakes]context.CancelFunc
@@ -52,16 +45,14 @@ func (m *Mesh) Serve(l net.Listener) {
 }
 
 func (m *Mesh) admit(handshake context.Context, conn *tls.Conn) {
-	if err := conn.HandshakeContext(handshake); err != nil {
-		if errors.Is(err, errStranger) {
-			m.config.Offence(transport.Stranger(conn.RemoteAddr()), err)
-		}
+	if conn.HandshakeContext(handshake) != nil {
 		return
 	}
 	state := conn.ConnectionState()
 	key, _ := transport.PeerKey(state) // The handshake has checked it.
 	p := m.withKey(key)
 	if p == nil {
+		m.hearStranger(handshake, conn)
 		return
 	}
 	channel := Channel(slices.Index(protocols[:], state.NegotiatedProtocol))

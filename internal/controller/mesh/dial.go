@@ -147,7 +147,10 @@ func (m *Mesh) dial(ctx context.Context, p *peer, channel Channel, answered chan
 	config := m.config.Identity.Client(p.key)
 	config.NextProtos = []string{protocols[channel]}
 	conn := tls.Client(&transport.Eager{Conn: raw}, config)
-	_, err = conn.Read(make([]byte, 1))
+	first := make([]byte, 1)
+	if _, err = conn.Read(first); err == nil && first[0] == whoAreYou {
+		err = m.introduce(conn)
+	}
 	if !keep() {
 		return nil, fmt.Errorf("no answer: %w", ctx.Err())
 	}

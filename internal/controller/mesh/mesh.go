@@ -44,6 +44,10 @@ type Config struct {
 	// Arrived is told that Drain has something to give. It is called by the peer's reader, which waits for it.
 	Arrived func()
 	Log     *slog.Logger
+	// Lineage returns the rosters that the controller knows. Introduced is given each later change that a
+	// stranger has proved, in order. Both are called from any goroutine.
+	Lineage    func() *cert.Lineage
+	Introduced func(*pb.EpochChange)
 }
 
 // Mesh is one controller's connections to the others.

@@ -53,7 +53,10 @@ func start(t *testing.T, running int) (*cert.Roster, []*node, []*transport.Ident
 		nodes, identities = append(nodes, n), append(identities, transport.NewIdentity(key))
 		starts = append(starts, func() {
 			offence := func(who string, err error) { n.offences <- who + ": " + err.Error() }
-			n.Mesh = New(Config{id, identities[i], n.host.Dial, offence, func() { signal(n.ready) }, slog.New(slog.DiscardHandler)}, roster)
+			n.Mesh = New(Config{
+				Self: id, Identity: identities[i], Dial: n.host.Dial, Offence: offence, Arrived: func() { signal(n.ready) },
+				Log: slog.New(slog.DiscardHandler), Lineage: func() *cert.Lineage { return cert.NewLineage(roster) },
+			}, roster)
 			n.Serve(l)
 			t.Cleanup(n.Close)
 		})
@@ -199,8 +202,13 @@ func call(t *testing.T, id *transport.Identity, to cert.Member) (*tls.Conn, erro
 	config := id.Client(to.Key.Public().Array())
 	config.NextProtos = protocols[:1]
 	conn := tls.Client(raw, config)
-	if _, err = conn.Read(make([]byte, 1)); err == nil {
-		_, err = conn.Write(heartbeat)
+	first := make([]byte, 1)
+	if _, err = conn.Read(first); err != nil {
+		return conn, err
+	}
+	if _, err = conn.Write(heartbeat); first[0] == whoAreYou {
+		_ = conn.Close()
+		return conn, errUnknown
 	}
 	return conn, err
 }
@@ -217,7 +225,7 @@ func TestASlowPeerIsNotSwampedWithHandshakes(t *testing.T) {
 			conn, _ := net.Pipe()
 			return conn, nil
 		}
-		m := New(Config{1, transport.NewIdentity(key), unread, func(string, error) {}, func() {}, slog.New(slog.DiscardHandler)}, roster)
+		m := New(Config{Self: 1, Identity: transport.NewIdentity(key), Dial: unread, Log: slog.New(slog.DiscardHandler)}, roster)
 		time.Sleep(time.Minute)
 		m.Close()
 		if each := dials.Load() / int64(len(protocols)); each < 60 || each > 180 {
@@ -414,7 +422,7 @@ func TestAPeerWithAnotherProtocolIsNamed(t *testing.T) {
 		defer raw.Close()
 		_ = tls.Server(raw, config).HandshakeContext(t.Context())
 	})
-	m := New(Config{1, transport.NewIdentity(own), transport.TCP{}.Dial, func(string, error) {}, func() {}, slog.New(slog.DiscardHandler)}, roster)
+	m := New(Config{Self: 1, Identity: transport.NewIdentity(own), Dial: transport.TCP{}.Dial, Log: slog.New(slog.DiscardHandler)}, roster)
 	defer m.Close()
 	until(t, func() bool { return m.Links()[0].Mismatched })
 }

@@ -14,6 +14,8 @@ const (
 	trustFormat = 1
 	// maxProofSize bounds what a change holds besides its roster.
 	maxProofSize = 2*HeaderSize + (max(MaxMembers, MaxOperators)+1)*maxEndorsementSize
+	// MaxChangeSize bounds an encoded change of epoch.
+	MaxChangeSize = maxRosterSize + maxProofSize
 	// MaxAncestors bounds the headers in a pb.VersionProof.
 	MaxAncestors = 1024
 )
