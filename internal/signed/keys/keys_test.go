@@ -13,7 +13,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/signed/keys/ifma"
+	"github.com/cairn-sdn/cairn/internal/signed/keys/comb"
 )
 
 var (
@@ -21,7 +21,7 @@ var (
 	digest  = ident.Sum([]byte("message"))
 )
 
-// withLibrary runs f as on a processor without IFMA.
+// withLibrary runs f as on a processor without AVX2.
 func withLibrary(f func()) {
 	defer overruled.Store(overruled.Swap(true))
 	f()
@@ -238,7 +238,7 @@ func TestLibraryOnlyIsDeafToAWrongAcceptance(t *testing.T) {
 	v := NewVerifier(thief.Public())
 	v.Verify(Report, cluster, digest, nil)
 	v.fast.Init(victim.Array(), false)
-	forged := ifma.NewSigner([64]byte(slices.Concat(thief.key.Seed(), victim.Bytes()))).Sign(signedBytes(Report, cluster, digest))
+	forged := comb.NewSigner([64]byte(slices.Concat(thief.key.Seed(), victim.Bytes()))).Sign(signedBytes(Report, cluster, digest))
 	if !v.Verify(Report, cluster, digest, forged[:]) {
 		t.Fatal("the fault was not planted")
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"github.com/cairn-sdn/cairn/internal/signed/keys/ifma"
+	"github.com/cairn-sdn/cairn/internal/signed/keys/comb"
 )
 
 // rule is ZIP-215 for the keys that NewPublic accepts, and refuses all others.
@@ -81,7 +81,7 @@ func (v *verifier) deservesTable() bool {
 }
 
 // libraryVerify sets the verdicts of the claims that are true.
-func libraryVerify(claims []ifma.Claim, verifiers []*verifier, verdicts []bool) {
+func libraryVerify(claims []comb.Claim, verifiers []*verifier, verdicts []bool) {
 	batch := libraryBatches.Get().(*ed25519.BatchVerifier).Reset()
 	defer libraryBatches.Put(batch)
 	batched := make([]int, 0, 64)

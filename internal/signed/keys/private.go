@@ -9,13 +9,13 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/signed/keys/ifma"
+	"github.com/cairn-sdn/cairn/internal/signed/keys/comb"
 )
 
 // Private is a private key. It cannot be compared, and prints as its public half.
 type Private[R Role] struct {
 	key  ed25519.PrivateKey
-	fast *ifma.Signer
+	fast *comb.Signer
 }
 
 // Generate makes a new key.
@@ -28,7 +28,7 @@ func Generate[R Role]() Private[R] {
 // FromSeed makes the key that a seed determines.
 func FromSeed[R Role](seed [ed25519.SeedSize]byte) Private[R] {
 	key := ed25519.NewKeyFromSeed(seed[:])
-	return Private[R]{key, ifma.NewSigner([ed25519.PrivateKeySize]byte(key))}
+	return Private[R]{key, comb.NewSigner([ed25519.PrivateKeySize]byte(key))}
 }
 
 // ParsePrivate reads the text that Secret returns.

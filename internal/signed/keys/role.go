@@ -5,8 +5,8 @@
 // the message, so it means one thing in one cluster. One acceptance rule, ZIP-215, serves single and
 // batch verification, so no signature can split the voters.
 //
-// Package ifma does the arithmetic on processors with AVX-512 IFMA. The library, curve25519-voi, does it on
-// the others, has the last word on every signature that ifma refuses, and alone checks proofs of lies.
+// Package comb does the arithmetic on processors with AVX2 or AVX-512. The library, curve25519-voi, does it on
+// the others, has the last word on every signature that comb refuses, and alone checks proofs of lies.
 package keys
 
 // Role is the kind of party that holds a key.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/signed/keys/ifma"
+	"github.com/cairn-sdn/cairn/internal/signed/keys/comb"
 )
 
 // Verify reports whether sig is p's signature of the message whose hash is digest. It keeps no
@@ -22,7 +22,7 @@ func (p Public[R]) Verify(purpose Purpose[R], cluster ident.Cluster, digest iden
 type Verifier[R Role] struct{ verifier }
 
 type verifier struct {
-	fast    ifma.Key
+	fast    comb.Key
 	voi     libraryTables
 	voiOnly bool
 }
@@ -62,7 +62,7 @@ func (v *Verifier[R]) Verify(purpose Purpose[R], cluster ident.Cluster, digest i
 	return verdict[0]
 }
 
-// Batch verifies many signatures for less than they cost one by one. With package ifma, a bad signature
+// Batch verifies many signatures for less than they cost one by one. With package comb, a bad signature
 // costs as much as twenty good ones, and leaves the cost of the others almost as it was. Without, it makes the
 // whole batch about three times dearer, so keep different senders' signatures apart.
 // The zero value is an empty batch.
@@ -70,7 +70,7 @@ type Batch[R Role] struct{ room *room }
 
 // room is a batch's memory, which is used again.
 type room struct {
-	claims []ifma.Claim
+	claims []comb.Claim
 	// verifiers has the key of each claim.
 	verifiers []*verifier
 	messages  []byte
@@ -85,11 +85,11 @@ func (b *Batch[R]) Add(v *Verifier[R], purpose Purpose[R], cluster ident.Cluster
 	}
 	r, start := b.room, len(b.room.messages)
 	if v == nil {
-		r.claims, r.verifiers = append(r.claims, ifma.Claim{}), append(r.verifiers, nil)
+		r.claims, r.verifiers = append(r.claims, comb.Claim{}), append(r.verifiers, nil)
 		return
 	}
 	r.messages = appendSigned(r.messages, purpose, cluster, digest)
-	r.claims = append(r.claims, ifma.Claim{Key: &v.fast, Message: r.messages[start:], Signature: sig})
+	r.claims = append(r.claims, comb.Claim{Key: &v.fast, Message: r.messages[start:], Signature: sig})
 	r.verifiers = append(r.verifiers, &v.verifier)
 }
 
@@ -113,7 +113,7 @@ func (b *Batch[R]) decide(verdicts []bool) {
 	case Accelerated() != nil:
 		libraryVerify(r.claims, r.verifiers, verdicts)
 	default:
-		if ifma.Verify(r.claims, verdicts); judge(r.claims, verdicts) {
+		if comb.Verify(r.claims, verdicts); judge(r.claims, verdicts) {
 			overruled.Store(true)
 		}
 	}
@@ -125,7 +125,7 @@ func (b *Batch[R]) decide(verdicts []bool) {
 
 // judge gives the library the last word on each claim that has not been accepted, since a refusal
 // blames somebody. It reports whether any verdict changed.
-func judge(claims []ifma.Claim, verdicts []bool) (changed bool) {
+func judge(claims []comb.Claim, verdicts []bool) (changed bool) {
 	for i, c := range claims {
 		if !verdicts[i] && c.Key != nil && libraryAccepts(c.Key.Encoded(), c.Message, c.Signature) {
 			verdicts[i], changed = true, true
@@ -134,16 +134,16 @@ func judge(claims []ifma.Claim, verdicts []bool) (changed bool) {
 	return changed
 }
 
-// overruled is set for good once package ifma has refused a signature that the library accepts. The
+// overruled is set for good once package comb has refused a signature that the library accepts. The
 // two follow one rule, so that shows a fault in the code or the machine, which might also accept too much.
 var overruled atomic.Bool
 
-var errOverruled = errors.New("AVX-512 IFMA refused a good signature")
+var errOverruled = errors.New("the vector arithmetic refused a good signature")
 
-// Accelerated returns nil if package ifma makes and verifies signatures, and otherwise why the library does.
+// Accelerated returns nil if package comb makes and verifies signatures, and otherwise why the library does.
 func Accelerated() error {
 	if overruled.Load() {
 		return errOverruled
 	}
-	return ifma.Available()
+	return comb.Available()
 }

@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 import (
 	"crypto/sha512"
@@ -113,7 +113,7 @@ func forgetLargeTables() {
 }
 
 func eachShape(t *testing.T, test func(t *testing.T, s source, busy bool)) {
-	needIFMA(t)
+	needVectors(t)
 	for _, busy := range []bool{false, true} {
 		t.Run(fmt.Sprint("busy=", busy), func(t *testing.T) {
 			forgetLargeTables()
@@ -123,7 +123,7 @@ func eachShape(t *testing.T, test func(t *testing.T, s source, busy bool)) {
 }
 
 func TestSelfTestPasses(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	if err := Available(); err != nil {
 		t.Fatal(err)
 	}
@@ -226,7 +226,7 @@ func TestResponsePlusAMultipleOfTheOrderIsRefused(t *testing.T) {
 
 // No signer can choose the scalars in a signature, so the extreme ones are tried on the tables themselves.
 func TestExtremeScalarsAreRecodedExactly(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	s, table := newSource(6), baseTable()
 	scalars := []*scalar.Scalar{scalar.New(), s.scalar()}
 	for n := scalar.One(); len(scalars) < 3*256; n = scalar.New().Add(n, n) {
@@ -280,7 +280,7 @@ func (s source) mixed(n int) (claims []Claim) {
 }
 
 func TestMixedBatchesAgreeWithTheLibraryOnManyGoroutines(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	forgetLargeTables()
 	claims := newSource(7).mixed(2000)
 	var all sync.WaitGroup
@@ -298,7 +298,7 @@ func TestMixedBatchesAgreeWithTheLibraryOnManyGoroutines(t *testing.T) {
 }
 
 func TestATableOfZerosAcceptsNothing(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	key := new(Key)
 	key.small.Store(new(smallTable))
 	for _, r := range oddEncodings() {
@@ -310,7 +310,7 @@ func TestATableOfZerosAcceptsNothing(t *testing.T) {
 }
 
 func TestBusyKeysShareATable(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	encoded := multiple(newSource(8).scalar(), 0)
 	a, b := newKey(encoded, true), newKey(encoded, true)
 	forgetLargeTables()
@@ -321,7 +321,7 @@ func TestBusyKeysShareATable(t *testing.T) {
 }
 
 func TestBusyKeysPastTheLimitGetSmallTables(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	forgetLargeTables()
 	s, claims := newSource(11), make([]Claim, maxLargeTables+10)
 	for i := range claims {
@@ -337,7 +337,7 @@ func TestBusyKeysPastTheLimitGetSmallTables(t *testing.T) {
 
 // FuzzVerify makes a good signature from a seed, and changes its key, signature and message by XOR.
 func FuzzVerify(f *testing.F) {
-	needIFMA(f)
+	needVectors(f)
 	f.Add(byte(0), byte(0), []byte{}, []byte("message"))
 	f.Add(byte(1), byte(0x3b), []byte{}, make([]byte, 48))
 	f.Add(byte(2), byte(0x40), append(make([]byte, 63), 0x80), []byte{})

@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 import "math/bits"
 

@@ -1,24 +1,42 @@
-package ifma
+package comb
 
 import (
 	"encoding/binary"
 	"math/big"
-	"slices"
 )
 
-const lanes = 8
+const maxLanes = 8
+
+// lanes is the number of lanes in use.
+var lanes = func() int {
+	if hasIFMA {
+		return maxLanes
+	}
+	return maxLanes / 2
+}()
 
 // vector has a word for each lane.
-type vector [lanes]uint64
+type vector [maxLanes]uint64
 
 // laneSet has bit i set for lane i.
 type laneSet uint8
 
 func (s laneSet) has(lane int) bool { return s>>lane&1 != 0 }
 
-// element is a number modulo p = 2^255 - 19 in each lane. It has five limbs, 51 bits apart, and each
-// is below 2^52. gen/field.go shows that every kernel keeps it so.
-type element [5]vector
+// element is a number modulo p = 2^255 - 19 in each lane: five limbs of 51 bits in eight lanes, or ten of 26 and 25
+// bits in turn in four. A limb may have one bit more than that. gen/field.go shows that every kernel keeps it so.
+type element [5 * maxLanes]uint64
+
+// setAll gives every lane one number, whose limbs are 51 bits apart and below 2^52.
+func (e *element) setAll(n *integer) {
+	for i, limb := range n {
+		low, high := uint64(limb), uint64(limb)
+		if !hasIFMA {
+			low, high = low&(1<<26-1), high>>26
+		}
+		*(*vector)(e[i*maxLanes:]) = vector{low, low, low, low, high, high, high, high}
+	}
+}
 
 // uint256 starts with its least significant word.
 type uint256 [4]uint64
@@ -45,11 +63,13 @@ func (p *packed) setLane(i int, n *uint256) {
 
 func constant(decimal string) *element {
 	n, _ := new(big.Int).SetString(decimal, 10)
-	var e element
-	for i := range e {
-		copy(e[i][:], slices.Repeat([]uint64{n.Uint64() & limbMask}, lanes))
+	var limbs integer
+	for i := range limbs {
+		limbs[i] = int64(n.Uint64() & limbMask)
 		n.Rsh(n, 51)
 	}
+	var e element
+	e.setAll(&limbs)
 	return &e
 }
 

@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 import (
 	"math/big"
@@ -31,7 +31,7 @@ func expectPoint(t *testing.T, what string, p *point, lane int, e, f, g, h *big.
 }
 
 func TestPointFormulasAreExactAtTheLimbsBounds(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	random := rand.New(rand.NewPCG(3, 3))
 	table, rows := new(largeTable), make([]row, 1+rowsAhead)
 
@@ -62,7 +62,7 @@ func TestPointFormulasAreExactAtTheLimbsBounds(t *testing.T) {
 			}
 			x2, y2, z2, xy2 := q.extended(i)
 			expectSum("sum", &sum, plus(y2, x2), minus(y2, x2), times(xy2, twoD.big(0)), times(plus(z, z), z2))
-			s, d, m := join(numbers[0][:], i, 64), join(numbers[1][:], i, 64), join(numbers[2][:], i, 64)
+			s, d, m := numbers[0].big(i), numbers[1].big(i), numbers[2].big(i)
 			if rows[0][i]&1 != 0 {
 				s, d, m = d, s, minus(bigP, m)
 			}
@@ -98,7 +98,7 @@ func libraryDecode(encoded []byte) *curve.EdwardsPoint {
 }
 
 func TestDecodingAgreesWithTheLibrary(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	encodings, source := oddEncodings(), newSource(4)
 	for range 2000 {
 		encodings = append(encodings, source.bytes(32))

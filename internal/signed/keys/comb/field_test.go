@@ -1,19 +1,41 @@
-package ifma
+package comb
 
 import (
+	"flag"
+	"log"
 	"math/big"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
 	"testing"
 )
 
-func needIFMA(t testing.TB) {
+func needVectors(t testing.TB) {
 	t.Helper()
 	if !supported {
 		t.Skip(ErrUnsupported)
 	}
 }
 
-const maxLimb = 1<<52 - 1
+// TestMain runs the tests a second time with AVX2, if the first was with IFMA.
+func TestMain(m *testing.M) {
+	if m.Run() != 0 {
+		os.Exit(1)
+	}
+	if hasIFMA && flag.Lookup("test.fuzz").Value.String() == "" && flag.Lookup("test.list").Value.String() == "" {
+		again := exec.Command(os.Args[0], os.Args[1:]...)
+		again.Env, again.Stdout, again.Stderr = append(os.Environ(), "GODEBUG=cpu.avx512f=off"), os.Stdout, os.Stderr
+		if again.Run() != nil {
+			log.Fatal("those tests were with AVX2")
+		}
+	}
+}
+
+// widths has the number of bits between each limb of an element and the next.
+var widths = map[bool][]uint{true: slices.Repeat([]uint{51}, 5), false: slices.Repeat([]uint{26, 25}, 5)}[hasIFMA]
+
+func maxLimb(i int) uint64 { return 2<<widths[i] - 1 }
 
 var bigP = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 
@@ -25,33 +47,33 @@ func reciprocal(a *big.Int) *big.Int {
 	return new(big.Int).Exp(a, new(big.Int).Sub(bigP, big.NewInt(2)), bigP)
 }
 
-func join(words []vector, lane int, shift uint) *big.Int {
-	n := new(big.Int)
-	for i := len(words) - 1; i >= 0; i-- {
-		n.Lsh(n, shift).Add(n, new(big.Int).SetUint64(words[i][lane]))
-	}
-	return n
+func (p *packed) big(lane int) *big.Int {
+	n := p.lane(lane)
+	return bigOf(n[:])
 }
 
-func (e *element) big(lane int) *big.Int { return mod(join(e[:], lane, 51)) }
-
-// edges are the limbs at which a carry, a bound or a reduction changes.
-var edges = []uint64{0, 1, 18, 19, 20, 1<<51 - 20, 1<<51 - 19, 1<<51 - 18, 1<<51 - 1, 1 << 51, 1<<52 - 39, 1<<52 - 38, 1<<52 - 2, maxLimb}
+func (e *element) big(lane int) *big.Int {
+	n := new(big.Int)
+	for i, width := range slices.Backward(widths) {
+		n.Lsh(n, width).Add(n, new(big.Int).SetUint64(e[i*lanes+lane]))
+	}
+	return mod(n)
+}
 
 // extreme returns legal elements. Its lanes have only the largest limbs, only the least, mixtures
 // of those, numbers near multiples of p, other edges, and random limbs.
 func extreme(random *rand.Rand) (e element) {
 	for lane := range lanes {
-		kind, upper := random.IntN(7), []uint64{0, 1<<51 - 1, 1<<52 - 2}[random.IntN(3)]
-		for i := range e {
-			edge := edges[random.IntN(len(edges))]
+		kind, multiple := random.IntN(7), random.Uint64N(3)
+		for i, width := range widths {
+			// The edges are the limbs at which a carry, a bound or a reduction changes.
+			full, most := uint64(1)<<width-1, maxLimb(i)
+			edges := []uint64{0, 1, 18, 19, 20, full - 19, full - 18, full - 17, full, full + 1, most - 38, most - 37, most - 1, most}
+			edge, nearMultiple := edges[random.IntN(len(edges))], multiple*full
 			if i == 0 {
-				upper, edge = edge, upper
+				nearMultiple = edge
 			}
-			e[i][lane] = []uint64{maxLimb, 0, maxLimb * random.Uint64N(2), upper, edge, maxLimb - random.Uint64N(1<<26), random.Uint64N(maxLimb)}[kind]
-			if i == 0 {
-				upper = edge
-			}
+			e[i*lanes+lane] = []uint64{most, 0, most * random.Uint64N(2), nearMultiple, edge, most - random.Uint64N(1<<(width/2)), random.Uint64N(most)}[kind]
 		}
 	}
 	return e
@@ -59,9 +81,9 @@ func extreme(random *rand.Rand) (e element) {
 
 func expect(t *testing.T, what string, e *element, lane int, want *big.Int) {
 	t.Helper()
-	for i := range e {
-		if e[i][lane] > maxLimb {
-			t.Fatalf("%s: limb %d is %#x", what, i, e[i][lane])
+	for i := range widths {
+		if limb := e[i*lanes+lane]; limb > maxLimb(i) {
+			t.Fatalf("%s: limb %d is %#x", what, i, limb)
 		}
 	}
 	if got := e.big(lane); got.Cmp(want) != 0 {
@@ -70,7 +92,7 @@ func expect(t *testing.T, what string, e *element, lane int, want *big.Int) {
 }
 
 func TestFieldArithmeticIsExactAtTheLimbsBounds(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
 		a, b := extreme(random), extreme(random)
@@ -89,7 +111,7 @@ func TestFieldArithmeticIsExactAtTheLimbsBounds(t *testing.T) {
 			expect(t, "product", &product, i, times(x, y))
 			expect(t, "fourth power", &fourth, i, times(times(x, x), times(x, x)))
 			expect(t, "unpacked", &back, i, x)
-			if got := join(p[:], i, 64); got.Cmp(x) != 0 {
+			if got := p.big(i); got.Cmp(x) != 0 {
 				t.Fatalf("%#x packs to %#x", x, got)
 			}
 		}
@@ -97,7 +119,7 @@ func TestFieldArithmeticIsExactAtTheLimbsBounds(t *testing.T) {
 }
 
 func TestInversionIsExact(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	random := rand.New(rand.NewPCG(2, 2))
 	for round := range 300 {
 		z := make([]element, 1+round%4)

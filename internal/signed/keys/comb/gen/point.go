@@ -1,7 +1,6 @@
 package main
 
 import (
-	. "github.com/mmcloughlin/avo/build"   //nolint:revive // So that instructions read as assembly.
 	. "github.com/mmcloughlin/avo/operand" //nolint:revive // So that instructions read as assembly.
 )
 
@@ -22,34 +21,21 @@ func (p point) z() element { return mul(p.f, p.g) }
 func (p point) t() element { return mul(p.e, p.h) }
 
 // set carries a value and stores it in a coordinate.
-func set(coordinate, value element) { carry(value).output(coordinate[0].at.(Mem)) }
-
-// spiller returns a function that moves up to n elements from registers to the stack, aligned for vectors.
-func spiller(n int) func(element) element {
-	room := GP64()
-	LEAQ(AllocLocal(n*elementSize+vectorSize).Offset(vectorSize-1), room)
-	ANDQ(I8(-vectorSize), room)
-	used := 0
-	return func(e element) element {
-		used++
-		require(used <= n, "the frame has room for %d elements", n)
-		return e.copyTo(Mem{Base: room, Disp: (used - 1) * elementSize})
-	}
-}
+func set(coordinate, value element) { coordinate.assign(carry(value)) }
 
 // In these formulas a value is made well before its use, so that the processor has other work meanwhile.
 
-func double(p point, spill func(element) element) {
+func double(p point) {
 	x := spill(carry(p.x()))
-	y := p.y()
+	y := park(p.y())
 	sum, y := spill(carry(add(y, x))), spill(carry(y))
 	z := spill(carry(p.z()))
 	a, b, s := spill(square(x)), spill(square(y)), spill(square(sum))
-	zz := square(z)
-	g := sub(a, b)
+	zz := park(square(z))
+	g := park(sub(a, b))
 	set(p.f, add(add(zz, zz), g))
 	set(p.g, g)
-	h := add(a, b)
+	h := park(add(a, b))
 	set(p.e, sub(h, s))
 	set(p.h, h)
 }
@@ -59,42 +45,42 @@ func double(p point, spill func(element) element) {
 type niels struct{ sum, difference, t, z element }
 
 // sumAndDifference returns Y+X and Y-X.
-func (p point) sumAndDifference(spill func(element) element) (sum, difference element) {
+func (p point) sumAndDifference() (sum, difference element) {
 	x := spill(p.x())
-	y := p.y()
+	y := park(p.y())
 	return spill(carry(add(y, x))), spill(carry(sub(y, x)))
 }
 
 // addNiels sets r to p+q. r may be p.
-func addNiels(r, p point, q niels, spill func(element) element) {
-	sum, difference := p.sumAndDifference(spill)
+func addNiels(r, p point, q niels) {
+	sum, difference := p.sumAndDifference()
 	t := spill(carry(p.t()))
 	d := p.z()
-	if q.z[0].at != nil {
+	if q.z != nil {
 		d = mul(carry(d), q.z)
 	}
 	d = spill(d)
 	a, b := spill(mul(difference, q.difference)), spill(mul(sum, q.sum))
 	set(r.e, sub(b, a))
 	set(r.h, add(b, a))
-	c := mul(t, q.t)
+	c := park(mul(t, q.t))
 	set(r.f, sub(d, c))
 	set(r.g, add(d, c))
 }
 
 func pointKernels() {
 	kernel("pointDouble", "p *byte, n int", func() {
-		p, spill := pointAt(pointee("p")), spiller(7)
-		repeat(func() { double(p, spill) })
+		p := pointAt(pointee("p"))
+		repeat(func() { double(p) })
 	})
 	kernel("pointAdd", "r, p, q, twoD *byte", func() {
-		q, spill := pointAt(pointee("q")), spiller(13)
+		q := pointAt(pointee("q"))
 		var n niels
 		t := spill(carry(q.t()))
 		z := q.z()
 		n.z = spill(carry(add(z, z)))
-		n.sum, n.difference = q.sumAndDifference(spill)
+		n.sum, n.difference = q.sumAndDifference()
 		n.t = spill(carry(mul(t, elementAt(pointee("twoD")))))
-		addNiels(pointAt(pointee("r")), pointAt(pointee("p")), n, spill)
+		addNiels(pointAt(pointee("r")), pointAt(pointee("p")), n)
 	})
 }

@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 import (
 	"encoding/binary"
@@ -20,25 +20,50 @@ var initialHash = func() (state [8]vector) {
 	return state
 }()
 
-// hasher computes SHA-512 of a text in each lane.
+// hasher computes SHA-512 of a text for each lane: all at once with AVX-512, and otherwise one by one.
 type hasher struct {
 	state [8]vector
-	texts [lanes][]byte
+	texts [maxLanes][]byte
+	// challenges are the hashes, modulo L.
+	challenges [maxLanes]uint256
 }
 
-// set gives a lane the text of a claim's challenge, with SHA-512's padding.
+// set gives a lane the text of a claim's challenge.
 func (h *hasher) set(lane int, c *Claim) {
-	text := append(append(append(h.texts[lane][:0], c.Signature[:32]...), c.Key.encoded[:]...), c.Message...)
+	h.texts[lane] = append(append(append(h.texts[lane][:0], c.Signature[:32]...), c.Key.encoded[:]...), c.Message...)
+}
+
+func padded(text []byte) []byte {
 	size := len(text)
 	text = append(text, padding[:1+16+(-size-1-16)&(blockSize-1)]...)
 	binary.BigEndian.PutUint64(text[len(text)-8:], 8*uint64(size))
-	h.texts[lane] = text
+	return text
 }
 
 // run hashes the texts of the first n lanes.
 func (h *hasher) run(n int) {
+	if !hasIFMA {
+		for lane, text := range h.texts[:n] {
+			h.challenges[lane] = hashToScalar(text)
+		}
+		return
+	}
+	for lane, text := range h.texts[:n] {
+		h.texts[lane] = padded(text)
+	}
+	h.runLanes(n)
+	for lane := range n {
+		var sum uint512
+		for i := range sum {
+			sum[i] = bits.ReverseBytes64(h.state[i][lane])
+		}
+		h.challenges[lane] = sum.modOrder()
+	}
+}
+
+func (h *hasher) runLanes(n int) {
 	h.state = initialHash
-	var blocks [lanes]*[blockSize]byte
+	var blocks [maxLanes]*[blockSize]byte
 	for i := range blocks {
 		blocks[i] = (*[blockSize]byte)(h.texts[0])
 	}
@@ -52,15 +77,6 @@ func (h *hasher) run(n int) {
 		if active == 0 {
 			return
 		}
-		hashBlocks(&h.state, &blocks, active)
+		hashBlocksIFMA(&h.state, &blocks, active)
 	}
-}
-
-// challenge returns a lane's hash, modulo L.
-func (h *hasher) challenge(lane int) uint256 {
-	var n uint512
-	for i := range n {
-		n[i] = bits.ReverseBytes64(h.state[i][lane])
-	}
-	return n.modOrder()
 }

@@ -1,14 +1,14 @@
-// Package ifma makes Ed25519 signatures, and verifies them under the ZIP-215 rule, with the 52-bit multipliers of AVX-512.
+// Package comb makes Ed25519 signatures, and verifies them under the ZIP-215 rule, in the vector registers of x86-64.
 //
-// A vector has eight lanes, and each lane computes Q = [s]B - [k]A for a signature (R, s) of its own, from
-// tables of multiples of the base point B and of the key A. When there are four signatures or fewer, each
-// is spread over several lanes. No randomness is involved, and each signature gets its own verdict.
+// A vector has eight lanes with AVX-512 IFMA, and four with AVX2. Each lane computes Q = [s]B - [k]A for a signature (R, s)
+// of its own, from combs: tables of multiples of the base point B and of the key A. When signatures fill half of the lanes
+// or less, each is spread over several. No randomness is involved, and each signature gets its own verdict.
 //
 // If Q encodes to the very bytes of R, the signature is good, and R is never decoded. That settles all that
 // honest signers make. Any other is good if R decodes and [8](Q - R) is the identity, which is the rule itself.
 //
 // Nothing here may be used unless Available says so.
-package ifma
+package comb
 
 import (
 	"math/bits"
@@ -126,7 +126,7 @@ func (v *verifier) multiply(q *point, claims []Claim, group []int, next *upcomin
 	for i := range width {
 		source := min(i, len(group)-1) // Spare lanes repeat the last claim.
 		c := &claims[group[source]]
-		k, s := signsOf(v.hasher.challenge(source)).negated(), signsOf(uint256Of(c.Signature[32:]))
+		k, s := signsOf(v.hasher.challenges[source]).negated(), signsOf(uint256Of(c.Signature[32:]))
 		for part := range parts {
 			lane := part*width + i
 			base.setLarge(lane, baseTable(), &s, part*combs)
@@ -176,7 +176,7 @@ func smallTablesOf(claims []Claim, group []int) (u upcoming) {
 	if len(group) == 0 || claims[group[0]].Key.hasLargeTable() {
 		return u
 	}
-	for lane := range u.tables {
+	for lane := range lanes {
 		u.tables[lane] = uintptr(unsafe.Pointer(claims[group[min(lane, len(group)-1)]].Key.small.Load()))
 	}
 	u.missing = int(unsafe.Sizeof(smallTable{}))

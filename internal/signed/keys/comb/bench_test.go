@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 import (
 	"crypto/ed25519"
@@ -7,14 +7,17 @@ import (
 )
 
 func BenchmarkKernels(b *testing.B) {
-	needIFMA(b)
+	needVectors(b)
 	v := verifiers.Get().(*verifier)
-	claims := workload(8, 8, false)
+	claims := workload(lanes, lanes, false)
 	Verify(claims, make([]bool, 8))
-	v.multiply(&v.sums[0], claims, []int{0, 1, 2, 3, 4, 5, 6, 7}, new(upcoming))
+	v.multiply(&v.sums[0], claims, []int{0, 1, 2, 3, 4, 5, 6, 7}[:lanes], new(upcoming))
 	p, z, build := &v.sums[0], &v.z[0], new(builder)
 	*z = p.e
-	keys := []*Key{claims[0].Key, claims[1].Key, claims[2].Key, claims[3].Key, claims[4].Key, claims[5].Key, claims[6].Key, claims[7].Key}
+	var keys []*Key
+	for _, c := range claims {
+		keys = append(keys, c.Key)
+	}
 	for _, k := range []struct {
 		name string
 		n    int
@@ -27,8 +30,12 @@ func BenchmarkKernels(b *testing.B) {
 		{"double", 32, func() { pointDouble(p, 32) }},
 		{"addEntries", 32, func() { pointAddEntries(p, &v.rows[0], 32) }},
 		{"add", 1, func() { p.add(p, p) }},
-		{"hash", 1, func() { v.hasher.run(8) }},
-		{"challenge", 1, func() { v.hasher.challenge(0) }},
+		{"hash", 1, func() {
+			for lane := range claims {
+				v.hasher.set(lane, &claims[lane])
+			}
+			v.hasher.run(lanes)
+		}},
 		{"smallTables", 1, func() { build.smallTables(keys) }},
 		{"largeTable", 1, func() { build.largeTable(&keys[0].encoded) }},
 		{"selfTest", 1, func() { _ = selfTest() }},

@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 import (
 	"crypto/ed25519"
@@ -9,7 +9,7 @@ import (
 )
 
 // ErrUnsupported says that the processor lacks an instruction, or that GODEBUG has turned it off.
-var ErrUnsupported = errors.New("the processor has no AVX-512 IFMA")
+var ErrUnsupported = errors.New("the processor has no AVX2")
 
 // Available returns nil if the package may be used. The first call tests it on this processor, for about a millisecond.
 var Available = sync.OnceValue(func() error {
@@ -28,7 +28,7 @@ func selfTest() error {
 		messages[i] = slices.Repeat([]byte{byte(i)}, 100*i)
 		signatures[i] = ed25519.Sign(private, messages[i])
 		if own := NewSigner([64]byte(private)).Sign(messages[i]); own != [64]byte(signatures[i]) {
-			return errors.New("AVX-512 IFMA failed its self-test, with a wrong signature")
+			return errors.New("the vector arithmetic failed its self-test, with a wrong signature")
 		}
 	}
 	for _, busy := range []bool{false, true} {
@@ -42,7 +42,7 @@ func selfTest() error {
 				}
 			}
 			if Verify(claims, got); !slices.Equal(got, want) {
-				return fmt.Errorf("AVX-512 IFMA failed its self-test, with the verdicts %v for %v", got, want)
+				return fmt.Errorf("the vector arithmetic failed its self-test, with the verdicts %v for %v", got, want)
 			}
 		}
 	}

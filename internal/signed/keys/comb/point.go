@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 // point is a point of the curve in each lane, with x = e/g and y = h/f. Neither g nor f is ever 0.
 type point struct{ e, f, g, h element }
@@ -86,7 +86,7 @@ func (p *point) copyLanes(q *point, s laneSet) {
 // lanesWithBit holds, at 1, 2 and 4, the lanes whose numbers have that bit set.
 var lanesWithBit = [...]laneSet{1: 0b10101010, 2: 0b11001100, 4: 0b11110000}
 
-// The lanes can be divided into parts of 1, 2, 4 or 8 adjacent lanes. That number is the parts' width.
+// The lanes can be divided into parts of 1, 2, 4 or all adjacent lanes. That number is the parts' width.
 
 // stagger doubles the lanes of part i, i*n times.
 func (p *point) stagger(width, n int, room *point) {

@@ -1,4 +1,4 @@
-module github.com/cairn-sdn/cairn/internal/signed/keys/ifma/gen
+module github.com/cairn-sdn/cairn/internal/signed/keys/comb/gen
 
 go 1.26.8
 

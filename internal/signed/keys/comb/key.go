@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 import (
 	"runtime"
@@ -34,9 +34,9 @@ func (k *Key) hasLargeTable() bool { return k.large.Load() != nil }
 
 var builders = sync.Pool{New: func() any { return new(builder) }}
 
-// makeTables gives a table to each key that lacks one and can have one. Eight small ones cost as much as one.
+// makeTables gives a table to each key that lacks one and can have one. Small ones for all the lanes cost as much as one.
 func makeTables(claims []Claim) {
-	waiting := make([]*Key, 0, lanes)
+	waiting := make([]*Key, 0, maxLanes)
 	for i := range claims {
 		switch k := claims[i].Key; {
 		case k == nil || k.hasTable():

@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ func signsAsTheStandardLibrary(t *testing.T, seed [32]byte, message []byte) {
 }
 
 func TestSignaturesAreTheStandardLibrarys(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	s := newSource(9)
 	for i := range 5000 {
 		signsAsTheStandardLibrary(t, [32]byte(s.bytes(32)), s.bytes(i%(5*blockSize)))
@@ -24,7 +24,7 @@ func TestSignaturesAreTheStandardLibrarys(t *testing.T) {
 }
 
 func FuzzSign(f *testing.F) {
-	needIFMA(f)
+	needVectors(f)
 	f.Add([]byte("seed"), []byte("message"))
 	f.Fuzz(func(t *testing.T, seed, message []byte) {
 		var whole [32]byte

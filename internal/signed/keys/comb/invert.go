@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 import "math/bits"
 
@@ -69,10 +69,7 @@ func (e *element) setInverse(n uint256) {
 	}
 	// Adding 32 * 2^255, which is 32 * 19, makes x positive.
 	x[0], x[4] = x[0]+19*(x[4]>>51+32), x[4]&limbMask
-	for i, limb := range x {
-		w := uint64(limb)
-		e[i] = vector{w, w, w, w, w, w, w, w}
-	}
+	e.setAll(&x)
 	if f[4] < 0 {
 		fieldSub(e, thirtyTwoWraps, e)
 	} else {

@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 import (
 	"crypto/sha512"
@@ -43,30 +43,26 @@ func hashToScalar(text []byte) uint256 {
 	return n.modOrder()
 }
 
-// secretComb is eight combs side by side, one for each lane, so that all entries can be read as vectors.
-type secretComb [smallComb]struct{ sum, difference, product packed }
-
 var secretShape = shape{spacing: 1, teeth: 4, combs: 64}
 
-// secretTable has 48 KiB of multiples of the base point.
-var secretTable = sync.OnceValue(func() []secretComb {
+// secretTable has 48 KiB of multiples of the base point. Each lane has its own combs. The lanes take turns word by word,
+// so that all entries can be read as vectors.
+var secretTable = sync.OnceValue(func() (table []uint64) {
 	b := builders.Get().(*builder)
 	defer builders.Put(b)
 	b.startShares(&basePoint)
-	table := make([]secretComb, secretShape.combs/lanes)
-	var entries [lanes][]entry
-	for lane := range entries {
+	var entries [maxLanes][]entry
+	for lane := range lanes {
 		entries[lane] = make([]entry, smallComb)
 	}
-	for comb := range table {
+	for range secretShape.combs / lanes {
 		b.comb(secretShape, b.points[:])
 		b.store(smallComb, &entries)
-		for lane := range entries {
-			for i, e := range entries[lane] {
-				to := &table[comb][i]
-				to.sum.setLane(lane, &e.sum)
-				to.difference.setLane(lane, &e.difference)
-				to.product.setLane(lane, &e.product)
+		for i := range smallComb {
+			for word := range 3 * len(uint256{}) {
+				for _, comb := range entries[:lanes] {
+					table = append(table, [...]uint256{comb[i].sum, comb[i].difference, comb[i].product}[word/4][word%4])
+				}
 			}
 		}
 		pointDouble(&b.tooth, secretShape.spacing)
@@ -74,18 +70,18 @@ var secretTable = sync.OnceValue(func() []secretComb {
 	return table
 })
 
-// secretMultiple returns the encoding of [n]B. Each lane takes 32 bits of n.
+// secretMultiple returns the encoding of [n]B. Each lane takes an equal share of n.
 func secretMultiple(n uint256) uint256 {
 	var shares vector
 	digits := signsOf(n)
-	for lane := range shares {
+	for lane := range lanes {
 		shares[lane] = digits.from(256 / lanes * lane)[0]
 	}
 	v, table := verifiers.Get().(*verifier), secretTable()
 	defer verifiers.Put(v)
 	p, z := &v.sums[0], &v.z[0]
 	*p = *identity
-	pointAddSecret(p, &table[0], &shares, len(table))
+	pointAddSecret(p, &table[0], &shares, secretShape.combs/lanes)
 	p.sumParts(1, &v.room)
 	p.denominator(z)
 	z.invertSecret(z)

@@ -40,7 +40,7 @@ func logic(table U8, overwritten, b, c Op) Op {
 }
 
 // sigma is the XOR of two rotations of x and a third rotation or shift.
-func sigma(x Op, a, b U8, third func(...Op), c U8) Op {
+func sigma(x Op, a, b U8, third instruction, c U8) Op {
 	return logic(parity, result(VPRORQ, a, x), result(VPRORQ, b, x), result(third, c, x))
 }
 
@@ -51,20 +51,20 @@ func total(first Op, others ...Op) Op {
 	return first
 }
 
-// hashKernel emits SHA-512's compression function for one block in each lane.
+// hashKernel emits SHA-512's compression function for one block in each lane. It needs AVX-512.
 func hashKernel() {
 	k := constant("roundConstants", roundConstants()...)
-	bigEndian := constant("bigEndian", slices.Repeat([]uint64{0x0001020304050607, 0x08090a0b0c0d0e0f}, lanes/2)...)
+	bigEndian := constant("bigEndian", slices.Repeat([]uint64{0x0001020304050607, 0x08090a0b0c0d0e0f}, target.lanes/2)...)
 	kernel("hashBlocks", "state, blocks *byte, lanes uint8", func() {
 		var w []Op
 		blocks := addressesAt(pointee("blocks"))
 		for offset := 0; offset < 128; offset += 32 {
-			for _, x := range gather(blocks, offset) {
+			for _, x := range target.gather(blocks, offset) {
 				w = append(w, result(VPSHUFB, bigEndian, x))
 			}
 		}
 		state := pointee("state")
-		at := func(i int) Mem { return state.Offset(i * vectorSize) }
+		at := func(i int) Mem { return state.Offset(i * rowSize) }
 		var a, b, c, d, e, f, g, h Op = fetch(at(0)), fetch(at(1)), fetch(at(2)), fetch(at(3)), fetch(at(4)), fetch(at(5)), fetch(at(6)), fetch(at(7))
 		for i := range rounds {
 			if i >= 16 {

@@ -1,4 +1,4 @@
-package ifma
+package comb
 
 // A table holds multiples of a point P, from which any multiple is a short sum.
 //
@@ -18,7 +18,7 @@ var (
 
 // row has the address of an entry for each lane, plus 1 if the entry is to be subtracted.
 // Tables are on the heap, where nothing moves, and whoever makes a row keeps them alive.
-type row [lanes]uintptr
+type row [maxLanes]uintptr
 
 const (
 	rowsAhead            = 4
@@ -63,7 +63,7 @@ func (b *builder) comb(s shape, points []point) {
 }
 
 // store writes the first n of b.points to each lane's entries. A lane with none is skipped.
-func (b *builder) store(n int, entries *[lanes][]entry) {
+func (b *builder) store(n int, entries *[maxLanes][]entry) {
 	z := b.z[:n]
 	for i := range z {
 		b.points[i].denominator(&z[i])
@@ -105,15 +105,15 @@ func (b *builder) start(encoded *packed) laneSet {
 	return usable
 }
 
-// smallTables makes a table for each of up to eight points, or nil for a key that can verify nothing.
-func (b *builder) smallTables(keys []*Key) (tables [lanes]*smallTable) {
+// smallTables makes a table for each of the keys, of which there is at most one to a lane, or nil for a key that can verify nothing.
+func (b *builder) smallTables(keys []*Key) (tables [maxLanes]*smallTable) {
 	var encoded packed
 	for i, k := range keys {
 		n := uint256Of(k.encoded[:])
 		encoded.setLane(i, &n)
 	}
 	usable := b.start(&encoded)
-	var entries [lanes][]entry
+	var entries [maxLanes][]entry
 	for i := range keys {
 		if usable.has(i) {
 			tables[i] = new(smallTable)
@@ -127,7 +127,7 @@ func (b *builder) smallTables(keys []*Key) (tables [lanes]*smallTable) {
 	return tables
 }
 
-// startShares is start for one point, of whose table each lane makes the share for 32 bits.
+// startShares is start for one point, of whose table each lane makes an equal share.
 func (b *builder) startShares(point *[32]byte) bool {
 	var encoded packed
 	n := uint256Of(point[:])
@@ -136,7 +136,7 @@ func (b *builder) startShares(point *[32]byte) bool {
 	}
 	usable := b.start(&encoded)
 	b.tooth.stagger(1, 256/lanes, &b.sum)
-	return usable != 0
+	return usable.has(0)
 }
 
 // largeTable makes one point's table, or nil.
@@ -146,8 +146,8 @@ func (b *builder) largeTable(point *[32]byte) *largeTable {
 	}
 	table, each := new(largeTable), large.combs/lanes
 	for comb := range each {
-		var entries [lanes][]entry
-		for i := range entries {
+		var entries [maxLanes][]entry
+		for i := range lanes {
 			entries[i] = table[(i*each+comb)*largeComb:]
 		}
 		b.comb(large, b.points[:])
