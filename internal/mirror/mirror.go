@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/query/follow"
+	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -39,6 +40,7 @@ type Mirror struct {
 	config   *config.Mirror
 	log      *slog.Logger
 	ring     *versions.Ring
+	routers  routers.Cache
 	archive  *archive.Archive // nil unless it is configured
 	follower *follow.Follower
 	metrics  *metrics
@@ -109,6 +111,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 		m.log.Warn("anyone who can reach this address can read the whole view, in plain HTTP", "listen", m.Address())
 	}
 	group, running := errgroup.WithContext(ctx)
+	go m.routers.KeepReady(running, m.ring) // It holds nothing that a stop must wait for.
 	group.Go(func() error { return m.follower.Run(running) })
 	group.Go(func() error { return m.serve(running, m.listener, m.connections, m.handler()) })
 	if m.monitoring != nil {

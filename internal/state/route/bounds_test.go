@@ -34,6 +34,14 @@ func lattice(t *testing.T, side uint32) (*Graph, costs.Table) {
 	return g, table.Table()
 }
 
+// buildBounds gives a router bounds that have served no search.
+func buildBounds(r *Router) {
+	m := r.hold()
+	m.mu.RUnlock()
+	m.renewLandmarks()
+	m.renewHubs()
+}
+
 // touched returns how many nodes a route's search and walk look at.
 func touched(r *Router, src, dst uint32) (nodes int) {
 	r.search(question{src: src, dst: dst}, func(s *search) {
@@ -47,7 +55,7 @@ func TestTiesDoNotCostASearchOfAllEqualPaths(t *testing.T) {
 	const side = 60
 	g, table := lattice(t, side)
 	r := g.At(table)
-	r.Prepare()
+	buildBounds(r)
 	// The first searches are by landmarks, and the rest by hub labels.
 	for range 2 * usualSearches {
 		if nodes := touched(r, side+1, side*side-side-2); nodes > 12*side {
@@ -89,7 +97,7 @@ func TestBoundsThatWereBuiltJustBeforeASplitAreSoonRenewed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const side = 60
 		g, table := lattice(t, side)
-		g.At(table).Prepare()
+		buildBounds(g.At(table))
 		split := table.Edit()
 		for id, l := range g.links {
 			if l.A < side*side/2 && l.B >= side*side/2 {

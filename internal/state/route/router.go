@@ -52,15 +52,6 @@ func (r *Router) Avoiding(switches, links []uint32) *Router {
 	return &Router{graph: g, costs: r.costs.Avoiding(down), whole: r.whole}
 }
 
-// Prepare computes the lower bounds for this version and those near it. Without it the first searches
-// are slower, and have that done in the background.
-func (r *Router) Prepare() {
-	m := r.whole.hold()
-	m.mu.RUnlock()
-	m.renewLandmarks()
-	m.renewHubs()
-}
-
 // Route returns the route from src to dst under the plan's policies, or false if there is none.
 func (r *Router) Route(src, dst uint32) (Route, bool) {
 	via, covered := r.graph.Policy(src, dst)

@@ -1,0 +1,62 @@
+package routers
+
+import (
+	"context"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+)
+
+const prepareEvery = time.Second
+
+// KeepReady has the bounds for route searches follow the newest version, whether or not anyone asks, until
+// ctx ends. Readers turn to a server all at once, and searches without bounds are a hundred times slower.
+// A server that is behind catches up first.
+func (c *Cache) KeepReady(ctx context.Context, ring *versions.Ring) {
+	tick := time.NewTicker(prepareEvery)
+	defer tick.Stop()
+	var prepared ident.Hash
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		if fresh, _ := ring.Fresh(); !fresh {
+			continue
+		}
+		v := ring.Latest().View
+		layout := v.Plan().Layout()
+		if layout != prepared && booting(v) {
+			c.Graph(v.Plan()).AtVersion(allLit(v), v.Version()).Prepare()
+		} else {
+			c.At(v).Prepare()
+		}
+		prepared = layout
+	}
+}
+
+// booting reports whether most of the planned links have yet to come up. Bounds for such a version would
+// need a repair for each that did.
+func booting(v *view.View) bool {
+	table, usable := v.Costs(), 0
+	for link := range uint32(table.Len()) {
+		if table.At(link) != costs.Unusable {
+			usable++
+		}
+	}
+	return 2*usable < table.Len()
+}
+
+// allLit returns the costs that a version would have if its unusable links came up at their floors.
+func allLit(v *view.View) costs.Table {
+	table, p := v.Costs(), v.Plan()
+	lit := costs.New(table.Len()).Edit()
+	for link := range uint32(table.Len()) {
+		lit.Set(link, max(table.At(link), p.Link(link).Floor))
+	}
+	return lit.Table()
+}

@@ -1,0 +1,47 @@
+package routers
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/notary"
+	"github.com/cairn-sdn/cairn/lab/workload/gen"
+)
+
+func TestAServerThatNobodyAsksGetsReadyOnceItHasCaughtUp(t *testing.T) {
+	cluster := must.Get(bootstrap.New(must.Get(gen.Generate("small", 1, gen.Overrides{})).Network, bootstrap.Options{Seed: 1}))
+	synctest.Test(t, func(t *testing.T) {
+		var cache Cache
+		n := notary.New(cluster, time.Now())
+		n.Ring.SetFreshUntil(time.Time{})
+		go cache.KeepReady(t.Context(), n.Ring)
+		ready := func() bool {
+			time.Sleep(5 * prepareEvery)
+			synctest.Wait()
+			return cache.routers[n.View().Version()].Router != nil
+		}
+		if ready() {
+			t.Error("a stale server spent its time on routes")
+		}
+		if n.Ring.SetFreshUntil(time.Now().Add(time.Hour)); !ready() {
+			t.Error("a fresh server is not ready for routes")
+		}
+	})
+}
+
+func TestANetworkThatHasYetToBootIsPreparedAtItsFloors(t *testing.T) {
+	cluster := must.Get(bootstrap.New(must.Get(gen.Generate("small", 1, gen.Overrides{})).Network, bootstrap.Options{Seed: 1}))
+	v := notary.New(cluster, time.Now()).View()
+	if !booting(v) {
+		t.Fatal("no link is up, but the network is not taken to be booting")
+	}
+	lit := allLit(v)
+	for link := range uint32(lit.Len()) {
+		if got, floor := lit.At(link), v.Plan().Link(link).Floor; got != floor {
+			t.Fatalf("link %d is expected at cost %d, but its floor is %d", link, got, floor)
+		}
+	}
+}
