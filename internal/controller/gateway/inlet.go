@@ -8,12 +8,20 @@ import (
 )
 
 // Shell is a connection around a socket, which at times does nothing to what is read. A session on
-// any other kind of connection but a socket keeps a goroutine of its own.
+// any other kind of connection but a socket or a Bell keeps a goroutine of its own.
 type Shell interface {
 	// Inner returns the socket.
 	Inner() net.Conn
 	// Transparent reports whether Read would now give just what the socket does.
 	Transparent() bool
+}
+
+// Bell is a connection that is no socket, and does a poller's job itself.
+type Bell interface {
+	// Idle reports whether Read would wait.
+	Idle() bool
+	// WhenReadable calls read once, in a new goroutine, as soon as Read would not wait.
+	WhenReadable(read func())
 }
 
 // errIdle says that a session has been read for now. crypto/tls lets reading go on after a temporary
@@ -35,6 +43,7 @@ type inlet struct {
 	// socket is nil if the connection cannot be polled, and shell if it is the socket itself.
 	socket syscall.RawConn
 	shell  Shell
+	bell   Bell
 	tryReader
 	// relieve is set while the reader is a poll loop's goroutine.
 	relieve func(*session)
@@ -47,6 +56,7 @@ type inlet struct {
 func (in *inlet) open(s *session) {
 	in.Hurry()
 	conn := in.Conn
+	in.bell, _ = conn.(Bell)
 	if in.shell, _ = conn.(Shell); in.shell != nil {
 		conn = in.shell.Inner()
 	}
@@ -64,6 +74,8 @@ func (in *inlet) Read(p []byte) (int, error) {
 			in.hello = nil
 		}
 		return n, nil
+	case in.bell != nil && in.between && in.bell.Idle():
+		return 0, errIdle
 	case in.socket == nil || in.shell != nil && !in.shell.Transparent():
 	case !in.spent:
 		in.spent = true

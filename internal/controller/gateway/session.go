@@ -88,6 +88,10 @@ func (s *session) read() {
 		s.in.between = true
 		frame, err := s.frames.Read(s, receipt.MaxSwitchMessage)
 		if errors.Is(err, errIdle) {
+			if s.in.bell != nil {
+				s.in.bell.WhenReadable(s.read)
+				return
+			}
 			if s.in.relieve != nil || s.pollLoop.take(s) {
 				return
 			}

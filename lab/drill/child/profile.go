@@ -6,9 +6,12 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"syscall"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/mem/arena"
 )
 
 // startup is the time that a child gets to call AwaitProfile.
@@ -37,6 +40,7 @@ func AwaitProfile(prefix string) (stop func()) {
 			<-toggle
 			pprof.StopCPUProfile()
 			_ = file.Close()
+			logMemory(phase)
 			if err := writeHeap(prefix + "-" + phase + ".heap"); err != nil {
 				slog.Error("no heap profile", "err", err)
 			}
@@ -51,4 +55,13 @@ func writeHeap(path string) error {
 		return err
 	}
 	return cmp.Or(pprof.WriteHeapProfile(file), file.Close())
+}
+
+// logMemory tells what a heap profile leaves out.
+func logMemory(phase string) {
+	var heap runtime.MemStats
+	runtime.ReadMemStats(&heap)
+	used, mapped := arena.Usage()
+	slog.Info("memory in MiB", "after", phase, "arena_used", used>>20, "arena_mapped", mapped>>20, "heap_goal", heap.NextGC>>20,
+		"heap_resident", (heap.HeapSys-heap.HeapReleased)>>20, "stacks", heap.StackSys>>20, "goroutines", runtime.NumGoroutine(), "collections", heap.NumGC)
 }

@@ -20,6 +20,8 @@ type stream struct {
 	unread   [][]byte
 	err      error
 	deadline time.Time
+	// resume is the reader, while it has no goroutine.
+	resume func()
 }
 
 // deliver passes on data, or the end. A nil stream takes nothing.
@@ -38,13 +40,28 @@ func (s *stream) deliver(data []byte, end error) {
 
 func (s *stream) change(do func()) {
 	s.mu.Lock()
-	do()
+	if do(); s.resume != nil && !s.idle() {
+		go s.resume()
+		s.resume = nil
+	}
 	s.mu.Unlock()
 	select {
 	case s.changed <- struct{}{}:
 	default:
 	}
 }
+
+func (s *stream) idle() bool { return len(s.unread) == 0 && s.err == nil }
+
+// Idle implements gateway.Bell, so that a stream takes no more goroutines than a socket does.
+func (s *stream) Idle() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.idle()
+}
+
+// WhenReadable implements gateway.Bell.
+func (s *stream) WhenReadable(read func()) { s.change(func() { s.resume = read }) }
 
 func (s *stream) Read(p []byte) (int, error) {
 	for {

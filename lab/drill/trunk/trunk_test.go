@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
@@ -61,4 +62,30 @@ func TestAReadEndsAtItsDeadlineAtTheStreamsEndAndAtTheSockets(t *testing.T) {
 	}
 	defer listen(must.Get(net.Listen("tcp", address))).Close()
 	must.Get(dial(t.Context(), address))
+}
+
+func TestAnIdleStreamCallsItsReaderForDataAndForItsEnd(t *testing.T) {
+	raw := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	l := listen(raw)
+	defer l.Close()
+	near := must.Get(Dialer(transport.TCP{}.Dial)(t.Context(), raw.Addr().String()))
+	far, results := must.Get(l.Accept()), make(chan error)
+	for _, want := range []error{nil, io.EOF} {
+		bell := far.(gateway.Bell)
+		if !bell.Idle() {
+			t.Fatal("a stream with nothing to read is not idle")
+		}
+		bell.WhenReadable(func() {
+			_, err := far.Read(make([]byte, 1))
+			results <- err
+		})
+		if want == nil {
+			must.Get(near.Write([]byte{1}))
+		} else {
+			must.Pass(t, near.Close())
+		}
+		if err := <-results; !errors.Is(err, want) {
+			t.Errorf("the reader got %v, want %v", err, want)
+		}
+	}
 }
