@@ -2,19 +2,14 @@ package controller
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/mesh"
-	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
@@ -121,32 +116,6 @@ func TestTheTallyIsBoundedAndKeepsControllers(t *testing.T) {
 	})
 	if lines := strings.Count(log.String(), "\n"); lines != 1+10*logRate {
 		t.Errorf("it logged %d lines", lines)
-	}
-}
-
-func TestAStaleControllerHearsItsBannedPeersAgain(t *testing.T) {
-	network := &netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Edge}}}
-	cluster, err := bootstrap.New(network, bootstrap.Options{Seed: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	roster := cluster.Plan.Roster()
-	unreachable := func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
-	c := &controller{
-		ring: versions.NewRing(cluster.Plan, cert.NewLineage(roster)),
-		mesh: mesh.New(mesh.Config{Self: roster.Members[0].ID, Dial: unreachable, Log: slog.New(slog.DiscardHandler)}, roster),
-	}
-	defer c.mesh.Close()
-	// The fourth ban began two seconds ago, and lasts eight.
-	now := time.Now()
-	for _, ago := range []int{17, 12, 7, 2} {
-		c.mesh.Penalize(now.Add(-time.Duration(ago)*time.Second), roster.Members[1].ID, 0)
-	}
-	if c.publish(now, nil, now.Add(time.Second)); !c.mesh.Links()[0].Banned {
-		t.Error("a fresh controller cut the ban short")
-	}
-	if c.publish(now, nil, now); c.mesh.Links()[0].Banned {
-		t.Error("a stale controller keeps the ban")
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -38,12 +37,9 @@ func (c *controller) publish(now time.Time, commits []replica.Commit, freshUntil
 	for _, commit := range commits {
 		c.feed.Add(now, commit.Kept, commit.Head)
 	}
-	proven, before := prove(commits), c.ring.Plan()
+	proven := prove(commits)
 	c.ring.Add(now, proven...)
-	c.pardon(before, c.ring.Plan())
-	if c.ring.SetFreshUntil(freshUntil); !now.Before(freshUntil) {
-		c.mesh.Relent()
-	}
+	c.ring.SetFreshUntil(freshUntil)
 	if len(proven) == 0 {
 		return
 	}
@@ -61,18 +57,6 @@ func (c *controller) publish(now time.Time, commits []replica.Commit, freshUntil
 	}
 	c.gateway.Committed(latest, switches)
 	c.latency.stop(now, latest.View, switches)
-}
-
-// pardon lets the mesh hear the peers that the operators have pardoned between two plans.
-func (c *controller) pardon(before, after *plan.Plan) {
-	if before == after {
-		return
-	}
-	for _, m := range after.Roster().Members {
-		if before.Pardon(m.ID) != after.Pardon(m.ID) {
-			c.mesh.Pardon(m.ID)
-		}
-	}
 }
 
 // prove gives each commit a proof: its own certificate, or a later one and the headers between.

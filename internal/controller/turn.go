@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,9 +18,6 @@ const (
 	turnSubmitted = 512
 	// maxSleep bounds the wait between turns, which the health check relies on.
 	maxSleep = time.Second
-
-	// hearing is how long an offender is still read, in case it also sends what can be proved.
-	hearing = 250 * time.Millisecond
 
 	// A loop that is late by pause has been stopped or starved, and its peers' messages are still in
 	// the sockets. It reads until none has come for settleQuiet, or for settleLimit at most, before
@@ -103,6 +101,15 @@ func (c *controller) gather(now time.Time) int {
 	return len(events) + messages + entries
 }
 
+// offence takes the mesh's word of bad input. What it costs a peer is for the replica to say.
+func (c *controller) offence(who string, err error) {
+	if abuse, ok := errors.AsType[mesh.Abuse](err); ok {
+		c.post(replica.Abused{From: abuse.From, Err: err})
+	} else {
+		c.tally.record(who, err)
+	}
+}
+
 // post queues an event, from any goroutine.
 func (c *controller) post(e replica.Event) {
 	c.events.post(e)
@@ -143,11 +150,10 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	for _, o := range e.Offences {
 		if o.Doubtful {
 			o.Err = fmt.Errorf("%w: %w", errDoubtful, o.Err)
-		} else if !o.Contained {
-			c.mesh.Penalize(now, o.Member, hearing)
 		}
 		c.tally.record(c.nameOf(o.Member), o.Err)
 	}
+	c.mesh.CutOff(e.Status.CutOff)
 	c.setStatus(now, c.attend(now, e))
 	return nil
 }

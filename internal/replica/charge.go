@@ -69,7 +69,7 @@ func (c *charges) named(b *pb.Batch) *view.View {
 func (r *Replica) chargeFlaws(flaws []derive.Flaw) {
 	for _, f := range flaws {
 		if owner := ident.Member(f.Batch.Member); f.Certain && owner != r.self.ID {
-			r.punish(Offence{Member: owner, Err: fmt.Errorf("it sent an invalid entry: %w", f.Err), Contained: true})
+			r.invalidEntry(owner, f)
 		}
 		r.charge(suspicion{f, r.now})
 	}

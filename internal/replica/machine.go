@@ -141,15 +141,12 @@ type Refusal struct {
 	Err   error
 }
 
-// Offence is bad input from a peer, to be recorded against it. Unless it is doubtful or contained, the driver may stop
-// reading that peer for a while.
+// Offence is bad input from a peer, to be recorded against it.
 type Offence struct {
 	Member ident.Member
 	Err    error
 	// Doubtful is set if an honest peer that lags far behind might have sent it too.
 	Doubtful bool
-	// Contained is set for an invalid entry, whose cost the lanes bound.
-	Contained bool
 }
 
 // Phase says whether a controller votes, and if not, why.
@@ -175,8 +172,10 @@ type Status struct {
 	Leader  ident.Member
 	// Complaint says why the controller is complaining about the term, if it is.
 	Complaint pace.ComplaintReason
-	// Silent lists the peers that have said nothing for too long, unless they are more than f.
+	// Silent lists the peers that have said nothing for too long or are not listened to, unless they are more than f.
 	Silent []ident.Member
+	// CutOff lists the peers whose messages are all dropped, so that the driver need not read them.
+	CutOff []ident.Member
 	// Confirmed is a time before which nothing was saved that the commits so far lack.
 	Confirmed time.Time
 	// FreshUntil is when answers turn stale, unless a later status moves it.

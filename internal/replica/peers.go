@@ -5,21 +5,11 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
-	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
+	"github.com/cairn-sdn/cairn/internal/replica/police"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
-)
-
-// What a peer may ask of a controller between two heartbeats. An honest one stays far below; the rest
-// of what it sends is dropped, as the network might have dropped it.
-const (
-	requestAllowance = 128
-	fetchAllowance   = 8 << 20
-	// sampleAllowance is the length that is checked of a banned peer's batches.
-	sampleAllowance = lanes.BatchLength
 )
 
 // peers holds what a controller knows of the others.
@@ -39,26 +29,17 @@ type peer struct {
 	voting               bool
 	// gone is set from when it closes its connection until it is heard again.
 	gone bool
-	ban  ban
-	// doubted is set once a doubt has been recorded in this heartbeat.
-	doubted bool
-	// What is left of its allowances.
-	requests, fetched int
-	sampled           evidence.Work
-	reading           reading
+	// budget pays for all that it has the controller do in vain, and finedUnder is its conduct at its last offence.
+	budget     *police.Budget
+	finedUnder conduct
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
-}
-
-func (p *peer) refill() {
-	p.requests, p.fetched, p.sampled, p.doubted = requestAllowance, fetchAllowance, sampleAllowance, false
 }
 
 func (r *Replica) peer(id ident.Member) *peer {
 	p := r.peers.known[id]
 	if p == nil {
-		p = &peer{id: id, heardAwake: r.awake, answered: r.awake}
-		p.refill()
+		p = &peer{id: id, heardAwake: r.awake, answered: r.awake, budget: police.NewBudget(r.roster().F())}
 		r.peers.known[id] = p
 	}
 	return p
@@ -69,14 +50,10 @@ func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
 		return
 	}
 	p := r.peer(from)
-	if r.banned(p) {
-		r.hear(p, m.GetLane().GetBatch().GetBatch())
+	if !r.admit(p, m) {
 		return
 	}
 	p.heard, p.heardAwake, p.gone = r.now, r.awake, false
-	if !r.reads(p, m) {
-		return
-	}
 	if err := r.dispatch(from, p, m); err != nil {
 		r.offence(from, err)
 	}
@@ -90,7 +67,7 @@ func (r *Replica) hungUp(from ident.Member) {
 	r.peer(from).gone = true
 }
 
-// dispatch handles the messages that come with every block, and rations the others.
+// dispatch passes on a message that has been admitted.
 func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error {
 	// Those who take these three drop the padding of what they keep.
 	switch k := m.GetKind().(type) {
@@ -106,20 +83,6 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	switch m = cert.Bare(m); k := m.GetKind().(type) {
 	case nil:
 		return errors.New("unknown kind of message")
-	case *pb.PeerMessage_Vote:
-		if k.Vote.GetKind() != cert.Complaint {
-			p.hold(k.Vote)
-			return r.core.Receive(from, m)
-		}
-	}
-	if p.requests--; p.requests < 0 {
-		return nil
-	}
-	return r.dispatchRationed(from, p, m)
-}
-
-func (r *Replica) dispatchRationed(from ident.Member, p *peer, m *pb.PeerMessage) error {
-	switch k := m.Kind.(type) {
 	case *pb.PeerMessage_Ping:
 		r.onPing(from, k.Ping)
 	case *pb.PeerMessage_Pong:
@@ -133,17 +96,17 @@ func (r *Replica) dispatchRationed(from ident.Member, p *peer, m *pb.PeerMessage
 	case *pb.PeerMessage_CatchupRequest:
 		r.serve(from, k.CatchupRequest)
 	case *pb.PeerMessage_Fetch:
-		if p.fetched > 0 {
-			size, err := r.core.Serve(from, k.Fetch)
-			p.fetched -= size
-			return err
-		}
+		size, err := r.core.Serve(from, k.Fetch)
+		p.budget.Charge(r.awake, police.Serving(size))
+		return err
 	case *pb.PeerMessage_Handover:
 		p.hold(k.Handover.GetVote())
 		return r.core.Receive(from, m)
 	case *pb.PeerMessage_Vote:
-		// Whoever complains may only have missed the newest certificate, or the end of the term.
-		if k.Vote.Epoch == r.roster().Epoch {
+		if k.Vote.GetKind() != cert.Complaint {
+			p.hold(k.Vote)
+		} else if k.Vote.Epoch == r.roster().Epoch {
+			// Whoever complains may only have missed the newest certificate, or the end of the term.
 			r.core.Update(from, k.Vote.Term, true)
 		}
 		return r.core.Receive(from, m)
@@ -162,9 +125,7 @@ func (p *peer) hold(v *pb.Vote) {
 }
 
 func (r *Replica) ping() {
-	for _, p := range r.peers.known {
-		p.refill()
-	}
+	r.status.CutOff = r.reviewBudgets()
 	_, target := r.core.Target()
 	_, lock := r.core.Lock()
 	r.peers.settled, r.peers.settling = r.peers.settling, target

@@ -1,57 +1,117 @@
 package replica
 
 import (
-	"time"
+	"errors"
+	"fmt"
 
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/replica/police"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// ban is what a peer has earned by an offence.
-type ban struct {
-	until time.Duration
-	// pardon is the peer's at the time. A new one ends the ban.
-	pardon uint64
-	// forEntries is set if it has sent nothing worse than invalid entries. Its conviction then ends the ban.
-	forEntries bool
+// sampleLength is the most that is searched of one batch of a shunned peer.
+const sampleLength = lanes.BatchLength / 4
+
+var errUseless = errors.New("it sends more than an honest controller has to say")
+
+// Abused says that a peer has sent what its connection could not take: a malformed message, or a flood.
+type Abused struct {
+	From ident.Member
+	Err  error
 }
 
-// offence records something that no honest peer does, and stops listening to that peer for two promises.
-// So a liar can make a controller do costly work in vain only about once a second. Getting no answers,
-// it also turns stale, and its switches use other homes.
-func (r *Replica) offence(member ident.Member, err error) {
-	r.punish(Offence{Member: member, Err: err})
+func (Abused) event() {}
+
+// conduct is what the log holds for and against a controller.
+type conduct struct {
+	pardon    uint64
+	convicted bool
 }
 
-// punish is offence, but a contained one bans only until its sender is convicted. From then on its lane
-// is too slow to cost anything, and its votes may be needed.
-func (r *Replica) punish(o Offence) {
-	if p := r.peer(o.Member); !r.banned(p) || p.ban.forEntries && !o.Contained {
-		p.ban = ban{r.awake + 2*r.limits.Promise, r.head.View.Plan().Pardon(p.id), o.Contained}
+// admit is the one place that decides whether a peer's message is used.
+func (r *Replica) admit(p *peer, m *pb.PeerMessage) bool {
+	switch price, reserve := police.Price(m); {
+	case r.standing(p) == police.CutOff:
+	case r.standing(p) == police.Shunned:
+		p.budget.Charge(r.awake, price)
+		r.search(p, m.GetLane().GetBatch().GetBatch())
+	case p.budget.Affords(r.awake, price+reserve):
+		p.budget.Charge(r.awake, price)
+		return true
+	case reserve == 0 && r.now.Before(r.status.FreshUntil): // A stale controller may be reading a backlog, and only drops the rest.
+		r.offence(p.id, errUseless)
 	}
-	r.out.Offences = append(r.out.Offences, o)
+	return false
 }
 
-func (r *Replica) banned(p *peer) bool {
-	return r.awake < p.ban.until && p.ban.pardon == r.head.View.Plan().Pardon(p.id) && (!p.ban.forEntries || !r.convicted(p.id))
+// standing gives a peer a new budget once it is pardoned or convicted. A convicted one's lane is too slow to cost
+// anything, and its votes may be needed.
+func (r *Replica) standing(p *peer) police.Standing {
+	s := p.budget.Standing(r.awake)
+	if s != police.Heard && p.finedUnder != r.conduct(p.id) {
+		p.budget = police.NewBudget(r.roster().F())
+		return police.Heard
+	}
+	return s
 }
 
-// hear looks into a banned peer's batch, if there is one, so that a lesser offence is no shelter from conviction.
-func (r *Replica) hear(p *peer, b *pb.Batch) {
-	const length = sampleAllowance / 4
-	if ident.Member(b.GetMember()) == p.id && p.sampled >= length && !r.convicted(p.id) && r.charges.named(b) != nil {
-		p.sampled -= length
+func (r *Replica) conduct(id ident.Member) conduct {
+	return conduct{r.head.View.Plan().Pardon(id), r.convicted(id)}
+}
+
+func (r *Replica) banned(p *peer) bool { return r.standing(p) != police.Heard }
+
+func (r *Replica) convicted(member ident.Member) bool { return r.head.View.Standing(member).Convicted }
+
+// search looks into a shunned peer's batch, if there is one, so that a lesser offence is no shelter from conviction.
+func (r *Replica) search(p *peer, b *pb.Batch) {
+	if ident.Member(b.GetMember()) == p.id && !r.convicted(p.id) && r.charges.named(b) != nil {
+		length := min(evidence.Work(len(b.Entries))*2*evidence.ReportWork, sampleLength)
+		p.budget.Charge(r.awake, police.Checking(length))
 		r.chain.checker.Add(derive.Sample(b, length))
 	}
 }
 
-// doubt records what may be a lie, once a heartbeat. Its sender may just be late, but nothing tells which.
-func (r *Replica) doubt(member ident.Member, err error) {
-	if p := r.peer(member); !p.doubted {
-		p.doubted = true
-		r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err, Doubtful: true})
-	}
+// offence records something that no honest peer does, and fines that peer.
+func (r *Replica) offence(member ident.Member, err error) {
+	p := r.peer(member)
+	r.standing(p) // A debt from before a pardon is not added to.
+	p.budget.Punish(r.awake)
+	p.finedUnder = r.conduct(member)
+	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err})
 }
 
-func (r *Replica) convicted(member ident.Member) bool { return r.head.View.Standing(member).Convicted }
+// invalidEntry is the offence of a batch with a flaw, whose owner also pays for the check.
+func (r *Replica) invalidEntry(owner ident.Member, f derive.Flaw) {
+	err := fmt.Errorf("it sent an invalid entry: %w", f.Err)
+	if r.convicted(owner) {
+		r.out.Offences = append(r.out.Offences, Offence{Member: owner, Err: err})
+		return
+	}
+	r.offence(owner, err)
+	r.peer(owner).budget.Charge(r.awake, police.Refusing(f.Length))
+}
+
+// doubt records what may be a lie. It costs nothing: its sender may just be late, and nothing tells which.
+func (r *Replica) doubt(member ident.Member, err error) {
+	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err, Doubtful: true})
+}
+
+// reviewBudgets returns the peers that are cut off. Without a quorum none owes more than a fine, since the controller may
+// need one that has mended its ways, and no pardon can commit.
+func (r *Replica) reviewBudgets() (cutOff []ident.Member) {
+	limit := police.MostDebt
+	if !r.now.Before(r.status.FreshUntil) {
+		limit = police.Fine
+	}
+	for _, id := range r.core.Others() {
+		p := r.peer(id)
+		if p.budget.Limit(r.awake, limit); r.standing(p) == police.CutOff {
+			cutOff = append(cutOff, id)
+		}
+	}
+	return cutOff
+}

@@ -96,6 +96,8 @@ func (r *Replica) Step(now time.Time, event Event) {
 		r.hungUp(e.From)
 	case Introduced:
 		_ = r.onEpochChange(e.Change) // There is no peer to blame.
+	case Abused:
+		r.offence(e.From, e.Err)
 	case Submitted:
 		r.submit(e.Entry)
 	case Synced:

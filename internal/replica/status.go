@@ -56,7 +56,7 @@ func (r *Replica) phase() (Phase, string) {
 // silentPeers names none if they are more than f: the fault may then be this controller's own.
 func (r *Replica) silentPeers() (silent []ident.Member) {
 	for _, id := range r.core.Others() {
-		if r.silent(r.peer(id)) {
+		if p := r.peer(id); r.silent(p) || r.banned(p) {
 			silent = append(silent, id)
 		}
 	}

@@ -27,7 +27,8 @@ func (r *Replica) followLoad() {
 	if r.behind() { // It verifies nothing, and would otherwise call the end of a surge that it cannot see.
 		r.surge.Hold(r.awake)
 	}
-	if on := r.surge.On(r.awake, float64(r.limits.Rate/evidence.ReportWork)); on != r.status.Surge {
+	r.surge.Advance(r.awake, float64(r.limits.Rate/evidence.ReportWork))
+	if on := r.surge.On(); on != r.status.Surge {
 		r.status.Surge = on
 		r.setLimits()
 	}

@@ -69,8 +69,7 @@ func (m *Mesh) admit(handshake context.Context, conn *tls.Conn) {
 	defer closeWith(ctx, conn.NetConn())()
 	m.tasks.Go(func() { beat(ctx, conn) })
 	if err := m.read(ctx, conn, p, channel); errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize) || errors.Is(err, errFlood) {
-		p.ban.impose(time.Now(), 0)
-		m.config.Offence(p.name, err)
+		m.config.Offence(p.name, Abuse{p.id, err})
 	} else if channel == Normal && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)) {
 		p.in[channel].hangUp()
 		m.config.Arrived()
@@ -96,7 +95,7 @@ func (m *Mesh) read(ctx context.Context, conn *tls.Conn, p *peer, channel Channe
 	}
 	defer m.config.Arrived()
 	for frames := bufio.NewReaderSize(conn, readBuffer); ; {
-		if err := p.ban.serve(ctx); err != nil {
+		if err := p.serveCutOff(ctx); err != nil {
 			return err
 		}
 		frame, err := transport.ReadFrame(frames, MaxMessageSize)

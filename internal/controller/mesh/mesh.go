@@ -2,8 +2,8 @@
 //
 // A controller dials each peer once for each channel, and sends only on the connections that it
 // dialled. Sending never blocks, and may lose messages. Each peer's input is bounded in size and
-// rate and has its own queue, so a peer that floods slows only itself. One that offends is not read
-// at all for a while.
+// rate and has its own queue, so a peer that floods slows only itself. One that is cut off is not
+// read at all.
 package mesh
 
 import (
@@ -68,7 +68,8 @@ type peer struct {
 	drop context.CancelFunc
 	out  [channels]*outbox
 	in   [channels]*inbox
-	ban  ban
+	// cutOff is set while the peer is not read.
+	cutOff atomic.Bool
 	// asked is when the peer was last sent a catch-up request.
 	asked atomic.Pointer[time.Time]
 
@@ -190,29 +191,6 @@ func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) i
 	return total
 }
 
-// Penalize stops reading from a peer that has done what no honest one does, for longer each time. It is
-// still read for the time of grace.
-func (m *Mesh) Penalize(now time.Time, id ident.Member, grace time.Duration) {
-	if p := m.withID(id); p != nil {
-		p.ban.impose(now, grace)
-	}
-}
-
-// Pardon ends a peer's penalty, and forgets those before it.
-func (m *Mesh) Pardon(id ident.Member) {
-	if p := m.withID(id); p != nil {
-		p.ban.lift()
-	}
-}
-
-// Relent cuts every ban to a second. It is for a controller with no quorum, which may need a peer that
-// has mended its ways, and can commit no pardon.
-func (m *Mesh) Relent() {
-	for _, p := range *m.peers.Load() {
-		p.ban.shorten()
-	}
-}
-
 // Link describes the connections to one peer.
 type Link struct {
 	Name      string
@@ -230,7 +208,7 @@ func (m *Mesh) Links() []Link {
 	var links []Link
 	for _, p := range *m.peers.Load() {
 		sent := p.out[Normal].sent.Load() + p.out[Bulk].sent.Load()
-		links = append(links, Link{p.name, p.out[Normal].connected.Load(), p.ban.holds(time.Now()), p.mismatched.Load(), sent, p.received.Load(), p.dropped.Load()})
+		links = append(links, Link{p.name, p.out[Normal].connected.Load(), p.cutOff.Load(), p.mismatched.Load(), sent, p.received.Load(), p.dropped.Load()})
 	}
 	return links
 }

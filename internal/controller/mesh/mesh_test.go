@@ -276,27 +276,7 @@ func TestBadFramesAreRecordedAgainstTheirSender(t *testing.T) {
 		}
 		_, _ = conn.Write(stream)
 		nodes[0].awaitOffence(t, want)
-		nodes[0].Pardon(2)
 	}
-}
-
-func TestBansDoubleUpToALimitAndAreForgotten(t *testing.T) {
-	var b ban
-	now := time.Now()
-	expect := func(length time.Duration) {
-		t.Helper()
-		for range 1000 {
-			b.impose(now, 0)
-		}
-		if now = now.Add(length); !b.holds(now.Add(-time.Millisecond)) || b.holds(now) {
-			t.Fatalf("the ban lasts %v; want %v", b.length, length)
-		}
-	}
-	for _, times := range []int{1, 2, 4, 8, 8} {
-		expect(time.Duration(times) * firstBan)
-	}
-	now = now.Add(2 * forgetAfter)
-	expect(firstBan)
 }
 
 func TestABannedPeerIsNotReadAndLosesItsBacklog(t *testing.T) {
@@ -311,14 +291,14 @@ func TestABannedPeerIsNotReadAndLosesItsBacklog(t *testing.T) {
 	}
 	nodes[1].send(1, Normal, ping(1))
 	hear(2, 1)
-	nodes[0].Penalize(time.Now().Add(time.Hour), 2, 0)
+	nodes[0].CutOff([]ident.Member{2})
 	nodes[1].send(1, Normal, ping(2)) // The reader may already be waiting for this one.
 	nodes[1].send(1, Normal, ping(3))
 	until(t, func() bool { return nodes[1].Links()[0].Sent >= uint64(3*len(transport.AppendMessage(nil, ping(1)))) })
 	nodes[2].send(1, Normal, ping(4))
 	hear(3, 4)
 	time.Sleep(heartbeatEvery)
-	nodes[0].Pardon(2)
+	nodes[0].CutOff(nil)
 	before := nodes[0].Links()[0].Received
 	until(t, func() bool {
 		nodes[1].send(1, Normal, ping(5))
@@ -371,22 +351,6 @@ func FuzzDecodingCostsNoMoreThanItsWeight(f *testing.F) {
 			t.Fatalf("a weight of %d allocated %d bytes", weight, used)
 		}
 	})
-}
-
-func TestWithoutAQuorumNoBanOutlastsAFirstOne(t *testing.T) {
-	var b ban
-	now := time.Unix(1000, 0)
-	for range 4 {
-		now = now.Add(lastBan)
-		b.impose(now, 0)
-	}
-	end := now.Add(firstBan)
-	if !b.holds(end) {
-		t.Fatal("the fourth ban is as short as the first")
-	}
-	if b.shorten(); b.holds(end) || !b.holds(now) {
-		t.Errorf("the shortened ban lasts %v", b.until.Sub(now))
-	}
 }
 
 func TestSendingNeverWaitsForAPeerThatHasStoppedReading(t *testing.T) {

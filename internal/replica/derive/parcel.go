@@ -90,6 +90,8 @@ type Flaw struct {
 	// Certain is set if no honest peer could have sent it. Otherwise that depends on the view that the
 	// batch names, which was not at hand.
 	Certain bool
+	// Length is how much of the batch was checked.
+	Length evidence.Work
 }
 
 // inspection is the check of one parcel.
@@ -105,7 +107,7 @@ type inspection struct {
 
 func (in *inspection) note(index int, err error, certain bool) {
 	if in.Batch != nil && (in.flaw.Err == nil || certain && !in.flaw.Certain) {
-		in.flaw = Flaw{in.Batch, index, err, certain}
+		in.flaw = Flaw{in.Batch, index, err, certain, in.length}
 	}
 }
 

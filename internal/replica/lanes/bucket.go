@@ -3,29 +3,33 @@ package lanes
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 )
 
-// tokenBucket limits a rate of work. The zero value is full.
-type tokenBucket struct {
-	// spent is how far it is from full, as of at.
-	spent float64
-	at    time.Duration
+// tokenBucket is a rate.Limiter that runs on the host's clock, and never goes into debt. The zero value is full.
+type tokenBucket struct{ limiter *rate.Limiter }
+
+// at gives the bucket its size and its rate a second, and returns the time as the limiter reads it.
+func (b *tokenBucket) at(now time.Duration, size, perSecond evidence.Work) time.Time {
+	t := time.Unix(0, int64(now))
+	if b.limiter == nil {
+		b.limiter = rate.NewLimiter(rate.Limit(perSecond), int(size))
+	}
+	b.limiter.SetLimitAt(t, rate.Limit(perSecond))
+	b.limiter.SetBurstAt(t, int(size))
+	return t
 }
 
-// refill brings it up to date, at so much a second.
-func (b *tokenBucket) refill(now time.Duration, rate evidence.Work) {
-	b.spent, b.at = max(b.spent-(now-b.at).Seconds()*float64(rate), 0), now
+// readyAt returns when the bucket can pay a cost.
+func (b *tokenBucket) readyAt(now time.Duration, cost, size, perSecond evidence.Work) time.Duration {
+	t := b.at(now, size, perSecond)
+	return now + time.Duration(max(float64(cost)-b.limiter.TokensAt(t), 0)/float64(perSecond)*float64(time.Second))
 }
 
-// readyAt returns when a bucket of that size can pay a cost.
-func (b *tokenBucket) readyAt(now time.Duration, cost, size, rate evidence.Work) time.Duration {
-	b.refill(now, rate)
-	return now + time.Duration(max(b.spent+float64(cost-size), 0)/float64(rate)*float64(time.Second))
-}
-
-// spend takes a cost, which may be negative. It goes no further from full than limit.
-func (b *tokenBucket) spend(now time.Duration, cost, limit, rate evidence.Work) {
-	b.refill(now, rate)
-	b.spent = min(max(b.spent+float64(cost), 0), float64(limit))
+// spend takes a cost, which may be negative, or else all that is left.
+func (b *tokenBucket) spend(now time.Duration, cost, size, perSecond evidence.Work) {
+	t := b.at(now, size, perSecond)
+	b.limiter.ReserveN(t, min(int(cost), int(b.limiter.TokensAt(t))))
 }

@@ -43,16 +43,18 @@ func (s *Surge) Count(now time.Duration, r *evidence.Report) {
 	}
 }
 
-// Rate returns the reports a second that have counted lately, as of the last call of On.
+// Rate returns the reports a second that have counted lately, as of the last call of Advance.
 func (s *Surge) Rate() float64 { return s.recent }
 
 // Hold leaves out the time since the last call, in which nothing could be counted.
 func (s *Surge) Hold(now time.Duration) { s.at = now }
 
-// On reports whether there is a surge. One lasts until its excess has leaked out. Call it often.
-func (s *Surge) On(now time.Duration, promisedRate float64) bool {
+// On reports whether there is a surge, as of the last call of Advance.
+func (s *Surge) On() bool { return s.on }
+
+// Advance lets the bucket leak until now. A surge lasts until its excess has leaked out. Call it often.
+func (s *Surge) Advance(now time.Duration, promisedRate float64) {
 	s.recent /= 1 + (now - s.at).Seconds()
 	s.level, s.at = min(max(s.level-surgeRate*promisedRate*(now-s.at).Seconds(), 0), surgeMemory*promisedRate), now
 	s.on = s.on && s.level > 0 || s.level > surgeAt*promisedRate
-	return s.on
 }

@@ -26,7 +26,7 @@ func (l *load) play(perSecond int, length time.Duration) (on time.Duration) {
 			}
 			l.sent++
 		}
-		if l.On(l.now, 5000) {
+		if l.Advance(l.now, 5000); l.On() {
 			on += time.Millisecond
 		}
 	}
@@ -58,7 +58,8 @@ func TestLiarsCannotBringASurgeAbout(t *testing.T) {
 func TestASurgeOutlastsATimeInWhichNothingCouldBeCounted(t *testing.T) {
 	l := load{switches: 12_000}
 	l.play(30_000, time.Second)
-	if l.Hold(l.now + time.Minute); !l.On(l.now+time.Minute, 5000) {
+	l.Hold(l.now + time.Minute)
+	if l.Advance(l.now+time.Minute, 5000); !l.On() {
 		t.Error("the surge has ended")
 	}
 }

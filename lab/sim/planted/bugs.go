@@ -41,7 +41,7 @@ var bugs = []bug{
 	{"a lane's clock that never runs", "internal/replica/pace/judge.go", "case now-owed >= deadline:", "case false:", seed(31)},
 	{"an epoch left without its last blocks", "internal/replica/epoch.go", "changes, memory := next.Since(r.roster().Epoch), old.Memory()", "changes, memory := next.Since(r.roster().Epoch), old.Memory()\nmemory.Blocks = nil", seed(130)},
 	{"an enclosed batch that needs no seal", "internal/replica/lanes/enclose.go", "!e.fromOwner && !t.sealed(&c.Batches[i], e.seal) {", "false {", seed(31)},
-	{"padding that is kept", "internal/signed/cert/bare.go", "if padded {", "if false {", seed(34)},
+	{"padding that is kept", "internal/signed/cert/bare.go", "if padded(m) {", "if false {", seed(34)},
 	{"block time that cannot come back", "internal/replica/blocktime/blocktime.go", "if wary || ", "if true || ", seed(17)},
 }
 
