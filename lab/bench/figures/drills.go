@@ -17,6 +17,9 @@ type drill struct {
 	load        time.Duration
 	faults      []string
 	rounds      []round
+	// tour holds rounds that are played in turn, and then again. It begins after skipping so many.
+	tour []round
+	skip int
 }
 
 const storm = "meridian --seconds 20"
@@ -69,7 +72,7 @@ func drills() map[string]drill {
 		"stolen":         faulty("3000,lie,next,jam"),
 		"all-lies":       tour(singleLies()),
 		"all-pairs":      tour(pairsOfLies()),
-		"marathon":       {gen: "--seconds 1800", rounds: []round{everything()}},
+		"marathon":       {gen: "--seconds 1800", tour: everything()},
 
 		"kill":            both("kill", "restart"),
 		"pause":           both("pause", "resume"),

@@ -74,6 +74,13 @@ func TestTheTourOfPairsHasEachPairOnce(t *testing.T) {
 	}
 }
 
+func TestASliceOfATourBeginsAtTimeZero(t *testing.T) {
+	slice, _ := lookup("all-pairs+skip-2+seconds-10")
+	if lies := everyLie(); !slices.Equal(slice.rows(), told(lies[2], lies[3])(0)) {
+		t.Errorf("the third round is %v", slice.rows())
+	}
+}
+
 func TestARowGivesTheWorstController(t *testing.T) {
 	r := &result.Result{Controllers: []result.Process{{CPUCores: 1.5, PeakRSSMiB: 10}, {CPUCores: 1, PeakRSSMiB: 20}}, CatchUpS: []float64{1, 2}}
 	got := row("x", r)

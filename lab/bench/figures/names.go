@@ -19,6 +19,7 @@ var families = map[string]func(n int) drill{
 	"controllers-N":  func(n int) drill { return drill{controllers: n} },
 	"cores-N":        func(n int) drill { return drill{flags: fmt.Sprint("--cores ", n)} },
 	"reads-Nk":       func(n int) drill { return drill{flags: fmt.Sprint("--reads ", 1000*n)} },
+	"skip-N":         func(n int) drill { return drill{skip: n} },
 	"seconds-N":      func(n int) drill { return drill{gen: fmt.Sprint("--seconds ", n)} },
 	"processes-of-N": func(n int) drill { return drill{flags: fmt.Sprint("--switches-per-process ", n)} },
 }
@@ -51,6 +52,7 @@ func lookup(name string) (whole drill, known bool) {
 		}
 		whole.flags, whole.alone = whole.flags+" "+part.flags, whole.alone+" "+part.alone
 		whole.controllers, whole.load = cmp.Or(part.controllers, whole.controllers), max(whole.load, part.load)
+		whole.tour, whole.skip = append(whole.tour, part.tour...), cmp.Or(part.skip, whole.skip)
 		whole.faults, whole.rounds = append(whole.faults, part.faults...), append(whole.rounds, part.rounds...)
 	}
 	return whole, true
@@ -79,6 +81,9 @@ func (d drill) rows() []string {
 	for i := range seconds * 1000 / roundMS {
 		for _, round := range d.rounds {
 			rows = append(rows, round(i)...)
+		}
+		if len(d.tour) > 0 {
+			rows = append(rows, d.tour[(d.skip+i)%len(d.tour)](i)...)
 		}
 	}
 	return rows

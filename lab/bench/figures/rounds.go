@@ -37,14 +37,9 @@ func wiped(i int) []string {
 	return []string{at(i, 1000, "lie,c5,bad-snapshot"), at(i, 3500, "wipe,c3,"), at(i, 4000, "restart,c3,"), at(i, 8000, "honest,all,")}
 }
 
-// inTurn plays the rounds one after another, and then again.
-func inTurn(rounds ...round) round {
-	return func(i int) []string { return rounds[i%len(rounds)](i) }
-}
-
 // tour is a storm that is just long enough to play each round once.
 func tour(rounds []round) drill {
-	return drill{gen: fmt.Sprint("--seconds ", len(rounds)*roundMS/1000), rounds: []round{inTurn(rounds...)}}
+	return drill{gen: fmt.Sprint("--seconds ", len(rounds)*roundMS/1000), tour: rounds}
 }
 
 // everyLie lists the lies as faults.csv spells them.
@@ -77,11 +72,10 @@ func pairsOfLies() (rounds []round) {
 }
 
 // everything has a pair of lies in every second round, and a fault in the others.
-func everything() round {
+func everything() (rounds []round) {
 	faults := []round{aimed("kill", "restart"), aimed("pause", "resume"), aimed("isolate", "heal"), wiped}
-	var rounds []round
 	for i, pair := range pairsOfLies() {
 		rounds = append(rounds, pair, faults[i%len(faults)])
 	}
-	return inTurn(rounds...)
+	return rounds
 }
