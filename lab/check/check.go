@@ -104,6 +104,7 @@ func (c *checker) run(dir string) (err error) {
 		c.checkRoot(int(version))
 	})
 	beside.Go(c.checkRefusals)
+	beside.Go(c.checkRejections)
 	c.checkReads()
 	return nil
 }

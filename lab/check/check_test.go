@@ -56,6 +56,9 @@ func TestHonestHistoryPasses(t *testing.T) {
 	d.open(3)
 	d.fault("c2", workload.StartLie)
 	d.commit(d.accuse(2))
+	d.forge(6)
+	d.add(controller(1), &history.Record_Offence{Offence: &history.Offence{Member: 6, Blamed: true}})
+	d.fault("c6", workload.Honest)
 	d.add(controller(2), &history.Record_Commit{Commit: &history.Commit{Header: new(cert.Header).Bytes()}})
 	d.fault("c2", workload.Honest)
 	d.commit(d.change(&pb.PlanEdit{Pardons: []uint32{2}}))
@@ -76,7 +79,7 @@ func TestHonestHistoryPasses(t *testing.T) {
 	for kind, least := range map[string]int{
 		"versions": 60, "epochs": 3, "term openings": 4, "reports in the log": 1000, "receipts": 1000, "signatures": 2000,
 		"routes searched": 1000, "fresh answers": 1000, "stale answers": 1, "answers repeated at one version": 2,
-		"roots": 10, "stale answers with a known best": 1, "convictions": 1, "rejoins": 1, "plan changes": 2, "exported links": 200, "exported flows": 1000,
+		"roots": 10, "stale answers with a known best": 1, "convictions": 1, "forged batches in final cuts": 3, "rejoins": 1, "plan changes": 2, "exported links": 200, "exported flows": 1000,
 		"links as the workload leaves them": 190, "votes by honest controllers": 800,
 	} {
 		if report.Checked[kind] < least {
@@ -108,7 +111,7 @@ func TestAVoteLostInAKillMayBeSignedAgain(t *testing.T) {
 	d := smallDrill(t, 1, 1)
 	records := d.files[controller(1)]
 	lastVotes := records[len(records)-4:]
-	if lastVotes[0].GetVote().GetKind() != cert.Prepare || lastVotes[1].GetVote().GetKind() != cert.Commit {
+	if lastVotes[0].GetVote().GetKind() != cert.Prepare || lastVotes[2].GetVote().GetKind() != cert.Commit {
 		t.Fatalf("want the last block's two votes, got %v", lastVotes)
 	}
 	d.restart(1)

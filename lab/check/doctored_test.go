@@ -41,6 +41,11 @@ var doctored = []struct {
 		d.commit()
 		d.add(controller(4), &history.Record_Commit{Commit: &history.Commit{Header: old}})
 	}},
+	{"another block of the same cut", check.Agreement, "made different blocks", func(d *drill) {
+		other := d.tip
+		other.Root[0]++
+		d.add(controller(7), &history.Record_Block{Block: &history.Block{Header: other.Bytes()}})
+	}},
 	{"four votes", check.Certificate, "4 members", func(d *drill) { d.certificate.Votes = d.certificate.Votes[:4] }},
 	{"one voter twice", check.Certificate, "4 members", func(d *drill) { d.certificate.Votes[1] = d.certificate.Votes[0] }},
 	{"forged vote", check.Certificate, "c3 did not sign", func(d *drill) { d.certificate.Votes[2].Signature = d.certificate.Votes[1].Signature }},
@@ -98,6 +103,15 @@ var doctored = []struct {
 		old := d.tip
 		d.commit()
 		d.open(2, old)
+	}},
+	{"a vote for a block that is not stored", check.Voting, "which it had not stored", func(d *drill) {
+		d.forget(2, func(rec *history.Record) bool { return rec.GetBlock() != nil })
+	}},
+	{"a commit vote with no lock", check.Voting, "before it had stored a lock", func(d *drill) {
+		d.forget(2, func(rec *history.Record) bool { return rec.GetLock() != nil })
+	}},
+	{"a vote that is sent and not stored", check.Voting, "never stored", func(d *drill) {
+		d.forget(2, func(rec *history.Record) bool { return rec.GetVote() != nil })
 	}},
 	{"no opening", check.Opening, "without an opening", func(d *drill) { d.term++; d.commit() }},
 	{"opening below a lock", check.Opening, "highest lock", func(d *drill) {
@@ -277,6 +291,26 @@ var doctored = []struct {
 		d.add(controller(1), &history.Record_Status{Status: &history.Status{Fresh: true}})
 		d.wait(time.Second)
 		d.commit()
+	}},
+	{"a controller that commits, far behind, as fresh", check.Freshness, "c1 called itself fresh", func(d *drill) {
+		behind := d.tip.Bytes()
+		d.add(controller(1), &history.Record_Status{Status: &history.Status{Fresh: true}})
+		for range 4 {
+			d.commit()
+			d.files[controller(1)][len(d.files[controller(1)])-1].GetCommit().Reset()
+			d.files[controller(1)][len(d.files[controller(1)])-1].GetCommit().Header = behind
+			d.wait(200 * time.Millisecond)
+		}
+	}},
+	{"a true report called invalid", check.Refusal, "invalid, but the log holds it", func(d *drill) {
+		d.commit(d.report(0))
+		at := d.view.Position(0)
+		d.add(switchFile, &history.Record_Refusal{Refusal: &history.Refusal{Boot: at.Boot, Seq: at.Seq, Member: 2, Reason: "REFUSAL_REASON_INVALID"}})
+	}},
+	{"a forger that nobody blames", check.Attribution, "3 batches that c6 forged", func(d *drill) {
+		d.fault("c5", workload.StartLie)
+		d.forge(6)
+		d.add(controller(5), &history.Record_Offence{Offence: &history.Offence{Member: 6, Blamed: true}})
 	}},
 	{"reader goes back", check.Monotonic, "had returned", func(d *drill) {
 		read := d.answerLong()

@@ -117,6 +117,38 @@ func (d *drill) certify(kind pb.VoteKind, h cert.Header) *pb.Certificate {
 	return &pb.Certificate{Kind: kind, Header: h.Bytes(), Votes: cert.Endorsements(votes[:5])}
 }
 
+// lock has every controller prepare a block, and store the lock.
+func (d *drill) lock(h cert.Header) {
+	lock := d.certify(cert.Prepare, h)
+	for member := 1; member <= 7; member++ {
+		d.add(controller(member), &history.Record_Lock{Lock: lock})
+	}
+}
+
+// forget takes a controller's newest record of some kind out of the history.
+func (d *drill) forget(member int, is func(*history.Record) bool) {
+	records := d.files[controller(member)]
+	for i, rec := range slices.Backward(records) {
+		if is(rec) {
+			d.files[controller(member)] = slices.Delete(records, i, i+1)
+			return
+		}
+	}
+}
+
+// forge has a controller start to forge, and final cuts name batches of its that nobody recorded.
+func (d *drill) forge(member int) {
+	name := controller(member).name
+	d.fault(name, workload.StartLie)
+	faults := d.files[party{history.Supervisor, name}]
+	faults[len(faults)-1].GetFault().Arg = string(workload.Forge)
+	for range 3 {
+		d.named = []lanes.ID{d.batch(member)}
+		d.forget(member, func(rec *history.Record) bool { return rec.GetBatch() != nil })
+		d.commit()
+	}
+}
+
 func (d *drill) handover(member int, lock cert.Header) *pb.Vote {
 	hash := lock.Hash()
 	return d.vote(member, &pb.Vote{Kind: cert.Handover, Term: d.term, LockTerm: lock.Term, Height: lock.Height, Block: hash[:]})
@@ -192,10 +224,9 @@ func (d *drill) commit(entries ...[]byte) {
 	}
 	d.view = editor.Finish(d.tip.Height+1, d.now+1000)
 	d.tip = d.propose(d.view.Root(), entries...)
-	lock := d.certify(cert.Prepare, d.tip)
+	d.lock(d.tip)
 	d.certificate = d.certify(cert.Commit, d.tip)
 	for member := 1; member <= 7; member++ {
-		d.add(controller(member), &history.Record_Lock{Lock: lock})
 		d.add(controller(member), &history.Record_Commit{Commit: &history.Commit{Header: d.tip.Bytes(), Certificate: d.certificate}})
 	}
 	d.add(switchFile, &history.Record_Certified{Certified: &pb.VersionProof{Certificate: d.certificate}})
@@ -219,7 +250,9 @@ func (d *drill) nextEpoch() {
 	d.commit(d.change(&pb.PlanEdit{Roster: roster}))
 	end := d.tip
 	d.edit = func(h *cert.Header) { h.NextRoster, h.Closing, h.Time = end.NextRoster, 1, end.Time }
-	closing := d.certify(cert.Commit, d.propose(end.Root))
+	last := d.propose(end.Root)
+	d.lock(last)
+	closing := d.certify(cert.Commit, last)
 	d.add(switchFile, &history.Record_Certified{Certified: &pb.VersionProof{Certificate: closing}})
 	d.enter(&pb.EpochChange{Roster: roster, Proof: &pb.EpochChange_Certificate{Certificate: closing}}, end.Time)
 }

@@ -44,6 +44,8 @@ type block struct {
 	saved int64
 	// stored is when a controller first recorded it.
 	stored int64
+	// storings has each time that a controller did.
+	storings []storing
 }
 
 func parseBlock(raw []byte) (*block, error) {

@@ -39,6 +39,7 @@ func (c *checker) checkLanes() {
 			batches[hashOf(b.Digest)], last[f] = b, b
 		}
 	}, history.OfBatch)
+	c.checkAttribution(batches)
 	blocks := slices.SortedFunc(maps.Values(c.final), func(a, b *block) int { return a.Mark.compare(b.Mark) })
 	for _, b := range blocks {
 		if b.cut != nil && b.Closing == 0 {

@@ -18,11 +18,13 @@ func (c *checker) checkOrdering() {
 			c.checkOpening(parent, b)
 		}
 	}
+	c.checkDerivation()
 	c.checkLanes()
-	voters, senders := map[voterID]*voter{}, c.senders()
+	voters, senders, locks := map[voterID]*voter{}, c.senders(), c.heldLocks()
+	c.checkPublished(senders)
 	for _, f := range c.record.files {
 		if f.Role == history.Controller {
-			c.checkLife(f, voters, senders)
+			c.checkLife(f, voters, senders, locks[f.Name])
 		}
 	}
 }
@@ -99,8 +101,8 @@ type voter struct {
 
 // checkLife checks the votes of one life of a controller. A vote is recorded before it is on disk,
 // so only those that were published bind later lives, and none does after a rollback.
-func (c *checker) checkLife(f *file, published map[voterID]*voter, senders map[voteID]*file) {
-	voters := map[voterID]*voter{}
+func (c *checker) checkLife(f *file, published map[voterID]*voter, senders map[voteID]*file, locks []heldLock) {
+	voters, misdated := map[voterID]*voter{}, c.record.misdated(f.Name)
 	for _, rec := range c.record.of(f, history.OfVote) {
 		v := rec.GetVote()
 		if v == nil || c.rosters[v.Epoch] == nil {
@@ -115,6 +117,9 @@ func (c *checker) checkLife(f *file, published map[voterID]*voter, senders map[v
 		}
 		if !c.record.lying(f.Name, rec.Time) {
 			c.checkVote(f.Name, voters[id], v)
+			if !misdated {
+				c.checkGrounds(f.Name, v, rec.Time, locks)
+			}
 		}
 		voters[id].promise(v)
 		if senders[idOf(v)] == f {

@@ -103,7 +103,7 @@ func (r *record) scan(f *file) error {
 		case *history.Record_Signed:
 			f.reports = append(f.reports, signedReport{sha256.Sum256(kind.Signed.GetEntry()), kind.Signed.GetEntry()})
 		case *history.Record_Block:
-			if err := r.addBlock(kind.Block, rec.Time); err != nil {
+			if err := r.addBlock(kind.Block, storing{f.Name, rec.Time}); err != nil {
 				return fmt.Errorf("%s: the record at %d: %w", f.Path, rec.Time, err)
 			}
 		case *history.Record_Fault:
@@ -115,17 +115,17 @@ func (r *record) scan(f *file) error {
 	return nil
 }
 
-func (r *record) addBlock(body *history.Block, at int64) error {
+func (r *record) addBlock(body *history.Block, by storing) error {
 	id := sha256.Sum256(body.GetHeader())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if b := r.blocks[id]; b != nil {
-		b.stored = min(b.stored, at)
+		b.stored, b.storings = min(b.stored, by.at), append(b.storings, by)
 		return nil
 	}
 	b, err := parseBlock(body.GetHeader())
 	if err == nil {
-		b.body, b.stored, r.blocks[id] = body, at, b
+		b.body, b.stored, b.storings, r.blocks[id] = body, by.at, []storing{by}, b
 	}
 	return err
 }
@@ -219,4 +219,13 @@ func (r *record) lying(name string, at int64) bool {
 // hasLied reports whether a controller had ever been a liar by a time.
 func (r *record) hasLied(name string, at int64) bool {
 	return r.lastFault(name, workload.StartLie, at) >= 0
+}
+
+// misdated reports whether a controller has ever postdated its cuts. That lie sets the clock of the replica inside it
+// ahead, and the clock is slow to come back, so its records' times cannot be compared with others.
+func (r *record) misdated(name string) bool {
+	return slices.ContainsFunc(r.faults[name], func(rec *history.Record) bool {
+		lie, err := workload.ParseLie(rec.GetFault().Arg)
+		return err == nil && lie.Kind == workload.Postdate
+	})
 }

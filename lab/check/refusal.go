@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // moment is a record, and when it was made.
@@ -14,7 +15,8 @@ type moment struct {
 	raw  history.Raw
 }
 
-// checkRefusals checks that no honest controller went on taking writes once it had stopped committing.
+// checkRefusals checks that no honest controller went on taking writes, and calling its answers fresh, once it had
+// stopped committing or had fallen behind by more than the promise.
 func (c *checker) checkRefusals() {
 	promise := c.model.plan.promise.Microseconds()
 	for _, f := range c.record.by(history.Controller) {
@@ -26,14 +28,22 @@ func (c *checker) checkRefusals() {
 		}
 		// A controller that wakes from a pause records afterwards when it had turned stale.
 		slices.SortStableFunc(moments, func(a, b moment) int { return cmp.Compare(a.time, b.time) })
-		fresh, committed := false, int64(0)
+		fresh, committed, next := false, int64(0), uint64(0)
+		misdated := c.record.misdated(f.Name)
 		for _, m := range moments {
 			if fresh && m.time-committed > promise && !c.record.lying(f.Name, m.time) {
 				c.violate(Refusal, "%s still took writes %d ms after its last commit", f.Name, (m.time-committed)/1000)
 				fresh = false
 			}
+			if fresh && !misdated && next < uint64(len(c.log)) && c.log[next].saved < m.time-promise-clockSkew.Microseconds() && !c.record.lying(f.Name, m.time) {
+				c.violate(Freshness, "%s called itself fresh without version %d, which was saved %d ms before", f.Name, next, (m.time-c.log[next].saved)/1000)
+				fresh = false
+			}
 			if m.kind == history.OfCommit {
 				committed = m.time
+				if b, err := c.record.header(c.record.decode(m.raw).GetCommit().GetHeader()); err == nil {
+					next = b.version() + 1
+				}
 			} else if was := fresh; m.kind == history.OfStatus {
 				if fresh = c.record.decode(m.raw).GetStatus().GetFresh(); was && !fresh {
 					c.count("times that a controller turned stale", 1)
@@ -41,4 +51,18 @@ func (c *checker) checkRefusals() {
 			}
 		}
 	}
+}
+
+// checkRejections checks that no honest controller called a report invalid that then committed. The switch would
+// have turned to another home, and so hidden a controller that judges true signatures false.
+func (c *checker) checkRejections() {
+	c.record.each(history.Switches, func(_ *file, rec *history.Record) {
+		r := rec.GetRefusal()
+		if r.GetReason() != pb.RefusalReason_REFUSAL_REASON_INVALID.String() || c.record.hasLied(c.name(r.Member), rec.Time) {
+			return
+		}
+		if s := c.model.streams[r.Switch]; s.boot > r.Boot || s.boot == r.Boot && s.seq >= r.Seq {
+			c.violate(Refusal, "%s called report %d of boot %d of switch number %d invalid, but the log holds it", c.name(r.Member), r.Seq, r.Boot, r.Switch)
+		}
+	}, history.OfRefusal)
 }

@@ -32,6 +32,7 @@ const (
 	Memory      Rule = "memory"
 	Monotonic   Rule = "monotonic reads"
 	Conviction  Rule = "conviction"
+	Attribution Rule = "attribution"
 	Blame       Rule = "blame"
 	Watch       Rule = "watch"
 	BlockTime   Rule = "block time"

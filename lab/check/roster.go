@@ -28,7 +28,7 @@ type roster struct {
 	keys map[uint32]key
 	// recovery is the operators' order that began the epoch, if one did.
 	recovery *pb.Recovery
-	// published holds the votes seen in certificates and openings, which were thus really sent.
+	// published holds, by their ids, the votes seen in certificates and openings, which were thus really sent.
 	published sync.Map
 }
 
@@ -187,7 +187,7 @@ func (c *checker) isQuorum(rule Rule, at mark, votes []*pb.Vote) bool {
 		}
 		members[v.Member] = true
 		id := idOf(v)
-		if _, seen := r.published.LoadOrStore(id, true); !seen {
+		if _, seen := r.published.LoadOrStore(id, v); !seen {
 			c.expectSigned(r.keys[v.Member], votePurposes[v.Kind], id.digest, v.Signature, func() {
 				c.violate(rule, "%v: %s did not sign its vote", at, c.name(v.Member))
 			})
