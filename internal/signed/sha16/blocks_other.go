@@ -2,7 +2,11 @@
 
 package sha16
 
-const hasLanes = false
+const hasLanes, hasPairs = false, false
+
+func pair(_, _ *[32]byte, _, _ *[laneBytes]byte, _, _ int) {
+	panic("sha16: this processor has no SHA extensions")
+}
 
 func blocks(*[8][lanes]uint32, *[lanes][laneBytes]byte, *[lanes]uint32, int) {
 	panic("sha16: this processor has no lanes")

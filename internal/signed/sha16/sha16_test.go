@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -25,12 +26,21 @@ func checkSums(t *testing.T, h *Hasher, messages [][]byte) {
 	}
 }
 
+// hashers returns a Hasher for each set of instructions that this processor has.
+func hashers() (all []*Hasher) {
+	for _, wide := range slices.Compact([]bool{false, hasLanes}) {
+		for _, paired := range slices.Compact([]bool{false, hasPairs}) {
+			h := New()
+			h.wide, h.paired, all = wide, paired, append(all, h)
+		}
+	}
+	return all
+}
+
 func TestEveryLengthInEveryLaneMatchesTheLibrary(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	rng := rand.New(source)
-	for _, wide := range []bool{false, hasLanes} {
-		h := New()
-		h.wide = wide
+	for _, h := range hashers() {
 		for size := range laneBytes + 2*sha256.BlockSize {
 			for lane := range lanes {
 				messages := make([][]byte, lane+1+rng.IntN(2*lanes))
@@ -48,15 +58,18 @@ func TestEveryLengthInEveryLaneMatchesTheLibrary(t *testing.T) {
 
 func FuzzSums(f *testing.F) {
 	f.Add(bytes.Repeat([]byte("one,two,and three,"), 9))
-	f.Fuzz(func(t *testing.T, data []byte) { checkSums(t, New(), bytes.Split(data, []byte(","))) })
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, h := range hashers() {
+			checkSums(t, h, bytes.Split(data, []byte(",")))
+		}
+	})
 }
 
 func BenchmarkSum(b *testing.B) {
 	for _, size := range []int{80, 300} {
-		for _, wide := range []bool{false, hasLanes} {
-			b.Run(fmt.Sprintf("bytes=%d/lanes=%v", size, wide), func(b *testing.B) {
-				h, message, sum := New(), make([]byte, size), new([sha256.Size]byte)
-				h.wide = wide
+		for _, h := range hashers() {
+			b.Run(fmt.Sprintf("bytes=%d/lanes=%v/pairs=%v", size, h.wide, h.paired), func(b *testing.B) {
+				message, sum := make([]byte, size), new([sha256.Size]byte)
 				for b.Loop() {
 					h.Add(sum, message)
 				}

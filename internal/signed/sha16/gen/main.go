@@ -1,6 +1,7 @@
-// Command gen writes the AVX-512 assembly of package sha16 to the file that it is given.
+// Command gen writes the assembly of package sha16 to the file that it is given.
 //
-// Each 512-bit register holds one 32-bit word of SHA-256 (FIPS 180-4) for all sixteen messages.
+// pairs.go has the part for the SHA extensions. In the part for AVX-512, which is here,
+// each register holds one 32-bit word of SHA-256 (FIPS 180-4) for all sixteen messages.
 // Z0 to Z15 are the message schedule, Z16 to Z23 the working variables, and the rest are scratch.
 package main
 
@@ -59,6 +60,7 @@ func generate() []byte {
 	p.op("JLT block")
 	p.op("VZEROUPPER")
 	p.op("RET")
+	p.pairs()
 	return p.Bytes()
 }
 
@@ -76,6 +78,8 @@ func (p *program) constants() {
 		}
 	}
 	table("initial", 8, func(i int) uint32 { return rootFraction(primes[i], 2) })
+	table("initialPairs", 8, func(i int) uint32 { return rootFraction(primes["FEBAHGDC"[i]-'A'], 2) })
+	table("reversed", 4, func(i int) uint32 { return 0x0c0d0e0f - 0x04040404*uint32(i) })
 	table("rounds", 64, func(i int) uint32 { return rootFraction(primes[i], 3) })
 	table("bigEndian", 4, func(i int) uint32 { return 0x00010203 + 0x04040404*uint32(i) })
 }
