@@ -26,7 +26,7 @@ func BenchmarkKernels(b *testing.B) {
 		{"mul", 1, func() { fieldMul(z, &p.e, &p.f) }},
 		{"square", 100, func() { fieldSquare(z, z, 100) }},
 		{"invert", 1, func() { z.invert(z) }},
-		{"invertSecret", 1, func() { z.invertSecret(z) }},
+		{"invertSecret", 1, func() { z.setSecretInverse(order) }},
 		{"double", 32, func() { pointDouble(p, 32) }},
 		{"addEntries", 32, func() { pointAddEntries(p, &v.rows[0], 32) }},
 		{"add", 1, func() { p.add(p, p) }},

@@ -130,17 +130,29 @@ func TestInversionIsExact(t *testing.T) {
 		inverses := append([]element(nil), z...)
 		invertAll(inverses, make([]element, len(z)))
 		for i := range z {
-			var power, fromGCD element
-			power.invertSecret(&z[i])
+			var secret, fromGCD element
 			for lane := range lanes {
 				var n packed
 				fieldPack(&n, &z[i])
 				fromGCD.setInverse(n.lane(lane))
+				secret.setSecretInverse(n.lane(lane))
 				want := reciprocal(z[i].big(lane))
 				expect(t, "inverse among others", &inverses[i], lane, want)
-				expect(t, "inverse by power", &power, lane, want)
+				expect(t, "inverse in constant time", &secret, lane, want)
 				expect(t, "inverse by GCD", &fromGCD, lane, want)
 			}
+		}
+	}
+}
+
+// The bound on the number of rounds is proved for the plain steps, so the quick ones must be the very same.
+func TestBothFormsOfTheDivisionStepsAgree(t *testing.T) {
+	random := rand.New(rand.NewPCG(12, 12))
+	for range 100_000 {
+		delta, f, g := random.IntN(200)-100, random.Int64N(limbMask)|1, random.Int64N(limbMask)<<random.IntN(52)&limbMask
+		quick, after := divisionSteps(delta, f, g)
+		if plain, plainAfter := secretDivisionSteps(int64(delta), f, g); plain != quick || plainAfter != int64(after) {
+			t.Fatalf("from %d, %#x and %#x: %v and %v", delta, f, g, quick, plain)
 		}
 	}
 }

@@ -2,16 +2,6 @@ package comb
 
 import "math/bits"
 
-// invertSecret sets e to 1/a in constant time, as a^(p-2).
-func (e *element) invertSecret(a *element) {
-	var t, cube element
-	fieldSquare(&cube, a, 1)
-	fieldMul(&cube, &cube, a)
-	t.powerP58(a)
-	fieldSquare(&t, &t, 3)
-	fieldMul(e, &t, &cube)
-}
-
 // invertAll inverts all of z for the price of one inversion, by Montgomery's trick. It needs room for
 // as many. Its time depends on z, and one zero makes all the results zero.
 func invertAll(z, room []element) {
@@ -50,31 +40,60 @@ const limbMask = 1<<51 - 1
 // integer has limbs 51 bits apart. The last one has the sign, and the others are below 2^51.
 type integer [5]int64
 
-// setInverse puts 1/n in every lane, by Bernstein and Yang's form of the binary GCD ("Fast constant-time gcd
-// computation and modular inversion", 2019), but in variable time. n is below p.
-func (e *element) setInverse(n uint256) {
-	f := integer{limbMask - 18, limbMask, limbMask, limbMask, limbMask}
-	var g integer
+// gcd is Bernstein and Yang's form of the binary GCD of p and some n ("Fast constant-time gcd computation and
+// modular inversion", 2019). Modulo p, f is always x*n and g is y*n. At the end g is 0 and f is 1 or -1.
+type gcd struct{ f, g, x, y integer }
+
+// A round is 51 steps. By the paper's theorem 11.2, 738 steps are enough for numbers of 255 bits.
+const stepsInRound, mostRounds = 51, 15
+
+// newGCD takes an n below p.
+func newGCD(n uint256) gcd {
+	c := gcd{f: integer{limbMask - 18, limbMask, limbMask, limbMask, limbMask}, y: integer{1}}
 	for i, limb := range [...]uint64{n[0], n[0]>>51 | n[1]<<13, n[1]>>38 | n[2]<<26, n[2]>>25 | n[3]<<39, n[3] >> 12} {
-		g[i] = int64(limb & limbMask)
+		c.g[i] = int64(limb & limbMask)
 	}
-	// Modulo p, f is always x*n and g is y*n. At the end g is 0 and f is 1 or -1. That takes at
-	// most 15 rounds, and x and y grow by at most p in each.
-	x, y := integer{}, integer{1}
-	for delta := 1; g[0]|g[1]|g[2]|g[3]|g[4] != 0; {
+	return c
+}
+
+// round makes x and y grow by at most p.
+func (c *gcd) round(m *matrix) {
+	m.apply(&c.f, &c.g)
+	m.apply(&c.x, &c.y)
+}
+
+// setInverse puts 1/n in every lane. Its time depends on n.
+func (e *element) setInverse(n uint256) {
+	c := newGCD(n)
+	for delta := 1; c.g[0]|c.g[1]|c.g[2]|c.g[3]|c.g[4] != 0; {
 		var m matrix
-		m, delta = divisionSteps(delta, f[0], g[0])
-		m.apply(&f, &g)
-		m.apply(&x, &y)
+		m, delta = divisionSteps(delta, c.f[0], c.g[0])
+		c.round(&m)
 	}
+	c.finish(e)
+}
+
+// setSecretInverse is setInverse in constant time.
+func (e *element) setSecretInverse(n uint256) {
+	c, delta := newGCD(n), int64(1)
+	for range mostRounds {
+		var m matrix
+		m, delta = secretDivisionSteps(delta, c.f[0], c.g[0])
+		c.round(&m)
+	}
+	c.finish(e)
+}
+
+// finish sets e to x/f, in constant time.
+func (c *gcd) finish(e *element) {
+	x := &c.x
 	// Adding 32 * 2^255, which is 32 * 19, makes x positive.
 	x[0], x[4] = x[0]+19*(x[4]>>51+32), x[4]&limbMask
-	e.setAll(&x)
-	if f[4] < 0 {
-		fieldSub(e, thirtyTwoWraps, e)
-	} else {
-		fieldSub(e, e, thirtyTwoWraps)
-	}
+	e.setAll(x)
+	var negated element
+	fieldSub(&negated, thirtyTwoWraps, e)
+	fieldSub(e, e, thirtyTwoWraps)
+	copyLanes(e, &negated, laneSet(c.f[4]>>63))
 }
 
 var thirtyTwoWraps = constant("608")
@@ -82,10 +101,10 @@ var thirtyTwoWraps = constant("608")
 // matrix takes f and g to (uf + vg) / 2^51 and (qf + rg) / 2^51. Neither |u|+|v| nor |q|+|r| exceeds 2^51.
 type matrix struct{ u, v, q, r int64 }
 
-// divisionSteps takes 51 steps, which depend only on that many low bits of f and g. f is odd.
+// divisionSteps takes a round's steps, which depend only on that many low bits of f and g. f is odd.
 func divisionSteps(delta int, f, g int64) (matrix, int) {
 	u, v, q, r := int64(1), int64(0), int64(0), int64(1)
-	for left := 51; ; {
+	for left := stepsInRound; ; {
 		zeros := bits.TrailingZeros64(uint64(g|1<<(left&63))) & 63
 		g, u, v, delta, left = g>>zeros, u<<zeros, v<<zeros, delta+zeros, left-zeros
 		if left == 0 {
@@ -98,6 +117,19 @@ func divisionSteps(delta int, f, g int64) (matrix, int) {
 		w := g * f * (f*f - 2) & (1<<(min(1-delta, left, 6)&63) - 1)
 		g, q, r = g+w*f, q+w*u, r+w*v
 	}
+}
+
+// secretDivisionSteps is divisionSteps in constant time. Each condition is a word of ones or of zeros.
+func secretDivisionSteps(delta, f, g int64) (matrix, int64) {
+	u, v, q, r := int64(1), int64(0), int64(0), int64(1)
+	for range stepsInRound {
+		positive, odd := -delta>>63, -(g & 1)
+		g, q, r = g+((f^positive)-positive)&odd, q+((u^positive)-positive)&odd, r+((v^positive)-positive)&odd
+		swap := positive & odd
+		delta, f, u, v = (delta^swap)-swap+1, f+g&swap, u+q&swap, v+r&swap
+		g, u, v = g>>1, u<<1, v<<1
+	}
+	return matrix{u, v, q, r}, delta
 }
 
 // apply adds to each sum the least multiple of p that lets it be divided. For f and g that is 0.

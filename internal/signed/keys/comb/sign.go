@@ -84,8 +84,9 @@ func secretMultiple(n uint256) uint256 {
 	pointAddSecret(p, &table[0], &shares, secretShape.combs/lanes)
 	p.sumParts(1, &v.room)
 	p.denominator(z)
-	z.invertSecret(z)
 	var encoded packed
+	fieldPack(&encoded, z)
+	z.setSecretInverse(encoded.lane(0))
 	p.encode(&encoded, z)
 	return encoded.lane(0)
 }
