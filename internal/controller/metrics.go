@@ -93,7 +93,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("cairn_pending_entries", "Entries that this controller has taken as a home, and that are not yet final.", float64(s.Pending))
 	gauge("cairn_switch_connections", "Open connections from switches.", float64(c.gateway.Connections()))
 	gauge("cairn_leader_deadline_seconds", "The time that the leader is given.", s.Deadline.Seconds())
-	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX-512 IFMA.", number(keys.Accelerated() == nil))
+	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX2 or AVX-512 IFMA.", number(keys.Accelerated() == nil))
 	used, mapped := arena.Usage()
 	gauge("cairn_view_used_bytes", "Memory in the nodes of all versions of the view that are held, or not yet freed.", float64(used))
 	gauge("cairn_view_memory_bytes", "Memory taken from the system for those nodes, outside Go's heap.", float64(mapped))
