@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
-	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
@@ -27,7 +26,8 @@ type connection struct {
 }
 
 // connect dials a home, and dials again after each pause for as long as no dial has ended.
-func (hs *homes) connect(ctx context.Context, member *cert.Member, pause func(context.Context)) (*connection, error) {
+func (h *home) connect(ctx context.Context, pause func(context.Context)) (*connection, error) {
+	hs, member := h.homes, h.member
 	c, dial := new(connection), hs.agent.config.Dial
 	if dial == nil {
 		dial = transport.TCP{}.Dial
@@ -52,6 +52,7 @@ func (hs *homes) connect(ctx context.Context, member *cert.Member, pause func(co
 	})
 	c.eager.Conn = c.watchdog
 	config := hs.identity.Client(member.Key.Public().Array())
+	transport.UseTickets(config, h.tickets)
 	config.NextProtos = []string{errand.Protocol()}
 	c.conn = tls.Client(&c.eager, config)
 	if err := c.conn.HandshakeContext(ctx); err != nil {

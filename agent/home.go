@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
@@ -32,9 +33,10 @@ const (
 
 // home dials one controller, again and again.
 type home struct {
-	homes  *homes
-	member *cert.Member
-	cancel context.CancelFunc
+	homes   *homes
+	member  *cert.Member
+	cancel  context.CancelFunc
+	tickets tls.ClientSessionCache
 	// current and retired are used in the runner's turns.
 	current *connection
 	retired bool
@@ -50,7 +52,7 @@ func (h *home) run(ctx context.Context, spread time.Duration) {
 			return
 		}
 		began, bound := time.Now(), spread
-		c, err := h.homes.connect(ctx, h.member, func(ctx context.Context) {
+		c, err := h.connect(ctx, func(ctx context.Context) {
 			bound = min(max(2*bound, redialFirst), redialLimit)
 			h.homes.redials.wait(ctx, redialFirst, bound)
 		})
@@ -61,7 +63,7 @@ func (h *home) run(ctx context.Context, spread time.Duration) {
 		if rest = 0; err == nil {
 			err = h.serve(ctx, c)
 		} else if h.homes.agent.Status().Connected == 0 {
-			rest = redialRest
+			rest = h.homes.redials.rest(time.Now())
 		}
 		if c != nil && time.Since(began) > steady {
 			spread, reported = 0, ""

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/tls"
 	"slices"
 	"sync"
 	"time"
@@ -46,7 +47,7 @@ func (hs *homes) choose(ctx context.Context, members []*cert.Member) {
 	for _, member := range members {
 		if !slices.ContainsFunc(hs.all, func(h *home) bool { return h.is(member) }) {
 			homeCtx, cancel := context.WithCancel(ctx)
-			h := &home{homes: hs, member: member, cancel: cancel}
+			h := &home{homes: hs, member: member, cancel: cancel, tickets: tls.NewLRUClientSessionCache(1)}
 			hs.all = append(hs.all, h)
 			hs.running.Go(func() { h.run(homeCtx, spread) })
 		}

@@ -12,8 +12,8 @@ const (
 	// redialLimit. A switch with no home at all is in more of a hurry, and more so with changes to report.
 	redialFirst, redialLimit  = 250 * time.Millisecond, 6 * time.Second
 	redialAlone, redialUrgent = 2 * time.Second, 500 * time.Millisecond
-	// redialRest is added after a dial that fails while the switch has no home. If all the controllers
-	// are down, all the switches' dials would take cores from their start.
+	// redialRest spaces the dials that follow failed ones while the switch has no home, whichever homes they are to.
+	// If all the controllers are down, all the switches' dials would take cores from their start.
 	redialRest = 400 * time.Millisecond
 
 	// After a conviction or a change of roster nearly every switch needs new connections, and their
@@ -44,6 +44,17 @@ type redials struct {
 	longest time.Duration
 	// changed, if anyone waits, is closed when longest changes.
 	changed chan struct{}
+	// restedAt is the end of the last rest that was given.
+	restedAt time.Time
+}
+
+// rest returns how long a home is left alone after a failed dial, so that the homes are tried in turn.
+func (r *redials) rest(now time.Time) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	rest := max(r.restedAt.Sub(now), 0) + redialRest
+	r.restedAt = now.Add(rest)
+	return rest
 }
 
 func (r *redials) setLongest(d time.Duration) {

@@ -59,3 +59,13 @@ func TestNoHurryCutsARestShort(t *testing.T) {
 		}
 	})
 }
+
+func TestHomesThatAllRefuseAreTriedInTurn(t *testing.T) {
+	r, now := new(redials), time.Now()
+	if a, b, c := r.rest(now), r.rest(now), r.rest(now); a != redialRest || b != 2*redialRest || c != 3*redialRest {
+		t.Errorf("the rests are %v, %v and %v", a, b, c)
+	}
+	if later := r.rest(now.Add(time.Minute)); later != redialRest {
+		t.Errorf("much later the rest is %v", later)
+	}
+}

@@ -22,7 +22,7 @@ import (
 const (
 	// acceptRate is how many connections a second are taken from the listener's backlog, to see why they call.
 	acceptRate = 20_000
-	// helloSize is more than an agent's client hello.
+	// helloSize reaches past the errand in an agent's client hello.
 	helloSize = 512
 	// admitEvery is how often the callers are looked at while some wait.
 	admitEvery       = 2 * time.Millisecond
@@ -67,6 +67,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		}
 		return nil
 	})
+	transport.IssueTickets(config, g.config.Key)
 	running.Go(func() {
 		d.admit(&g.gate, func(c caller) {
 			g.begin(ctx, c, config, loops[rand.N(len(loops))], d.lobby.seat(c.conn), func() { d.open.Add(-1) })

@@ -16,11 +16,10 @@ const (
 	handshakesPerCore, handshakeRate = 300, 1200
 	// After an outage, homeless switches are let in rushFactor times as fast, until a quarter of the network has been.
 	rushFactor = 3
-	// While reports wait backlogDelay at the gate, only homeless switches are let in at the full rate, and
-	// the others at one in backlogShare of it. A booting switch would only make the wait longer.
-	backlogDelay, backlogShare = time.Second, 16
-	// One turn in spareTurn goes to a spare connection, whose switch may have only a liar for a home.
-	spareTurn = 8
+	// While reports wait backlogDelay at the gate, booting switches are let in at one in backlogShare of the
+	// rate, since they would only make the wait longer. So are spare connections, until there have been no
+	// backlog and no more pressing caller for calmAfter: they would take the cores, and then bring copies.
+	backlogDelay, backlogShare, calmAfter = time.Second, 16, 250 * time.Millisecond
 )
 
 // caller is a connection that has sent its first bytes.
@@ -41,9 +40,11 @@ type admission struct {
 
 	mu    sync.Mutex
 	queue [receipt.Errands][]caller
-	turns int
-	// steady paces all handshakes but those that rush pays for, and peak every one.
-	steady, rush, peak, trickle *rate.Limiter
+	// pressedAt is when there was last more pressing work than spare connections.
+	pressedAt time.Time
+	// steady paces all handshakes but those that rush or an errand's trickle pays for, and peak every one.
+	steady, rush, peak *rate.Limiter
+	trickle            [receipt.Errands]*rate.Limiter
 }
 
 func newAdmission(cores, switches, seats int, dismiss func(net.Conn)) *admission {
@@ -52,8 +53,9 @@ func newAdmission(cores, switches, seats int, dismiss func(net.Conn)) *admission
 		return rate.NewLimiter(rate.Limit(perSecond), max(perSecond/100, 1))
 	}
 	return &admission{
-		seats: seats, dismiss: dismiss, steady: limiter(perSecond), peak: limiter(rushFactor * perSecond), trickle: limiter(perSecond / backlogShare),
-		rush: rate.NewLimiter(rate.Limit(perSecond)/4, max(switches/4, 1)),
+		seats: seats, dismiss: dismiss, steady: limiter(perSecond), peak: limiter(rushFactor * perSecond),
+		trickle: [...]*rate.Limiter{receipt.Booting: limiter(perSecond / backlogShare), receipt.Spare: limiter(perSecond / backlogShare)},
+		rush:    rate.NewLimiter(rate.Limit(perSecond)/4, max(switches/4, 1)),
 	}
 }
 
@@ -107,28 +109,36 @@ func (a *admission) next(now time.Time, l load) (c caller, more bool) {
 	if more = a.waiting() > 0; !more || a.peak.TokensAt(now) < 1 {
 		return c, more
 	}
-	order := [...]receipt.Errand{receipt.Homeless, receipt.Booting, receipt.Spare}
-	if a.turns%spareTurn == spareTurn-1 {
-		order = [...]receipt.Errand{receipt.Spare, receipt.Booting, receipt.Homeless}
+	if l.busy || l.delay >= backlogDelay || a.waiting()-len(a.queue[receipt.Spare]) > 1 {
+		a.pressedAt = now
 	}
-	for _, e := range order {
-		if q := a.queue[e]; len(q) > 0 && a.pay(now, e, l) {
-			a.peak.AllowN(now, 1)
-			a.turns++
-			c, q[len(q)-1], a.queue[e] = q[len(q)-1], caller{}, q[:len(q)-1]
-			break
+	// Nothing stops the trickles, since a spare connection's switch may have only a liar for a home.
+	for _, e := range [...]receipt.Errand{receipt.Spare, receipt.Booting} {
+		if len(a.queue[e]) > 0 && a.trickle[e].AllowN(now, 1) {
+			return a.take(now, e), true
+		}
+	}
+	for e := range receipt.Errands {
+		if len(a.queue[e]) > 0 && a.pay(now, e, l) {
+			return a.take(now, e), true
 		}
 	}
 	return c, true
+}
+
+func (a *admission) take(now time.Time, e receipt.Errand) (c caller) {
+	a.peak.AllowN(now, 1)
+	q := a.queue[e]
+	c, q[len(q)-1], a.queue[e] = q[len(q)-1], caller{}, q[:len(q)-1]
+	return c
 }
 
 func (a *admission) pay(now time.Time, e receipt.Errand, l load) bool {
 	switch {
 	case e == receipt.Homeless:
 		return a.rush.AllowN(now, 1) || a.steady.AllowN(now, 1)
-	// A rush means that an outage has just ended, and its backlog needs the cores more than second homes do.
-	case l.delay >= backlogDelay, l.busy && e == receipt.Spare && a.rush.TokensAt(now) < 0.9*float64(a.rush.Burst()):
-		return a.trickle.AllowN(now, 1)
+	case e == receipt.Booting && l.delay >= backlogDelay, e == receipt.Spare && now.Sub(a.pressedAt) < calmAfter:
+		return false
 	}
 	return a.steady.AllowN(now, 1)
 }

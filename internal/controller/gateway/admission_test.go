@@ -47,8 +47,19 @@ func TestBootingSwitchesWaitWhileReportsDo(t *testing.T) {
 	for delay, want := range map[time.Duration]int{0: 1200, backlogDelay: 75} {
 		a, _ := crowdOf(6000, 10, 2000, 2000)
 		in := admitFor(a, time.Second, load{delay: delay, busy: true})
-		if others := in[receipt.Booting] + in[receipt.Spare]; in[receipt.Homeless] != 10 || others < want*9/10 || others > want*11/10 {
+		if in[receipt.Homeless] != 10 || !about(in[receipt.Booting], want) || !about(in[receipt.Spare], 75) {
 			t.Errorf("with a delay of %v, let in: %v", delay, in)
+		}
+	}
+}
+
+func about(got, want int) bool { return got >= want*9/10 && got <= want*11/10 }
+
+func TestSpareConnectionsTrickleInUntilABacklogHasGone(t *testing.T) {
+	for busy, want := range map[bool]int{true: 75, false: 1200} {
+		a, _ := crowdOf(6000, 0, 0, 2000)
+		if in := admitFor(a, time.Second, load{busy: busy}); !about(in[receipt.Spare], want) {
+			t.Errorf("busy %v: let in %v", busy, in)
 		}
 	}
 }

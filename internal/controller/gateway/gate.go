@@ -16,6 +16,8 @@ const (
 	classRoom = 4 * evidence.MaxBlockWork
 	// expressWork is the most work of a small report: a few changes, not a table.
 	expressWork evidence.Work = 128
+	// tableWork is the least work of a report that is full of flows.
+	tableWork evidence.Work = 2 * evidence.MaxObservations
 	// switchRoom bounds what one switch is charged, so that its reports, which may never commit,
 	// cannot shut the gate. The controller itself refuses more than this from one switch.
 	switchRoom = classRoom / 4
@@ -45,7 +47,10 @@ type gate struct {
 	// queues lists the switches that hold small reports. An entry may be left over from an earlier wait.
 	queues      [ranks][]place
 	turns, held int
-	large       []*applicant
+	// large and tables hold the large reports that wait, and take turns. A table's reports follow each other, so
+	// one that went to the back of the crowd with each would still have nearly all to send when the crowd has gone.
+	large, tables []*applicant
+	tablesTurn    bool
 	// accounts is by switch, and charged lists those that may have tickets.
 	accounts []account
 	charged  []ident.Switch
@@ -189,14 +194,27 @@ func (g *gate) apply(sw ident.Switch, t ticket) *applicant {
 	defer g.mu.Unlock()
 	switch {
 	case g.account(sw).has(t.at):
-	case len(g.large) == 0 && g.slow < classRoom:
+	case len(g.large)+len(g.tables) == 0 && g.slow < classRoom:
 		g.issue(sw, t)
 	default:
-		a := &applicant{sw, t, make(chan struct{})}
-		g.large = append(g.large, a)
+		a, queue := &applicant{sw, t, make(chan struct{})}, &g.large
+		if t.work >= tableWork {
+			queue = &g.tables
+		}
+		*queue = append(*queue, a)
 		return a
 	}
 	return nil
+}
+
+// nextLarge removes the large report whose turn it is. One must wait.
+func (g *gate) nextLarge() (a *applicant) {
+	queue := &g.large
+	if g.tablesTurn = len(g.large) == 0 || len(g.tables) > 0 && !g.tablesTurn; g.tablesTurn {
+		queue = &g.tables
+	}
+	a, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
+	return a
 }
 
 func (g *gate) classOf(t ticket) *evidence.Work {
@@ -264,13 +282,12 @@ func (g *gate) committed(now time.Time, position func(ident.Switch) evidence.Pos
 		}
 		g.release(a)
 	}
-	for len(g.large) > 0 && g.slow < classRoom {
-		a := g.large[0]
+	for len(g.large)+len(g.tables) > 0 && g.slow < classRoom {
+		a := g.nextLarge()
 		if a.at.Compare(position(a.sw)) > 0 {
 			g.issue(a.sw, ticket{a.at, a.work, now, a.copy})
 		}
 		close(a.turn)
-		g.large[0], g.large = nil, g.large[1:]
 	}
 	return in
 }
@@ -329,10 +346,12 @@ func (g *gate) load(now time.Time) (l load) {
 	if g.queues[other] = g.skipSpent(g.queues[other]); len(g.queues[other]) > 0 {
 		l.delay = now.Sub(g.queues[other][0].since)
 	}
-	if len(g.large) > 0 {
-		l.delay = max(l.delay, now.Sub(g.large[0].since))
+	for _, queue := range [...][]*applicant{g.large, g.tables} {
+		if len(queue) > 0 {
+			l.delay = max(l.delay, now.Sub(queue[0].since))
+		}
 	}
-	l.busy = g.express+g.slow >= leastRoom/2 || now.Sub(g.freshAt) > 2*sweepEvery
+	l.busy = g.express+g.slow >= classRoom/4 || now.Sub(g.freshAt) > 2*sweepEvery
 	return l
 }
 
@@ -356,11 +375,8 @@ func (g *gate) sweep(now time.Time, fresh bool, promise time.Duration) (refused 
 		refused = append(refused, a.held...)
 		g.release(a)
 	}
-	if now.Sub(g.freshAt) >= staleGrace {
-		for _, a := range g.large {
-			close(a.turn)
-		}
-		g.large = nil
+	for len(g.large)+len(g.tables) > 0 && now.Sub(g.freshAt) >= staleGrace {
+		close(g.nextLarge().turn)
 	}
 	return refused
 }

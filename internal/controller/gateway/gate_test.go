@@ -236,3 +236,18 @@ func TestALinkDownInALargeReportTakesItsSwitchsEarlierReportsAlong(t *testing.T)
 		t.Errorf("switch %d goes first", next)
 	}
 }
+
+func TestALongTableDoesNotGoToTheBackOfTheCrowdWithEachReport(t *testing.T) {
+	g := new(gate)
+	for sw := range ident.Switch(1000) {
+		g.apply(10+sw, ticket{first, tableWork / 2, start, false})
+	}
+	for sw := range ident.Switch(3) {
+		g.apply(sw, ticket{first, tableWork, start, false})
+	}
+	for turn := range ident.Switch(8) {
+		if a := g.nextLarge(); (a.sw < 10) != (turn%2 == 0 && turn < 6) {
+			t.Errorf("turn %d goes to switch %d", turn, a.sw)
+		}
+	}
+}

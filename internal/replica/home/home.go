@@ -20,7 +20,7 @@ const (
 	// switchRoom is the most that one switch may hold, and switchShare the most once the room is half full.
 	switchRoom, switchShare = room / 8, room / 128
 	// laneShare is the most of the lane's window that one switch may fill, as its key may be stolen.
-	laneShare = lanes.Window / 16
+	laneShare = lanes.Window / 8
 	// streamReports bounds one switch's reports. A switch may be several windows ahead of a lagging home.
 	streamReports = 4 * evidence.Window
 	// abandonAfter is how long a report is held whose predecessor does not come.
