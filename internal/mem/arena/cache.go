@@ -9,13 +9,15 @@ import (
 const (
 	// refill is how many cells pass between a Cache and the arena at once.
 	refill = 64
-	// ahead is how many cells before its use a cell is fetched. A free cell is in no core's cache.
-	ahead = 6
+	// ahead is how many cells are fetched together, and at least how many before their use. A free cell is in
+	// no core's cache.
+	ahead = 8
 )
 
 // Cache keeps free cells at hand for one goroutine at a time. It must be drained before it is dropped.
 type Cache struct {
-	free [exactLines + 1][]Ref
+	free     [exactLines + 1][]Ref
+	fetching prefetch.List
 }
 
 // Alloc returns a cell of 1 to MaxLines lines. What it holds is undefined.
@@ -26,14 +28,19 @@ func (c *Cache) Alloc(lines int) Ref {
 		return one[0]
 	}
 	free := c.free[lines]
-	if len(free) <= ahead {
+	if len(free) <= 2*ahead {
 		var more [refill]Ref
 		shared.take(more[:], lines)
 		slices.Reverse(more[:])
 		free = slices.Insert(free, 0, more[:]...)
 	}
 	last := len(free) - 1
-	prefetch.Span(free[last-ahead].Pointer(), lines*Line)
+	if last%ahead == 0 {
+		for _, r := range free[last-2*ahead:][:ahead] {
+			c.fetching.AddSpan(r.Pointer(), lines*Line)
+		}
+		c.fetching.Fetch()
+	}
 	c.free[lines] = free[:last]
 	return free[last]
 }

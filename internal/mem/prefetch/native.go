@@ -13,3 +13,8 @@ func Span(p unsafe.Pointer, size int)
 //
 //go:noescape
 func Pair(p, q unsafe.Pointer)
+
+// each asks for the lines at count addresses, of which there is at least one.
+//
+//go:noescape
+func each(addresses *uintptr, count int)

@@ -9,3 +9,5 @@ func Span(unsafe.Pointer, int) {}
 
 // Pair asks for the cache lines at p and q.
 func Pair(_, _ unsafe.Pointer) {}
+
+func each(*uintptr, int) {}

@@ -19,3 +19,15 @@ TEXT ·Pair(SB), NOSPLIT, $0-16
 	PREFETCHT0 (AX)
 	PREFETCHT0 (CX)
 	RET
+
+TEXT ·each(SB), NOSPLIT, $0-16
+	MOVQ addresses+0(FP), SI
+	MOVQ count+8(FP), CX
+
+line:
+	MOVQ       (SI), AX
+	PREFETCHT0 (AX)
+	ADDQ       $8, SI
+	DECQ       CX
+	JNE        line
+	RET

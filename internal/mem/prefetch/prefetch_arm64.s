@@ -19,3 +19,14 @@ TEXT ·Pair(SB), NOSPLIT, $0-16
 	PRFM (R0), PLDL1KEEP
 	PRFM (R1), PLDL1KEEP
 	RET
+
+TEXT ·each(SB), NOSPLIT, $0-16
+	MOVD addresses+0(FP), R0
+	MOVD count+8(FP), R1
+
+line:
+	MOVD.P 8(R0), R2
+	PRFM   (R2), PLDL1KEEP
+	SUBS   $1, R1
+	BNE    line
+	RET

@@ -1,6 +1,9 @@
 package prefetch
 
-import "testing"
+import (
+	"testing"
+	"unsafe"
+)
 
 func TestReadsNeitherFaultNorAllocate(t *testing.T) {
 	allocations := testing.AllocsPerRun(10, func() {
@@ -9,6 +12,10 @@ func TestReadsNeitherFaultNorAllocate(t *testing.T) {
 		Value((*[300]byte)(nil))
 		First([]int(nil))
 		All(local[:])
+		var list List
+		list.Add(nil)
+		list.AddSpan(unsafe.Pointer(&local), 1<<20)
+		list.Fetch()
 		All([]byte(nil))
 	})
 	if allocations != 0 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/signed/sha16"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -48,6 +49,11 @@ func (p Position) Follows(prev Position) bool {
 func Chain(prev, digest ident.Hash) ident.Hash {
 	var both [2 * len(prev)]byte
 	return ident.Sum(append(append(both[:0], prev[:]...), digest[:]...))
+}
+
+// ExtendChain has h replace a running hash by its Chain, by the end of the next Flush.
+func ExtendChain(h *sha16.Hasher, running, digest *ident.Hash) {
+	h.Add((*[len(running)]byte)(running), append(append(h.Buffer()[:0], running[:]...), digest[:]...))
 }
 
 // Report is a decoded report. Its flows have been checked, but stay encoded: decoded, they would take

@@ -3,7 +3,7 @@ package sha16
 import "golang.org/x/sys/cpu"
 
 var (
-	hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+	hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasBMI2
 	hasPairs = cpu.X86.HasAVX2 && hasSHA()
 )
 
@@ -15,8 +15,7 @@ func hasSHA() bool
 //go:noescape
 func pair(aSum, bSum *[32]byte, a, b *[laneBytes]byte, aCount, bCount int)
 
-// blocks hashes the first counts[i] blocks of each lane i, and leaves word w of its hash in state[w][i].
-// most is the greatest count.
+// hashSet stores the hash of each message in its sum. With its padding, the longest has end bytes.
 //
 //go:noescape
-func blocks(state *[8][lanes]uint32, in *[lanes][laneBytes]byte, counts *[lanes]uint32, most int)
+func hashSet(s *set, end int)

@@ -8,6 +8,4 @@ func pair(_, _ *[32]byte, _, _ *[laneBytes]byte, _, _ int) {
 	panic("sha16: this processor has no SHA extensions")
 }
 
-func blocks(*[8][lanes]uint32, *[lanes][laneBytes]byte, *[lanes]uint32, int) {
-	panic("sha16: this processor has no lanes")
-}
+func hashSet(*set, int) { panic("sha16: this processor has no lanes") }

@@ -13,8 +13,8 @@ func checkSums(t *testing.T, h *Hasher, messages [][]byte) {
 	t.Helper()
 	sums := make([][sha256.Size]byte, len(messages))
 	for i, m := range messages {
-		if i%2 == 0 {
-			m = append(h.Buffer(), m...)
+		if i%2 == 0 && len(m) <= Room {
+			m = append(h.Buffer()[:0], m...)
 		}
 		h.Add(&sums[i], m)
 	}
@@ -45,7 +45,7 @@ func TestEveryLengthInEveryLaneMatchesTheLibrary(t *testing.T) {
 			for lane := range lanes {
 				messages := make([][]byte, lane+1+rng.IntN(2*lanes))
 				for i := range messages {
-					if messages[i] = make([]byte, 1+rng.IntN(laneBytes-padding)); i == lane {
+					if messages[i] = make([]byte, 1+rng.IntN(longest)); i == lane {
 						messages[i] = make([]byte, size)
 					}
 					_, _ = source.Read(messages[i])

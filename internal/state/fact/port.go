@@ -76,11 +76,11 @@ func DecodePort(key, value []byte) (Port, error) {
 	if part != PartPort {
 		return Port{}, ErrRecord
 	}
-	return decodePort(sw, string(key[switchKeySize:]), value)
+	return DecodePortOf(sw, string(key[switchKeySize:]), value)
 }
 
-// decodePort takes a nil value for a port that has no record.
-func decodePort(sw ident.Switch, name string, value []byte) (Port, error) {
+// DecodePortOf is DecodePort for a port that is known. It takes a nil value for a port that has no record.
+func DecodePortOf(sw ident.Switch, name string, value []byte) (Port, error) {
 	if value == nil {
 		return Port{End: End{Switch: sw, Name: name}}, nil
 	}
@@ -97,7 +97,7 @@ func decodePort(sw ident.Switch, name string, value []byte) (Port, error) {
 // Port reads the newest statement about a port.
 func (r *Reader) Port(sw ident.Switch, name string) Port {
 	value, _ := r.get(AppendPortKey(make([]byte, 0, 32), sw, name))
-	p, err := decodePort(sw, name, value)
+	p, err := DecodePortOf(sw, name, value)
 	r.fail(err)
 	return p
 }
@@ -105,7 +105,7 @@ func (r *Reader) Port(sw ident.Switch, name string) Port {
 // ReadPort is Reader.Port on a tree at hand, without the garbage of a Query.
 func ReadPort(t merkle.Tree, sw ident.Switch, name string) (Port, error) {
 	value, _ := t.GetInto(make([]byte, 0, 128), AppendPortKey(make([]byte, 0, 32), sw, name))
-	return decodePort(sw, name, value)
+	return DecodePortOf(sw, name, value)
 }
 
 // PortState is a port's statement, and whether the other end's is the same.

@@ -1,6 +1,7 @@
 package merkle
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
 )
@@ -19,6 +20,8 @@ type Batch struct {
 	hashLast bool
 	// within is set in the batch of a group, whose nodes are pinned by the batch that runs the groups.
 	within *workshop
+	// sought means that the workshop's spot was found in this batch, and since its last edit.
+	sought bool
 }
 
 // Edit starts a batch of changes on top of t, which stays as it is.
@@ -29,7 +32,20 @@ func (t Tree) Edit() *Batch { return &Batch{tree: t} }
 func (b *Batch) HashLast() { b.hashLast = true }
 
 // Get is Tree.Get with the edits so far.
-func (b *Batch) Get(key []byte) (value []byte, ok bool) { return b.tree.Get(key) }
+func (b *Batch) Get(key []byte) (value []byte, ok bool) { return b.GetInto([]byte{}, key) }
+
+// GetInto is Tree.GetInto with the edits so far. In a group, an edit of that key which comes next need not
+// find it again.
+func (b *Batch) GetInto(room, key []byte) (value []byte, ok bool) {
+	if b.within == nil {
+		return b.tree.GetInto(room, key)
+	}
+	b.sought = true
+	if value, ok = b.within.spot.seek(b.tree.root, key); !ok {
+		return nil, false
+	}
+	return append(room[:0], value...), true
+}
 
 // Uncommitted returns the edits so far for reading. It has no root and no proofs, and must not be used
 // after the next edit or Commit.
@@ -49,7 +65,7 @@ func (b *Batch) begin() *workshop {
 }
 
 func (b *Batch) end(w *workshop, root ref, sealed ...ref) {
-	b.edits++
+	b.edits, b.sought = b.edits+1, false
 	if b.tree.root = root; b.within == nil {
 		b.tree.pin.setDraft(root, sealed...)
 		w.leave()
@@ -64,17 +80,23 @@ func (b *Batch) Put(key, value []byte) {
 	}
 	w := b.begin()
 	w.entry = appendEntry(w.entry[:0], key, value)
-	b.end(w, w.edit(b.tree.root, key, w.entry))
+	b.edit(w, key, w.entry)
+}
+
+func (b *Batch) edit(w *workshop, key []byte, entry page) {
+	if !b.sought || !bytes.Equal(key, w.spot.key) {
+		w.spot.seek(b.tree.root, key)
+	}
+	b.end(w, w.edit(entry))
 }
 
 // Delete removes key, and reports whether it was there.
 func (b *Batch) Delete(key []byte) bool {
-	if !b.tree.Has(key) {
-		return false
+	_, ok := b.GetInto(make([]byte, 0, 64), key)
+	if ok {
+		b.edit(b.begin(), key, nil)
 	}
-	w := b.begin()
-	b.end(w, w.edit(b.tree.root, key, nil))
-	return true
+	return ok
 }
 
 // DeletePrefix removes every key that starts with prefix, without visiting them.

@@ -2,31 +2,68 @@ package merkle
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/mem/arena"
 )
 
-// Each function here returns what becomes of a subtree. It changes dirty nodes in place or drops them,
-// and copies sealed ones.
+// A spot is where a key is, or belongs.
+type spot struct {
+	key []byte
+	// path has the branches from the root down to the page. In an empty tree there is no page.
+	path []ref
+	page ref
+	// The key's entry lies from start to end in the page. They are equal if there is none.
+	start, end int
+}
 
-// edit replaces key's entry below r. An empty entry removes it, and then the key
-// must be there.
-func (w *workshop) edit(r ref, key []byte, entry page) ref {
+// seek finds the spot of a key below r, and returns its value.
+func (s *spot) seek(r ref, key []byte) (value []byte, ok bool) {
+	s.key, s.path, s.page = append(s.key[:0], key...), s.path[:0], r
 	if r == 0 {
+		return nil, false
+	}
+	path, n := s.path, r.node()
+	for n.isBranch() {
+		path, r = append(path, r), n.toward(key)
+		n = r.node()
+	}
+	s.path, s.page = path, r
+	s.start, s.end, value = n.page().find(key)
+	return value, s.start < s.end
+}
+
+// Each function from here on returns what becomes of a subtree. It changes dirty nodes in place or drops
+// them, and copies sealed ones.
+
+// edit replaces the entry at the spot that was sought last. An empty entry removes it, and then it
+// must be there.
+func (w *workshop) edit(entry page) (edited ref) {
+	s := &w.spot
+	if s.page == 0 {
 		return w.newPage(1, 0, entry)
 	}
-	n := r.node()
-	if !n.isBranch() {
-		return w.editPage(r, key, entry)
+	depth, pos := len(s.path), 0
+	if s.start == s.end { // A new key may part from the others above their page.
+		neighbour, _, _ := s.page.node().page().first()
+		for pos = firstDiff(s.key, neighbour); depth > 0 && s.path[depth-1].node().bit() > pos; {
+			depth--
+		}
 	}
-	if pos := firstDiff(key, n.pivot()); pos < n.bit() {
-		pair := [2]ref{r, r}
-		pair[bitAt(key, pos)] = w.newPage(1, 0, entry)
-		return w.branchAt(key, pos, pair[0], pair[1])
+	if depth < len(s.path) {
+		pair := [2]ref{s.path[depth], s.path[depth]}
+		pair[bitAt(s.key, pos)] = w.newPage(1, 0, entry)
+		edited = w.branchAt(s.key, pos, pair[0], pair[1])
+	} else {
+		edited = w.editPage(s.page, s.start, s.end, entry)
 	}
-	pair, side := n.child, bitAt(key, n.bit())
-	pair[side] = w.edit(pair[side], key, entry)
-	return w.rejoin(r, pair[0], pair[1])
+	for _, r := range slices.Backward(s.path[:depth]) {
+		n := r.node()
+		pair := n.child
+		pair[bitAt(s.key, n.bit())] = edited
+		edited = w.rejoin(r, pair[0], pair[1])
+	}
+	return edited
 }
 
 // prune removes the keys below r that start with prefix. There is at least one.
@@ -72,10 +109,9 @@ func (w *workshop) rejoin(r, left, right ref) ref {
 	return merged
 }
 
-func (w *workshop) editPage(r ref, key []byte, entry page) (edited ref) {
+func (w *workshop) editPage(r ref, start, end int, entry page) (edited ref) {
 	n := r.node()
 	p, count := n.page(), int(n.count)
-	start, end, _ := p.find(key)
 	switch {
 	case start == end:
 		count++
@@ -95,7 +131,7 @@ func (w *workshop) editPage(r ref, key []byte, entry page) (edited ref) {
 		copy(n.bytes(size)[start+len(entry):], p[end:])
 		copy(n.bytes(size)[start:], entry)
 		n.count = uint32(count)
-		n.setSize(int64(size))
+		n.setPageSize(size)
 		return r
 	default:
 		edited = w.newPage(count, room, p[:start], entry, p[end:])

@@ -1,7 +1,8 @@
 package merkle
 
 import (
-	"sort"
+	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -9,65 +10,77 @@ import (
 // Groups is a list of edits in groups. All keys that a group reads or edits start with its prefix.
 type Groups interface {
 	Len() int
-	// Prefix returns a group's prefix. The prefixes have one length, and rise.
+	// Prefix returns a group's prefix. The prefixes have one length, of at most eight bytes, and rise.
 	Prefix(i int) []byte
-	// Prepare is called once for each run of groups, from lo up to hi, on the goroutine that edits them
-	// next. It adds the keys that Edit will use to hints.
-	Prepare(lo, hi int, hints *Hints)
+	// Prepare is called once for each run of groups, on the goroutine that edits them next.
+	// The Run is good only during the call.
+	Prepare(run *Run)
 	// Edit makes a group's edits. The batch may hold little more than the keys with that prefix, and
-	// is good only during the call. Calls for different groups may run at once.
+	// is good only during the call. Groups are edited in no set order, and several at once.
 	Edit(i int, b *Batch)
 }
 
-// runGroups is the most groups in a run: enough for their cache misses to overlap, and few enough
-// that their nodes stay in a core's own cache until they are hashed.
-const runGroups = 48
+// runGroups is the most groups in a run: enough for their cache misses to overlap and for their nodes to
+// fill the hash's lanes, and few enough that those stay in a core's own cache until they are hashed.
+const runGroups = 64
 
-// A run is the groups from lo up to hi, whose keys belong below root. Edited is what becomes of root.
-type run struct {
-	lo, hi       int
-	root, edited ref
+// Run is the groups from Lo up to Hi, before their edits.
+type Run struct {
+	Lo, Hi int
+	// roots has the subtree that holds each group's keys.
+	roots []ref
+	hints Hints
 }
+
+// Hint lists a key that a group will use, and reports whether there is room for more.
+func (r *Run) Hint(group int, key []byte) bool { return r.hints.add(r.roots[group-r.Lo], key) }
+
+// Fetch brings the paths of the listed keys into this core's cache, as Tree.Warm does.
+func (r *Run) Fetch() { r.hints.fetch() }
+
+// Tree returns a tree that has a group's keys, and perhaps others. It has no root and no proofs.
+func (r *Run) Tree(group int) Tree { return Tree{root: r.roots[group-r.Lo]} }
 
 // EditGroups has the effect of calling Edit for each group in turn. It walks the path that several
 // groups share only once, and uses up to that many cores.
 func (b *Batch) EditGroups(groups Groups, workers int) {
-	if groups.Len() == 0 {
+	count := groups.Len()
+	if count == 0 {
 		return
 	}
 	w := b.begin()
-	whole, limit := run{hi: groups.Len(), root: b.tree.root}, runGroups
+	all, limit := w.prefixes.of(groups), runGroups
 	if workers > 1 {
-		limit = min(limit, 1+groups.Len()/workers)
+		limit = min(limit, 1+count/workers)
 	}
-	if groups.Len() <= limit { // More edits may follow, so hashing can wait.
-		b.end(w, w.editRun(groups, whole))
+	whole := part{root: b.tree.root, hi: count}
+	if count <= limit { // More edits may follow, so hashing can wait.
+		b.end(w, w.editRun(groups, all, whole))
 		return
 	}
-	runs := whole.cut(nil, groups, limit)
-	editRuns(groups, runs, workers, !b.hashLast)
+	w.top = w.divide(w.top, all, whole, limit)
+	var runs []*part
+	for i := range w.top {
+		if !w.top[i].divided {
+			runs = append(runs, &w.top[i])
+		}
+	}
+	editRuns(groups, all, runs, workers, !b.hashLast)
 	var sealed []ref
 	if b.hashLast {
-		b.edits += groups.Len()
+		b.edits += count
 	} else {
 		sealed = make([]ref, len(runs))
 		for i, r := range runs {
-			sealed[i] = r.edited
+			sealed[i] = r.root
 		}
 	}
-	b.end(w, w.rebuild(groups, whole, func(r run) (ref, bool) {
-		if r.lo != runs[0].lo || r.root != runs[0].root {
-			return 0, false
-		}
-		edited := runs[0].edited
-		runs = runs[1:]
-		return edited, true
-	}), sealed...)
+	b.end(w, w.join(w.top), sealed...)
 }
 
 // editRuns edits the runs, and may seal each while it is at hand. Each worker takes the next that is
 // left, so one that gets its core late holds nothing up.
-func editRuns(groups Groups, runs []run, workers int, seal bool) {
+func editRuns(groups Groups, all prefixes, runs []*part, workers int, seal bool) {
 	var taken atomic.Int64
 	var left sync.WaitGroup
 	left.Add(len(runs))
@@ -75,8 +88,9 @@ func editRuns(groups Groups, runs []run, workers int, seal bool) {
 		w := takeWorkshop()
 		defer w.leave()
 		for i := taken.Add(1) - 1; i < int64(len(runs)); i = taken.Add(1) - 1 {
-			if runs[i].edited = w.editRun(groups, runs[i]); seal {
-				runs[i].edited = w.seal(runs[i].edited)
+			r := runs[i]
+			if r.root = w.editRun(groups, all, *r); seal {
+				r.root = w.seal(r.root)
 			}
 			left.Done()
 		}
@@ -88,57 +102,131 @@ func editRuns(groups Groups, runs []run, workers int, seal bool) {
 	left.Wait()
 }
 
-// editRun fetches all that a run needs, and edits it.
-func (w *workshop) editRun(groups Groups, r run) ref {
-	Tree{root: r.root}.Warm(func(hints *Hints) { groups.Prepare(r.lo, r.hi, hints) })
-	return w.rebuild(groups, r, func(r run) (ref, bool) {
-		if r.divisible(groups) {
-			return 0, false
+// editRun fetches all that a run needs, edits it, and returns what becomes of its root.
+func (w *workshop) editRun(groups Groups, all prefixes, whole part) ref {
+	w.parts = w.divide(w.parts, all, whole, 0)
+	r := &w.run
+	r.Lo, r.Hi, r.roots = whole.lo, whole.hi, slices.Grow(r.roots[:0], whole.hi-whole.lo)[:whole.hi-whole.lo]
+	ends := w.ends[:0]
+	for i := range w.parts {
+		if p := &w.parts[i]; !p.divided {
+			ends = append(ends, i)
+			for g := p.lo; g < p.hi; g++ {
+				r.roots[g-r.Lo] = p.root
+			}
 		}
-		w.group = Batch{tree: Tree{root: r.root}, within: w}
-		for i := r.lo; i < r.hi; i++ {
-			groups.Edit(i, &w.group)
+	}
+	groups.Prepare(r)
+	r.Fetch()
+	for _, i := range ends {
+		p := &w.parts[i]
+		w.group.tree.root, w.group.within, w.group.sought = p.root, w, false
+		for g := p.lo; g < p.hi; g++ {
+			groups.Edit(g, &w.group)
 		}
-		return w.group.tree.root, true
-	})
-}
-
-// cut appends parts of r in order, each of at most limit groups if the tree allows.
-func (r run) cut(runs []run, groups Groups, limit int) []run {
-	switch {
-	case r.lo == r.hi:
-		return runs
-	case r.hi-r.lo <= limit || !r.divisible(groups):
-		return append(runs, r)
+		p.root = w.group.tree.root
 	}
-	left, right := r.halves(groups)
-	return right.cut(left.cut(runs, groups, limit), groups, limit)
+	w.ends = ends
+	return w.join(w.parts)
 }
 
-// rebuild halves r until edit takes each part that has groups, and joins the results.
-func (w *workshop) rebuild(groups Groups, r run, edit func(run) (edited ref, taken bool)) ref {
-	if r.lo == r.hi {
-		return r.root
+// A part is the groups from lo up to hi, whose keys belong below root. Editing replaces the root.
+type part struct {
+	lo, hi int
+	root   ref
+	// A part is one side of an earlier one in its list, unless it is the first.
+	parent int32
+	side   uint8
+	// A divided part's groups are edited in its sides, which leave their roots in child.
+	divided bool
+	child   [2]ref
+}
+
+// divide lists the whole in room, and then the sides of each part that has over limit groups, as far as the
+// tree allows. It goes a level at a time, so that the cache misses overlap.
+func (w *workshop) divide(room []part, all prefixes, whole part, limit int) []part {
+	parts := append(room[:0], part{lo: whole.lo, hi: whole.hi, root: whole.root})
+	for i, level := 0, 1; i < len(parts); i++ {
+		if i == level {
+			w.fetching.Fetch()
+			level = len(parts)
+		}
+		p := &parts[i]
+		if p.hi-p.lo <= limit || p.root == 0 {
+			continue
+		}
+		n := p.root.node()
+		mid, ok := all.split(n, p.lo, p.hi)
+		if !ok {
+			continue
+		}
+		p.divided, p.child = true, n.child
+		w.fetching.Add(n.child[0].pointer())
+		w.fetching.Add(n.child[1].pointer())
+		// Both sides are written and an empty one is taken back, since which it is cannot be predicted.
+		lo, hi, end := p.lo, p.hi, len(parts)
+		parts = slices.Grow(parts, 2)[:end+2]
+		parts[end] = part{lo: lo, hi: mid, root: n.child[0], parent: int32(i)}
+		end += oneIf(lo < mid)
+		parts[end] = part{lo: mid, hi: hi, root: n.child[1], parent: int32(i), side: 1}
+		parts = parts[:end+oneIf(mid < hi)]
 	}
-	if edited, taken := edit(r); taken {
-		return edited
+	w.fetching.Fetch()
+	return parts
+}
+
+func oneIf(is bool) int {
+	if is {
+		return 1
 	}
-	left, right := r.halves(groups)
-	return w.rejoin(r.root, w.rebuild(groups, left, edit), w.rebuild(groups, right, edit))
+	return 0
 }
 
-// divisible reports whether each group lies wholly on one side of the root.
-func (r run) divisible(groups Groups) bool {
-	return r.root != 0 && r.root.node().parts(groups.Prefix(r.lo)) && (r.hi-r.lo == 1 || r.root.node().parts(groups.Prefix(r.hi-1)))
+// join returns what becomes of the first of the parts, once all that are not divided have been edited.
+func (w *workshop) join(parts []part) ref {
+	for i := len(parts) - 1; ; i-- {
+		p := &parts[i]
+		if p.divided {
+			p.root = w.rejoin(p.root, p.child[0], p.child[1])
+		}
+		if i == 0 {
+			return p.root
+		}
+		parts[p.parent].child[p.side] = p.root
+	}
 }
 
-func (r run) halves(groups Groups) (left, right run) {
-	n := r.root.node()
-	mid := r.lo + sort.Search(r.hi-r.lo, func(i int) bool { return bitAt(groups.Prefix(r.lo+i), n.bit()) == 1 })
-	return run{lo: r.lo, hi: mid, root: n.child[0]}, run{lo: mid, hi: r.hi, root: n.child[1]}
+// prefixes holds the groups' prefixes as big-endian numbers, padded with zeros.
+type prefixes struct {
+	numbers []uint64
+	bytes   int
 }
 
-// parts reports whether all keys with a prefix belong to the same side of n.
-func (n *node) parts(prefix []byte) bool {
-	return n.isBranch() && n.bit() < len(prefix)*bitsPerByte && firstDiff(prefix, n.pivot()) >= n.bit()
+// of fills p in, and returns it.
+func (p *prefixes) of(groups Groups) prefixes {
+	p.numbers, p.bytes = p.numbers[:0], len(groups.Prefix(0))
+	for i := range groups.Len() {
+		var padded [8]byte
+		copy(padded[:p.bytes], groups.Prefix(i))
+		p.numbers = append(p.numbers, binary.BigEndian.Uint64(padded[:]))
+	}
+	return *p
+}
+
+// split returns the first of the groups from lo up to hi that lies to the right of n, or hi. It is ok if n is a
+// branch and each of them lies wholly on one side.
+func (p *prefixes) split(n *node, lo, hi int) (mid int, ok bool) {
+	if !n.isBranch() || n.bit() >= p.bytes*bitsPerByte {
+		return 0, false
+	}
+	whole, odd := uint(n.bit())/bitsPerByte, uint(n.bit())%bitsPerByte
+	pivot := binary.BigEndian.Uint64(n.data[:]) &^ (1<<(56-8*whole) - 1)
+	common := 8*whole + max(odd, 1) - 1 // The first bit of nine is no bit of the byte.
+	if (p.numbers[lo]^pivot|(p.numbers[hi-1]^pivot))>>(64-common) != 0 {
+		return 0, false
+	}
+	for size := hi - lo; size > 1; size -= size / 2 {
+		lo += size / 2 * oneIf(p.numbers[lo+size/2-1] < pivot)
+	}
+	return lo + oneIf(p.numbers[lo] < pivot), true
 }

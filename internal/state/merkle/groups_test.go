@@ -19,10 +19,10 @@ type randomGroups struct {
 func (g randomGroups) Len() int            { return len(g.prefixes) }
 func (g randomGroups) Prefix(i int) []byte { return g.prefixes[i] }
 
-func (g randomGroups) Prepare(lo, hi int, hints *Hints) {
-	for _, prefix := range g.prefixes[lo:hi] {
-		hints.Add(prefix)
-		hints.Add(append(bytes.Clone(prefix), 0, 0x20))
+func (g randomGroups) Prepare(run *Run) {
+	for i := run.Lo; i < run.Hi; i++ {
+		run.Hint(i, g.prefixes[i])
+		run.Hint(i, append(bytes.Clone(g.prefixes[i]), 0, 0x20))
 	}
 }
 
@@ -34,6 +34,8 @@ func (g randomGroups) Edit(i int, b *Batch) {
 		switch old, _ := b.Get(key); rng.IntN(12) {
 		case 0:
 			b.DeletePrefix(g.prefixes[i])
+		case 4: // An edit need not be of the key that was read.
+			b.Put(append(key, 1), old)
 		case 1, 2, 3:
 			b.Delete(key)
 		default:
@@ -79,9 +81,11 @@ type listedGroups [][]Entry
 func (g listedGroups) Len() int            { return len(g) }
 func (g listedGroups) Prefix(i int) []byte { return g[i][0].Key[:2] }
 
-func (g listedGroups) Prepare(lo, hi int, hints *Hints) {
-	for _, e := range slices.Concat(g[lo:hi]...) {
-		hints.Add(e.Key)
+func (g listedGroups) Prepare(run *Run) {
+	for i := run.Lo; i < run.Hi; i++ {
+		for _, e := range g[i] {
+			run.Hint(i, e.Key)
+		}
 	}
 }
 

@@ -3,11 +3,11 @@ package merkle
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/cairn-sdn/cairn/internal/mem/arena"
+	"github.com/cairn-sdn/cairn/internal/signed/sha16"
 )
 
 // Hash is the SHA-256 digest of a tree or a part of one.
@@ -38,7 +38,7 @@ type node struct {
 	hash Hash
 	// child is a branch's children. A page keeps the lines of its cell in child[0].
 	child [2]ref
-	// shape holds the size, the split position, the dirty mark and the kind.
+	// shape holds the size, the split position, the marks and the kind.
 	shape uint64
 	// count is the entries below; 0 in and above a stub.
 	count uint32
@@ -53,6 +53,8 @@ const (
 
 	kindMask  = 3
 	dirtyMark = 4
+	// roomyMark is on a dirty page whose cell is larger than it needs.
+	roomyMark = 8
 	bitShift  = 4
 	sizeShift = 16
 )
@@ -69,6 +71,14 @@ func (n *node) dirty() bool { return n.shape&dirtyMark != 0 }
 func (n *node) size() int64 { return int64(n.shape >> sizeShift) }
 
 func (n *node) setSize(size int64) { n.shape = uint64(size)<<sizeShift | uint64(uint16(n.shape)) }
+
+// setPageSize is setSize for a dirty page.
+func (n *node) setPageSize(size int) {
+	n.shape = uint64(size)<<sizeShift | uint64(kindPage) | dirtyMark
+	if int(n.child[0]) > linesFor(size) {
+		n.shape |= roomyMark
+	}
+}
 
 // bit returns where a branch splits.
 func (n *node) bit() int { return int(uint16(n.shape) >> bitShift) }
@@ -120,16 +130,16 @@ func (r ref) hold() ref {
 	return r
 }
 
-// branchMessage returns what a branch's hash is taken of, in dst if it fits.
-func branchMessage(dst []byte, left, right *Hash, leftSize, rightSize int64, pivot []byte) []byte {
-	dst = slices.Grow(dst[:0], 1+2*len(left))[:1+2*len(left)]
-	dst[0], *(*Hash)(dst[1:]), *(*Hash)(dst[1+len(left):]) = 0, *left, *right
-	dst = binary.AppendUvarint(dst, uint64(leftSize))
-	dst = binary.AppendUvarint(dst, uint64(rightSize))
-	return append(dst, pivot...)
+// branchMessage returns what a branch's hash is taken of, in room if it fits.
+func branchMessage(room *[sha16.Room]byte, left, right *Hash, leftSize, rightSize int64, pivot []byte) []byte {
+	const sizesAt = 1 + 2*len(left)
+	room[0], *(*Hash)(room[1:]), *(*Hash)(room[1+len(left):]) = 0, *left, *right
+	end := sizesAt + binary.PutUvarint(room[sizesAt:], uint64(leftSize))
+	end += binary.PutUvarint(room[end:], uint64(rightSize))
+	return append(room[:end], pivot...)
 }
 
 func branchHash(left, right *Hash, leftSize, rightSize int64, pivot []byte) Hash {
-	var buf [119]byte // two SHA-256 blocks; only a long pivot outgrows it
-	return sha256.Sum256(branchMessage(buf[:0], left, right, leftSize, rightSize, pivot))
+	var room [sha16.Room]byte
+	return sha256.Sum256(branchMessage(&room, left, right, leftSize, rightSize, pivot))
 }

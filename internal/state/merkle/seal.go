@@ -7,20 +7,33 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/sha16"
 )
 
-// maxUnhashed is how many nodes may wait for their hashes: enough to fill the lanes, and few enough to
-// stay in a core's cache.
-const maxUnhashed = 1024
-
 // A sealer hashes nodes that do not depend on each other together.
 type sealer struct {
 	hasher *sha16.Hasher
-	// pages are sorted by length, since a set of lanes takes as long as its longest.
-	pages [pageBytes/sha256.BlockSize + 2][]*node
-	// branches[i] depend only on pages, and on branches before i.
-	branches [][]*node
-	waiting  int
-	// shared is the sealed nodes that have gained a parent. Atomic writes cost less together.
-	shared []ref
+	// piles sorts the nodes that sealing meets.
+	piles [piles][]ref
+	// levels has the place in the pile of branches at which each depth starts.
+	levels []int
+}
+
+const (
+	// branchPile has the dirty branches, by depth.
+	branchPile = iota
+	// sharedPile has the sealed nodes that gain a parent.
+	sharedPile
+	// stubPile has the dirty stubs, which came with their hashes.
+	stubPile
+	// pagePile is the first of the dirty pages' piles. They go by length, since a set of lanes takes as long
+	// as its longest.
+	pagePile
+	piles = pagePile + pageBytes/sha256.BlockSize + 2
+)
+
+// pileOf gives a node's first pile by its kind and dirty mark, and a mask for the size that moves it to a later
+// one. A table needs no jump, and the processor could not predict one here.
+var pileOf = [2 * dirtyMark]struct{ first, sizeMask int64 }{
+	kindFreed: {sharedPile, 0}, kindPage: {sharedPile, 0}, kindBranch: {sharedPile, 0}, kindStub: {sharedPile, 0},
+	dirtyMark | kindPage: {pagePile, -1}, dirtyMark | kindBranch: {branchPile, 0}, dirtyMark | kindStub: {stubPile, 0},
 }
 
 // seal hashes the dirty nodes below r. It returns r or an equal page that takes less memory, and the
@@ -29,65 +42,63 @@ func (w *workshop) seal(r ref) ref {
 	if r == 0 {
 		return 0
 	}
-	r, _ = w.enlist(r)
-	w.hashWaiting()
+	w.sort(&r)
+	w.levels = append(w.levels[:0], 0)
+	for start := 0; start < len(w.piles[branchPile]); {
+		level := w.piles[branchPile][start:]
+		for _, branch := range level {
+			n := branch.node()
+			w.sort(&n.child[0])
+			w.sort(&n.child[1])
+		}
+		start += len(level)
+		w.levels = append(w.levels, start)
+	}
+	w.hashPiles()
 	return r
 }
 
-// enlist lists the dirty nodes below r for hashing. It also returns the first level that may depend on r.
-func (w *workshop) enlist(r ref) (_ ref, level int) {
+// sort puts a node on its pile.
+func (w *workshop) sort(r *ref) {
 	n := r.node()
-	switch {
-	case !n.dirty():
-		w.shared = append(w.shared, r)
-		return r, 0
-	case n.isBranch():
-		var left, right int
-		n.child[0], left = w.enlist(n.child[0])
-		n.child[1], right = w.enlist(n.child[1])
-		for level = max(left, right); len(w.branches) <= level; {
-			w.branches = append(w.branches, nil)
-		}
-		w.branches[level] = append(w.branches[level], n)
-		level++
-	case n.kind() == kindPage:
-		if n.lines() > linesFor(int(n.size())) { // Room to grow is of no more use.
-			roomy := r
-			r = w.newPage(int(n.count), 0, n.page())
-			w.free(roomy)
-			n = r.node()
-		}
-		length := min(int(n.size()+8)/sha256.BlockSize, len(w.pages)-1)
-		w.pages[length] = append(w.pages[length], n)
+	if n.shape&roomyMark != 0 { // Room to grow is of no more use.
+		roomy := *r
+		*r = w.newPage(int(n.count), 0, n.page())
+		w.free(roomy)
+		n = r.node()
 	}
-	n.shape &^= dirtyMark
-	if w.waiting++; w.waiting == maxUnhashed {
-		w.hashWaiting()
-	}
-	return r, level
+	of := &pileOf[n.shape%uint64(len(pileOf))]
+	pile := &w.piles[of.first+min(((n.size()+8)&of.sizeMask)>>6, piles-1-pagePile)]
+	*pile = append(*pile, *r)
 }
 
-func (s *sealer) hashWaiting() {
-	for i, pages := range s.pages {
-		for _, n := range pages {
+func (s *sealer) hashPiles() {
+	for _, r := range s.piles[sharedPile] {
+		r.hold()
+	}
+	for _, r := range s.piles[stubPile] {
+		r.node().shape &^= dirtyMark
+	}
+	for _, pages := range s.piles[pagePile:] {
+		for _, r := range pages {
+			n := r.node()
+			n.shape &^= dirtyMark
 			s.hasher.Add(&n.hash, n.page())
 		}
-		s.pages[i], s.waiting = pages[:0], s.waiting-len(pages)
 	}
 	s.hasher.Flush()
-	for i := 0; i < len(s.branches) && s.waiting > 0; i++ {
-		level := s.branches[i]
-		for _, n := range level {
+	for i := len(s.levels) - 1; i > 0; i-- {
+		for _, r := range s.piles[branchPile][s.levels[i-1]:s.levels[i]] {
+			n := r.node()
+			n.shape &^= dirtyMark
 			l, r := n.child[0].node(), n.child[1].node()
 			s.hasher.Add(&n.hash, branchMessage(s.hasher.Buffer(), &l.hash, &r.hash, l.size(), r.size(), n.pivot()))
 		}
 		s.hasher.Flush()
-		s.branches[i], s.waiting = level[:0], s.waiting-len(level)
 	}
-	for _, r := range s.shared {
-		r.hold()
+	for i := range s.piles {
+		s.piles[i] = s.piles[i][:0]
 	}
-	s.shared, s.waiting = s.shared[:0], 0
 }
 
 // sealOn is seal on up to that many cores.

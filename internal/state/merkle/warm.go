@@ -2,17 +2,21 @@ package merkle
 
 import (
 	"sync"
+	"unsafe"
 
+	"github.com/cairn-sdn/cairn/internal/mem/arena"
 	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 )
 
 // maxHints bounds one warming, past which the first paths would leave the cache again.
-const maxHints = 256
+const maxHints = 384
 
 // Hints lists keys that are about to be read, proved or edited.
 type Hints struct {
-	keys  []byte
-	walks []walk
+	root     ref
+	keys     []byte
+	walks    []walk
+	fetching prefetch.List
 }
 
 // A walk is a key on its way down.
@@ -22,11 +26,13 @@ type walk struct {
 }
 
 // Add lists a key, and reports whether there is room for more.
-func (h *Hints) Add(key []byte) bool {
-	if len(h.walks) < maxHints {
+func (h *Hints) Add(key []byte) bool { return h.add(h.root, key) }
+
+func (h *Hints) add(from ref, key []byte) bool {
+	if from != 0 && len(h.walks) < maxHints {
 		start := len(h.keys)
 		h.keys = append(h.keys, key...)
-		h.walks = append(h.walks, walk{start: uint32(start), end: uint32(len(h.keys))})
+		h.walks = append(h.walks, walk{from, uint32(start), uint32(len(h.keys))})
 	}
 	return len(h.walks) < maxHints
 }
@@ -38,32 +44,26 @@ var spareHints = sync.Pool{New: func() any { return new(Hints) }}
 func (t Tree) Warm(list func(*Hints)) {
 	defer t.pin.keep()
 	h := spareHints.Get().(*Hints)
+	h.root = t.root
 	list(h)
-	for i := range h.walks {
-		h.walks[i].at = t.root
-	}
-	for walks := h.walks; len(walks) > 0 && t.root != 0; {
-		walks = h.step(walks)
-	}
-	h.keys, h.walks = h.keys[:0], h.walks[:0]
+	h.fetch()
 	spareHints.Put(h)
 }
 
-// step takes each walk one level down, and returns those that go on.
-func (h *Hints) step(walks []walk) []walk {
-	going, last := walks[:0], ref(0)
-	for _, w := range walks {
-		n := w.at.node()
-		if w.at != last {
-			last = w.at
-			n.prefetchBelow()
+// fetch takes the walks down, a level at a time, and forgets them.
+func (h *Hints) fetch() {
+	for walks := h.walks; len(walks) > 0; h.fetching.Fetch() {
+		going := walks[:0]
+		for _, w := range walks {
+			n := w.at.node()
+			if n.listBelow(&h.fetching); n.isBranch() {
+				w.at = n.toward(h.keys[w.start:w.end])
+				going = append(going, w)
+			}
 		}
-		if n.isBranch() {
-			w.at = n.toward(h.keys[w.start:w.end])
-			going = append(going, w)
-		}
+		walks = going
 	}
-	return going
+	h.keys, h.walks = h.keys[:0], h.walks[:0]
 }
 
 // warmPiece fetches all that a piece shows and its counterpart lacks, a level at a time, unless it is an
@@ -72,19 +72,26 @@ func warmPiece(piece counterparts, queue []counterparts) []counterparts {
 	if piece.now.node().size() > pieceBytes {
 		return queue
 	}
+	var fetching prefetch.List
 	queue = append(queue[:0], piece)
-	for i := 0; i < len(queue); i++ {
+	for i, level := 0, 1; i < len(queue); i++ {
+		if i == level {
+			fetching.Fetch()
+			level = len(queue)
+		}
 		c := queue[i]
 		if c.same() {
 			continue
 		}
 		n := c.now.node()
-		if n.prefetchBelow(); n.isBranch() {
+		if n.listBelow(&fetching); n.isBranch() {
 			left, right := slot{n, 0}.counterparts(c.before), slot{n, 1}.counterparts(c.before)
-			prefetch.Pair(left.before.pointer(), right.before.pointer())
+			fetching.Add(left.before.pointer())
+			fetching.Add(right.before.pointer())
 			queue = append(queue, left, right)
 		}
 	}
+	fetching.Fetch()
 	return queue
 }
 
@@ -94,12 +101,20 @@ func warmDiff(before, after ref, r Range) {
 	if before == after || before == 0 || after == 0 {
 		return
 	}
-	var pairs [maxHints][2]ref // a ring
+	var (
+		pairs    [256][2]ref // a ring
+		fetching prefetch.List
+	)
+	defer fetching.Fetch()
 	pairs[0] = [2]ref{before, after}
-	for head, tail := 0, 1; head < tail && tail-head < len(pairs); head++ {
+	for head, level, tail := 0, 1, 1; head < tail && tail-head < len(pairs); head++ {
+		if head == level {
+			fetching.Fetch()
+			level = tail
+		}
 		x, y := pairs[head%len(pairs)][0].node(), pairs[head%len(pairs)][1].node()
-		x.prefetchBelow()
-		y.prefetchBelow()
+		x.listBelow(&fetching)
+		y.listBelow(&fetching)
 		if x.isBranch() && y.isBranch() && x.bit() == y.bit() {
 			for side, c := range x.child {
 				if d := y.child[side]; c != d && r.enters(x, side) {
@@ -112,13 +127,15 @@ func warmDiff(before, after ref, r Range) {
 
 func (n *node) prefetchChildren() { prefetch.Pair(n.child[0].pointer(), n.child[1].pointer()) }
 
-// prefetchBelow asks for the rest of a node whose first line is at hand, and for its children's first lines.
-func (n *node) prefetchBelow() {
-	if !n.isBranch() {
-		prefetch.All(n.bytes(int(min(n.size(), pageBytes))))
-		return
+// listBelow lists the rest of a node whose first line is at hand, and its children's first lines.
+func (n *node) listBelow(l *prefetch.List) {
+	rest := int(min(n.size(), pageBytes))
+	if n.isBranch() {
+		l.Add(n.child[0].pointer())
+		l.Add(n.child[1].pointer())
+		rest = len(n.pivot())
 	}
-	if n.prefetchChildren(); n.bit() >= len(n.data)*bitsPerByte {
-		prefetch.All(n.pivot())
+	if rest > len(n.data) {
+		l.AddSpan(unsafe.Add(unsafe.Pointer(n), arena.Line), rest-len(n.data))
 	}
 }

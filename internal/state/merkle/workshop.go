@@ -16,8 +16,15 @@ type workshop struct {
 	sealer
 	// Scratch.
 	entry, overfull page
-	dying           []ref
-	group           Batch
+	dying, orphans  []ref
+	fetching        prefetch.List
+	spot            spot
+	// For groups.
+	prefixes   prefixes
+	top, parts []part
+	ends       []int
+	run        Run
+	group      Batch
 }
 
 // idle holds the workshops that nobody is using. A sync.Pool would lose their cells.
@@ -67,7 +74,7 @@ func (w *workshop) newPage(count, room int, parts ...page) ref {
 	lines := linesFor(max(size, room))
 	r, n := w.newNode(kindPage, lines)
 	n.child[0], n.count = ref(lines), uint32(count)
-	n.setSize(int64(size))
+	n.setPageSize(size)
 	rest := n.bytes(size)
 	for _, part := range parts {
 		rest = rest[copy(rest, part):]
@@ -124,27 +131,42 @@ func (w *workshop) dropAll(r ref) {
 	w.free(r)
 }
 
+// releasedTogether is how many nodes are fetched at once, while as many others are released.
+const releasedTogether = 128
+
 // release takes a holder from sealed nodes, and frees all that nothing else holds. It goes a level at a
 // time, so that the cache misses overlap.
 func (w *workshop) release(roots ...ref) {
-	queue := slices.DeleteFunc(append(w.dying, roots...), func(r ref) bool { return r == 0 })
-	for len(queue) > 0 {
-		level := len(queue)
-		for _, r := range queue[:level] {
-			// Nobody can reach a node whose last holder is letting go, so that needs no atomic write.
-			n := r.node()
-			if atomic.LoadInt32(&n.holders) > 1 && atomic.AddInt32(&n.holders, -1) > 0 {
-				continue
+	level := slices.DeleteFunc(append(w.dying[:0], roots...), func(r ref) bool { return r == 0 })
+	for len(level) > 0 {
+		next := w.orphans[:0]
+		w.fetch(level[:min(len(level), releasedTogether)])
+		for rest := level; len(rest) > 0; {
+			now := rest[:min(len(rest), releasedTogether)]
+			rest = rest[len(now):]
+			w.fetch(rest[:min(len(rest), releasedTogether)])
+			for _, r := range now {
+				// Nobody can reach a node whose last holder is letting go, so that needs no atomic write.
+				n := r.node()
+				if atomic.LoadInt32(&n.holders) > 1 && atomic.AddInt32(&n.holders, -1) > 0 {
+					continue
+				}
+				if n.isBranch() {
+					next = append(next, n.child[0], n.child[1])
+				}
+				w.free(r)
 			}
-			if n.isBranch() {
-				prefetch.Pair(n.child[0].pointer(), n.child[1].pointer())
-				queue = append(queue, n.child[0], n.child[1])
-			}
-			w.free(r)
 		}
-		queue = slices.Delete(queue, 0, level)
+		level, w.orphans = next, level
 	}
-	w.dying = queue
+	w.dying = level
+}
+
+func (w *workshop) fetch(nodes []ref) {
+	for _, r := range nodes {
+		w.fetching.Add(r.pointer())
+	}
+	w.fetching.Fetch()
 }
 
 var poisoning atomic.Bool

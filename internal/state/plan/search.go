@@ -1,12 +1,71 @@
 package plan
 
 import (
-	"strings"
+	"bytes"
 	"unsafe"
 
 	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
+
+func tagOf(port string) byte {
+	var hash uint32
+	for i := range len(port) {
+		hash = (hash + uint32(port[i])) * 0x9e3779b1
+	}
+	return byte(hash >> 24)
+}
+
+func (w *wiring) tagPorts() {
+	tags := make([]byte, len(w.ports))
+	for i, port := range w.ports {
+		tags[i] = tagOf(port)
+	}
+	w.tags = make([]byte, len(w.adjacent))
+	for sw := range ident.Switch(len(w.first) - 1) {
+		for i := w.first[sw]; i < w.first[sw+1]; i++ {
+			w.tags[i] = tags[w.links[w.adjacent[i]].portAt(sw)]
+		}
+	}
+}
+
+// candidates is some of a switch's links, with their tags.
+type candidates struct {
+	ids  []uint32
+	tags []byte
+}
+
+func (w *wiring) candidates(sw ident.Switch) candidates {
+	ids := w.of(sw)
+	if len(ids) == 0 {
+		return candidates{}
+	}
+	return candidates{ids, w.tags[w.first[sw]:][:len(ids)]}
+}
+
+// skipTo drops those before the first that has a tag, and reports whether there is one.
+func (c *candidates) skipTo(tag byte) bool {
+	i := bytes.IndexByte(c.tags, tag)
+	if i < 0 {
+		i = len(c.tags)
+	}
+	c.ids, c.tags = c.ids[i:], c.tags[i:]
+	return len(c.ids) > 0
+}
+
+func (w *wiring) find(c candidates, sw ident.Switch, port string) (uint32, bool) {
+	for tag := tagOf(port); c.skipTo(tag); c.ids, c.tags = c.ids[1:], c.tags[1:] {
+		if id := c.ids[0]; w.ports[w.links[id].portAt(sw)] == port {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// LinkAt returns the id of the link at a port.
+func (p *Plan) LinkAt(sw ident.Switch, port string) (uint32, bool) {
+	return p.wiring.find(p.wiring.candidates(sw), sw, port)
+}
 
 // LinkSearch is one question to FindLinks.
 type LinkSearch struct {
@@ -16,7 +75,7 @@ type LinkSearch struct {
 	ID    uint32
 	Found bool
 
-	candidates []uint32
+	left candidates
 }
 
 // PrefetchSwitch asks for the first step of finding a switch's enrolment, and its links.
@@ -26,39 +85,28 @@ func (p *Plan) PrefetchSwitch(sw ident.Switch) {
 	}
 }
 
+// PrefetchLink asks for a link ahead of Link.
+func (p *Plan) PrefetchLink(id uint32) { prefetch.Value(&p.wiring.links[id]) }
+
 // FindLinks is LinkAt for some dozens of ports. Their searches go in step, so that the cache misses overlap.
 func (p *Plan) FindLinks(searches []LinkSearch) {
 	w := p.wiring
+	var fetching prefetch.List
 	for i := range searches {
 		s := &searches[i]
-		s.ID, s.Found, s.candidates = 0, false, w.of(s.Switch)
-		prefetch.All(s.candidates[:min(len(s.candidates), 64)])
+		s.left = w.candidates(s.Switch)
+		fetching.Add(unsafe.Pointer(unsafe.SliceData(s.left.tags)))
+		fetching.AddSpan(unsafe.Pointer(unsafe.SliceData(s.left.ids)), 4*min(len(s.left.ids), 32))
 	}
-	for open := true; open; {
-		open = false
-		for i := range searches {
-			if c := searches[i].candidates; len(c) > 0 {
-				prefetch.Value(&w.links[c[len(c)/2]])
-				open = true
-			}
-		}
-		for i := range searches {
-			searches[i].halve(w)
+	fetching.Fetch()
+	for i := range searches {
+		if s := &searches[i]; s.left.skipTo(tagOf(s.Port)) {
+			fetching.Add(unsafe.Pointer(&w.links[s.left.ids[0]]))
 		}
 	}
-}
-
-func (s *LinkSearch) halve(w *wiring) {
-	c := s.candidates
-	if len(c) == 0 {
-		return
-	}
-	switch id := c[len(c)/2]; strings.Compare(w.ports[w.links[id].portAt(s.Switch)], s.Port) {
-	case 0:
-		s.ID, s.Found, s.candidates = id, true, nil
-	case 1:
-		s.candidates = c[:len(c)/2]
-	default:
-		s.candidates = c[len(c)/2+1:]
+	fetching.Fetch()
+	for i := range searches {
+		s := &searches[i]
+		s.ID, s.Found = w.find(s.left, s.Switch, s.Port)
 	}
 }

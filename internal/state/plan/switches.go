@@ -29,9 +29,14 @@ type Switch struct {
 	keys []*keys.Verifier[keys.Switch]
 }
 
+// HasKey reports whether the switch has, or had, a key of a generation. s may be nil.
+func (s *Switch) HasKey(generation uint32) bool {
+	return s != nil && generation != 0 && generation <= s.Generation
+}
+
 // Key returns the switch's key of a generation, or nil, which verifies nothing. s may be nil.
 func (s *Switch) Key(generation uint32) *keys.Verifier[keys.Switch] {
-	if s == nil || generation == 0 || generation > s.Generation {
+	if !s.HasKey(generation) {
 		return nil
 	}
 	return s.keys[generation-1]

@@ -49,6 +49,8 @@ type wiring struct {
 	links []packedLink // Ordered by a, then aPort.
 	// Switch s has the links adjacent[first[s]:first[s+1]], ordered by its own ports' names.
 	first, adjacent []uint32
+	// tags has a hash of the port's name beside each of adjacent, so that finding a port seldom reads another's link.
+	tags []byte
 }
 
 // packedLink names ports by their place in a list.
@@ -73,19 +75,6 @@ func (p *Plan) Link(id uint32) Link { return p.wiring.link(id) }
 
 // LinksOf returns the ids of a switch's links, in the order of its ports' names.
 func (p *Plan) LinksOf(sw ident.Switch) []uint32 { return p.wiring.of(sw) }
-
-// LinkAt returns the id of the link at a port.
-func (p *Plan) LinkAt(sw ident.Switch, port string) (uint32, bool) {
-	w := p.wiring
-	ids := w.of(sw)
-	i, ok := slices.BinarySearchFunc(ids, port, func(id uint32, port string) int {
-		return strings.Compare(w.ports[w.links[id].portAt(sw)], port)
-	})
-	if !ok {
-		return 0, false
-	}
-	return ids[i], true
-}
 
 // SameWiring reports whether q shares p's wiring, so that link ids and floors mean the same in
 // both. It takes no time, and may say false of equal wirings that were loaded apart.
@@ -192,6 +181,7 @@ func (b *wiringBuilder) build(switches []*Switch) (*wiring, error) {
 		ends[i] = ids[end/2]
 	}
 	w.adjacent = ends
+	w.tagPorts()
 	return w, w.checkPorts(switches)
 }
 

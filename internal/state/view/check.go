@@ -60,11 +60,11 @@ func (s *state) screenReport(r *evidence.Report, stream progress) error {
 
 // knowsSigners returns nil if the plan has every key that a report names, retired or not.
 func (s *state) knowsSigners(r *evidence.Report) error {
-	if s.plan.SwitchKey(r.Switch, r.Generation) == nil {
+	if !s.plan.Switch(r.Switch).HasKey(r.Generation) {
 		return s.reportError(r, fmt.Errorf("it names key %d: %w", r.Generation, ErrNotEnrolled))
 	}
-	for _, l := range r.Links {
-		if s.plan.SwitchKey(ident.Switch(l.Peer.Switch), l.Peer.Generation) == nil {
+	for i := range r.Links {
+		if l := &r.Links[i]; !s.plan.Switch(ident.Switch(l.Peer.Switch)).HasKey(l.Peer.Generation) {
 			return s.reportError(r, fmt.Errorf("a link-up names key %d of switch number %d: %w", l.Peer.Generation, l.Peer.Switch, ErrNotEnrolled))
 		}
 	}

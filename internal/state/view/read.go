@@ -39,10 +39,8 @@ func (v *View) ProveStream(sw ident.Switch) []byte {
 }
 
 // Port returns a switch's newest statement about a port. Its counter is zero if there has been none.
-func (s *state) Port(sw ident.Switch, name string) fact.Port { return portIn(s.tree, sw, name) }
-
-func portIn(t merkle.Tree, sw ident.Switch, name string) fact.Port {
-	return must(fact.ReadPort(t, sw, name))
+func (s *state) Port(sw ident.Switch, name string) fact.Port {
+	return must(fact.ReadPort(s.tree, sw, name))
 }
 
 func (s *state) controller(m ident.Member) fact.Controller {

@@ -3,7 +3,6 @@ package view
 import (
 	"fmt"
 
-	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
@@ -104,13 +103,11 @@ func (ed *Editor) flush() {
 }
 
 func (ed *Editor) settleAll(statements []statement) {
-	const ahead = 16
-	for i, fetched := 0, 0; i < len(statements); i += statements[i].span() {
-		for ; fetched < min(i+ahead, len(statements)); fetched++ {
-			prefetch.First(statements[min(fetched+ahead, len(statements)):])
-			if s := &statements[fetched]; s.stored && s.wire.planned {
-				ed.costs.Prefetch(s.wire.id)
-			}
+	const together = 64
+	for i, warmed := 0, 0; i < len(statements); i += statements[i].span() {
+		if i >= warmed {
+			warmed = min(i+together, len(statements))
+			ed.warmLinks(statements[i:warmed])
 		}
 		ed.settle(statements[i:][:statements[i].span()])
 	}

@@ -90,52 +90,73 @@ func (v *View) WarmStreams(switches iter.Seq[ident.Switch]) {
 }
 
 // eachHinted visits the first tasks of some groups.
-func (b *writeSet) eachHinted(lo, hi int, visit func(ident.Switch, *task)) {
-	for _, g := range b.groups[lo:hi] {
-		for _, o := range g.order[:min(len(g.order), hintedTasks)] {
-			visit(g.sw, &b.tasks[uint32(o)])
+func (b *writeSet) eachHinted(lo, hi int, visit func(group int, t *task)) {
+	for i := lo; i < hi; i++ {
+		order := b.groups[i].order
+		for _, o := range order[:min(len(order), hintedTasks)] {
+			visit(i, &b.tasks[uint32(o)])
 		}
 	}
 }
 
-// Prepare finds the wires of some switches' statements, and lists the keys that their tasks will write.
-func (b *writeSet) Prepare(lo, hi int, hints *merkle.Hints) {
-	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) { prefetch.Value(t) })
-	b.eachHinted(lo, hi, func(sw ident.Switch, t *task) {
-		if b.plan.PrefetchSwitch(sw); t.entry != nil {
+// warmTasks fetches what some groups' tasks refer to.
+func (b *writeSet) warmTasks(lo, hi int) {
+	b.eachHinted(lo, hi, func(_ int, t *task) { prefetch.Value(t) })
+	b.eachHinted(lo, hi, func(i int, t *task) {
+		if b.plan.PrefetchSwitch(b.groups[i].sw); t.entry != nil {
 			t.entry.Prefetch()
 		}
 		prefetch.First(b.statements[t.statement:])
 	})
-	b.eachHinted(lo, hi, func(_ ident.Switch, t *task) {
+	b.eachHinted(lo, hi, func(_ int, t *task) {
 		if t.entry != nil {
 			prefetch.All(t.entry.Body[:min(len(t.entry.Body), hintedBytes)])
 		} else {
 			prefetch.Text(b.statements[t.statement].port.Name)
 		}
 	})
-	if b.wantsWires {
-		b.findWires(lo, hi)
-	}
+}
+
+// warmPaths fetches the paths of the keys that a run's tasks will write.
+func (b *writeSet) warmPaths(run *merkle.Run) {
 	var key [keyRoom]byte
-	streamed := ^ident.Switch(0)
-	b.eachHinted(lo, hi, func(sw ident.Switch, t *task) {
+	streamed := -1
+	b.eachHinted(run.Lo, run.Hi, func(g int, t *task) {
+		sw := b.groups[g].sw
 		if t.entry == nil || len(t.entry.Report.Statements) > 0 {
-			hints.Add(fact.AppendPortKey(key[:0], sw, b.statements[t.statement].port.Name))
+			run.Hint(g, fact.AppendPortKey(key[:0], sw, b.statements[t.statement].port.Name))
 		}
 		if t.entry == nil {
 			return
 		}
-		if sw != streamed {
-			streamed = sw
-			hints.Add(fact.AppendStreamKey(key[:0], sw))
+		if g != streamed {
+			streamed = g
+			run.Hint(g, fact.AppendStreamKey(key[:0], sw))
 		}
 		for i, o := range t.entry.Report.FlowChanges() {
-			if !hints.Add(appendChangedKey(key[:0], sw, o)) || i+1 >= hintedFlows {
+			if !run.Hint(g, appendChangedKey(key[:0], sw, o)) || i+1 >= hintedFlows {
 				break
 			}
 		}
 	})
+	run.Fetch()
+}
+
+// warmLinks fetches what settling some statements will read.
+func (ed *Editor) warmLinks(statements []statement) {
+	prefetch.All(statements)
+	for i := range statements {
+		s := &statements[i]
+		if s.stored && s.wire.planned {
+			ed.costs.Prefetch(s.wire.id)
+		}
+		if s.port.SaysUp() {
+			prefetch.Value(ed.plan.Switch(s.port.Switch))
+		}
+		if s.paired && s.wire.planned {
+			ed.plan.PrefetchLink(s.wire.id)
+		}
+	}
 }
 
 // appendChangedKey appends the key of the flow that an observation sets or deletes, or else the prefix of all.

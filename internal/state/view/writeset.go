@@ -4,9 +4,11 @@ import (
 	"iter"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/sha16"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -74,6 +76,10 @@ type group struct {
 	sw     ident.Switch
 	prefix [fact.SwitchPrefixSize]byte
 	order  []uint64
+	// stream has taken in the switch's reports once the group is prepared, all but their flows.
+	stream fact.Stream
+	// reports counts its own.
+	reports int
 }
 
 func (b *writeSet) addTask(sw ident.Switch, t task) {
@@ -89,7 +95,7 @@ func (b *writeSet) sort() {
 		for n < len(rest) && rest[n]>>32 == rest[0]>>32 {
 			n++
 		}
-		b.groups, rest = append(b.groups, group{sw, fact.SwitchPrefix(sw), rest[:n]}), rest[n:]
+		b.groups, rest = append(b.groups, group{sw: sw, prefix: fact.SwitchPrefix(sw), order: rest[:n]}), rest[n:]
 	}
 }
 
@@ -127,10 +133,72 @@ func (b *writeSet) Len() int { return len(b.groups) }
 
 func (b *writeSet) Prefix(i int) []byte { return b.groups[i].prefix[:] }
 
+// Prepare does what is quicker for many switches at once than for each in turn.
+func (b *writeSet) Prepare(run *merkle.Run) {
+	b.warmTasks(run.Lo, run.Hi)
+	if b.wantsWires {
+		b.findWires(run.Lo, run.Hi)
+	}
+	b.warmPaths(run)
+	b.advanceStreams(run)
+}
+
+var hashers = sync.Pool{New: func() any { return sha16.New() }}
+
+// advanceStreams reads the streams of a run's reporters, and takes their reports into them. The switches' first
+// reports are hashed together. A later one needs the hash of the one before.
+func (b *writeSet) advanceStreams(run *merkle.Run) {
+	h := hashers.Get().(*sha16.Hasher)
+	defer hashers.Put(h)
+	for i := run.Lo; i < run.Hi; i++ {
+		g := &b.groups[i]
+		for t := range b.reportsOf(g) {
+			if g.reports++; g.reports == 1 {
+				g.stream = streamIn(run.Tree(i), g.sw)
+				advance(h, &g.stream, t)
+			}
+		}
+	}
+	h.Flush()
+	for i := run.Lo; i < run.Hi; i++ {
+		if g, first := &b.groups[i], true; g.reports > 1 {
+			for t := range b.reportsOf(g) {
+				if !first {
+					advance(h, &g.stream, t)
+					h.Flush()
+				}
+				first = false
+			}
+		}
+	}
+}
+
+// reportsOf yields the tasks of a group that are its switch's own reports.
+func (b *writeSet) reportsOf(g *group) iter.Seq[*task] {
+	return func(yield func(*task) bool) {
+		for _, o := range g.order {
+			if t := &b.tasks[uint32(o)]; t.entry != nil && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+// advance takes a report into its stream, whose hash is set by h's next Flush.
+func advance(h *sha16.Hasher, stream *fact.Stream, t *task) {
+	r := t.entry.Report
+	if r.Seq == 0 {
+		stream.Generation, stream.Hash = r.Generation, ident.Hash{}
+		copy(stream.Nonce[:], r.Nonce)
+	}
+	stream.Position, stream.Time = r.Position, t.time
+	evidence.ExtendChain(h, &stream.Hash, &t.entry.Digest)
+}
+
 // Edit writes one switch's tasks.
 func (b *writeSet) Edit(i int, batch *merkle.Batch) {
 	g := &b.groups[i]
-	w := writer{writeSet: b, batch: batch, sw: g.sw}
+	w := writer{writeSet: b, batch: batch, sw: g.sw, stream: &g.stream}
 	for _, o := range g.order {
 		if t := &b.tasks[uint32(o)]; t.entry != nil {
 			w.report(t)
@@ -138,7 +206,7 @@ func (b *writeSet) Edit(i int, batch *merkle.Batch) {
 			w.restate(&b.statements[t.statement])
 		}
 	}
-	if w.reported {
+	if g.reports > 0 {
 		batch.Put(fact.AppendStreamKey(w.key[:0], w.sw), w.stream.Append(w.value[:0]))
 	}
 }
@@ -159,7 +227,7 @@ func (b *writeSet) ownStatements(t *task) iter.Seq[*statement] {
 // findWires looks up the planned links at the ports that some groups speak of.
 func (b *writeSet) findWires(lo, hi int) {
 	var (
-		searches [32]plan.LinkSearch
+		searches [64]plan.LinkSearch
 		asking   [len(searches)]*statement
 		n        int
 	)
@@ -204,30 +272,19 @@ func (b *writeSet) superseded(list []int) []int {
 // writer edits the records of one switch.
 type writer struct {
 	*writeSet
-	batch *merkle.Batch
-	sw    ident.Switch
-	// stream has been read once reported is set.
-	stream   fact.Stream
-	reported bool
+	batch  *merkle.Batch
+	sw     ident.Switch
+	stream *fact.Stream
 	// Scratch, large enough for all but unusual flows.
 	key   [keyRoom]byte
 	value [2 * keyRoom]byte
 }
 
 func (w *writer) report(t *task) {
-	r, stream := t.entry.Report, &w.stream
-	if !w.reported {
-		w.stream, w.reported = streamIn(w.batch.Uncommitted(), w.sw), true
-	}
-	if r.Seq == 0 {
-		stream.Generation, stream.Hash = r.Generation, ident.Hash{}
-		copy(stream.Nonce[:], r.Nonce)
-	}
-	stream.Position, stream.Hash, stream.Time = r.Position, evidence.Chain(stream.Hash, t.entry.Digest), t.time
 	for s := range w.ownStatements(t) {
 		w.restate(s)
 	}
-	for i, o := range r.FlowChanges() {
+	for i, o := range t.entry.Report.FlowChanges() {
 		if !w.changeFlows(o) && t.entry == w.last {
 			w.fullFlows = append(w.fullFlows, i)
 		}
@@ -239,10 +296,12 @@ func (w *writer) restate(s *statement) {
 	if s.void {
 		return
 	}
-	s.old = portIn(w.batch.Uncommitted(), w.sw, s.port.Name)
+	key := fact.AppendPortKey(w.key[:0], w.sw, s.port.Name)
+	old, _ := w.batch.GetInto(w.value[:0], key)
+	s.old = must(fact.DecodePortOf(w.sw, s.port.Name, old))
 	s.stored = s.port.Compare(s.old.Counter) > 0 && (s.old.Counter != fact.Counter{} || w.hasRoomFor(s.port.Name))
 	if s.stored {
-		w.batch.Put(fact.AppendPortKey(w.key[:0], w.sw, s.port.Name), s.port.Append(w.value[:0]))
+		w.batch.Put(key, s.port.Append(w.value[:0]))
 	}
 }
 
