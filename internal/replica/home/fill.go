@@ -21,8 +21,11 @@ func (h *Home) next(sw ident.Switch) *item {
 	if len(s.items) == 0 {
 		return nil
 	}
-	var out evidence.Work
-	for i, at := 0, h.view.Position(sw); i < len(s.items) && out < laneShare; i++ {
+	out, share := evidence.Work(0), laneShare
+	if h.tables-s.tables >= bootShare {
+		share = bootShare
+	}
+	for i, at := 0, h.view.Position(sw); i < len(s.items) && out < share; i++ {
 		switch it := &s.items[i]; {
 		case !it.Report.Follows(at):
 		case it.stage == sent:
