@@ -544,6 +544,7 @@ type HomeMessage struct {
 	//	*HomeMessage_Decision
 	//	*HomeMessage_Crowded
 	//	*HomeMessage_Silent
+	//	*HomeMessage_Hold
 	Kind          isHomeMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -649,6 +650,15 @@ func (x *HomeMessage) GetSilent() *SilentPeers {
 	return nil
 }
 
+func (x *HomeMessage) GetHold() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*HomeMessage_Hold); ok {
+			return x.Hold
+		}
+	}
+	return false
+}
+
 type isHomeMessage_Kind interface {
 	isHomeMessage_Kind()
 }
@@ -686,6 +696,13 @@ type HomeMessage_Silent struct {
 	Silent *SilentPeers `protobuf:"bytes,7,opt,name=silent,proto3,oneof"`
 }
 
+type HomeMessage_Hold struct {
+	// Whether the switch should keep its changes unsigned, unless a link has gone
+	// down, because the home has a queue. Sent when it changes; at first it is
+	// false. It counts only from the favourite, while the cluster is crowded.
+	Hold bool `protobuf:"varint,8,opt,name=hold,proto3,oneof"`
+}
+
 func (*HomeMessage_Record) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Refusal) isHomeMessage_Kind() {}
@@ -699,6 +716,8 @@ func (*HomeMessage_Decision) isHomeMessage_Kind() {}
 func (*HomeMessage_Crowded) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Silent) isHomeMessage_Kind() {}
+
+func (*HomeMessage_Hold) isHomeMessage_Kind() {}
 
 // SilentPeers asks for a copy of every report that goes to one of these
 // controllers, which the home does not hear from. It lists at most f, and is
@@ -1312,7 +1331,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xd1\x02\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xe7\x02\n" +
 	"\vHomeMessage\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.cairn.v1.SwitchRecordH\x00R\x06record\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.cairn.v1.ReportRefusalH\x00R\arefusal\x12\x18\n" +
@@ -1320,7 +1339,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\fepoch_change\x18\x04 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\vepochChange\x120\n" +
 	"\bdecision\x18\x05 \x01(\v2\x12.cairn.v1.DecisionH\x00R\bdecision\x12\x1a\n" +
 	"\acrowded\x18\x06 \x01(\bH\x00R\acrowded\x12/\n" +
-	"\x06silent\x18\a \x01(\v2\x15.cairn.v1.SilentPeersH\x00R\x06silentB\x06\n" +
+	"\x06silent\x18\a \x01(\v2\x15.cairn.v1.SilentPeersH\x00R\x06silent\x12\x14\n" +
+	"\x04hold\x18\b \x01(\bH\x00R\x04holdB\x06\n" +
 	"\x04kind\"'\n" +
 	"\vSilentPeers\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\"\x8b\x01\n" +
@@ -1449,6 +1469,7 @@ func file_cairn_v1_switch_proto_init() {
 		(*HomeMessage_Decision)(nil),
 		(*HomeMessage_Crowded)(nil),
 		(*HomeMessage_Silent)(nil),
+		(*HomeMessage_Hold)(nil),
 	}
 	file_cairn_v1_switch_proto_msgTypes[10].OneofWrappers = []any{
 		(*LinkFrame_Offer)(nil),

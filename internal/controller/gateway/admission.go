@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
@@ -94,12 +95,14 @@ func (a *admission) expire(now time.Time) {
 	}
 }
 
-// load is what the handshakes compete with.
+// load is how much the gate has to do.
 type load struct {
 	// delay is the longest wait at the gate.
 	delay time.Duration
 	// busy says that the controller has a burst's worth of reports uncommitted, or no quorum yet.
 	busy bool
+	// spare is the room that is left for small reports.
+	spare evidence.Work
 }
 
 // next returns the caller whose handshake may begin now. If there is none, more says whether any waits.

@@ -20,14 +20,17 @@ type congestionWindow struct {
 	// quickest is of the interval that began at since, or 0 if nothing has committed in it.
 	quickest time.Duration
 	since    time.Time
-	surge    bool
+	// done is the work that has committed in it, and rate that of the interval before, a second.
+	done  evidence.Work
+	rate  float64
+	surge bool
 }
 
 func (w *congestionWindow) size() evidence.Work { return classRoom - w.closed }
 
 // took notes the time from a report's admission until its commit.
-func (w *congestionWindow) took(d time.Duration) {
-	if w.quickest == 0 || d < w.quickest {
+func (w *congestionWindow) took(d time.Duration, work evidence.Work) {
+	if w.done += work; w.quickest == 0 || d < w.quickest {
 		w.quickest = d
 	}
 }
@@ -39,13 +42,15 @@ func (w *congestionWindow) adjust(now time.Time, used evidence.Work, promise tim
 	if now.Sub(w.since) < target {
 		return
 	}
-	size := min(w.size()*9/8, classRoom)
+	size, rate := min(w.size()*9/8, classRoom), float64(w.done)/now.Sub(w.since).Seconds()
 	switch {
 	case w.quickest <= target:
 	case w.surge:
-		size = max(min(w.size(), used)*7/8, leastRoom)
+		// What commits in a little over the target is all that need be in. One slow interval may be a stall.
+		enough := evidence.Work(max(rate, w.rate) * target.Seconds() * 5 / 4)
+		size = max(min(min(w.size(), used)*7/8, enough), leastRoom)
 	case used > w.size()/2:
 		size = max(w.size()*3/4, leastRoom)
 	}
-	w.closed, w.quickest, w.since = classRoom-size, 0, now
+	w.closed, w.quickest, w.since, w.done, w.rate = classRoom-size, 0, now, 0, rate
 }

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// classRoom is the most uncommitted work that each of the gate's two classes lets in. Together they fill
-	// the room that a controller keeps for its own switches, so that it seldom has to refuse.
-	classRoom = 4 * evidence.MaxBlockWork
+	// classRoom is the most uncommitted work that the gate lets in of small reports, which is half of the room that a
+	// controller keeps for its own switches. slowRoom is that of large ones. They fit in the controller's lane
+	// with room to spare, so that they queue here, where a long table keeps its turn and small reports pass.
+	classRoom, slowRoom = 4 * evidence.MaxBlockWork, 3 * evidence.MaxBlockWork / 2
 	// expressWork is the most work of a small report: a few changes, not a table.
 	expressWork evidence.Work = 128
 	// tableWork is the least work of a report that is full of flows.
@@ -23,8 +24,10 @@ const (
 	switchRoom = classRoom / 4
 	// maxHeld bounds the small reports that wait, of all switches together.
 	maxHeld = 1 << 16
-	// One turn in otherTurn goes to a less pressing small report, so that none starves.
-	otherTurn = 8
+	// copyRoom is how full the express class may be for a copy to go in. A whole burst takes less.
+	copyRoom = classRoom / 2
+	// rankRoom is what each rank may have in however full the class is, so that none starves.
+	rankRoom = classRoom / 64
 	// ticketLife is how long a report is charged for if it neither commits nor is refused.
 	ticketLife = 2 * time.Second
 	// staleGrace and smallGrace are how long large and small reports keep their places while the controller is stale. A loaded
@@ -42,11 +45,12 @@ const (
 type gate struct {
 	mu sync.Mutex
 	// express and slow are the work that is in each class, and room what the express class may now take.
-	express, slow evidence.Work
-	room          congestionWindow
+	express [ranks]evidence.Work
+	slow    evidence.Work
+	room    congestionWindow
 	// queues lists the switches that hold small reports. An entry may be left over from an earlier wait.
-	queues      [ranks][]place
-	turns, held int
+	queues [ranks][]place
+	held   int
 	// large and tables hold the large reports that wait, and take turns. A table's reports follow each other, so
 	// one that went to the back of the crowd with each would still have nearly all to send when the crowd has gone.
 	large, tables []*applicant
@@ -76,6 +80,8 @@ type ticket struct {
 	work  evidence.Work
 	since time.Time
 	copy  bool
+	// rank is that in which a small report went in.
+	rank rank
 }
 
 // heldReport is a small report, and the session that it came by.
@@ -84,6 +90,10 @@ type heldReport struct {
 	work    evidence.Work
 	session *session
 	copy    bool
+}
+
+func (r heldReport) ticket(now time.Time, in rank) ticket {
+	return ticket{r.entry.Report.Position, r.work, now, r.copy, in}
 }
 
 // rank orders small reports, the most pressing first.
@@ -130,15 +140,6 @@ func (a *applicant) wait(ctx context.Context) bool {
 	}
 }
 
-// verdict is what becomes of a small report.
-type verdict uint8
-
-const (
-	admitted verdict = iota
-	held
-	noRoom
-)
-
 func (g *gate) account(sw ident.Switch) *account {
 	if short := int(sw) + 1 - len(g.accounts); short > 0 {
 		g.accounts = append(g.accounts, make([]account, short)...)
@@ -150,28 +151,54 @@ func (a *account) has(at evidence.Position) bool {
 	return slices.ContainsFunc(a.tickets, func(t ticket) bool { return t.at == at })
 }
 
-// offer lets a small report in, or else holds it until committed or sweep gives it back.
-func (g *gate) offer(now time.Time, r heldReport) verdict {
+// offer appends the small reports that may now be submitted, and holds this one if it is not among them, until
+// committed or sweep gives it back. It returns false if there is no room even for that.
+func (g *gate) offer(in []heldReport, now time.Time, r heldReport) ([]heldReport, bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	report := r.entry.Report
+	report, rank := r.entry.Report, r.rank()
 	a := g.account(report.Switch)
 	switch {
 	case a.has(report.Position):
-		return admitted
-	case g.held == 0 && g.express < g.room.size():
-		g.issue(report.Switch, ticket{report.Position, r.work, now, r.copy})
-		return admitted
+		return append(in, r), true
 	case slices.ContainsFunc(a.held, func(o heldReport) bool { return o.entry.Report.Position == report.Position }):
-		return held
+		return in, true
+	case !g.waitsIn(rank) && g.hasRoom(rank):
+		in = g.letIn(in, now, a, rank, evidence.Position{})
+		g.issue(report.Switch, r.ticket(now, rank))
+		return append(in, r), true
 	case len(a.held) == evidence.Window || g.held == maxHeld:
-		return noRoom
+		return in, false
 	case len(a.held) == 0:
 		a.waits, a.rank = a.waits+1, ranks
 	}
 	a.held, g.held = append(a.held, r), g.held+1
 	g.promote(now, a, r)
-	return held
+	return in, true
+}
+
+// inExpress is the work of all the small reports that are in.
+func (g *gate) inExpress() evidence.Work {
+	return g.express[linkDown] + g.express[other] + g.express[copied]
+}
+
+// hasRoom reports whether a small report may go in. Link-downs do not wait for the congestion window, which
+// they fill like any other report. So the others get what the cluster can commit beside them.
+func (g *gate) hasRoom(r rank) bool {
+	room := [ranks]evidence.Work{linkDown: classRoom, other: g.room.size(), copied: min(g.room.size(), copyRoom)}
+	return g.inExpress() < room[r] || g.express[r] < rankRoom
+}
+
+// letIn appends a switch's held reports. One that has committed through another home is never passed on here.
+func (g *gate) letIn(in []heldReport, now time.Time, a *account, rank rank, saved evidence.Position) []heldReport {
+	for _, r := range a.held {
+		if r.entry.Report.Compare(saved) > 0 {
+			g.issue(r.entry.Report.Switch, r.ticket(now, rank))
+			in = append(in, r)
+		}
+	}
+	g.release(a)
+	return in
 }
 
 // promote gives a switch's held reports the rank of a later one, which can commit only after them.
@@ -194,7 +221,7 @@ func (g *gate) apply(sw ident.Switch, t ticket) *applicant {
 	defer g.mu.Unlock()
 	switch {
 	case g.account(sw).has(t.at):
-	case len(g.large)+len(g.tables) == 0 && g.slow < classRoom:
+	case len(g.large)+len(g.tables) == 0 && g.slow < slowRoom:
 		g.issue(sw, t)
 	default:
 		a, queue := &applicant{sw, t, make(chan struct{})}, &g.large
@@ -219,7 +246,7 @@ func (g *gate) nextLarge() (a *applicant) {
 
 func (g *gate) classOf(t ticket) *evidence.Work {
 	if t.work <= expressWork {
-		return &g.express
+		return &g.express[t.rank]
 	}
 	return &g.slow
 }
@@ -265,66 +292,41 @@ func (g *gate) committed(now time.Time, position func(ident.Switch) evidence.Pos
 			done := t.at.Compare(saved) <= 0
 			// A copy may commit through another home at once, which says nothing of the queue behind this gate.
 			if done && t.work <= expressWork && !t.copy {
-				g.room.took(now.Sub(t.since))
+				g.room.took(now.Sub(t.since), t.work)
 			}
 			return done
 		})
 	}
-	for g.held > 0 && g.express < g.room.size() {
-		sw := g.nextSmall()
-		a, saved := &g.accounts[sw], position(sw)
-		for _, r := range a.held {
-			// A report that has committed through another home is never passed on here.
-			if at := r.entry.Report.Position; at.Compare(saved) > 0 {
-				g.issue(sw, ticket{at, r.work, now, r.copy})
-				in = append(in, r)
-			}
+	for rank := range ranks {
+		for g.waitsIn(rank) && g.hasRoom(rank) {
+			sw := g.queues[rank][0].sw
+			in = g.letIn(in, now, &g.accounts[sw], rank, position(sw))
 		}
-		g.release(a)
 	}
-	for len(g.large)+len(g.tables) > 0 && g.slow < classRoom {
+	for len(g.large)+len(g.tables) > 0 && g.slow < slowRoom {
 		a := g.nextLarge()
 		if a.at.Compare(position(a.sw)) > 0 {
-			g.issue(a.sw, ticket{a.at, a.work, now, a.copy})
+			g.issue(a.sw, ticket{at: a.at, work: a.work, since: now})
 		}
 		close(a.turn)
 	}
 	return in
 }
 
-// nextSmall returns the switch whose turn it is. Some switch must hold a report.
-func (g *gate) nextSmall() ident.Switch {
-	first := linkDown
-	switch g.turns++; g.turns % (2 * otherTurn) {
-	case 0:
-		first = copied
-	case otherTurn / 2, otherTurn * 3 / 2:
-		first = other
-	}
-	for _, rank := range [...]rank{first, linkDown, other, copied} {
-		if g.queues[rank] = g.skipSpent(g.queues[rank]); len(g.queues[rank]) > 0 {
-			return g.queues[rank][0].sw
+// waitsIn reports whether any switch waits in a rank. The first in its queue then does.
+func (g *gate) waitsIn(r rank) bool {
+	for queue := &g.queues[r]; len(*queue) > 0; *queue = (*queue)[1:] {
+		if a := &g.accounts[(*queue)[0].sw]; a.waits == (*queue)[0].wait && len(a.held) > 0 && a.rank == r {
+			return true
 		}
 	}
-	panic("gateway: a held report has no place in a queue")
-}
-
-func (g *gate) skipSpent(queue []place) []place {
-	for len(queue) > 0 {
-		if a := &g.accounts[queue[0].sw]; a.waits == queue[0].wait && len(a.held) > 0 {
-			break
-		}
-		queue = queue[1:]
-	}
-	return queue
+	return false
 }
 
 func (g *gate) release(a *account) {
 	g.held -= len(a.held)
 	clear(a.held)
-	if a.held = a.held[:0]; g.held == 0 {
-		g.queues = [ranks][]place{}
-	}
+	a.held = a.held[:0]
 }
 
 func (g *gate) setSurge(on bool) {
@@ -343,7 +345,7 @@ func (g *gate) leave(sw ident.Switch, at evidence.Position) {
 func (g *gate) load(now time.Time) (l load) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.queues[other] = g.skipSpent(g.queues[other]); len(g.queues[other]) > 0 {
+	if g.waitsIn(other) {
 		l.delay = now.Sub(g.queues[other][0].since)
 	}
 	for _, queue := range [...][]*applicant{g.large, g.tables} {
@@ -351,7 +353,8 @@ func (g *gate) load(now time.Time) (l load) {
 			l.delay = max(l.delay, now.Sub(queue[0].since))
 		}
 	}
-	l.busy = g.express+g.slow >= classRoom/4 || now.Sub(g.freshAt) > 2*sweepEvery
+	l.spare = max(g.room.size()-g.inExpress(), 0)
+	l.busy = g.inExpress()+g.slow >= classRoom/4 || now.Sub(g.freshAt) > 2*sweepEvery
 	return l
 }
 
@@ -366,14 +369,16 @@ func (g *gate) sweep(now time.Time, fresh bool, promise time.Duration) (refused 
 		a.charged = len(a.tickets) > 0
 		return !a.charged
 	})
-	if g.room.adjust(now, g.express, promise); fresh {
+	if g.room.adjust(now, g.inExpress(), promise); fresh {
 		g.freshAt = now
 		return nil
 	}
-	for g.held > 0 && now.Sub(g.freshAt) >= smallGrace {
-		a := &g.accounts[g.nextSmall()]
-		refused = append(refused, a.held...)
-		g.release(a)
+	for rank := range ranks {
+		for now.Sub(g.freshAt) >= smallGrace && g.waitsIn(rank) {
+			a := &g.accounts[g.queues[rank][0].sw]
+			refused = append(refused, a.held...)
+			g.release(a)
+		}
 	}
 	for len(g.large)+len(g.tables) > 0 && now.Sub(g.freshAt) >= staleGrace {
 		close(g.nextLarge().turn)

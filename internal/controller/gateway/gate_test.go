@@ -29,7 +29,7 @@ func small(sw ident.Switch, seq uint64, linkDown bool) heldReport {
 func fullGate(t *testing.T) (g *gate, queued []*applicant) {
 	g = new(gate)
 	for sw := range ident.Switch(11) {
-		if a := g.apply(sw, ticket{first, classRoom / 8, start, false}); a != nil {
+		if a := g.apply(sw, ticket{at: first, work: slowRoom / 8, since: start}); a != nil {
 			queued = append(queued, a)
 		}
 	}
@@ -39,11 +39,21 @@ func fullGate(t *testing.T) (g *gate, queued []*applicant) {
 	return g, queued
 }
 
-// fillExpress lets in one small report from each of the switches from 1000 on, until there is no room.
+// fillExpress lets in one small report from each of the switches from 1000 on, until there is no room
+// in any rank.
 func fillExpress(g *gate) {
+	const own = ident.Switch(rankRoom / expressWork)
 	for sw := range ident.Switch(classRoom / expressWork) {
-		g.offer(start, small(1000+sw, 0, false))
+		r := small(1000+sw, 0, sw/own == 2)
+		r.copy = sw/own == 3
+		offer(g, start, r)
 	}
+}
+
+// offer returns the reports that go in.
+func offer(g *gate, now time.Time, r heldReport) []heldReport {
+	in, _ := g.offer(nil, now, r)
+	return in
 }
 
 func called(queued []*applicant) (n int) {
@@ -74,7 +84,7 @@ func commit(g *gate, switches ...ident.Switch) (in []ident.Switch) {
 
 func TestGateLetsReportsInAsOthersCommit(t *testing.T) {
 	g, queued := fullGate(t)
-	if g.offer(start, small(20, 0, false)) != admitted || g.apply(0, ticket{first, classRoom / 8, start, false}) != nil {
+	if offer(g, start, small(20, 0, false)) == nil || g.apply(0, ticket{at: first, work: slowRoom / 8, since: start}) != nil {
 		t.Error("a small report, or a copy of one that is in, has to queue")
 	}
 	// Switch 8's report has committed through another home, and needs no room.
@@ -89,8 +99,9 @@ func TestGateIsNotHeldShutByReportsThatNeverCommit(t *testing.T) {
 	if commit(g); called(queued) != 3 {
 		t.Errorf("%d were called", called(queued))
 	}
+	g = new(gate)
 	for seq := range uint64(1000) {
-		if g.apply(0, ticket{evidence.Position{Boot: 9, Seq: seq}, classRoom / 32, start, false}) != nil || g.offer(start, small(1, seq, true)) != admitted {
+		if g.apply(0, ticket{at: evidence.Position{Boot: 9, Seq: seq}, work: classRoom / 32, since: start}) != nil || offer(g, start, small(1, seq, true)) == nil {
 			t.Fatal("one switch has filled a class")
 		}
 	}
@@ -99,7 +110,7 @@ func TestGateIsNotHeldShutByReportsThatNeverCommit(t *testing.T) {
 func TestGateHoldsReportsThroughAMomentOfStalenessButNotForLong(t *testing.T) {
 	g, large := fullGate(t)
 	fillExpress(g)
-	g.offer(start, small(20, 0, false))
+	offer(g, start, small(20, 0, false))
 	g.sweep(start, true, promise)
 	if refused := append(g.sweep(start.Add(sweepEvery), false, promise), g.sweep(start.Add(smallGrace/2), false, promise)...); refused != nil {
 		t.Error("a small report is let go at once")
@@ -116,7 +127,7 @@ func TestALinkDownOvertakesFlowsAndTakesItsSwitchsEarlierReportsAlong(t *testing
 	g := new(gate)
 	fillExpress(g)
 	for _, r := range []heldReport{small(1, 0, false), small(2, 0, false), small(2, 0, false), small(3, 0, false), small(4, 0, false), small(3, 1, true)} {
-		if g.offer(start, r) != held {
+		if offer(g, start, r) != nil {
 			t.Fatal("a report does not wait")
 		}
 	}
@@ -133,11 +144,11 @@ func TestCopiesWaitBehindOtherReportsButDoNotStarve(t *testing.T) {
 	for sw := range ident.Switch(64) {
 		r := small(sw, 0, sw < 32)
 		r.copy = sw < 32
-		if g.offer(start, r); sw < 32 {
-			freed = append(freed, 1000+sw)
+		if offer(g, start, r); sw < 32 {
+			freed = append(freed, 1062+sw) // Two of these are copies.
 		}
 	}
-	if in := commit(g, freed...); len(in) != 32 || len(slices.DeleteFunc(slices.Clone(in), func(sw ident.Switch) bool { return sw >= 32 })) != 2 {
+	if in := commit(g, freed...); len(in) != 34 || len(slices.DeleteFunc(slices.Clone(in), func(sw ident.Switch) bool { return sw >= 32 })) != 2 {
 		t.Errorf("let in: %v", in)
 	}
 }
@@ -159,7 +170,7 @@ func TestInALastingOverloadLinkDownsAreQuickAndTheLogStaysFull(t *testing.T) {
 			if sw := random.IntN(switches); signed[sw] == saved[sw] { // A late switch merges its changes.
 				signed[sw]++
 				r := small(ident.Switch(sw), signed[sw], random.IntN(4) == 0)
-				if sent[r.entry] = tick; g.offer(now, r) == admitted {
+				if sent[r.entry] = tick; offer(g, now, r) != nil {
 					log = append(log, flight{r, tick + pipeline})
 				}
 			}
@@ -196,17 +207,31 @@ func standingQueue(g *gate, work evidence.Work) evidence.Work {
 		for sw := i * perSweep; sw < (i+1)*perSweep; sw++ {
 			r := small(sw, 0, false)
 			r.work = work
-			if g.offer(now, r); i >= sweepsLate {
+			if offer(g, now, r); i >= sweepsLate {
 				done = append(done, sw-sweepsLate*perSweep)
 			}
 		}
 		spare := small(done[0], 0, false)
 		spare.copy = true
-		g.offer(now, spare)
+		offer(g, now, spare)
 		g.committed(now.Add(time.Millisecond), saved, done)
 		g.sweep(now.Add(time.Millisecond), true, promise)
 	}
 	return g.room.size()
+}
+
+func TestLinkDownsPassAClosedWindowAndCopiesWaitForAHalfEmptyClass(t *testing.T) {
+	for rank, want := range [ranks]evidence.Work{linkDown: classRoom, other: classRoom * 3 / 4, copied: copyRoom} {
+		g := &gate{room: congestionWindow{closed: classRoom / 4}}
+		for sw := range ident.Switch(2000) {
+			r := small(sw, 0, rank == int(linkDown))
+			r.copy = rank == int(copied)
+			offer(g, start, r)
+		}
+		if g.inExpress() != want {
+			t.Errorf("rank %d has %d in, not %d", rank, g.inExpress(), want)
+		}
+	}
 }
 
 func TestCopiesDoNotHideAStandingQueue(t *testing.T) {
@@ -229,21 +254,21 @@ func TestALinkDownInALargeReportTakesItsSwitchsEarlierReportsAlong(t *testing.T)
 	g := new(gate)
 	fillExpress(g)
 	for sw := range ident.Switch(10) {
-		g.offer(start, small(sw, 0, false))
+		offer(g, start, small(sw, 0, false))
 	}
 	g.overtaken(start, small(7, 1, true))
-	if next := g.nextSmall(); next != 7 {
-		t.Errorf("switch %d goes first", next)
+	if in := commit(g, 1000); !slices.Equal(in, []ident.Switch{7}) {
+		t.Errorf("let in: %v", in)
 	}
 }
 
 func TestALongTableDoesNotGoToTheBackOfTheCrowdWithEachReport(t *testing.T) {
 	g := new(gate)
 	for sw := range ident.Switch(1000) {
-		g.apply(10+sw, ticket{first, tableWork / 2, start, false})
+		g.apply(10+sw, ticket{at: first, work: tableWork / 2, since: start})
 	}
 	for sw := range ident.Switch(3) {
-		g.apply(sw, ticket{first, tableWork, start, false})
+		g.apply(sw, ticket{at: first, work: tableWork, since: start})
 	}
 	for turn := range ident.Switch(8) {
 		if a := g.nextLarge(); (a.sw < 10) != (turn%2 == 0 && turn < 6) {

@@ -83,6 +83,7 @@ type Gateway struct {
 	// crowd sets crowded, and unwarned sessions have yet to hear of its last change.
 	crowd    crowd
 	unwarned round
+	line     holdLine
 }
 
 // round is sessions that wait for their turn, at a limited rate.
@@ -141,7 +142,7 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 	for _, r := range g.gate.committed(now, v.View.Position, own) {
 		r.session.submit(r.entry)
 	}
-	delay := g.gate.load(now).delay
+	load := g.gate.load(now)
 	promise, _ := v.View.Plan().Promise()
 	fresh, _ := g.config.Ring.Fresh()
 	g.mu.Lock()
@@ -149,8 +150,13 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 	if switches == nil {
 		g.each((*session).streamMoved)
 	}
+	g.line.call(load.spare)
+	hold := g.crowded.Load() && g.line.stands(load.spare)
 	for _, sw := range own {
 		for _, s := range g.sessionsOf(sw) {
+			if hold {
+				g.line.join(s)
+			}
 			s.streamMoved()
 		}
 	}
@@ -165,7 +171,7 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 		g.news = news
 		g.untold.begin(g)
 	}
-	if crowded := g.crowd.crowded(now, delay, promise); g.crowded.Swap(crowded) != crowded {
+	if crowded := g.crowd.crowded(now, load.delay, promise); g.crowded.Swap(crowded) != crowded {
 		g.unwarned.begin(g)
 	}
 	g.untold.advance(now, (*session).tell)

@@ -46,7 +46,7 @@ func (s *session) report(raw []byte, isCopy bool) (evidence.Work, error) {
 		return size / 256, nil
 	}
 	work, now := evidence.SignatureWork+size/bytesPerWork, time.Now()
-	if work > expressWork && !s.awaitTurn(ticket{at, work, now, isCopy}) {
+	if work > expressWork && !s.awaitTurn(ticket{at: at, work: work, since: now}) {
 		return size / 256, nil
 	}
 
@@ -64,18 +64,18 @@ func (s *session) report(raw []byte, isCopy bool) (evidence.Work, error) {
 			return e.Work(), nil
 		}
 	}
-	verdict := admitted
-	if r := (heldReport{e, work, s, isCopy}); work <= expressWork {
-		verdict = g.gate.offer(now, r)
-	} else {
+	r := heldReport{e, work, s, isCopy}
+	if work > expressWork {
 		g.gate.overtaken(now, r)
-	}
-	switch verdict {
-	case admitted:
 		s.submit(e)
-	case noRoom:
+		return e.Work(), nil
+	}
+	in, taken := g.gate.offer(make([]heldReport, 0, 2), now, r)
+	if !taken {
 		s.refuse(at, ErrBusy)
-	case held:
+	}
+	for _, r := range in {
+		r.session.submit(r.entry)
 	}
 	return e.Work(), nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,8 +42,11 @@ type session struct {
 	pollLoop *pollLoop
 	// pollID is guarded by the poll loop.
 	pollID uint64
-	// listed is guarded by the gateway.
-	listed  bool
+	// listed and holdTicket are guarded by the gateway.
+	listed     bool
+	holdTicket uint32
+	// hold says that the session is in the holdLine.
+	hold    atomic.Bool
 	sw      ident.Switch
 	name    string
 	key     transport.Key
@@ -68,11 +72,11 @@ type session struct {
 	writing, again bool
 
 	// These belong to the writer. The hello sets them before there is one.
-	epoch    uint64
-	welcomed bool
-	told     news
-	crowded  bool
-	fences   bool
+	epoch               uint64
+	welcomed            bool
+	told                news
+	crowded, toldToHold bool
+	fences              bool
 	// plan is the one that the switch's news of its links is up to date with.
 	plan *plan.Plan
 }

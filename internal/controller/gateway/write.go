@@ -99,7 +99,7 @@ func (s *session) appendOwed(b []byte) []byte {
 	if crowded := g.crowded.Load(); crowded != s.crowded {
 		b, s.crowded = transport.AppendMessage(b, &pb.HomeMessage{Kind: &pb.HomeMessage_Crowded{Crowded: crowded}}), crowded
 	}
-	b = s.appendDecision(s.appendSilence(b))
+	b = s.appendDecision(s.appendSilence(s.appendHold(b)))
 	if v == nil {
 		s.park(nil)
 		return b

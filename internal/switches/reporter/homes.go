@@ -47,6 +47,8 @@ type home struct {
 	sent, limit int
 	pausedUntil time.Time
 	stale       bool
+	// hold is its last word on whether changes should wait unsigned.
+	hold bool
 	// busy counts its recent refusals for lack of room.
 	busy int
 	// strainedAt is when it last refused a report as busy or stale.

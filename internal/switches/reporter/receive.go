@@ -27,6 +27,8 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		m.refused(h, kind.Refusal)
 	case *pb.HomeMessage_Resume:
 		h.resume()
+	case *pb.HomeMessage_Hold:
+		h.hold = kind.Hold
 	case *pb.HomeMessage_Crowded, *pb.HomeMessage_Silent:
 		m.homes.choice.Hear(from, message)
 	case *pb.HomeMessage_EpochChange:

@@ -22,6 +22,10 @@ const (
 	// lateAfter is when a report's receipt is late. Until it comes no more are signed, and changes merge. That
 	// begins before the report is copied to more homes, so an overload makes fewer reports before it makes more copies.
 	lateAfter = HedgeAfter - 20*time.Millisecond
+	// holdLimit is the longest that a home can have changes wait, from the switch's last report.
+	holdLimit = 2 * time.Second
+	// maxRiders is the most flow changes that go along with a link-down that overtakes.
+	maxRiders = 16
 	// A stream is stuck once stuckProofs certificates, each stuckGap after the last, have passed it
 	// by. An outage makes no certificates, so it never looks like this.
 	stuckProofs, stuckGap = 3, time.Second
@@ -53,7 +57,7 @@ type stream struct {
 	last   link
 
 	bootAt, heartbeatAt, resendAt time.Time
-	bootedAt                      time.Time
+	bootedAt, signedAt            time.Time
 	reboots, resends              int
 	// passedBy counts the certificates since the stream last moved; passedAt is the last one's time.
 	passedBy int
@@ -105,6 +109,8 @@ func (m *Machine) streamWake() time.Time {
 	switch s := &m.stream; {
 	case len(s.window) > 0:
 		return earliest(s.resendAt, s.claim.gatherUntil)
+	case m.held():
+		return s.signedAt.Add(holdLimit)
 	case s.booted && s.heartbeatAt.After(m.now):
 		return s.heartbeatAt
 	case !s.booted && s.bootAt.After(m.now):
@@ -119,18 +125,27 @@ func (m *Machine) late() bool {
 	return len(window) > 0 && m.now.Sub(window[0].SignedAt) > lateAfter
 }
 
+// held reports whether the favourite has asked that changes wait for its call. That counts only in a crowded cluster,
+// where no time is promised, so a liar gains nothing by it.
+func (m *Machine) held() bool {
+	c := &m.homes.choice
+	favourite := m.homes.find(c.favourite)
+	return m.stream.booted && c.patience.crowded && favourite != nil && favourite.hold && m.now.Sub(m.stream.signedAt) < holdLimit
+}
+
 // signReports signs the waiting changes, for as long as some home would take them. What must wait
-// goes on merging, so an overloaded cluster gets fewer and fuller reports. A late switch still signs a
-// link-down, unless one is under way already: homes let that overtake, so the next need not wait long.
+// goes on merging, so an overloaded cluster gets fewer and fuller reports. A switch that is late or held still
+// signs a link-down, unless it is late and one is under way: homes let that overtake, so the next need not wait long.
 func (m *Machine) signReports() {
 	s := &m.stream
 	late := m.late()
+	onlyDowns := late || m.held()
 	for s.booted && len(s.window) < m.homes.room(m.now) {
-		if late && (slices.ContainsFunc(s.window, (*report).saysDown) || !slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown)) {
+		if onlyDowns && !slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown) || late && slices.ContainsFunc(s.window, (*report).saysDown) {
 			return
 		}
 		var d draft
-		if m.draftPorts(&d); !late {
+		if m.draftPorts(&d); !onlyDowns || len(m.flows.queue) <= maxRiders {
 			m.draftFlows(&d)
 		}
 		if len(d.observations) == 0 && (len(s.window) > 0 || !m.due(s.heartbeatAt)) {
@@ -160,7 +175,7 @@ func (m *Machine) sign(body *pb.Report, r *report) {
 	if s.window = append(s.window, r); len(s.window) == 1 {
 		m.streamMoved()
 	}
-	s.heartbeatAt = m.after(heartbeat / 6).Add(heartbeat * 3 / 4)
+	s.signedAt, s.heartbeatAt = m.now, m.after(heartbeat/6).Add(heartbeat*3/4)
 	m.observer.Signed(r.at, entry)
 }
 

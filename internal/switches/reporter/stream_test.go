@@ -198,8 +198,8 @@ func TestALateSwitchStillSignsALinkDownAtOnceButNotWithoutEnd(t *testing.T) {
 	w.run(hedge)
 	n.setFlow(2, "east")
 	f.setCut(true)
-	if len(n.signed) != 2 || len(n.signed[1].Report.Observations()) != 1 || n.signed[1].Report.Observations()[0].GetPortDown() == nil {
-		t.Fatalf("%d reports, not the first flow and then the cut alone", len(n.signed))
+	if len(n.signed) != 2 || len(n.signed[1].Report.Observations()) != 2 || n.signed[1].Report.Observations()[0].GetPortDown() == nil {
+		t.Fatalf("%d reports, not the first flow and then the cut with the second", len(n.signed))
 	}
 	for i := range 40 {
 		f.setCut(i%2 == 1)
