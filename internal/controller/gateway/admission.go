@@ -17,10 +17,12 @@ const (
 	handshakesPerCore, handshakeRate = 300, 1200
 	// After an outage, homeless switches are let in rushFactor times as fast, until a quarter of the network has been.
 	rushFactor = 3
-	// While reports wait backlogDelay at the gate, booting switches are let in at one in backlogShare of the
-	// rate, since they would only make the wait longer. So are spare connections, until there have been no
-	// backlog and no more pressing caller for calmAfter: they would take the cores, and then bring copies.
-	backlogDelay, backlogShare, calmAfter = time.Second, 16, 250 * time.Millisecond
+	// A booting switch makes the wait at the gate longer, a few commits later. So their rate falls smoothly with
+	// that wait: to a half at backlogDelay, and to a tenth at three times that.
+	backlogDelay = time.Second
+	// Spare connections are let in at one in spareShare of the rate, until there have been no backlog and no
+	// more pressing caller for calmAfter: they would take the cores, and then bring copies.
+	spareShare, calmAfter = 16, 250 * time.Millisecond
 )
 
 // caller is a connection that has sent its first bytes.
@@ -43,9 +45,8 @@ type admission struct {
 	queue [receipt.Errands][]caller
 	// pressedAt is when there was last more pressing work than spare connections.
 	pressedAt time.Time
-	// steady paces all handshakes but those that rush or an errand's trickle pays for, and peak every one.
-	steady, rush, peak *rate.Limiter
-	trickle            [receipt.Errands]*rate.Limiter
+	// steady paces all handshakes but those that rush or trickle pays for, and peak every one.
+	steady, rush, peak, trickle *rate.Limiter
 }
 
 func newAdmission(cores, switches, seats int, dismiss func(net.Conn)) *admission {
@@ -54,9 +55,8 @@ func newAdmission(cores, switches, seats int, dismiss func(net.Conn)) *admission
 		return rate.NewLimiter(rate.Limit(perSecond), max(perSecond/100, 1))
 	}
 	return &admission{
-		seats: seats, dismiss: dismiss, steady: limiter(perSecond), peak: limiter(rushFactor * perSecond),
-		trickle: [...]*rate.Limiter{receipt.Booting: limiter(perSecond / backlogShare), receipt.Spare: limiter(perSecond / backlogShare)},
-		rush:    rate.NewLimiter(rate.Limit(perSecond)/4, max(switches/4, 1)),
+		seats: seats, dismiss: dismiss, steady: limiter(perSecond), peak: limiter(rushFactor * perSecond), trickle: limiter(perSecond / spareShare),
+		rush: rate.NewLimiter(rate.Limit(perSecond)/4, max(switches/4, 1)),
 	}
 }
 
@@ -115,11 +115,9 @@ func (a *admission) next(now time.Time, l load) (c caller, more bool) {
 	if l.busy || l.delay >= backlogDelay || a.waiting()-len(a.queue[receipt.Spare]) > 1 {
 		a.pressedAt = now
 	}
-	// Nothing stops the trickles, since a spare connection's switch may have only a liar for a home.
-	for _, e := range [...]receipt.Errand{receipt.Spare, receipt.Booting} {
-		if len(a.queue[e]) > 0 && a.trickle[e].AllowN(now, 1) {
-			return a.take(now, e), true
-		}
+	// Nothing stops the trickle, since a spare connection's switch may have only a liar for a home.
+	if len(a.queue[receipt.Spare]) > 0 && a.trickle.AllowN(now, 1) {
+		return a.take(now, receipt.Spare), true
 	}
 	for e := range receipt.Errands {
 		if len(a.queue[e]) > 0 && a.pay(now, e, l) {
@@ -140,8 +138,14 @@ func (a *admission) pay(now time.Time, e receipt.Errand, l load) bool {
 	switch {
 	case e == receipt.Homeless:
 		return a.rush.AllowN(now, 1) || a.steady.AllowN(now, 1)
-	case e == receipt.Booting && l.delay >= backlogDelay, e == receipt.Spare && now.Sub(a.pressedAt) < calmAfter:
+	case e == receipt.Spare:
+		return now.Sub(a.pressedAt) >= calmAfter && a.steady.AllowN(now, 1)
+	case a.steady.TokensAt(now) < 1:
 		return false
 	}
-	return a.steady.AllowN(now, 1)
+	backlog := min(float64(l.delay)/float64(backlogDelay), 4)
+	for range 1 + int(backlog*backlog) {
+		a.steady.ReserveN(now, 1) // The next caller waits until this debt is paid.
+	}
+	return true
 }

@@ -44,7 +44,7 @@ func TestCallersThatAllClaimToBeHomelessRushOnlyOnce(t *testing.T) {
 }
 
 func TestBootingSwitchesWaitWhileReportsDo(t *testing.T) {
-	for delay, want := range map[time.Duration]int{0: 1200, backlogDelay: 75} {
+	for delay, want := range map[time.Duration]int{0: 1200, backlogDelay: 600, 3 * backlogDelay: 120} {
 		a, _ := crowdOf(6000, 10, 2000, 2000)
 		in := admitFor(a, time.Second, load{delay: delay, busy: true})
 		if in[receipt.Homeless] != 10 || !about(in[receipt.Booting], want) || !about(in[receipt.Spare], 75) {

@@ -15,3 +15,6 @@ func ExpectHeap(int) {}
 
 // WarmHeap collects the garbage.
 func WarmHeap() { runtime.GC() }
+
+// SupplyHeap does nothing here.
+func SupplyHeap(int64) {}
