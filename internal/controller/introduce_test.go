@@ -34,8 +34,9 @@ func (c *cluster) newcomer(signers *bootstrap.Cluster) *mesh.Mesh {
 	}
 	m := mesh.New(mesh.Config{
 		Self: id, Identity: transport.NewIdentity(key), Dial: transport.TCP{}.Dial, Log: slog.New(slog.DiscardHandler),
-		Lineage: func() *cert.Lineage { return history.Lineage },
+		Lineage: func() *cert.Lineage { return history.Lineage }, Arrived: func() {},
 	}, history.Lineage.Roster())
+	m.Serve(must.Get(transport.TCP{}.Listen(member.PeerAddress)))
 	c.t.Cleanup(m.Close)
 	return m
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -34,52 +33,33 @@ var ErrProtocol = errors.New("it runs a release with another peer protocol; all 
 
 const noApplicationProtocol tls.AlertError = 120
 
-var heartbeat = []byte{0}
+// greeting is the first that each side sends, when it has chosen the connection.
+var greeting = []byte{0}
+
+// calls reports whether this controller makes a channel's connection to a peer. Each of a pair makes one, so each
+// learns whether it can reach the other.
+func (m *Mesh) calls(p *peer, channel Channel) bool {
+	return (m.config.Self < p.id) == (channel == Normal)
+}
 
 // maintain keeps one channel to a peer connected. A silent connection stays in use until its
-// replacement is up, so a false alarm loses nothing.
+// replacement is up, so a false alarm costs only a handshake.
 func (m *Mesh) maintain(p *peer, channel Channel) {
-	out := p.out[channel]
-	retire := func() {}
 	for {
 		began := time.Now()
 		conn := m.connect(p, channel)
-		retire()
 		if conn == nil {
 			return
 		}
-		ctx, cancel := context.WithCancel(p.ctx)
-		written := make(chan struct{})
-		go func() {
-			defer close(written)
-			out.serve(ctx, conn)
-		}()
-		hangUp := closeWith(ctx, conn.NetConn())
-		retire = func() {
-			cancel()
-			hangUp()
-			<-written
-		}
-		out.connected.Store(true)
-		if err := listen(conn); !errors.Is(err, os.ErrDeadlineExceeded) {
-			retire()
-		}
-		out.connected.Store(false)
+		e, ended := &ear{Reader: conn, began: began}, make(chan struct{})
+		m.tasks.Go(func() {
+			defer close(ended)
+			_, _ = conn.Write(greeting) // A failure is met again in reading.
+			m.converse(conn, e, p, channel)
+		})
+		e.awaitSilence(ended)
+		p.lines[channel].silent.Store(true)
 		time.Sleep(refusedPause - time.Since(began)) // A peer that hangs up at once must not make us spin.
-	}
-}
-
-// listen returns when the heartbeats stop, with os.ErrDeadlineExceeded if they merely fell silent.
-// Its pace bounds what a peer costs that sends them too fast.
-func listen(conn *tls.Conn) error {
-	beats := make([]byte, 256)
-	for {
-		began := time.Now()
-		_ = conn.SetReadDeadline(began.Add(silenceLimit))
-		if _, err := conn.Read(beats); err != nil {
-			return err
-		}
-		time.Sleep(heartbeatEvery/20 - time.Since(began))
 	}
 }
 
@@ -88,7 +68,7 @@ func (m *Mesh) connect(p *peer, channel Channel) *tls.Conn {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	answered, connected, failed := make(chan struct{}), make(chan *tls.Conn), make(chan error)
-	next, began, logged := time.NewTimer(0), time.Now(), channel != Normal
+	next, began, logged := time.NewTimer(0), time.Now(), false
 	defer next.Stop()
 	for {
 		select {
@@ -100,7 +80,7 @@ func (m *Mesh) connect(p *peer, channel Channel) *tls.Conn {
 		case <-answered:
 			next.Reset(answeredPause)
 		case conn := <-connected:
-			if logged && channel == Normal {
+			if logged {
 				m.config.Log.Info("reached a peer again", "peer", p.name)
 			}
 			return conn
@@ -134,7 +114,7 @@ func offer[T any](ctx context.Context, to chan<- T, value T) bool {
 	}
 }
 
-// dial returns once the first heartbeat shows that the peer has admitted us.
+// dial returns once the greeting shows that the peer has admitted us.
 func (m *Mesh) dial(ctx context.Context, p *peer, channel Channel, answered chan<- struct{}) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
 	defer cancel()

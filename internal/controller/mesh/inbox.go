@@ -26,8 +26,6 @@ const (
 	// A turn ends after this many messages, or after the message that passes turnWeight.
 	turnMessages = 64
 	turnWeight   = 1 << 20
-
-	handoverGrace = 100 * time.Millisecond
 )
 
 var errFlood = errors.New("it sends more than an honest controller could")
@@ -44,30 +42,17 @@ type inbox struct {
 	memory  *semaphore.Weighted
 	limiter *rate.Limiter
 
-	mu                        sync.Mutex
-	stopCurrent, stopPrevious context.CancelFunc
+	mu sync.Mutex
 	// eased is when a message last left some tokens to spare.
 	eased time.Time
 }
 
 func newInbox() *inbox {
 	return &inbox{
-		queue:        make(chan received, queuedMessages),
-		memory:       semaphore.NewWeighted(maxWeight),
-		limiter:      rate.NewLimiter(refillRate, burst),
-		stopCurrent:  func() {},
-		stopPrevious: func() {},
+		queue:   make(chan received, queuedMessages),
+		memory:  semaphore.NewWeighted(maxWeight),
+		limiter: rate.NewLimiter(refillRate, burst),
 	}
-}
-
-// attach makes a new reader the current one. The one before has a moment to deliver what it still
-// holds, but no time for a backlog that is out of date.
-func (in *inbox) attach(stop context.CancelFunc) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.stopPrevious()
-	in.stopPrevious, in.stopCurrent = in.stopCurrent, stop
-	time.AfterFunc(handoverGrace, in.stopPrevious)
 }
 
 // strained reports whether the peer has used all its tokens for maxStrain. Call it for each message.
@@ -80,13 +65,14 @@ func (in *inbox) strained(now time.Time) bool {
 	return now.Sub(in.eased) > maxStrain
 }
 
-// put decodes and queues a frame, waiting first until the peer's token bucket and queue have room.
+// put decodes and queues a frame, waiting first until the peer's token bucket and queue have room. A heartbeat
+// only takes tokens.
 func (in *inbox) put(ctx context.Context, frame []byte, channel Channel) error {
 	weight, err := weigh(frame)
 	if err != nil {
 		return err
 	}
-	if err := in.limiter.WaitN(ctx, weight+messageCharge); err != nil {
+	if err := in.limiter.WaitN(ctx, weight+messageCharge); err != nil || len(frame) == 0 {
 		return err
 	}
 	if err := in.memory.Acquire(ctx, int64(weight)); err != nil {

@@ -14,10 +14,10 @@ import (
 )
 
 // A controller may sleep through the replacement of every peer that it knew. Their successors call it, and are
-// strangers to it. So a stranger is told the controller's epoch in place of the first heartbeat, and may answer with the
+// strangers to it. So a stranger is told the controller's epoch in place of the greeting, and may answer with the
 // changes since then, which prove themselves. The connection serves nothing else, and the caller calls again.
 
-// whoAreYou stands where the first heartbeat would. The callee's epoch follows it.
+// whoAreYou stands where the greeting would. The callee's epoch follows it.
 const whoAreYou = 1
 
 var (

@@ -1,7 +1,7 @@
 // Package mesh connects a controller to its peers.
 //
-// A controller dials each peer once for each channel, and sends only on the connections that it
-// dialled. Sending never blocks, and may lose messages. Each peer's input is bounded in size and
+// Two controllers share one connection for each channel, and each dials one of the two. Both send on both, so that TCP's
+// acknowledgements travel with the data. Sending never blocks, and may lose messages. Each peer's input is bounded in size and
 // rate and has its own queue, so a peer that floods slows only itself. One that is cut off is not
 // read at all.
 package mesh
@@ -64,10 +64,11 @@ type peer struct {
 	name, address string
 	key           transport.Key
 	// ctx ends when the peer leaves the roster.
-	ctx  context.Context
-	drop context.CancelFunc
-	out  [channels]*outbox
-	in   [channels]*inbox
+	ctx   context.Context
+	drop  context.CancelFunc
+	out   [channels]*outbox
+	in    [channels]*inbox
+	lines [channels]line
 	// cutOff is set while the peer is not read.
 	cutOff atomic.Bool
 	// asked is when the peer was last sent a catch-up request.
@@ -131,7 +132,9 @@ func (m *Mesh) addPeer(member cert.Member) *peer {
 	p.ctx, p.drop = context.WithCancel(m.ctx)
 	for channel := range channels {
 		p.out[channel], p.in[channel] = newOutbox(), newInbox()
-		m.tasks.Go(func() { m.maintain(p, channel) })
+		if m.calls(p, channel) {
+			m.tasks.Go(func() { m.maintain(p, channel) })
+		}
 	}
 	return p
 }
@@ -208,7 +211,7 @@ func (m *Mesh) Links() []Link {
 	var links []Link
 	for _, p := range *m.peers.Load() {
 		sent := p.out[Normal].sent.Load() + p.out[Bulk].sent.Load()
-		links = append(links, Link{p.name, p.out[Normal].connected.Load(), p.cutOff.Load(), p.mismatched.Load(), sent, p.received.Load(), p.dropped.Load()})
+		links = append(links, Link{p.name, p.lines[Normal].connected() && p.lines[Bulk].connected(), p.cutOff.Load(), p.mismatched.Load(), sent, p.received.Load(), p.dropped.Load()})
 	}
 	return links
 }

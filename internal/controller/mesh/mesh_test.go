@@ -136,18 +136,44 @@ func TestMessagesArriveInOrderUnderTheirSendersName(t *testing.T) {
 }
 
 func TestAPeersEndFollowsItsLastMessage(t *testing.T) {
+	for i := range 2 { // The one that ends is the caller, and then the callee.
+		_, nodes, _ := start(t, 2)
+		ending, other := nodes[i], nodes[1-i]
+		until(t, func() bool { return ending.Links()[0].Connected })
+		ending.send(ident.Member(2-i), Normal, ping(1))
+		until(t, other.Waiting)
+		ending.Close()
+		var got []*pb.PeerMessage
+		until(t, func() bool {
+			other.Drain(func(_ ident.Member, m *pb.PeerMessage) { got = append(got, m) })
+			return len(got) >= 2
+		})
+		if len(got) != 2 || got[0].GetPing() == nil || got[1] != nil {
+			t.Errorf("got %v", got)
+		}
+	}
+}
+
+func TestTwoPeersShareOneConnectionForEachChannel(t *testing.T) {
 	_, nodes, _ := start(t, 2)
-	until(t, func() bool { return nodes[0].Links()[0].Connected })
-	nodes[0].send(2, Normal, ping(1))
-	until(t, nodes[1].Waiting)
-	nodes[0].Close()
-	var got []*pb.PeerMessage
-	until(t, func() bool {
-		nodes[1].Drain(func(_ ident.Member, m *pb.PeerMessage) { got = append(got, m) })
-		return len(got) >= 2
-	})
-	if len(got) != 2 || got[0].GetPing() == nil || got[1] != nil {
-		t.Errorf("got %v", got)
+	for i, n := range nodes[:2] {
+		until(t, func() bool { return n.Links()[0].Connected })
+		for channel := range channels {
+			n.send(ident.Member(2-i), channel, ping(7))
+			nodes[1-i].await(t, func(_ ident.Member, m *pb.PeerMessage) bool { return m.GetPing().GetNonce() == 7 })
+		}
+	}
+	for channel := range channels {
+		var ends [2]net.Conn
+		for i := range ends {
+			out := nodes[i].withID(ident.Member(2 - i)).out[channel]
+			out.writing.Lock()
+			ends[i] = out.conn
+			out.writing.Unlock()
+		}
+		if ends[0].LocalAddr().String() != ends[1].RemoteAddr().String() {
+			t.Errorf("on channel %d one sends from %v, and the other to %v", channel, ends[0].LocalAddr(), ends[1].RemoteAddr())
+		}
 	}
 }
 
@@ -191,6 +217,8 @@ func TestASilentConnectionIsReplaced(t *testing.T) {
 	until(t, connected)
 	nodes[0].send(2, Normal, ping(5))
 	nodes[1].await(t, func(_ ident.Member, m *pb.PeerMessage) bool { return m.GetPing().GetNonce() == 5 })
+	nodes[1].send(1, Normal, ping(6))
+	nodes[0].await(t, func(_ ident.Member, m *pb.PeerMessage) bool { return m.GetPing().GetNonce() == 6 })
 }
 
 func call(t *testing.T, id *transport.Identity, to cert.Member) (*tls.Conn, error) {
@@ -200,13 +228,13 @@ func call(t *testing.T, id *transport.Identity, to cert.Member) (*tls.Conn, erro
 	}
 	t.Cleanup(func() { _ = raw.Close() })
 	config := id.Client(to.Key.Public().Array())
-	config.NextProtos = protocols[:1]
+	config.NextProtos = protocols[Bulk:] // The tests call as a later member.
 	conn := tls.Client(raw, config)
 	first := make([]byte, 1)
 	if _, err = conn.Read(first); err != nil {
 		return conn, err
 	}
-	if _, err = conn.Write(heartbeat); first[0] == whoAreYou {
+	if _, err = conn.Write(greeting); first[0] == whoAreYou {
 		_ = conn.Close()
 		return conn, errUnknown
 	}
@@ -228,8 +256,8 @@ func TestASlowPeerIsNotSwampedWithHandshakes(t *testing.T) {
 		m := New(Config{Self: 1, Identity: transport.NewIdentity(key), Dial: unread, Log: slog.New(slog.DiscardHandler)}, roster)
 		time.Sleep(time.Minute)
 		m.Close()
-		if each := dials.Load() / int64(len(protocols)); each < 60 || each > 180 {
-			t.Errorf("%d handshakes on each channel in a minute", each)
+		if n := dials.Load(); n < 60 || n > 180 {
+			t.Errorf("%d handshakes in a minute", n)
 		}
 	})
 }

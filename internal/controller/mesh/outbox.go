@@ -28,10 +28,11 @@ type queued struct {
 
 // outbox holds the frames for one channel of one peer, and drops the oldest when they pile up.
 type outbox struct {
-	wake      chan struct{}
-	connected atomic.Bool
-	sent      atomic.Uint64
+	wake chan struct{}
+	sent atomic.Uint64
 
+	// serving is held by the one serve that is at work.
+	serving sync.Mutex
 	// writing is held by whoever takes frames and writes them, and guards the fields below.
 	writing sync.Mutex
 	conn    *tls.Conn // Its NetConn is a transport.Eager.
@@ -42,7 +43,9 @@ type outbox struct {
 	size   int
 }
 
-func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
+func newOutbox() *outbox {
+	return &outbox{wake: make(chan struct{}, 1), buffer: make([]byte, 0, maxWrite)}
+}
 
 // push queues a frame, and returns how many older ones it dropped.
 func (o *outbox) push(now time.Time, frame []byte) (dropped uint64) {
@@ -100,18 +103,23 @@ func (o *outbox) write(b []byte) error {
 	return err
 }
 
-// serve answers the first heartbeat, and then writes what flush leaves, until ctx ends or the connection fails.
+// serve writes what flush leaves, until ctx ends or the connection fails. A failed connection is closed.
 func (o *outbox) serve(ctx context.Context, conn *tls.Conn) {
+	defer context.AfterFunc(ctx, func() { _ = conn.SetWriteDeadline(time.Unix(1, 0)) })()
+	o.serving.Lock()
+	defer o.serving.Unlock()
 	o.writing.Lock()
 	defer o.writing.Unlock()
-	o.conn, o.buffer = conn, make([]byte, 0, maxWrite)
+	o.conn = conn
 	defer func() { o.conn = nil }()
 	eager(conn).Hurry()
-	for b := heartbeat; ctx.Err() == nil; {
+	for b := []byte(nil); ctx.Err() == nil; {
 		// A large frame goes in parts, so that little is kept while the peer is slow.
 		part := b[:min(len(b), maxWrite)]
 		if o.write(part) != nil || eager(conn).Finish() != nil {
-			_ = conn.NetConn().Close()
+			if ctx.Err() == nil {
+				_ = conn.NetConn().Close()
+			}
 			return
 		}
 		if b = b[len(part):]; len(b) == 0 {

@@ -1,0 +1,160 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+)
+
+const (
+	// readBuffer holds one TLS record.
+	readBuffer = 16 << 10
+	// handoverGrace is how long a connection is still read once it has been replaced. That is no time for a backlog
+	// that is out of date.
+	handoverGrace = 100 * time.Millisecond
+)
+
+// line is one channel to one peer. One connection at a time carries it, in both directions.
+type line struct {
+	// silent is set from when the heartbeats stop until the connection is replaced. Only the caller listens for them.
+	silent atomic.Bool
+
+	mu            sync.Mutex
+	current, last *conversation
+}
+
+// conversation is a connection's time on a line.
+type conversation struct{ stopWriting, stop context.CancelFunc }
+
+// attach makes a conversation the current one. The one before has a moment to deliver what it still holds.
+func (l *line) attach(c *conversation) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.last != nil {
+		l.last.stop()
+	}
+	if l.last, l.current = l.current, c; l.last != nil {
+		l.last.stopWriting()
+		time.AfterFunc(handoverGrace, l.last.stop)
+	}
+	l.silent.Store(false)
+}
+
+func (l *line) detach(c *conversation) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.current == c {
+		l.current = nil
+	}
+}
+
+func (l *line) connected() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.current != nil && !l.silent.Load()
+}
+
+// converse carries a channel on a connection, which it reads through from, until that ends or is replaced.
+func (m *Mesh) converse(conn *tls.Conn, from io.Reader, p *peer, channel Channel) {
+	ctx, stop := context.WithCancel(p.ctx)
+	defer stop()
+	writing, stopWriting := context.WithCancel(ctx)
+	l, c := &p.lines[channel], &conversation{stopWriting, stop}
+	l.attach(c)
+	defer l.detach(c)
+	defer closeWith(ctx, conn.NetConn())()
+	m.tasks.Go(func() { p.out[channel].serve(writing, conn) })
+	if !m.calls(p, channel) {
+		m.tasks.Go(func() { beat(writing, p.out[channel]) })
+	}
+	switch err := m.read(ctx, from, p, channel); {
+	case errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize) || errors.Is(err, errFlood):
+		m.config.Offence(p.name, Abuse{p.id, err})
+	case channel == Normal && writing.Err() == nil && !errors.Is(err, errCutOff):
+		p.in[channel].hangUp()
+		m.config.Arrived()
+	}
+}
+
+func (m *Mesh) read(ctx context.Context, from io.Reader, p *peer, channel Channel) error {
+	in := p.in[channel]
+	// A peer that is in debt cannot get round its token bucket by calling again.
+	if err := in.limiter.WaitN(ctx, messageCharge); err != nil {
+		return err
+	}
+	defer m.config.Arrived()
+	var header transport.FrameReader
+	for frames := bufio.NewReaderSize(from, readBuffer); ; {
+		if err := p.serveCutOff(ctx); err != nil {
+			return err
+		}
+		frame, err := header.Read(frames, MaxMessageSize)
+		if err != nil {
+			return err
+		}
+		p.received.Add(uint64(transport.FrameHeaderSize + len(frame)))
+		if now := time.Now(); in.strained(now) && !p.invited(now, channel) {
+			return errFlood
+		}
+		if err := in.put(ctx, frame, channel); err != nil {
+			return err
+		}
+		// Messages that came together share a turn.
+		if waiting := len(in.queue); waiting > 0 && !transport.HoldsFrame(frames) || waiting >= turnMessages {
+			m.config.Arrived()
+		}
+	}
+}
+
+// heartbeat is an empty frame.
+var heartbeat = transport.AppendFrame(nil, nil)
+
+// beat shows the caller that the connection works. All connections beat at the same moments, so that one waking serves them all.
+func beat(ctx context.Context, out *outbox) {
+	for now := time.Now(); ; {
+		select {
+		case now = <-time.After(time.Until(now.Truncate(heartbeatEvery).Add(heartbeatEvery))):
+		case <-ctx.Done():
+			return
+		}
+		out.push(now, heartbeat)
+		out.flush()
+	}
+}
+
+// ear reads a connection, and knows for how long it has been waiting. The time that the reader spends on anything
+// else, such as a cut-off, is no silence.
+type ear struct {
+	io.Reader
+	began time.Time
+	// since is when the read under way began, counted from began, or 0.
+	since atomic.Int64
+}
+
+func (e *ear) Read(p []byte) (int, error) {
+	e.since.Store(int64(max(time.Since(e.began), 1)))
+	defer e.since.Store(0)
+	return e.Reader.Read(p)
+}
+
+// awaitSilence returns when nothing has come for silenceLimit, or once ended is closed.
+func (e *ear) awaitSilence(ended <-chan struct{}) {
+	for left := silenceLimit; left > 0; {
+		select {
+		case <-ended:
+			return
+		case <-time.After(left):
+		}
+		left = silenceLimit
+		if since := time.Duration(e.since.Load()); since != 0 {
+			left -= time.Since(e.began) - since
+		}
+	}
+}
