@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/memory"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/child"
 	"github.com/cairn-sdn/cairn/lab/drill/fleet"
@@ -58,7 +59,7 @@ func controllerProcess() *cobra.Command {
 			data := filepath.Join(filepath.Dir(o.Config), config.DataFolder)
 			go record.RecordUsage(cmd.Context(), func(u *history.Usage) { u.DiskBytes = folderSize(data) })
 			o.Record = record
-			o.Wrap = func(m replica.Machine) replica.Machine { return recorder.Wrap(m, record) }
+			o.Wrap = func(m replica.Machine, self ident.Member) replica.Machine { return recorder.Wrap(m, self, record) }
 		}
 		if shared {
 			o.Adapt = trunk.Adapt

@@ -48,6 +48,15 @@ func (s scene) boot() scene {
 	return s
 }
 
+// settle runs until no controller has anything pending, and all have the same head.
+func (s scene) settle() scene {
+	s.t.Helper()
+	s.await("the cluster settles", time.Second, func() bool {
+		return every(s.Members(), func(n *Node) bool { return n.Status.Pending == 0 && n.Head.Header == s.Oracle.Top.Header })
+	})
+	return s
+}
+
 func (s scene) run(d time.Duration) {
 	s.t.Helper()
 	if err := s.Run(d); err != nil {

@@ -22,7 +22,7 @@ type sentBatch struct {
 // hearLane checks the cuts that an honest leader signs, and notes the order of an honest owner's batches.
 func (o *Oracle) hearLane(n *Node, m *pb.LaneMessage, toAll bool) {
 	l := o.ledger(n)
-	if ids, _ := lanes.ParseIDs(m.GetBatch().GetId()); len(ids) == 1 && ids[0].Owner == n.Signer.ID && toAll && o.isNew(n, ids[0].Digest) {
+	if ids, _ := lanes.ParseIDs(m.GetBatch().GetId()); len(ids) == 1 && ids[0].Owner == n.Signer.ID && (toAll || m.GetBatch().GetSeal() != nil) && o.isNew(n, ids[0].Digest) {
 		b := &sentBatch{owner: n, epoch: m.Epoch, twin: o.batches[ids[0].Digest], process: n.process}
 		if l.batch != nil && l.batch.epoch == m.Epoch {
 			b.before = l.batch

@@ -87,6 +87,7 @@ func TestChangeThatNoLongerAppliesIsDropped(t *testing.T) {
 		e, err := evidence.Parse(change.Entry())
 		s.must(err)
 		s.Nodes[3*i].Deliver(replica.Submitted{Entry: e})
+		s.run(5 * time.Millisecond) // Sent together, the two would fall due together.
 	}
 	s.run(time.Second)
 	if s.wantTerm(1); refused != 1 || s.Nodes[3].Status.Pending > 0 {

@@ -52,7 +52,7 @@ func TestReplicaRejectsEachAlteredField(t *testing.T) {
 			t.Parallel()
 			// play reports whether the victim acted, and the fields that the messages had.
 			play := func(path string) (acted bool, paths []string) {
-				s := stage(t, Config{Seed: 1, Controllers: 4}).boot()
+				s := stage(t, Config{Seed: 1, Controllers: 4}).boot().settle()
 				victim := s.Nodes[1]
 				for _, n := range s.Nodes {
 					n.Faulty = n != victim // The victim may blame them.

@@ -81,13 +81,15 @@ func (t *Term[P]) ack(l *lane[P], b *batch[P], holds bool) {
 	}
 	t.count(l, b, t.self, holds)
 	t.acks.queue(b, holds)
-	// The leader does not wait for the acks of a batch that it can enclose, so they wait for a vote to travel with.
-	if holds && b.seal != nil && t.cuts.confirmed != nil {
+	if holds && t.enclosable(b) {
 		t.acks.sendBy(t.now + t.limits.Interval)
 	} else {
 		t.acks.sendBy(t.acks.sent + t.limits.Tick)
 	}
 }
+
+// enclosable reports whether the leader can name a batch without its acks. They then wait for a vote to travel with.
+func (t *Term[P]) enclosable(b *batch[P]) bool { return b.seal != nil && t.cuts.confirmed != nil }
 
 func (a *acker[P]) sendBy(at time.Duration) { a.due = min(a.due, at) }
 
@@ -162,6 +164,7 @@ func (t *Term[P]) sendAcks(sending bool) {
 	if a.due == Never || !sending && !t.reached(a.due) {
 		return
 	}
+	t.sendWithheld()
 	for held, echoed := a.held, a.echoed; len(held)+len(echoed) > 0; {
 		h := min(len(held), mostIDs)
 		e := min(len(echoed), mostIDs-h)

@@ -10,6 +10,7 @@
 //  1. Lanes. Each controller sends its own batches to everyone. They form a chain, its lane, which may
 //     reach a window past the lane's final position. A lying or restarted owner may fork its lane. That
 //     is no offence: the cuts choose one branch, and an owner whose branch loses starts again from there.
+//     A short batch goes at once only to the leader, and to the others with its owner's next ack, within an interval.
 //  2. Acks. A controller acks a batch that it holds, within the window. It also acks any id that three
 //     have acked, so five acks anywhere become five everywhere within two hops. A batch with five acks is
 //     due, and at least one honest controller holds it.

@@ -166,3 +166,32 @@ func TestAcksThatNobodyWaitsForAreHeldForAVoteToTravelWith(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortBatchGoesAtOnceOnlyToTheLeader(t *testing.T) {
+	receivers := func(v *voter) (to [][]ident.Member) {
+		for _, m := range v.take(isBatch) {
+			to = append(to, m.To)
+		}
+		v.sent = nil
+		return to
+	}
+	for name, release := range map[string]func(*voter){
+		"an interval":  func(v *voter) { v.wait(limits.Interval) },
+		"a vote":       func(v *voter) { v.sent = v.Flush(v.time, true).Send },
+		"a long batch": func(v *voter) { v.offer(shortLength+1, "long") },
+	} {
+		v, _ := opened(t)
+		v.wait(limits.Interval)
+		v.own.proven = true
+		b := makeBatch(v.config.Signer.ID, Position{}, 100, "a").wire
+		v.Offer(v.time, b, 100, b)
+		v.sent = v.Flush(v.time, false).Send
+		if len(v.sent) != 1 || !slices.Equal(receivers(v)[0], []ident.Member{c1}) {
+			t.Fatal("it did not send the batch to the leader alone")
+		}
+		release(v)
+		if to := receivers(v); len(to) == 0 || len(to[0]) != 5 || slices.Contains(to[0], c1) {
+			t.Errorf("after %s it went to %v", name, to)
+		}
+	}
+}

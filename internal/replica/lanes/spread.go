@@ -23,6 +23,8 @@ const (
 type ownLane[P any] struct {
 	// batches lead from the final position to the tip.
 	batches []*batch[P]
+	// withheld are the short ones that only the leader has been sent so far.
+	withheld []Message
 	// proven is set once one of this process's batches has become final. Until then it has only one
 	// out, or a controller that keeps restarting could fill its room at the others with dead branches.
 	proven bool
@@ -67,12 +69,25 @@ func (t *Term[P]) place(c *content[P], digest ident.Hash, holders members) {
 		b.seal = Seal(t.config.Signer, t.epoch(), t.config.Term, id)
 	}
 	t.ack(l, b, true)
-	if holders == 0 {
+	switch {
+	case holders != 0:
+		t.sendID(t.list(holders), b)
+		t.sendBatch(t.list(^holders), b)
+	case t.enclosable(b):
+		// Only the leader is waiting for it. The others get it in the same packet as its ack.
+		var leader members
+		leader.add(indexOf(t.config.Roster, t.leader()))
+		m := SealedBatchMessage(t.epoch(), t.config.Term, id, c.wire, b.seal)
+		t.send(t.list(leader), m, false)
+		t.own.withheld = append(t.own.withheld, Message{To: t.list(^leader), Body: m})
+	default:
+		t.sendWithheld()
 		t.sendBatch(t.others, b)
-		return
 	}
-	t.sendID(t.list(holders), b)
-	t.sendBatch(t.list(^holders), b)
+}
+
+func (t *Term[P]) sendWithheld() {
+	t.out.Send, t.own.withheld = append(t.out.Send, t.own.withheld...), nil
 }
 
 func (t *Term[P]) sendID(to []ident.Member, b *batch[P]) {

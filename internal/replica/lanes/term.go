@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -162,7 +163,7 @@ func (t *Term[P]) Flush(now time.Duration, sending bool) Output[P] {
 	t.admitNext()
 	t.propose()
 	t.fetch()
-	t.sendAcks(sending || len(t.out.Send) > 0)
+	t.sendAcks(sending || slices.ContainsFunc(t.out.Send, func(m Message) bool { return len(m.To) > 1 }))
 	out := t.out
 	t.out = Output[P]{Wake: Never}
 	return out

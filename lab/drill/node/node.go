@@ -41,7 +41,7 @@ type Options struct {
 	// Orders are in force from the start.
 	Orders []wire.Order
 	// Wrap, unless nil, goes round the honest replica, inside the liar.
-	Wrap func(replica.Machine) replica.Machine
+	Wrap func(replica.Machine, ident.Member) replica.Machine
 	// Record, unless nil, gets the reports that the liar signs with a stolen key.
 	Record *history.Writer
 	// Adapt, unless nil, has the last word on the controller's parts.
@@ -109,7 +109,7 @@ func Run(ctx context.Context, o Options) error {
 	parts.Machine = func(now time.Time, c replica.Config, state durable.State) replica.Machine {
 		honest := newReplica(now, c, state)
 		if o.Wrap != nil {
-			honest = o.Wrap(honest)
+			honest = o.Wrap(honest, c.Signer.ID)
 		}
 		n.liar = liar.New(honest, liar.Config{Signer: c.Signer, Seed: rand.Uint64()}, state.Head.View)
 		enrolled := state.Head.View.Plan()

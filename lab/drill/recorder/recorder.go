@@ -20,6 +20,7 @@ const offencesPerSecond = 100
 
 type recorder struct {
 	replica.Machine
+	self       ident.Member
 	record     *history.Writer
 	offences   *rate.Limiter
 	convicted  []uint32
@@ -30,8 +31,8 @@ type recorder struct {
 }
 
 // Wrap returns a machine that behaves as m does, and records it.
-func Wrap(m replica.Machine, record *history.Writer) replica.Machine {
-	return &recorder{Machine: m, record: record, offences: rate.NewLimiter(offencesPerSecond, offencesPerSecond), status: new(history.Status)}
+func Wrap(m replica.Machine, self ident.Member, record *history.Writer) replica.Machine {
+	return &recorder{Machine: m, self: self, record: record, offences: rate.NewLimiter(offencesPerSecond, offencesPerSecond), status: new(history.Status)}
 }
 
 func (r *recorder) Flush(now time.Time) replica.Effects {
@@ -75,15 +76,15 @@ func (r *recorder) Flush(now time.Time) replica.Effects {
 	return effects
 }
 
-// noteBatch records a batch once. Only its owner sends one to several peers, and it may do so again
-// for as long as the batch is in its lane's window.
+// noteBatch records a batch once. Its owner sends it to several peers or under its seal, unlike one that it serves from
+// before a restart. It may do so again for as long as the batch is in its lane's window.
 func (r *recorder) noteBatch(now time.Time, e replica.Envelope) {
 	lane := e.Message.GetLane()
-	if lane.GetBatch().GetBatch() == nil || len(e.To) < 2 {
+	if lane.GetBatch().GetBatch() == nil || len(e.To) < 2 && lane.GetBatch().Seal == nil {
 		return
 	}
 	ids, err := lanes.ParseIDs(lane.GetBatch().Id)
-	if err != nil || r.batches[0][ids[0].Digest] || r.batches[1][ids[0].Digest] {
+	if err != nil || ids[0].Owner != r.self || r.batches[0][ids[0].Digest] || r.batches[1][ids[0].Digest] {
 		return
 	}
 	if r.batches[0] == nil || len(r.batches[0]) == 2*lanes.WindowBatches {
