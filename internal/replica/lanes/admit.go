@@ -286,6 +286,7 @@ func (t *Term[P]) finalize(c *heldCut[P]) {
 	t.markConfirmed(c)
 	for i := range t.lanes {
 		t.lanes[i].advance(c.To[i])
+		t.dropStrays(&t.lanes[i])
 	}
 	t.followFinal(c.height())
 }

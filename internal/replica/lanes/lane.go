@@ -104,23 +104,61 @@ func (l *lane[P]) hasRoom(id *ID) bool {
 	return l.heldCount < heldWindows*WindowBatches && l.heldLength+id.Length <= heldWindows*Window
 }
 
-// advance moves the final position, and forgets what it passes. The rest of a branch that lost stays until the
-// lane is as long. It is not traced from its start, since anyone can make up an id that leads into the true branch.
+// joint is a position without its End. Anyone can make up an id that leads from a false End into the true branch,
+// but none that leads there from a false link.
+type joint struct {
+	count uint64
+	link  ident.Hash
+}
+
+// advance moves the final position, and forgets what it passes, and the rest of each branch that has lost.
 func (l *lane[P]) advance(final Position) {
 	if final == l.final {
 		return
 	}
 	l.final, l.stirred = final, true
+	lost := map[joint]bool{}
 	for _, b := range l.batches {
-		if b.From.Count > final.Count {
+		if b.From.Count > final.Count && len(lost) == 0 {
 			break
 		}
-		if b.gone = l.passed(&b.ID); b.gone {
+		dead := b.From.Count == final.Count && b.From.Link != final.Link || lost[joint{b.From.Count, b.From.Link}]
+		if dead {
+			lost[joint{b.to.Count, b.to.Link}] = true
+		}
+		if b.gone = dead || l.passed(&b.ID); b.gone {
 			l.release(b)
 		}
 	}
+	l.sweep()
+}
+
+func (l *lane[P]) sweep() {
 	gone := func(b *batch[P]) bool { return b.gone }
 	l.batches, l.due, l.unacked = slices.DeleteFunc(l.batches, gone), slices.DeleteFunc(l.due, gone), slices.DeleteFunc(l.unacked, gone)
+}
+
+// dropStrays gives an owner back the room of batches that have long been unfit for an ack, if it has used more than a
+// window. They most likely follow nothing, and would stop the lane for the rest of the term. If not, the owner sends them again.
+func (t *Term[P]) dropStrays(l *lane[P]) {
+	if l.heldCount <= WindowBatches && l.heldLength <= Window {
+		return
+	}
+	l.unacked = slices.DeleteFunc(l.unacked, func(b *batch[P]) bool {
+		if b.named || b.ackers.has(t.self) || t.retries-b.seen <= lingering {
+			return false
+		}
+		l.refund(b)
+		b.content, b.seal, b.seen, b.gone = nil, nil, t.retries, b.ackers == 0
+		return true
+	})
+	l.sweep()
+}
+
+func (l *lane[P]) refund(b *batch[P]) {
+	if b.charged {
+		b.charged, l.heldCount, l.heldLength = false, l.heldCount-1, l.heldLength-b.Length
+	}
 }
 
 func (l *lane[P]) release(b *batch[P]) {
@@ -128,9 +166,7 @@ func (l *lane[P]) release(b *batch[P]) {
 	if l.acked[b.to] == b {
 		delete(l.acked, b.to)
 	}
-	if b.charged {
-		l.heldCount, l.heldLength = l.heldCount-1, l.heldLength-b.Length
-	}
+	l.refund(b)
 	for i := range l.acks {
 		if b.ackers.has(i) {
 			l.acks[i]--
