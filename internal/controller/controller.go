@@ -181,7 +181,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, state durable.Stat
 	c.writer = newWriter(disk, c.blocks.Flush, c.post, c.bring, c.metrics, c.log)
 	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
-	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.ring, Submit: c.submit, Offence: c.tally.record, Connections: files.switches})
+	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.ring, Submit: c.submit, Hedged: c.hedged, Offence: c.tally.record, Connections: files.switches})
 
 	settings := replica.Config{Signer: c.signer, Workers: min(runtime.GOMAXPROCS(0), maxWorkers)}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.

@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/replica/police"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -19,6 +20,8 @@ type peers struct {
 	freshness pace.Freshness
 	// settled is a certificate that every peer in good touch has had time to apply, and settling the next.
 	settled, settling cert.Mark
+	// carried holds the position of each switch's newest report that came in a peer's lane.
+	carried []evidence.Position
 }
 
 type peer struct {
@@ -32,6 +35,7 @@ type peer struct {
 	// budget pays for all that it has the controller do in vain, and finedUnder is its conduct at its last offence.
 	budget     *police.Budget
 	finedUnder conduct
+	drops      drops
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 }

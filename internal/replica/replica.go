@@ -98,6 +98,8 @@ func (r *Replica) Step(now time.Time, event Event) {
 		_ = r.onEpochChange(e.Change) // There is no peer to blame.
 	case Abused:
 		r.offence(e.From, e.Err)
+	case Hedged:
+		r.hedged(e)
 	case Submitted:
 		r.submit(e.Entry)
 	case Synced:

@@ -63,7 +63,7 @@ func (r *Replica) silentPeers() (silent []ident.Member) {
 	if len(silent) > r.roster().F() {
 		return nil
 	}
-	return silent
+	return r.withDroppers(silent)
 }
 
 func (r *Replica) describePeers() []Peer {

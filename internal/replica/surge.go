@@ -11,6 +11,11 @@ import (
 func (r *Replica) checked(job *derive.Job) {
 	r.chargeFlaws(r.chain.checker.Done(job))
 	r.countLoad(job.Verified())
+	for e := range job.Verified() {
+		if e.Report != nil {
+			r.noteCarried(e.Report)
+		}
+	}
 }
 
 // countLoad takes verified entries. They show a surge well before commits would, which it slows.

@@ -70,6 +70,9 @@ func (s *session) report(raw []byte, isCopy bool) (evidence.Work, error) {
 		s.submit(e)
 		return e.Work(), nil
 	}
+	if isCopy && s.minds != 0 && g.config.Hedged != nil {
+		g.config.Hedged(e.Report, ident.Member(s.minds))
+	}
 	in, taken := g.gate.offer(make([]heldReport, 0, 2), now, r)
 	if !taken {
 		s.refuse(at, ErrBusy)
