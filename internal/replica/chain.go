@@ -58,10 +58,10 @@ func (r *Replica) makeBlocks() {
 		more = r.checkWhole() || r.deriveNext()
 	}
 	for job := c.checker.Next(c.sweep); job != nil; job = c.checker.Next(c.sweep) {
-		r.start(Urgent, func() finished {
+		r.out.Jobs = append(r.out.Jobs, Job{Priority: Urgent, Entries: job.Len(), Run: func() Event {
 			job.Run()
-			return func(r *Replica) { r.checked(job) }
-		})
+			return finished(func(r *Replica) { r.checked(job) })
+		}})
 	}
 	c.sweep = false
 }

@@ -101,6 +101,8 @@ type Envelope struct {
 type Job struct {
 	Run      func() Event
 	Priority Priority
+	// Entries counts the peers' entries that it checks, so that the simulator can charge for them.
+	Entries int
 }
 
 // Priority says which jobs run first.
@@ -172,7 +174,7 @@ type Status struct {
 	Leader  ident.Member
 	// Complaint says why the controller is complaining about the term, if it is.
 	Complaint pace.ComplaintReason
-	// Silent lists the peers that have said nothing for too long or are not listened to, unless they are more than f.
+	// Silent lists the peers that have said nothing for too long, are not listened to, or drop reports, unless they are more than f.
 	Silent []ident.Member
 	// CutOff lists the peers whose messages are all dropped, so that the driver need not read them.
 	CutOff []ident.Member

@@ -90,19 +90,11 @@ func (s *scene) junkRequests() []*pb.PeerMessage {
 // junkLanes returns a long batch of unsigned reports, under a root that nobody knows, and acks and
 // fetches of batches that do not exist.
 func (s *scene) junkLanes(count int) []*pb.PeerMessage {
-	p := s.view.Plan()
-	if p.NumSwitches() == 0 || len(s.lane.branch) == 0 {
+	if s.view.Plan().NumSwitches() == 0 || len(s.lane.branch) == 0 {
 		return nil
 	}
-	signature, unknown := s.Signer.SignHeader(nil), ident.Sum(nil)
-	b := &pb.Batch{Version: s.view.Version(), Root: unknown[:], Stamp: s.stamp(s.view)}
-	for range count {
-		sw := ident.Switch(s.rand.IntN(p.NumSwitches()))
-		at := s.view.Position(sw)
-		report := &pb.Report{Switch: uint32(sw), Generation: p.Switch(sw).Generation, Boot: max(at.Boot, 1), Seq: at.Seq + 1 + s.rand.Uint64N(evidence.Window)}
-		body, _ := report.MarshalVT() // It never fails.
-		b.Entries = append(b.Entries, evidence.Wrap(evidence.KindReport, signature, body))
-	}
+	unknown := ident.Sum(nil)
+	b := &pb.Batch{Version: s.view.Version(), Root: unknown[:], Stamp: s.stamp(s.view), Entries: s.forgeries(count, 1)}
 	s.Signer.SignBatch(b, cert.EntryIDs(b.Entries))
 	id := lanes.ID{Owner: s.Signer.ID, From: s.lane.branch[0], Length: lanes.BlockLength, Digest: lanes.Digest(b, lanes.BlockLength)}
 	var ids []lanes.ID

@@ -70,6 +70,8 @@ var order = []struct {
 	{workload.Rival, zero[rival]},
 	{workload.Gaps, zero[gaps]},
 	{workload.Stuff, zero[stuff]},
+	{workload.Swamp, zero[swamp]},
+	{workload.Cram, zero[cram]},
 	{workload.Phantom, zero[phantom]},
 	{workload.Behind, zero[behind]},
 	{workload.BadSnapshot, zero[badSnapshot]},

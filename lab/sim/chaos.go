@@ -137,9 +137,11 @@ func (c *chaos) cast() {
 	}
 }
 
-// Lies lists the lies that show between controllers. Of those left out, one is told only to readers, and
-// the other takes a switch over, which could then not save its reports as a schedule demands.
-var Lies = slices.DeleteFunc(slices.Clone(workload.LieKinds), func(k workload.LieKind) bool { return k == workload.StaleRead || k == workload.Jam })
+// Lies lists the lies that show between controllers. Of those left out, one is told only to readers, one takes a switch over,
+// which could then not save its reports as a schedule demands, and two only take up cores, which a schedule does not charge for.
+var Lies = slices.DeleteFunc(slices.Clone(workload.LieKinds), func(k workload.LieKind) bool {
+	return k == workload.StaleRead || k == workload.Jam || k == workload.Swamp || k == workload.Cram
+})
 
 func (c *chaos) someLie() workload.Lie {
 	lie := workload.Lie{Kind: pick(c.World, Lies)}

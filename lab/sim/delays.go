@@ -21,14 +21,29 @@ const (
 	plotTime, plotRate = 2000 * time.Millisecond, 150
 	// climbSteps is how many plots one seed tries.
 	climbSteps = 12
+	// forgeryTime is how long it takes to refuse a signature, on one of plotCores.
+	forgeryTime, plotCores = 50 * time.Microsecond, 4
 )
 
-// worstDelay is the longest that f liars and a stolen switch key can keep a report from being saved, once an
-// honest home has it. It leaves out the time to compute, which is a few milliseconds in the simulator.
-func worstDelay(l lanes.Limits, f int) time.Duration {
+// worstDelay is the longest that f liars and a stolen switch key can keep a report from being saved, once an honest home
+// has it, as docs/protocol.md gives it. The terms for voided openings and forgeries count only for the liars that make those
+// moves, so that they hide nothing else. Other computing takes a few milliseconds in the simulator.
+func (p plot) worstDelay(l lanes.Limits) time.Duration {
 	const computing = 8 * time.Millisecond
-	return time.Duration(f)*(l.Deadline+2*l.RoundTrip) + 4*l.RoundTrip + l.Tick + l.Interval + computing
+	bound := 4*l.RoundTrip + l.Tick + l.Interval + computing
+	for liar := range p.liars {
+		bound += l.Deadline + 2*l.RoundTrip
+		if p.has(func(m move) bool { return m.liar == liar && m.voids }) {
+			bound += 3 * l.RoundTrip
+		}
+		if p.has(func(m move) bool { return m.liar == liar && m.lie.Kind == workload.Swamp }) {
+			bound += time.Duration(lanes.BlockLength/lanes.MinLength) * forgeryTime
+		}
+	}
+	return bound
 }
+
+func (p plot) has(test func(move) bool) bool { return slices.ContainsFunc(p.moves, test) }
 
 // plot is what two liars and a thief do to a cluster of seven that is otherwise sound.
 type plot struct {
@@ -46,10 +61,14 @@ type move struct {
 	lie  workload.Lie
 	rule Rule
 	to   []int
+	// voids has it void its successor's opening instead, when it next leads.
+	voids bool
 }
 
 func (m move) String() string {
 	switch {
+	case m.voids:
+		return fmt.Sprintf("at %v liar %d voids an opening", m.at, m.liar)
 	case m.lie.Kind != "":
 		return fmt.Sprintf("at %v liar %d tells %v", m.at, m.liar, m.lie)
 	case m.rule.Kinds == 0:
@@ -61,8 +80,12 @@ func (m move) String() string {
 func someMove(r *rand.Rand) move {
 	within := func(d time.Duration) time.Duration { return time.Duration(r.Int64N(int64(d))).Round(time.Millisecond) }
 	m := move{liar: r.IntN(2), at: within(plotTime / 2), to: r.Perm(7)[:1+r.IntN(7)]}
-	switch r.IntN(10) {
+	switch r.IntN(12) {
 	case 0:
+	case 10:
+		m.voids = true
+	case 11:
+		m.lie.Kind = workload.Swamp
 	case 1, 2, 3, 4, 5:
 		m.lie = workload.Lie{Kind: workload.LieKinds[r.IntN(len(workload.LieKinds))], Every: time.Millisecond + within(150*time.Millisecond)}
 	default:
@@ -96,12 +119,16 @@ func Delays(seed uint64, transcript io.Writer) (Tally, ident.Hash, error) {
 	if r.IntN(3) == 0 {
 		worst.moves[0] = move{to: r.Perm(7)}
 	}
-	if r.IntN(2) == 0 {
+	switch r.IntN(4) {
+	case 0, 1:
 		worst.liars = [2]int(r.Perm(7))
+	case 2: // Each has an honest successor.
+		worst.liars[1], worst.moves[1].voids, worst.moves[2].voids = 2, true, true
+		worst.moves[1].liar, worst.moves[2].liar, worst.moves[2].at = 0, 1, 0
 	}
 	var digest ident.Hash
 	for p, step := worst, 0; step < climbSteps; p, step = worst.vary(r), step+1 {
-		w, err := New(Config{Seed: seed, Switches: 14, Transcript: transcript})
+		w, err := plotWorld(seed, transcript)
 		if err != nil {
 			return tally, digest, err
 		}
@@ -115,6 +142,10 @@ func Delays(seed uint64, transcript io.Writer) (Tally, ident.Hash, error) {
 		}
 	}
 	return tally, digest, nil
+}
+
+func plotWorld(seed uint64, transcript io.Writer) (*World, error) {
+	return New(Config{Seed: seed, Switches: 14, Workers: plotCores, Transcript: transcript})
 }
 
 // play returns the longest that a report waited.
@@ -131,17 +162,31 @@ func (p plot) play(w *World) time.Duration {
 	for _, s := range others {
 		s.Slowest = 0
 	}
-	w.Network.Filter = func(from, _ *Node, m *pb.PeerMessage) *pb.PeerMessage {
-		if end := m.GetTermEnd(); end.GetTerm() > 0 && !from.Faulty && w.Oracle.honest(w.Oracle.Roster().Leader(end.Term)) {
+	var voidings [2]*voiding
+	w.Network.Filter = func(from, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
+		end := m.GetTermEnd()
+		voided := slices.ContainsFunc(voidings[:], func(v *voiding) bool { return v != nil && v.opened && end.GetTerm() == v.term+1 })
+		if end.GetTerm() > 0 && !from.Faulty && w.Oracle.honest(w.Oracle.Roster().Leader(end.Term)) && !voided {
 			w.Fail("the honest leader of term %d is deposed", end.Term)
+		}
+		for _, v := range voidings {
+			if v != nil && m != nil {
+				m = v.filter(from, to, m)
+			}
 		}
 		return m
 	}
 	for _, m := range p.moves {
-		w.After(m.at, func() { m.play(gang, liars[m.liar], robbed) })
+		w.After(m.at, func() {
+			if !m.voids {
+				m.play(gang, liars[m.liar], robbed)
+			} else if voidings[m.liar] == nil {
+				voidings[m.liar] = &voiding{liar: liars[m.liar]}
+			}
+		})
 	}
 	promise, rate := w.Cluster.Plan.Promise()
-	bound := worstDelay(lanes.NewLimits(promise, rate, len(w.Nodes)), len(liars))
+	bound := p.worstDelay(lanes.NewLimits(promise, rate, len(w.Nodes)))
 	for end := w.now + plotTime; w.now < end && w.Run(w.Within(2*time.Second/plotRate)) == nil; {
 		pick(w, others).Report()
 	}
@@ -160,7 +205,11 @@ func (m move) play(gang *Gang, liar *Node, robbed *Switch) {
 	}
 	switch {
 	case m.lie.Kind != "":
-		gang.Lie(liar, m.lie)
+		if gang.Lie(liar, m.lie); m.lie.Kind == workload.Swamp {
+			for _, n := range w.Nodes {
+				n.EntryTime = forgeryTime
+			}
+		}
 	case m.rule.Kinds == 0:
 		robbed.flood(m.rule.To)
 	default:

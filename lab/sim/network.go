@@ -141,6 +141,12 @@ func (nw *Network) carry(from, to *Node, m *pb.PeerMessage) {
 			}
 		}
 	}
+	nw.deliver(from, to, m, held)
+}
+
+// deliver has a message arrive that was held for so long.
+func (nw *Network) deliver(from, to *Node, m *pb.PeerMessage, held time.Duration) {
+	w := nw.world
 	for again := true; again; again = nw.Duplication > 0 && w.Rand.Float64() < nw.Duplication {
 		delay := held + oneWay[nw.site(from)][nw.site(to)]
 		if nw.Jitter > 0 {

@@ -29,6 +29,8 @@ type Node struct {
 	Wrap func(replica.Machine, durable.State) replica.Machine
 	// SyncTime bounds how long a sync takes, and JobTime a job. Skew is added to the wall clock.
 	SyncTime, JobTime, Skew time.Duration
+	// EntryTime is added to a job for each entry of a peer that it checks.
+	EntryTime time.Duration
 	// Wall, if set, steps the time of day without moving the timers, from the next start on.
 	Wall func(now time.Time) time.Time
 	// DiskRate, if set, is how many bytes a second the disk can sync.
@@ -109,7 +111,7 @@ func (n *Node) Start() {
 	}
 	w.log("%v starts at version %d %s", n, state.Head.View.Version(), state.Memory.GetLost())
 	w.Oracle.started(n, &state)
-	config := replica.Config{Signer: n.Signer, Workers: 1 + w.Rand.IntN(4), Wall: n.Wall}
+	config := replica.Config{Signer: n.Signer, Workers: cmp.Or(w.config.Workers, 1+w.Rand.IntN(4)), Wall: n.Wall}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.Rand.Uint64())
 	p := &process{machine: replica.New(n.clock(), config, state), store: s}
 	if n.Wrap != nil {

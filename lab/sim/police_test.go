@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/workload"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // cutOff has a node hold so many offences against a liar that it stops reading it.
@@ -64,4 +67,105 @@ func TestForgersSwitchesAreSentAwayAndItsVotesStillCount(t *testing.T) {
 	s.Nodes[5].Kill()
 	s.Nodes[6].Kill()
 	s.save(200 * time.Millisecond)
+}
+
+// These lies leave dead branches, or batches that follow nothing, in the liar's lane. So does an owner that keeps restarting.
+func TestALaneWorksAgainOnceItsOwnerStopsLying(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []workload.LieKind{workload.Jam, workload.Rival, workload.Gaps, workload.Stuff, workload.Echo, workload.Replay, workload.Accuse} {
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			s := besiege(t, 5, 6)
+			s.gang.Steal(s.Switches[0])
+			s.endure(kind)
+			for _, n := range s.Nodes[5:] {
+				s.gang.Honest(n)
+				s.Operators.Pardon(n)
+				s.run(promise)
+			}
+			s.run(promise)
+			for _, n := range s.Nodes[5:] {
+				named := s.sent(Cuts, func(m *pb.PeerMessage) bool {
+					cut, err := lanes.ParseCut(s.Oracle.Roster(), m.GetLane().GetCut().GetCut())
+					return err == nil && slices.ContainsFunc(cut.Batches, func(id lanes.ID) bool { return id.Owner == n.Signer.ID })
+				})
+				s.await("a cut names a batch of "+n.String(), promise, func() bool { return *named > 0 })
+			}
+			s.wantTerm(1)
+		})
+	}
+}
+
+func TestAWindowOfForgeriesCostsItsSenderSeconds(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1})
+	gang := NewGang(s.Nodes[6])
+	refused := offences(s.boot().Nodes[1])
+	gang.Lie(s.Nodes[6], lieOf(workload.Swamp))
+	s.run(5 * time.Second)
+	if s.wantConvicted(); gang.Acts()["swamp/batch"] < 8 || *refused != 2 {
+		t.Errorf("%d of these batches were checked: %v", *refused, gang.Acts())
+	}
+}
+
+func TestALeaderThatCramsItsCutsDelaysLittle(t *testing.T) {
+	t.Parallel()
+	s := besiege(t, 0, 1)
+	s.gang.Steal(s.Switches[0])
+	checked := 0
+	s.Nodes[6].Watch = func(e *replica.Effects) {
+		s.committed(e)
+		for _, job := range e.Jobs {
+			checked += job.Entries
+		}
+	}
+	if s.endure(workload.Cram, "report"); checked < 10_000 || slices.Max(s.waits) > 200*time.Millisecond {
+		t.Errorf("a voter checked %d entries, and a report waited for %v", checked, slices.Max(s.waits))
+	}
+}
+
+func TestAHomeThatDropsReportsIsCalledSilent(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Switches: 20}).boot()
+	witness := s.Nodes[1]
+	hedge := func(switches []*Switch, ahead uint64, nearest ...ident.Member) []ident.Member {
+		for _, sw := range switches {
+			for _, m := range nearest {
+				r := &evidence.Report{Switch: sw.ID, Position: evidence.Position{Boot: 1, Seq: sw.signed.Seq + ahead}}
+				witness.Deliver(replica.Hedged{Report: r, Nearest: m})
+			}
+		}
+		s.run(time.Millisecond)
+		return witness.Status.Silent
+	}
+	s.Network.Impose(Rule{Kinds: Commits, For: 60 * time.Millisecond, Hold: true})
+	for _, sw := range s.Switches {
+		sw.Report()
+	}
+	s.run(50 * time.Millisecond)
+	if got := hedge(s.Switches, 0, 4); len(got) > 0 {
+		t.Error("copies of reports that are only slow to commit count")
+	}
+	if got := hedge(slices.Repeat(s.Switches[:1], 20), 1, 4); len(got) > 0 {
+		t.Error("one switch is believed")
+	}
+	if got := hedge(s.Switches, 1, 4); !slices.Equal(got, []ident.Member{4}) {
+		t.Errorf("it calls %v silent", got)
+	}
+	if s.run(10100 * time.Millisecond); len(witness.Status.Silent) > 0 {
+		t.Error("the home is never tried again")
+	}
+	if got := hedge(s.Switches, 1, 4, 5, 6, 7); len(got) > 0 {
+		t.Errorf("when all homes are late it calls %v silent", got)
+	}
+}
+
+// The voters stand still for most of the time, which their clocks leave out, and their slow answers stretch the deadline.
+func TestARushingLeaderIsDeposedByStarvedVoters(t *testing.T) {
+	t.Parallel()
+	s := besiege(t, 0)
+	s.starve(s.Nodes[1:], 20*time.Millisecond)
+	s.run(time.Second)
+	s.gang.Lie(s.Nodes[0], lieOf(workload.Rush))
+	s.awaitTerm(2, promise)
 }

@@ -30,6 +30,8 @@ type Config struct {
 	Controllers, Switches int
 	// Rate, if set, is the promised rate, so that a small load can pass for a storm.
 	Rate int
+	// Workers, if set, is how many jobs each controller runs at once.
+	Workers int
 	// Transcript, if set, gets a line for each fault, message and change of state.
 	Transcript io.Writer
 }

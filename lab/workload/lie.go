@@ -42,12 +42,14 @@ const (
 	Rush        LieKind = "rush"         // as leader, signs cuts too fast
 	Shuffle     LieKind = "shuffle"      // as leader, names a lane's batches out of order
 	Freeze      LieKind = "freeze"       // as leader, holds block time still
+	Swamp       LieKind = "swamp"        // fills its window with forgeries that prove nothing
+	Cram        LieKind = "cram"         // as leader, fills its cuts with what its fellows give it alone
 )
 
 // LieKinds lists every kind of lie.
 var LieKinds = []LieKind{
 	Slow, Creep, Censor, Equivocate, Forge, Replay, Dark, Mute, BadSnapshot, BadRoute, StaleRead, Flood, Accuse, Hoard, Tease, Echo,
-	Outrun, Jam, Postdate, Pad, Partial, Rival, Phantom, Gaps, Stuff, Behind, Rush, Shuffle, Freeze,
+	Outrun, Jam, Postdate, Pad, Partial, Rival, Phantom, Gaps, Stuff, Behind, Rush, Shuffle, Freeze, Swamp, Cram,
 }
 
 // Lie is the arg of a "lie" fault.

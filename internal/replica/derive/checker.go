@@ -133,6 +133,14 @@ func (c *Checker) Finish(parcels []*Parcel) *Job {
 	return j
 }
 
+// Len returns the number of entries in its parcels.
+func (j *Job) Len() (n int) {
+	for i := range j.inspections {
+		n += len(j.inspections[i].raw)
+	}
+	return n
+}
+
 // Run parses the parcels and verifies their signatures.
 func (j *Job) Run() {
 	var entries []*evidence.Entry
