@@ -24,6 +24,8 @@ type applied struct {
 	view *view.View
 	// switches lists the block's reporters.
 	switches []ident.Switch
+	// parcels are what it was made from.
+	parcels []*derive.Parcel
 }
 
 // Stamp implements consensus.State.
@@ -144,6 +146,7 @@ func (r *Replica) finalize(blocks []*node) {
 			c.Switches = n.State.switches
 		}
 		r.publish(c)
+		derive.Retire(n.State.parcels)
 	}
 	r.reached()
 }

@@ -66,7 +66,7 @@ func applyTo(parent content, parcels []*derive.Parcel, h *cert.Header) content {
 	made := derive.Block(parent.State.view, parcels, h.Height, h.Time)
 	return content{
 		Entries: made.Entries, EntriesHash: made.Hash, Root: made.View.Root(), NextRoster: derive.NextRoster(made.View, h.Epoch),
-		Time: h.Time, State: applied{made.View, made.Switches},
+		Time: h.Time, State: applied{made.View, made.Switches, parcels},
 	}
 }
 

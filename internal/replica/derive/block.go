@@ -2,6 +2,7 @@ package derive
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -21,9 +22,11 @@ type Content struct {
 // Block applies the valid entries of checked parcels to a view, as the block of that height and time.
 // It may be called on any goroutine.
 func Block(parent *view.View, parcels []*Parcel, height uint64, time int64) Content {
-	entries := verified(parent, parcels)
+	s := scratches.Get().(*scratch)
+	defer s.release()
+	s.entries = appendVerified(s.entries, parent, parcels)
+	entries := s.entries
 	c := Content{Entries: make([][]byte, 0, len(entries)), Switches: make([]ident.Switch, 0, len(entries))}
-	ids := make([]ident.Hash, 0, len(entries))
 	ed := parent.Edit()
 	ed.Expect(slices.Values(entries))
 	for _, e := range entries {
@@ -32,24 +35,36 @@ func Block(parent *view.View, parcels []*Parcel, height uint64, time int64) Cont
 		if r != nil && !r.Follows(ed.Position(r.Switch)) || ed.Apply(e, time) != nil {
 			continue
 		}
-		if c.Entries, ids = append(c.Entries, e.Raw), append(ids, e.ID); r != nil {
+		if c.Entries, s.ids = append(c.Entries, e.Raw), append(s.ids, e.ID); r != nil {
 			c.Switches = append(c.Switches, r.Switch)
 		}
 	}
-	c.View, c.Hash = ed.Finish(height, time), cert.ListHash(ids)
+	c.View, c.Hash = ed.Finish(height, time), cert.ListHash(s.ids)
 	return c
 }
 
-// verified returns the entries whose signatures hold under the parent's plan. Parcels were checked under an
+type scratch struct {
+	entries []*evidence.Entry
+	ids     []ident.Hash
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func (s *scratch) release() {
+	clear(s.entries)
+	s.entries, s.ids = s.entries[:0], s.ids[:0]
+	scratches.Put(s)
+}
+
+// appendVerified appends the entries whose signatures hold under the parent's plan. Parcels were checked under an
 // earlier view. Keys are never withdrawn from the plan, so a report that passed then passes now. Any other
 // verdict stands only under the same plan.
-func verified(parent *view.View, parcels []*Parcel) []*evidence.Entry {
-	count := 0
+func appendVerified(entries []*evidence.Entry, parent *view.View, parcels []*Parcel) []*evidence.Entry {
+	plan := parent.Plan().Hash()
 	for _, p := range parcels {
-		count += len(p.entries)
-	}
-	entries, plan := make([]*evidence.Entry, 0, count), parent.Plan().Hash()
-	for _, p := range parcels {
+		if p.spent {
+			panic("derive: a block is made from a retired parcel")
+		}
 		refuted := p.refuted
 		for _, e := range p.entries {
 			valid := len(refuted) == 0 || refuted[0] != e

@@ -38,7 +38,7 @@ func NewChecker(views Views, memo *view.Memo, workers int) *Checker {
 
 // Add queues a parcel that a cut is likely to name.
 func (c *Checker) Add(p *Parcel) {
-	if p.stage == idle {
+	if p.stage == idle && !p.spent {
 		p.stage, c.rest, c.waiting = queued, append(c.rest, p), c.waiting+p.length
 	}
 }
@@ -74,6 +74,8 @@ type Job struct {
 	inspections []inspection
 	length      evidence.Work
 	counted     bool
+	// reads lists the parcels of the block that is made after it.
+	reads []*Parcel
 }
 
 func (c *Checker) take(j *Job, p *Parcel) {
@@ -87,19 +89,21 @@ func (c *Checker) take(j *Job, p *Parcel) {
 	if p.Batch != nil {
 		in.named = c.views.Named(p.Batch)
 	}
-	p.stage, j.inspections, j.length = running, append(j.inspections, in), j.length+p.length
+	p.stage, p.spent, j.inspections, j.length = running, false, append(j.inspections, in), j.length+p.length
 }
 
 // Next returns a job for an idle worker, or nil. Too little to be worth one waits, unless all is wanted.
 func (c *Checker) Next(all bool) *Job {
-	idle := c.workers - c.running
-	if idle <= 0 || c.waiting == 0 || c.waiting < minJob && !all {
+	free := c.workers - c.running
+	if free <= 0 || c.waiting == 0 || c.waiting < minJob && !all {
 		return nil
 	}
-	j, limit := &Job{head: c.views.Head(), memo: c.memo, counted: true}, min(max(c.waiting/evidence.Work(idle), minJob), lanes.BatchLength)
+	j, limit := &Job{head: c.views.Head(), memo: c.memo, counted: true}, min(max(c.waiting/evidence.Work(free), minJob), lanes.BatchLength)
 	for _, queue := range []*[]*Parcel{&c.urgent, &c.rest} {
 		for ; len(*queue) > 0 && j.length < limit; *queue = (*queue)[1:] {
-			c.take(j, (*queue)[0])
+			if p := (*queue)[0]; p.stage != idle { // It may have been retired since.
+				c.take(j, p)
+			}
 			(*queue)[0] = nil
 		}
 	}
@@ -108,7 +112,7 @@ func (c *Checker) Next(all bool) *Job {
 }
 
 // Finish returns the job that completes the check of a block's parcels, for whoever makes the block to run
-// first. It returns nil while other jobs hold some of them, or should.
+// first. It returns nil while other jobs hold some of them, or should. They are in use until the job is Done.
 func (c *Checker) Finish(parcels []*Parcel) *Job {
 	var left evidence.Work
 	for _, p := range parcels {
@@ -121,8 +125,9 @@ func (c *Checker) Finish(parcels []*Parcel) *Job {
 	if left >= minJob {
 		return nil
 	}
-	j := &Job{head: c.views.Head(), memo: c.memo}
+	j := &Job{head: c.views.Head(), memo: c.memo, reads: parcels}
 	for _, p := range parcels {
+		p.readers++
 		c.take(j, p)
 	}
 	if c.waiting == 0 {
@@ -143,17 +148,18 @@ func (j *Job) Len() (n int) {
 
 // Run parses the parcels and verifies their signatures.
 func (j *Job) Run() {
-	var entries []*evidence.Entry
+	s := scratches.Get().(*scratch)
+	defer s.release()
 	for i := range j.inspections {
 		in := &j.inspections[i]
 		if in.parse(j.head); !in.trusted {
-			entries = append(entries, in.entries...)
+			s.entries = append(s.entries, in.entries...)
 		}
 	}
-	if len(entries) == 0 {
+	if len(s.entries) == 0 {
 		return
 	}
-	verdicts := j.memo.Verify(j.head, entries)
+	verdicts := j.memo.Verify(j.head, s.entries)
 	for i := range j.inspections {
 		in := &j.inspections[i]
 		if in.trusted {
@@ -169,6 +175,7 @@ func (j *Job) Run() {
 }
 
 // Verified yields the entries of the batches in which a job that has run found no bad signature.
+// They are good until the next Retire.
 func (j *Job) Verified() iter.Seq[*evidence.Entry] {
 	return func(yield func(*evidence.Entry) bool) {
 		for i := range j.inspections {
@@ -187,6 +194,9 @@ func (j *Job) Verified() iter.Seq[*evidence.Entry] {
 func (c *Checker) Done(j *Job) (flaws []Flaw) {
 	if j.counted {
 		c.running--
+	}
+	for _, p := range j.reads {
+		p.readers--
 	}
 	for i := range j.inspections {
 		in := &j.inspections[i]

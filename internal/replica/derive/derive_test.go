@@ -96,6 +96,37 @@ func TestWhatNoHonestHomeSendsIsDroppedAndHeldAgainstIt(t *testing.T) {
 	wantBlock(t, n.View, []*Parcel{p}, own)
 }
 
+func TestARetiredParcelIsCheckedAgainOnlyIfABlockNeedsIt(t *testing.T) {
+	n := vt.New(t, vt.Ring(2, 1)).Boot()
+	k, good := known{n.View, n.View}, n.S[1].Report()
+	p, c := parcelOf(forgedBy(n, n.S[0]), good), NewChecker(k, new(view.Memo), 1)
+	parcels := []*Parcel{p}
+	for range 3 {
+		j := c.Finish(parcels)
+		j.Run()
+		wantBlock(t, n.View, parcels, good)
+		c.Done(j)
+		Retire(parcels)
+		if c.Add(p); p.entries != nil || c.Next(true) != nil {
+			t.Fatal("a retired parcel keeps its entries, or is checked for nothing")
+		}
+		check(k, parcelOf(n.S[0].Report(), n.S[0].Report())) // These take over its memory.
+	}
+}
+
+func TestAParcelIsNotRetiredWhileABlockIsMadeFromIt(t *testing.T) {
+	n := vt.New(t, vt.Ring(2, 1)).Boot()
+	k, good := known{n.View, n.View}, n.S[1].Report()
+	parcels, c := []*Parcel{parcelOf(good)}, NewChecker(k, new(view.Memo), 1)
+	check(k, parcels...)
+	first, second := c.Finish(parcels), c.Finish(parcels)
+	c.Done(first)
+	Retire(parcels)
+	check(k, parcelOf(n.S[0].Report()))
+	second.Run()
+	wantBlock(t, n.View, parcels, good)
+}
+
 func TestAForgeryIsCaughtThoughItsTurnHasPassed(t *testing.T) {
 	n := vt.New(t, vt.Ring(2, 1)).Boot()
 	named, forged := n.View, forgedBy(n, n.S[0])

@@ -8,6 +8,7 @@ package derive
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
@@ -43,9 +44,14 @@ type Parcel struct {
 	trusted bool
 	// sample is set if its length is not its owner's word.
 	sample bool
+	// readers counts the blocks that are being made from it.
+	readers int
+	// spent is set while it is unchecked because it was retired.
+	spent bool
 
 	// The rest is set by the check. Entries leaves out what no later view can take.
 	entries []*evidence.Entry
+	store   evidence.Store
 	// refuted lists the entries that failed under the plan with that hash.
 	refuted []*evidence.Entry
 	plan    ident.Hash
@@ -82,6 +88,17 @@ func Split(entries [][]byte, certified bool) (parcels []*Parcel) {
 // Entries returns those of a parcel that Own made.
 func (p *Parcel) Entries() []*evidence.Entry { return p.entries }
 
+// Retire frees the memory of the parcels of a final block, other than those that are in use. One that is wanted
+// again after all is checked again.
+func Retire(parcels []*Parcel) {
+	for _, p := range parcels {
+		if p.stage == checked && p.readers == 0 && p.raw != nil {
+			p.store.Release()
+			p.stage, p.spent, p.entries, p.refuted = idle, true, nil, nil
+		}
+	}
+}
+
 // Flaw is an entry that a peer should not have sent.
 type Flaw struct {
 	Batch *pb.Batch
@@ -99,8 +116,6 @@ type inspection struct {
 	*Parcel
 	// named is the view that its batch names, or nil.
 	named *view.View
-	// indexes gives each of the entries' places in the batch.
-	indexes []int
 	// flaw is the first that is certain, or else the first.
 	flaw Flaw
 }
@@ -114,9 +129,9 @@ func (in *inspection) note(index int, err error, certain bool) {
 // parse reads the entries, and leaves out the reports that the head has passed. The first of those is
 // verified all the same, so that a forgery does not go unnoticed for being late.
 func (in *inspection) parse(head *view.View) {
-	in.entries, in.indexes = make([]*evidence.Entry, 0, len(in.raw)), make([]int, 0, len(in.raw))
+	in.entries = make([]*evidence.Entry, 0, len(in.raw))
 	left, spotted := in.length, false
-	for i, parsed := range evidence.ParseAll(in.raw) {
+	for i, parsed := range in.parsed(head) {
 		e, err := parsed.Entry, parsed.Err
 		if err != nil {
 			in.note(i, err, true)
@@ -139,7 +154,23 @@ func (in *inspection) parse(head *view.View) {
 			spotted = true
 			fallthrough
 		default:
-			in.entries, in.indexes = append(in.entries, e), append(in.indexes, i)
+			in.entries = append(in.entries, e)
+		}
+	}
+}
+
+// parsed yields the index of each entry, and what parsing makes of it.
+func (p *Parcel) parsed(head *view.View) iter.Seq2[int, evidence.Parsed] {
+	return func(yield func(int, evidence.Parsed) bool) {
+		var room [evidence.Together]evidence.Parsed
+		for start := 0; start < len(p.raw); start += len(room) {
+			some := p.store.Parse(p.raw[start:], &room)
+			head.WarmPositions(some)
+			for i, parsed := range some {
+				if !yield(start+i, parsed) {
+					return
+				}
+			}
 		}
 	}
 }
@@ -161,6 +192,6 @@ func (in *inspection) refute(head *view.View, i int, err error) {
 	samePlan := in.named != nil && in.named.Plan().Hash() == head.Plan().Hash()
 	forged := e.Report != nil && errors.Is(err, view.ErrForged)
 	if certain := samePlan || forged || e.Kind != evidence.KindChange && head.Screen(e) == nil; certain || in.named == nil {
-		in.note(in.indexes[i], err, certain)
+		in.note(slices.IndexFunc(in.raw, func(raw []byte) bool { return len(raw) == len(e.Raw) && &raw[0] == &e.Raw[0] }), err, certain)
 	}
 }

@@ -127,6 +127,19 @@ func FuzzParseAllEqualsParseAndTheLibrarysHashes(f *testing.F) {
 		if next != len(raws) {
 			t.Errorf("%d of %d entries were yielded", next, len(raws))
 		}
+		var store Store
+		for range 3 { // Each round parses into what the last has left, at other places.
+			var kept []Parsed
+			for raws = raws[len(raws)/7:]; len(kept) < len(raws); {
+				kept = append(kept, store.Parse(raws[len(kept):], new([Together]Parsed))...)
+			}
+			for i, got := range kept {
+				if want, err := Parse(raws[i]); !reflect.DeepEqual(got, Parsed{want, err}) {
+					t.Fatalf("stored entry %d: got %+v; want %+v, %v", i, got, want, err)
+				}
+			}
+			store.Release()
+		}
 	})
 }
 

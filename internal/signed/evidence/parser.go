@@ -9,8 +9,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/sha16"
 )
 
-// together is how many entries ParseAll puts in one piece of memory.
-const together = 32
+// Together is how many entries are parsed and hashed at once.
+const Together = 32
 
 // Parse decodes an entry. The result refers to raw, which must not change afterwards.
 func Parse(raw []byte) (*Entry, error) {
@@ -32,29 +32,38 @@ type Parsed struct {
 // several entries at once. They share memory, so one that is kept holds on to its neighbours.
 func ParseAll(raws [][]byte) iter.Seq2[int, Parsed] {
 	return func(yield func(int, Parsed) bool) {
-		var results [together]Parsed
-		for i := range raws {
-			if i%together == 0 {
-				parseTogether(raws[i:min(i+together, len(raws))], results[:])
-			}
-			if !yield(i, results[i%together]) {
-				return
+		var results [Together]Parsed
+		for start := 0; start < len(raws); start += Together {
+			for i, parsed := range (*Store)(nil).Parse(raws[start:], &results) {
+				if !yield(start+i, parsed) {
+					return
+				}
 			}
 		}
 	}
 }
 
-func parseTogether(raws [][]byte, results []Parsed) {
+// Parse returns in results what the function Parse makes of the first of raws, up to Together of them.
+// The entries last until the store is released.
+func (s *Store) Parse(raws [][]byte, results *[Together]Parsed) []Parsed {
+	raws = raws[:min(len(raws), Together)]
 	for _, raw := range raws {
 		prefetch.All(raw[:min(len(raw), 256)])
 	}
-	p, entries := parsers.Get().(*parser), make([]wholeEntry, len(raws))
+	p := parsers.Get().(*parser)
 	defer p.finish()
+	p.store = s
+	var room []wholeEntry
 	for i, raw := range raws {
-		if results[i] = (Parsed{Err: p.parse(&entries[i], raw)}); results[i].Err == nil {
-			results[i].Entry = &entries[i].Entry
+		if len(room) == 0 {
+			room = s.take(len(raws) - i)
 		}
+		if results[i] = (Parsed{Err: p.parse(&room[0], raw)}); results[i].Err == nil {
+			results[i].Entry = &room[0].Entry
+		}
+		room = room[1:]
 	}
+	return results[:len(raws)]
 }
 
 // parser is the scratch memory for parsing. The hashes in its entries are set by finish.
@@ -62,6 +71,8 @@ type parser struct {
 	decoder
 	hasher       *sha16.Hasher
 	observations [][]byte
+	// store is nil unless the entries lie in one.
+	store *Store
 }
 
 var parsers = sync.Pool{New: func() any {
@@ -72,6 +83,6 @@ func (p *parser) hash(sum *ident.Hash, message []byte) { p.hasher.Add((*[len(sum
 
 func (p *parser) finish() {
 	p.hasher.Flush()
-	p.decoder = decoder{}
+	p.decoder, p.store = decoder{}, nil
 	parsers.Put(p)
 }

@@ -128,7 +128,7 @@ func (r *Report) parse(body []byte, p *parser) error {
 	}
 	r.Switch, r.Generation, r.Position = ident.Switch(wire.Switch), wire.Generation, Position{wire.Boot, wire.Seq}
 	r.Nonce, r.observations = wire.Nonce, append(r.observations, wire.Observations...)
-	r.makeRoom()
+	r.makeRoom(p.store)
 	for i, raw := range r.observations {
 		o, err := p.decode(raw)
 		if err != nil {
@@ -145,7 +145,7 @@ func (r *Report) parse(body []byte, p *parser) error {
 }
 
 // makeRoom sizes the lists by the first byte of each observation, which is nearly always its kind.
-func (r *Report) makeRoom() {
+func (r *Report) makeRoom(store *Store) {
 	var ups, downs int
 	for _, raw := range r.observations {
 		if len(raw) > 0 && raw[0] == linkUpTag {
@@ -154,7 +154,9 @@ func (r *Report) makeRoom() {
 			downs++
 		}
 	}
-	r.Statements, r.Links = slices.Grow(r.Statements, ups+downs), slices.Grow(r.Links, min(ups, MaxLinkUps))
+	if r.Statements = slices.Grow(r.Statements, ups+downs); ups > 0 {
+		r.Links = store.takeLinks(min(ups, MaxLinkUps))
+	}
 }
 
 func (r *Report) check(index int, o *pb.Observation, p *parser) error {

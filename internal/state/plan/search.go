@@ -85,6 +85,29 @@ func (p *Plan) PrefetchSwitch(sw ident.Switch) {
 	}
 }
 
+// PrefetchKey takes one of the KeySteps of fetching a switch's key. Each follows the pointer that the one before
+// has fetched.
+func (p *Plan) PrefetchKey(sw ident.Switch, generation uint32, step int, l *prefetch.List) {
+	if int(sw) >= len(p.switches.list) {
+		return
+	}
+	switch at := &p.switches.list[sw]; {
+	case step == 0:
+		l.Add(unsafe.Pointer(at))
+	case step == 1:
+		l.AddSpan(unsafe.Pointer(*at), int(unsafe.Sizeof(**at)))
+	case !(*at).HasKey(generation):
+	case step == 2:
+		l.Add(unsafe.Pointer(&(*at).keys[generation-1]))
+	default:
+		key := (*at).keys[generation-1]
+		l.AddSpan(unsafe.Pointer(key), int(unsafe.Sizeof(*key)))
+	}
+}
+
+// KeySteps counts the steps of PrefetchKey.
+const KeySteps = 4
+
 // PrefetchLink asks for a link ahead of Link.
 func (p *Plan) PrefetchLink(id uint32) { prefetch.Value(&p.wiring.links[id]) }
 

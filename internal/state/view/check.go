@@ -112,6 +112,11 @@ func (s *state) screenProof(e *evidence.Entry) (accuse.Claim, error) {
 // signature does (see keys.Batch), so keep different senders' entries apart.
 func (v *View) Verify(entries []*evidence.Entry) []error {
 	verdicts := make([]error, len(entries))
+	v.verify(entries, verdicts)
+	return verdicts
+}
+
+func (v *View) verify(entries []*evidence.Entry, verdicts []error) {
 	cluster := v.plan.Cluster()
 	v.warmKeys(entries)
 	var batch keys.Batch[keys.Switch]
@@ -125,7 +130,8 @@ func (v *View) Verify(entries []*evidence.Entry) []error {
 			continue
 		}
 		batch.Add(v.plan.SwitchKey(r.Switch, r.Generation), keys.Report, cluster, e.Digest, e.Signature)
-		for _, l := range r.Links {
+		for k := range r.Links {
+			l := &r.Links[k]
 			batch.Add(v.plan.SwitchKey(ident.Switch(l.Peer.Switch), l.Peer.Generation), keys.LinkStatement, cluster, l.Digest, l.Countersignature)
 		}
 	}
@@ -141,7 +147,6 @@ func (v *View) Verify(entries []*evidence.Entry) []error {
 			valid = valid[1+len(r.Links):]
 		}
 	}
-	return verdicts
 }
 
 func (v *View) verifyOther(e *evidence.Entry) error {

@@ -2,8 +2,10 @@ package view
 
 import (
 	"crypto/subtle"
+	"slices"
 	"sync"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
@@ -28,25 +30,36 @@ type memoSlot struct {
 
 // Verify returns what v.Verify would.
 func (m *Memo) Verify(v *View, entries []*evidence.Entry) []error {
-	verdicts, places := make([]error, len(entries)), make([]int, len(entries))
-	for i := range places {
-		places[i] = i
+	verdicts, s := make([]error, len(entries)), memoScratches.Get().(*memoScratch)
+	defer memoScratches.Put(s)
+	s.places = s.places[:0]
+	for i := range entries {
+		s.places = append(s.places, i)
 	}
 	// A copy of a report that is being verified, here or by another call, is looked at again after the rest.
-	for patient := true; len(places) > 0; patient = false {
+	for places, patient := s.places, true; len(places) > 0; patient = false {
 		var unknown []int
 		unknown, places = m.sift(v, entries, places, patient)
-		list := make([]*evidence.Entry, len(unknown))
-		for k, i := range unknown {
-			list[k] = entries[i]
+		for _, i := range unknown {
+			s.entries, s.verdicts = append(s.entries, entries[i]), append(s.verdicts, nil)
 		}
-		for k, err := range v.Verify(list) {
+		v.verify(s.entries, s.verdicts)
+		for k, err := range s.verdicts {
 			verdicts[unknown[k]] = err
 		}
 		m.note(v, entries, unknown, verdicts)
+		s.entries, s.verdicts = slices.Delete(s.entries, 0, len(unknown)), slices.Delete(s.verdicts, 0, len(unknown))
 	}
 	return verdicts
 }
+
+type memoScratch struct {
+	places   []int
+	entries  []*evidence.Entry
+	verdicts []error
+}
+
+var memoScratches = sync.Pool{New: func() any { return new(memoScratch) }}
 
 // sift leaves out the places of the entries that are known to be valid, and divides the others. It overwrites places.
 func (m *Memo) sift(v *View, entries []*evidence.Entry, places []int, patient bool) (unknown, later []int) {
@@ -54,6 +67,9 @@ func (m *Memo) sift(v *View, entries []*evidence.Entry, places []int, patient bo
 	defer m.mu.Unlock()
 	if short := memoReports*v.plan.NumSwitches() - len(m.slots); short > 0 {
 		m.slots = append(m.slots, make([]memoSlot, short)...)
+	}
+	for _, i := range places {
+		prefetch.Value(m.slot(v, entries[i]))
 	}
 	unknown = places[:0]
 	for _, i := range places {
@@ -82,12 +98,18 @@ func (m *Memo) note(v *View, entries []*evidence.Entry, places []int, verdicts [
 	}
 }
 
-// find returns an entry's slot and key. Only a report of a planned switch has a slot.
-func (m *Memo) find(v *View, e *evidence.Entry) (slot *memoSlot, key ident.Hash) {
-	r, plan := e.Report, v.plan.Hash()
+// slot returns an entry's slot. Only a report of a planned switch has one.
+func (m *Memo) slot(v *View, e *evidence.Entry) *memoSlot {
+	r := e.Report
 	if r == nil || int(r.Switch) >= v.plan.NumSwitches() {
-		return nil, key
+		return nil
 	}
+	return &m.slots[memoReports*int(r.Switch)+int(r.Seq%memoReports)]
+}
+
+// find returns an entry's slot and key.
+func (m *Memo) find(v *View, e *evidence.Entry) (slot *memoSlot, key ident.Hash) {
+	plan := v.plan.Hash()
 	subtle.XORBytes(key[:], e.ID[:], plan[:])
-	return &m.slots[memoReports*int(r.Switch)+int(r.Seq%memoReports)], key
+	return m.slot(v, e), key
 }

@@ -3,13 +3,13 @@ package view
 import (
 	"cmp"
 	"iter"
-	"runtime"
 
 	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -63,15 +63,31 @@ func (s *state) warmEnrolment(sw ident.Switch) {
 
 // warmKeys fetches the reports' signatures and their signers' keys.
 func (v *View) warmKeys(entries []*evidence.Entry) {
+	var fetching prefetch.List
 	for _, e := range entries {
-		prefetch.First(e.Signature)
+		prefetch.All(e.Signature)
 	}
-	for _, e := range entries {
-		if r := e.Report; r != nil {
-			if key := v.plan.SwitchKey(r.Switch, r.Generation); key != nil {
-				runtime.KeepAlive(key.Public())
+	for step := range plan.KeySteps {
+		for _, e := range entries {
+			if r := e.Report; r != nil {
+				v.plan.PrefetchKey(r.Switch, r.Generation, step, &fetching)
+				for i := range r.Links {
+					peer := &r.Links[i].Peer
+					v.plan.PrefetchKey(ident.Switch(peer.Switch), peer.Generation, step, &fetching)
+				}
 			}
-			prefetch.First(r.Links)
+		}
+		fetching.Fetch()
+	}
+}
+
+// WarmPositions makes Position faster for the switches of these entries, if it is asked soon.
+func (v *View) WarmPositions(parsed []evidence.Parsed) {
+	for _, prefetch := range [...]func(uint32){v.progress.Prefetch, v.progress.PrefetchChange} {
+		for _, p := range parsed {
+			if p.Entry != nil && p.Entry.Report != nil {
+				prefetch(uint32(p.Entry.Report.Switch))
+			}
 		}
 	}
 }
