@@ -45,12 +45,6 @@ func pointDoubleIFMA(p *point, n int)
 func pointDoubleAVX2(p *point, n int)
 
 //go:noescape
-func pointAddIFMA(r, p, q *point, twoD *element)
-
-//go:noescape
-func pointAddAVX2(r, p, q *point, twoD *element)
-
-//go:noescape
 func pointAddEntriesIFMA(p *point, rows *row, n int)
 
 //go:noescape
@@ -69,10 +63,10 @@ func chooseLargeIFMA(rows *row, signs *packed, tables *row, n int)
 func chooseLargeAVX2(rows *row, signs *packed, tables *row, n int)
 
 //go:noescape
-func pointAddSecretIFMA(p *point, combs *uint64, signs *vector, n int)
+func chooseSecretIFMA(q *addend, comb *uint64, signs *vector)
 
 //go:noescape
-func pointAddSecretAVX2(p *point, combs *uint64, signs *vector, n int)
+func chooseSecretAVX2(q *addend, comb *uint64, signs *vector)
 
 //go:noescape
 func prefetchLineIFMA(tables *row, offset int)

@@ -1280,1749 +1280,6 @@ GLOBL word7ffffffffffed00<>(SB), RODATA|NOPTR, $8
 DATA word7ffffffffffff00<>+0(SB)/8, $0x07ffffffffffff00
 GLOBL word7ffffffffffff00<>(SB), RODATA|NOPTR, $8
 
-// func pointAddIFMA(r *byte, p *byte, q *byte, twoD *byte)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·pointAddIFMA(SB), $4224-32
-	MOVQ             q+16(FP), AX
-	VMOVDQU64        (AX), Z0
-	VMOVDQU64        64(AX), Z1
-	VMOVDQU64        128(AX), Z2
-	VMOVDQU64        192(AX), Z3
-	VMOVDQU64        256(AX), Z4
-	VMOVDQU64        960(AX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        1024(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        1088(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        1152(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        1216(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VPADDQ           Z6, Z0, Z0
-	LEAQ             63(SP), CX
-	ANDQ             $-64, CX
-	VMOVDQU64        Z4, (CX)
-	VMOVDQU64        Z3, 64(CX)
-	VMOVDQU64        Z2, 128(CX)
-	VMOVDQU64        Z1, 192(CX)
-	VMOVDQU64        Z0, 256(CX)
-	VMOVDQU64        320(AX), Z0
-	VMOVDQU64        384(AX), Z1
-	VMOVDQU64        448(AX), Z2
-	VMOVDQU64        512(AX), Z3
-	VMOVDQU64        576(AX), Z4
-	VMOVDQU64        640(AX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        704(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        768(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        832(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        896(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VPADDQ           Z4, Z4, Z4
-	VPADDQ           Z3, Z3, Z3
-	VPADDQ           Z2, Z2, Z2
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VPADDQ           Z6, Z0, Z0
-	VMOVDQU64        Z4, 320(CX)
-	VMOVDQU64        Z3, 384(CX)
-	VMOVDQU64        Z2, 448(CX)
-	VMOVDQU64        Z1, 512(CX)
-	VMOVDQU64        Z0, 576(CX)
-	VMOVDQU64        (AX), Z0
-	VMOVDQU64        64(AX), Z1
-	VMOVDQU64        128(AX), Z2
-	VMOVDQU64        192(AX), Z3
-	VMOVDQU64        256(AX), Z4
-	VMOVDQU64        320(AX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        384(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        448(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        512(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        576(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VMOVDQU64        Z4, 640(CX)
-	VMOVDQU64        Z3, 704(CX)
-	VMOVDQU64        Z2, 768(CX)
-	VMOVDQU64        Z1, 832(CX)
-	VMOVDQU64        Z0, 896(CX)
-	VMOVDQU64        640(AX), Z0
-	VMOVDQU64        704(AX), Z1
-	VMOVDQU64        768(AX), Z2
-	VMOVDQU64        832(AX), Z3
-	VMOVDQU64        896(AX), Z4
-	VMOVDQU64        960(AX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        1024(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        1088(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        1152(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        1216(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VPADDQ           640(CX), Z4, Z5
-	VPADDQ           704(CX), Z3, Z6
-	VPADDQ           768(CX), Z2, Z7
-	VPADDQ           832(CX), Z1, Z8
-	VPADDQ           896(CX), Z0, Z9
-	VPSRLQ           $0x33, Z9, Z10
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z9, Z9
-	VPSRLQ           $0x33, Z8, Z11
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z8
-	VPSRLQ           $0x33, Z7, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z7, Z7
-	VPSRLQ           $0x33, Z6, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z6
-	VPSRLQ           $0x33, Z5, Z14
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z10, Z5
-	VPADDQ           Z14, Z6, Z6
-	VPADDQ           Z13, Z7, Z7
-	VPADDQ           Z12, Z8, Z8
-	VPADDQ           Z11, Z9, Z9
-	VMOVDQU64        Z5, 960(CX)
-	VMOVDQU64        Z6, 1024(CX)
-	VMOVDQU64        Z7, 1088(CX)
-	VMOVDQU64        Z8, 1152(CX)
-	VMOVDQU64        Z9, 1216(CX)
-	VPADDQ.BCST      word1fffffffffffb400<>+0(SB), Z4, Z4
-	VPSUBQ           640(CX), Z4, Z4
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z3, Z3
-	VPSUBQ           704(CX), Z3, Z3
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z2, Z2
-	VPSUBQ           768(CX), Z2, Z2
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z1, Z1
-	VPSUBQ           832(CX), Z1, Z1
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z0, Z0
-	VPSUBQ           896(CX), Z0, Z0
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VPADDQ           Z6, Z0, Z0
-	VMOVDQU64        Z4, 1280(CX)
-	VMOVDQU64        Z3, 1344(CX)
-	VMOVDQU64        Z2, 1408(CX)
-	VMOVDQU64        Z1, 1472(CX)
-	VMOVDQU64        Z0, 1536(CX)
-	MOVQ             twoD+24(FP), AX
-	VMOVDQU64        (CX), Z0
-	VMOVDQU64        64(CX), Z1
-	VMOVDQU64        128(CX), Z2
-	VMOVDQU64        192(CX), Z3
-	VMOVDQU64        256(CX), Z4
-	VMOVDQU64        (AX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        64(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        128(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        192(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        256(AX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VPADDQ           Z6, Z0, Z0
-	VMOVDQU64        Z4, 1600(CX)
-	VMOVDQU64        Z3, 1664(CX)
-	VMOVDQU64        Z2, 1728(CX)
-	VMOVDQU64        Z1, 1792(CX)
-	VMOVDQU64        Z0, 1856(CX)
-	MOVQ             r+0(FP), AX
-	MOVQ             p+8(FP), DX
-	VMOVDQU64        (DX), Z0
-	VMOVDQU64        64(DX), Z1
-	VMOVDQU64        128(DX), Z2
-	VMOVDQU64        192(DX), Z3
-	VMOVDQU64        256(DX), Z4
-	VMOVDQU64        320(DX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        384(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        448(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        512(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        576(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VMOVDQU64        Z4, 1920(CX)
-	VMOVDQU64        Z3, 1984(CX)
-	VMOVDQU64        Z2, 2048(CX)
-	VMOVDQU64        Z1, 2112(CX)
-	VMOVDQU64        Z0, 2176(CX)
-	VMOVDQU64        640(DX), Z0
-	VMOVDQU64        704(DX), Z1
-	VMOVDQU64        768(DX), Z2
-	VMOVDQU64        832(DX), Z3
-	VMOVDQU64        896(DX), Z4
-	VMOVDQU64        960(DX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        1024(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        1088(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        1152(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        1216(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VPADDQ           1920(CX), Z4, Z5
-	VPADDQ           1984(CX), Z3, Z6
-	VPADDQ           2048(CX), Z2, Z7
-	VPADDQ           2112(CX), Z1, Z8
-	VPADDQ           2176(CX), Z0, Z9
-	VPSRLQ           $0x33, Z9, Z10
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z9, Z9
-	VPSRLQ           $0x33, Z8, Z11
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z8
-	VPSRLQ           $0x33, Z7, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z7, Z7
-	VPSRLQ           $0x33, Z6, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z6
-	VPSRLQ           $0x33, Z5, Z14
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z10, Z5
-	VPADDQ           Z14, Z6, Z6
-	VPADDQ           Z13, Z7, Z7
-	VPADDQ           Z12, Z8, Z8
-	VPADDQ           Z11, Z9, Z9
-	VMOVDQU64        Z5, 2240(CX)
-	VMOVDQU64        Z6, 2304(CX)
-	VMOVDQU64        Z7, 2368(CX)
-	VMOVDQU64        Z8, 2432(CX)
-	VMOVDQU64        Z9, 2496(CX)
-	VPADDQ.BCST      word1fffffffffffb400<>+0(SB), Z4, Z4
-	VPSUBQ           1920(CX), Z4, Z4
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z3, Z3
-	VPSUBQ           1984(CX), Z3, Z3
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z2, Z2
-	VPSUBQ           2048(CX), Z2, Z2
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z1, Z1
-	VPSUBQ           2112(CX), Z1, Z1
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z0, Z0
-	VPSUBQ           2176(CX), Z0, Z0
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VPADDQ           Z6, Z0, Z0
-	VMOVDQU64        Z4, 2560(CX)
-	VMOVDQU64        Z3, 2624(CX)
-	VMOVDQU64        Z2, 2688(CX)
-	VMOVDQU64        Z1, 2752(CX)
-	VMOVDQU64        Z0, 2816(CX)
-	VMOVDQU64        (DX), Z0
-	VMOVDQU64        64(DX), Z1
-	VMOVDQU64        128(DX), Z2
-	VMOVDQU64        192(DX), Z3
-	VMOVDQU64        256(DX), Z4
-	VMOVDQU64        960(DX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        1024(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        1088(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        1152(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        1216(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VPADDQ           Z6, Z0, Z0
-	VMOVDQU64        Z4, 2880(CX)
-	VMOVDQU64        Z3, 2944(CX)
-	VMOVDQU64        Z2, 3008(CX)
-	VMOVDQU64        Z1, 3072(CX)
-	VMOVDQU64        Z0, 3136(CX)
-	VMOVDQU64        320(DX), Z0
-	VMOVDQU64        384(DX), Z1
-	VMOVDQU64        448(DX), Z2
-	VMOVDQU64        512(DX), Z3
-	VMOVDQU64        576(DX), Z4
-	VMOVDQU64        640(DX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        704(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        768(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        832(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        896(DX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VPADDQ           Z6, Z0, Z0
-	VMOVDQU64        320(CX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z4, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z4, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z3, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z3, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z0, Z15
-	VMOVDQU64        384(CX), Z5
-	VPMADD52HUQ      Z5, Z4, Z8
-	VPMADD52LUQ      Z5, Z4, Z9
-	VPMADD52HUQ      Z5, Z3, Z10
-	VPMADD52LUQ      Z5, Z3, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z0, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z0, Z17
-	VMOVDQU64        448(CX), Z5
-	VPMADD52HUQ      Z5, Z4, Z10
-	VPMADD52LUQ      Z5, Z4, Z11
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z0, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z0, Z19
-	VMOVDQU64        512(CX), Z5
-	VPMADD52HUQ      Z5, Z4, Z12
-	VPMADD52LUQ      Z5, Z4, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z1, Z18
-	VPMADD52LUQ      Z5, Z1, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z0, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z0, Z21
-	VMOVDQU64        576(CX), Z5
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPMADD52LUQ      Z5, Z4, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z1, Z20
-	VPMADD52LUQ      Z5, Z1, Z21
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52HUQ      Z5, Z0, Z1
-	VPXORQ           Z2, Z2, Z2
-	VPMADD52LUQ      Z5, Z0, Z2
-	VPADDQ           Z1, Z1, Z0
-	VPADDQ           Z20, Z20, Z1
-	VPADDQ           Z1, Z2, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VMOVDQU64        Z4, 3200(CX)
-	VMOVDQU64        Z3, 3264(CX)
-	VMOVDQU64        Z2, 3328(CX)
-	VMOVDQU64        Z1, 3392(CX)
-	VMOVDQU64        Z0, 3456(CX)
-	VMOVDQU64        2560(CX), Z0
-	VMOVDQU64        2624(CX), Z1
-	VMOVDQU64        2688(CX), Z2
-	VMOVDQU64        2752(CX), Z3
-	VMOVDQU64        2816(CX), Z4
-	VMOVDQU64        1280(CX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        1344(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        1408(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        1472(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        1536(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VMOVDQU64        Z4, 3520(CX)
-	VMOVDQU64        Z3, 3584(CX)
-	VMOVDQU64        Z2, 3648(CX)
-	VMOVDQU64        Z1, 3712(CX)
-	VMOVDQU64        Z0, 3776(CX)
-	VMOVDQU64        2240(CX), Z0
-	VMOVDQU64        2304(CX), Z1
-	VMOVDQU64        2368(CX), Z2
-	VMOVDQU64        2432(CX), Z3
-	VMOVDQU64        2496(CX), Z4
-	VMOVDQU64        960(CX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        1024(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        1088(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        1152(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        1216(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VMOVDQU64        Z4, 3840(CX)
-	VMOVDQU64        Z3, 3904(CX)
-	VMOVDQU64        Z2, 3968(CX)
-	VMOVDQU64        Z1, 4032(CX)
-	VMOVDQU64        Z0, 4096(CX)
-	VMOVDQU64        3840(CX), Z0
-	VPADDQ.BCST      word7ffffffffffed00<>+0(SB), Z0, Z0
-	VPSUBQ           3520(CX), Z0, Z0
-	VMOVDQU64        3904(CX), Z1
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z1, Z1
-	VPSUBQ           3584(CX), Z1, Z1
-	VMOVDQU64        3968(CX), Z2
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z2, Z2
-	VPSUBQ           3648(CX), Z2, Z2
-	VMOVDQU64        4032(CX), Z3
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z3, Z3
-	VPSUBQ           3712(CX), Z3, Z3
-	VMOVDQU64        4096(CX), Z4
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z4, Z4
-	VPSUBQ           3776(CX), Z4, Z4
-	VPSRLQ           $0x33, Z4, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z3, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z1, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z0, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z0
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPADDQ           Z9, Z1, Z1
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z3, Z3
-	VPADDQ           Z6, Z4, Z4
-	VMOVDQU64        Z0, (AX)
-	VMOVDQU64        Z1, 64(AX)
-	VMOVDQU64        Z2, 128(AX)
-	VMOVDQU64        Z3, 192(AX)
-	VMOVDQU64        Z4, 256(AX)
-	VMOVDQU64        3840(CX), Z0
-	VPADDQ           3520(CX), Z0, Z0
-	VMOVDQU64        3904(CX), Z1
-	VPADDQ           3584(CX), Z1, Z1
-	VMOVDQU64        3968(CX), Z2
-	VPADDQ           3648(CX), Z2, Z2
-	VMOVDQU64        4032(CX), Z3
-	VPADDQ           3712(CX), Z3, Z3
-	VMOVDQU64        4096(CX), Z4
-	VPADDQ           3776(CX), Z4, Z4
-	VPSRLQ           $0x33, Z4, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z3, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z1, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z0, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z0
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPADDQ           Z9, Z1, Z1
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z3, Z3
-	VPADDQ           Z6, Z4, Z4
-	VMOVDQU64        Z0, 960(AX)
-	VMOVDQU64        Z1, 1024(AX)
-	VMOVDQU64        Z2, 1088(AX)
-	VMOVDQU64        Z3, 1152(AX)
-	VMOVDQU64        Z4, 1216(AX)
-	VMOVDQU64        2880(CX), Z0
-	VMOVDQU64        2944(CX), Z1
-	VMOVDQU64        3008(CX), Z2
-	VMOVDQU64        3072(CX), Z3
-	VMOVDQU64        3136(CX), Z4
-	VMOVDQU64        1600(CX), Z5
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      Z5, Z0, Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52LUQ      Z5, Z0, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52HUQ      Z5, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52LUQ      Z5, Z1, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52HUQ      Z5, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52LUQ      Z5, Z2, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52HUQ      Z5, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52LUQ      Z5, Z3, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52HUQ      Z5, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52LUQ      Z5, Z4, Z15
-	VMOVDQU64        1664(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z8
-	VPMADD52LUQ      Z5, Z0, Z9
-	VPMADD52HUQ      Z5, Z1, Z10
-	VPMADD52LUQ      Z5, Z1, Z11
-	VPMADD52HUQ      Z5, Z2, Z12
-	VPMADD52LUQ      Z5, Z2, Z13
-	VPMADD52HUQ      Z5, Z3, Z14
-	VPMADD52LUQ      Z5, Z3, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52HUQ      Z5, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52LUQ      Z5, Z4, Z17
-	VMOVDQU64        1728(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z10
-	VPMADD52LUQ      Z5, Z0, Z11
-	VPMADD52HUQ      Z5, Z1, Z12
-	VPMADD52LUQ      Z5, Z1, Z13
-	VPMADD52HUQ      Z5, Z2, Z14
-	VPMADD52LUQ      Z5, Z2, Z15
-	VPMADD52HUQ      Z5, Z3, Z16
-	VPMADD52LUQ      Z5, Z3, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52HUQ      Z5, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52LUQ      Z5, Z4, Z19
-	VMOVDQU64        1792(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z12
-	VPMADD52LUQ      Z5, Z0, Z13
-	VPMADD52HUQ      Z5, Z1, Z14
-	VPMADD52LUQ      Z5, Z1, Z15
-	VPMADD52HUQ      Z5, Z2, Z16
-	VPMADD52LUQ      Z5, Z2, Z17
-	VPMADD52HUQ      Z5, Z3, Z18
-	VPMADD52LUQ      Z5, Z3, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52HUQ      Z5, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52LUQ      Z5, Z4, Z21
-	VMOVDQU64        1856(CX), Z5
-	VPMADD52HUQ      Z5, Z0, Z14
-	VPMADD52LUQ      Z5, Z0, Z15
-	VPMADD52HUQ      Z5, Z1, Z16
-	VPMADD52LUQ      Z5, Z1, Z17
-	VPMADD52HUQ      Z5, Z2, Z18
-	VPMADD52LUQ      Z5, Z2, Z19
-	VPMADD52HUQ      Z5, Z3, Z20
-	VPMADD52LUQ      Z5, Z3, Z21
-	VPXORQ           Z0, Z0, Z0
-	VPMADD52HUQ      Z5, Z4, Z0
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z5, Z4, Z1
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z20, Z20, Z2
-	VPADDQ           Z2, Z1, Z1
-	VPADDQ           Z18, Z18, Z2
-	VPADDQ           Z2, Z21, Z2
-	VPADDQ           Z16, Z16, Z3
-	VPADDQ           Z3, Z19, Z3
-	VPADDQ           Z14, Z14, Z4
-	VPADDQ           Z4, Z17, Z4
-	VPADDQ           Z12, Z12, Z5
-	VPADDQ           Z5, Z15, Z5
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z10, Z13, Z10
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z8, Z11, Z8
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z6, Z9, Z6
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z6, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z8, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z10, Z1
-	VPMULLQ.BCST     word13<>+0(SB), Z0, Z0
-	VPADDQ           Z0, Z5, Z0
-	VMOVDQU64        3200(CX), Z5
-	VPADDQ.BCST      word7ffffffffffed00<>+0(SB), Z5, Z5
-	VPSUBQ           Z4, Z5, Z5
-	VMOVDQU64        3264(CX), Z6
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z6, Z6
-	VPSUBQ           Z3, Z6, Z6
-	VMOVDQU64        3328(CX), Z7
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z7, Z7
-	VPSUBQ           Z2, Z7, Z7
-	VMOVDQU64        3392(CX), Z8
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z8, Z8
-	VPSUBQ           Z1, Z8, Z8
-	VMOVDQU64        3456(CX), Z9
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z9, Z9
-	VPSUBQ           Z0, Z9, Z9
-	VPSRLQ           $0x33, Z9, Z10
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z9, Z9
-	VPSRLQ           $0x33, Z8, Z11
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z8
-	VPSRLQ           $0x33, Z7, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z7, Z7
-	VPSRLQ           $0x33, Z6, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z6
-	VPSRLQ           $0x33, Z5, Z14
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z10, Z5
-	VPADDQ           Z14, Z6, Z6
-	VPADDQ           Z13, Z7, Z7
-	VPADDQ           Z12, Z8, Z8
-	VPADDQ           Z11, Z9, Z9
-	VMOVDQU64        Z5, 320(AX)
-	VMOVDQU64        Z6, 384(AX)
-	VMOVDQU64        Z7, 448(AX)
-	VMOVDQU64        Z8, 512(AX)
-	VMOVDQU64        Z9, 576(AX)
-	VMOVDQU64        3200(CX), Z5
-	VPADDQ           Z4, Z5, Z4
-	VMOVDQU64        3264(CX), Z5
-	VPADDQ           Z3, Z5, Z3
-	VMOVDQU64        3328(CX), Z5
-	VPADDQ           Z2, Z5, Z2
-	VMOVDQU64        3392(CX), Z5
-	VPADDQ           Z1, Z5, Z1
-	VMOVDQU64        3456(CX), Z5
-	VPADDQ           Z0, Z5, Z0
-	VPSRLQ           $0x33, Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z0
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VPADDQ           Z6, Z0, Z0
-	VMOVDQU64        Z4, 640(AX)
-	VMOVDQU64        Z3, 704(AX)
-	VMOVDQU64        Z2, 768(AX)
-	VMOVDQU64        Z1, 832(AX)
-	VMOVDQU64        Z0, 896(AX)
-	VZEROUPPER
-	RET
-
-DATA word1fffffffffffb400<>+0(SB)/8, $0x1fffffffffffb400
-GLOBL word1fffffffffffb400<>(SB), RODATA|NOPTR, $8
-
-DATA word1ffffffffffffc00<>+0(SB)/8, $0x1ffffffffffffc00
-GLOBL word1ffffffffffffc00<>(SB), RODATA|NOPTR, $8
-
 // func chooseSmallIFMA(rows *byte, signs *byte, tables *byte, n int)
 // Requires: AVX, AVX512F, AVX512VBMI2
 TEXT ·chooseSmallIFMA(SB), $0-32
@@ -3139,1246 +1396,309 @@ GLOBL word80<>(SB), RODATA|NOPTR, $8
 DATA word3000<>+0(SB)/8, $0x0000000000003000
 GLOBL word3000<>(SB), RODATA|NOPTR, $8
 
-// func pointAddSecretIFMA(p *byte, combs *byte, signs *byte, n int)
-// Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA, AVX512VBMI2
-TEXT ·pointAddSecretIFMA(SB), $3264-32
-	MOVQ      p+0(FP), AX
-	MOVQ      combs+8(FP), CX
-	MOVQ      signs+16(FP), DX
-	VMOVDQU64 (DX), Z0
-	MOVQ      n+24(FP), DX
-
-again:
-	VPANDQ.BCST      word7<>+0(SB), Z0, Z1
-	VPTESTNMQ.BCST   word8<>+0(SB), Z0, K1
-	VPXORQ.BCST      word7<>+0(SB), Z1, K1, Z1
-	VMOVDQU64        (CX), Z2
-	VMOVDQU64        64(CX), Z3
-	VMOVDQU64        128(CX), Z4
-	VMOVDQU64        192(CX), Z5
-	VPCMPEQQ.BCST    word1<>+0(SB), Z1, K2
-	VMOVDQU64        768(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        832(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        896(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        960(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word2<>+0(SB), Z1, K2
-	VMOVDQU64        1536(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        1600(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        1664(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        1728(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word3<>+0(SB), Z1, K2
-	VMOVDQU64        2304(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        2368(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        2432(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        2496(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word4<>+0(SB), Z1, K2
-	VMOVDQU64        3072(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        3136(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        3200(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        3264(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word5<>+0(SB), Z1, K2
-	VMOVDQU64        3840(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        3904(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        3968(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        4032(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word6<>+0(SB), Z1, K2
-	VMOVDQU64        4608(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        4672(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        4736(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        4800(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word7<>+0(SB), Z1, K2
-	VMOVDQU64        5376(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        5440(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        5504(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        5568(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VMOVDQU64        256(CX), Z6
-	VMOVDQU64        320(CX), Z7
-	VMOVDQU64        384(CX), Z8
-	VMOVDQU64        448(CX), Z9
-	VPCMPEQQ.BCST    word1<>+0(SB), Z1, K2
-	VMOVDQU64        1024(CX), Z10
-	VPBLENDMQ        Z10, Z6, K2, Z6
-	VMOVDQU64        1088(CX), Z10
-	VPBLENDMQ        Z10, Z7, K2, Z7
-	VMOVDQU64        1152(CX), Z10
-	VPBLENDMQ        Z10, Z8, K2, Z8
-	VMOVDQU64        1216(CX), Z10
-	VPBLENDMQ        Z10, Z9, K2, Z9
-	VPCMPEQQ.BCST    word2<>+0(SB), Z1, K2
-	VMOVDQU64        1792(CX), Z10
-	VPBLENDMQ        Z10, Z6, K2, Z6
-	VMOVDQU64        1856(CX), Z10
-	VPBLENDMQ        Z10, Z7, K2, Z7
-	VMOVDQU64        1920(CX), Z10
-	VPBLENDMQ        Z10, Z8, K2, Z8
-	VMOVDQU64        1984(CX), Z10
-	VPBLENDMQ        Z10, Z9, K2, Z9
-	VPCMPEQQ.BCST    word3<>+0(SB), Z1, K2
-	VMOVDQU64        2560(CX), Z10
-	VPBLENDMQ        Z10, Z6, K2, Z6
-	VMOVDQU64        2624(CX), Z10
-	VPBLENDMQ        Z10, Z7, K2, Z7
-	VMOVDQU64        2688(CX), Z10
-	VPBLENDMQ        Z10, Z8, K2, Z8
-	VMOVDQU64        2752(CX), Z10
-	VPBLENDMQ        Z10, Z9, K2, Z9
-	VPCMPEQQ.BCST    word4<>+0(SB), Z1, K2
-	VMOVDQU64        3328(CX), Z10
-	VPBLENDMQ        Z10, Z6, K2, Z6
-	VMOVDQU64        3392(CX), Z10
-	VPBLENDMQ        Z10, Z7, K2, Z7
-	VMOVDQU64        3456(CX), Z10
-	VPBLENDMQ        Z10, Z8, K2, Z8
-	VMOVDQU64        3520(CX), Z10
-	VPBLENDMQ        Z10, Z9, K2, Z9
-	VPCMPEQQ.BCST    word5<>+0(SB), Z1, K2
-	VMOVDQU64        4096(CX), Z10
-	VPBLENDMQ        Z10, Z6, K2, Z6
-	VMOVDQU64        4160(CX), Z10
-	VPBLENDMQ        Z10, Z7, K2, Z7
-	VMOVDQU64        4224(CX), Z10
-	VPBLENDMQ        Z10, Z8, K2, Z8
-	VMOVDQU64        4288(CX), Z10
-	VPBLENDMQ        Z10, Z9, K2, Z9
-	VPCMPEQQ.BCST    word6<>+0(SB), Z1, K2
-	VMOVDQU64        4864(CX), Z10
-	VPBLENDMQ        Z10, Z6, K2, Z6
-	VMOVDQU64        4928(CX), Z10
-	VPBLENDMQ        Z10, Z7, K2, Z7
-	VMOVDQU64        4992(CX), Z10
-	VPBLENDMQ        Z10, Z8, K2, Z8
-	VMOVDQU64        5056(CX), Z10
-	VPBLENDMQ        Z10, Z9, K2, Z9
-	VPCMPEQQ.BCST    word7<>+0(SB), Z1, K2
-	VMOVDQU64        5632(CX), Z10
-	VPBLENDMQ        Z10, Z6, K2, Z6
-	VMOVDQU64        5696(CX), Z10
-	VPBLENDMQ        Z10, Z7, K2, Z7
-	VMOVDQU64        5760(CX), Z10
-	VPBLENDMQ        Z10, Z8, K2, Z8
-	VMOVDQU64        5824(CX), Z10
-	VPBLENDMQ        Z10, Z9, K2, Z9
-	VPBLENDMQ        Z6, Z2, K1, Z10
-	VPBLENDMQ        Z7, Z3, K1, Z11
-	VPBLENDMQ        Z8, Z4, K1, Z12
-	VPBLENDMQ        Z9, Z5, K1, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z14
-	VPSHRDQ          $0x33, Z11, Z10, Z10
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z10
-	VPSHRDQ          $0x26, Z12, Z11, Z11
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z11, Z11
-	VPSHRDQ          $0x19, Z13, Z12, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z12
-	VPSRLQ           $0x0c, Z13, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z13
-	LEAQ             63(SP), BX
-	ANDQ             $-64, BX
-	VMOVDQU64        Z14, (BX)
-	VMOVDQU64        Z10, 64(BX)
-	VMOVDQU64        Z11, 128(BX)
-	VMOVDQU64        Z12, 192(BX)
-	VMOVDQU64        Z13, 256(BX)
-	VPBLENDMQ        Z2, Z6, K1, Z2
-	VPBLENDMQ        Z3, Z7, K1, Z3
-	VPBLENDMQ        Z4, Z8, K1, Z4
-	VPBLENDMQ        Z5, Z9, K1, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z6
-	VPSHRDQ          $0x33, Z3, Z2, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSHRDQ          $0x26, Z4, Z3, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSHRDQ          $0x19, Z5, Z4, Z4
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x0c, Z5, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
-	VMOVDQU64        Z6, 320(BX)
-	VMOVDQU64        Z2, 384(BX)
-	VMOVDQU64        Z3, 448(BX)
-	VMOVDQU64        Z4, 512(BX)
-	VMOVDQU64        Z5, 576(BX)
-	VMOVDQU64        512(CX), Z2
-	VMOVDQU64        576(CX), Z3
-	VMOVDQU64        640(CX), Z4
-	VMOVDQU64        704(CX), Z5
-	VPCMPEQQ.BCST    word1<>+0(SB), Z1, K2
-	VMOVDQU64        1280(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        1344(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        1408(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        1472(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word2<>+0(SB), Z1, K2
-	VMOVDQU64        2048(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        2112(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        2176(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        2240(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word3<>+0(SB), Z1, K2
-	VMOVDQU64        2816(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        2880(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        2944(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        3008(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word4<>+0(SB), Z1, K2
-	VMOVDQU64        3584(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        3648(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        3712(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        3776(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word5<>+0(SB), Z1, K2
-	VMOVDQU64        4352(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        4416(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        4480(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        4544(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word6<>+0(SB), Z1, K2
-	VMOVDQU64        5120(CX), Z6
-	VPBLENDMQ        Z6, Z2, K2, Z2
-	VMOVDQU64        5184(CX), Z6
-	VPBLENDMQ        Z6, Z3, K2, Z3
-	VMOVDQU64        5248(CX), Z6
-	VPBLENDMQ        Z6, Z4, K2, Z4
-	VMOVDQU64        5312(CX), Z6
-	VPBLENDMQ        Z6, Z5, K2, Z5
-	VPCMPEQQ.BCST    word7<>+0(SB), Z1, K2
-	VMOVDQU64        5888(CX), Z1
-	VPBLENDMQ        Z1, Z2, K2, Z1
-	VMOVDQU64        5952(CX), Z2
-	VPBLENDMQ        Z2, Z3, K2, Z2
-	VMOVDQU64        6016(CX), Z3
-	VPBLENDMQ        Z3, Z4, K2, Z3
-	VMOVDQU64        6080(CX), Z4
-	VPBLENDMQ        Z4, Z5, K2, Z4
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z5
-	VPSHRDQ          $0x33, Z2, Z1, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSHRDQ          $0x26, Z3, Z2, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSHRDQ          $0x19, Z4, Z3, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x0c, Z4, Z4
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPBROADCASTQ     wordfffffffffffda<>+0(SB), Z6
-	VPSUBQ           Z5, Z6, K1, Z5
-	VPBROADCASTQ     wordffffffffffffe<>+0(SB), Z6
-	VPSUBQ           Z1, Z6, K1, Z1
-	VPBROADCASTQ     wordffffffffffffe<>+0(SB), Z6
-	VPSUBQ           Z2, Z6, K1, Z2
-	VPBROADCASTQ     wordffffffffffffe<>+0(SB), Z6
-	VPSUBQ           Z3, Z6, K1, Z3
-	VPBROADCASTQ     wordffffffffffffe<>+0(SB), Z6
-	VPSUBQ           Z4, Z6, K1, Z4
-	VMOVDQU64        Z5, 640(BX)
-	VMOVDQU64        Z1, 704(BX)
-	VMOVDQU64        Z2, 768(BX)
-	VMOVDQU64        Z3, 832(BX)
-	VMOVDQU64        Z4, 896(BX)
-	VMOVDQU64        (AX), Z1
-	VMOVDQU64        64(AX), Z2
-	VMOVDQU64        128(AX), Z3
-	VMOVDQU64        192(AX), Z4
-	VMOVDQU64        256(AX), Z5
-	VMOVDQU64        320(AX), Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z6, Z1, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z6, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z6, Z2, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z6, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z6, Z3, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z6, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z6, Z4, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z6, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z6, Z5, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z6, Z5, Z16
-	VMOVDQU64        384(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z9
-	VPMADD52LUQ      Z6, Z1, Z10
-	VPMADD52HUQ      Z6, Z2, Z11
-	VPMADD52LUQ      Z6, Z2, Z12
-	VPMADD52HUQ      Z6, Z3, Z13
-	VPMADD52LUQ      Z6, Z3, Z14
-	VPMADD52HUQ      Z6, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z6, Z5, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z6, Z5, Z18
-	VMOVDQU64        448(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z11
-	VPMADD52LUQ      Z6, Z1, Z12
-	VPMADD52HUQ      Z6, Z2, Z13
-	VPMADD52LUQ      Z6, Z2, Z14
-	VPMADD52HUQ      Z6, Z3, Z15
-	VPMADD52LUQ      Z6, Z3, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52LUQ      Z6, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z6, Z5, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z6, Z5, Z20
-	VMOVDQU64        512(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z13
-	VPMADD52LUQ      Z6, Z1, Z14
-	VPMADD52HUQ      Z6, Z2, Z15
-	VPMADD52LUQ      Z6, Z2, Z16
-	VPMADD52HUQ      Z6, Z3, Z17
-	VPMADD52LUQ      Z6, Z3, Z18
-	VPMADD52HUQ      Z6, Z4, Z19
-	VPMADD52LUQ      Z6, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52HUQ      Z6, Z5, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPMADD52LUQ      Z6, Z5, Z22
-	VMOVDQU64        576(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z15
-	VPMADD52LUQ      Z6, Z1, Z16
-	VPMADD52HUQ      Z6, Z2, Z17
-	VPMADD52LUQ      Z6, Z2, Z18
-	VPMADD52HUQ      Z6, Z3, Z19
-	VPMADD52LUQ      Z6, Z3, Z20
-	VPMADD52HUQ      Z6, Z4, Z21
-	VPMADD52LUQ      Z6, Z4, Z22
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52HUQ      Z6, Z5, Z1
-	VPXORQ           Z2, Z2, Z2
-	VPMADD52LUQ      Z6, Z5, Z2
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z21, Z21, Z3
-	VPADDQ           Z3, Z2, Z2
-	VPADDQ           Z19, Z19, Z3
-	VPADDQ           Z3, Z22, Z3
-	VPADDQ           Z17, Z17, Z4
-	VPADDQ           Z4, Z20, Z4
-	VPADDQ           Z15, Z15, Z5
-	VPADDQ           Z5, Z18, Z5
-	VPADDQ           Z13, Z13, Z6
-	VPADDQ           Z6, Z16, Z6
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z11, Z14, Z11
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z9, Z12, Z9
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z7, Z10, Z7
-	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
-	VPADDQ           Z5, Z8, Z5
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z9, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z11, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z6, Z1
-	VMOVDQU64        Z5, 960(BX)
-	VMOVDQU64        Z4, 1024(BX)
-	VMOVDQU64        Z3, 1088(BX)
-	VMOVDQU64        Z2, 1152(BX)
-	VMOVDQU64        Z1, 1216(BX)
-	VMOVDQU64        640(AX), Z1
-	VMOVDQU64        704(AX), Z2
-	VMOVDQU64        768(AX), Z3
-	VMOVDQU64        832(AX), Z4
-	VMOVDQU64        896(AX), Z5
-	VMOVDQU64        960(AX), Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z6, Z1, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z6, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z6, Z2, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z6, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z6, Z3, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z6, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z6, Z4, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z6, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z6, Z5, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z6, Z5, Z16
-	VMOVDQU64        1024(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z9
-	VPMADD52LUQ      Z6, Z1, Z10
-	VPMADD52HUQ      Z6, Z2, Z11
-	VPMADD52LUQ      Z6, Z2, Z12
-	VPMADD52HUQ      Z6, Z3, Z13
-	VPMADD52LUQ      Z6, Z3, Z14
-	VPMADD52HUQ      Z6, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z6, Z5, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z6, Z5, Z18
-	VMOVDQU64        1088(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z11
-	VPMADD52LUQ      Z6, Z1, Z12
-	VPMADD52HUQ      Z6, Z2, Z13
-	VPMADD52LUQ      Z6, Z2, Z14
-	VPMADD52HUQ      Z6, Z3, Z15
-	VPMADD52LUQ      Z6, Z3, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52LUQ      Z6, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z6, Z5, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z6, Z5, Z20
-	VMOVDQU64        1152(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z13
-	VPMADD52LUQ      Z6, Z1, Z14
-	VPMADD52HUQ      Z6, Z2, Z15
-	VPMADD52LUQ      Z6, Z2, Z16
-	VPMADD52HUQ      Z6, Z3, Z17
-	VPMADD52LUQ      Z6, Z3, Z18
-	VPMADD52HUQ      Z6, Z4, Z19
-	VPMADD52LUQ      Z6, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52HUQ      Z6, Z5, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPMADD52LUQ      Z6, Z5, Z22
-	VMOVDQU64        1216(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z15
-	VPMADD52LUQ      Z6, Z1, Z16
-	VPMADD52HUQ      Z6, Z2, Z17
-	VPMADD52LUQ      Z6, Z2, Z18
-	VPMADD52HUQ      Z6, Z3, Z19
-	VPMADD52LUQ      Z6, Z3, Z20
-	VPMADD52HUQ      Z6, Z4, Z21
-	VPMADD52LUQ      Z6, Z4, Z22
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52HUQ      Z6, Z5, Z1
-	VPXORQ           Z2, Z2, Z2
-	VPMADD52LUQ      Z6, Z5, Z2
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z21, Z21, Z3
-	VPADDQ           Z3, Z2, Z2
-	VPADDQ           Z19, Z19, Z3
-	VPADDQ           Z3, Z22, Z3
-	VPADDQ           Z17, Z17, Z4
-	VPADDQ           Z4, Z20, Z4
-	VPADDQ           Z15, Z15, Z5
-	VPADDQ           Z5, Z18, Z5
-	VPADDQ           Z13, Z13, Z6
-	VPADDQ           Z6, Z16, Z6
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z11, Z14, Z11
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z9, Z12, Z9
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z7, Z10, Z7
-	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
-	VPADDQ           Z5, Z8, Z5
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z9, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z11, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z6, Z1
-	VPADDQ           960(BX), Z5, Z6
-	VPADDQ           1024(BX), Z4, Z7
-	VPADDQ           1088(BX), Z3, Z8
-	VPADDQ           1152(BX), Z2, Z9
-	VPADDQ           1216(BX), Z1, Z10
-	VPSRLQ           $0x33, Z10, Z11
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z10
-	VPSRLQ           $0x33, Z9, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z9, Z9
-	VPSRLQ           $0x33, Z8, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z8
-	VPSRLQ           $0x33, Z7, Z14
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z7, Z7
-	VPSRLQ           $0x33, Z6, Z15
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z6
-	VPMADD52LUQ.BCST word13<>+0(SB), Z11, Z6
-	VPADDQ           Z15, Z7, Z7
-	VPADDQ           Z14, Z8, Z8
-	VPADDQ           Z13, Z9, Z9
-	VPADDQ           Z12, Z10, Z10
-	VMOVDQU64        Z6, 1280(BX)
-	VMOVDQU64        Z7, 1344(BX)
-	VMOVDQU64        Z8, 1408(BX)
-	VMOVDQU64        Z9, 1472(BX)
-	VMOVDQU64        Z10, 1536(BX)
-	VPADDQ.BCST      word1fffffffffffb400<>+0(SB), Z5, Z5
-	VPSUBQ           960(BX), Z5, Z5
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z4, Z4
-	VPSUBQ           1024(BX), Z4, Z4
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z3, Z3
-	VPSUBQ           1088(BX), Z3, Z3
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z2, Z2
-	VPSUBQ           1152(BX), Z2, Z2
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z1, Z1
-	VPSUBQ           1216(BX), Z1, Z1
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z5, Z10
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z5
-	VPADDQ           Z10, Z4, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VMOVDQU64        Z5, 1600(BX)
-	VMOVDQU64        Z4, 1664(BX)
-	VMOVDQU64        Z3, 1728(BX)
-	VMOVDQU64        Z2, 1792(BX)
-	VMOVDQU64        Z1, 1856(BX)
-	VMOVDQU64        (AX), Z1
-	VMOVDQU64        64(AX), Z2
-	VMOVDQU64        128(AX), Z3
-	VMOVDQU64        192(AX), Z4
-	VMOVDQU64        256(AX), Z5
-	VMOVDQU64        960(AX), Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z6, Z1, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z6, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z6, Z2, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z6, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z6, Z3, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z6, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z6, Z4, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z6, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z6, Z5, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z6, Z5, Z16
-	VMOVDQU64        1024(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z9
-	VPMADD52LUQ      Z6, Z1, Z10
-	VPMADD52HUQ      Z6, Z2, Z11
-	VPMADD52LUQ      Z6, Z2, Z12
-	VPMADD52HUQ      Z6, Z3, Z13
-	VPMADD52LUQ      Z6, Z3, Z14
-	VPMADD52HUQ      Z6, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z6, Z5, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z6, Z5, Z18
-	VMOVDQU64        1088(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z11
-	VPMADD52LUQ      Z6, Z1, Z12
-	VPMADD52HUQ      Z6, Z2, Z13
-	VPMADD52LUQ      Z6, Z2, Z14
-	VPMADD52HUQ      Z6, Z3, Z15
-	VPMADD52LUQ      Z6, Z3, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52LUQ      Z6, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z6, Z5, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z6, Z5, Z20
-	VMOVDQU64        1152(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z13
-	VPMADD52LUQ      Z6, Z1, Z14
-	VPMADD52HUQ      Z6, Z2, Z15
-	VPMADD52LUQ      Z6, Z2, Z16
-	VPMADD52HUQ      Z6, Z3, Z17
-	VPMADD52LUQ      Z6, Z3, Z18
-	VPMADD52HUQ      Z6, Z4, Z19
-	VPMADD52LUQ      Z6, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52HUQ      Z6, Z5, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPMADD52LUQ      Z6, Z5, Z22
-	VMOVDQU64        1216(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z15
-	VPMADD52LUQ      Z6, Z1, Z16
-	VPMADD52HUQ      Z6, Z2, Z17
-	VPMADD52LUQ      Z6, Z2, Z18
-	VPMADD52HUQ      Z6, Z3, Z19
-	VPMADD52LUQ      Z6, Z3, Z20
-	VPMADD52HUQ      Z6, Z4, Z21
-	VPMADD52LUQ      Z6, Z4, Z22
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52HUQ      Z6, Z5, Z1
-	VPXORQ           Z2, Z2, Z2
-	VPMADD52LUQ      Z6, Z5, Z2
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z21, Z21, Z3
-	VPADDQ           Z3, Z2, Z2
-	VPADDQ           Z19, Z19, Z3
-	VPADDQ           Z3, Z22, Z3
-	VPADDQ           Z17, Z17, Z4
-	VPADDQ           Z4, Z20, Z4
-	VPADDQ           Z15, Z15, Z5
-	VPADDQ           Z5, Z18, Z5
-	VPADDQ           Z13, Z13, Z6
-	VPADDQ           Z6, Z16, Z6
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z11, Z14, Z11
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z9, Z12, Z9
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z7, Z10, Z7
-	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
-	VPADDQ           Z5, Z8, Z5
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z9, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z11, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z6, Z1
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z5, Z10
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z5
-	VPADDQ           Z10, Z4, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VMOVDQU64        Z5, 1920(BX)
-	VMOVDQU64        Z4, 1984(BX)
-	VMOVDQU64        Z3, 2048(BX)
-	VMOVDQU64        Z2, 2112(BX)
-	VMOVDQU64        Z1, 2176(BX)
-	VMOVDQU64        320(AX), Z1
-	VMOVDQU64        384(AX), Z2
-	VMOVDQU64        448(AX), Z3
-	VMOVDQU64        512(AX), Z4
-	VMOVDQU64        576(AX), Z5
-	VMOVDQU64        640(AX), Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z6, Z1, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z6, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z6, Z2, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z6, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z6, Z3, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z6, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z6, Z4, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z6, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z6, Z5, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z6, Z5, Z16
-	VMOVDQU64        704(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z9
-	VPMADD52LUQ      Z6, Z1, Z10
-	VPMADD52HUQ      Z6, Z2, Z11
-	VPMADD52LUQ      Z6, Z2, Z12
-	VPMADD52HUQ      Z6, Z3, Z13
-	VPMADD52LUQ      Z6, Z3, Z14
-	VPMADD52HUQ      Z6, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z6, Z5, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z6, Z5, Z18
-	VMOVDQU64        768(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z11
-	VPMADD52LUQ      Z6, Z1, Z12
-	VPMADD52HUQ      Z6, Z2, Z13
-	VPMADD52LUQ      Z6, Z2, Z14
-	VPMADD52HUQ      Z6, Z3, Z15
-	VPMADD52LUQ      Z6, Z3, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52LUQ      Z6, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z6, Z5, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z6, Z5, Z20
-	VMOVDQU64        832(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z13
-	VPMADD52LUQ      Z6, Z1, Z14
-	VPMADD52HUQ      Z6, Z2, Z15
-	VPMADD52LUQ      Z6, Z2, Z16
-	VPMADD52HUQ      Z6, Z3, Z17
-	VPMADD52LUQ      Z6, Z3, Z18
-	VPMADD52HUQ      Z6, Z4, Z19
-	VPMADD52LUQ      Z6, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52HUQ      Z6, Z5, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPMADD52LUQ      Z6, Z5, Z22
-	VMOVDQU64        896(AX), Z6
-	VPMADD52HUQ      Z6, Z1, Z15
-	VPMADD52LUQ      Z6, Z1, Z16
-	VPMADD52HUQ      Z6, Z2, Z17
-	VPMADD52LUQ      Z6, Z2, Z18
-	VPMADD52HUQ      Z6, Z3, Z19
-	VPMADD52LUQ      Z6, Z3, Z20
-	VPMADD52HUQ      Z6, Z4, Z21
-	VPMADD52LUQ      Z6, Z4, Z22
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52HUQ      Z6, Z5, Z1
-	VPXORQ           Z2, Z2, Z2
-	VPMADD52LUQ      Z6, Z5, Z2
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z21, Z21, Z3
-	VPADDQ           Z3, Z2, Z2
-	VPADDQ           Z19, Z19, Z3
-	VPADDQ           Z3, Z22, Z3
-	VPADDQ           Z17, Z17, Z4
-	VPADDQ           Z4, Z20, Z4
-	VPADDQ           Z15, Z15, Z5
-	VPADDQ           Z5, Z18, Z5
-	VPADDQ           Z13, Z13, Z6
-	VPADDQ           Z6, Z16, Z6
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z11, Z14, Z11
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z9, Z12, Z9
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z7, Z10, Z7
-	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
-	VPADDQ           Z5, Z8, Z5
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z9, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z11, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z6, Z1
-	VMOVDQU64        Z5, 2240(BX)
-	VMOVDQU64        Z4, 2304(BX)
-	VMOVDQU64        Z3, 2368(BX)
-	VMOVDQU64        Z2, 2432(BX)
-	VMOVDQU64        Z1, 2496(BX)
-	VMOVDQU64        1600(BX), Z1
-	VMOVDQU64        1664(BX), Z2
-	VMOVDQU64        1728(BX), Z3
-	VMOVDQU64        1792(BX), Z4
-	VMOVDQU64        1856(BX), Z5
-	VMOVDQU64        320(BX), Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z6, Z1, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z6, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z6, Z2, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z6, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z6, Z3, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z6, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z6, Z4, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z6, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z6, Z5, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z6, Z5, Z16
-	VMOVDQU64        384(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z9
-	VPMADD52LUQ      Z6, Z1, Z10
-	VPMADD52HUQ      Z6, Z2, Z11
-	VPMADD52LUQ      Z6, Z2, Z12
-	VPMADD52HUQ      Z6, Z3, Z13
-	VPMADD52LUQ      Z6, Z3, Z14
-	VPMADD52HUQ      Z6, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z6, Z5, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z6, Z5, Z18
-	VMOVDQU64        448(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z11
-	VPMADD52LUQ      Z6, Z1, Z12
-	VPMADD52HUQ      Z6, Z2, Z13
-	VPMADD52LUQ      Z6, Z2, Z14
-	VPMADD52HUQ      Z6, Z3, Z15
-	VPMADD52LUQ      Z6, Z3, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52LUQ      Z6, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z6, Z5, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z6, Z5, Z20
-	VMOVDQU64        512(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z13
-	VPMADD52LUQ      Z6, Z1, Z14
-	VPMADD52HUQ      Z6, Z2, Z15
-	VPMADD52LUQ      Z6, Z2, Z16
-	VPMADD52HUQ      Z6, Z3, Z17
-	VPMADD52LUQ      Z6, Z3, Z18
-	VPMADD52HUQ      Z6, Z4, Z19
-	VPMADD52LUQ      Z6, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52HUQ      Z6, Z5, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPMADD52LUQ      Z6, Z5, Z22
-	VMOVDQU64        576(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z15
-	VPMADD52LUQ      Z6, Z1, Z16
-	VPMADD52HUQ      Z6, Z2, Z17
-	VPMADD52LUQ      Z6, Z2, Z18
-	VPMADD52HUQ      Z6, Z3, Z19
-	VPMADD52LUQ      Z6, Z3, Z20
-	VPMADD52HUQ      Z6, Z4, Z21
-	VPMADD52LUQ      Z6, Z4, Z22
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52HUQ      Z6, Z5, Z1
-	VPXORQ           Z2, Z2, Z2
-	VPMADD52LUQ      Z6, Z5, Z2
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z21, Z21, Z3
-	VPADDQ           Z3, Z2, Z2
-	VPADDQ           Z19, Z19, Z3
-	VPADDQ           Z3, Z22, Z3
-	VPADDQ           Z17, Z17, Z4
-	VPADDQ           Z4, Z20, Z4
-	VPADDQ           Z15, Z15, Z5
-	VPADDQ           Z5, Z18, Z5
-	VPADDQ           Z13, Z13, Z6
-	VPADDQ           Z6, Z16, Z6
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z11, Z14, Z11
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z9, Z12, Z9
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z7, Z10, Z7
-	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
-	VPADDQ           Z5, Z8, Z5
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z9, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z11, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z6, Z1
-	VMOVDQU64        Z5, 2560(BX)
-	VMOVDQU64        Z4, 2624(BX)
-	VMOVDQU64        Z3, 2688(BX)
-	VMOVDQU64        Z2, 2752(BX)
-	VMOVDQU64        Z1, 2816(BX)
-	VMOVDQU64        1280(BX), Z1
-	VMOVDQU64        1344(BX), Z2
-	VMOVDQU64        1408(BX), Z3
-	VMOVDQU64        1472(BX), Z4
-	VMOVDQU64        1536(BX), Z5
-	VMOVDQU64        (BX), Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z6, Z1, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z6, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z6, Z2, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z6, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z6, Z3, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z6, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z6, Z4, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z6, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z6, Z5, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z6, Z5, Z16
-	VMOVDQU64        64(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z9
-	VPMADD52LUQ      Z6, Z1, Z10
-	VPMADD52HUQ      Z6, Z2, Z11
-	VPMADD52LUQ      Z6, Z2, Z12
-	VPMADD52HUQ      Z6, Z3, Z13
-	VPMADD52LUQ      Z6, Z3, Z14
-	VPMADD52HUQ      Z6, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z6, Z5, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z6, Z5, Z18
-	VMOVDQU64        128(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z11
-	VPMADD52LUQ      Z6, Z1, Z12
-	VPMADD52HUQ      Z6, Z2, Z13
-	VPMADD52LUQ      Z6, Z2, Z14
-	VPMADD52HUQ      Z6, Z3, Z15
-	VPMADD52LUQ      Z6, Z3, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52LUQ      Z6, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z6, Z5, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z6, Z5, Z20
-	VMOVDQU64        192(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z13
-	VPMADD52LUQ      Z6, Z1, Z14
-	VPMADD52HUQ      Z6, Z2, Z15
-	VPMADD52LUQ      Z6, Z2, Z16
-	VPMADD52HUQ      Z6, Z3, Z17
-	VPMADD52LUQ      Z6, Z3, Z18
-	VPMADD52HUQ      Z6, Z4, Z19
-	VPMADD52LUQ      Z6, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52HUQ      Z6, Z5, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPMADD52LUQ      Z6, Z5, Z22
-	VMOVDQU64        256(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z15
-	VPMADD52LUQ      Z6, Z1, Z16
-	VPMADD52HUQ      Z6, Z2, Z17
-	VPMADD52LUQ      Z6, Z2, Z18
-	VPMADD52HUQ      Z6, Z3, Z19
-	VPMADD52LUQ      Z6, Z3, Z20
-	VPMADD52HUQ      Z6, Z4, Z21
-	VPMADD52LUQ      Z6, Z4, Z22
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52HUQ      Z6, Z5, Z1
-	VPXORQ           Z2, Z2, Z2
-	VPMADD52LUQ      Z6, Z5, Z2
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z21, Z21, Z3
-	VPADDQ           Z3, Z2, Z2
-	VPADDQ           Z19, Z19, Z3
-	VPADDQ           Z3, Z22, Z3
-	VPADDQ           Z17, Z17, Z4
-	VPADDQ           Z4, Z20, Z4
-	VPADDQ           Z15, Z15, Z5
-	VPADDQ           Z5, Z18, Z5
-	VPADDQ           Z13, Z13, Z6
-	VPADDQ           Z6, Z16, Z6
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z11, Z14, Z11
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z9, Z12, Z9
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z7, Z10, Z7
-	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
-	VPADDQ           Z5, Z8, Z5
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z9, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z11, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z6, Z1
-	VMOVDQU64        Z5, 2880(BX)
-	VMOVDQU64        Z4, 2944(BX)
-	VMOVDQU64        Z3, 3008(BX)
-	VMOVDQU64        Z2, 3072(BX)
-	VMOVDQU64        Z1, 3136(BX)
-	VMOVDQU64        2880(BX), Z1
-	VPADDQ.BCST      word7ffffffffffed00<>+0(SB), Z1, Z1
-	VPSUBQ           2560(BX), Z1, Z1
-	VMOVDQU64        2944(BX), Z2
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z2, Z2
-	VPSUBQ           2624(BX), Z2, Z2
-	VMOVDQU64        3008(BX), Z3
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z3, Z3
-	VPSUBQ           2688(BX), Z3, Z3
-	VMOVDQU64        3072(BX), Z4
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z4, Z4
-	VPSUBQ           2752(BX), Z4, Z4
-	VMOVDQU64        3136(BX), Z5
-	VPADDQ.BCST      word7ffffffffffff00<>+0(SB), Z5, Z5
-	VPSUBQ           2816(BX), Z5, Z5
-	VPSRLQ           $0x33, Z5, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
-	VPSRLQ           $0x33, Z4, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z2, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z1, Z10
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z1
-	VPADDQ           Z10, Z2, Z2
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z4, Z4
-	VPADDQ           Z7, Z5, Z5
-	VMOVDQU64        Z1, (AX)
-	VMOVDQU64        Z2, 64(AX)
-	VMOVDQU64        Z3, 128(AX)
-	VMOVDQU64        Z4, 192(AX)
-	VMOVDQU64        Z5, 256(AX)
-	VMOVDQU64        2880(BX), Z1
-	VPADDQ           2560(BX), Z1, Z1
-	VMOVDQU64        2944(BX), Z2
-	VPADDQ           2624(BX), Z2, Z2
-	VMOVDQU64        3008(BX), Z3
-	VPADDQ           2688(BX), Z3, Z3
-	VMOVDQU64        3072(BX), Z4
-	VPADDQ           2752(BX), Z4, Z4
-	VMOVDQU64        3136(BX), Z5
-	VPADDQ           2816(BX), Z5, Z5
-	VPSRLQ           $0x33, Z5, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
-	VPSRLQ           $0x33, Z4, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z2, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z1, Z10
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z1
-	VPADDQ           Z10, Z2, Z2
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z4, Z4
-	VPADDQ           Z7, Z5, Z5
-	VMOVDQU64        Z1, 960(AX)
-	VMOVDQU64        Z2, 1024(AX)
-	VMOVDQU64        Z3, 1088(AX)
-	VMOVDQU64        Z4, 1152(AX)
-	VMOVDQU64        Z5, 1216(AX)
-	VMOVDQU64        1920(BX), Z1
-	VMOVDQU64        1984(BX), Z2
-	VMOVDQU64        2048(BX), Z3
-	VMOVDQU64        2112(BX), Z4
-	VMOVDQU64        2176(BX), Z5
-	VMOVDQU64        640(BX), Z6
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z6, Z1, Z7
-	VPXORQ           Z8, Z8, Z8
-	VPMADD52LUQ      Z6, Z1, Z8
-	VPXORQ           Z9, Z9, Z9
-	VPMADD52HUQ      Z6, Z2, Z9
-	VPXORQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z6, Z2, Z10
-	VPXORQ           Z11, Z11, Z11
-	VPMADD52HUQ      Z6, Z3, Z11
-	VPXORQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z6, Z3, Z12
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z6, Z4, Z13
-	VPXORQ           Z14, Z14, Z14
-	VPMADD52LUQ      Z6, Z4, Z14
-	VPXORQ           Z15, Z15, Z15
-	VPMADD52HUQ      Z6, Z5, Z15
-	VPXORQ           Z16, Z16, Z16
-	VPMADD52LUQ      Z6, Z5, Z16
-	VMOVDQU64        704(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z9
-	VPMADD52LUQ      Z6, Z1, Z10
-	VPMADD52HUQ      Z6, Z2, Z11
-	VPMADD52LUQ      Z6, Z2, Z12
-	VPMADD52HUQ      Z6, Z3, Z13
-	VPMADD52LUQ      Z6, Z3, Z14
-	VPMADD52HUQ      Z6, Z4, Z15
-	VPMADD52LUQ      Z6, Z4, Z16
-	VPXORQ           Z17, Z17, Z17
-	VPMADD52HUQ      Z6, Z5, Z17
-	VPXORQ           Z18, Z18, Z18
-	VPMADD52LUQ      Z6, Z5, Z18
-	VMOVDQU64        768(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z11
-	VPMADD52LUQ      Z6, Z1, Z12
-	VPMADD52HUQ      Z6, Z2, Z13
-	VPMADD52LUQ      Z6, Z2, Z14
-	VPMADD52HUQ      Z6, Z3, Z15
-	VPMADD52LUQ      Z6, Z3, Z16
-	VPMADD52HUQ      Z6, Z4, Z17
-	VPMADD52LUQ      Z6, Z4, Z18
-	VPXORQ           Z19, Z19, Z19
-	VPMADD52HUQ      Z6, Z5, Z19
-	VPXORQ           Z20, Z20, Z20
-	VPMADD52LUQ      Z6, Z5, Z20
-	VMOVDQU64        832(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z13
-	VPMADD52LUQ      Z6, Z1, Z14
-	VPMADD52HUQ      Z6, Z2, Z15
-	VPMADD52LUQ      Z6, Z2, Z16
-	VPMADD52HUQ      Z6, Z3, Z17
-	VPMADD52LUQ      Z6, Z3, Z18
-	VPMADD52HUQ      Z6, Z4, Z19
-	VPMADD52LUQ      Z6, Z4, Z20
-	VPXORQ           Z21, Z21, Z21
-	VPMADD52HUQ      Z6, Z5, Z21
-	VPXORQ           Z22, Z22, Z22
-	VPMADD52LUQ      Z6, Z5, Z22
-	VMOVDQU64        896(BX), Z6
-	VPMADD52HUQ      Z6, Z1, Z15
-	VPMADD52LUQ      Z6, Z1, Z16
-	VPMADD52HUQ      Z6, Z2, Z17
-	VPMADD52LUQ      Z6, Z2, Z18
-	VPMADD52HUQ      Z6, Z3, Z19
-	VPMADD52LUQ      Z6, Z3, Z20
-	VPMADD52HUQ      Z6, Z4, Z21
-	VPMADD52LUQ      Z6, Z4, Z22
-	VPXORQ           Z1, Z1, Z1
-	VPMADD52HUQ      Z6, Z5, Z1
-	VPXORQ           Z2, Z2, Z2
-	VPMADD52LUQ      Z6, Z5, Z2
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z21, Z21, Z3
-	VPADDQ           Z3, Z2, Z2
-	VPADDQ           Z19, Z19, Z3
-	VPADDQ           Z3, Z22, Z3
-	VPADDQ           Z17, Z17, Z4
-	VPADDQ           Z4, Z20, Z4
-	VPADDQ           Z15, Z15, Z5
-	VPADDQ           Z5, Z18, Z5
-	VPADDQ           Z13, Z13, Z6
-	VPADDQ           Z6, Z16, Z6
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z11, Z14, Z11
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z9, Z12, Z9
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z7, Z10, Z7
-	VPMULLQ.BCST     word13<>+0(SB), Z5, Z5
-	VPADDQ           Z5, Z8, Z5
-	VPMULLQ.BCST     word13<>+0(SB), Z4, Z4
-	VPADDQ           Z4, Z7, Z4
-	VPMULLQ.BCST     word13<>+0(SB), Z3, Z3
-	VPADDQ           Z3, Z9, Z3
-	VPMULLQ.BCST     word13<>+0(SB), Z2, Z2
-	VPADDQ           Z2, Z11, Z2
-	VPMULLQ.BCST     word13<>+0(SB), Z1, Z1
-	VPADDQ           Z1, Z6, Z1
-	VMOVDQU64        2240(BX), Z6
-	VPADDQ.BCST      wordfffffffffffda00<>+0(SB), Z6, Z6
-	VPSUBQ           Z5, Z6, Z6
-	VMOVDQU64        2304(BX), Z7
-	VPADDQ.BCST      wordffffffffffffe00<>+0(SB), Z7, Z7
-	VPSUBQ           Z4, Z7, Z7
-	VMOVDQU64        2368(BX), Z8
-	VPADDQ.BCST      wordffffffffffffe00<>+0(SB), Z8, Z8
-	VPSUBQ           Z3, Z8, Z8
-	VMOVDQU64        2432(BX), Z9
-	VPADDQ.BCST      wordffffffffffffe00<>+0(SB), Z9, Z9
-	VPSUBQ           Z2, Z9, Z9
-	VMOVDQU64        2496(BX), Z10
-	VPADDQ.BCST      wordffffffffffffe00<>+0(SB), Z10, Z10
-	VPSUBQ           Z1, Z10, Z10
-	VPSRLQ           $0x33, Z10, Z11
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z10
-	VPSRLQ           $0x33, Z9, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z9, Z9
-	VPSRLQ           $0x33, Z8, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z8
-	VPSRLQ           $0x33, Z7, Z14
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z7, Z7
-	VPSRLQ           $0x33, Z6, Z15
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z6
-	VPMADD52LUQ.BCST word13<>+0(SB), Z11, Z6
-	VPADDQ           Z15, Z7, Z7
-	VPADDQ           Z14, Z8, Z8
-	VPADDQ           Z13, Z9, Z9
-	VPADDQ           Z12, Z10, Z10
-	VMOVDQU64        Z6, 320(AX)
-	VMOVDQU64        Z7, 384(AX)
-	VMOVDQU64        Z8, 448(AX)
-	VMOVDQU64        Z9, 512(AX)
-	VMOVDQU64        Z10, 576(AX)
-	VMOVDQU64        2240(BX), Z6
-	VPADDQ           Z5, Z6, Z5
-	VMOVDQU64        2304(BX), Z6
-	VPADDQ           Z4, Z6, Z4
-	VMOVDQU64        2368(BX), Z6
-	VPADDQ           Z3, Z6, Z3
-	VMOVDQU64        2432(BX), Z6
-	VPADDQ           Z2, Z6, Z2
-	VMOVDQU64        2496(BX), Z6
-	VPADDQ           Z1, Z6, Z1
-	VPSRLQ           $0x33, Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z1
-	VPSRLQ           $0x33, Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z2
-	VPSRLQ           $0x33, Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z3
-	VPSRLQ           $0x33, Z4, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z4
-	VPSRLQ           $0x33, Z5, Z10
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z5, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z5
-	VPADDQ           Z10, Z4, Z4
-	VPADDQ           Z9, Z3, Z3
-	VPADDQ           Z8, Z2, Z2
-	VPADDQ           Z7, Z1, Z1
-	VMOVDQU64        Z5, 640(AX)
-	VMOVDQU64        Z4, 704(AX)
-	VMOVDQU64        Z3, 768(AX)
-	VMOVDQU64        Z2, 832(AX)
-	VMOVDQU64        Z1, 896(AX)
-	VPSRLQ           $0x04, Z0, Z0
-	ADDQ             $0x00001800, CX
-	DECQ             DX
-	JNZ              again
+// func chooseSecretIFMA(q *byte, comb *byte, signs *byte)
+// Requires: AVX, AVX512F, AVX512VBMI2
+TEXT ·chooseSecretIFMA(SB), $1024-24
+	MOVQ           q+0(FP), AX
+	MOVQ           comb+8(FP), CX
+	MOVQ           signs+16(FP), DX
+	VMOVDQU64      (DX), Z0
+	VPANDQ.BCST    word7<>+0(SB), Z0, Z1
+	VPTESTNMQ.BCST word8<>+0(SB), Z0, K1
+	VPXORQ.BCST    word7<>+0(SB), Z1, K1, Z1
+	VMOVDQU64      (CX), Z0
+	VMOVDQU64      64(CX), Z2
+	VMOVDQU64      128(CX), Z3
+	VMOVDQU64      192(CX), Z4
+	VPCMPEQQ.BCST  word1<>+0(SB), Z1, K2
+	VMOVDQU64      768(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      832(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      896(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      960(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word2<>+0(SB), Z1, K2
+	VMOVDQU64      1536(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      1600(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      1664(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      1728(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word3<>+0(SB), Z1, K2
+	VMOVDQU64      2304(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      2368(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      2432(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      2496(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word4<>+0(SB), Z1, K2
+	VMOVDQU64      3072(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      3136(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      3200(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      3264(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word5<>+0(SB), Z1, K2
+	VMOVDQU64      3840(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      3904(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      3968(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      4032(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word6<>+0(SB), Z1, K2
+	VMOVDQU64      4608(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      4672(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      4736(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      4800(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word7<>+0(SB), Z1, K2
+	VMOVDQU64      5376(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      5440(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      5504(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      5568(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VMOVDQU64      256(CX), Z5
+	VMOVDQU64      320(CX), Z6
+	VMOVDQU64      384(CX), Z7
+	VMOVDQU64      448(CX), Z8
+	VPCMPEQQ.BCST  word1<>+0(SB), Z1, K2
+	VMOVDQU64      1024(CX), Z9
+	VPBLENDMQ      Z9, Z5, K2, Z5
+	VMOVDQU64      1088(CX), Z9
+	VPBLENDMQ      Z9, Z6, K2, Z6
+	VMOVDQU64      1152(CX), Z9
+	VPBLENDMQ      Z9, Z7, K2, Z7
+	VMOVDQU64      1216(CX), Z9
+	VPBLENDMQ      Z9, Z8, K2, Z8
+	VPCMPEQQ.BCST  word2<>+0(SB), Z1, K2
+	VMOVDQU64      1792(CX), Z9
+	VPBLENDMQ      Z9, Z5, K2, Z5
+	VMOVDQU64      1856(CX), Z9
+	VPBLENDMQ      Z9, Z6, K2, Z6
+	VMOVDQU64      1920(CX), Z9
+	VPBLENDMQ      Z9, Z7, K2, Z7
+	VMOVDQU64      1984(CX), Z9
+	VPBLENDMQ      Z9, Z8, K2, Z8
+	VPCMPEQQ.BCST  word3<>+0(SB), Z1, K2
+	VMOVDQU64      2560(CX), Z9
+	VPBLENDMQ      Z9, Z5, K2, Z5
+	VMOVDQU64      2624(CX), Z9
+	VPBLENDMQ      Z9, Z6, K2, Z6
+	VMOVDQU64      2688(CX), Z9
+	VPBLENDMQ      Z9, Z7, K2, Z7
+	VMOVDQU64      2752(CX), Z9
+	VPBLENDMQ      Z9, Z8, K2, Z8
+	VPCMPEQQ.BCST  word4<>+0(SB), Z1, K2
+	VMOVDQU64      3328(CX), Z9
+	VPBLENDMQ      Z9, Z5, K2, Z5
+	VMOVDQU64      3392(CX), Z9
+	VPBLENDMQ      Z9, Z6, K2, Z6
+	VMOVDQU64      3456(CX), Z9
+	VPBLENDMQ      Z9, Z7, K2, Z7
+	VMOVDQU64      3520(CX), Z9
+	VPBLENDMQ      Z9, Z8, K2, Z8
+	VPCMPEQQ.BCST  word5<>+0(SB), Z1, K2
+	VMOVDQU64      4096(CX), Z9
+	VPBLENDMQ      Z9, Z5, K2, Z5
+	VMOVDQU64      4160(CX), Z9
+	VPBLENDMQ      Z9, Z6, K2, Z6
+	VMOVDQU64      4224(CX), Z9
+	VPBLENDMQ      Z9, Z7, K2, Z7
+	VMOVDQU64      4288(CX), Z9
+	VPBLENDMQ      Z9, Z8, K2, Z8
+	VPCMPEQQ.BCST  word6<>+0(SB), Z1, K2
+	VMOVDQU64      4864(CX), Z9
+	VPBLENDMQ      Z9, Z5, K2, Z5
+	VMOVDQU64      4928(CX), Z9
+	VPBLENDMQ      Z9, Z6, K2, Z6
+	VMOVDQU64      4992(CX), Z9
+	VPBLENDMQ      Z9, Z7, K2, Z7
+	VMOVDQU64      5056(CX), Z9
+	VPBLENDMQ      Z9, Z8, K2, Z8
+	VPCMPEQQ.BCST  word7<>+0(SB), Z1, K2
+	VMOVDQU64      5632(CX), Z9
+	VPBLENDMQ      Z9, Z5, K2, Z5
+	VMOVDQU64      5696(CX), Z9
+	VPBLENDMQ      Z9, Z6, K2, Z6
+	VMOVDQU64      5760(CX), Z9
+	VPBLENDMQ      Z9, Z7, K2, Z7
+	VMOVDQU64      5824(CX), Z9
+	VPBLENDMQ      Z9, Z8, K2, Z8
+	VPBLENDMQ      Z5, Z0, K1, Z9
+	VPBLENDMQ      Z6, Z2, K1, Z10
+	VPBLENDMQ      Z7, Z3, K1, Z11
+	VPBLENDMQ      Z8, Z4, K1, Z12
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z9, Z13
+	VPSHRDQ        $0x33, Z10, Z9, Z9
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z9, Z9
+	VPSHRDQ        $0x26, Z11, Z10, Z10
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z10, Z10
+	VPSHRDQ        $0x19, Z12, Z11, Z11
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z11, Z11
+	VPSRLQ         $0x0c, Z12, Z12
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z12, Z12
+	LEAQ           63(SP), DX
+	ANDQ           $-64, DX
+	VMOVDQU64      Z13, (DX)
+	VMOVDQU64      Z9, 64(DX)
+	VMOVDQU64      Z10, 128(DX)
+	VMOVDQU64      Z11, 192(DX)
+	VMOVDQU64      Z12, 256(DX)
+	VPBLENDMQ      Z0, Z5, K1, Z0
+	VPBLENDMQ      Z2, Z6, K1, Z2
+	VPBLENDMQ      Z3, Z7, K1, Z3
+	VPBLENDMQ      Z4, Z8, K1, Z4
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z0, Z5
+	VPSHRDQ        $0x33, Z2, Z0, Z0
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z0, Z0
+	VPSHRDQ        $0x26, Z3, Z2, Z2
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z2, Z2
+	VPSHRDQ        $0x19, Z4, Z3, Z3
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z3, Z3
+	VPSRLQ         $0x0c, Z4, Z4
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z4, Z4
+	VMOVDQU64      Z5, 320(DX)
+	VMOVDQU64      Z0, 384(DX)
+	VMOVDQU64      Z2, 448(DX)
+	VMOVDQU64      Z3, 512(DX)
+	VMOVDQU64      Z4, 576(DX)
+	VMOVDQU64      512(CX), Z0
+	VMOVDQU64      576(CX), Z2
+	VMOVDQU64      640(CX), Z3
+	VMOVDQU64      704(CX), Z4
+	VPCMPEQQ.BCST  word1<>+0(SB), Z1, K2
+	VMOVDQU64      1280(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      1344(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      1408(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      1472(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word2<>+0(SB), Z1, K2
+	VMOVDQU64      2048(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      2112(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      2176(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      2240(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word3<>+0(SB), Z1, K2
+	VMOVDQU64      2816(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      2880(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      2944(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      3008(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word4<>+0(SB), Z1, K2
+	VMOVDQU64      3584(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      3648(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      3712(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      3776(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word5<>+0(SB), Z1, K2
+	VMOVDQU64      4352(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      4416(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      4480(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      4544(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word6<>+0(SB), Z1, K2
+	VMOVDQU64      5120(CX), Z5
+	VPBLENDMQ      Z5, Z0, K2, Z0
+	VMOVDQU64      5184(CX), Z5
+	VPBLENDMQ      Z5, Z2, K2, Z2
+	VMOVDQU64      5248(CX), Z5
+	VPBLENDMQ      Z5, Z3, K2, Z3
+	VMOVDQU64      5312(CX), Z5
+	VPBLENDMQ      Z5, Z4, K2, Z4
+	VPCMPEQQ.BCST  word7<>+0(SB), Z1, K2
+	VMOVDQU64      5888(CX), Z1
+	VPBLENDMQ      Z1, Z0, K2, Z0
+	VMOVDQU64      5952(CX), Z1
+	VPBLENDMQ      Z1, Z2, K2, Z1
+	VMOVDQU64      6016(CX), Z2
+	VPBLENDMQ      Z2, Z3, K2, Z2
+	VMOVDQU64      6080(CX), Z3
+	VPBLENDMQ      Z3, Z4, K2, Z3
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z0, Z4
+	VPSHRDQ        $0x33, Z1, Z0, Z0
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z0, Z0
+	VPSHRDQ        $0x26, Z2, Z1, Z1
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z1, Z1
+	VPSHRDQ        $0x19, Z3, Z2, Z2
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z2, Z2
+	VPSRLQ         $0x0c, Z3, Z3
+	VPANDQ.BCST    word7ffffffffffff<>+0(SB), Z3, Z3
+	VPBROADCASTQ   wordfffffffffffda<>+0(SB), Z5
+	VPSUBQ         Z4, Z5, K1, Z4
+	VPBROADCASTQ   wordffffffffffffe<>+0(SB), Z5
+	VPSUBQ         Z0, Z5, K1, Z0
+	VPBROADCASTQ   wordffffffffffffe<>+0(SB), Z5
+	VPSUBQ         Z1, Z5, K1, Z1
+	VPBROADCASTQ   wordffffffffffffe<>+0(SB), Z5
+	VPSUBQ         Z2, Z5, K1, Z2
+	VPBROADCASTQ   wordffffffffffffe<>+0(SB), Z5
+	VPSUBQ         Z3, Z5, K1, Z3
+	VMOVDQU64      Z4, 640(DX)
+	VMOVDQU64      Z0, 704(DX)
+	VMOVDQU64      Z1, 768(DX)
+	VMOVDQU64      Z2, 832(DX)
+	VMOVDQU64      Z3, 896(DX)
+	VMOVDQU64      (DX), Z0
+	VMOVDQU64      Z0, (AX)
+	VMOVDQU64      64(DX), Z0
+	VMOVDQU64      Z0, 64(AX)
+	VMOVDQU64      128(DX), Z0
+	VMOVDQU64      Z0, 128(AX)
+	VMOVDQU64      192(DX), Z0
+	VMOVDQU64      Z0, 192(AX)
+	VMOVDQU64      256(DX), Z0
+	VMOVDQU64      Z0, 256(AX)
+	VMOVDQU64      320(DX), Z0
+	VMOVDQU64      Z0, 320(AX)
+	VMOVDQU64      384(DX), Z0
+	VMOVDQU64      Z0, 384(AX)
+	VMOVDQU64      448(DX), Z0
+	VMOVDQU64      Z0, 448(AX)
+	VMOVDQU64      512(DX), Z0
+	VMOVDQU64      Z0, 512(AX)
+	VMOVDQU64      576(DX), Z0
+	VMOVDQU64      Z0, 576(AX)
+	VMOVDQU64      640(DX), Z0
+	VMOVDQU64      Z0, 640(AX)
+	VMOVDQU64      704(DX), Z0
+	VMOVDQU64      Z0, 704(AX)
+	VMOVDQU64      768(DX), Z0
+	VMOVDQU64      Z0, 768(AX)
+	VMOVDQU64      832(DX), Z0
+	VMOVDQU64      Z0, 832(AX)
+	VMOVDQU64      896(DX), Z0
+	VMOVDQU64      Z0, 896(AX)
 	VZEROUPPER
 	RET
 
@@ -4402,12 +1722,6 @@ GLOBL wordfffffffffffda<>(SB), RODATA|NOPTR, $8
 
 DATA wordffffffffffffe<>+0(SB)/8, $0x000ffffffffffffe
 GLOBL wordffffffffffffe<>(SB), RODATA|NOPTR, $8
-
-DATA wordfffffffffffda00<>+0(SB)/8, $0x0fffffffffffda00
-GLOBL wordfffffffffffda00<>(SB), RODATA|NOPTR, $8
-
-DATA wordffffffffffffe00<>+0(SB)/8, $0x0ffffffffffffe00
-GLOBL wordffffffffffffe00<>(SB), RODATA|NOPTR, $8
 
 // func pointAddEntriesIFMA(p *byte, rows *byte, n int)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA, AVX512VBMI2, MMX+
@@ -5534,6 +2848,18 @@ again:
 	JNZ              again
 	VZEROUPPER
 	RET
+
+DATA word1fffffffffffb400<>+0(SB)/8, $0x1fffffffffffb400
+GLOBL word1fffffffffffb400<>(SB), RODATA|NOPTR, $8
+
+DATA word1ffffffffffffc00<>+0(SB)/8, $0x1ffffffffffffc00
+GLOBL word1ffffffffffffc00<>(SB), RODATA|NOPTR, $8
+
+DATA wordfffffffffffda00<>+0(SB)/8, $0x0fffffffffffda00
+GLOBL wordfffffffffffda00<>(SB), RODATA|NOPTR, $8
+
+DATA wordffffffffffffe00<>+0(SB)/8, $0x0ffffffffffffe00
+GLOBL wordffffffffffffe00<>(SB), RODATA|NOPTR, $8
 
 // func prefetchLineIFMA(tables *byte, offset int)
 // Requires: AVX, MMX+

@@ -75,14 +75,6 @@ func pointDouble(p *point, n int) {
 	}
 }
 
-func pointAdd(r, p, q *point, twoD *element) {
-	if hasIFMA {
-		pointAddIFMA(r, p, q, twoD)
-	} else {
-		pointAddAVX2(r, p, q, twoD)
-	}
-}
-
 // pointAddEntries adds n rows of entries. It prefetches from the rowsAhead rows that follow, which may hold anything.
 func pointAddEntries(p *point, rows *row, n int) {
 	if hasIFMA {
@@ -110,12 +102,12 @@ func chooseLarge(rows *row, signs *packed, tables *row, n int) {
 	}
 }
 
-// pointAddSecret adds an entry of each of n combs, as four bits of signs choose it. It takes constant time.
-func pointAddSecret(p *point, combs *uint64, signs *vector, n int) {
+// chooseSecret sets q to the entry of each lane's comb that the four lowest signs choose. It takes constant time.
+func chooseSecret(q *addend, comb *uint64, signs *vector) {
 	if hasIFMA {
-		pointAddSecretIFMA(p, combs, signs, n)
+		chooseSecretIFMA(q, comb, signs)
 	} else {
-		pointAddSecretAVX2(p, combs, signs, n)
+		chooseSecretAVX2(q, comb, signs)
 	}
 }
 

@@ -13,11 +13,10 @@ func fieldSquare(_, _ *element, _ int)                                { unsuppor
 func fieldPack(*packed, *element)                                     { unsupported() }
 func fieldUnpack(*element, *packed)                                   { unsupported() }
 func pointDouble(*point, int)                                         { unsupported() }
-func pointAdd(_, _, _ *point, _ *element)                             { unsupported() }
 func pointAddEntries(*point, *row, int)                               { unsupported() }
 func chooseSmall(*row, *packed, *row, int)                            { unsupported() }
 func chooseLarge(*row, *packed, *row, int)                            { unsupported() }
-func pointAddSecret(*point, *uint64, *vector, int)                    { unsupported() }
+func chooseSecret(*addend, *uint64, *vector)                          { unsupported() }
 func prefetchLine(*row, int)                                          { unsupported() }
 func prefetchEntries(*row)                                            { unsupported() }
 func copyLanes(_, _ *element, _ laneSet)                              { unsupported() }

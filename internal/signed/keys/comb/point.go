@@ -5,7 +5,51 @@ type point struct{ e, f, g, h element }
 
 var identity = &point{*zero, *one, *one, *one}
 
-func (p *point) add(a, b *point) { pointAdd(p, a, b, twoD) }
+// addend is a point as Y+X, Y-X and 2dT, divided by 2Z if it is a table's entry.
+type addend struct{ sum, difference, product element }
+
+// Sums that a caller needs only a few of are put together from the field's kernels, with the formula of gen/point.go. A kernel
+// of their own would be faster in a loop, but it is so long that fetching it takes more time than running it.
+
+// extend sets q to Y+X, Y-X and T, and z to Z.
+func (p *point) extend(q *addend, z *element) {
+	x, y := z, &q.product
+	fieldMul(x, &p.e, &p.f)
+	fieldMul(y, &p.g, &p.h)
+	fieldAdd(&q.sum, y, x)
+	fieldSub(&q.difference, y, x)
+	fieldMul(&q.product, &p.e, &p.h)
+	fieldMul(z, &p.f, &p.g)
+}
+
+// combine sets p to the sum of a, which it overwrites, and b. d is the formula's D.
+func (p *point) combine(a, b *addend, d *element) {
+	fieldMul(&a.sum, &a.sum, &b.sum)
+	fieldMul(&a.difference, &a.difference, &b.difference)
+	fieldMul(&a.product, &a.product, &b.product)
+	fieldSub(&p.e, &a.sum, &a.difference)
+	fieldAdd(&p.h, &a.sum, &a.difference)
+	fieldSub(&p.f, d, &a.product)
+	fieldAdd(&p.g, d, &a.product)
+}
+
+func (p *point) add(a, b *point) {
+	var first, second addend
+	var d, z element
+	a.extend(&first, &d)
+	b.extend(&second, &z)
+	fieldMul(&second.product, &second.product, twoD)
+	fieldMul(&d, &d, &z)
+	fieldAdd(&d, &d, &d)
+	p.combine(&first, &second, &d)
+}
+
+func (p *point) addEntry(entry *addend) {
+	var own addend
+	var z element
+	p.extend(&own, &z)
+	p.combine(&own, entry, &z)
+}
 
 func (p *point) negate() { fieldSub(&p.e, zero, &p.e) }
 

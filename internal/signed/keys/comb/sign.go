@@ -3,6 +3,7 @@ package comb
 import (
 	"crypto/sha512"
 	"encoding/binary"
+	"slices"
 	"sync"
 )
 
@@ -81,7 +82,14 @@ func secretMultiple(n uint256) uint256 {
 	defer verifiers.Put(v)
 	p, z := &v.sums[0], &v.z[0]
 	*p = *identity
-	pointAddSecret(p, &table[0], &shares, secretShape.combs/lanes)
+	var chosen addend
+	for comb := range slices.Chunk(table, len(table)*lanes/secretShape.combs) {
+		chooseSecret(&chosen, &comb[0], &shares)
+		p.addEntry(&chosen)
+		for lane := range shares {
+			shares[lane] >>= secretShape.teeth
+		}
+	}
 	p.sumParts(1, &v.room)
 	p.denominator(z)
 	var encoded packed

@@ -40,47 +40,27 @@ func double(p point) {
 	set(p.h, h)
 }
 
-// niels is a point in the form in which it is added. With z unset, it is a table's entry: its
-// coordinates are (y+x)/2, (y-x)/2 and dxy, and their halving saves doubling Z.
-type niels struct{ sum, difference, t, z element }
+// niels is a table's entry. Its coordinates are (y+x)/2, (y-x)/2 and dxy, and their halving saves doubling Z.
+type niels struct{ sum, difference, t element }
 
-// sumAndDifference returns Y+X and Y-X.
-func (p point) sumAndDifference() (sum, difference element) {
+// addNiels adds q to p.
+func addNiels(p point, q niels) {
 	x := spill(p.x())
 	y := park(p.y())
-	return spill(carry(add(y, x))), spill(carry(sub(y, x)))
-}
-
-// addNiels sets r to p+q. r may be p.
-func addNiels(r, p point, q niels) {
-	sum, difference := p.sumAndDifference()
+	sum, difference := spill(carry(add(y, x))), spill(carry(sub(y, x)))
 	t := spill(carry(p.t()))
-	d := p.z()
-	if q.z != nil {
-		d = mul(carry(d), q.z)
-	}
-	d = spill(d)
+	d := spill(p.z())
 	a, b := spill(mul(difference, q.difference)), spill(mul(sum, q.sum))
-	set(r.e, sub(b, a))
-	set(r.h, add(b, a))
+	set(p.e, sub(b, a))
+	set(p.h, add(b, a))
 	c := park(mul(t, q.t))
-	set(r.f, sub(d, c))
-	set(r.g, add(d, c))
+	set(p.f, sub(d, c))
+	set(p.g, add(d, c))
 }
 
 func pointKernels() {
 	kernel("pointDouble", "p *byte, n int", func() {
 		p := pointAt(pointee("p"))
 		repeat(func() { double(p) })
-	})
-	kernel("pointAdd", "r, p, q, twoD *byte", func() {
-		q := pointAt(pointee("q"))
-		var n niels
-		t := spill(carry(q.t()))
-		z := q.z()
-		n.z = spill(carry(add(z, z)))
-		n.sum, n.difference = q.sumAndDifference()
-		n.t = spill(carry(mul(t, elementAt(pointee("twoD")))))
-		addNiels(pointAt(pointee("r")), pointAt(pointee("p")), n)
 	})
 }

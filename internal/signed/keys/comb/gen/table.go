@@ -102,37 +102,34 @@ func chooseLarge() {
 	})
 }
 
-// pointAddSecret reads every entry of every comb, so no address and no branch depends on the signs.
-func pointAddSecret() {
+// chooseSecret reads every entry of the comb, so no address and no branch depends on the signs.
+func chooseSecret() {
 	const teeth, entries = 4, 8
-	p, comb := pointAt(pointee("p")), pointee("combs")
-	signs := fetch(pointee("signs"))
-	repeat(func() {
-		index, negative := choice(signs, teeth)
-		scan := func(offset int) words {
-			at := func(entry, i int) Op { return comb.Offset((entry*entrySize + offset + 8*i) * target.lanes) }
-			chosen := eachWord(func(i int) Op { return fetch(at(0, i)) })
-			for entry := 1; entry < entries; entry++ {
-				wanted := target.equal(uint64(entry), index)
-				chosen = eachWord(func(i int) Op { return target.blend(wanted, at(entry, i), chosen[i]) })
-			}
-			return chosen
+	to, comb := pointee("q"), pointee("comb")
+	index, negative := choice(fetch(pointee("signs")), teeth)
+	q := signedEntry(negative, func(offset int) words {
+		at := func(entry, i int) Op { return comb.Offset((entry*entrySize + offset + 8*i) * target.lanes) }
+		chosen := eachWord(func(i int) Op { return fetch(at(0, i)) })
+		for entry := 1; entry < entries; entry++ {
+			wanted := target.equal(uint64(entry), index)
+			chosen = eachWord(func(i int) Op { return target.blend(wanted, at(entry, i), chosen[i]) })
 		}
-		addNiels(p, p, signedEntry(negative, scan))
-		VPSRLQ(U8(teeth), signs, signs)
-		ADDQ(U32(combSize(teeth)*uint64(target.lanes)), comb.Base)
+		return chosen
 	})
+	for i, e := range []element{q.sum, q.difference, q.t} {
+		elementAt(to.Offset(i * elementSize)).assign(e)
+	}
 }
 
 func tableKernels() {
 	kernel("chooseSmall", "rows, signs, tables *byte, n int", chooseSmall)
 	kernel("chooseLarge", "rows, signs, tables *byte, n int", chooseLarge)
-	kernel("pointAddSecret", "p, combs, signs *byte, n int", pointAddSecret)
+	kernel("chooseSecret", "q, comb, signs *byte", chooseSecret)
 	kernel("pointAddEntries", "p, rows *byte, n int", func() {
 		p, row := pointAt(pointee("p")), pointee("rows")
 		repeat(func() {
 			prefetchRow(row.Offset(rowsAhead * rowSize))
-			addNiels(p, p, entryAt(row))
+			addNiels(p, entryAt(row))
 			ADDQ(U8(rowSize), row.Base)
 		})
 	})
