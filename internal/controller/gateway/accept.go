@@ -134,7 +134,9 @@ func (s *session) handshake(config *tls.Config) bool {
 	if conn.Handshake() != nil {
 		return false
 	}
-	key, err := transport.PeerKey(conn.ConnectionState())
+	state := conn.ConnectionState()
+	key, err := transport.PeerKey(state)
+	clear(state.PeerCertificates) // The connection shares the list, has no more use for it, and would keep 1.2 KB alive.
 	p := s.gateway.config.Ring.Plan()
 	sw, ok := p.WithKey(key)
 	if err != nil || !ok || s.in.SetDeadline(time.Time{}) != nil {

@@ -13,37 +13,30 @@ import (
 	"github.com/cairn-sdn/cairn/internal/mem/arena"
 )
 
-// gcPercent is half of Go's own, which saves a quarter of a controller's memory in a storm:
-// see journal/runtime.md.
-const gcPercent = 50
+// The heap grows by gcPercent between collections. That is half of Go's own, which saves a quarter of a
+// controller's memory in a storm: see journal/runtime.md. Beside a view of largeArena or more it is mostly
+// tables that cost a collection nothing, while garbage comes no faster: see journal/tenfold.md.
+const (
+	gcPercent, largeGCPercent = 50, 25
+	largeArena                = 768 << 20
+)
 
-// Tune sets the heap's growth, unless GOGC does. Then, until ctx ends, it has the heap and the arena together
+// Tune sets the heap's growth until ctx ends, unless GOGC does. It also has the heap and the arena together
 // keep within GOMEMLIMIT and the limit of the process's cgroup, if there is either.
 func Tune(ctx context.Context) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	container, _ := memlimit.FromCgroup() // It is 0 if there is none.
-	if total := totalLimit(debug.SetMemoryLimit(-1), container); total < math.MaxInt64 {
-		share(ctx, total)
-	}
-}
-
-// totalLimit leaves a tenth of a container for the program's code and the kernel's buffers.
-func totalLimit(asked int64, container uint64) int64 {
-	if container == 0 {
-		return asked
-	}
-	return min(asked, int64(min(container, math.MaxInt64)/10*9))
-}
-
-// share gives Go's heap what the arena leaves of total.
-func share(ctx context.Context, total int64) {
+	total := totalLimit(debug.SetMemoryLimit(-1), container)
 	tick := time.NewTicker(100 * time.Millisecond)
 	defer tick.Stop()
-	for last := int64(-1); ; {
-		if _, mapped := arena.Usage(); mapped != last { // Each setting stops the world for a moment.
-			last = mapped
+	// Each setting stops the world for a moment, so it is made only when it changes.
+	for lastMapped, lastPercent := int64(-1), 0; ; {
+		_, mapped := arena.Usage()
+		if percent := growth(mapped); percent != lastPercent && os.Getenv("GOGC") == "" {
+			lastPercent = percent
+			debug.SetGCPercent(percent)
+		}
+		if mapped != lastMapped && total < math.MaxInt64 {
+			lastMapped = mapped
 			debug.SetMemoryLimit(max(total-mapped, 0))
 		}
 		select {
@@ -52,4 +45,19 @@ func share(ctx context.Context, total int64) {
 			return
 		}
 	}
+}
+
+func growth(mapped int64) (percent int) {
+	if mapped >= largeArena {
+		return largeGCPercent
+	}
+	return gcPercent
+}
+
+// totalLimit leaves a tenth of a container for the program's code and the kernel's buffers.
+func totalLimit(asked int64, container uint64) int64 {
+	if container == 0 {
+		return asked
+	}
+	return min(asked, int64(min(container, math.MaxInt64)/10*9))
 }

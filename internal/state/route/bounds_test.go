@@ -79,9 +79,9 @@ func TestBoundsAreRenewedAfterACutMisleadsThem(t *testing.T) {
 		}
 		ask(g.At(table), 300)
 		wall := table.Edit()
-		for id, l := range g.links {
-			if l.A < side*side/2 && l.B >= side*side/2 && l.A%side > 0 {
-				wall.Set(uint32(id), costs.Unusable)
+		for id := range uint32(table.Len()) {
+			if l := g.ends(id); l[0] < side*side/2 && l[1] >= side*side/2 && l[0]%side > 0 {
+				wall.Set(id, costs.Unusable)
 			}
 		}
 		r := g.At(wall.Table())
@@ -99,9 +99,9 @@ func TestBoundsThatWereBuiltJustBeforeASplitAreSoonRenewed(t *testing.T) {
 		g, table := lattice(t, side)
 		buildBounds(g.At(table))
 		split := table.Edit()
-		for id, l := range g.links {
-			if l.A < side*side/2 && l.B >= side*side/2 {
-				split.Set(uint32(id), costs.Unusable)
+		for id := range uint32(table.Len()) {
+			if l := g.ends(id); l[0] < side*side/2 && l[1] >= side*side/2 {
+				split.Set(id, costs.Unusable)
 			}
 		}
 		r, across := g.At(split.Table()), question{src: 0, dst: side*side - 1}
@@ -126,7 +126,7 @@ func TestRepairedBoundsAreTheDistancesOverTheirEnvelope(t *testing.T) {
 		editor := table.Edit()
 		change := func(links int) costs.Table {
 			for range links {
-				editor.Set(rng.Uint32N(uint32(len(g.links))), rng.Uint32N(30)*min(1, rng.Uint32N(4)))
+				editor.Set(rng.Uint32N(uint32(len(g.arcsAlong))), rng.Uint32N(30)*min(1, rng.Uint32N(4)))
 			}
 			return editor.Table()
 		}
@@ -178,7 +178,7 @@ func TestBoundsOutlastAnyLeapForwardAndAReaderOfThePast(t *testing.T) {
 	g.AtVersion(old, 1).Prepare()
 	kept := g.metrics.list[0].landmarks
 	dearer := old.Edit()
-	for id := range g.links {
+	for id := range g.arcsAlong {
 		dearer.Set(uint32(id), 11)
 	}
 	for version, table := range []costs.Table{dearer.Table(), old, dearer.Table()} {

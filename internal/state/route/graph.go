@@ -24,7 +24,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 )
@@ -61,7 +60,6 @@ type regionPair struct{ from, to uint32 }
 // An arc leads from a switch to one neighbour, and stands for all the links between the two.
 type Graph struct {
 	switches []Switch
-	links    []Link
 	policies map[regionPair]Role
 	// waypoints lists the switches of each role that a policy names.
 	waypoints map[Role][]uint32
@@ -72,13 +70,13 @@ type Graph struct {
 	bundled   []uint32
 	arcsAlong [][2]uint32 // by link: its arc from A, and that from B
 
-	searches sync.Pool
-	metrics  metrics
+	idle    idleSearches
+	metrics metrics
 }
 
 // New lays out t, which must not change afterwards.
 func New(t Topology) (*Graph, error) {
-	g := &Graph{switches: t.Switches, links: t.Links, policies: make(map[regionPair]Role, len(t.Policies)), waypoints: map[Role][]uint32{}}
+	g := &Graph{switches: t.Switches, policies: make(map[regionPair]Role, len(t.Policies)), waypoints: map[Role][]uint32{}}
 	for _, p := range t.Policies {
 		pair := regionPair{p.From, p.To}
 		if role, ok := g.policies[pair]; ok && role != p.Via {
@@ -91,14 +89,13 @@ func New(t Topology) (*Graph, error) {
 			g.waypoints[sw.Role] = append(list, uint32(v))
 		}
 	}
-	g.searches.New = func() any { return newSearch(g) }
-	return g, g.layOutArcs()
+	return g, g.layOutArcs(t.Links)
 }
 
-func (g *Graph) layOutArcs() error {
+func (g *Graph) layOutArcs(links []Link) error {
 	n := g.size()
 	ends := make([]uint32, n+2)
-	for id, l := range g.links {
+	for id, l := range links {
 		if l.A >= n || l.B >= n {
 			return fmt.Errorf("link %d joins switches %d and %d, but there are only %d", id, l.A, l.B, n)
 		}
@@ -108,23 +105,23 @@ func (g *Graph) layOutArcs() error {
 	for v := 1; v < len(ends); v++ {
 		ends[v] += ends[v-1]
 	}
-	linksOf := make([]uint32, 2*len(g.links))
-	for id, l := range g.links {
+	linksOf := make([]uint32, 2*len(links))
+	for id, l := range links {
 		for _, from := range [...]uint32{l.A, l.B} {
 			linksOf[ends[from+1]] = uint32(id)
 			ends[from+1]++
 		}
 	}
-	g.firstArc, g.arcsAlong = make([]uint32, n+1), make([][2]uint32, len(g.links))
+	g.firstArc, g.arcsAlong = make([]uint32, n+1), make([][2]uint32, len(links))
 	g.firstLink = []uint32{0}
 	// arcTo holds one more than the newest arc to each switch.
 	arcTo := make([]uint32, n)
 	for v := range n {
 		own := linksOf[ends[v]:ends[v+1]]
 		for _, id := range own {
-			to, side := g.links[id].B, 0
-			if g.links[id].A != v {
-				to, side = g.links[id].A, 1
+			to, side := links[id].B, 0
+			if links[id].A != v {
+				to, side = links[id].A, 1
 			}
 			if arcTo[to] <= g.firstArc[v] {
 				g.neighbour, g.firstLink = append(g.neighbour, to), append(g.firstLink, 0)
@@ -135,14 +132,14 @@ func (g *Graph) layOutArcs() error {
 			}
 			g.firstLink[arcTo[to]]++
 		}
-		arcOf := func(id uint32) uint32 { return arcTo[g.links[id].A^g.links[id].B^v] }
+		arcOf := func(id uint32) uint32 { return arcTo[links[id].A^links[id].B^v] }
 		slices.SortStableFunc(own, func(a, b uint32) int { return cmp.Compare(arcOf(a), arcOf(b)) })
 		g.firstArc[v+1] = uint32(len(g.neighbour))
 	}
 	for i := range g.neighbour {
 		g.firstLink[i+1] += g.firstLink[i]
 	}
-	g.bundled = linksOf
+	g.bundled, g.neighbour, g.firstLink = linksOf, slices.Clone(g.neighbour), slices.Clone(g.firstLink) // Growing left them room to spare.
 	return nil
 }
 
@@ -153,6 +150,12 @@ func (g *Graph) Policy(src, dst uint32) (via Role, ok bool) {
 }
 
 func (g *Graph) size() uint32 { return uint32(len(g.switches)) }
+
+// ends returns a link's switches A and B.
+func (g *Graph) ends(link uint32) [2]uint32 {
+	arcs := g.arcsAlong[link]
+	return [2]uint32{g.neighbour[arcs[1]], g.neighbour[arcs[0]]}
+}
 
 // linksIn returns the links of a range of arcs.
 func (g *Graph) linksIn(from, to uint32) []uint32 {

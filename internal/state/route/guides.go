@@ -23,9 +23,9 @@ func (g *hubGuide) aim(h *hubs, q question) {
 		g.plain, g.crossed = h.newColumn().values, h.newColumn().values
 	}
 	g.hubs, g.question, g.work = h, q, 0
-	g.plain.lower(h.listOf(q.dst), 0)
+	g.plain.lower(h.lists[q.dst], 0)
 	for _, w := range g.waypoints() {
-		list := h.listOf(w)
+		list := h.lists[w]
 		g.crossed.lower(list, g.plain.to(list))
 		g.work += int64(3 * len(list))
 	}
@@ -43,9 +43,9 @@ func (g *hubGuide) release() {
 	if g.hubs == nil {
 		return
 	}
-	g.plain.forget(g.hubs.listOf(g.dst))
+	g.plain.forget(g.hubs.lists[g.dst])
 	for _, w := range g.waypoints() {
-		g.crossed.forget(g.hubs.listOf(w))
+		g.crossed.forget(g.hubs.lists[w])
 	}
 	g.hubs = nil
 }
@@ -56,11 +56,11 @@ func (g *hubGuide) potentials(labels []label, switches []uint32, after bool) {
 		toHubs = g.crossed
 	}
 	for _, v := range switches {
-		prefetchHubs(g.hubs.listOf(v))
+		prefetchHubs(g.hubs.lists[v])
 	}
 	read := 0
 	for _, v := range switches {
-		list := g.hubs.listOf(v)
+		list := g.hubs.lists[v]
 		labels[v].potential, read = 2*toHubs.to(list), read+len(list)
 	}
 	g.work += int64(read)

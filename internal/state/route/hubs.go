@@ -12,10 +12,9 @@ type hubs struct {
 	*envelope
 	// order lists the switches by rank, the most central first, and rank is its inverse.
 	order, rank []uint32
-	// lists says where in entries each switch's list is. One that outgrows its room moves to the end.
-	lists   []extent
-	entries []hub
-	listed  int
+	// lists holds each switch's hubs, in order of rank.
+	lists  [][]hub
+	listed int
 	// tooLong says that the labels were abandoned, and pending that they are behind. Either makes them useless.
 	tooLong bool
 	pending []shortcut
@@ -36,22 +35,9 @@ type hub struct {
 	dist int32
 }
 
-type extent struct {
-	first       uint32
-	count, room uint16
-}
-
 // A network with little hierarchy, such as a mesh, needs longer lists than this on average. They would
 // be slow to build, and no faster than landmarks.
 const maxMeanHubs = 100
-
-// No list is longer than maxHubs, which extent can count.
-const maxHubs = 1 << 14
-
-func (h *hubs) listOf(v uint32) []hub {
-	e := h.lists[v]
-	return h.entries[e.first : e.first+uint32(e.count)]
-}
 
 // hubDistances is one switch's distance to each hub, by rank, or far.
 type hubDistances []int32
@@ -80,40 +66,35 @@ func (d hubDistances) forget(list []hub) {
 
 func findHubs(e *envelope) *hubs {
 	n := len(e.switches)
-	h := &hubs{envelope: e, order: byTransit(e), rank: make([]uint32, n), lists: make([]extent, n), fromRoot: e.newColumn().values, dist: e.newColumn()}
+	h := &hubs{envelope: e, order: byTransit(e), rank: make([]uint32, n), lists: make([][]hub, n), fromRoot: e.newColumn().values, dist: e.newColumn()}
 	for rank, v := range h.order {
 		h.rank[v] = uint32(rank)
 	}
-	h.pack(2 * n * usualHubs)
 	for rank, root := range h.order {
 		if h.grow(uint32(rank), root, 0); h.tooLong {
 			return h
 		}
 	}
-	h.pack(0)
+	h.pack()
 	h.built, h.open, h.lowered = h.work, queue{}, nil
 	return h
 }
 
-const usualHubs = 32
-
 // pack lays the lists out in the order of their switches, each with a little room to grow.
-func (h *hubs) pack(spare int) {
+func (h *hubs) pack() {
 	const slack = 2
-	packed := make([]hub, 0, h.listed*9/8+slack*len(h.lists)+spare)
-	for v, e := range h.lists {
-		list := h.listOf(uint32(v))
-		h.lists[v] = extent{uint32(len(packed)), e.count, e.count + slack}
-		packed = append(packed, list...)[:len(packed)+len(list)+slack]
+	room := make([]hub, h.listed+slack*len(h.lists))
+	for v, list := range h.lists {
+		size := len(list) + slack
+		h.lists[v], room = append(room[:0:size], list...), room[size:]
 	}
-	h.entries = packed
 }
 
 // grow lists a hub at a switch that lies so far from it, and at all the switches beyond for which no
 // higher hub does as well.
 func (h *hubs) grow(rank, start uint32, dist int32) {
 	root := h.order[rank]
-	h.fromRoot.lower(h.listOf(root), 0)
+	h.fromRoot.lower(h.lists[root], 0)
 	h.offer(h.dist, start, dist)
 	h.lowered = h.lowered[:0]
 	for next, ok := h.open.pop(); ok; next, ok = h.open.pop() {
@@ -121,9 +102,9 @@ func (h *hubs) grow(rank, start uint32, dist int32) {
 		if dist != *h.dist.at(v) {
 			continue
 		}
-		list := h.listOf(v)
+		list := h.lists[v]
 		h.lowered, h.work = append(h.lowered, v), h.work+int64(reachWork+len(list))
-		if h.tooLong = h.tooLong || len(list) >= maxHubs; h.tooLong || h.rank[v] < rank || h.fromRoot.to(list) <= dist {
+		if h.rank[v] < rank || h.fromRoot.to(list) <= dist {
 			continue
 		}
 		h.put(v, hub{rank, dist})
@@ -139,13 +120,13 @@ func (h *hubs) grow(rank, start uint32, dist int32) {
 		h.dist.values[v] = far
 	}
 	h.open.reset()
-	h.fromRoot.forget(h.listOf(root))
-	h.tooLong = h.tooLong || h.listed > maxMeanHubs*len(h.lists)
+	h.fromRoot.forget(h.lists[root])
+	h.tooLong = h.listed > maxMeanHubs*len(h.lists)
 }
 
 // put keeps a switch's list in order of rank.
 func (h *hubs) put(v uint32, entry hub) {
-	list := h.listOf(v)
+	list := h.lists[v]
 	i := len(list)
 	for i > 0 && list[i-1].rank >= entry.rank {
 		i--
@@ -154,21 +135,8 @@ func (h *hubs) put(v uint32, entry hub) {
 		list[i] = entry
 		return
 	}
-	e := &h.lists[v]
-	if e.count == e.room {
-		room := int(e.count + e.count/2 + 4)
-		if len(h.entries)+room > cap(h.entries) {
-			h.pack(h.listed + room)
-		} else {
-			e.first, e.room = uint32(len(h.entries)), uint16(room)
-			h.entries = append(h.entries, list...)[:len(h.entries)+room]
-		}
-	}
-	e.count++
+	h.lists[v] = slices.Insert(list, i, entry)
 	h.listed++
-	list = h.listOf(v)
-	copy(list[i+1:], list[i:])
-	list[i] = entry
 }
 
 // repair takes in shortcuts one by one, and reports whether it got through them with about so much work.
@@ -187,7 +155,7 @@ func (h *hubs) repair(shortcuts []shortcut, work int64) bool {
 // extend lets each hub of either end of a shortcut reach further by way of the other, the higher hubs first.
 func (h *hubs) extend(s shortcut, limit int64) bool {
 	for side, v := range s.ends {
-		h.both[side] = append(append(h.both[side][:0], h.listOf(v)...), hub{rank: h.size()})
+		h.both[side] = append(append(h.both[side][:0], h.lists[v]...), hub{rank: h.size()})
 	}
 	for a, b := h.both[0], h.both[1]; len(a) > 1 || len(b) > 1; {
 		rank, dists := min(a[0].rank, b[0].rank), [2]int32{far, far}
@@ -210,9 +178,9 @@ func (h *hubs) extend(s shortcut, limit int64) bool {
 }
 
 func (h *hubs) between(a, b uint32) int32 {
-	h.fromRoot.lower(h.listOf(a), 0)
-	defer h.fromRoot.forget(h.listOf(a))
-	return h.fromRoot.to(h.listOf(b))
+	h.fromRoot.lower(h.lists[a], 0)
+	defer h.fromRoot.forget(h.lists[a])
+	return h.fromRoot.to(h.lists[b])
 }
 
 // byTransit orders the switches by how many of a sample of lightest paths cross them, most first.

@@ -76,7 +76,7 @@ func (m *metric) admit(table costs.Table, version uint64) (era uint64, ok bool) 
 	g := m.graph
 	var changed []uint32
 	for link := range costs.Diff(m.last, table) {
-		if changed = append(changed, link); version < m.newest && len(changed) > 64+len(g.links)/4 {
+		if changed = append(changed, link); version < m.newest && len(changed) > 64+table.Len()/4 {
 			return 0, false
 		}
 	}
@@ -88,10 +88,9 @@ func (m *metric) admit(table costs.Table, version uint64) (era uint64, ok bool) 
 	}
 	var shortcuts []shortcut
 	for _, link := range changed {
-		l := g.links[link]
-		s := shortcut{ends: [2]uint32{l.A, l.B}, arcs: g.arcsAlong[link]}
+		s := shortcut{ends: g.ends(link), arcs: g.arcsAlong[link]}
 		weight, _ := g.lightest(s.arcs[0], table)
-		was, is := m.arcs[s.arcs[0]], arc{l.B, boundOf(weight)}
+		was, is := m.arcs[s.arcs[0]], arc{s.ends[1], boundOf(weight)}
 		if is == was {
 			continue
 		}
@@ -122,7 +121,7 @@ func (m *metric) beginEra() {
 		weight, _ := m.graph.lightest(i, m.last)
 		m.arcs[i].least = boundOf(weight)
 	}
-	m.era, m.varied = m.era+1, m.varied[:0]
+	m.era, m.varied = m.era+1, nil
 }
 
 // One metric serves the newest versions, and the other a reader who holds an old one.

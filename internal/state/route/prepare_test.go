@@ -14,7 +14,7 @@ func TestBoundsPreparedForOtherCostsAreSoonRenewed(t *testing.T) {
 		g, guessed := lattice(t, side)
 		g.At(guessed).Prepare()
 		dear, rng := guessed.Edit(), rand.New(rand.NewPCG(1, 1))
-		for id := range g.links {
+		for id := range g.arcsAlong {
 			dear.Set(uint32(id), 100+rng.Uint32N(100))
 		}
 		r, m := g.At(dear.Table()), g.metrics.list[0]

@@ -101,7 +101,7 @@ func (r *Router) hold() *metric {
 
 // begin returns a search that holds a metric still until its end.
 func (r *Router) begin() *search {
-	s := r.graph.searches.Get().(*search)
+	s := r.graph.idle.take(r.graph)
 	s.metric, s.costs, s.doubt = r.whole.hold(), r.costs, 0
 	if r != r.whole {
 		s.doubt = inexact
@@ -114,5 +114,5 @@ func (s *search) end() {
 	s.metric.mu.RUnlock()
 	s.metric, s.costs = nil, costs.Table{}
 	s.byLandmarks.aim(nil, s.question)
-	s.searches.Put(s)
+	s.idle.put(s)
 }

@@ -60,10 +60,14 @@ func (r *run) takePart(ctx context.Context) error {
 	if err := cmp.Or(err, r.markWithFolder(ctx, recorded, r.path("out"))); err != nil {
 		return err
 	}
+	// The judge's disk has to hold everyone's records, and half an hour of its own are gigabytes.
+	if err := os.RemoveAll(r.path("out")); err != nil {
+		return err
+	}
 	if _, err := r.awaitText(ctx, r.judge(), gathered); err != nil {
 		return err
 	}
-	return errors.Join(r.mark(finished, ""), os.RemoveAll(r.path("out")), os.Remove(r.path(string(recorded))))
+	return errors.Join(r.mark(finished, ""), os.Remove(r.path(string(recorded))))
 }
 
 // startIfKnown returns time 0, or later if that depends on a load which has not ended.

@@ -14,6 +14,10 @@ const (
 	opening, closing = 1<<32 - 1, 0
 )
 
+// keptBuffer is the largest buffer that a socket keeps once its bytes are written. That of a load would
+// count as a controller's memory for good.
+const keptBuffer = 1 << 20
+
 // socket is one end of a shared connection.
 type socket struct {
 	raw net.Conn
@@ -87,6 +91,9 @@ func (s *socket) write() {
 		s.mu.Unlock()
 		if _, err := s.raw.Write(batch); err != nil || len(batch) == 0 {
 			return
+		}
+		if cap(batch) > keptBuffer {
+			batch = nil
 		}
 	}
 }
