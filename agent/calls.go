@@ -10,10 +10,10 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
-// spareGrace is how long a spare handshake may still take once the switch depends on it.
+// spareGrace is how long a spare or idle handshake may still take once the switch depends on it.
 const spareGrace = 100 * time.Millisecond
 
-var errNoLongerSpare = errors.New("the switch has lost its other homes while it waited its turn")
+var errMorePressing = errors.New("the call became more pressing while it waited its turn")
 
 // calls decides the errand of each of a switch's handshakes. One at a time is pressing, and only while the switch
 // has no home. The nearest home tends to answer a dial first, and so gets that one.
@@ -23,27 +23,45 @@ type calls struct {
 	leads int
 	// spares has the other handshakes that are under way.
 	spares []*call
+	// idle is the pressing handshake, if it began while the switch had nothing to report, as settled says.
+	idle    *call
+	settled bool
 }
 
 // call is one handshake, and then its connection.
 type call struct {
 	errand receipt.Errand
 	cancel context.CancelCauseFunc
+	began  time.Time
 }
 
 // begin notes a handshake, which cancel would end.
 func (cs *calls) begin(booted bool, cancel context.CancelCauseFunc) *call {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	c := &call{receipt.Booting, cancel}
+	c := &call{receipt.Booting, cancel, time.Now()}
 	if cs.leads > 0 {
 		c.errand, cs.spares = receipt.Spare, append(cs.spares, c)
 		return c
 	}
-	if cs.leads++; booted {
+	if cs.leads++; cs.settled {
+		c.errand, cs.idle = receipt.Idle, c
+	} else if booted {
 		c.errand = receipt.Homeless
 	}
 	return c
+}
+
+// setSettled notes whether the switch has nothing to report. When controllers fail, far more switches lose
+// their last home than have changes, so one that gets a change gives up its place among the idle.
+func (cs *calls) setSettled(settled bool) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.settled = settled; !settled && cs.idle != nil {
+		c := cs.idle
+		cs.idle = nil
+		time.AfterFunc(spareGrace-time.Since(c.began), func() { c.cancel(errMorePressing) }) // It is too late for a handshake that has ended.
+	}
 }
 
 // opened notes that a handshake has succeeded.
@@ -70,7 +88,7 @@ func (cs *calls) end(c *call) {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
 		if cs.leads == 0 && len(cs.spares) > 0 {
-			cs.spares[0].cancel(errNoLongerSpare)
+			cs.spares[0].cancel(errMorePressing)
 		}
 	})
 }

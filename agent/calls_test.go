@@ -31,10 +31,29 @@ func TestASwitchNeverDependsForLongOnASpareHandshake(t *testing.T) {
 			t.Fatal("a handshake was given up although the switch has a home")
 		}
 		cs.end(second)
-		if time.Sleep(2 * spareGrace); !errors.Is(context.Cause(thirdCtx), errNoLongerSpare) {
+		if time.Sleep(2 * spareGrace); !errors.Is(context.Cause(thirdCtx), errMorePressing) {
 			t.Fatal("the last handshake goes on waiting as a spare")
 		}
 		cs.end(third)
 		begin(receipt.Homeless)
+	})
+}
+
+func TestAnIdleSwitchCallsAgainAsHomelessOnceItHasAChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cs calls
+		cs.setSettled(true)
+		ctx, cancel := context.WithCancelCause(t.Context())
+		c := cs.begin(true, cancel)
+		if time.Sleep(time.Second); c.errand != receipt.Idle || ctx.Err() != nil {
+			t.Fatalf("a settled switch calls as %s, and its call has ended with %v", c.errand.Protocol(), ctx.Err())
+		}
+		cs.setSettled(false)
+		if synctest.Wait(); !errors.Is(context.Cause(ctx), errMorePressing) {
+			t.Fatal("it goes on waiting among the idle")
+		}
+		if cs.end(c); cs.begin(true, cancel).errand != receipt.Homeless {
+			t.Error("its next call is no more pressing")
+		}
 	})
 }

@@ -46,7 +46,7 @@ func (h *home) connect(ctx context.Context, pause func(context.Context)) (*conne
 	defer stop()
 	c.watchdog = transport.Watch(raw, func() bool {
 		if !c.open.Load() {
-			return errand != receipt.Spare
+			return errand < receipt.Idle
 		}
 		return hs.agent.awaitsHome()
 	})

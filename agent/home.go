@@ -56,7 +56,7 @@ func (h *home) run(ctx context.Context, spread time.Duration) {
 			bound = min(max(2*bound, redialFirst), redialLimit)
 			h.homes.redials.wait(ctx, redialFirst, bound)
 		})
-		if errors.Is(err, errNoLongerSpare) {
+		if errors.Is(err, errMorePressing) {
 			rest, spread = 0, 0
 			continue
 		}

@@ -138,6 +138,8 @@ func (a *admission) pay(now time.Time, e receipt.Errand, l load) bool {
 	switch {
 	case e == receipt.Homeless:
 		return a.rush.AllowN(now, 1) || a.steady.AllowN(now, 1)
+	case e == receipt.Idle: // They leave the rush to those that are waited for.
+		return !l.busy && a.steady.AllowN(now, 1)
 	case e == receipt.Spare:
 		return now.Sub(a.pressedAt) >= calmAfter && a.steady.AllowN(now, 1)
 	case a.steady.TokensAt(now) < 1:

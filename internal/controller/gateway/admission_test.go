@@ -30,9 +30,18 @@ func admitFor(a *admission, d time.Duration, l load) (in [receipt.Errands]int) {
 }
 
 func TestAfterAnOutageEverySwitchGetsOneHomeBeforeMostGetASecond(t *testing.T) {
-	a, _ := crowdOf(6000, 2000, 0, 4000)
+	a, _ := crowdOf(6000, 2000, 0, 0, 4000)
 	if in := admitFor(a, time.Second, load{busy: true}); in[receipt.Homeless] != 2000 || in[receipt.Spare] < 50 || in[receipt.Spare] > 150 {
 		t.Errorf("let in: %v", in)
+	}
+}
+
+func TestHomelessSwitchesWithChangesGoAheadOfIdleOnes(t *testing.T) {
+	for busy, idle := range map[bool]int{true: 0, false: 1000} {
+		a, _ := crowdOf(50_000, 600, 0, 40_000)
+		if in := admitFor(a, time.Second, load{busy: busy}); in[receipt.Homeless] != 600 || !about(in[receipt.Idle], idle) {
+			t.Errorf("busy %v: let in %v", busy, in)
+		}
 	}
 }
 
@@ -45,7 +54,7 @@ func TestCallersThatAllClaimToBeHomelessRushOnlyOnce(t *testing.T) {
 
 func TestBootingSwitchesWaitWhileReportsDo(t *testing.T) {
 	for delay, want := range map[time.Duration]int{0: 1200, backlogDelay: 600, 3 * backlogDelay: 120} {
-		a, _ := crowdOf(6000, 10, 2000, 2000)
+		a, _ := crowdOf(6000, 10, 2000, 0, 2000)
 		in := admitFor(a, time.Second, load{delay: delay, busy: true})
 		if in[receipt.Homeless] != 10 || !about(in[receipt.Booting], want) || !about(in[receipt.Spare], 75) {
 			t.Errorf("with a delay of %v, let in: %v", delay, in)
@@ -57,7 +66,7 @@ func about(got, want int) bool { return got >= want*9/10 && got <= want*11/10 }
 
 func TestSpareConnectionsTrickleInUntilABacklogHasGone(t *testing.T) {
 	for busy, want := range map[bool]int{true: 75, false: 1200} {
-		a, _ := crowdOf(6000, 0, 0, 2000)
+		a, _ := crowdOf(6000, 0, 0, 0, 2000)
 		if in := admitFor(a, time.Second, load{busy: busy}); !about(in[receipt.Spare], want) {
 			t.Errorf("busy %v: let in %v", busy, in)
 		}
@@ -65,7 +74,7 @@ func TestSpareConnectionsTrickleInUntilABacklogHasGone(t *testing.T) {
 }
 
 func TestSpareCallersLoseTheirSeatsFirstAndNobodyWaitsForEver(t *testing.T) {
-	a, dismissed := crowdOf(100, 60, 30, 50)
+	a, dismissed := crowdOf(100, 60, 30, 0, 50)
 	if *dismissed != 40 || len(a.queue[receipt.Spare]) != 10 {
 		t.Errorf("%d were dismissed, and %d spare ones wait", *dismissed, len(a.queue[receipt.Spare]))
 	}

@@ -11,17 +11,19 @@ type Errand uint8
 
 // The errands, most pressing first.
 const (
-	// Homeless switches have booted, and have no other connection or handshake.
+	// Homeless switches have booted, have changes to report, and have no other connection or handshake.
 	Homeless Errand = iota
 	// Booting switches have none either, and will report their whole state. A caller that names no errand counts as one.
 	Booting
+	// Idle switches are homeless ones that have nothing to report yet.
+	Idle
 	// Spare connections are a switch's second and later.
 	Spare
 	// Errands is their number.
 	Errands
 )
 
-var protocols = [Errands]string{"cairn-homeless", "cairn-booting", "cairn-spare"}
+var protocols = [Errands]string{"cairn-homeless", "cairn-booting", "cairn-idle", "cairn-spare"}
 
 // Protocol returns the errand's name in a client hello.
 func (e Errand) Protocol() string { return protocols[e] }
