@@ -37,15 +37,10 @@ func WarmHeap() {
 	heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(heap)
 	room := int64(heap[0].Value.Uint64()) - int64(heap[1].Value.Uint64())
-	SupplyHeap(room * 9 / 10) // All of it would start a collection.
-}
-
-// SupplyHeap has the kernel supply the pages of the heap's next size bytes now.
-func SupplyHeap(size int64) {
-	if size = min(size, Memory()/4, debug.SetMemoryLimit(-1)/2); size < leastHugeHeap {
+	if room = min(room, Memory()/4); room < leastHugeHeap {
 		return
 	}
-	pages := make([]byte, size)
+	pages := make([]byte, room*9/10) // All of it would start a collection.
 	_ = unix.Madvise(pages, unix.MADV_HUGEPAGE)
 	_ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE)
 	runtime.GC()

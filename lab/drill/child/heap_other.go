@@ -15,6 +15,3 @@ func ExpectHeap(int) {}
 
 // WarmHeap collects the garbage.
 func WarmHeap() { runtime.GC() }
-
-// SupplyHeap does nothing here.
-func SupplyHeap(int64) {}

@@ -109,7 +109,6 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 	if f.fibres, err = listen(ctx, f.share, func(to runfolder.End, frame []byte) { f.devices[to.Switch].receive(ctx, to.Port, frame) }); err != nil {
 		return fmt.Errorf("share %d: %w", f.share.Number, err)
 	}
-	child.SupplyHeap(int64(len(f.devices)) * heapPerSwitch / 2)
 	f.record.Reach(time.Now(), history.Stage_STAGE_STARTED)
 	go f.record.RecordUsage(ctx, f.turns.handOverLags)
 	if !clock.Until(ctx, time.Now().Add(f.share.BootAfter)) {
