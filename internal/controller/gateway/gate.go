@@ -20,8 +20,8 @@ const (
 	// tableWork is the least work of a report that is full of flows.
 	tableWork evidence.Work = 2 * evidence.MaxObservations
 	// switchRoom bounds what one switch is charged, so that its reports, which may never commit,
-	// cannot shut the gate. The controller itself refuses more than this from one switch.
-	switchRoom = classRoom / 4
+	// cannot shut the gate.
+	switchRoom = slowRoom / 4
 	// maxHeld bounds the small reports that wait, of all switches together.
 	maxHeld = 1 << 16
 	// copyRoom is how full the express class may be for a copy to go in. A whole burst takes less.
