@@ -22,7 +22,7 @@ func (r *Replica) checked(job *derive.Job) {
 func (r *Replica) countLoad(entries iter.Seq[*evidence.Entry]) {
 	for e := range entries {
 		if e.Report != nil {
-			r.surge.Count(r.awake, e.Report)
+			r.surge.Count(r.awake, e.Report, e.Work())
 		}
 	}
 }

@@ -10,8 +10,8 @@ const (
 	// A surge begins when the reports beyond surgeRate times the promised rate add up to surgeAt seconds of that
 	// rate, which is about twice a storm's burst. No more than surgeMemory seconds' worth is remembered.
 	surgeRate, surgeAt, surgeMemory = 2, 1.5, 2
-	// countEvery is how often one switch counts at most.
-	countEvery = 10 * time.Millisecond
+	// One switch counts for at most one report in countEvery, and saves up for at most savedFor, which pays for a full report.
+	countEvery, savedFor = 10 * time.Millisecond, 400 * time.Millisecond
 )
 
 // Surge tells when the switches have for a while been sending far more than the promised rate. It is a leaky bucket
@@ -29,17 +29,20 @@ type Surge struct {
 
 type counted struct {
 	evidence.Position
-	next time.Duration
+	// paid is the time up to which the switch's allowance is spent.
+	paid time.Duration
 }
 
-// Count takes a report whose signature holds.
-func (s *Surge) Count(now time.Duration, r *evidence.Report) {
+// Count takes a report whose signature holds. A long one counts for as many typical ones as its work would pay for.
+func (s *Surge) Count(now time.Duration, r *evidence.Report, work evidence.Work) {
 	if short := int(r.Switch) + 1 - len(s.newest); short > 0 {
 		s.newest = append(s.newest, make([]counted, short)...)
 	}
-	if c := &s.newest[r.Switch]; now >= c.next && r.Compare(c.Position) > 0 {
-		*c = counted{r.Position, now + countEvery}
-		s.level, s.recent = s.level+1, s.recent+1
+	if c := &s.newest[r.Switch]; now >= c.paid && r.Compare(c.Position) > 0 {
+		from := max(c.paid, now-savedFor)
+		n := min(max(int(work/evidence.ReportWork), 1), 1+int((now-from)/countEvery))
+		*c = counted{r.Position, from + time.Duration(n)*countEvery}
+		s.level, s.recent = s.level+float64(n), s.recent+float64(n)
 	}
 }
 

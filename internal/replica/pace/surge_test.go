@@ -13,6 +13,7 @@ type load struct {
 	Surge
 	switches, copies, sent int
 	now                    time.Duration
+	work                   evidence.Work
 }
 
 // play returns how long there was a surge, against a promise of 5,000 a second.
@@ -21,7 +22,7 @@ func (l *load) play(perSecond int, length time.Duration) (on time.Duration) {
 		for range perSecond / 1000 {
 			for age := range 1 + l.copies {
 				if n := l.sent - age*perSecond/10; n >= 0 {
-					l.Count(l.now, &evidence.Report{Switch: ident.Switch(n % l.switches), Position: evidence.Position{Boot: 1, Seq: uint64(n / l.switches)}})
+					l.Count(l.now, &evidence.Report{Switch: ident.Switch(n % l.switches), Position: evidence.Position{Boot: 1, Seq: uint64(n / l.switches)}}, l.work)
 				}
 			}
 			l.sent++
@@ -46,7 +47,16 @@ func TestOnlyALoadFarBeyondThePromiseIsASurge(t *testing.T) {
 	}
 }
 
+func TestFewReportsOfWholeTablesAreASurge(t *testing.T) {
+	if got := (&load{switches: 12_000, work: 20 * evidence.ReportWork}).play(2000, 5*time.Second); got < 4*time.Second {
+		t.Errorf("5 s of a network's boot were a surge for %v", got)
+	}
+}
+
 func TestLiarsCannotBringASurgeAbout(t *testing.T) {
+	if got := (&load{switches: 1, work: evidence.MaxBlockWork}).play(100_000, 5*time.Second); got != 0 {
+		t.Errorf("one switch's long reports made a surge for %v", got)
+	}
 	if got := (&load{switches: 1}).play(100_000, 5*time.Second); got != 0 {
 		t.Errorf("a stolen key made a surge of %v", got)
 	}
