@@ -99,7 +99,6 @@ func TestGateIsNotHeldShutByReportsThatNeverCommit(t *testing.T) {
 	if commit(g); called(queued) != 3 {
 		t.Errorf("%d were called", called(queued))
 	}
-	g = new(gate)
 	for seq := range uint64(1000) {
 		if g.apply(0, ticket{at: evidence.Position{Boot: 9, Seq: seq}, work: classRoom / 32, since: start}) != nil || offer(g, start, small(1, seq, true)) == nil {
 			t.Fatal("one switch has filled a class")
