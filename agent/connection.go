@@ -52,7 +52,7 @@ func (h *home) connect(ctx context.Context, pause func(context.Context)) (*conne
 	})
 	c.eager.Conn = c.watchdog
 	config := hs.identity.Client(member.Key.Public().Array())
-	transport.UseTickets(config, h.tickets)
+	h.ticket.Use(config)
 	config.NextProtos = []string{errand.Protocol()}
 	c.conn = tls.Client(&c.eager, config)
 	if err := c.conn.HandshakeContext(ctx); err != nil {

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
@@ -33,10 +32,10 @@ const (
 
 // home dials one controller, again and again.
 type home struct {
-	homes   *homes
-	member  *cert.Member
-	cancel  context.CancelFunc
-	tickets tls.ClientSessionCache
+	homes  *homes
+	member *cert.Member
+	cancel context.CancelFunc
+	ticket transport.Ticket
 	// current and retired are used in the runner's turns.
 	current *connection
 	retired bool

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/tls"
 	"slices"
 	"sync"
 	"time"
@@ -47,7 +46,7 @@ func (hs *homes) choose(ctx context.Context, members []*cert.Member) {
 	for _, member := range members {
 		if !slices.ContainsFunc(hs.all, func(h *home) bool { return h.is(member) }) {
 			homeCtx, cancel := context.WithCancel(ctx)
-			h := &home{homes: hs, member: member, cancel: cancel, tickets: tls.NewLRUClientSessionCache(1)}
+			h := &home{homes: hs, member: member, cancel: cancel}
 			hs.all = append(hs.all, h)
 			hs.running.Go(func() { h.run(homeCtx, spread) })
 		}

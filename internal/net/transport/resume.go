@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/sha256"
 	"crypto/tls"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -18,10 +19,29 @@ func IssueTickets[R keys.Role](server *tls.Config, key keys.Private[R]) {
 	server.SetSessionTicketKeys([][32]byte{sha256.Sum256([]byte("cairn/1 session tickets\x00" + key.Secret()))})
 }
 
-// UseTickets has a client keep one server's newest ticket in a cache, and resume with it.
-func UseTickets(client *tls.Config, cache tls.ClientSessionCache) {
-	// The name is only the cache's key. Without one, a server's address would be.
-	client.SessionTicketsDisabled, client.Time, client.ClientSessionCache, client.ServerName = false, timeless, cache, "cairn"
+// Ticket is the newest that one server has given. The zero value has none.
+type Ticket struct {
+	state atomic.Pointer[tls.ClientSessionState]
+}
+
+// Use has a client resume with the ticket, and keep the next in it.
+func (t *Ticket) Use(client *tls.Config) {
+	// crypto/tls wants a name for the cache's key, or else the connection's address.
+	client.SessionTicketsDisabled, client.Time, client.ClientSessionCache, client.ServerName = false, timeless, t, "cairn"
+}
+
+// Get implements tls.ClientSessionCache.
+func (t *Ticket) Get(string) (*tls.ClientSessionState, bool) {
+	state := t.state.Load()
+	return state, state != nil
+}
+
+// Put implements tls.ClientSessionCache. It keeps the ticket through a failed handshake, such as one with a
+// server that is dying. A server that cannot open a ticket makes a full handshake, and gives another.
+func (t *Ticket) Put(_ string, state *tls.ClientSessionState) {
+	if state != nil {
+		t.state.Store(state)
+	}
 }
 
 // timeless keeps tickets from expiring after a week, which most connections outlast. The plan says for how long a key is trusted.

@@ -42,10 +42,10 @@ func meet(t testing.TB, client, server *tls.Config) (resumed bool, err error) {
 
 func TestATicketOutlastsARestartButNotTheTrustInEitherKey(t *testing.T) {
 	server, other, own := keys.Generate[keys.Controller](), keys.Generate[keys.Controller](), keys.Generate[keys.Switch]()
-	cache := tls.NewLRUClientSessionCache(1)
+	ticket := new(Ticket)
 	client := func(of keys.Private[keys.Controller]) *tls.Config {
 		config := NewIdentity(own).Client(of.Public().Array())
-		UseTickets(config, cache)
+		ticket.Use(config)
 		return config
 	}
 	var seen Key
@@ -61,11 +61,11 @@ func TestATicketOutlastsARestartButNotTheTrustInEitherKey(t *testing.T) {
 		"a server with another key":     {client(server), ticketing(other, admitAll)},
 		"a server whose key is retired": {client(other), ticketing(server, admitAll)},
 	} {
-		if _, err := meet(t, client(server), ticketing(server, admitAll)); err != nil {
-			t.Fatal(err)
-		}
 		if _, err := meet(t, try[0], try[1]); err == nil {
 			t.Errorf("%s gets through", name)
+		}
+		if resumed, err := meet(t, client(server), ticketing(server, admitAll)); !resumed {
+			t.Fatalf("the ticket is lost after %s: %v", name, err)
 		}
 	}
 }
@@ -77,7 +77,7 @@ func BenchmarkHandshake(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			client, server := NewIdentity(keys.Generate[keys.Switch]()).Client(key.Public().Array()), ticketing(key, admitAll)
 			if name == "resumed" {
-				UseTickets(client, tls.NewLRUClientSessionCache(1))
+				new(Ticket).Use(client)
 			}
 			for b.Loop() {
 				if _, err := meet(b, client, server); err != nil {
