@@ -149,7 +149,7 @@ func (c *cluster) finish() {
 }
 
 func TestTranscriptOfANormalBlock(t *testing.T) {
-	c := record(t, "normal", 4, "A report goes from its home to everyone. Its batch is short, so the leader names it without waiting for acks.")
+	c := record(t, "normal", 4, "A report goes from its home to the leader, and then to everyone. Its batch is short, so the leader names it without waiting for acks.")
 	c.report()
 	c.finish()
 }
