@@ -38,6 +38,8 @@ type homeSet struct {
 	hedgeAt time.Time
 	// joinedAt is when the newest connection was made.
 	joinedAt time.Time
+	// returnAt is when a switch in a crowded cluster goes back to its nearest home.
+	returnAt time.Time
 }
 
 // home is one connection.
@@ -187,6 +189,7 @@ func (m *Machine) sendReports() {
 		h.stale = h.stale && m.now.Before(h.pausedUntil)
 	}
 	if hs.hedgeAt = (time.Time{}); len(window) > 0 {
+		m.returnToNearest(&window[0].Offer)
 		hs.hedgeAt = hs.choice.Pick(m.now, &window[0].Offer, m.roomAt, m.sendWindow)
 	}
 }

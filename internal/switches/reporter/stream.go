@@ -22,8 +22,6 @@ const (
 	// lateAfter is when a report's receipt is late. Until it comes no more are signed, and changes merge. That
 	// begins before the report is copied to more homes, so an overload makes fewer reports before it makes more copies.
 	lateAfter = HedgeAfter - 20*time.Millisecond
-	// holdLimit is the longest that a home can have changes wait, from the switch's last report.
-	holdLimit = 2 * time.Second
 	// maxRiders is the most flow changes that go along with a link-down that overtakes.
 	maxRiders = 16
 	// A stream is stuck once stuckProofs certificates, each stuckGap after the last, have passed it
@@ -123,14 +121,6 @@ func (m *Machine) streamWake() time.Time {
 func (m *Machine) late() bool {
 	window := m.stream.window
 	return len(window) > 0 && m.now.Sub(window[0].SignedAt) > lateAfter
-}
-
-// held reports whether the favourite has asked that changes wait for its call. That counts only in a crowded cluster,
-// where no time is promised, so a liar gains nothing by it.
-func (m *Machine) held() bool {
-	c := &m.homes.choice
-	favourite := m.homes.find(c.favourite)
-	return m.stream.booted && c.patience.crowded && favourite != nil && favourite.hold && m.now.Sub(m.stream.signedAt) < holdLimit
 }
 
 // signReports signs the waiting changes, for as long as some home would take them. What must wait

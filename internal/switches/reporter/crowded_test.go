@@ -53,3 +53,22 @@ func TestTwoLiarsCannotHoldASwitch(t *testing.T) {
 		t.Errorf("%d of two changes were signed at once", len(n.signed))
 	}
 }
+
+func TestInACrowdedClusterASwitchGoesBackToItsNearestHomeWithoutACopy(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	nearest := nearestOf(n)
+	w.lies[nearest.home] = silence
+	w.timeTo(n.setFlow(1, "west"))
+	delete(w.lies, nearest.home)
+	for _, c := range w.conns {
+		c.send(&pb.HomeMessage{Kind: &pb.HomeMessage_Crowded{Crowded: true}})
+	}
+	for _, back := range []bool{false, true} {
+		w.run(2 * time.Second)
+		n.sent = 0
+		if w.timeTo(n.setFlow(1, "east")); n.sent != 1 || (n.savedBy == nearest.home) != back {
+			t.Errorf("%d sends, and a receipt from %d; the nearest is %d", n.sent, n.savedBy, nearest.home)
+		}
+	}
+}
