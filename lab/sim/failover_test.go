@@ -104,7 +104,7 @@ func TestABurstGivesTwoSlowLeadersLittleMoreTime(t *testing.T) {
 	s.run(20 * time.Millisecond)
 	s.burst()
 	s.awaitTerm(3, 400*time.Millisecond)
-	s.wantNoWaitOver(220 * time.Millisecond)
+	s.wantNoWaitOver(210 * time.Millisecond)
 }
 
 func TestForgersVotesStillMakeAQuorum(t *testing.T) {

@@ -50,8 +50,8 @@ type cuts[P any] struct {
 	// newest is the highest that is admitted, confirmed the highest of those with a quorum of acks, and final
 	// the highest that a certificate names. Each is nil until there is one.
 	newest, confirmed, final *heldCut[P]
-	// confirmedAt is when a cut was last confirmed, or the term began.
-	confirmedAt time.Duration
+	// confirmedAt is when a cut was last confirmed, or the term began, and finalAt when one last became final.
+	confirmedAt, finalAt time.Duration
 	// certified is the height of the highest certificate, and applied that of the newest final block.
 	certified, applied uint64
 	// awaited lists the newest certified cuts that had not been admitted.
@@ -282,7 +282,7 @@ func (t *Term[P]) finalize(c *heldCut[P]) {
 	if c.height() <= t.cuts.final.height() {
 		return
 	}
-	t.cuts.final = c
+	t.cuts.final, t.cuts.finalAt = c, t.now
 	t.markConfirmed(c)
 	for i := range t.lanes {
 		t.lanes[i].advance(c.To[i])

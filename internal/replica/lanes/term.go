@@ -121,6 +121,7 @@ func NewTerm[P any](now time.Duration, config Config[P], before *Term[P]) *Term[
 	t.acks.sent, t.acks.due, t.served = now-t.limits.Tick, Never, make([]evidence.Work, roster.N())
 	if before != nil {
 		t.inherit(before)
+		t.resume(before)
 	}
 	return t
 }
