@@ -22,6 +22,8 @@ type monitor struct {
 	trip time.Duration
 	// least is the deadline before any doubling.
 	least time.Duration
+	// owed is since when the leader has owed a confirmed cut.
+	owed time.Duration
 	// excused is when the controller was last in no state to judge.
 	excused time.Duration
 	// complained is set once the controller has complained about this term, and passed if that took in
@@ -45,7 +47,7 @@ func (r *Replica) review() {
 	if r.chain.busy() {
 		w.judge.Worked(r.awake, r.awake-w.reviewed)
 	}
-	w.reviewed = r.awake
+	w.reviewed, w.owed = r.awake, r.lanes.Owed()
 	// The leader's four hops are two round trips. Where even a quorum takes longer than the plan assumes, so may it.
 	w.least = max(r.limits.Deadline, 2*r.peers.freshness.Slowest(r.now, r.roster().Quorum(), r.limits.Promise/2))
 	w.judge.Relax(r.awake, 20*r.limits.Promise)
@@ -84,7 +86,7 @@ func (r *Replica) complaint() pace.ComplaintReason {
 	case w.dates.Wrong(r.limits.Promise):
 		return pace.Mistimed
 	}
-	owed := max(r.lanes.Owed(), w.excused+r.limits.Heartbeat)
+	owed := max(w.owed, w.excused+r.limits.Heartbeat)
 	if at := owed + r.deadline(); at > r.awake {
 		r.wakeWhen(at)
 	}
@@ -112,7 +114,12 @@ func (r *Replica) skips(leader ident.Member) pace.ComplaintReason {
 
 func (r *Replica) lied(p *peer) bool { return r.convicted(p.id) || r.banned(p) }
 
-func (r *Replica) silent(p *peer) bool { return p.gone || r.awake-p.heardAwake > r.deadline() }
+// silent reports whether a peer's switches should try their other homes. While the leader is overdue half the
+// usual wait is enough, so that their reports are in the lanes by the time that another has taken over.
+func (r *Replica) silent(p *peer) bool {
+	quiet, deadline := r.awake-p.heardAwake, r.deadline()
+	return p.gone || quiet > deadline || min(quiet, r.awake-r.monitor.owed) > deadline/2
+}
 
 // deaf reports whether a peer has stopped answering, though it may still be heard. Its disk may hang.
 func (r *Replica) deaf(p *peer) bool {
