@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
 	"github.com/cairn-sdn/cairn/internal/replica/home"
@@ -19,10 +20,28 @@ func (r *Replica) submit(e *evidence.Entry) {
 	if r.now.Before(r.status.FreshUntil) {
 		err = r.home.Submit(r.awake, e)
 	}
+	if e.Kind == evidence.KindChange {
+		r.home.Defer(e, r.changeWait(e))
+	}
 	// A switch that sends a report again is owed its receipt, not a refusal.
 	if err != nil && (e.Report == nil || !errors.Is(err, view.ErrReplayed)) {
 		r.refuse(e, err)
 	}
+}
+
+// changeWait returns how long to leave a plan change to other homes. Operators send it to all, and a copy in every lane
+// would hold up all reports. So the leader's successor goes first, and each of the next f gives the one before it
+// time to have the change committed, which is the whole promise for the largest. One of those is honest.
+func (r *Replica) changeWait(e *evidence.Entry) time.Duration {
+	roster, term := r.roster(), r.core.Term()+1
+	var wait time.Duration
+	for range roster.F() {
+		if roster.Leader(term) == r.self.ID {
+			break
+		}
+		term, wait = term+1, wait+r.limits.Promise*time.Duration(len(e.Raw))/evidence.MaxEntrySize
+	}
+	return wait
 }
 
 func (r *Replica) refuse(e *evidence.Entry, err error) {

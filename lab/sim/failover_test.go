@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
@@ -117,4 +118,29 @@ func TestForgersVotesStillMakeAQuorum(t *testing.T) {
 	if s.run(200 * time.Millisecond); s.Oracle.Top.Header.Height < height+5 {
 		t.Error("the liars' votes make no quorum")
 	}
+}
+
+func TestSwitchesHearOfASilentHomeBeforeItsTermEnds(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.Nodes[0].Pause()
+	s.Nodes[1].Pause()
+	s.await("all miss both", 60*time.Millisecond, func() bool {
+		return every(s.Nodes[2:], func(n *Node) bool { return len(n.Status.Silent) == 2 })
+	})
+}
+
+func TestWhatADeadHomeHadSpreadCommitsInTheNextTerm(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	s.run(200 * time.Millisecond)
+	sw := s.Switches[1]
+	s.Nodes[0].Pause()
+	sw.signed.Seq++
+	report := sw.sign(flowReport(0, 1), sw.signed)
+	s.Oracle.Signed(report)
+	s.Nodes[1].Deliver(replica.Submitted{Entry: report})
+	s.run(10 * time.Millisecond)
+	s.Nodes[1].Kill()
+	s.await("the report commits", 250*time.Millisecond, func() bool { return s.Oracle.Top.View.Position(sw.ID) == sw.signed })
 }

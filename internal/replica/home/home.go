@@ -48,6 +48,8 @@ type item struct {
 	since  time.Duration
 	length evidence.Work
 	stage  stage
+	// deferred is when it may first go into the lane, until that time has come.
+	deferred time.Duration
 }
 
 // table returns a report's length if it is long, and otherwise 0.
@@ -248,8 +250,9 @@ func (h *Home) Restart() {
 	}
 }
 
-// Sweep drops the reports that have long waited behind a gap. The caller calls it often.
+// Sweep ends the waits that Defer began, and drops the reports that have long waited behind a gap. The caller calls it often.
 func (h *Home) Sweep(now time.Duration) {
+	h.endWaits(now)
 	if h.count == 0 || now-h.swept < abandonAfter/10 {
 		return
 	}

@@ -2,6 +2,7 @@ package home
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -19,6 +20,21 @@ func (h *Home) submitOther(it item) error {
 		h.add(it)
 	}
 	return nil
+}
+
+// Defer keeps an entry that is not a report out of the lane for a time after it was submitted. It is verified meanwhile.
+func (h *Home) Defer(e *evidence.Entry, wait time.Duration) {
+	if it := h.find(e); it != nil && wait > 0 {
+		it.deferred = it.since + wait
+	}
+}
+
+func (h *Home) endWaits(now time.Duration) {
+	for i := range h.others {
+		if it := &h.others[i]; it.deferred <= now {
+			it.deferred = 0
+		}
+	}
 }
 
 // hasRival reports whether a verified entry has the place of another. There is one place for a plan change,
