@@ -50,6 +50,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	defer cancel()
 	running.Go(func() { g.sweepUntil(ctx) })
 	running.Go(func() { g.raiseAlarms(ctx) })
+	running.Go(func() { g.announcePlans(ctx) })
 	loops := make([]*pollLoop, g.crew.size)
 	for i := range loops {
 		p, err := newPoller()

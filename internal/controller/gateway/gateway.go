@@ -65,8 +65,10 @@ type Gateway struct {
 	proved  atomic.Pointer[provedVersion]
 	crowded atomic.Bool
 	// silent is the peers that the controller does not hear from, and alarm says that it has changed.
-	silent    atomic.Pointer[[]uint32]
-	alarm     chan struct{}
+	silent atomic.Pointer[[]uint32]
+	alarm  chan struct{}
+	// replanned says that the plan has changed.
+	replanned chan struct{}
 	gate      gate
 	crew      crew
 	expectant expectant
@@ -121,7 +123,7 @@ func New(config Config) *Gateway {
 		parked:   map[*session]struct{}{}, refused: map[*session]struct{}{},
 		untold: round{pace: rate.NewLimiter(newsRate, newsBurst)}, unwarned: round{pace: rate.NewLimiter(crowdNewsRate, crowdNewsBurst)},
 	}
-	g.crew.prepare, g.alarm = g.warm, make(chan struct{}, 1)
+	g.crew.prepare, g.alarm, g.replanned = g.warm, make(chan struct{}, 1), make(chan struct{}, 1)
 	g.silent.Store(new([]uint32))
 	return g
 }
@@ -164,10 +166,11 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 	}
 	if p := v.View.Plan(); p.Hash() != g.plan {
 		g.plan = p.Hash()
-		g.each(func(s *session) {
-			s.closeIfBarred(g.config.Ring.Plan())
-			s.nudge() // Its writer finds out whether the change concerns it.
-		})
+		g.each(func(s *session) { s.closeIfBarred(g.config.Ring.Plan()) })
+		select {
+		case g.replanned <- struct{}{}:
+		default:
+		}
 	}
 	if news := newsOf(v); !news.equal(g.news) {
 		g.news = news

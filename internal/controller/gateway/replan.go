@@ -1,12 +1,39 @@
 package gateway
 
 import (
+	"context"
 	"slices"
+
+	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+// planNewsRate is how many switches a second are told of a change to their links. The proof costs as much as
+// ten receipts, which would otherwise wait behind those of a large change. A small change fits in the burst.
+const planNewsRate, planNewsBurst = 2000, 64
+
+// announcePlans has the switches told of each change of the plan, until ctx ends.
+func (g *Gateway) announcePlans(ctx context.Context) {
+	pace := rate.NewLimiter(planNewsRate, planNewsBurst)
+	for was := g.config.Ring.Plan(); ; {
+		select {
+		case <-g.replanned:
+		case <-ctx.Done():
+			return
+		}
+		is := g.config.Ring.Plan()
+		for _, s := range g.all() {
+			if int(s.sw) < min(was.NumSwitches(), is.NumSwitches()) && !sameWires(was, is, s.sw) && pace.Wait(ctx) != nil {
+				return
+			}
+			s.nudge() // Its writer finds out what it lacks, and lets go of the old plan.
+		}
+		was = is
+	}
+}
 
 // appendPlanNews proves to a switch what the plan has changed about its links and its neighbours. A switch
 // that fences is sent both on a new connection too, since it may have missed a change.
