@@ -53,6 +53,7 @@ type Gateway interface {
 	Refuse(ident.Switch, evidence.Position, error)
 	Decide(ident.Switch, func() *pb.Decision)
 	Silent([]ident.Member)
+	Stalled([]*evidence.Report)
 	Surge(bool)
 	Connections() int
 }

@@ -155,5 +155,8 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	}
 	c.mesh.CutOff(e.Status.CutOff)
 	c.setStatus(now, c.attend(now, e))
+	if len(e.Stalled) > 0 {
+		c.gateway.Stalled(e.Stalled)
+	}
 	return nil
 }

@@ -29,19 +29,17 @@ func (r *Replica) submit(e *evidence.Entry) {
 	}
 }
 
-// changeWait returns how long to leave a plan change to other homes. Operators send it to all, and a copy in every lane
-// would hold up all reports. So the leader's successor goes first, and each of the next f gives the one before it
-// time to have the change committed, which is the whole promise for the largest. One of those is honest.
+// changeWait returns how long a plan change stays out of the lane once it has been verified. Operators send it to all homes,
+// and a copy in every lane would hold up all reports. So the leader's successor goes first, and then each of the next f, one
+// of which is honest. A turn is the promise for the largest change, and nothing for a small one. The first waits a turn too,
+// as all reports would wait for a change that the slower voters are still verifying.
 func (r *Replica) changeWait(e *evidence.Entry) time.Duration {
-	roster, term := r.roster(), r.core.Term()+1
-	var wait time.Duration
-	for range roster.F() {
-		if roster.Leader(term) == r.self.ID {
-			break
-		}
-		term, wait = term+1, wait+r.limits.Promise*time.Duration(len(e.Raw))/evidence.MaxEntrySize
+	roster, turns := r.roster(), uint64(1)
+	for turns <= uint64(roster.F()) && roster.Leader(r.core.Term()+turns) != r.self.ID { //nolint:gosec // F is not negative.
+		turns++
 	}
-	return wait
+	turn := r.limits.Promise * time.Duration(len(e.Raw)) / evidence.MaxEntrySize
+	return time.Duration(turns) * turn.Truncate(r.limits.Heartbeat) //nolint:gosec // It is at most f+1.
 }
 
 func (r *Replica) refuse(e *evidence.Entry, err error) {

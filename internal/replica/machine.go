@@ -83,6 +83,8 @@ type Effects struct {
 	Commits  []Commit
 	Refusals []Refusal
 	Offences []Offence
+	// Stalled lists, once, the reports in other lanes that wait only for a leader.
+	Stalled []*evidence.Report
 	// Status is the replica's state after these commits.
 	Status Status
 	// Wake is when to call Flush if nothing happens sooner.

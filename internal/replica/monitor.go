@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/blocktime"
+	"github.com/cairn-sdn/cairn/internal/replica/derive"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
@@ -24,6 +25,8 @@ type monitor struct {
 	least time.Duration
 	// owed is since when the leader has owed a confirmed cut.
 	owed time.Duration
+	// stalled holds the batches whose reports have been listed as waiting for this term's leader.
+	stalled map[*derive.Parcel]bool
 	// excused is when the controller was last in no state to judge.
 	excused time.Duration
 	// complained is set once the controller has complained about this term, and passed if that took in
@@ -36,7 +39,7 @@ func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.m
 func (r *Replica) monitorTerm() {
 	w := &r.monitor
 	w.least = max(w.least, r.limits.Deadline)
-	w.began, w.complained, w.dates = r.awake, false, blocktime.Monitor{}
+	w.began, w.complained, w.dates, w.stalled = r.awake, false, blocktime.Monitor{}, map[*derive.Parcel]bool{}
 	w.judge.Begin(r.awake, w.least, r.core.Leader() != 0)
 }
 
@@ -59,7 +62,28 @@ func (r *Replica) review() {
 		}
 	}
 	w.repeat = false
+	r.listStalled()
 	r.wakeAt(r.now.Add(r.limits.Heartbeat / 4))
+}
+
+// listStalled lists the due reports of other lanes while the leader is silent or late.
+func (r *Replica) listStalled() {
+	w := &r.monitor
+	if r.status.Complaint != pace.Late && !slices.Contains(r.status.Silent, r.core.Leader()) || r.awake-w.owed < r.deadline()/2 {
+		clear(w.stalled)
+		return
+	}
+	for p := range r.lanes.Due() {
+		if w.stalled[p] || !p.Sound() {
+			continue
+		}
+		w.stalled[p] = true
+		for _, e := range p.Entries() {
+			if e.Report != nil {
+				r.out.Stalled = append(r.out.Stalled, e.Report)
+			}
+		}
+	}
 }
 
 func (r *Replica) complaint() pace.ComplaintReason {

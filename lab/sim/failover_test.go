@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
@@ -143,4 +145,25 @@ func TestWhatADeadHomeHadSpreadCommitsInTheNextTerm(t *testing.T) {
 	s.run(10 * time.Millisecond)
 	s.Nodes[1].Kill()
 	s.await("the report commits", 250*time.Millisecond, func() bool { return s.Oracle.Top.View.Position(sw.ID) == sw.signed })
+}
+
+func TestReportsThatWaitForALeaderAreListedOnceAndOnlyThen(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	listed := map[*evidence.Report]int{}
+	s.Nodes[3].Watch = func(e *replica.Effects) {
+		for _, r := range e.Stalled {
+			listed[r]++
+		}
+	}
+	s.burst()
+	if s.run(200 * time.Millisecond); len(listed) > 0 {
+		t.Fatalf("%d reports were listed under a healthy leader", len(listed))
+	}
+	s.Nodes[0].Pause()
+	s.burst()
+	s.run(70 * time.Millisecond)
+	if len(listed) < 4*len(s.Switches) || slices.Max(slices.Collect(maps.Values(listed))) > 1 {
+		t.Errorf("%d reports were listed, or one of them twice", len(listed))
+	}
 }

@@ -38,7 +38,7 @@ func (s scene) rewire(limit time.Duration) int {
 func TestALargePlanChangeTravelsInOneLane(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1, Switches: 40}).boot()
-	if lanes := s.rewire(100 * time.Millisecond); lanes != 1 {
+	if lanes := s.rewire(promise / 2); lanes != 1 {
 		t.Errorf("%d lanes carried the change", lanes)
 	}
 }

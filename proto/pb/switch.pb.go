@@ -545,6 +545,7 @@ type HomeMessage struct {
 	//	*HomeMessage_Crowded
 	//	*HomeMessage_Silent
 	//	*HomeMessage_Hold
+	//	*HomeMessage_Stalled
 	Kind          isHomeMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -659,6 +660,15 @@ func (x *HomeMessage) GetHold() bool {
 	return false
 }
 
+func (x *HomeMessage) GetStalled() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*HomeMessage_Stalled); ok {
+			return x.Stalled
+		}
+	}
+	return 0
+}
+
 type isHomeMessage_Kind interface {
 	isHomeMessage_Kind()
 }
@@ -703,6 +713,13 @@ type HomeMessage_Hold struct {
 	Hold bool `protobuf:"varint,8,opt,name=hold,proto3,oneof"`
 }
 
+type HomeMessage_Stalled struct {
+	// The seq of a report that another home has spread, and that waits only for
+	// a leader. This home wants no copy of the reports up to that one until they
+	// have waited for twice the usual time.
+	Stalled uint64 `protobuf:"varint,9,opt,name=stalled,proto3,oneof"`
+}
+
 func (*HomeMessage_Record) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Refusal) isHomeMessage_Kind() {}
@@ -718,6 +735,8 @@ func (*HomeMessage_Crowded) isHomeMessage_Kind() {}
 func (*HomeMessage_Silent) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Hold) isHomeMessage_Kind() {}
+
+func (*HomeMessage_Stalled) isHomeMessage_Kind() {}
 
 // SilentPeers asks for a copy of every report that goes to one of these
 // controllers, which the home does not hear from. It lists at most f, and is
@@ -1331,7 +1350,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xe7\x02\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\x83\x03\n" +
 	"\vHomeMessage\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.cairn.v1.SwitchRecordH\x00R\x06record\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.cairn.v1.ReportRefusalH\x00R\arefusal\x12\x18\n" +
@@ -1340,7 +1359,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\bdecision\x18\x05 \x01(\v2\x12.cairn.v1.DecisionH\x00R\bdecision\x12\x1a\n" +
 	"\acrowded\x18\x06 \x01(\bH\x00R\acrowded\x12/\n" +
 	"\x06silent\x18\a \x01(\v2\x15.cairn.v1.SilentPeersH\x00R\x06silent\x12\x14\n" +
-	"\x04hold\x18\b \x01(\bH\x00R\x04holdB\x06\n" +
+	"\x04hold\x18\b \x01(\bH\x00R\x04hold\x12\x1a\n" +
+	"\astalled\x18\t \x01(\x04H\x00R\astalledB\x06\n" +
 	"\x04kind\"'\n" +
 	"\vSilentPeers\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\"\x8b\x01\n" +
@@ -1470,6 +1490,7 @@ func file_cairn_v1_switch_proto_init() {
 		(*HomeMessage_Crowded)(nil),
 		(*HomeMessage_Silent)(nil),
 		(*HomeMessage_Hold)(nil),
+		(*HomeMessage_Stalled)(nil),
 	}
 	file_cairn_v1_switch_proto_msgTypes[10].OneofWrappers = []any{
 		(*LinkFrame_Offer)(nil),

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -14,6 +15,9 @@ import (
 // Switches are told of a silent peer alarmBatch at a time, which is the most that a receipt waits
 // behind, at a rate that takes about half a core.
 const alarmRate, alarmBatch = 50_000, 64
+
+// maxStalled bounds the lists of stalled reports that wait to be passed on.
+const maxStalled = 256
 
 // Silent says which peers the controller does not hear from. Switches that have asked it to mind one
 // of them are told at once, and send it their reports. That a peer is back they hear only along with
@@ -31,27 +35,65 @@ func (g *Gateway) Silent(peers []ident.Member) {
 	}
 }
 
-// raiseAlarms tells the switches of each new silence, until ctx ends.
+// raiseAlarms tells the switches of each new silence, and then of their stalled reports, until ctx ends.
 func (g *Gateway) raiseAlarms(ctx context.Context) {
 	pace := rate.NewLimiter(alarmRate, 2*alarmBatch)
 	for {
+		stalled := g.stalled
+		if len(g.alarm) > 0 {
+			stalled = nil
+		}
 		select {
 		case <-g.alarm:
+			g.tellSilence(ctx, pace)
+		case reports := <-stalled:
+			g.tellStalled(reports)
 		case <-ctx.Done():
 			return
 		}
-		if len(*g.silent.Load()) == 0 {
+	}
+}
+
+func (g *Gateway) tellSilence(ctx context.Context, pace *rate.Limiter) {
+	if len(*g.silent.Load()) == 0 {
+		return
+	}
+	told := 0
+	for _, s := range g.all() {
+		if !s.alarm() {
 			continue
 		}
-		told := 0
-		for _, s := range g.all() {
-			if !s.alarm() {
-				continue
-			}
-			if told++; told%alarmBatch == 0 && pace.WaitN(ctx, alarmBatch) != nil {
-				return
-			}
+		if told++; told%alarmBatch == 0 && pace.WaitN(ctx, alarmBatch) != nil {
+			return
 		}
+	}
+}
+
+// Stalled takes reports that other homes have spread, and that wait for a leader. Their switches are told so. They
+// would otherwise each send two copies and be sent three receipts, just as the next leader takes over.
+func (g *Gateway) Stalled(reports []*evidence.Report) {
+	select {
+	case g.stalled <- reports:
+	default: // It only saves copies.
+	}
+}
+
+func (g *Gateway) tellStalled(reports []*evidence.Report) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, r := range reports {
+		for _, s := range g.sessionsOf(r.Switch) {
+			s.stall(r.Seq)
+		}
+	}
+}
+
+func (s *session) stall(seq uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.awaited) == 0 && len(s.silence()) == 0 {
+		s.notices = push(s.notices, &pb.HomeMessage{Kind: &pb.HomeMessage_Stalled{Stalled: seq}}, maxNotices)
+		s.wakeWriter()
 	}
 }
 

@@ -53,7 +53,7 @@ func (h *Home) Fill(room evidence.Work) (entries []*evidence.Entry, length evide
 		return true
 	}
 	for i := range h.others {
-		if it := &h.others[i]; it.stage == verified && it.deferred == 0 && !take(it) {
+		if it := &h.others[i]; it.stage == verified && it.wait <= 0 && !take(it) {
 			return entries, length // Reports wait, so that the lane makes room for it.
 		}
 	}

@@ -48,8 +48,8 @@ type item struct {
 	since  time.Duration
 	length evidence.Work
 	stage  stage
-	// deferred is when it may first go into the lane, until that time has come.
-	deferred time.Duration
+	// wait is how long it has yet to stay out of the lane, once it is verified.
+	wait time.Duration
 }
 
 // table returns a report's length if it is long, and otherwise 0.
@@ -87,7 +87,8 @@ type Home struct {
 	turns    queue[ident.Switch]
 	verifier verifier
 	refusals []Refusal
-	swept    time.Duration
+	// swept is when the reports were last swept, and counted when the waits were.
+	swept, counted time.Duration
 }
 
 // New returns an empty home over the newest final view. It runs that many verifications at once.

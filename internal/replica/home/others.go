@@ -22,19 +22,20 @@ func (h *Home) submitOther(it item) error {
 	return nil
 }
 
-// Defer keeps an entry that is not a report out of the lane for a time after it was submitted. It is verified meanwhile.
+// Defer keeps an entry that is not a report out of the lane for a time after it has been verified.
 func (h *Home) Defer(e *evidence.Entry, wait time.Duration) {
-	if it := h.find(e); it != nil && wait > 0 {
-		it.deferred = it.since + wait
+	if it := h.find(e); it != nil && it.stage == unverified {
+		it.wait = wait
 	}
 }
 
 func (h *Home) endWaits(now time.Duration) {
 	for i := range h.others {
-		if it := &h.others[i]; it.deferred <= now {
-			it.deferred = 0
+		if it := &h.others[i]; it.stage == verified {
+			it.wait -= now - h.counted
 		}
 	}
+	h.counted = now
 }
 
 // hasRival reports whether a verified entry has the place of another. There is one place for a plan change,

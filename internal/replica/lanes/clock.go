@@ -1,6 +1,9 @@
 package lanes
 
-import "time"
+import (
+	"iter"
+	"time"
+)
 
 // confirm stops the clock for a cut's batches once a quorum has acked it.
 func (t *Term[P]) confirm(c *heldCut[P]) {
@@ -51,4 +54,17 @@ func (t *Term[P]) Owed() time.Duration {
 		}
 	}
 	return owed
+}
+
+// Due yields the peers' batches that are due and held, and not final.
+func (t *Term[P]) Due() iter.Seq[P] {
+	return func(yield func(P) bool) {
+		for i := range t.lanes {
+			for _, b := range t.lanes[i].due {
+				if i != t.self && b.content != nil && !yield(b.content.record) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -40,6 +41,8 @@ type candidate struct {
 	silent  []uint32
 	// minds is the home whose silence it has been asked to tell of.
 	minds ident.Member
+	// stalled is the newest report that it has seen waiting for a leader.
+	stalled uint64
 }
 
 func (h *candidate) nearerThan(o *candidate) bool {
@@ -47,6 +50,12 @@ func (h *candidate) nearerThan(o *candidate) bool {
 }
 
 func (h *candidate) misses(o *candidate) bool { return slices.Contains(h.silent, uint32(o.id)) }
+
+// declines reports whether a home has said that a report is late for want of a leader, and not through the favourite's fault.
+// That needs no trust: a liar puts off only its own copy.
+func (h *candidate) declines(o *Offer, favourite *candidate) bool {
+	return o.Seq <= h.stalled && h.stalled < o.Seq+evidence.Window && favourite != nil && !h.misses(favourite)
+}
 
 // Offer is a report without a receipt, and where it has gone.
 type Offer struct {
@@ -106,7 +115,7 @@ func (c *Chooser) Measured(id ident.Member, roundTrip time.Duration) {
 	}
 }
 
-// Hear takes a home's word on the cluster's load or on its peers, and ignores other messages.
+// Hear takes a home's word on the cluster's load, its leader or its peers, and ignores other messages.
 func (c *Chooser) Hear(from ident.Member, message *pb.HomeMessage) {
 	h := c.find(from)
 	if h == nil {
@@ -116,6 +125,8 @@ func (c *Chooser) Hear(from ident.Member, message *pb.HomeMessage) {
 	case *pb.HomeMessage_Crowded:
 		h.crowded = kind.Crowded
 		c.countCrowded()
+	case *pb.HomeMessage_Stalled:
+		h.stalled = kind.Stalled
 	case *pb.HomeMessage_Silent:
 		if silent := kind.Silent.GetMembers(); h.minds != 0 && len(silent) <= c.faults {
 			h.silent = silent
@@ -247,7 +258,11 @@ func (c *Chooser) Pick(now time.Time, o *Offer, room func(ident.Member) Room, na
 		if h.id != c.favourite && room(h.id) != NoRoom {
 			others++
 			at := hedgeAt.Add(time.Duration(others+1-firstHomes) * HedgeAfter)
-			if c.faults >= firstHomes && others >= firstHomes && now.Before(at) {
+			later := c.faults >= firstHomes && others >= firstHomes
+			if !later && h.declines(o, favourite) {
+				at, later = hedgeAt.Add(HedgeAfter), true
+			}
+			if later && now.Before(at) {
 				next = earliest(next, at)
 				continue
 			}

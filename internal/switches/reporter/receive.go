@@ -29,7 +29,7 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		h.resume()
 	case *pb.HomeMessage_Hold:
 		h.hold = kind.Hold
-	case *pb.HomeMessage_Crowded, *pb.HomeMessage_Silent:
+	case *pb.HomeMessage_Crowded, *pb.HomeMessage_Silent, *pb.HomeMessage_Stalled:
 		m.homes.choice.Hear(from, message)
 	case *pb.HomeMessage_EpochChange:
 		return m.follow(kind.EpochChange)
