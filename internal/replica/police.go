@@ -84,10 +84,11 @@ func (r *Replica) offence(member ident.Member, err error) {
 	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err})
 }
 
-// invalidEntry is the offence of a batch with a flaw, whose owner also pays for the check.
+// invalidEntry is the offence of a batch with a flaw, whose owner also pays for the check. One that was convicted a moment
+// ago is not fined: what it sent then has waited in its slow lane, and comes out with its pardon.
 func (r *Replica) invalidEntry(owner ident.Member, f derive.Flaw) {
 	err := fmt.Errorf("it sent an invalid entry: %w", f.Err)
-	if r.convicted(owner) {
+	if r.convicted(owner) || r.charges.views[0].Standing(owner).Convicted {
 		r.out.Offences = append(r.out.Offences, Offence{Member: owner, Err: err})
 		return
 	}
