@@ -53,7 +53,7 @@ type Gateway interface {
 	Refuse(ident.Switch, evidence.Position, error)
 	Decide(ident.Switch, func() *pb.Decision)
 	Silent([]ident.Member)
-	Stalled([]*evidence.Report)
+	Stalled(map[ident.Switch]uint64)
 	Surge(bool)
 	Connections() int
 }

@@ -83,8 +83,8 @@ type Effects struct {
 	Commits  []Commit
 	Refusals []Refusal
 	Offences []Offence
-	// Stalled lists, once, the reports in other lanes that wait only for a leader.
-	Stalled []*evidence.Report
+	// Stalled gives, once, the seq of each switch's newest report in another lane that waits only for a leader.
+	Stalled map[ident.Switch]uint64
 	// Status is the replica's state after these commits.
 	Status Status
 	// Wake is when to call Flush if nothing happens sooner.

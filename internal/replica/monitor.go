@@ -77,10 +77,12 @@ func (r *Replica) listStalled() {
 		if w.stalled[p] || !p.Sound() {
 			continue
 		}
-		w.stalled[p] = true
+		if w.stalled[p] = true; r.out.Stalled == nil {
+			r.out.Stalled = map[ident.Switch]uint64{}
+		}
 		for _, e := range p.Entries() {
 			if e.Report != nil {
-				r.out.Stalled = append(r.out.Stalled, e.Report)
+				r.out.Stalled[e.Report.Switch] = max(r.out.Stalled[e.Report.Switch], e.Report.Seq)
 			}
 		}
 	}

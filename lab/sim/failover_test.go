@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
@@ -150,20 +150,18 @@ func TestWhatADeadHomeHadSpreadCommitsInTheNextTerm(t *testing.T) {
 func TestReportsThatWaitForALeaderAreListedOnceAndOnlyThen(t *testing.T) {
 	t.Parallel()
 	s := storm(t)
-	listed := map[*evidence.Report]int{}
+	listed, lists := map[ident.Switch]uint64{}, 0
 	s.Nodes[3].Watch = func(e *replica.Effects) {
-		for _, r := range e.Stalled {
-			listed[r]++
-		}
+		maps.Copy(listed, e.Stalled)
+		lists += len(e.Stalled)
 	}
 	s.burst()
-	if s.run(200 * time.Millisecond); len(listed) > 0 {
-		t.Fatalf("%d reports were listed under a healthy leader", len(listed))
+	if s.run(200 * time.Millisecond); lists > 0 {
+		t.Fatalf("%d reports were listed under a healthy leader", lists)
 	}
 	s.Nodes[0].Pause()
 	s.burst()
-	s.run(70 * time.Millisecond)
-	if len(listed) < 4*len(s.Switches) || slices.Max(slices.Collect(maps.Values(listed))) > 1 {
-		t.Errorf("%d reports were listed, or one of them twice", len(listed))
+	if s.run(70 * time.Millisecond); len(listed) < len(s.Switches) || lists > 3*len(s.Switches) {
+		t.Errorf("%d switches were listed, %d times in all", len(listed), lists)
 	}
 }

@@ -67,7 +67,7 @@ type Gateway struct {
 	// silent is the peers that the controller does not hear from, and alarm says that it has changed.
 	silent  atomic.Pointer[[]uint32]
 	alarm   chan struct{}
-	stalled chan []*evidence.Report
+	stalled chan map[ident.Switch]uint64
 	// replanned says that the plan has changed.
 	replanned chan struct{}
 	gate      gate
@@ -125,7 +125,7 @@ func New(config Config) *Gateway {
 		untold: round{pace: rate.NewLimiter(newsRate, newsBurst)}, unwarned: round{pace: rate.NewLimiter(crowdNewsRate, crowdNewsBurst)},
 	}
 	g.crew.prepare, g.alarm, g.replanned = g.warm, make(chan struct{}, 1), make(chan struct{}, 1)
-	g.stalled = make(chan []*evidence.Report, maxStalled)
+	g.stalled = make(chan map[ident.Switch]uint64, maxStalled)
 	g.silent.Store(new([]uint32))
 	return g
 }

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -69,21 +68,21 @@ func (g *Gateway) tellSilence(ctx context.Context, pace *rate.Limiter) {
 	}
 }
 
-// Stalled takes reports that other homes have spread, and that wait for a leader. Their switches are told so. They
+// Stalled takes the seqs of reports that other homes have spread, and that wait for a leader. Their switches are told so. They
 // would otherwise each send two copies and be sent three receipts, just as the next leader takes over.
-func (g *Gateway) Stalled(reports []*evidence.Report) {
+func (g *Gateway) Stalled(reports map[ident.Switch]uint64) {
 	select {
 	case g.stalled <- reports:
 	default: // It only saves copies.
 	}
 }
 
-func (g *Gateway) tellStalled(reports []*evidence.Report) {
+func (g *Gateway) tellStalled(reports map[ident.Switch]uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, r := range reports {
-		for _, s := range g.sessionsOf(r.Switch) {
-			s.stall(r.Seq)
+	for sw, seq := range reports {
+		for _, s := range g.sessionsOf(sw) {
+			s.stall(seq)
 		}
 	}
 }
