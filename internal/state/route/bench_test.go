@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -23,6 +24,30 @@ func BenchmarkStorm(b *testing.B) { benchmarkShapes(b, 10*time.Millisecond) }
 
 // BenchmarkCalm is BenchmarkStorm with no change.
 func BenchmarkCalm(b *testing.B) { benchmarkShapes(b, time.Hour) }
+
+// BenchmarkReturn builds the bounds while the links between a tenth of the pairs of regions are down, and then brings
+// those back one by one. It reports how long the first route after each has to wait.
+func BenchmarkReturn(b *testing.B) {
+	s := stormOn(b, "meridian", gen.Overrides{Seconds: new(1), Switches: new(cmp.Or(*size, 12_000))}, 1)
+	var cut []uint32
+	for id, l := range s.Links {
+		if from, to := s.Switches[l.A].Region, s.Switches[l.B].Region; from != to && (from+to)%10 == 0 {
+			cut = append(cut, uint32(id))
+		}
+	}
+	var waits []time.Duration
+	for b.Loop() {
+		g, table := layOut(b, s.Topology), s.tables[0].Avoiding(cut).Edit()
+		g.At(table.Table()).Prepare()
+		for _, link := range cut {
+			table.Set(link, s.tables[0].At(link))
+			began := time.Now()
+			g.At(table.Table()).Route(0, 1)
+			waits = append(waits, time.Since(began))
+		}
+	}
+	b.ReportMetric(float64(slices.Max(waits).Microseconds())/1000, "longest-ms")
+}
 
 func benchmarkShapes(b *testing.B, perVersion time.Duration) {
 	for _, shape := range shapes() {
