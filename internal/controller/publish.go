@@ -123,8 +123,8 @@ func (c *controller) submit(e *evidence.Entry) bool {
 }
 
 // hedged needs no turn of its own, as the copy follows.
-func (c *controller) hedged(r *evidence.Report, nearest ident.Member) {
-	c.events.post(replica.Hedged{Report: r, Nearest: nearest})
+func (c *controller) hedged(r *evidence.Report, waitedFor ident.Member) {
+	c.events.post(replica.Hedged{Report: r, WaitedFor: waitedFor})
 }
 
 // submitChange returns nil once a signed plan change is on its way. Only a later version shows

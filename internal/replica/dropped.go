@@ -19,10 +19,10 @@ const (
 	dropMemory = 10 * time.Second
 )
 
-// Hedged says that a switch has sent a copy of a report, after waiting for its nearest home. It comes before the copy is Submitted.
+// Hedged says that a switch has sent a copy of a report, after waiting for another home. It comes before the copy is Submitted.
 type Hedged struct {
-	Report  *evidence.Report
-	Nearest ident.Member
+	Report    *evidence.Report
+	WaitedFor ident.Member
 }
 
 func (Hedged) event() {}
@@ -50,11 +50,11 @@ func (r *Replica) noteCarried(report *evidence.Report) {
 
 func (r *Replica) hedged(h Hedged) {
 	sw := h.Report.Switch
-	if h.Nearest == r.self.ID || r.roster().Member(h.Nearest) == nil || r.status.Surge || r.behind() ||
+	if h.WaitedFor == r.self.ID || r.roster().Member(h.WaitedFor) == nil || r.status.Surge || r.behind() ||
 		int(sw) < len(r.peers.carried) && h.Report.Compare(r.peers.carried[sw]) <= 0 {
 		return
 	}
-	d := &r.peer(h.Nearest).drops
+	d := &r.peer(h.WaitedFor).drops
 	if r.awake-d.began > dropSpan {
 		d.witnesses, d.began = d.witnesses[:0], r.awake
 	}

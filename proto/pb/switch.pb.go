@@ -89,7 +89,10 @@ type SwitchMessage struct {
 	Kind isSwitchMessage_Kind `protobuf_oneof:"kind"`
 	// Another home was sent the report first, and may well commit it. A home with
 	// a backlog takes such copies last.
-	Copy          bool `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`
+	Copy bool `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The controller that has had this report, the switch's oldest, for the whole
+	// of the switch's wait. It is 0 in a copy that is sent for any other reason.
+	WaitedFor     uint32 `protobuf:"varint,6,opt,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +175,13 @@ func (x *SwitchMessage) GetCopy() bool {
 		return x.Copy
 	}
 	return false
+}
+
+func (x *SwitchMessage) GetWaitedFor() uint32 {
+	if x != nil {
+		return x.WaitedFor
+	}
+	return 0
 }
 
 type isSwitchMessage_Kind interface {
@@ -1317,13 +1327,15 @@ var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xb9\x01\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xd8\x01\n" +
 	"\rSwitchMessage\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.cairn.v1.SwitchHelloH\x00R\x05hello\x12\x18\n" +
 	"\x06report\x18\x02 \x01(\fH\x00R\x06report\x12-\n" +
 	"\x05query\x18\x03 \x01(\v2\x15.cairn.v1.RecordQueryH\x00R\x05query\x12\x14\n" +
 	"\x04mind\x18\x04 \x01(\rH\x00R\x04mind\x12\x12\n" +
-	"\x04copy\x18\x05 \x01(\bR\x04copyB\x06\n" +
+	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x1d\n" +
+	"\n" +
+	"waited_for\x18\x06 \x01(\rR\twaitedForB\x06\n" +
 	"\x04kind\"u\n" +
 	"\vSwitchHello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +

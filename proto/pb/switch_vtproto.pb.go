@@ -59,6 +59,11 @@ func (m *SwitchMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.WaitedFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedFor))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Copy {
 		i--
 		if m.Copy {
@@ -1185,6 +1190,9 @@ func (m *SwitchMessage) SizeVT() (n int) {
 	if m.Copy {
 		n += 2
 	}
+	if m.WaitedFor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedFor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1846,6 +1854,25 @@ func (m *SwitchMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Copy = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedFor", wireType)
+			}
+			m.WaitedFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedFor |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4316,6 +4343,25 @@ func (m *SwitchMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Copy = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedFor", wireType)
+			}
+			m.WaitedFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedFor |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,8 +47,8 @@ type Config struct {
 	Ring *versions.Ring
 	// Submit passes on a report from the switch that it names. It returns false if there is no room.
 	Submit func(*evidence.Entry) bool
-	// Hedged, if set, is told of each small report that a switch sends as a copy, and of the home that the switch waited for.
-	Hedged func(r *evidence.Report, nearest ident.Member)
+	// Hedged, if set, is told of each small report that a switch sends after waiting for another home.
+	Hedged func(r *evidence.Report, waitedFor ident.Member)
 	// Offence records bad input against the TLS identity that sent it.
 	Offence func(who string, err error)
 	// Connections bounds the open connections. 0 means no bound.

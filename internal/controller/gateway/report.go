@@ -33,7 +33,7 @@ type awaited struct {
 }
 
 // report takes a report, and returns the work that the switch is charged for it.
-func (s *session) report(raw []byte, isCopy bool) (evidence.Work, error) {
+func (s *session) report(raw []byte, isCopy bool, waitedFor ident.Member) (evidence.Work, error) {
 	sw, at := peek(raw)
 	if sw != s.sw || at.Boot == 0 {
 		return 0, s.check(evidence.Parse(raw))
@@ -70,8 +70,8 @@ func (s *session) report(raw []byte, isCopy bool) (evidence.Work, error) {
 		s.submit(e)
 		return e.Work(), nil
 	}
-	if isCopy && s.minds != 0 && g.config.Hedged != nil {
-		g.config.Hedged(e.Report, ident.Member(s.minds))
+	if waitedFor != 0 && g.config.Hedged != nil {
+		g.config.Hedged(e.Report, waitedFor)
 	}
 	in, taken := g.gate.offer(make([]heldReport, 0, 2), now, r)
 	if !taken {

@@ -139,7 +139,7 @@ func (s *session) charge(work evidence.Work) bool {
 
 func (s *session) receive(frame []byte) (evidence.Work, error) {
 	if report, ok := onlyReport(frame); ok && s.greeted {
-		return s.report(report, false)
+		return s.report(report, false, 0)
 	}
 	var message pb.SwitchMessage
 	if err := message.UnmarshalVTUnsafe(frame); err != nil {
@@ -153,7 +153,7 @@ func (s *session) receive(frame []byte) (evidence.Work, error) {
 	case *pb.SwitchMessage_Hello:
 		return pageWork, s.hello(kind.Hello)
 	case *pb.SwitchMessage_Report:
-		return s.report(kind.Report, message.Copy)
+		return s.report(kind.Report, message.Copy, ident.Member(message.WaitedFor))
 	case *pb.SwitchMessage_Query:
 		return s.query(kind.Query)
 	case *pb.SwitchMessage_Mind:

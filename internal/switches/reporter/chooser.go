@@ -61,16 +61,28 @@ func (h *candidate) declines(o *Offer, favourite *candidate) bool {
 type Offer struct {
 	Seq      uint64
 	SignedAt time.Time
-	// sentTo lists the homes that it has gone to, the last time at sentAt.
-	sentTo []ident.Member
-	sentAt time.Time
+	// sentTo lists the homes that it has gone to, the first time at firstAt and the last at sentAt.
+	sentTo          []ident.Member
+	firstAt, sentAt time.Time
 }
 
 // Sent notes that the report has gone to a home.
 func (o *Offer) Sent(now time.Time, to ident.Member) {
+	if len(o.sentTo) == 0 {
+		o.firstAt = now
+	}
 	if o.sentAt = now; !slices.Contains(o.sentTo, to) {
 		o.sentTo = append(o.sentTo, to)
 	}
+}
+
+// waitedFor returns the home that the report went to first, if that was a whole wait ago, or else 0.
+func (o *Offer) waitedFor(now time.Time) ident.Member {
+	// The wait runs from the signing, which comes just before the sending.
+	if len(o.sentTo) == 0 || now.Sub(o.firstAt) < HedgeAfter*3/4 {
+		return 0
+	}
+	return o.sentTo[0]
 }
 
 // Room is how much of what waits a home would take now.

@@ -33,6 +33,8 @@ type conn struct {
 	messages        int
 	copies          int
 	queries         int
+	// waitedFor lists the homes that reports came after.
+	waitedFor []ident.Member
 }
 
 func (c *conn) isRefused() bool { return c.refused }
@@ -47,6 +49,9 @@ func (c *conn) receive(message *pb.SwitchMessage) {
 	w := c.node.world
 	if c.messages++; message.Copy {
 		c.copies++
+	}
+	if message.WaitedFor != 0 {
+		c.waitedFor = append(c.waitedFor, ident.Member(message.WaitedFor))
 	}
 	switch kind := message.Kind.(type) {
 	case *pb.SwitchMessage_Mind:

@@ -212,6 +212,9 @@ func (m *Machine) sendWindow(id ident.Member) {
 		message := r.message
 		if m.heldElsewhere(h) {
 			message = &pb.SwitchMessage{Kind: message.Kind, Copy: true}
+			if h.sent == 0 {
+				message.WaitedFor = uint32(r.waitedFor(m.now))
+			}
 		}
 		r.Sent(m.now, id)
 		m.out.Send = append(m.out.Send, Envelope{id, message})
