@@ -84,11 +84,10 @@ func (r *Replica) offence(member ident.Member, err error) {
 	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err})
 }
 
-// invalidEntry is the offence of a batch with a flaw, whose owner also pays for the check. One that was convicted a moment
-// ago is not fined: what it sent then has waited in its slow lane, and comes out with its pardon.
+// invalidEntry is the offence of a batch with a flaw, whose owner also pays for the check.
 func (r *Replica) invalidEntry(owner ident.Member, f derive.Flaw) {
 	err := fmt.Errorf("it sent an invalid entry: %w", f.Err)
-	if r.convicted(owner) || r.charges.views[0].Standing(owner).Convicted {
+	if r.convicted(owner) {
 		r.out.Offences = append(r.out.Offences, Offence{Member: owner, Err: err})
 		return
 	}
@@ -102,14 +101,15 @@ func (r *Replica) doubt(member ident.Member, err error) {
 }
 
 // reviewBudgets returns the peers that are cut off. Without a quorum none owes more than a fine, since the controller may
-// need one that has mended its ways, and no pardon can commit.
+// need one that has mended its ways, and no pardon can commit. Nor does one that was pardoned within the last second, as
+// what it sent before is still on its way.
 func (r *Replica) reviewBudgets() (cutOff []ident.Member) {
-	limit := police.MostDebt
-	if !r.now.Before(r.status.FreshUntil) {
-		limit = police.Fine
-	}
+	stale, before := !r.now.Before(r.status.FreshUntil), r.charges.views[0].Plan()
 	for _, id := range r.core.Others() {
-		p := r.peer(id)
+		p, limit := r.peer(id), police.MostDebt
+		if stale || before.Pardon(id) != r.conduct(id).pardon {
+			limit = police.Fine
+		}
 		if p.budget.Limit(r.awake, limit); r.standing(p) == police.CutOff {
 			cutOff = append(cutOff, id)
 		}

@@ -44,6 +44,12 @@ func TestAPardonEndsABan(t *testing.T) {
 	holds := s.cutOff(s.Nodes[1], s.Nodes[6])
 	s.Operators.Pardon(s.Nodes[6])
 	s.await("it is read again", promise, func() bool { return !holds() })
+	// Junk from before the pardon may still be on its way.
+	for range 20 {
+		s.Nodes[1].Deliver(replica.Abused{From: 7, Err: errors.New("junk")})
+	}
+	s.run(100 * time.Millisecond)
+	s.await("it is read once more", time.Second, func() bool { return !holds() })
 }
 
 // A liar's own word on its freshness is worth nothing, so it is the honest homes that send its switches away: at once by
@@ -83,7 +89,7 @@ func TestALaneWorksAgainOnceItsOwnerStopsLying(t *testing.T) {
 				s.Operators.Pardon(n)
 				s.run(promise)
 			}
-			s.run(promise)
+			s.run(3 * promise) // A replay that had waited in a slow lane is fined when the pardon lets it out.
 			for _, n := range s.Nodes[5:] {
 				named := s.sent(Cuts, func(m *pb.PeerMessage) bool {
 					cut, err := lanes.ParseCut(s.Oracle.Roster(), m.GetLane().GetCut().GetCut())
@@ -132,7 +138,7 @@ func TestAHomeThatDropsReportsIsCalledSilent(t *testing.T) {
 		for _, sw := range switches {
 			for _, m := range nearest {
 				r := &evidence.Report{Switch: sw.ID, Position: evidence.Position{Boot: 1, Seq: sw.signed.Seq + ahead}}
-				witness.Deliver(replica.Hedged{Report: r, Nearest: m})
+				witness.Deliver(replica.Hedged{Report: r, WaitedFor: m})
 			}
 		}
 		s.run(time.Millisecond)
