@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
@@ -25,7 +26,17 @@ type Config struct {
 	Seed   uint64
 	// Gentle makes a flood small and slow, for a simulator that pays for every message.
 	Gentle bool
+	// Clock must give the replica its time of day.
+	Clock *Clock
 }
+
+// Clock is a time of day that a liar can put forward. The zero value is right.
+type Clock struct{ ahead atomic.Int64 }
+
+// Wall is for replica.Config.
+func (c *Clock) Wall(now time.Time) time.Time { return now.Add(time.Duration(c.ahead.Load())) }
+
+func (c *Clock) set(ahead time.Duration) { c.ahead.Store(int64(ahead)) }
 
 // Liar is a replica.Machine that is honest until it is told to lie. It is safe for concurrent use.
 type Liar struct {
@@ -130,6 +141,7 @@ func (l *Liar) Honest() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	clear(l.lies)
+	l.scene.Clock.set(0)
 	l.casting, l.scene.lane, l.scene.loot = nil, ownLane{}, nil
 }
 
@@ -157,7 +169,7 @@ func (l *Liar) acted(kind workload.LieKind, how string) {
 // Step implements replica.Machine.
 func (l *Liar) Step(now time.Time, event replica.Event) {
 	if event = l.hear(now, event); event != nil {
-		l.honest.Step(now.Add(l.scene.ahead), event)
+		l.honest.Step(now, event)
 	}
 }
 
@@ -186,24 +198,12 @@ func (l *Liar) takeBelated() (events []replica.Event) {
 	return events
 }
 
-// flushReplica returns the replica's effects, with their times put back on the driver's clock.
-func (l *Liar) flushReplica(now time.Time) replica.Effects {
-	ahead := l.scene.ahead
-	for _, event := range l.takeBelated() {
-		l.honest.Step(now.Add(ahead), event)
-	}
-	effects := l.honest.Flush(now.Add(ahead))
-	for _, t := range []*time.Time{&effects.Wake, &effects.Status.FreshUntil} {
-		if !t.IsZero() {
-			*t = t.Add(-ahead)
-		}
-	}
-	return effects
-}
-
 // Flush implements replica.Machine.
 func (l *Liar) Flush(now time.Time) replica.Effects {
-	effects := l.flushReplica(now)
+	for _, event := range l.takeBelated() {
+		l.honest.Step(now, event)
+	}
+	effects := l.honest.Flush(now)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.scene.observe(now, effects)

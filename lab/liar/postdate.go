@@ -30,6 +30,7 @@ func (a *postdate) speak(s *scene) {
 	status := &s.out.Status
 	if a.term != status.Term {
 		*a = postdate{term: status.Term, began: s.now}
+		s.Clock.set(0)
 	}
 	every, count, stock := rivalsEvery, rivalsCount, rivalsStock
 	if s.Gentle {
@@ -37,7 +38,7 @@ func (a *postdate) speak(s *scene) {
 	}
 	switch {
 	case s.leading():
-		s.ahead = max(s.ahead, blocktime.MaxSkew+min(s.now.Sub(a.began)/postdateRate, postdateWait))
+		s.Clock.set(blocktime.MaxSkew + min(s.now.Sub(a.began)/postdateRate, postdateWait))
 		for _, e := range s.out.Send {
 			if cut := s.cutIn(e.Message); cut != nil && cut.Wire.Time > s.now.Add(blocktime.MaxSkew).UnixMicro() {
 				s.acted(workload.Postdate, "cut")

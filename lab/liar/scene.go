@@ -35,17 +35,10 @@ type scene struct {
 	// belated holds events that were kept from the replica, and that it gets before its next Flush.
 	belated []replica.Event
 	lane    ownLane
-	// ahead is how far the replica's clock is ahead, as of flushed. Only the driver's goroutine touches them.
-	ahead   time.Duration
-	flushed time.Time
 	loot    *Loot
 }
 
-// slewRate is the share of passing time by which a clock that is ahead is put right. It must not step back.
-const slewRate = 20
-
 func (s *scene) observe(now time.Time, e replica.Effects) {
-	s.ahead, s.flushed = max(s.ahead-max(now.Sub(s.flushed), 0)/slewRate, 0), now
 	s.now, s.out, s.roster = now, e, e.Status.Lineage.Roster()
 	for _, c := range e.Commits {
 		s.view = c.Head.View

@@ -29,8 +29,10 @@ func NewGang(nodes ...*Node) *Gang {
 		fellows = append(fellows, n.Signer.ID)
 	}
 	for _, n := range nodes {
+		clock := new(liar.Clock)
+		n.Wall = clock.Wall
 		n.corrupt(func(m replica.Machine, state durable.State) replica.Machine {
-			l := liar.New(m, liar.Config{Signer: n.Signer, Seed: n.world.Rand.Uint64(), Gentle: !g.Fierce}, state.Head.View)
+			l := liar.New(m, liar.Config{Signer: n.Signer, Seed: n.world.Rand.Uint64(), Gentle: !g.Fierce, Clock: clock}, state.Head.View)
 			l.SetFellows(fellows)
 			l.SetLoot(g.loot)
 			for _, lie := range g.lies[n] {

@@ -107,11 +107,13 @@ func Run(ctx context.Context, o Options) error {
 		return liar.NewGateway(c, func() *liar.Liar { return n.liar })
 	}
 	parts.Machine = func(now time.Time, c replica.Config, state durable.State) replica.Machine {
+		clock := new(liar.Clock)
+		c.Wall = clock.Wall
 		honest := newReplica(now, c, state)
 		if o.Wrap != nil {
 			honest = o.Wrap(honest, c.Signer.ID)
 		}
-		n.liar = liar.New(honest, liar.Config{Signer: c.Signer, Seed: rand.Uint64()}, state.Head.View)
+		n.liar = liar.New(honest, liar.Config{Signer: c.Signer, Seed: rand.Uint64(), Clock: clock}, state.Head.View)
 		enrolled := state.Head.View.Plan()
 		n.steal = func(name string) (*liar.Loot, error) { return o.steal(enrolled, name) }
 		for _, order := range o.Orders {
