@@ -21,6 +21,10 @@ type monitor struct {
 	began, reviewed time.Duration
 	// trip is the round trip to a quorum.
 	trip time.Duration
+	// claim is the shortest that has been, in microseconds, and far is set if others are nearer.
+	distances pace.Distances
+	claim     uint32
+	far       bool
 	// least is the deadline before any doubling.
 	least time.Duration
 	// owed is since when the leader has owed a confirmed cut.
@@ -41,6 +45,22 @@ func (r *Replica) monitorTerm() {
 	w.least = max(w.least, r.limits.Deadline)
 	w.began, w.complained, w.dates, w.stalled = r.awake, false, blocktime.Monitor{}, map[*derive.Parcel]bool{}
 	w.judge.Begin(r.awake, w.least, r.core.Leader() != 0)
+}
+
+// measure works out how near the controller is to a quorum.
+func (r *Replica) measure() {
+	w, roster := &r.monitor, r.roster()
+	w.trip = r.peers.trips.Quorum(r.core.Others(), roster.Quorum())
+	w.claim = uint32(w.distances.Claim(roster.Quorum()).Microseconds()) //nolint:gosec // An answer counts for a few promises at most.
+	w.far = w.distances.Far(roster.Quorum(), roster.F(), r.limits.RoundTrip/5)
+}
+
+// givesWay reports whether a leader should resign for one that is nearer to a quorum. It first sees out the
+// fault that brought it into office: it has led for a while, and all its peers vote.
+func (r *Replica) givesWay() bool {
+	const settling = 4
+	return r.monitor.far && r.awake-r.monitor.began > settling*r.limits.Promise && !r.status.Surge &&
+		!slices.ContainsFunc(r.core.Others(), func(id ident.Member) bool { p := r.peer(id); return !p.voting || r.silent(p) || r.lied(p) })
 }
 
 // review complains if there is a reason to.
@@ -123,6 +143,9 @@ func (r *Replica) complaint() pace.ComplaintReason {
 func (r *Replica) skips(leader ident.Member) pace.ComplaintReason {
 	if leader == r.self.ID && r.core.Barred() || leader != r.self.ID && r.core.Resigned() {
 		return pace.Resigned
+	}
+	if leader == r.self.ID && r.givesWay() {
+		return pace.Far
 	}
 	if leader == r.self.ID || !r.monitor.judge.Heeds() {
 		return ""

@@ -136,7 +136,7 @@ func (r *Replica) ping() {
 	nonce := r.random.Uint64()
 	r.peers.freshness.Ask(r.now, nonce, lock)
 	r.send(r.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Ping{Ping: &pb.Ping{Nonce: nonce, Term: r.core.Term(), Committed: wireMark(target)}}})
-	r.monitor.trip = r.peers.trips.Quorum(r.core.Others(), r.roster().Quorum())
+	r.measure()
 }
 
 // onPing brings a peer that has fallen behind up to date, and tells it this controller's lock.
@@ -148,7 +148,7 @@ func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
 		r.core.Update(from, ping.Term, r.peers.settled.After(theirs))
 	}
 	_, lock := r.core.Lock()
-	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting()}
+	pong := &pb.Pong{Nonce: ping.GetNonce(), Lock: wireMark(lock), Voting: r.core.Voting(), QuorumTrip: r.monitor.claim}
 	m := &pb.PeerMessage{Kind: &pb.PeerMessage_Pong{Pong: pong}}
 	// A controller whose disk hangs cannot lead, and is passed over if it does not answer.
 	if r.awake-r.disk.moved > r.limits.Heartbeat {
@@ -161,6 +161,7 @@ func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
 func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {
 	if trip, ok := r.peers.freshness.Answer(r.now, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
 		r.peers.trips.Add(from, trip)
+		r.monitor.distances.Add(from, trip, time.Duration(pong.GetQuorumTrip())*time.Microsecond)
 		p.voting, p.answered = pong.GetVoting(), r.awake
 	}
 }

@@ -551,7 +551,9 @@ type Pong struct {
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Lock  *Mark                  `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
 	// False while the sender is probing, catching up or rejoining.
-	Voting        bool `protobuf:"varint,3,opt,name=voting,proto3" json:"voting,omitempty"`
+	Voting bool `protobuf:"varint,3,opt,name=voting,proto3" json:"voting,omitempty"`
+	// The sender's shortest round trip to a quorum, in microseconds, or 0.
+	QuorumTrip    uint32 `protobuf:"varint,4,opt,name=quorum_trip,json=quorumTrip,proto3" json:"quorum_trip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *Pong) GetVoting() bool {
 		return x.Voting
 	}
 	return false
+}
+
+func (x *Pong) GetQuorumTrip() uint32 {
+	if x != nil {
+		return x.QuorumTrip
+	}
+	return 0
 }
 
 // Probe is a starting controller's question: what have I missed or forgotten?
@@ -784,11 +793,13 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
-	"\tcommitted\x18\x03 \x01(\v2\x0e.cairn.v1.MarkR\tcommitted\"X\n" +
+	"\tcommitted\x18\x03 \x01(\v2\x0e.cairn.v1.MarkR\tcommitted\"y\n" +
 	"\x04Pong\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\"\n" +
 	"\x04lock\x18\x02 \x01(\v2\x0e.cairn.v1.MarkR\x04lock\x12\x16\n" +
-	"\x06voting\x18\x03 \x01(\bR\x06voting\"\x1d\n" +
+	"\x06voting\x18\x03 \x01(\bR\x06voting\x12\x1f\n" +
+	"\vquorum_trip\x18\x04 \x01(\rR\n" +
+	"quorumTrip\"\x1d\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\x84\x02\n" +
 	"\n" +

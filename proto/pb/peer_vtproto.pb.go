@@ -578,6 +578,11 @@ func (m *Pong) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuorumTrip != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuorumTrip))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Voting {
 		i--
 		if m.Voting {
@@ -1022,6 +1027,9 @@ func (m *Pong) SizeVT() (n int) {
 	}
 	if m.Voting {
 		n += 2
+	}
+	if m.QuorumTrip != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuorumTrip))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2287,6 +2295,25 @@ func (m *Pong) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Voting = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuorumTrip", wireType)
+			}
+			m.QuorumTrip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuorumTrip |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3823,6 +3850,25 @@ func (m *Pong) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Voting = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuorumTrip", wireType)
+			}
+			m.QuorumTrip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuorumTrip |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,7 @@ type ComplaintReason string
 // The reasons.
 const (
 	Resigned ComplaintReason = "the leader has resigned"
+	Far      ComplaintReason = "the leader gives way to one that is nearer to a quorum"
 	Lied     ComplaintReason = "the leader has lied"
 	Gone     ComplaintReason = "the leader has hung up"
 	Silent   ComplaintReason = "the leader is silent"
