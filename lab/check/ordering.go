@@ -102,7 +102,7 @@ type voter struct {
 // checkLife checks the votes of one life of a controller. A vote is recorded before it is on disk,
 // so only those that were published bind later lives, and none does after a rollback.
 func (c *checker) checkLife(f *file, published map[voterID]*voter, senders map[voteID]*file, locks []heldLock) {
-	voters, misdated := map[voterID]*voter{}, c.record.misdated(f.Name)
+	voters := map[voterID]*voter{}
 	for _, rec := range c.record.of(f, history.OfVote) {
 		v := rec.GetVote()
 		if v == nil || c.rosters[v.Epoch] == nil {
@@ -117,9 +117,7 @@ func (c *checker) checkLife(f *file, published map[voterID]*voter, senders map[v
 		}
 		if !c.record.lying(f.Name, rec.Time) {
 			c.checkVote(f.Name, voters[id], v)
-			if !misdated {
-				c.checkGrounds(f.Name, v, rec.Time, locks)
-			}
+			c.checkGrounds(f.Name, v, rec.Time, locks)
 		}
 		voters[id].promise(v)
 		if senders[idOf(v)] == f {

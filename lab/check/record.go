@@ -220,12 +220,3 @@ func (r *record) lying(name string, at int64) bool {
 func (r *record) hasLied(name string, at int64) bool {
 	return r.lastFault(name, workload.StartLie, at) >= 0
 }
-
-// misdated reports whether a controller has ever postdated its cuts. That lie sets the clock of the replica inside it
-// ahead, and the clock is slow to come back, so its records' times cannot be compared with others.
-func (r *record) misdated(name string) bool {
-	return slices.ContainsFunc(r.faults[name], func(rec *history.Record) bool {
-		lie, err := workload.ParseLie(rec.GetFault().Arg)
-		return err == nil && lie.Kind == workload.Postdate
-	})
-}

@@ -29,13 +29,12 @@ func (c *checker) checkRefusals() {
 		// A controller that wakes from a pause records afterwards when it had turned stale.
 		slices.SortStableFunc(moments, func(a, b moment) int { return cmp.Compare(a.time, b.time) })
 		fresh, committed, next := false, int64(0), uint64(0)
-		misdated := c.record.misdated(f.Name)
 		for _, m := range moments {
 			if fresh && m.time-committed > promise && !c.record.lying(f.Name, m.time) {
 				c.violate(Refusal, "%s still took writes %d ms after its last commit", f.Name, (m.time-committed)/1000)
 				fresh = false
 			}
-			if fresh && !misdated && next < uint64(len(c.log)) && c.log[next].saved < m.time-promise-clockSkew.Microseconds() && !c.record.lying(f.Name, m.time) {
+			if fresh && next < uint64(len(c.log)) && c.log[next].saved < m.time-promise-clockSkew.Microseconds() && !c.record.lying(f.Name, m.time) {
 				c.violate(Freshness, "%s called itself fresh without version %d, which was saved %d ms before", f.Name, next, (m.time-c.log[next].saved)/1000)
 				fresh = false
 			}
