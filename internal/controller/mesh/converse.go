@@ -95,7 +95,7 @@ func (m *Mesh) read(ctx context.Context, from io.Reader, p *peer, channel Channe
 		if err := p.serveCutOff(ctx); err != nil {
 			return err
 		}
-		frame, err := header.Read(frames, MaxMessageSize)
+		frame, err := readFrame(&header, frames, channel)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 
@@ -21,6 +22,14 @@ const maxShared = 128 << 10
 var ErrMalformed = errors.New("malformed message")
 
 var peerMessage = new(pb.PeerMessage).ProtoReflect().Descriptor()
+
+// readFrame returns a frame for decode. It is in memory of its own if its message may refer to it.
+func readFrame(header *transport.FrameReader, from *bufio.Reader, channel Channel) ([]byte, error) {
+	if channel == Bulk {
+		return header.Read(from, MaxMessageSize)
+	}
+	return header.Borrow(from, MaxMessageSize)
+}
 
 // decode copies what it takes from a frame, since a small part that is kept would hold on to all of it. The exception is
 // a long batch, which is kept whole.

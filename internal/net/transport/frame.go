@@ -52,14 +52,37 @@ func (header *FrameReader) Read(r io.Reader, limit int) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrFrameSize, size, limit)
 	}
 	payload := make([]byte, size)
-	_, err := io.ReadFull(r, payload)
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	if err != nil {
-		return nil, err
+	if _, err := io.ReadFull(r, payload); err != nil {
+		return nil, cutShort(err, true)
 	}
 	return payload, nil
+}
+
+// Borrow is Read for a caller that has finished with a payload by its next read. One that fits in r's buffer is
+// returned where it lies.
+func (header *FrameReader) Borrow(r *bufio.Reader, limit int) ([]byte, error) {
+	start, err := r.Peek(FrameHeaderSize)
+	if err != nil {
+		return nil, cutShort(err, len(start) > 0)
+	}
+	size := uint64(binary.BigEndian.Uint32(start))
+	if size > uint64(min(limit, r.Size()-FrameHeaderSize)) {
+		return header.Read(r, limit)
+	}
+	frame, err := r.Peek(FrameHeaderSize + int(size))
+	if err != nil {
+		return nil, cutShort(err, true)
+	}
+	_, _ = r.Discard(len(frame)) // It is in the buffer.
+	return frame[FrameHeaderSize:], nil
+}
+
+// cutShort makes an error of the stream's end, if that has come within a frame.
+func cutShort(err error, within bool) error {
+	if within && errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }
 
 // HoldsFrame reports whether a whole frame can be read without waiting.
