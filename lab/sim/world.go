@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
@@ -60,6 +61,7 @@ type World struct {
 // New founds a cluster and starts its controllers.
 func New(config Config) (*World, error) {
 	merkle.PoisonFreedNodes()
+	evidence.PoisonReleasedEntries()
 	if config.Controllers == 0 {
 		config.Controllers = 7
 	}

@@ -1,6 +1,9 @@
 package evidence
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // Store holds parsed entries in memory that is used again once it is released. They are most of what a
 // controller allocates otherwise. The zero Store is empty. It is for one goroutine at a time.
@@ -15,6 +18,18 @@ type shelf struct {
 	earlier                *shelf
 }
 
+func (s *shelf) empty() {
+	clear(s.entries[:s.entriesUsed])
+	clear(s.links[:s.linksUsed])
+	s.entriesUsed, s.linksUsed = 0, 0
+}
+
+var poisoning atomic.Bool
+
+// PoisonReleasedEntries has Release wipe its entries from now on, so that a test which looks at one fails. It is off
+// because that fetches their memory a second time, on the releasing goroutine: see journal/report-cost.md.
+func PoisonReleasedEntries() { poisoning.Store(true) }
+
 var shelves = sync.Pool{New: func() any { return new(shelf) }}
 
 // take returns zero entries, at least one and at most so many. A nil Store allocates them.
@@ -24,9 +39,8 @@ func (s *Store) take(most int) []wholeEntry {
 	}
 	if s.newest == nil || s.newest.entriesUsed == len(s.newest.entries) {
 		next := shelves.Get().(*shelf)
-		clear(next.entries[:next.entriesUsed])
-		clear(next.links[:next.linksUsed])
-		next.entriesUsed, next.linksUsed, next.earlier, s.newest = 0, 0, s.newest, next
+		next.empty()
+		next.earlier, s.newest = s.newest, next
 	}
 	rest := s.newest.entries[s.newest.entriesUsed:]
 	rest = rest[:min(most, len(rest))]
@@ -50,6 +64,9 @@ func (s *Store) Release() {
 	for s.newest != nil {
 		done := s.newest
 		s.newest, done.earlier = done.earlier, nil
+		if poisoning.Load() {
+			done.empty()
+		}
 		shelves.Put(done)
 	}
 }
