@@ -25,7 +25,7 @@ const (
 	// A message counts as minMessage at least.
 	readRate, minMessage = 4 << 20, 2 << 10
 	// measureEvery is how often at most the distance to a home is read again.
-	measureEvery = 5 * time.Second
+	measureEvery = time.Second
 	// No message of up to lightMessage bytes can decode to more memory than one may take.
 	lightMessage = 8 << 10
 )

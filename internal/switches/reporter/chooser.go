@@ -18,6 +18,9 @@ const (
 	firstHomes = 3
 	// sameSite is the largest difference between two round trips that counts as none.
 	sameSite = time.Millisecond
+	// missedFor is how long after its last receipt a switch keeps copies from a home that is said to be silent. It hears
+	// that one is back only with its next receipt, so what a quiet switch knows is most likely out of date.
+	missedFor = 3 * time.Second
 )
 
 // Chooser decides which of a switch's homes get its reports, and when. It knows nothing of the
@@ -30,6 +33,8 @@ type Chooser struct {
 	// favourite is the home that a report goes to first.
 	favourite ident.Member
 	patience  Patience
+	// wonAt is when the last receipt came.
+	wonAt time.Time
 }
 
 type candidate struct {
@@ -180,6 +185,7 @@ func (c *Chooser) Won(now time.Time, id ident.Member, o *Offer) {
 	if len(o.sentTo) >= min(c.faults+1, firstHomes) {
 		shared = now.Sub(o.sentAt)
 	}
+	c.wonAt = now
 	c.patience.Answered(now, took, shared)
 	if winner == nil || slices.Contains(c.convicted, id) {
 		return
@@ -211,14 +217,14 @@ func (c *Chooser) AskToMind(send func(Envelope)) {
 
 // allMiss reports whether the homes that mind one, two at least, all say that it is silent or lags. It then gets
 // no copies, which would only put it further behind. If they lie, they gain the head start that a nearest home has.
-func (c *Chooser) allMiss(nearest *candidate) bool {
+func (c *Chooser) allMiss(now time.Time, nearest *candidate) bool {
 	missed := 0
 	for i := range c.homes {
 		if c.homes[i].misses(nearest) {
 			missed++
 		}
 	}
-	return missed >= firstHomes-1
+	return missed >= firstHomes-1 && now.Sub(c.wonAt) < missedFor
 }
 
 // keepOneHome is for a crowded cluster, where homes often refuse and a report should not then go to all the others. It
@@ -255,7 +261,7 @@ func (c *Chooser) Pick(now time.Time, o *Offer, room func(ident.Member) Room, na
 		name(favourite.id)
 		// A nearer home gets a copy, with which it can win its place back, unless there is no room for copies.
 		// So does one that says the favourite is silent. That needs no trust: a liar gets only more work by it.
-		if nearest := c.nearest(favourite); !c.allMiss(nearest) && !c.patience.crowded {
+		if nearest := c.nearest(favourite); !c.allMiss(now, nearest) && !c.patience.crowded {
 			name(nearest.id)
 		}
 		for i := range c.homes {

@@ -29,7 +29,7 @@ func (m *Machine) returnToNearest(o *Offer) {
 	switch nearest := c.nearest(favourite); {
 	case hs.returnAt.IsZero():
 		hs.returnAt = m.after(awayFor)
-	case m.due(hs.returnAt) && len(o.sentTo) == 0 && !c.allMiss(nearest) && m.roomAt(nearest.id) == RoomForAll:
+	case m.due(hs.returnAt) && len(o.sentTo) == 0 && !c.allMiss(m.now, nearest) && m.roomAt(nearest.id) == RoomForAll:
 		c.favourite, hs.returnAt = nearest.id, time.Time{}
 	}
 }

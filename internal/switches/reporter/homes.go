@@ -39,7 +39,8 @@ type homeSet struct {
 	// joinedAt is when the newest connection was made.
 	joinedAt time.Time
 	// returnAt is when a switch in a crowded cluster goes back to its nearest home.
-	returnAt time.Time
+	returnAt    time.Time
+	remeasuring remeasuring
 }
 
 // home is one connection.
@@ -104,6 +105,7 @@ func (m *Machine) Connected(now time.Time, id ident.Member) {
 	}
 	m.out.Send = append(m.out.Send, Envelope{id, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Hello{Hello: hello}}})
 	m.survey.askAgain(now)
+	m.remeasureSoon()
 	m.recheckPorts()
 }
 
@@ -130,6 +132,7 @@ func (m *Machine) chooseHomes() {
 }
 
 func (m *Machine) tickHomes() {
+	m.remeasure()
 	hs := &m.homes
 	switch {
 	case !hs.lonelySince.IsZero() && m.now.Sub(hs.lonelySince) >= lonelyAfter:
@@ -169,7 +172,7 @@ func (m *Machine) homesWake() (wake time.Time) {
 	if at := m.starvedAt(); at.After(m.now) {
 		wake = earliest(wake, at)
 	}
-	return earliest(wake, m.homes.hedgeAt)
+	return earliest(wake, m.homes.hedgeAt, m.homes.remeasuring.at)
 }
 
 // starvedAt returns when the switch will have waited too long for the homes in reach, which may all be
