@@ -12,7 +12,7 @@ var (
 		cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 )
 
-// Each kernel is a call of its form for this processor. A function value would move its arguments to the heap.
+// Each function here calls its kernel for this processor by name, since a function value would move the arguments to the heap.
 // In all kernels a result may be one of the arguments, and a count n must be at least 1.
 
 func fieldAdd(r, a, b *element) {
