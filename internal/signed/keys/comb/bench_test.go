@@ -29,7 +29,7 @@ func BenchmarkKernels(b *testing.B) {
 		{"invertSecret", 1, func() { z.setSecretInverse(order) }},
 		{"double", 32, func() { pointDouble(p, 32) }},
 		{"addEntries", 32, func() { pointAddEntries(p, &v.rows[0], 32) }},
-		{"add", 1, func() { p.add(p, p) }},
+		{"add", 1, func() { v.adder.add(p, p, p) }},
 		{"hash", 1, func() {
 			for lane := range claims {
 				v.hasher.set(lane, &claims[lane])

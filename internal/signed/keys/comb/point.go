@@ -22,33 +22,40 @@ func (p *point) extend(q *addend, z *element) {
 	fieldMul(z, &p.f, &p.g)
 }
 
-// combine sets p to the sum of a, which it overwrites, and b. d is the formula's D.
-func (p *point) combine(a, b *addend, d *element) {
+// adder is the memory in which points are added. On the stack it would be cleared for each sum, and not be aligned.
+type adder struct {
+	first, second addend
+	// d is the formula's D.
+	d, z element
+}
+
+// finish sets p to the sum of the two addends.
+func (m *adder) finish(p *point) {
+	a, b := &m.first, &m.second
 	fieldMul(&a.sum, &a.sum, &b.sum)
 	fieldMul(&a.difference, &a.difference, &b.difference)
 	fieldMul(&a.product, &a.product, &b.product)
 	fieldSub(&p.e, &a.sum, &a.difference)
 	fieldAdd(&p.h, &a.sum, &a.difference)
-	fieldSub(&p.f, d, &a.product)
-	fieldAdd(&p.g, d, &a.product)
+	fieldSub(&p.f, &m.d, &a.product)
+	fieldAdd(&p.g, &m.d, &a.product)
 }
 
-func (p *point) add(a, b *point) {
-	var first, second addend
-	var d, z element
-	a.extend(&first, &d)
-	b.extend(&second, &z)
-	fieldMul(&second.product, &second.product, twoD)
-	fieldMul(&d, &d, &z)
-	fieldAdd(&d, &d, &d)
-	p.combine(&first, &second, &d)
+// add sets p to a+b.
+func (m *adder) add(p, a, b *point) {
+	a.extend(&m.first, &m.d)
+	b.extend(&m.second, &m.z)
+	fieldMul(&m.second.product, &m.second.product, twoD)
+	fieldMul(&m.d, &m.d, &m.z)
+	fieldAdd(&m.d, &m.d, &m.d)
+	m.finish(p)
 }
 
-func (p *point) addEntry(entry *addend) {
-	var own addend
-	var z element
-	p.extend(&own, &z)
-	p.combine(&own, entry, &z)
+// addSecret adds to p the entries that chooseSecret picks.
+func (m *adder) addSecret(p *point, comb *uint64, signs *vector) {
+	chooseSecret(&m.second, comb, signs)
+	p.extend(&m.first, &m.d)
+	m.finish(p)
 }
 
 func (p *point) negate() { fieldSub(&p.e, zero, &p.e) }
@@ -142,12 +149,12 @@ func (p *point) stagger(width, n int, room *point) {
 }
 
 // sumParts leaves the sum of all parts in each of them.
-func (p *point) sumParts(width int, room *point) {
+func (p *point) sumParts(width int, room *point, m *adder) {
 	for ; width < lanes; width *= 2 {
 		swapLanes(&room.e, &p.e, width)
 		swapLanes(&room.f, &p.f, width)
 		swapLanes(&room.g, &p.g, width)
 		swapLanes(&room.h, &p.h, width)
-		p.add(p, room)
+		m.add(p, p, room)
 	}
 }

@@ -49,7 +49,7 @@ func TestPointFormulasAreExactAtTheLimbsBounds(t *testing.T) {
 		}
 		doubled, sum, withEntry := p, p, p
 		pointDouble(&doubled, 1)
-		sum.add(&sum, &q)
+		new(adder).add(&sum, &sum, &q)
 		pointAddEntries(&withEntry, &rows[0], 1)
 		for i := range lanes {
 			x, y, z, xy := p.extended(i)

@@ -82,15 +82,13 @@ func secretMultiple(n uint256) uint256 {
 	defer verifiers.Put(v)
 	p, z := &v.sums[0], &v.z[0]
 	*p = *identity
-	var chosen addend
 	for comb := range slices.Chunk(table, len(table)*lanes/secretShape.combs) {
-		chooseSecret(&chosen, &comb[0], &shares)
-		p.addEntry(&chosen)
+		v.adder.addSecret(p, &comb[0], &shares)
 		for lane := range shares {
 			shares[lane] >>= secretShape.teeth
 		}
 	}
-	p.sumParts(1, &v.room)
+	p.sumParts(1, &v.room, &v.adder)
 	p.denominator(z)
 	var encoded packed
 	fieldPack(&encoded, z)

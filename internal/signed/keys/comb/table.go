@@ -37,6 +37,7 @@ type entry struct{ sum, difference, product uint256 }
 // builder is the memory in which tables are made, one in each lane.
 type builder struct {
 	tooth, sum  point
+	adder       adder
 	twice       [8]point
 	points      [largeComb]point
 	z, products [largeComb]element
@@ -46,7 +47,7 @@ type builder struct {
 func (b *builder) comb(s shape, points []point) {
 	b.sum = *identity
 	for j := range s.teeth - 1 {
-		b.sum.add(&b.sum, &b.tooth)
+		b.adder.add(&b.sum, &b.sum, &b.tooth)
 		pointDouble(&b.tooth, 1)
 		b.twice[j] = b.tooth
 		if s.spacing > 1 {
@@ -54,10 +55,10 @@ func (b *builder) comb(s shape, points []point) {
 		}
 	}
 	b.sum.negate()
-	points[0].add(&b.tooth, &b.sum)
+	b.adder.add(&points[0], &b.tooth, &b.sum)
 	for j := range s.teeth - 1 {
 		for i := range 1 << j {
-			points[1<<j+i].add(&points[i], &b.twice[j])
+			b.adder.add(&points[1<<j+i], &points[i], &b.twice[j])
 		}
 	}
 }

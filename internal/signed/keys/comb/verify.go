@@ -32,6 +32,7 @@ type arithmetic struct {
 	sums        [groups]point
 	z, products [groups]element
 	room        point
+	adder       adder
 	rows        [64 + 32 + rowsAhead]row
 }
 
@@ -106,7 +107,7 @@ func (v *verifier) decide(claims []Claim, verdicts []bool) {
 func (v *verifier) differByTorsion(q *point, r *packed) laneSet {
 	valid := v.room.decode(r)
 	v.room.negate()
-	v.room.add(&v.room, q)
+	v.adder.add(&v.room, &v.room, q)
 	return valid & v.room.smallOrder()
 }
 
@@ -161,7 +162,7 @@ func (v *verifier) multiply(q *point, claims []Claim, group []int, next *upcomin
 		q.stagger(width, columns, &v.room)
 	}
 	pointAddEntries(q, &rows[keyRows], combs)
-	q.sumParts(width, &v.room)
+	q.sumParts(width, &v.room, &v.adder)
 	runtime.KeepAlive(claims)
 }
 
