@@ -140,6 +140,7 @@ On an idle Zen 3, medians of four runs, alternately with eb3a524:
 The one gain is from the library's fixed-base tables for controllers' keys, 40 KiB each, and the same comparison of encodings. A key gets one after ten uses.
 Switches' keys are too many for that. By counting operations, the same combs would take about 16 µs on 64-bit scalar arithmetic, and about 6 in four lanes of AVX2.
 The second is the design to try if such processors come to matter, at the price of a second body of assembly, and of the library as an independent path.
+They did: see [signatures-without-avx512.md](signatures-without-avx512.md). The package `ifma` has been called `comb` since.
 
 ## The generator and the tests
 
