@@ -1,0 +1,92 @@
+# Signatures without AVX-512
+
+## The problem
+
+With three of seven controllers lacking AVX-512, the tour of all lies had a p99 of 958 ms, against 268 with it on all. With none having it, the storm was worse than at
+`eb3a524` in both p99 and cores. Neither had been profiled. The guesses were that lanes had added signatures that are not needed, that batches were small, and that votes were checked one by one.
+
+## What a controller signs and checks
+
+One controller, four seconds of a storm on separate machines, with a counter in `keys`. It was a burst's neighbourhood, at 194 blocks a second.
+
+| Each second | Calls | Signatures |
+|---|---|---|
+| Signing batches, and their seals | 228 + 228 | 456 |
+| Signing votes | 387 | 387 |
+| Signing answers | 80 | 80 |
+| Checking cuts; seals | 194; 54 | 248 |
+| Checking votes, four or five together | 365 | 1,503 |
+| Checking switches': 1 or 2 together | 109 | 170 |
+| 3 to 8 | 150 | 753 |
+| 9 to 32 | 165 | 2,772 |
+| more | 47 | 2,006 |
+
+So two guesses were wrong. Votes already go together, only a quorum of them is checked, and nothing is checked twice. The one signature that could go is the seal, by
+merging it with the batch's own. That would change what a proof of a lie holds, to save 0.7% of a core, and was not done.
+
+The guess about small batches was right. The library takes 14 µs a signature among 512, but 22 to 24 among 8 to 48 and over 50 alone, and it gains nothing from
+checking four votes together. Signatures took 0.27 of a core, of 1.20.
+
+## Two designs
+
+Both use the combs of [the IFMA verifier](signature-lanes.md): 96 additions and 31 doublings for a switch's signature. We timed the addition, which is most of the work.
+The scalar one was a prototype, with four 64-bit words and MULX and ADX, and without the choosing and negating of entries that the other's time includes. It was never committed to main.
+
+| ns for one addition in one signature, best of 20,000 | Zen 3 | Zen 5 |
+|---|---|---|
+| Scalar | 89 | 66 |
+| AVX2: ten limbs, four lanes | 55 | 55 |
+| IFMA: five limbs, eight lanes | | 12.5 |
+
+AVX2 won, by less than the 6 µs against 16 that we had estimated. It also fits the driver as it is: ten limbs in four lanes take the same 320 bytes as five in eight, so only
+the number of lanes became a variable. By the same counts the scalar design would be as fast for a lone switch's signature on Zen 3, and faster on Zen 5, since lanes
+cannot share the 31 doublings. Such signatures are under 1% of a storm's, which does not pay for a third body of assembly.
+
+The addition is 2,380 instructions, of which 763 multiply, and runs at over three a cycle. Fewer instructions are all that is left to gain. By counting, Karatsuba saves none, and
+products in floating point about a fifth, with a much harder argument about rounding. Neither was built.
+
+**One generator.** The formulas, the choice of entries, packing and the tracking of bounds are shared. The IFMA formulas carry after sums and not after products. That
+turned out to need no more carries with ten limbs than the usual way does, so they were kept as they are. An element fills ten of sixteen registers, so the formulas say where a value is `park`ed
+on the stack, which does nothing with 32 registers. After the split the IFMA assembly had the same instructions as before, and the AVX2 assembly passed every test at its first run.
+
+**A trap.** Avo would use Y16 and up if it ran short of registers, and some forms, such as a shift of memory, exist only in AVX-512. Our machines would run those, and a user's would not. A test allows only
+listed forms. `objdump` found no EVEX prefix in the AVX2 kernels, and they then ran on a real Zen 3.
+
+## Cold caches
+
+The first profile on separate machines had a surprise: making a signature took 35 µs, against 9 in a benchmark, and the library's took 28. A lone check took 45 against 9. The general addition, 3,900 unrolled
+instructions that run twice for a signature, took 4 µs a call, over ten times its benchmark. A controller signs once a millisecond, and its host's other tenants empty the caches meanwhile.
+Sweeping 48 MiB before each call reproduced this; 3 MiB did not.
+
+The general addition and the signer's addition are now calls of the field's kernels, which are short and are needed anyway (5bc17c4). That also took 8,600 lines of assembly away.
+
+| µs with AVX2, medians of two runs | Unrolled | From the field's kernels |
+|---|---|---|
+| Signing, cold | 53, 44 | 36, 29 |
+| One controller's signature, cold | 61, 61 | 43, 44 |
+| Signing in a loop, on a busy machine | 15.0, 16.5 | 16.9, 17.4 |
+
+With IFMA the cold gain was within the noise, and signing in a loop lost 1 to 2 µs, of which aligned memory won back 0.5. In the next run on separate machines signing took 0.027 of a core with AVX2, where it had taken 0.033
+and the library 0.026. So in a running controller our signing is no better than the library's. It stays because it is the code that IFMA uses, and wins in a loop, as in a burst of the simulated switches.
+
+## The rest
+
+| Change | Before | After |
+|---|---|---|
+| Signing inverts by a GCD in constant time, not by a power: AVX2, best, µs | 12.4 | 9.0 |
+| The same with IFMA, busy | 9.9 | 9.4 |
+| SHA-256 of two messages at once with the SHA extensions, Zen 3, ns: 80 bytes | 148 | 86 |
+| 300 bytes | 276 | 134 |
+
+Blinding the quick GCD was the other way to invert. The constant-time one keeps the simple argument, though it now rests on what the compiler makes of it, as the scalar arithmetic already did. In the compiled code its only branches
+are loops of fixed length. On Zen 5 pairs also beat sixteen lanes of AVX-512 that are half full or less, so they serve there too.
+
+SHA-512 stays with Go's library without AVX-512. With the reduction it is 7% of checking.
+
+## What stays missed
+
+- **10 to 12 µs at any batch size.** On Zen 3 it is 11 to 13 from eight together, but 26 for a lone switch's signature, and about 20 for any while the core's other thread is busy.
+- **4 µs a report with IFMA.** In the storm, the batch sizes above leave about a fifth of the lanes' work idle or spent on spreading. At high rates that vanishes, and what remains is the two kernels at half speed beside another thread.
+  A table of 3 KiB a switch would save 14% by count, for 180 MiB at ten times the network: 0.6 µs of a report's 45. Not built.
+- **Forgeries** cost 50 to 60 µs each, since the library judges each. The cure is to let a forger send fewer, which is the peers' allowance.
+- **A key's first signature** costs more than with the library, 47 µs against 31 in a batch. That is 0.2 s more of a controller's CPU while 12,000 switches boot, and their other signatures win it back.
