@@ -3,6 +3,7 @@ package check
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -177,19 +178,31 @@ func (c *checker) checkBlock(r *roster, parent, b *block) {
 		must(b.Closing == parent.Closing+1 && len(b.body.Ids) == 0 && b.NextRoster == parent.NextRoster, "goes on after its epoch ended")
 	}
 	c.checkCut(r, parent, b)
-	c.checkTime(parent, b)
+	c.checkTime(r, parent, b)
 }
 
 // timeWindow is how far from its own clock a voter lets a leader set block time.
 const timeWindow = 10 * time.Second
 
 // checkTime checks that no leader has moved block time far ahead of the clocks, or set it far behind them.
-// A block was dated before it was stored, and a term's first after its parent was.
-func (c *checker) checkTime(parent, b *block) {
+// A block was dated before it was stored, and a term's first after its parent was. A leader that dates its cuts ahead stores their
+// blocks before any honest voter will, so the first f to store one do not count.
+func (c *checker) checkTime(r *roster, parent, b *block) {
 	window := (timeWindow + clockSkew).Microseconds()
-	if b.Time > max(parent.Time, b.stored+window) {
+	if b.Time > max(parent.Time, b.storedBy(len(r.Members)-r.quorum()+1)+window) {
 		c.violate(BlockTime, "%v is dated %d s ahead of the clocks", b.Mark, (b.Time-b.stored)/1e6)
 	} else if b.Time < min(parent.Time, parent.stored-window) {
 		c.violate(BlockTime, "%v sets time back to %d s behind the clocks", b.Mark, (parent.stored-b.Time)/1e6)
 	}
+}
+
+// storedBy returns when so many controllers had stored a block, or all that did.
+func (b *block) storedBy(count int) int64 {
+	first := map[string]int64{}
+	for _, s := range b.storings {
+		if at, again := first[s.controller]; !again || s.at < at {
+			first[s.controller] = s.at
+		}
+	}
+	return slices.Sorted(maps.Values(first))[min(count, len(first))-1]
 }
