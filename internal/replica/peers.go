@@ -35,7 +35,10 @@ type peer struct {
 	// budget pays for all that it has the controller do in vain, and finedUnder is its conduct at its last offence.
 	budget     *police.Budget
 	finedUnder conduct
-	drops      drops
+	// pardon is its newest, and excusedUntil the end of the grace that follows one.
+	pardon       uint64
+	excusedUntil time.Duration
+	drops        drops
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 }

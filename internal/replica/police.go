@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
@@ -14,6 +15,9 @@ import (
 
 // sampleLength is the most that is searched of one batch of a shunned peer.
 const sampleLength = lanes.BatchLength / 4
+
+// pardonGrace covers a new connection, and the second for which a peer keeps what it could not send.
+const pardonGrace = 3 * time.Second
 
 var errUseless = errors.New("it sends more than an honest controller has to say")
 
@@ -100,17 +104,20 @@ func (r *Replica) doubt(member ident.Member, err error) {
 	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err, Doubtful: true})
 }
 
-// reviewBudgets returns the peers that are cut off. Without a quorum none owes more than a fine, since the controller may
-// need one that has mended its ways, and no pardon can commit. Nor does one that was pardoned within the last second, as
-// what it sent before is still on its way.
+// reviewBudgets returns the peers that the driver need not read. Without a quorum none owes more than a fine, since the controller
+// may need one that has mended its ways, and no pardon can commit. Nor does one that has just been pardoned. What it sent before
+// is still on its way, and is soonest got rid of by reading it.
 func (r *Replica) reviewBudgets() (cutOff []ident.Member) {
-	stale, before := !r.now.Before(r.status.FreshUntil), r.charges.views[0].Plan()
 	for _, id := range r.core.Others() {
 		p, limit := r.peer(id), police.MostDebt
-		if stale || before.Pardon(id) != r.conduct(id).pardon {
+		if pardon := r.conduct(id).pardon; pardon != p.pardon {
+			p.pardon, p.excusedUntil = pardon, r.awake+pardonGrace
+		}
+		excused := r.awake < p.excusedUntil
+		if excused || !r.now.Before(r.status.FreshUntil) {
 			limit = police.Fine
 		}
-		if p.budget.Limit(r.awake, limit); r.standing(p) == police.CutOff {
+		if p.budget.Limit(r.awake, limit); r.standing(p) == police.CutOff && !excused {
 			cutOff = append(cutOff, id)
 		}
 	}

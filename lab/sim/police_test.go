@@ -45,11 +45,12 @@ func TestAPardonEndsABan(t *testing.T) {
 	s.Operators.Pardon(s.Nodes[6])
 	s.await("it is read again", promise, func() bool { return !holds() })
 	// Junk from before the pardon may still be on its way.
+	s.run(1500 * time.Millisecond)
 	for range 20 {
 		s.Nodes[1].Deliver(replica.Abused{From: 7, Err: errors.New("junk")})
 	}
 	s.run(100 * time.Millisecond)
-	s.await("it is read once more", time.Second, func() bool { return !holds() })
+	s.await("it is heard once more", time.Second, func() bool { return len(s.Nodes[1].Status.Silent) == 0 })
 }
 
 // A liar's own word on its freshness is worth nothing, so it is the honest homes that send its switches away: at once by
@@ -89,7 +90,9 @@ func TestALaneWorksAgainOnceItsOwnerStopsLying(t *testing.T) {
 				s.Operators.Pardon(n)
 				s.run(promise)
 			}
-			s.run(3 * promise) // A replay that had waited in a slow lane is fined when the pardon lets it out.
+			if s.run(promise); kind == workload.Replay {
+				s.run(2 * promise) // A replay that had waited in a slow lane is fined when the pardon lets it out.
+			}
 			for _, n := range s.Nodes[5:] {
 				named := s.sent(Cuts, func(m *pb.PeerMessage) bool {
 					cut, err := lanes.ParseCut(s.Oracle.Roster(), m.GetLane().GetCut().GetCut())
