@@ -72,7 +72,10 @@ func (r *Replica) review() {
 	}
 	w.reviewed, w.owed = r.awake, r.lanes.Owed()
 	// The leader's four hops are two round trips. Where even a quorum takes longer than the plan assumes, so may it.
-	w.least = max(r.limits.Deadline, 2*r.peers.freshness.Slowest(r.now, r.roster().Quorum(), r.limits.Promise/2))
+	// But if it is silent, and an honest peer has given up on it, the slow answers are this controller's own trouble.
+	if w.least = r.limits.Deadline; !r.leaderWrittenOff() {
+		w.least = max(w.least, 2*r.peers.freshness.Slowest(r.now, r.roster().Quorum(), r.limits.Promise/2))
+	}
 	w.judge.Relax(r.awake, 20*r.limits.Promise)
 	r.status.Complaint, r.status.Silent = r.complaint(), r.silentPeers()
 	if r.status.Complaint != "" {
@@ -84,6 +87,12 @@ func (r *Replica) review() {
 	w.repeat = false
 	r.listStalled()
 	r.wakeAt(r.now.Add(r.limits.Heartbeat / 4))
+}
+
+// leaderWrittenOff reports whether the leader has said nothing for the least deadline, and f+1 others complain.
+func (r *Replica) leaderWrittenOff() bool {
+	leader := r.core.Leader()
+	return leader != 0 && leader != r.self.ID && r.awake-r.peer(leader).heardAwake > r.limits.Deadline && r.core.Complainers() > r.roster().F()
 }
 
 // listStalled lists the due reports of other lanes while the leader is silent or late.
@@ -123,7 +132,7 @@ func (r *Replica) complaint() pace.ComplaintReason {
 		return reason
 	}
 	// The others judge the leader. It joins them if it agrees, as a bare quorum needs its complaint.
-	if leader == r.self.ID && !r.core.Seconded() {
+	if leader == r.self.ID && r.core.Complainers() <= r.roster().F() {
 		return ""
 	}
 	switch {

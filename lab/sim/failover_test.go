@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/workload"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func TestLeadersThatHangUpAreReplacedAtOnce(t *testing.T) {
@@ -187,4 +188,23 @@ func TestALeaderInTheFarSiteGivesWayOnceAllAreBack(t *testing.T) {
 	s.run(5 * promise)
 	s.wantTerm(8)
 	s.wantNoWaitOver(120 * time.Millisecond)
+}
+
+func TestAVoterWithSlowAnswersDoesNotPutOffTheEndOfASilentLeader(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.Network.Filter = func(from, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
+		if to != s.Nodes[4] || m.GetPong() == nil || slices.Contains(s.Nodes[:2], from) {
+			return m
+		}
+		s.After(60*time.Millisecond, func() { to.Deliver(replica.Received{From: from.Signer.ID, Message: m}) })
+		return nil
+	}
+	s.run(200 * time.Millisecond)
+	if got := s.Nodes[4].Status.Deadline; got < 120*time.Millisecond {
+		t.Fatalf("its deadline is only %v", got)
+	}
+	s.Nodes[0].Pause()
+	s.Nodes[1].Pause()
+	s.await("the term ends", 120*time.Millisecond, func() bool { return every(s.Nodes[2:], func(n *Node) bool { return n.Status.Term == 3 }) })
 }

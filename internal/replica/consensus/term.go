@@ -73,15 +73,14 @@ func (c *Core[S]) Resigned() bool {
 	return c.turnover.complaints[grievance{c.Leader(), c.term}] != nil
 }
 
-// Seconded reports whether f+1 other members, so at least one honest one, are complaining about the term just now.
-func (c *Core[S]) Seconded() bool {
-	count := 0
+// Complainers counts the other members that are complaining about the term just now.
+func (c *Core[S]) Complainers() (count int) {
 	for g, held := range c.turnover.complaints {
 		if g.term == c.term && g.member != c.signer.ID && held.age <= complaintEcho {
 			count++
 		}
 	}
-	return count > c.roster.F()
+	return count
 }
 
 func (c *Core[S]) onComplaint(from ident.Member, v *pb.Vote) error {
