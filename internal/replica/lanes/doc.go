@@ -25,7 +25,9 @@
 //     one. [Term.Owed] says since when.
 //
 // Every lane starts empty in a new term, and each owner puts back the batches that are not final. So
-// nothing here is stored, and whatever was lost or stuck in one term is gone in the next.
+// nothing here is stored, and whatever was lost or stuck in one term is gone in the next. If the lanes
+// had stood still, voters ack those batches under the ids that they expect, as if the owners had sent them. A wrong
+// guess is a fork under rule 1, so the rules above cover it.
 //
 // # Bounds
 //
