@@ -25,14 +25,33 @@ func (g *Gateway) announcePlans(ctx context.Context) {
 			return
 		}
 		is := g.config.Ring.Plan()
+		// Each switch has one nearest home, so all have heard once every home has told those first.
+		var nearest, others []*session
 		for _, s := range g.all() {
-			if int(s.sw) < min(was.NumSwitches(), is.NumSwitches()) && !sameWires(was, is, s.sw) && pace.Wait(ctx) != nil {
-				return
+			switch {
+			case int(s.sw) >= min(was.NumSwitches(), is.NumSwitches()) || sameWires(was, is, s.sw):
+				s.nudge() // Its writer tells it of revocations, and lets go of the old plan.
+			case s.isNearest():
+				nearest = append(nearest, s)
+			default:
+				others = append(others, s)
 			}
-			s.nudge() // Its writer finds out what it lacks, and lets go of the old plan.
 		}
-		was = is
+		left := slices.Concat(nearest, others)
+		for ; len(left) > 0 && len(g.replanned) == 0 && pace.Wait(ctx) == nil; left = left[1:] {
+			left[0].nudge()
+		}
+		if len(left) == 0 {
+			was = is
+		}
 	}
+}
+
+// isNearest reports whether the switch has named no other home as its nearest.
+func (s *session) isNearest() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.minds == 0
 }
 
 // appendPlanNews proves to a switch what the plan has changed about its links and its neighbours. A switch
