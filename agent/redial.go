@@ -21,6 +21,9 @@ const (
 	// a random time within a spread that grows with its number, and thus with the size of the network.
 	minSpread, maxSpread = 2 * time.Second, 30 * time.Second
 	spreadPerSwitch      = 3 * time.Millisecond
+	// A home that restarts takes its switches back at about this pace, counted by the switches of the whole
+	// network. Dialling it more often than that would only load it, and the management network.
+	returnPerSwitch = 250 * time.Microsecond
 )
 
 func spreadOf(s Status) time.Duration {
@@ -42,6 +45,8 @@ func longestPause(s Status) time.Duration {
 type redials struct {
 	mu      sync.Mutex
 	longest time.Duration
+	// crowd is the least bound of a pause that need not be hurried.
+	crowd time.Duration
 	// changed, if anyone waits, is closed when longest changes.
 	changed chan struct{}
 	// restedAt is the end of the last rest that was given.
@@ -57,32 +62,35 @@ func (r *redials) rest(now time.Time) time.Duration {
 	return rest
 }
 
-func (r *redials) setLongest(d time.Duration) {
+// follow fits the pauses to the switch's state.
+func (r *redials) follow(s Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	d := longestPause(s)
 	if d != r.longest && r.changed != nil {
 		close(r.changed)
 		r.changed = nil
 	}
-	r.longest = d
+	r.longest, r.crowd = d, time.Duration(s.Switch)*returnPerSwitch
 }
 
-func (r *redials) watch() (time.Duration, <-chan struct{}) {
+// watch returns the bound that applies now in place of one, and a channel that is closed when it changes.
+func (r *redials) watch(bound time.Duration) (time.Duration, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.changed == nil {
 		r.changed = make(chan struct{})
 	}
-	return r.longest, r.changed
+	return min(max(bound, r.crowd), r.longest), r.changed
 }
 
-// wait waits for rest, and then a random time up to bound, or less as the switch's need says. It returns
-// false if ctx ends.
+// wait waits for rest, and then a random time up to bound, or as the switch's need and the network's
+// size say. It returns false if ctx ends.
 func (r *redials) wait(ctx context.Context, rest, bound time.Duration) bool {
 	for began, share := time.Now().Add(rest), rand.Float64(); bound > 0 && ctx.Err() == nil; {
-		longest, changed := r.watch()
+		within, changed := r.watch(bound)
 		select {
-		case <-time.After(time.Duration(share*float64(min(bound, longest))) - time.Since(began)):
+		case <-time.After(time.Duration(share*float64(within)) - time.Since(began)):
 			return true
 		case <-changed:
 		case <-ctx.Done():

@@ -10,7 +10,7 @@ import (
 func lastDial(t *testing.T, s Status, meanwhile func(*redials)) (last time.Duration) {
 	const homes = 200
 	r, turns, start := new(redials), make(chan time.Duration, homes), time.Now()
-	r.setLongest(longestPause(s))
+	r.follow(s)
 	for range homes {
 		go func() {
 			r.wait(t.Context(), 0, redialLimit)
@@ -26,7 +26,8 @@ func lastDial(t *testing.T, s Status, meanwhile func(*redials)) (last time.Durat
 
 func TestDialsAreSpreadAsFarAsTheSwitchCanWait(t *testing.T) {
 	for want, s := range map[time.Duration]Status{
-		redialLimit: {Connected: 1}, redialAlone: {Settled: true}, redialUrgent: {Booted: true},
+		redialLimit: {Connected: 1}, redialAlone: {Settled: true}, redialUrgent: {Booted: true, Switch: 100_000},
+		25 * time.Second: {Connected: 1, Switch: 100_000},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			if last := lastDial(t, s, func(*redials) {}); last > want || last < want/2 {
@@ -41,7 +42,7 @@ func TestASwitchThatLosesTwoHomesDialsItsThirdAtOnce(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			last := lastDial(t, Status{Connected: 2}, func(r *redials) {
 				time.Sleep(time.Second)
-				r.setLongest(longestPause(s))
+				r.follow(s)
 			})
 			if last != time.Second {
 				t.Errorf("%s after a second, and the last dial came after %v", name, last)
@@ -53,7 +54,7 @@ func TestASwitchThatLosesTwoHomesDialsItsThirdAtOnce(t *testing.T) {
 func TestNoHurryCutsARestShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, start := new(redials), time.Now()
-		r.setLongest(longestPause(Status{Booted: true}))
+		r.follow(Status{Booted: true})
 		if r.wait(t.Context(), redialRest, redialLimit); time.Since(start) < redialRest || time.Since(start) > redialRest+redialUrgent {
 			t.Errorf("the dial came after %v", time.Since(start))
 		}
