@@ -29,12 +29,11 @@ func (c *Cache) KeepReady(ctx context.Context, ring *versions.Ring) {
 			continue
 		}
 		v := ring.Latest().View
-		layout := v.Plan().Layout()
+		layout, table := v.Plan().Layout(), v.Costs()
 		if layout != prepared && booting(v) {
-			c.Graph(v.Plan()).AtVersion(allLit(v), v.Version()).Prepare()
-		} else {
-			c.At(v).Prepare()
+			table = allLit(v)
 		}
+		c.Graph(v.Plan()).AtVersion(table, v.Version()).Prepare() // At would keep the costs of many old versions alive.
 		prepared = layout
 	}
 }

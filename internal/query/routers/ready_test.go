@@ -21,7 +21,7 @@ func TestAServerThatNobodyAsksGetsReadyOnceItHasCaughtUp(t *testing.T) {
 		ready := func() bool {
 			time.Sleep(5 * prepareEvery)
 			synctest.Wait()
-			return cache.routers[n.View().Version()].Router != nil
+			return len(cache.graphs) > 0
 		}
 		if ready() {
 			t.Error("a stale server spent its time on routes")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -15,6 +16,10 @@ import (
 
 // Just after a change of wiring, readers still ask about versions from before it.
 const keptGraphs, keptRouters = 3, 32
+
+// buildRest holds a long build to about a quarter of a core. One follows each start, when commits, handshakes
+// and searches all cost more than usual.
+const buildRest = 10 * time.Millisecond
 
 // Cache is safe for concurrent use. Its zero value is empty.
 type Cache struct {
@@ -71,6 +76,7 @@ func newGraph(layout ident.Hash, p *plan.Plan) graph {
 		if err != nil {
 			panic(fmt.Sprintf("routers: a checked plan has a broken topology: %v", err))
 		}
+		g.GiveWay = func() { time.Sleep(buildRest) }
 		return g
 	})}
 }

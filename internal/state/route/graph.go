@@ -59,6 +59,10 @@ type regionPair struct{ from, to uint32 }
 //
 // An arc leads from a switch to one neighbour, and stands for all the links between the two.
 type Graph struct {
+	// GiveWay, unless nil, is called every few milliseconds while hub labels are built, and may sleep.
+	// Searches can do without them meanwhile. It must be set before the graph is used.
+	GiveWay func()
+
 	switches []Switch
 	policies map[regionPair]Role
 	// waypoints lists the switches of each role that a policy names.

@@ -70,9 +70,14 @@ func findHubs(e *envelope) *hubs {
 	for rank, v := range h.order {
 		h.rank[v] = uint32(rank)
 	}
+	var rested int64
 	for rank, root := range h.order {
 		if h.grow(uint32(rank), root, 0); h.tooLong {
 			return h
+		}
+		if h.GiveWay != nil && h.work > rested+repairAtOnce {
+			rested = h.work
+			h.GiveWay()
 		}
 	}
 	h.pack()

@@ -55,10 +55,12 @@ type metric struct {
 	landmarks *landmarks
 	hubs      *hubs
 	upkeep    upkeep
+	// guided is closed once there are landmarks.
+	guided chan struct{}
 }
 
 func newMetric(g *Graph, table costs.Table) *metric {
-	m := &metric{graph: g, last: table, arcs: make([]arc, len(g.neighbour))}
+	m := &metric{graph: g, last: table, arcs: make([]arc, len(g.neighbour)), guided: make(chan struct{})}
 	for i, to := range g.neighbour {
 		weight, _ := g.lightest(uint32(i), table)
 		m.arcs[i] = arc{to, boundOf(weight)}

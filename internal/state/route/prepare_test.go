@@ -41,3 +41,14 @@ func TestLinksThatComeUpAsPreparedNeedNoRepair(t *testing.T) {
 		t.Error("the bounds were repaired or built again")
 	}
 }
+
+func TestSearchesWithoutBoundsCostOnlyAShareOfBuildingThem(t *testing.T) {
+	const side = 60
+	g, table := lattice(t, side)
+	for range 1000 {
+		g.At(table).Route(0, side*side-1)
+	}
+	if lost, price := g.metrics.list[0].upkeep.unguided.Load(), landmarksPrice(g); lost > price/4 {
+		t.Errorf("they did %d work, and a build takes %d", lost, price)
+	}
+}

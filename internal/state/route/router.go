@@ -103,6 +103,11 @@ func (r *Router) hold() *metric {
 func (r *Router) begin() *search {
 	s := r.graph.idle.take(r.graph)
 	s.metric, s.costs, s.doubt = r.whole.hold(), r.costs, 0
+	if m := s.metric; m.awaitsLandmarks() {
+		m.mu.RUnlock()
+		<-m.guided
+		s.metric = r.whole.hold()
+	}
 	if r != r.whole {
 		s.doubt = inexact
 	}

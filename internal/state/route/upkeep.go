@@ -52,6 +52,12 @@ func (m *metric) chargeLandmarks(work int64) {
 	}
 }
 
+// awaitsLandmarks reports whether searches without landmarks have been so dear that they set off a build.
+// More of them would only take the cores from that. It needs the read lock.
+func (m *metric) awaitsLandmarks() bool {
+	return m.landmarks == nil && m.upkeep.unguided.Load() > landmarksPrice(m.graph)/eagerness
+}
+
 // chargeSplit notes the work of a search by landmarks that found no route. It needs the read lock.
 func (m *metric) chargeSplit(work int64) {
 	if m.landmarks.wear.waste(work, landmarksPrice(m.graph), m.admitted) {
@@ -102,6 +108,8 @@ func (m *metric) renewLandmarks() {
 	l.repair(e.missed(m))
 	if l.wear.admitted = admitted; m.landmarks != nil {
 		l.wear.formerUsual = m.landmarks.wear.usual()
+	} else {
+		close(m.guided)
 	}
 	m.landmarks = l
 }
