@@ -37,8 +37,10 @@ type SnapshotManifest struct {
 	// Whose promises these are; 0 for nobody's.
 	Member uint32 `protobuf:"varint,6,opt,name=member,proto3" json:"member,omitempty"`
 	// The recovery that the folder was sealed for, and the seal's token; empty in a plain backup.
-	Recovery      string `protobuf:"bytes,7,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	Seal          string `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	Recovery string `protobuf:"bytes,7,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Seal     string `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	// What the view has derived about its links, so that a start need not. It may be empty, as it is in a backup.
+	Links         []byte `protobuf:"bytes,9,opt,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,13 @@ func (x *SnapshotManifest) GetSeal() string {
 	return ""
 }
 
+func (x *SnapshotManifest) GetLinks() []byte {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
 // RecoveryOrder is the file that operators pass round to sign a recovery.
 type RecoveryOrder struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -205,7 +214,7 @@ var File_cairn_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x17cairn/v1/snapshot.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x15cairn/v1/record.proto\"\x87\x02\n" +
+	"\x17cairn/v1/snapshot.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x15cairn/v1/record.proto\"\x9d\x02\n" +
 	"\x10SnapshotManifest\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x127\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x14\n" +
@@ -214,7 +223,8 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\asegment\x18\x05 \x01(\x04R\asegment\x12\x16\n" +
 	"\x06member\x18\x06 \x01(\rR\x06member\x12\x1a\n" +
 	"\brecovery\x18\a \x01(\tR\brecovery\x12\x12\n" +
-	"\x04seal\x18\b \x01(\tR\x04seal\"\xe0\x01\n" +
+	"\x04seal\x18\b \x01(\tR\x04seal\x12\x14\n" +
+	"\x05links\x18\t \x01(\fR\x05links\"\xe0\x01\n" +
 	"\rRecoveryOrder\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05trust\x18\x02 \x01(\fR\x05trust\x12-\n" +

@@ -158,29 +158,26 @@ func (b *wiringBuilder) build(switches []*Switch) (*wiring, error) {
 		return nil, err
 	}
 	w := &wiring{ports: b.ports, links: make([]packedLink, 0, len(b.links))}
-	// End 2i is the lower end of link i, and 2i+1 the higher.
-	ends := make([]uint32, 2*len(b.links))
-	for i := range ends {
-		ends[i] = uint32(i)
-	}
-	spare := make([]uint32, len(ends))
-	countingSort(spare, ends, len(b.ports), func(end uint32) uint32 {
-		l := &b.links[end/2]
-		return [2]uint32{l.aPort, l.bPort}[end%2]
+	// End 2i is the lower end of link i, and 2i+1 the higher. Each carries its switch, so that sorting reads memory in order.
+	type end struct{ number, sw uint32 }
+	byPort, sorted := make([]end, 2*len(b.links)), make([]uint32, 2*len(b.links))
+	countingSort(len(byPort), len(b.ports), func(i int) uint32 {
+		l := &b.links[i/2]
+		return [2]uint32{l.aPort, l.bPort}[i%2]
+	}, func(i int, place uint32) {
+		l := &b.links[i/2]
+		byPort[place] = end{uint32(i), uint32([2]ident.Switch{l.a, l.b}[i%2])}
 	})
-	w.first = countingSort(ends, spare, len(switches), func(end uint32) uint32 {
-		l := &b.links[end/2]
-		return uint32([2]ident.Switch{l.a, l.b}[end%2])
-	})
-	ids := spare // A link's lower end comes first, and gives it its id.
-	for i, end := range ends {
-		if end%2 == 0 {
-			ids[end/2] = uint32(len(w.links))
-			w.links = append(w.links, b.links[end/2])
+	w.first = countingSort(len(byPort), len(switches), func(i int) uint32 { return byPort[i].sw }, func(i int, place uint32) { sorted[place] = byPort[i].number })
+	ids := make([]uint32, len(b.links)) // A link's lower end comes first, and gives it its id.
+	for i, number := range sorted {
+		if number%2 == 0 {
+			ids[number/2] = uint32(len(w.links))
+			w.links = append(w.links, b.links[number/2])
 		}
-		ends[i] = ids[end/2]
+		sorted[i] = ids[number/2]
 	}
-	w.adjacent = ends
+	w.adjacent = sorted
 	w.tagPorts()
 	return w, w.checkPorts(switches)
 }
@@ -217,18 +214,18 @@ func (b *wiringBuilder) sortPorts() error {
 	return nil
 }
 
-// countingSort copies src to dst in stable order of key, and returns where each key's run starts.
-func countingSort(dst, src []uint32, keys int, key func(uint32) uint32) []uint32 {
+// countingSort gives each of n items its place in stable order of key, and returns where each key's run starts.
+func countingSort(n, keys int, key func(i int) uint32, put func(i int, place uint32)) []uint32 {
 	starts := make([]uint32, keys+2)
-	for _, x := range src {
-		starts[key(x)+2]++
+	for i := range n {
+		starts[key(i)+2]++
 	}
 	for i := 2; i < len(starts); i++ {
 		starts[i] += starts[i-1]
 	}
-	for _, x := range src {
-		next := &starts[key(x)+1]
-		dst[*next] = x
+	for i := range n {
+		next := &starts[key(i)+1]
+		put(i, *next)
 		*next++
 	}
 	return starts[:keys+1]

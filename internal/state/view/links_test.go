@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -56,6 +57,23 @@ func checkpoint(t *testing.T, v *view.View) *view.View {
 		t.Fatal(err)
 	}
 	return loaded
+}
+
+func TestSavedLinksAreThoseThatWouldBeDerived(t *testing.T) {
+	n := ring(t)
+	below, _ := vt.Handshake(n.S[0], "e0", n.S[1], "w0", vt.Floor-1)
+	dear, _ := vt.Handshake(n.S[1], "e0", n.S[2], "w0", 1000)
+	n.Commit(n.S[0].Report(below), n.S[1].Report(dear))
+	saved := n.View.SaveLinks()
+	for size := range len(saved) + 1 {
+		restored := checkpoint(t, n.View)
+		if restored.RestoreLinks(saved[:size]); size == len(saved) && (restored.SaveLinks() == nil || restored.NumQuarantined() != 1) {
+			t.Fatal("the links were not restored")
+		}
+		for link := range costs.Diff(restored.Costs(), n.View.Costs()) {
+			t.Fatalf("with %d of %d bytes, link %d has another cost", size, len(saved), link)
+		}
+	}
 }
 
 func TestReplayedUpAfterDown(t *testing.T) {

@@ -123,7 +123,7 @@ func (s *Series) Save(snap *Snapshot) error {
 	where := slices.Concat(withChecksum([]byte{l.side, byte(len(l.roots))}), withChecksum(earlier))
 	s.saved = layers{l.side, append(l.roots, tree.Root()), tree, l.end + written}
 	err := vfs.RewriteFile(s.disk, s.path, func(w io.Writer) error {
-		if err := snap.writeManifest(w, formatSeries); err != nil {
+		if err := snap.writeManifest(w, formatSeries, snap.Head.View.SaveLinks()); err != nil {
 			return err
 		}
 		_, err := w.Write(where)

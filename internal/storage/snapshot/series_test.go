@@ -144,3 +144,12 @@ func TestOnlyAControllerThatCannotVoteWritesWithoutPauses(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartFindsTheLinksDerived(t *testing.T) {
+	disk, snap := memfs.New(), history(12, 1)[0]
+	must.Pass(t, NewSeries(disk, path).Save(snap))
+	_, got, err := resume(disk)
+	if want := snap.Head.View.SaveLinks(); err != nil || want == nil || !bytes.Equal(got.Head.View.SaveLinks(), want) {
+		t.Errorf("the links were not restored: %v", err)
+	}
+}

@@ -66,18 +66,18 @@ type Snapshot struct {
 
 // Write writes the snapshot to w.
 func (s *Snapshot) Write(w io.Writer) error {
-	if err := s.writeManifest(w, formatWhole); err != nil {
+	if err := s.writeManifest(w, formatWhole, nil); err != nil {
 		return err
 	}
 	_, err := s.Head.View.Tree().WriteTo(w)
 	return err
 }
 
-func (s *Snapshot) writeManifest(w io.Writer, format uint32) error {
+func (s *Snapshot) writeManifest(w io.Writer, format uint32, links []byte) error {
 	manifest, err := (&pb.SnapshotManifest{
 		Header: s.Head.Header.Bytes(), Certificate: s.Head.Certificate,
 		Trust: s.Lineage.Bytes(), Records: s.Records(), Segment: uint64(s.Segment), Member: uint32(s.Member),
-		Recovery: s.Recovery, Seal: s.Seal,
+		Recovery: s.Recovery, Seal: s.Seal, Links: links,
 	}).MarshalVT()
 	if err != nil {
 		return err
@@ -140,6 +140,7 @@ func read(r io.Reader, series *Series, early func(wal.Segment)) (Snapshot, error
 	if err != nil {
 		return Snapshot{}, err
 	}
+	v.RestoreLinks(m.Links)
 	s.Head = durable.Head{View: v, Header: h, Certificate: m.Certificate}
 	s.State, err = durable.Fold(s.State, m.Records)
 	return s, err

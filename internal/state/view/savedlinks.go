@@ -1,0 +1,61 @@
+package view
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+)
+
+// savedLinksFormat starts saved links. Each planned link's cost follows as a varint, and then the keys of
+// each quarantined link's two ports. It must change whenever the rule for a link's status does.
+const savedLinksFormat = 1
+
+// SaveLinks encodes what DeriveLinks works out, or returns nil if that has not been done.
+func (v *View) SaveLinks() []byte {
+	l := v.links.Load()
+	if l == nil {
+		return nil
+	}
+	saved := append(make([]byte, 0, 1+2*l.costs.Len()), savedLinksFormat)
+	for link := range uint32(l.costs.Len()) {
+		saved = binary.AppendUvarint(saved, uint64(l.costs.At(link)))
+	}
+	for low, high := range l.quarantine.Scan(merkle.Range{}) {
+		saved = protowire.AppendBytes(protowire.AppendBytes(saved, low), high)
+	}
+	return saved
+}
+
+// RestoreLinks gives a view from FromTree what SaveLinks returned at the same version, which spares it
+// reading both ends of every link. What it cannot decode it ignores, and the links are derived as usual.
+func (v *View) RestoreLinks(saved []byte) {
+	if len(saved) == 0 || saved[0] != savedLinksFormat {
+		return
+	}
+	saved = saved[1:]
+	table, list := costs.New(v.plan.NumLinks()).Edit(), merkle.Tree{}.Edit()
+	for link := range uint32(v.plan.NumLinks()) {
+		cost, n := binary.Uvarint(saved)
+		if n <= 0 {
+			return
+		}
+		table.Set(link, uint32(cost))
+		saved = saved[n:]
+	}
+	for len(saved) > 0 {
+		var ports [2][]byte
+		for i := range ports {
+			var n int
+			if ports[i], n = protowire.ConsumeBytes(saved); n < 0 {
+				return
+			}
+			saved = saved[n:]
+		}
+		list.Put(ports[0], ports[1])
+	}
+	v.noteUnvouched(table)
+	v.links.Store(&links{table.Table(), list.Commit()})
+}
