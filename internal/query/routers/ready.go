@@ -10,7 +10,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
-const prepareEvery = time.Second
+const (
+	prepareEvery = time.Second
+	// forgetAfter is how long the graph of an earlier wiring is kept for readers of old versions.
+	forgetAfter = 30 * time.Second
+)
 
 // KeepReady has the bounds for route searches follow the newest version, whether or not anyone asks, until
 // ctx ends. Readers turn to a server all at once, and searches without bounds are a hundred times slower.
@@ -33,7 +37,9 @@ func (c *Cache) KeepReady(ctx context.Context, ring *versions.Ring) {
 		if layout != prepared && booting(v) {
 			table = allLit(v)
 		}
-		c.Graph(v.Plan()).AtVersion(table, v.Version()).Prepare() // At would keep the costs of many old versions alive.
+		g := c.Graph(v.Plan())
+		c.forget(time.Now().Add(-forgetAfter))
+		g.AtVersion(table, v.Version()).Prepare() // At would keep the costs of many old versions alive.
 		prepared = layout
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAServerThatNobodyAsksGetsReadyOnceItHasCaughtUp(t *testing.T) {
-	cluster := must.Get(bootstrap.New(must.Get(gen.Generate("small", 1, gen.Overrides{})).Network, bootstrap.Options{Seed: 1}))
+	cluster := smallCluster(1)
 	synctest.Test(t, func(t *testing.T) {
 		var cache Cache
 		n := notary.New(cluster, time.Now())
@@ -33,7 +33,7 @@ func TestAServerThatNobodyAsksGetsReadyOnceItHasCaughtUp(t *testing.T) {
 }
 
 func TestANetworkThatHasYetToBootIsPreparedAtItsFloors(t *testing.T) {
-	cluster := must.Get(bootstrap.New(must.Get(gen.Generate("small", 1, gen.Overrides{})).Network, bootstrap.Options{Seed: 1}))
+	cluster := smallCluster(1)
 	v := notary.New(cluster, time.Now()).View()
 	if !booting(v) {
 		t.Fatal("no link is up, but the network is not taken to be booting")
@@ -44,4 +44,22 @@ func TestANetworkThatHasYetToBootIsPreparedAtItsFloors(t *testing.T) {
 			t.Fatalf("link %d is expected at cost %d, but its floor is %d", link, got, floor)
 		}
 	}
+}
+
+func TestTheGraphOfAnEarlierWiringIsDroppedOnceNobodyUsesIt(t *testing.T) {
+	cluster, earlier := smallCluster(1), smallCluster(2)
+	synctest.Test(t, func(t *testing.T) {
+		var cache Cache
+		n := notary.New(cluster, time.Now())
+		n.Ring.SetFreshUntil(time.Now().Add(time.Hour))
+		old, current := cache.Graph(earlier.Plan), cache.Graph(cluster.Plan)
+		go cache.KeepReady(t.Context(), n.Ring)
+		if time.Sleep(2 * forgetAfter); cache.Graph(cluster.Plan) != current || cache.Graph(earlier.Plan) == old {
+			t.Error("the wrong graphs were kept")
+		}
+	})
+}
+
+func smallCluster(seed uint64) *bootstrap.Cluster {
+	return must.Get(bootstrap.New(must.Get(gen.Generate("small", seed, gen.Overrides{})).Network, bootstrap.Options{Seed: 1}))
 }

@@ -31,6 +31,7 @@ type Cache struct {
 type graph struct {
 	layout ident.Hash
 	get    func() *route.Graph
+	used   time.Time
 }
 
 type router struct {
@@ -61,8 +62,9 @@ func (c *Cache) Graph(p *plan.Plan) *route.Graph {
 		g = c.graphs[i]
 		c.graphs = slices.Delete(c.graphs, i, i+1)
 	} else {
-		g = newGraph(layout, p)
+		g = newGraph(layout, p, slices.Clone(c.graphs[max(len(c.graphs), 1)-1:]))
 	}
+	g.used = time.Now()
 	if c.graphs = append(c.graphs, g); len(c.graphs) > keptGraphs {
 		c.graphs = slices.Delete(c.graphs, 0, 1)
 	}
@@ -70,13 +72,27 @@ func (c *Cache) Graph(p *plan.Plan) *route.Graph {
 	return g.get()
 }
 
-func newGraph(layout ident.Hash, p *plan.Plan) graph {
+// forget drops the graphs that have not been used since some time. One takes 200 MiB at 120,000 switches.
+func (c *Cache) forget(since time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	kept := len(c.graphs)
+	if c.graphs = slices.DeleteFunc(c.graphs, func(g graph) bool { return g.used.Before(since) }); len(c.graphs) < kept {
+		clear(c.routers[:])
+	}
+}
+
+// newGraph lays a plan out when that is first needed, and carries over the bounds of the graph before, if any.
+func newGraph(layout ident.Hash, p *plan.Plan, before []graph) graph {
 	return graph{layout: layout, get: sync.OnceValue(func() *route.Graph {
 		g, err := route.New(p.Topology())
 		if err != nil {
 			panic(fmt.Sprintf("routers: a checked plan has a broken topology: %v", err))
 		}
 		g.GiveWay = func() { time.Sleep(buildRest) }
+		for _, old := range before {
+			g.Inherit(old.get())
+		}
 		return g
 	})}
 }

@@ -55,7 +55,7 @@ type metric struct {
 	landmarks *landmarks
 	hubs      *hubs
 	upkeep    upkeep
-	// guided is closed once there are landmarks.
+	// guided is closed once a metric that began without landmarks has them.
 	guided chan struct{}
 }
 
@@ -133,6 +133,8 @@ const keptMetrics = 2
 type metrics struct {
 	mu   sync.Mutex
 	list []*metric
+	// inherited, unless nil, are for the first metric.
+	inherited *landmarks
 }
 
 // admission says that a metric holds at some version, for as long as its era lasts.
@@ -151,6 +153,10 @@ func (ms *metrics) choose(g *Graph, table costs.Table, version uint64) *admissio
 		}
 	}
 	m := newMetric(g, table)
+	if l := ms.inherited; l != nil {
+		l.repair(l.missed(m))
+		m.landmarks, ms.inherited = l, nil
+	}
 	m.newest, ms.list = version, append(ms.list[:min(len(ms.list), keptMetrics-1)], m)
 	return &admission{m, 0}
 }

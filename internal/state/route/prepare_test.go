@@ -52,3 +52,14 @@ func TestSearchesWithoutBoundsCostOnlyAShareOfBuildingThem(t *testing.T) {
 		t.Errorf("they did %d work, and a build takes %d", lost, price)
 	}
 }
+
+func TestANewWiringIsGuidedFromItsFirstSearch(t *testing.T) {
+	const side = 60
+	old, table := lattice(t, side)
+	old.At(table).Prepare()
+	g, _ := lattice(t, side)
+	g.Inherit(old)
+	if nodes := touched(g.At(table), side+1, side*side-side-2); nodes > 12*side {
+		t.Errorf("a route of %d hops took a look at %d switches", 2*side-6, nodes)
+	}
+}

@@ -136,3 +136,33 @@ func TestEveryShapeMatchesDijkstraThroughAStorm(t *testing.T) {
 		})
 	}
 }
+
+func TestInheritedBoundsGiveTheRightRoutesAfterEachChangeOfWiring(t *testing.T) {
+	for _, shape := range []string{"meridian", "mesh", "split", "firewalls"} {
+		s := stormOn(t, shape, gen.Overrides{Switches: new(480), Seconds: new(1), Rate: new(1000)}, 1)
+		topology, table, rng := s.Topology, s.tables[0], rand.New(rand.NewPCG(*seed, 0))
+		old := layOut(t, topology)
+		old.At(table).Prepare()
+		for range 8 {
+			// A twentieth of the links go, and as many come, some of them to a new switch.
+			next := route.Topology{Switches: append(slices.Clone(topology.Switches), topology.Switches[0]), Policies: topology.Policies}
+			n, edit := uint32(len(next.Switches)), costs.New(table.Len()).Edit()
+			for id, l := range topology.Links {
+				cost := table.At(uint32(id))
+				if rng.IntN(20) == 0 {
+					l, cost = route.Link{A: rng.Uint32N(n - 1), B: min(rng.Uint32N(n+n/10), n-1)}, rng.Uint32N(500)
+				}
+				edit.Set(uint32(id), cost)
+				next.Links = append(next.Links, l)
+			}
+			topology, table = next, edit.Table()
+			g := layOut(t, topology)
+			g.Inherit(old)
+			r, o := g.At(table), newOracle(topology, table)
+			for i := range 30 {
+				o.check(t, r, rng.Uint32N(n), []uint32{n - 1, rng.Uint32N(n)}[i%2])
+			}
+			old = g
+		}
+	}
+}
