@@ -34,7 +34,7 @@ func (r *Replica) followLoad() {
 	}
 	r.surge.Advance(r.awake, float64(r.limits.Rate/evidence.ReportWork))
 	if on := r.surge.On(); on != r.status.Surge {
-		r.status.Surge = on
+		r.status.Surge, r.home.Surge = on, on
 		r.setLimits()
 	}
 	r.lanes.SetLoad(evidence.Work(r.surge.Rate()) * evidence.ReportWork)

@@ -22,8 +22,8 @@ func (h *Home) next(sw ident.Switch) *item {
 		return nil
 	}
 	out, share := evidence.Work(0), laneShare
-	if h.tables-s.tables >= bootShare {
-		share = bootShare
+	if h.Surge {
+		share = surgeShare
 	}
 	for i, at := 0, h.view.Position(sw); i < len(s.items) && out < share; i++ {
 		switch it := &s.items[i]; {

@@ -20,11 +20,9 @@ const (
 	// switchRoom is the most that one switch may hold, and switchShare the most once the room is half full.
 	switchRoom, switchShare = room / 8, room / 128
 	// laneShare is the most of the lane's window that one switch may fill, as its key may be stolen.
-	// While other switches' tables hold bootShare, as when a network boots, it may fill as much: commits are then
-	// slow whatever it does, and the longest table would otherwise end long after all the rest.
-	laneShare, bootShare = lanes.Window / 16, lanes.Window / 4
-	// Reports of over tableLength are parts of a switch's whole state, and not a few changes.
-	tableLength = 8 * evidence.ReportWork
+	// In a surge no time is promised, and it may fill surgeShare: when a network boots, the longest table
+	// would otherwise end seconds after all the rest.
+	laneShare, surgeShare = lanes.Window / 16, lanes.Window / 4
 	// streamReports bounds one switch's reports. A switch may be several windows ahead of a lagging home.
 	streamReports = 4 * evidence.Window
 	// abandonAfter is how long a report is held whose predecessor does not come.
@@ -52,18 +50,10 @@ type item struct {
 	wait time.Duration
 }
 
-// table returns a report's length if it is long, and otherwise 0.
-func (it item) table() evidence.Work {
-	if it.length > tableLength {
-		return it.length
-	}
-	return 0
-}
-
 // stream is one switch's reports, in order of position, with one for each.
 type stream struct {
-	items          []item
-	length, tables evidence.Work
+	items  []item
+	length evidence.Work
 	// queued is set while the switch waits for its turn in a batch.
 	queued bool
 }
@@ -76,13 +66,16 @@ type Refusal struct {
 
 // Home holds a controller's pending entries.
 type Home struct {
+	// Surge says that the switches send far more than the promised rate, which one stolen key cannot.
+	Surge bool
+
 	view *view.View
 	// streams is indexed by switch, and others holds the entries that are not reports.
 	streams []stream
 	others  []item
-	// count and length are those of all that is held, and tables is the length of the long reports.
-	count          int
-	length, tables evidence.Work
+	// count and length are those of all that is held.
+	count  int
+	length evidence.Work
 
 	turns    queue[ident.Switch]
 	verifier verifier
@@ -119,7 +112,6 @@ func (h *Home) Submit(now time.Duration, e *evidence.Entry) error {
 		return ErrFull
 	}
 	s.items, s.length = slices.Insert(s.items, i, it), s.length+it.length
-	s.tables, h.tables = s.tables+it.table(), h.tables+it.table()
 	h.add(it)
 	for last := len(s.items) - 1; last > i && (last >= streamReports || s.length-s.items[last].length >= switchRoom); last-- {
 		h.refusals = append(h.refusals, Refusal{s.items[last].Entry, ErrFull})
@@ -144,7 +136,6 @@ func (s *stream) search(at evidence.Position) (int, bool) {
 func (h *Home) remove(s *stream, i, j int) {
 	for _, it := range s.items[i:j] {
 		s.length, h.length = s.length-it.length, h.length-it.length
-		s.tables, h.tables = s.tables-it.table(), h.tables-it.table()
 	}
 	const keptItems = 4 // A switch's usual few reports then need no memory of their own.
 	if s.items, h.count = slices.Delete(s.items, i, j), h.count-(j-i); len(s.items) == 0 && cap(s.items) > keptItems {

@@ -157,25 +157,14 @@ func TestOneSwitchFillsOnlyItsShareOfTheLane(t *testing.T) {
 	b.want(x[len(sent)])
 }
 
-func TestALongTableGetsALargerShareOnlyAmongOtherTables(t *testing.T) {
-	for flows, want := range map[int]evidence.Work{1: laneShare, 500: bootShare} {
-		b := newBench(t, 41)
-		for _, s := range b.net.S[1:] {
-			b.submit(reports(s, 1+30/flows, flows)...)
-		}
-		x := reports(b.net.S[0], 20, 500)
-		b.submit(x...)
-		var length evidence.Work
-		for batch := b.batch(); batch != nil; batch = b.batch() {
-			for _, e := range batch {
-				if slices.Contains(x, e) {
-					length += lanes.Length(e)
-				}
-			}
-		}
-		if length < want || length > want+lanes.Length(x[0]) {
-			t.Errorf("among reports of %d flows it has sent %d", flows, length)
-		}
+func TestInASurgeALongTableGetsALargerShare(t *testing.T) {
+	b := newBench(t, 2)
+	x := reports(b.net.S[0], 20, 500)
+	b.Surge = true
+	b.submit(x...)
+	sent := len(b.batch()) + len(b.batch()) + len(b.batch()) + len(b.batch())
+	if length := evidence.Work(sent) * lanes.Length(x[0]); length < surgeShare || length > surgeShare+lanes.Length(x[0]) {
+		t.Errorf("it has sent %d", length)
 	}
 }
 
