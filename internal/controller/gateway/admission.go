@@ -20,9 +20,9 @@ const (
 	// A booting switch makes the wait at the gate longer, a few commits later. So their rate falls smoothly with
 	// that wait: to a half at backlogDelay, and to a tenth at three times that.
 	backlogDelay = time.Second
-	// Spare connections are let in at one in spareShare of the rate, until there have been no backlog and no
-	// more pressing caller for calmAfter: they would take the cores, and then bring copies.
-	spareShare, calmAfter = 16, 250 * time.Millisecond
+	// Spare connections are let in at one in spareShare of the rate, until there has been no backlog for calmAfter,
+	// and no crowd of more pressing callers, which is over fewCallers a second. They would take the cores, and then bring copies.
+	spareShare, calmAfter, fewCallers = 16, 500 * time.Millisecond, 32
 )
 
 // caller is a connection that has sent its first bytes.
@@ -47,6 +47,8 @@ type admission struct {
 	pressedAt time.Time
 	// steady paces all handshakes but those that rush or trickle pays for, and peak every one.
 	steady, rush, peak, trickle *rate.Limiter
+	// few runs dry in a crowd of pressing callers.
+	few *rate.Limiter
 }
 
 func newAdmission(cores, switches, seats int, dismiss func(net.Conn)) *admission {
@@ -56,7 +58,7 @@ func newAdmission(cores, switches, seats int, dismiss func(net.Conn)) *admission
 	}
 	return &admission{
 		seats: seats, dismiss: dismiss, steady: limiter(perSecond), peak: limiter(rushFactor * perSecond), trickle: limiter(perSecond / spareShare),
-		rush: rate.NewLimiter(rate.Limit(perSecond)/4, max(switches/4, 1)),
+		rush: rate.NewLimiter(rate.Limit(perSecond)/4, max(switches/4, 1)), few: rate.NewLimiter(fewCallers, fewCallers),
 	}
 }
 
@@ -112,7 +114,7 @@ func (a *admission) next(now time.Time, l load) (c caller, more bool) {
 	if more = a.waiting() > 0; !more || a.peak.TokensAt(now) < 1 {
 		return c, more
 	}
-	if l.busy || l.delay >= backlogDelay || a.waiting()-len(a.queue[receipt.Spare]) > 1 {
+	if l.busy || l.delay >= backlogDelay {
 		a.pressedAt = now
 	}
 	// Nothing stops the trickle, since a spare connection's switch may have only a liar for a home.
@@ -128,7 +130,9 @@ func (a *admission) next(now time.Time, l load) (c caller, more bool) {
 }
 
 func (a *admission) take(now time.Time, e receipt.Errand) (c caller) {
-	a.peak.AllowN(now, 1)
+	if a.peak.AllowN(now, 1); e != receipt.Spare && !a.few.AllowN(now, 1) {
+		a.pressedAt = now
+	}
 	q := a.queue[e]
 	c, q[len(q)-1], a.queue[e] = q[len(q)-1], caller{}, q[:len(q)-1]
 	return c

@@ -85,3 +85,12 @@ func TestSpareCallersLoseTheirSeatsFirstAndNobodyWaitsForEver(t *testing.T) {
 		t.Errorf("in the end %d were dismissed", *dismissed)
 	}
 }
+
+func TestSpareConnectionsWaitOutACrowdOfBootingSwitchesButNotAFew(t *testing.T) {
+	for booting, want := range map[int]int{10: 1250, 600: 90} {
+		a, _ := crowdOf(6000, 0, booting, 0, 2000)
+		if in := admitFor(a, time.Second, load{}); in[receipt.Booting] != booting || !about(in[receipt.Spare], want) {
+			t.Errorf("with %d booting, let in %v", booting, in)
+		}
+	}
+}
