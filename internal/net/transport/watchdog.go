@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// lookEvery is how often a connection is looked at while an answer is awaited.
+	// lookEvery is how often a connection is looked at while its data is unacknowledged.
 	lookEvery = 250 * time.Millisecond
-	// glanceEvery takes its place for a stream that is no socket, where there is only silence to see.
-	// A process may have a hundred thousand of those.
+	// glanceEvery takes its place while there is only silence to see: all data is acknowledged, or the stream
+	// is no socket. In an overload that holds for nearly every connection.
 	glanceEvery = 2 * time.Second
 	// deadAfter retransmission timeouts in a row take about 0.7 s on a short path, and longer on a long one.
 	deadAfter = 2
@@ -38,15 +38,17 @@ type Watchdog struct {
 	net.Conn
 	waiting func() bool
 	try     TryWriter
-	every   time.Duration
+	socket  bool
 
 	mu    sync.Mutex
 	timer *time.Timer
-	// armed says that the timer is set, and brisk that the kernel probes after briskProbe.
-	armed, brisk bool
-	// asked says that nothing has been read since the last write, and looks for how many looks that has mattered.
+	// wait is what the timer was set to, or 0 if it is not set.
+	wait time.Duration
+	// brisk says that the kernel probes after briskProbe.
+	brisk bool
+	// asked says that nothing has been read since the last write, and mute for about how long that has mattered.
 	asked bool
-	looks int
+	mute  time.Duration
 	err   error
 }
 
@@ -54,8 +56,7 @@ type Watchdog struct {
 // other end. If it is nil, the connection is always probed briskly, and its user times the answers.
 func Watch(conn net.Conn, waiting func() bool) *Watchdog {
 	w := &Watchdog{Conn: conn, waiting: waiting, try: TryWriterOf(conn), brisk: waiting == nil}
-	w.every = glanceEvery
-	WithSocket(conn, func(int) { w.every = lookEvery })
+	WithSocket(conn, func(int) { w.socket = true })
 	w.probe()
 	return w
 }
@@ -80,7 +81,7 @@ func (w *Watchdog) Read(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if n > 0 {
-		w.asked, w.looks = false, 0
+		w.asked, w.mute = false, 0
 	}
 	if err != nil && w.err != nil {
 		err = w.err
@@ -117,22 +118,29 @@ func (w *Watchdog) Close() error {
 func (w *Watchdog) Answered() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.armed && !w.asked && !w.brisk && w.timer.Stop() {
-		w.armed = false
+	if w.wait > 0 && !w.asked && !w.brisk && w.timer.Stop() {
+		w.wait = 0
 	}
 }
 
 func (w *Watchdog) sending() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.asked = true; w.armed || w.err != nil {
-		return
-	}
 	// Most questions are answered long before the first look, and no path is found dead sooner.
-	if w.armed = true; w.timer == nil {
-		w.timer = time.AfterFunc(w.every+lookEvery, w.look)
+	first := glanceEvery
+	if w.socket {
+		first = 2 * lookEvery
+	}
+	if w.asked = true; w.err == nil && (w.wait == 0 || w.wait > first) {
+		w.lookIn(first)
+	}
+}
+
+func (w *Watchdog) lookIn(d time.Duration) {
+	if w.wait = d; w.timer == nil {
+		w.timer = time.AfterFunc(d, w.look)
 	} else {
-		w.timer.Reset(w.every + lookEvery)
+		w.timer.Reset(d)
 	}
 }
 
@@ -149,23 +157,27 @@ func (w *Watchdog) isDead(waiting bool) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	state := stateOf(w.Conn)
-	if w.looks++; !waiting || !w.asked {
-		w.looks = 0
+	if w.mute += w.wait; !waiting || !w.asked {
+		w.mute = 0
 	}
 	switch {
 	case w.err != nil:
 		return false
 	case state.timeouts >= deadAfter:
 		w.err = ErrUnreachable
-	case time.Duration(w.looks)*w.every >= muteAfter:
+	case w.mute >= muteAfter:
 		w.err = ErrMute
 	}
 	if w.waiting != nil && w.brisk != waiting {
 		w.brisk = waiting
 		w.probe()
 	}
-	if w.armed = w.err == nil && (waiting || state.unacknowledged); w.armed {
-		w.timer.Reset(w.every)
+	switch w.wait = 0; {
+	case w.err != nil:
+	case state.unacknowledged:
+		w.lookIn(lookEvery)
+	case waiting:
+		w.lookIn(glanceEvery)
 	}
 	return w.err != nil
 }
