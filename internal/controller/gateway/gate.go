@@ -13,7 +13,7 @@ import (
 const (
 	// classRoom is the most uncommitted work that the gate lets in of small reports, which is half of the room that a
 	// controller keeps for its own switches. slowRoom is that of large ones. They fit in the controller's lane
-	// with room to spare, so that they queue here, where a long table keeps its turn and small reports pass.
+	// with room to spare, so that they queue here, where small reports pass.
 	classRoom, slowRoom = 4 * evidence.MaxBlockWork, 3 * evidence.MaxBlockWork / 2
 	// expressWork is the most work of a small report: a few changes, not a table.
 	expressWork evidence.Work = 128
@@ -51,10 +51,7 @@ type gate struct {
 	// queues lists the switches that hold small reports. An entry may be left over from an earlier wait.
 	queues [ranks][]place
 	held   int
-	// large and tables hold the large reports that wait, and take turns. A table's reports follow each other, so
-	// one that went to the back of the crowd with each would still have nearly all to send when the crowd has gone.
-	large, tables []*applicant
-	tablesTurn    bool
+	large  []*applicant
 	// accounts is by switch, and charged lists those that may have tickets.
 	accounts []account
 	charged  []ident.Switch
@@ -67,6 +64,8 @@ type account struct {
 	tickets []ticket
 	// held has its small reports that wait, in order of arrival. They go in together.
 	held []heldReport
+	// tableUntil is when the turn of its table ends, unless more of it comes, in nanoseconds since 1970.
+	tableUntil int64
 	// waits counts the times that held has begun to fill.
 	waits uint32
 	// rank is that of the most pressing of them.
@@ -215,33 +214,21 @@ func (g *gate) overtaken(now time.Time, r heldReport) {
 	g.promote(now, g.account(r.entry.Report.Switch), r)
 }
 
-// apply lets a large report in, or else returns its place in the queue.
+// apply lets a large report in, or else returns its place in the queue. A table keeps its turn until it ends: if
+// it went to the back of the crowd with each report, it would have nearly all still to send when the crowd has gone.
 func (g *gate) apply(sw ident.Switch, t ticket) *applicant {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	switch {
-	case g.account(sw).has(t.at):
-	case len(g.large)+len(g.tables) == 0 && g.slow < slowRoom:
+	switch a := g.account(sw); {
+	case a.has(t.at):
+	case len(g.large) == 0 && g.slow < slowRoom, t.work >= tableWork && t.since.UnixNano() < a.tableUntil:
 		g.issue(sw, t)
 	default:
-		a, queue := &applicant{sw, t, make(chan struct{})}, &g.large
-		if t.work >= tableWork {
-			queue = &g.tables
-		}
-		*queue = append(*queue, a)
+		a := &applicant{sw, t, make(chan struct{})}
+		g.large = append(g.large, a)
 		return a
 	}
 	return nil
-}
-
-// nextLarge removes the large report whose turn it is. One must wait.
-func (g *gate) nextLarge() (a *applicant) {
-	queue := &g.large
-	if g.tablesTurn = len(g.large) == 0 || len(g.tables) > 0 && !g.tablesTurn; g.tablesTurn {
-		queue = &g.tables
-	}
-	a, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
-	return a
 }
 
 func (g *gate) classOf(t ticket) *evidence.Work {
@@ -253,6 +240,9 @@ func (g *gate) classOf(t ticket) *evidence.Work {
 
 func (g *gate) issue(sw ident.Switch, t ticket) {
 	a, total := g.account(sw), t.work
+	if t.work >= tableWork {
+		a.tableUntil = t.since.Add(ticketLife).UnixNano()
+	}
 	for _, earlier := range a.tickets {
 		total += earlier.work
 	}
@@ -303,12 +293,13 @@ func (g *gate) committed(now time.Time, position func(ident.Switch) evidence.Pos
 			in = g.letIn(in, now, &g.accounts[sw], rank, position(sw))
 		}
 	}
-	for len(g.large)+len(g.tables) > 0 && g.slow < slowRoom {
-		a := g.nextLarge()
+	for len(g.large) > 0 && g.slow < slowRoom {
+		a := g.large[0]
 		if a.at.Compare(position(a.sw)) > 0 {
 			g.issue(a.sw, ticket{at: a.at, work: a.work, since: now})
 		}
 		close(a.turn)
+		g.large[0], g.large = nil, g.large[1:]
 	}
 	return in
 }
@@ -348,10 +339,8 @@ func (g *gate) load(now time.Time) (l load) {
 	if g.waitsIn(other) {
 		l.delay = now.Sub(g.queues[other][0].since)
 	}
-	for _, queue := range [...][]*applicant{g.large, g.tables} {
-		if len(queue) > 0 {
-			l.delay = max(l.delay, now.Sub(queue[0].since))
-		}
+	if len(g.large) > 0 {
+		l.delay = max(l.delay, now.Sub(g.large[0].since))
 	}
 	l.spare = max(g.room.size()-g.inExpress(), 0)
 	l.busy = g.inExpress()+g.slow >= classRoom/4 || now.Sub(g.freshAt) > 2*sweepEvery
@@ -380,8 +369,11 @@ func (g *gate) sweep(now time.Time, fresh bool, promise time.Duration) (refused 
 			g.release(a)
 		}
 	}
-	for len(g.large)+len(g.tables) > 0 && now.Sub(g.freshAt) >= staleGrace {
-		close(g.nextLarge().turn)
+	if now.Sub(g.freshAt) >= staleGrace {
+		for _, a := range g.large {
+			close(a.turn)
+		}
+		g.large = nil
 	}
 	return refused
 }

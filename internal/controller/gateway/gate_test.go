@@ -261,17 +261,16 @@ func TestALinkDownInALargeReportTakesItsSwitchsEarlierReportsAlong(t *testing.T)
 	}
 }
 
-func TestALongTableDoesNotGoToTheBackOfTheCrowdWithEachReport(t *testing.T) {
-	g := new(gate)
-	for sw := range ident.Switch(1000) {
-		g.apply(10+sw, ticket{at: first, work: tableWork / 2, since: start})
-	}
-	for sw := range ident.Switch(3) {
-		g.apply(sw, ticket{at: first, work: tableWork, since: start})
-	}
-	for turn := range ident.Switch(8) {
-		if a := g.nextLarge(); (a.sw < 10) != (turn%2 == 0 && turn < 6) {
-			t.Errorf("turn %d goes to switch %d", turn, a.sw)
+func TestALongTableKeepsItsTurnUntilItEnds(t *testing.T) {
+	g, _ := fullGate(t)
+	for seq, next := range []struct {
+		work  evidence.Work
+		after time.Duration
+		in    bool
+	}{{tableWork, ticketLife / 2, true}, {tableWork, ticketLife, true}, {tableWork / 2, ticketLife, false}, {tableWork, 3 * ticketLife, false}} {
+		at := evidence.Position{Boot: 1, Seq: uint64(1 + seq)}
+		if in := g.apply(0, ticket{at: at, work: next.work, since: start.Add(next.after)}) == nil; in != next.in {
+			t.Errorf("%+v: in is %v", next, in)
 		}
 	}
 }

@@ -155,9 +155,13 @@ func (m *Machine) forgetFlowChanges() {
 	t.queue, t.queued, t.deletes, t.clear = nil, map[string]*flowChange{}, 0, false
 }
 
+func (m *Machine) roomForFlows() bool {
+	return len(m.stream.window) < flowWindow && m.flows.unconfirmed < maxUnconfirmedFlows
+}
+
 func (m *Machine) draftFlows(d *draft) {
 	t, window := &m.flows, m.stream.window
-	if t.idle() || len(window) >= flowWindow || t.unconfirmed >= maxUnconfirmedFlows {
+	if t.idle() || !m.roomForFlows() {
 		return
 	}
 	if t.clear {

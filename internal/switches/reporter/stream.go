@@ -129,14 +129,22 @@ func (m *Machine) late() bool {
 func (m *Machine) signReports() {
 	s := &m.stream
 	late := m.late()
-	onlyDowns := late || m.held()
+	wait := late || m.held()
 	for s.booted && len(s.window) < m.homes.room(m.now) {
-		if onlyDowns && !slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown) || late && slices.ContainsFunc(s.window, (*report).saysDown) {
-			return
-		}
 		var d draft
-		if m.draftPorts(&d); !onlyDowns || len(m.flows.queue) <= maxRiders {
+		switch {
+		case !wait:
+			m.draftPorts(&d)
 			m.draftFlows(&d)
+		case slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown) && !(late && slices.ContainsFunc(s.window, (*report).saysDown)):
+			if m.draftPorts(&d); len(m.flows.queue) <= maxRiders {
+				m.draftFlows(&d)
+			}
+		case len(m.flows.queue) >= evidence.MaxObservations && m.roomForFlows(): // The report is full, and waiting would save none.
+			m.draftPorts(&d)
+			m.draftFlows(&d)
+		default:
+			return
 		}
 		if len(d.observations) == 0 && (len(s.window) > 0 || !m.due(s.heartbeatAt)) {
 			return

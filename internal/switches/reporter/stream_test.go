@@ -190,6 +190,22 @@ func TestChangesMergeWhileAReceiptIsLate(t *testing.T) {
 	}
 }
 
+func TestALateSwitchStillSignsFullReportsOfFlows(t *testing.T) {
+	w := started(t, 1, 1)
+	n := w.nodes[0]
+	w.halted, n.signed = true, nil
+	n.setFlow(0, "west")
+	w.run(hedge)
+	for i := range 2*evidence.MaxObservations + 10 {
+		n.setFlow(1+i, "west")
+	}
+	if len(n.signed) != 3 || len(n.signed[2].Report.Observations()) != evidence.MaxObservations {
+		t.Errorf("%d reports, not the first and two full ones", len(n.signed))
+	}
+	w.halted = false
+	w.settle()
+}
+
 func TestALateSwitchStillSignsALinkDownAtOnceButNotWithoutEnd(t *testing.T) {
 	w := started(t, 2, 1)
 	n, f := w.nodes[0], w.fibres[0]
