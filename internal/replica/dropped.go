@@ -48,9 +48,15 @@ func (r *Replica) noteCarried(report *evidence.Report) {
 	}
 }
 
+// strained reports whether an honest home might now be that late with a report: in a burst or a surge, or while even a
+// quorum is slow to answer. Copies would then only make it worse.
+func (r *Replica) strained() bool {
+	return r.behind() || r.monitor.least > r.limits.Deadline*3/2 || evidence.Work(r.surge.Rate())*evidence.ReportWork > r.limits.Rate*5/4
+}
+
 func (r *Replica) hedged(h Hedged) {
 	sw := h.Report.Switch
-	if h.WaitedFor == r.self.ID || r.roster().Member(h.WaitedFor) == nil || r.status.Surge || r.behind() ||
+	if h.WaitedFor == r.self.ID || r.roster().Member(h.WaitedFor) == nil || r.strained() ||
 		int(sw) < len(r.peers.carried) && h.Report.Compare(r.peers.carried[sw]) <= 0 {
 		return
 	}

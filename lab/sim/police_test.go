@@ -178,3 +178,17 @@ func TestARushingLeaderIsDeposedByStarvedVoters(t *testing.T) {
 	s.gang.Lie(s.Nodes[0], lieOf(workload.Rush))
 	s.awaitTerm(2, promise)
 }
+
+func TestNoHomeIsCalledSilentForBeingLateInABurst(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Switches: 300}).boot()
+	s.Load(9000)
+	s.run(1500 * time.Millisecond)
+	witness := s.Nodes[1]
+	for _, sw := range s.Switches {
+		witness.Deliver(replica.Hedged{Report: &evidence.Report{Switch: sw.ID, Position: evidence.Position{Boot: 2}}, WaitedFor: 4})
+	}
+	if s.run(time.Millisecond); len(witness.Status.Silent) > 0 {
+		t.Errorf("it calls %v silent", witness.Status.Silent)
+	}
+}
