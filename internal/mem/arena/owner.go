@@ -18,7 +18,7 @@ func Own[Owner, Cells any](owner *Owner, free func(Cells), cells Cells) {
 // in use, which keeps the cost for each cell the same at any size, but no less than minSlack lines.
 const (
 	slackShare = 6
-	minSlack   = 64 << 20 / Line
+	minSlack   = 128 << 20 / Line
 )
 
 type pacer struct {
