@@ -16,8 +16,7 @@ const (
 
 // Cache keeps free cells at hand for one goroutine at a time. It must be drained before it is dropped.
 type Cache struct {
-	free     [exactLines + 1][]Ref
-	fetching prefetch.List
+	free [exactLines + 1][]Ref
 }
 
 // Alloc returns a cell of 1 to MaxLines lines. What it holds is undefined.
@@ -37,9 +36,8 @@ func (c *Cache) Alloc(lines int) Ref {
 	last := len(free) - 1
 	if last%ahead == 0 {
 		for _, r := range free[last-2*ahead:][:ahead] {
-			c.fetching.AddSpan(r.Pointer(), lines*Line)
+			prefetch.Span(r.Pointer(), lines*Line)
 		}
-		c.fetching.Fetch()
 	}
 	c.free[lines] = free[:last]
 	return free[last]

@@ -64,6 +64,12 @@ func (t *Table) entry(link uint32) uint32 {
 	return entry
 }
 
+// Prefetch asks for a link's cost ahead of reading it.
+func (t *Table) Prefetch(link uint32) { t.entries.Prefetch(link) }
+
+// PrefetchChange asks for the rest of it, some time after Prefetch.
+func (t *Table) PrefetchChange(link uint32) { t.entries.PrefetchChange(link) }
+
 // Avoiding returns a table in which some more links are unusable. Its cost follows their number.
 func (t Table) Avoiding(links []uint32) Table {
 	avoided := make(map[uint32]bool, len(t.avoided)+len(links))

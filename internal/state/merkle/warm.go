@@ -127,7 +127,7 @@ func warmDiff(before, after ref, r Range) {
 
 func (n *node) prefetchChildren() { prefetch.Pair(n.child[0].pointer(), n.child[1].pointer()) }
 
-// listBelow lists the rest of a node whose first line is at hand, and its children's first lines.
+// listBelow asks for the rest of a node whose first line is at hand, and lists its children's first lines.
 func (n *node) listBelow(l *prefetch.List) {
 	rest := int(min(n.size(), pageBytes))
 	if n.isBranch() {
@@ -136,6 +136,6 @@ func (n *node) listBelow(l *prefetch.List) {
 		rest = len(n.pivot())
 	}
 	if rest > len(n.data) {
-		l.AddSpan(unsafe.Add(unsafe.Pointer(n), arena.Line), rest-len(n.data))
+		prefetch.Span(unsafe.Add(unsafe.Pointer(n), arena.Line), rest-len(n.data))
 	}
 }

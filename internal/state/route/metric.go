@@ -3,6 +3,7 @@ package route
 import (
 	"sync"
 
+	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 )
 
@@ -89,7 +90,10 @@ func (m *metric) admit(table costs.Table, version uint64) (era uint64, ok bool) 
 		m.beginEra()
 	}
 	var shortcuts []shortcut
-	for _, link := range changed {
+	for k, link := range changed {
+		if k%warmedLinks == 0 {
+			m.warm(changed[k:min(k+warmedLinks, len(changed))], table)
+		}
 		s := shortcut{ends: g.ends(link), arcs: g.arcsAlong[link]}
 		weight, _ := g.lightest(s.arcs[0], table)
 		was, is := m.arcs[s.arcs[0]], arc{s.ends[1], boundOf(weight)}
@@ -106,6 +110,29 @@ func (m *metric) admit(table costs.Table, version uint64) (era uint64, ok bool) 
 	m.last = table
 	m.shorten(shortcuts)
 	return m.era, true
+}
+
+// warmedLinks is how many changed links have their memory fetched together.
+const warmedLinks = 128
+
+// warm fetches what admitting some links will read, a level at a time, so that the cache misses overlap.
+func (m *metric) warm(links []uint32, table costs.Table) {
+	g := m.graph
+	for _, link := range links {
+		prefetch.Value(&g.arcsAlong[link])
+		table.Prefetch(link)
+	}
+	for _, link := range links {
+		for _, i := range g.arcsAlong[link] {
+			prefetch.Value(&g.neighbour[i])
+			prefetch.Value(&m.arcs[i])
+		}
+		table.PrefetchChange(link)
+		prefetch.Value(&g.firstLink[g.arcsAlong[link][0]])
+	}
+	for _, link := range links {
+		prefetch.Value(&g.bundled[g.firstLink[g.arcsAlong[link][0]]])
+	}
 }
 
 // shorten keeps the bounds true once some arcs have become lighter.
