@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -105,6 +106,7 @@ func (x *execution) apply(parent *execution, version uint64, at int64) {
 		return
 	}
 	editor := parent.view.Edit()
+	editor.Expect(slices.Values(x.entries))
 	for _, e := range x.entries {
 		if x.err = editor.Apply(e, at); x.err != nil {
 			return
