@@ -142,10 +142,10 @@ type part struct {
 	child   [2]ref
 }
 
-// divide lists the whole in room, and then the sides of each part that has over limit groups, as far as the
+// divide lists the whole in place of parts, and then the sides of each part that has over limit groups, as far as the
 // tree allows. It goes a level at a time, so that the cache misses overlap.
-func (w *workshop) divide(room []part, all prefixes, whole part, limit int) []part {
-	parts := append(room[:0], part{lo: whole.lo, hi: whole.hi, root: whole.root})
+func (w *workshop) divide(parts []part, all prefixes, whole part, limit int) []part {
+	parts = append(parts[:0], part{lo: whole.lo, hi: whole.hi, root: whole.root})
 	for i, level := 0, 1; i < len(parts); i++ {
 		if i == level {
 			w.fetching.Fetch()

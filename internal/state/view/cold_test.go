@@ -145,7 +145,7 @@ func BenchmarkCold(b *testing.B) {
 		b.ReportMetric(float64(live[0].Value.Uint64()-uint64(len(ballast)))/(1<<20), "live-MiB")
 		b.ReportMetric(float64(live[1].Value.Uint64()), "live-objects")
 	})
-	for _, size := range []int{25, 250, 2000} {
+	for _, size := range []int{25, 250, 600, 2000} {
 		b.Run(fmt.Sprint("Apply", size), func(b *testing.B) {
 			var c cold
 			for b.Loop() {
