@@ -4,16 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/time/rate"
-
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-// Switches are told of a silent peer alarmBatch at a time, which is the most that a receipt waits
-// behind, at a rate that takes about half a core.
-const alarmRate, alarmBatch = 50_000, 64
 
 // maxStalled bounds the lists of stalled reports that wait to be passed on.
 const maxStalled = 256
@@ -36,7 +30,6 @@ func (g *Gateway) Silent(peers []ident.Member) {
 
 // raiseAlarms tells the switches of each new silence, and then of their stalled reports, until ctx ends.
 func (g *Gateway) raiseAlarms(ctx context.Context) {
-	pace := rate.NewLimiter(alarmRate, 2*alarmBatch)
 	for {
 		stalled := g.stalled
 		if len(g.alarm) > 0 {
@@ -44,7 +37,7 @@ func (g *Gateway) raiseAlarms(ctx context.Context) {
 		}
 		select {
 		case <-g.alarm:
-			g.tellSilence(ctx, pace)
+			g.tellSilence()
 		case reports := <-stalled:
 			g.tellStalled(reports)
 		case <-ctx.Done():
@@ -53,18 +46,12 @@ func (g *Gateway) raiseAlarms(ctx context.Context) {
 	}
 }
 
-func (g *Gateway) tellSilence(ctx context.Context, pace *rate.Limiter) {
+func (g *Gateway) tellSilence() {
 	if len(*g.silent.Load()) == 0 {
 		return
 	}
-	told := 0
 	for _, s := range g.all() {
-		if !s.alarm() {
-			continue
-		}
-		if told++; told%alarmBatch == 0 && pace.WaitN(ctx, alarmBatch) != nil {
-			return
-		}
+		s.alarm()
 	}
 }
 
@@ -111,16 +98,13 @@ func (s *session) mind(peer uint32) {
 	s.alarm()
 }
 
-// alarm wakes the writer if the switch has yet to hear of a silence that concerns it, and reports whether so.
-func (s *session) alarm() bool {
+// alarm wakes the writer if the switch has yet to hear of a silence that concerns it.
+func (s *session) alarm() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	silent := s.silence()
-	if len(silent) == 0 || slices.Equal(silent, s.toldSilent) {
-		return false
+	if len(s.silence()) > 0 && !slices.Contains(s.toldSilent, s.minds) {
+		s.wakeWriter()
 	}
-	s.wakeWriter()
-	return true
 }
 
 // silence returns the silent peers, if the one that the session minds is among them.
