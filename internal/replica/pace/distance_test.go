@@ -11,7 +11,7 @@ import (
 func TestLiarsCannotMakeALeaderNearAQuorumGiveWay(t *testing.T) {
 	const n, f, quorum, margin = 7, 2, 5, 5 * time.Millisecond
 	site := [n]int{0, 0, 0, 1, 1, 2, 2}
-	trip := [3][3]time.Duration{{1, 10, 20}, {10, 1, 25}, {20, 25, 1}}
+	trip := [3][3]int{{1, 10, 20}, {10, 1, 25}, {20, 25, 1}}
 	for liars := range n * n {
 		a, b := liars/n, liars%n
 		for late := range 1 << n {
@@ -19,7 +19,7 @@ func TestLiarsCannotMakeALeaderNearAQuorumGiveWay(t *testing.T) {
 			for range 2 {
 				for i := range n {
 					for peer := range n {
-						took, claim := trip[site[i]][site[peer]]*time.Millisecond, all[peer].Claim(quorum)
+						took, claim := time.Duration(trip[site[i]][site[peer]])*time.Millisecond, all[peer].Claim(quorum)
 						if peer == a || peer == b {
 							took, claim = took+time.Duration(late>>i&1)*time.Second, 1
 						}
