@@ -43,6 +43,8 @@ const (
 
 type item struct {
 	*evidence.Entry
+	// at repeats a report's position, so that a search need not fetch the entries.
+	at     evidence.Position
 	since  time.Duration
 	length evidence.Work
 	stage  stage
@@ -102,8 +104,9 @@ func (h *Home) Submit(now time.Duration, e *evidence.Entry) error {
 	if e.Report == nil {
 		return h.submitOther(it)
 	}
+	it.at = e.Report.Position
 	s := &h.streams[e.Report.Switch]
-	i, taken := s.search(e.Report.Position)
+	i, taken := s.search(it.at)
 	switch {
 	case taken:
 		return nil
@@ -126,10 +129,10 @@ func (h *Home) add(it item) {
 }
 
 func (s *stream) search(at evidence.Position) (int, bool) {
-	if n := len(s.items); n == 0 || s.items[n-1].Report.Compare(at) < 0 {
+	if n := len(s.items); n == 0 || s.items[n-1].at.Compare(at) < 0 {
 		return n, false
 	}
-	return slices.BinarySearchFunc(s.items, at, func(it item, at evidence.Position) int { return it.Report.Compare(at) })
+	return slices.BinarySearchFunc(s.items, at, func(it item, at evidence.Position) int { return it.at.Compare(at) })
 }
 
 // remove drops a stream's items from i up to j.

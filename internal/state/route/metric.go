@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/mem/prefetch"
@@ -51,6 +52,8 @@ type metric struct {
 	arcs          []arc
 	varied        []uint32
 	era, admitted uint64
+	// changed is scratch for admit.
+	changed []uint32
 
 	// Either may be nil.
 	landmarks *landmarks
@@ -77,7 +80,8 @@ func (m *metric) admit(table costs.Table, version uint64) (era uint64, ok bool) 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	g := m.graph
-	var changed []uint32
+	changed := m.changed[:0]
+	defer func() { m.changed = changed }()
 	for link := range costs.Diff(m.last, table) {
 		if changed = append(changed, link); version < m.newest && len(changed) > 64+table.Len()/4 {
 			return 0, false
@@ -91,8 +95,8 @@ func (m *metric) admit(table costs.Table, version uint64) (era uint64, ok bool) 
 	}
 	var shortcuts []shortcut
 	for k, link := range changed {
-		if k%warmedLinks == 0 {
-			m.warm(changed[k:min(k+warmedLinks, len(changed))], table)
+		if k%warmedArcs == 0 {
+			m.warmLinks(changed[k:min(k+warmedArcs, len(changed))], table)
 		}
 		s := shortcut{ends: g.ends(link), arcs: g.arcsAlong[link]}
 		weight, _ := g.lightest(s.arcs[0], table)
@@ -112,26 +116,40 @@ func (m *metric) admit(table costs.Table, version uint64) (era uint64, ok bool) 
 	return m.era, true
 }
 
-// warmedLinks is how many changed links have their memory fetched together.
-const warmedLinks = 128
+// warmedArcs is how many arcs have their memory fetched together.
+const warmedArcs = 128
 
-// warm fetches what admitting some links will read, a level at a time, so that the cache misses overlap.
-func (m *metric) warm(links []uint32, table costs.Table) {
-	g := m.graph
+// warmLinks fetches what admitting some links will read, a level at a time, so that the cache misses overlap.
+func (m *metric) warmLinks(links []uint32, table costs.Table) {
+	g, arcs := m.graph, make([]uint32, 0, warmedArcs)
 	for _, link := range links {
 		prefetch.Value(&g.arcsAlong[link])
-		table.Prefetch(link)
 	}
 	for _, link := range links {
-		for _, i := range g.arcsAlong[link] {
-			prefetch.Value(&g.neighbour[i])
-			prefetch.Value(&m.arcs[i])
-		}
-		table.PrefetchChange(link)
-		prefetch.Value(&g.firstLink[g.arcsAlong[link][0]])
+		along := g.arcsAlong[link]
+		prefetch.Value(&g.neighbour[along[0]])
+		prefetch.Value(&g.neighbour[along[1]])
+		prefetch.Value(&m.arcs[along[1]])
+		arcs = append(arcs, along[0])
 	}
-	for _, link := range links {
-		prefetch.Value(&g.bundled[g.firstLink[g.arcsAlong[link][0]]])
+	m.warmArcs(arcs, table)
+}
+
+// warmArcs does the same for weighing some arcs.
+func (m *metric) warmArcs(arcs []uint32, table costs.Table) {
+	g := m.graph
+	for _, i := range arcs {
+		prefetch.Value(&g.firstLink[i])
+		prefetch.Value(&m.arcs[i])
+	}
+	for _, i := range arcs {
+		prefetch.Value(&g.bundled[g.firstLink[i]])
+	}
+	for _, i := range arcs {
+		table.Prefetch(g.lowestLink(i))
+	}
+	for _, i := range arcs {
+		table.PrefetchChange(g.lowestLink(i))
 	}
 }
 
@@ -146,11 +164,14 @@ func (m *metric) shorten(shortcuts []shortcut) {
 }
 
 func (m *metric) beginEra() {
-	for _, i := range m.varied {
-		weight, _ := m.graph.lightest(i, m.last)
-		m.arcs[i].least = boundOf(weight)
+	for arcs := range slices.Chunk(m.varied, warmedArcs) {
+		m.warmArcs(arcs, m.last)
+		for _, i := range arcs {
+			weight, _ := m.graph.lightest(i, m.last)
+			m.arcs[i].least = boundOf(weight)
+		}
 	}
-	m.era, m.varied = m.era+1, nil
+	m.era, m.varied = m.era+1, m.varied[:0]
 }
 
 // One metric serves the newest versions, and the other a reader who holds an old one.
