@@ -46,3 +46,7 @@ A follower at 5,000 updates a second on a 48-switch network used 1.24 cores in o
 calls were 19% of it, the scheduler's parking and waking about 14%, and all signature checks 19%. Decoding and queueing in
 the mesh were 3.5%. At 1,000 a second controllers still used 0.8 cores. So the cost seems to follow the number of messages,
 which follows the block rate, and not the reports. A longer block interval is the thing to try; it has not been measured.
+
+## Later
+
+Each connection now carries both directions, and a pair of controllers has two in place of four. See [healthy-latency.md](healthy-latency.md#fewer-packets).
