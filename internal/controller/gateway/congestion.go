@@ -7,7 +7,8 @@ import (
 )
 
 // leastRoom carries the promised rate even if every commit takes as long as is promised.
-const leastRoom = classRoom / 8
+// restingRoom is the most that stays open unused. It takes a whole burst, but only the first moment of an overload.
+const leastRoom, restingRoom = classRoom / 8, 3 * classRoom / 8
 
 // congestionWindow sizes the express class. A burst should go in whole, but in a lasting overload the queue
 // belongs at the gate, where link-downs can overtake, and not in the log's pipeline, where they cannot.
@@ -42,7 +43,7 @@ func (w *congestionWindow) adjust(now time.Time, used evidence.Work, promise tim
 	if now.Sub(w.since) < target {
 		return
 	}
-	size, rate := min(w.size()*9/8, classRoom), float64(w.done)/now.Sub(w.since).Seconds()
+	size, rate := min(w.size()*9/8, max(2*used, restingRoom), classRoom), float64(w.done)/now.Sub(w.since).Seconds()
 	switch {
 	case w.quickest <= target:
 	case w.surge:

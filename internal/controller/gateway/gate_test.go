@@ -219,6 +219,19 @@ func standingQueue(g *gate, work evidence.Work) evidence.Work {
 	return g.room.size()
 }
 
+func TestTheWindowOpensPastItsRestingSizeOnlyWhileItIsUsed(t *testing.T) {
+	w, now := new(congestionWindow), start
+	for _, step := range []struct{ used, want evidence.Work }{{0, restingRoom}, {restingRoom, 2 * restingRoom}, {classRoom, classRoom}, {1000, restingRoom}} {
+		for range 10 {
+			now = now.Add(promise)
+			w.adjust(now, step.used, promise)
+		}
+		if w.size() != step.want {
+			t.Errorf("with %d in use the size is %d, not %d", step.used, w.size(), step.want)
+		}
+	}
+}
+
 func TestLinkDownsPassAClosedWindowAndCopiesWaitForAHalfEmptyClass(t *testing.T) {
 	for rank, want := range [ranks]evidence.Work{linkDown: classRoom, other: classRoom * 3 / 4, copied: copyRoom} {
 		g := &gate{room: congestionWindow{closed: classRoom / 4}}
@@ -240,7 +253,7 @@ func TestCopiesDoNotHideAStandingQueue(t *testing.T) {
 }
 
 func TestAHomeThatAddsLittleToAStandingQueueHoldsBackOnlyInASurge(t *testing.T) {
-	if room := standingQueue(new(gate), expressWork/4); room != classRoom {
+	if room := standingQueue(new(gate), expressWork/4); room != restingRoom {
 		t.Errorf("with no surge the room is %d", room)
 	}
 	g := new(gate)
