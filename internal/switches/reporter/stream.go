@@ -136,7 +136,7 @@ func (m *Machine) signReports() {
 		case !wait:
 			m.draftPorts(&d)
 			m.draftFlows(&d)
-		case slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown) && !(late && slices.ContainsFunc(s.window, (*report).saysDown)):
+		case slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown) && (!late || !slices.ContainsFunc(s.window, (*report).saysDown)):
 			if m.draftPorts(&d); len(m.flows.queue) <= maxRiders {
 				m.draftFlows(&d)
 			}
