@@ -27,7 +27,7 @@ func (g *Graph) Inherit(old *Graph) {
 	extend := func(values []int32, each int) []int32 {
 		return slices.Concat(values, slices.Repeat([]int32{far}, each*int(g.size()-old.size())))
 	}
-	e := from.envelope.over(g)
+	e := from.over(g)
 	l := &landmarks{envelope: e, islands: findIslands(e), direct: extend(from.direct, width), weak: from.weak}
 	for _, c := range from.via {
 		l.via = append(l.via, crossing{c.role, extend(c.crossed, width), extend(c.nearest, 1)})
