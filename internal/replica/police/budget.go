@@ -41,8 +41,8 @@ const (
 type Budget struct {
 	// bucket holds the balance plus MostDebt, in nanoseconds.
 	bucket *rate.Limiter
-	// worth is how long it takes to earn a nanosecond of work.
-	worth time.Duration
+	// worth is how many seconds it takes to earn one of work.
+	worth int
 	// limit is the most that the peer may owe.
 	limit  time.Duration
 	cutOff bool
@@ -52,7 +52,7 @@ type Budget struct {
 func NewBudget(f int) *Budget {
 	return &Budget{
 		bucket: rate.NewLimiter(rate.Limit(time.Second), int(savings+MostDebt)),
-		worth:  max(share/time.Duration(max(f, 2)), 1), limit: MostDebt,
+		worth:  max(share/max(f, 2), 1), limit: MostDebt,
 	}
 }
 
@@ -83,12 +83,14 @@ func (b *Budget) Standing(now time.Duration) Standing {
 }
 
 // Affords reports whether the peer can pay for some work without going into debt.
-func (b *Budget) Affords(now, work time.Duration) bool { return work*b.worth <= b.balance(now) }
+func (b *Budget) Affords(now, work time.Duration) bool {
+	return work*time.Duration(b.worth) <= b.balance(now)
+}
 
 // Charge takes the price of some work.
 func (b *Budget) Charge(now, work time.Duration) {
 	if work > 0 {
-		b.take(now, work*b.worth)
+		b.take(now, work*time.Duration(b.worth))
 	}
 }
 
