@@ -19,7 +19,7 @@ type holdLine struct {
 	places []heldSession
 }
 
-// heldSession is a place in the line. It is void once the session has taken a later one.
+// heldSession is a place in the line. It is void once the session has taken a later one, or has ended.
 type heldSession struct {
 	*session
 	ticket uint32
@@ -39,7 +39,7 @@ func (l *holdLine) join(s *session) {
 func (l *holdLine) call(spare evidence.Work) {
 	for ; len(l.places) > 0; l.places[0], l.places = (heldSession{}), l.places[1:] {
 		p := l.places[0]
-		if p.ticket != p.holdTicket {
+		if p.ticket != p.holdTicket || p.ctx.Err() != nil {
 			continue
 		}
 		if spare -= turnWork; spare < 0 {

@@ -31,3 +31,13 @@ func TestHeldSwitchesAreCalledInTheOrderOfTheirLastReceiptsAsThereIsRoom(t *test
 		t.Error("with nobody waiting, the line does not depend on the room")
 	}
 }
+
+func TestASessionThatHasEndedLeavesTheLineEvenIfThereIsNeverRoom(t *testing.T) {
+	var line holdLine
+	ctx, cancel := context.WithCancel(t.Context())
+	line.join(&session{ctx: ctx})
+	cancel()
+	if line.call(0); len(line.places) != 0 {
+		t.Error("it keeps its place")
+	}
+}
