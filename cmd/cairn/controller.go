@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/process/memory"
 	"github.com/cairn-sdn/cairn/internal/process/program"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -25,6 +26,7 @@ func controllerCommand() *cobra.Command {
 		}
 		log, closeLog := openLog()
 		defer closeLog()
+		cores.KeepSpareThreads()
 		go memory.Tune(cmd.Context())
 		return controller.Run(cmd.Context(), conf, controller.Standard(), log.With("controller", conf.Name))
 	}

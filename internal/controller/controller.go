@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
@@ -184,7 +184,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, state durable.Stat
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
 	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.ring, Submit: c.submit, Hedged: c.hedged, Offence: c.tally.record, Connections: files.switches})
 
-	settings := replica.Config{Signer: c.signer, Workers: min(runtime.GOMAXPROCS(0), maxWorkers)}
+	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers)}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post, c.bring)

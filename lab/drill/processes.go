@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/process/memory"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -64,6 +65,7 @@ func controllerProcess() *cobra.Command {
 		if shared {
 			o.Adapt = trunk.Adapt
 		}
+		cores.KeepSpareThreads()
 		go memory.Tune(cmd.Context())
 		o.In, o.Out, o.Log = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 		return node.Run(cmd.Context(), o)

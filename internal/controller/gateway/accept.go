@@ -10,13 +10,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 )
 
 const (
@@ -42,7 +42,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	var running sync.WaitGroup
 	switches := g.config.Ring.Plan().NumSwitches()
 	d := &door{ctx: ctx, knock: make(chan struct{}, 1), lobby: lobby{seats: int(max(min(maxStrangers, maxOpen/2), 1))}}
-	d.admission = newAdmission(runtime.GOMAXPROCS(0), switches, int(max(min(int64(maxStrangers+switches/2), maxOpen/3), 1)), d.dismiss)
+	d.admission = newAdmission(cores.Count(), switches, int(max(min(int64(maxStrangers+switches/2), maxOpen/3), 1)), d.dismiss)
 	defer func() {
 		running.Wait()
 		d.admission.expire(time.Now().Add(time.Hour))

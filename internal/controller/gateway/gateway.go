@@ -9,7 +9,6 @@ package gateway
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -119,7 +119,7 @@ type client struct {
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{
-		config: config, crew: crew{size: min(max(runtime.GOMAXPROCS(0)/2, 1), maxWriters), wake: make(chan struct{})},
+		config: config, crew: crew{size: min(max(cores.Count()/2, 1), maxWriters), wake: make(chan struct{})},
 		switches: map[ident.Switch]*client{},
 		parked:   map[*session]struct{}{}, refused: map[*session]struct{}{},
 		untold: round{pace: rate.NewLimiter(newsRate, newsBurst)}, unwarned: round{pace: rate.NewLimiter(crowdNewsRate, crowdNewsBurst)},

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -82,7 +82,7 @@ func New(config Config) http.Handler {
 		config.Routers = new(routers.Cache)
 	}
 	go config.Routers.Graph(config.Ring.Plan())
-	slots := runtime.GOMAXPROCS(0) / 2
+	slots := cores.Count() / 2
 	if config.Pressed != nil {
 		slots /= 2
 	}

@@ -1,8 +1,9 @@
 package lookup
 
 import (
-	"runtime"
 	"sync"
+
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 )
 
 // minShare is about a millisecond's worth of links, which pays for waking another core.
@@ -10,7 +11,7 @@ const minShare = 128
 
 // forEach calls do with each number below n, on several cores if there are many.
 func forEach(n int, do func(int)) {
-	shares := max(1, min(runtime.GOMAXPROCS(0), n/minShare))
+	shares := max(1, min(cores.Count(), n/minShare))
 	work := func(share int) {
 		for i := n * share / shares; i < n*(share+1)/shares; i++ {
 			do(i)

@@ -3,7 +3,8 @@ package merkle
 import (
 	"bytes"
 	"fmt"
-	"runtime"
+
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 )
 
 // editsPerWorker is the fewest edits whose hashing repays waking another core.
@@ -113,7 +114,7 @@ func (b *Batch) Commit() Tree {
 	if b.drafting {
 		w := takeWorkshop()
 		defer w.leave()
-		b.tree.root = w.sealOn(b.tree.root, min(b.edits/editsPerWorker, 2*runtime.GOMAXPROCS(0)))
+		b.tree.root = w.sealOn(b.tree.root, min(b.edits/editsPerWorker, 2*cores.Count()))
 		b.tree.pin.settle(w, b.tree.root)
 		b.drafting, b.edits = false, 0
 	}

@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 )
 
 // streamFormat starts a stored tree. Pieces follow, each after its length as
@@ -114,7 +115,7 @@ func readPieces(r io.Reader, base ref) (map[Hash]ref, error) {
 		pieces = map[Hash]ref{}
 		group  errgroup.Group
 	)
-	buffers := make(chan []byte, runtime.GOMAXPROCS(0)+1)
+	buffers := make(chan []byte, cores.Count()+1)
 	for range cap(buffers) {
 		buffers <- nil
 	}

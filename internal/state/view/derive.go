@@ -1,11 +1,11 @@
 package view
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
@@ -33,7 +33,7 @@ func (v *View) linked() *links {
 func (v *View) deriveLinks() *links {
 	switches := v.plan.NumSwitches()
 	usable := make([]uint32, v.plan.NumLinks())
-	quarantined := make([][]fact.Link, min(runtime.GOMAXPROCS(0), 1+switches/switchesPerWorker))
+	quarantined := make([][]fact.Link, min(cores.Count(), 1+switches/switchesPerWorker))
 	var (
 		wg    sync.WaitGroup
 		taken atomic.Int64

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -77,7 +77,7 @@ func (ed *Editor) rewire(old *plan.Plan) {
 func (ed *Editor) cabled(links []plan.Link) []plan.Link {
 	const linksPerWorker = 512
 	ed.flush()
-	shares := slices.Collect(slices.Chunk(links, max(len(links)/runtime.GOMAXPROCS(0)+1, linksPerWorker)))
+	shares := slices.Collect(slices.Chunk(links, max(len(links)/cores.Count()+1, linksPerWorker)))
 	var wg sync.WaitGroup
 	for i := range shares {
 		wg.Go(func() {

@@ -2,10 +2,10 @@ package view
 
 import (
 	"iter"
-	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/sha16"
@@ -103,7 +103,7 @@ func (b *writeSet) workers() int {
 	if b.work < 2*workPerWorker {
 		return 1
 	}
-	return min(int(b.work/workPerWorker), runtime.GOMAXPROCS(0))
+	return min(int(b.work/workPerWorker), cores.Count())
 }
 
 // spareWriteSets saves making a write set for each block. A sync.Pool would keep one for each core, and

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/process/memory"
 	"github.com/cairn-sdn/cairn/lab/bench/peers/load"
 	"github.com/cairn-sdn/cairn/lab/bench/peers/proxy"
@@ -64,6 +65,7 @@ func runChild(role, text string) error {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	if role == "cairn" {
+		cores.KeepSpareThreads()
 		go memory.Tune(ctx)
 	} else {
 		debug.SetGCPercent(400) // The others are given speed at the cost of memory.
