@@ -81,23 +81,29 @@ type Limits struct {
 }
 
 // InSurge returns the limits for a load far past the promised rate. Each batch, ack and block has a fixed cost in packets,
-// signatures and syncs, so they are spaced out. Hosts that are that busy also stall for longer.
+// signatures and syncs, so they are spaced out. The deadline allows for those longer waits, and for nothing else.
 func (l Limits) InSurge() Limits {
-	const spacing, patience = 3, 2
-	l.Tick, l.Interval, l.Deadline = spacing*l.Tick, spacing*l.Interval, patience*l.Deadline
+	const spacing = 3
+	l.Tick, l.Interval = spacing*l.Tick, spacing*l.Interval
+	l.Deadline = l.deadline()
 	return l
+}
+
+func (l *Limits) deadline() time.Duration {
+	const stall = 16 * time.Millisecond
+	return 2*l.RoundTrip + 2*l.Tick + l.Interval + stall
 }
 
 // NewLimits returns the limits for n controllers that promise a latency at so many reports a second.
 func NewLimits(promise time.Duration, rate, n int) Limits {
-	const tickPerMember, intervalPerMember, stall = 300 * time.Microsecond, 700 * time.Microsecond, 16 * time.Millisecond
+	const tickPerMember, intervalPerMember = 300 * time.Microsecond, 700 * time.Microsecond
 	l := Limits{
 		Promise: promise, Rate: max(evidence.Work(rate)*evidence.ReportWork, evidence.Work(time.Duration(Window)*time.Second/promise)),
 		Tick: time.Duration(n) * tickPerMember, Interval: time.Duration(n) * intervalPerMember,
 		RoundTrip: promise / 20, Heartbeat: promise / 10,
 		acks: 2 * n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
 	}
-	l.Deadline = 2*l.RoundTrip + 2*l.Tick + l.Interval + stall
+	l.Deadline = l.deadline()
 	l.idle = 2 * l.Heartbeat
 	l.topRate = max(4*l.Rate, leastTopRate)
 	l.cutRate, l.savedCuts = freeLength*evidence.Work(time.Second*5/4/l.Interval), freeLength*evidence.Work(l.Deadline/l.Interval)
