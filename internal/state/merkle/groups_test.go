@@ -44,11 +44,11 @@ func (g randomGroups) Edit(i int, b *Batch) {
 	}
 }
 
-// someGroups returns fewer than limit groups, whose prefixes' second bytes are under spread.
+// someGroups returns fewer than limit groups, whose prefixes have two to eight bytes. The last is under spread.
 func someGroups(rng *rand.Rand, limit, spread int) randomGroups {
-	groups := randomGroups{seed: rng.Uint64()}
+	groups, middle := randomGroups{seed: rng.Uint64()}, make([]byte, max(rng.IntN(12)-5, 0))
 	for range rng.IntN(limit) {
-		groups.prefixes = append(groups.prefixes, []byte{[]byte{0, 1, 0x80}[rng.IntN(3)], byte(rng.IntN(spread))})
+		groups.prefixes = append(groups.prefixes, slices.Concat([]byte{[]byte{0, 1, 0x80}[rng.IntN(3)]}, middle, []byte{byte(rng.IntN(spread))}))
 	}
 	slices.SortFunc(groups.prefixes, bytes.Compare)
 	groups.prefixes = slices.CompactFunc(groups.prefixes, bytes.Equal)
