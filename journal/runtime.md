@@ -55,6 +55,33 @@ links were already flat arrays. Its switches are still a few objects each.
 
 Collecting more often also frees the arena's nodes sooner, which I had not counted on. So one setting stays: `GOGC=50`, for a quarter of the memory.
 
+## The last three, each by itself
+
+The predictor, the page moves and the fixed size had been taken out together, and timed only together. So each was later put back alone, as
+7e7dd35's parent had it, in a build of e108570 that was never committed. The predictor and the page moves ran with `GOGC=50`.
+
+The storms are of 20 s, on one quiet 32-core machine without AVX-512, with `GOMAXPROCS=4`. They were played in the table's order and then backwards, and
+each cell has both runs. Cores and memory are those of the controller that used most. The checker passed on all.
+
+| Put back | p50, ms | p99, ms | Cores | MiB |
+|---|---|---|---|---|
+| Nothing | 31.4, 30.9 | 93, 95 | 1.49, 1.45 | 481, 482 |
+| The predictor of collections | 30.7, 31.1 | 90, 96 | 1.39, 1.50 | 475, 474 |
+| The heap's move to huge pages | 30.7, 30.9 | 96, 93 | 1.36, 1.46 | 493, 491 |
+| A heap that fills 940 MiB | 30.8, 31.4 | 92, 100 | 1.45, 1.54 | 1,035, 1,046 |
+
+The last two should matter most where there is most garbage. So they also met 40,000 reports a second for 15 s, on separate 4-core machines, once each. The costs are the
+means of the seven controllers' profiles, in µs a report.
+
+| Put back | Collecting | All | p99, ms | MiB |
+|---|---|---|---|---|
+| Nothing | 2.0 | 38.3 | 685 | 726 |
+| Huge pages | 1.7 | 37.4 | 538 | 660 |
+| 940 MiB | 1.7 | 40.2 | 555 | 1,224 |
+
+One controller fell behind in the first of those runs and had to catch up, which the other two were spared. A p99 at this rate differs by a half between runs of one build, so only the costs say anything.
+None of the three gains a tenth, and all stay out. The large heap gains so little because the arena starts collections of its own.
+
 ## Garbage
 
 The aim of 500 bytes a report is missed. At 40,000 updates a second a controller allocated about 2,500 bytes an update, which came two to a report:

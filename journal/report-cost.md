@@ -1,0 +1,97 @@
+# What one report costs to apply
+
+## The problem
+
+Near the highest rate a controller spent 45 to 48 µs on a report, against a target of 25. Applying it, hashing and freeing old nodes was the largest stage, at 11.5.
+[arena.md](arena.md) had put that down to waiting for memory, and had concluded that only a tree of another shape could do much better. That would change every root.
+Nobody had counted what a report really needs, so I began there.
+
+## The floor
+
+These are counts for one report of `BenchmarkCold`'s storm, from counters that were never committed.
+
+| Reports in the block | Branches copied | Their untouched siblings | Pages copied | Lines written | SHA-256 blocks | Blocks that the lanes worked through |
+|---|---|---|---|---|---|---|
+| 25 | 13.8 | 11.6 | 2.2 | 26.2 | 40.1 | 48.8 |
+| 600, as in a surge | 8.9 | 6.8 | 2.1 | 21.0 | 30.0 | 33.3 |
+| 2,000 | 6.7 | 4.8 | 1.9 | 18.0 | 24.9 | 27.5 |
+
+In a block of 600 a report therefore reads 28 cache lines of the tree, writes 21, and touches 18 again when its old version is freed. I reckon 15 more for its entry, the plan and the arrays
+beside the tree. The virtual machines have no hardware counters, so these 82 are lines touched, which bounds the misses.
+
+A loop of random reads over 256 MiB of huge pages gave the price of a line. It depends only on how many are asked for together:
+
+| Lines asked for together | 2 | 16 | 32 | 64 | 128 |
+|---|---|---|---|---|---|
+| ns for each | 158 | 23 | 15 | 8.6 | 6.2 |
+
+So memory needs 0.5 µs, and the hashes 0.5 at the kernel's best, 17 ns a block. With about a microsecond for decoding, encoding and copying records, the floor is near 2 µs, and not 3 to 4.
+
+## The surprise
+
+The code already prefetched everything, a level at a time. Yet each prefetch took 30 ns where that loop's took 4, and the profile put the time on the instruction itself. My reading is that a prefetch cannot retire until its address
+has been translated, and that only those inside the processor's window are translated at once. With sixty instructions and a mispredicted jump between two of them, few are. So `prefetch.List` gathers the addresses first and
+issues them back to back. In the walk down the tree and in freeing, that halved their cost.
+
+## What changed
+
+The figures are ns a report in blocks of 600, from profiles of one benchmark before and after, on a busy machine. They say where the gain came from. The steps were not timed one by one.
+
+| Change | Before | After |
+|---|---|---|
+| Prefetches back to back, and the top of the tree walked once for all switches, not once for each key | 1,190 | 570 |
+| Dividing the switches among subtrees with numbers, a level at a time, in place of a recursion over byte strings | 380 | in the row above |
+| The SHA-256 kernel reads messages where they lie, pads them itself, and stores the hashes. Streams' running hashes go through it too. | 1,790 + 300 | 1,450 |
+| Sealing sorts nodes onto piles by a table, without jumps | 370 | 240 |
+| A port finds its planned link by a one-byte tag, not by a binary search; a key's generation is checked without fetching the key | 600 | 320 |
+| Freeing fetches 128 nodes ahead, in one list | 1,200 | 650 |
+
+A record is also found once for its read and its write. The kernel alone takes 34 ns for a branch against 63, and 83 for a page of 300 bytes against 112.
+
+Runs on different cores of that machine differ by a half, as they share real cores with other work. One such comparison showed no gain at all. What gave steady figures was to pin the old and the new build **to the same core** at the same time. These are three such pairs of `BenchmarkCold`, in µs a report:
+
+| | Before | After |
+|---|---|---|
+| Blocks of 25 | 10.8, 9.0, 12.5 | 8.6, 7.4, 10.3 |
+| Blocks of 250 | 5.0, 6.7, 7.8 | 3.8, 4.0, 5.7 |
+| A diff | 5.8, 4.6, 5.9 | 3.7, 4.7, 5.3 |
+
+The roots after 600,000 reports were the same. In one unpinned pair a replay took 3.3 µs a report against 5.1, and loading flows 440 ns each against 530.
+
+## Garbage
+
+| Source | Bytes a report before | What was done |
+|---|---|---|
+| Parsed entries of peers' batches | 375 | They lie on pooled shelves, which go back when their block is final. |
+| The lists of a check and of a block | 130 | Pooled, but for those that are returned. |
+| Frames of short messages | about 50 | They are decoded from the reader's buffer. |
+| Frames of long batches, 135; the final block, encoded once for the disk, peers and mirrors, 120; frames sent, 40 to 75 | 310 | Left. Many holders share them for seconds, on several goroutines. |
+| New generations of the arrays beside the tree | 110 | Left. Only a collection can tell that the old one is free, so reusing it would change the count and not the cost. |
+| A home's own entries, the lists of entries in batches and blocks, and short batches' copies | 190 | Left. |
+| Acks, cuts, votes, statuses, reads and handshakes | about 500 | They follow blocks and connections, not reports. |
+
+The target of 500 bytes is missed: see the end.
+
+**The pool's danger showed at once.** Another change, made at the same time, kept pointers to parsed reports for another goroutine. A review caught it before any test did. It now passes values, and the simulator wipes entries as
+they are released. Real controllers do not, since that fetches each entry's memory once more, on the loop. A parcel that is wanted after its retirement is parsed and checked again, so no block can be made from released memory.
+
+**Less garbage alone could not have made collections rarer.** The arena started a collection for each 64 MiB that it handed out, which is 46,000 reports, and Go's heap reached its own goal at about the same count. So the arena now waits for 128 MiB. In a storm the heap still
+comes first, and the peak stayed at 480 to 510 MiB. A collection takes about 120 ms of CPU, and about half of the objects that it walks belong to the switches' TLS sessions.
+
+## What did not help, or was not built
+
+| Option | Result |
+|---|---|
+| Lists for every prefetch, also in the short loops over entries and the plan | Nothing, or a little worse. Those loops were dense already. |
+| Lists for the lines of one page or one new cell | Worse than asking directly. They share a translation. |
+| Real reads in place of prefetches, in case those were dropped | 5.25 µs against 5.21, and 4.06 against 4.06 |
+| Prefetching for writing | 4.14 against 4.02, and 4.05 against 4.10 |
+| Prefetching into the second-level cache only | 7.5 against 6.4, and 6.3 against 5.0 |
+| Runs of 24, 40 or 128 switches in place of 64 | 6% worse; the same; 9% worse |
+| One core for a block in a surge | Not built. Four cores spend 0.5 to 1.7 µs more on a report than one does. But one would be busy half of the time at 60,000 a second, on the only step that cannot be spread. |
+| Freeing by lists of replaced nodes, stamped with the version that made them | Not built. It needs no touch of a dead node, but can now save only 0.5 µs. Forks and transfers would each need rules of their own, and a freed node would no longer be erased. |
+| Editing in place when nobody holds the old version | Not possible. Readers may ask for any version of the last seconds, so every one is held. |
+| Branches that hold their children's hashes | Not built. They spare 7 siblings' lines, and cost 18 more to read and write. |
+| More room between collections, only in a surge | Not built. It is a rule and a number more, for at most 1 µs. [runtime.md](runtime.md#the-last-three-each-by-itself) shows what a large heap gains. |
+| Prefetching when routes take in a version | Kept, though `BenchmarkStorm` shows no change, since its caches are warm. |
+
