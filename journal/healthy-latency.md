@@ -51,10 +51,11 @@ So about 33 ms is the floor of this protocol on these machines: 20 of wire, 7 of
 - **A short batch goes at once only to the leader.** Nobody else is waiting for it, since the leader encloses it. The others get it with the owner's next vote. That adds
   an interval to the worst delay under a censoring leader.
 
-Played in turn, one run each, they took the storm's median from 45.4 to 38.9 ms and the busiest controller from 1.31 to 1.23 cores. The p99 stayed at 112. Within a run, the second change
+Played in turn, one run each, they took the storm's median from 45.4 to 38.9 ms and the busiest controller from 1.31 to 1.23 cores. The p99 stayed at 112. A second pair on slower hosts, with
+other changes in the newer build too, gave 51.7 and 43.7 ms, and 1.30 and 1.21 cores. Within a run, the second change
 by itself gave 43.6 against 47.4 ms once, and nothing in another run in which one host was slow.
 
-I had reckoned on one bare acknowledgement for every message, and so on a third of the packets. The interface showed about a fifth fewer.
+I had reckoned on one bare acknowledgement for every message, and so on losing over half of the packets. The interface showed 5,900 a second in place of 8,000.
 
 The first version let a long batch overtake the short ones that were being withheld. That is harmless, as acks follow the lane's order, but the simulator and the checker take the order of sending
 for the lane's, and both objected. Withheld batches now leave first.
@@ -71,7 +72,7 @@ to the third and to nobody else, again and again. There were two causes.
 
 Racing the first calm report to all homes would also have measured them, but it would triple the first burst after a boot. Telling every switch when a home is back would let a peer that comes and goes cost 12,000 packets each time.
 
-Afterwards no report in a sample of the slowest 2.5% had gone only to a far home. The p99 from signing to receipt was 56 ms against 57 all the same, since one of the far site's machines was slow in that run. What is left of the tail is
+Afterwards no report in a sample of the slowest 2.5% had gone only to a far home. The p99 from signing to receipt was 56 ms against 57 all the same. One of the far site's machines was slow in that run, so the gain at the p99 has not been shown. What is left of the tail is
 that site's ordinary reports, whose median is 43 ms.
 
 ## A burst
@@ -112,8 +113,23 @@ Cores are the median of two-second or shorter periods, and the waits are the med
 
 In the second run the 10 ms setting was near the most batches that a cut may enclose, which probably explains its median. The first run had only four periods of each setting, and they differ by 2 ms or more by chance.
 
-So a block costs about 1.5 ms of CPU, and all 200 cost 0.3 of a core. **Even with no blocks at all a controller would miss 0.75 core.** I had thought that they were most of the fixed cost. The rest is reads and the
+So a block costs about 1.5 ms of CPU, and all 200 cost 0.3 of a core. **Even with no blocks at all the busiest controller would miss 0.75 core.** I had thought that they were most of the fixed cost. The rest is reads and the
 upkeep of routes, the reports themselves at about twice their cost at a high rate, and waking up. Everything runs on cold caches: a signature that takes 9 µs in a benchmark takes 25 to 35 here. The interval stays, since the median is nearer its target than the CPU is.
+
+A third run changed the runtime's side, and gives the mean of the seven controllers:
+
+| Setting | Cores | Waits |
+|---|---|---|
+| As it is | 1.05 | 41.8 / 62 |
+| Peers' sockets read without telling the scheduler, so as not to wake its monitor | 1.06 | 42.2 / 60 |
+| That, with an interval of 7 ms | 0.96 | 42.6 / 60 |
+| `GOMAXPROCS=2` | 1.03 | 45.2 / 82 |
+| `GOMAXPROCS=8` | 1.13 | 42.5 / 66 |
+
+I had expected 3 to 5% from the raw reads. The monitor is woken by every sync anyway. An interval of 7 ms is the one real trade: in three runs it saved 5 to 9% of the CPU, for 0.6 to 1.9 ms at the median.
+
+At 40,000 reports a second, parsing and the loop took 5.2 µs a report (target 2.7), and the peers' sockets with the controllers' signatures 3.1 (target 2). Parsing is 1.2 of the first, and nothing else in it is
+over 0.3: most items are one cache miss in a table by switch. The second is 0.9 for writing, 0.9 for reading and 0.9 for weighing and decoding.
 
 `O_DIRECT` and `O_DSYNC` were tried once more, on these machines' disks. All four combinations took 0.3 to 0.5 ms and 15 context switches.
 
@@ -124,3 +140,8 @@ Both syncs together are worth about 4 ms. I found no safe way to drop either.
 - **The prepare vote's.** A controller could reserve heights on disk, and sit them out after a restart. But a lock would no longer show that three honest controllers have stored its block. After a power cut of all, a liar could
   show a lock whose block nobody holds, and no later term could open.
 - **The commit vote's.** A restarted controller would know only that it had prepared the block, which it cannot prove to the next leader. One such word in five handovers is too little to act on.
+
+## Not measured
+
+These machines' packets hold 60,000 bytes. With 1,500 bytes and CUBIC, the bulk connection's window shrinks between bursts, and a home's share of one, about 170 KB for each peer, might
+take several round trips to leave. If a real network shows that, try `net.ipv4.tcp_slow_start_after_idle=0` first.
