@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
-// spareGrace is how long a spare or idle handshake may still take once the switch depends on it.
+// spareGrace is how long a spare or idle handshake may take once the switch depends on it.
 const spareGrace = 100 * time.Millisecond
 
 var errMorePressing = errors.New("the call became more pressing while it waited its turn")
@@ -57,11 +57,36 @@ func (cs *calls) begin(booted bool, cancel context.CancelCauseFunc) *call {
 func (cs *calls) setSettled(settled bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.settled = settled; !settled && cs.idle != nil {
-		c := cs.idle
-		cs.idle = nil
-		time.AfterFunc(spareGrace-time.Since(c.began), func() { c.cancel(errMorePressing) }) // It is too late for a handshake that has ended.
+	was := cs.settled
+	if cs.settled = settled; was {
+		cs.hurry()
 	}
+}
+
+// hurry gives up a handshake that a busy home may keep waiting for long, if the switch has a change and
+// depends on that one. It is then made again as a pressing one. It needs the lock.
+func (cs *calls) hurry() {
+	c := cs.waitingInVain()
+	if c == nil {
+		return
+	}
+	time.AfterFunc(spareGrace-time.Since(c.began), func() {
+		cs.mu.Lock()
+		defer cs.mu.Unlock()
+		if c := cs.waitingInVain(); c != nil {
+			c.cancel(errMorePressing)
+		}
+	})
+}
+
+func (cs *calls) waitingInVain() *call {
+	switch {
+	case cs.settled:
+		return nil
+	case cs.leads == 0 && len(cs.spares) > 0:
+		return cs.spares[0]
+	}
+	return cs.idle
 }
 
 // opened notes that a handshake has succeeded.
@@ -71,26 +96,22 @@ func (cs *calls) opened(c *call) {
 	if cs.dropSpare(c) {
 		cs.leads++
 	}
+	if c == cs.idle {
+		cs.idle = nil
+	}
 }
 
-// end notes that a handshake has failed, or a connection ended. If that leaves only spare handshakes, which a busy
-// home may keep waiting for long, one of them is given up so that it can be made again as a pressing one.
+// end notes that a handshake has failed, or a connection ended.
 func (cs *calls) end(c *call) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if !cs.dropSpare(c) {
 		cs.leads--
 	}
-	if cs.leads > 0 || len(cs.spares) == 0 {
-		return
+	if c == cs.idle {
+		cs.idle = nil
 	}
-	time.AfterFunc(spareGrace, func() {
-		cs.mu.Lock()
-		defer cs.mu.Unlock()
-		if cs.leads == 0 && len(cs.spares) > 0 {
-			cs.spares[0].cancel(errMorePressing)
-		}
-	})
+	cs.hurry()
 }
 
 func (cs *calls) dropSpare(c *call) bool {

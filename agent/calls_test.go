@@ -57,3 +57,22 @@ func TestAnIdleSwitchCallsAgainAsHomelessOnceItHasAChange(t *testing.T) {
 		}
 	})
 }
+
+func TestASwitchWithNothingToReportKeepsItsPlaceAmongTheSpares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cs calls
+		cs.setSettled(true)
+		home := cs.begin(true, func(error) {})
+		cs.opened(home)
+		ctx, cancel := context.WithCancelCause(t.Context())
+		cs.begin(true, cancel)
+		cs.end(home)
+		if time.Sleep(time.Second); ctx.Err() != nil {
+			t.Fatal("it gave up a handshake, only to make another that is no more pressing")
+		}
+		cs.setSettled(false)
+		if synctest.Wait(); !errors.Is(context.Cause(ctx), errMorePressing) {
+			t.Error("with a change to report, it goes on waiting as a spare")
+		}
+	})
+}

@@ -30,13 +30,17 @@ func spreadOf(s Status) time.Duration {
 	return min(minSpread+time.Duration(s.Switch)*spreadPerSwitch, maxSpread)
 }
 
+func crowdOf(s Status) time.Duration { return time.Duration(s.Switch) * returnPerSwitch }
+
 // longestPause returns the most that a switch in this state can wait between two dials of a home.
 func longestPause(s Status) time.Duration {
 	switch {
 	case s.Starved, s.Connected == 0 && !s.Settled:
 		return redialUrgent
-	case s.Connected == 0:
+	case s.Connected == 0 && s.Unconfirmed > 0:
 		return redialAlone
+	case s.Connected == 0:
+		return min(max(redialAlone, crowdOf(s)), maxSpread)
 	}
 	return maxSpread
 }
@@ -71,7 +75,7 @@ func (r *redials) follow(s Status) {
 		close(r.changed)
 		r.changed = nil
 	}
-	r.longest, r.crowd = d, time.Duration(s.Switch)*returnPerSwitch
+	r.longest, r.crowd = d, crowdOf(s)
 }
 
 // watch returns the bound that applies now in place of one, and a channel that is closed when it changes.

@@ -2,10 +2,13 @@ package trunk
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"io"
 	"net"
 	"sync"
+
+	"golang.org/x/time/rate"
 )
 
 // A frame is a stream's number, a size, and that many bytes. These two sizes stand for a stream's start and end.
@@ -17,6 +20,11 @@ const (
 // keptBuffer is the largest buffer that a socket keeps once its bytes are written. That of a load would
 // count as a controller's memory for good.
 const keptBuffer = 1 << 20
+
+// endsPerSecond is how fast the streams of a socket that has ended hear of that, unless they write first. A
+// kernel too closes a dead process's connections one by one. All at once, tens of thousands of agents would
+// stand in the scheduler's queue ahead of the receipts of others, which have processors of their own in real life.
+const endsPerSecond = 20_000
 
 // socket is one end of a shared connection.
 type socket struct {
@@ -144,7 +152,9 @@ func (s *socket) end() {
 	s.streams = nil
 	s.filled.Signal()
 	s.mu.Unlock()
+	pace := rate.NewLimiter(endsPerSecond, endsPerSecond/1000)
 	for _, st := range streams {
+		_ = pace.Wait(context.Background()) // That never ends.
 		st.deliver(nil, io.ErrUnexpectedEOF)
 	}
 }

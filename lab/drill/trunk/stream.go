@@ -1,6 +1,7 @@
 package trunk
 
 import (
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -96,6 +97,7 @@ func (s *stream) take(p []byte) (n int, deadline time.Time, err error) {
 
 func (s *stream) Write(p []byte) (int, error) {
 	if len(p) > 0 && !s.socket.send(s.id, p) {
+		s.deliver(nil, io.ErrUnexpectedEOF)
 		return 0, net.ErrClosed
 	}
 	return len(p), nil
