@@ -2,10 +2,12 @@ package plan
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -15,16 +17,23 @@ import (
 // FromRecords rebuilds a plan from its Records, in their order, and keeps no reference to them.
 // They must come from under a certified root: it checks their form, not who signed them.
 func FromRecords(records iter.Seq2[[]byte, []byte]) (*Plan, error) {
-	l := loader{plan: &Plan{parts: parts{switches: newSwitchTable(0), layout: new(layout)}}, links: newWiringBuilder(0)}
+	l := loader{plan: &Plan{parts: parts{layout: new(layout)}}, links: newWiringBuilder(0)}
+	l.enrol = sync.OnceValue(l.loadSwitches)
 	var previous []byte
 	for key, value := range records {
 		if bytes.Compare(key, previous) <= 0 {
 			return nil, fmt.Errorf("the plan's record %q is out of order", key)
 		}
+		if key[0] > enrolmentTag && (previous == nil || previous[0] <= enrolmentTag) {
+			go func() { _ = l.enrol() }() // Its error is asked for below.
+		}
 		previous = append(previous[:0], key...)
 		if err := l.load(key, value); err != nil {
 			return nil, fmt.Errorf("the plan's record %q: %w", key, err)
 		}
+	}
+	if err := l.enrol(); err != nil {
+		return nil, err
 	}
 	p := l.plan
 	if p.Roster() == nil {
@@ -41,6 +50,9 @@ type loader struct {
 	plan  *Plan
 	links *wiringBuilder
 	wires []Wire
+	// enrolments are decoded by enrol, beside the wiring.
+	enrolments [][]byte
+	enrol      func() error
 }
 
 func (l *loader) load(key, value []byte) error {
@@ -60,7 +72,10 @@ func (l *loader) load(key, value []byte) error {
 		p.controllers = append(p.controllers, c)
 		return err
 	case enrolmentTag:
-		return p.switches.load(key, value)
+		if !bytes.Equal(key, EnrolmentKey(ident.Switch(len(l.enrolments)))) {
+			return errors.New("a switch before it is missing")
+		}
+		l.enrolments = append(l.enrolments, bytes.Clone(value))
 	case headTag:
 		head, err := DecodeHead(value)
 		if err != nil {
@@ -75,7 +90,7 @@ func (l *loader) load(key, value []byte) error {
 		return err
 	case serviceTag:
 		var wire pb.PlanService
-		if err := wire.UnmarshalVT(value); err != nil {
+		if err := cmp.Or(l.enrol(), wire.UnmarshalVT(value)); err != nil {
 			return err
 		}
 		s, err := p.parseService(&wire)
@@ -89,19 +104,20 @@ func (l *loader) load(key, value []byte) error {
 	return nil
 }
 
-func (t *switchTable) load(key, value []byte) error {
-	id := ident.Switch(len(t.list))
-	if !bytes.Equal(key, EnrolmentKey(id)) {
-		return errors.New("a switch before it is missing")
+func (l *loader) loadSwitches() error {
+	t := newSwitchTable(len(l.enrolments))
+	for i, record := range l.enrolments {
+		id := ident.Switch(i)
+		s, err := DecodeSwitch(record)
+		if err != nil {
+			return fmt.Errorf("the plan's record %q: %w", EnrolmentKey(id), err)
+		}
+		t.list, t.names[s.Name] = append(t.list, s), id
+		for _, k := range s.keys {
+			t.keys[k.Public().Array()] = id
+		}
 	}
-	s, err := DecodeSwitch(value)
-	if err != nil {
-		return err
-	}
-	t.list, t.names[s.Name] = append(t.list, s), id
-	for _, k := range s.keys {
-		t.keys[k.Public().Array()] = id
-	}
+	l.plan.switches = t
 	return nil
 }
 
