@@ -235,3 +235,59 @@ as the released one had, and its history named no gap after the mirror's first v
 
 At `cbd1d79`, on a machine with a load of over 100, c6 exited 33 ms after `recovery.csv` restarted it. The other three went on, and the checker found nothing else. The script that ran it deleted the logs, which was a mistake. The likely cause is that
 `recover apply` had not finished in the 8 s that the schedule allows, so that c6 was still sealed. The same seed then passed, with the operators done in 2 s. Both runs are reported.
+
+## The check beside the second round of speed
+
+Seven changes of course went on at once: an AVX2 verifier, one budget for each peer, shared connections, a quicker change of leader, pooled entries, holds at the gate, and resumed sessions.
+This time each commit was read within minutes of landing, and the checker was first asked what it would *not* see if one of those went wrong.
+
+### What a quorum hides
+
+The checker judged outcomes, and a quorum exists to make the outcome right when a controller is wrong. So a fault that strikes one honest controller, which is just what a new kernel on some processors gives, could pass every rule.
+
+| The fault | Why it passed | The rule now |
+|---|---|---|
+| One controller makes another block of the same cut. | It is outvoted, fetches the others' view, and its export is right. | `agreement`: one cut on one parent gives one block. |
+| One home finds true signatures false. | The switch turns to another home. | `refusal`: no report that commits was called invalid. |
+| One controller lags, and calls itself fresh. | A client needs three to say so. A plain call does not. | `freshness`, now also of each controller's own status. |
+| A vote goes out with no block, no lock, or no record of it. | It matters only if the power fails just then. | `voting`: each vote follows what it promises, and each vote in a certificate was stored. |
+| Nobody blames a forger. | No rule asked, although that is half of promise 2. | `attribution`. |
+
+For `attribution`, the liars could have recorded each forgery. The record already tells, though: a batch that a final cut names and that nobody recorded was made up by a lie. The price is that a forger who also stuffs its lane is passed over.
+
+Each rule catches a doctored record. None found a fault in the controller. Their one alarm was the lab's: `postdate` moved the whole clock of the replica inside the liar, which then dated its records 10 s ahead for minutes.
+I exempted such controllers at first. The lie now moves only the time of day, and the exemption is gone.
+
+### What reading found
+
+| Change | The fault | Shown by | Outcome |
+|---|---|---|---|
+| A larger share of a lane for one switch, to speed up a boot | It undid the mend of an [earlier attack](attacking-lanes.md#what-running-found). | `TestAStolenKeyCannotClogHonestLanes` at the storm's rate: 217 ms against 106. At its default rate it passed. | The larger share holds only in a surge. |
+| Less room at the gate for large reports | A stolen key could hold two thirds of it, where it had held a quarter. The test of that had been given an empty gate. | the test, with that line taken out | A quarter again, and the test as it was. |
+| Pooled entries, and a list of stalled reports for the gateway | Each was right alone. Together, another goroutine read entries that had gone back to the pool. | reading; a drill under the race detector just before the second change was clean | The list holds values, and the simulator wipes released entries. |
+| A fine for a pardoned controller's old replays | A test's wait was tripled for all seven of its lies. | the diff | It is longer only for `replay`, whose sender is [fined after its pardon](one-budget.md). |
+
+Suspicions that came to nothing, all argued and none run:
+
+| Suspicion | Why not |
+|---|---|
+| Liars make an honest peer overdraw its budget, by its echoes or forwarded cuts. | The lanes' rate holds those to about a twentieth of what it earns. |
+| Tracing dead branches brings back the twin of an honest batch. | The trace follows a count and a link, and the twin differed only in its length. |
+| A lying favourite holds a switch's changes for 2 s. | A hold counts only while all three homes say that the cluster is crowded. |
+| Liars claim to be near, and so make every honest leader give way. | The leader counts two peers fewer, so the nearest honest one never does. |
+| A session ticket outlives a revoked key. | Both ends check the key again when they resume. A controller's key can forge tickets, but only to that controller. |
+| A liar's backup carries false link costs, which no root covers, into a restored controller. | `restore` and `recover` write the view without them, and they are derived again. |
+
+### Second readings
+
+The last mends of the round before are as strict as what they replaced. The ration's tests only wait for a state that they had assumed. The mirror's liars must now be caught before the honest answer, which is stricter.
+`rush` now sends the 2,000 cuts a second that it always claimed to. One comparison of the mirror's two listings is repeated until their stale tags agree, and so would miss a tag that flaps; the listings are still compared every time.
+The limit of `TestABurstGivesTwoSlowLeadersLittleMoreTime` is 210 ms again.
+
+The rule `block time` now dates a block by the third controller to store it, not the first. That is no weaker than the claim, since a lying leader stores its own block before any honest voter has judged its time.
+
+### Better mechanics
+
+- **Power cuts of all seven** are made one machine at a time, 0.8 s apart. Commits stop at the third, so the last four had long synced everything, and the earlier runs tested less than they seemed to. All seven processes are now frozen at one moment first.
+- **The upgrade** now runs at full size on separate machines. The released lab plays `blackout`, and its program is replaced on disk before the kill, so the restart is the upgrade, under a storm from released switches and readers.
+- **Three verifiers** share one cluster: AVX-512, AVX2 and the library.
