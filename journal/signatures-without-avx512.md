@@ -90,3 +90,37 @@ SHA-512 stays with Go's library without AVX-512. With the reduction it is 7% of 
   A table of 3 KiB a switch would save 14% by count, for 180 MiB at ten times the network: 0.6 µs of a report's 45. Not built.
 - **Forgeries** cost 50 to 60 µs each, since the library judges each. The cure is to let a forger send fewer, which is the peers' allowance.
 - **A key's first signature** costs more than with the library, 47 µs against 31 in a batch. That is 0.2 s more of a controller's CPU while 12,000 switches boot, and their other signatures win it back.
+
+## In a cluster
+
+The checker passed on every run, and none lost an update. Other work on the cost of a block landed during these hours, so no pair of rows shows this work quite alone, though the first two come near. Times are in ms, and cores are the busiest controller's.
+
+Storms of 20 s on separate 4-core Zen 5 machines, all with `GODEBUG=cpu.avx512f=off`. Each group was played in turn on one cluster.
+
+| Build | p50 | p99 | Cores |
+|---|---|---|---|
+| `6be6b53`, with the library; profiled | 48 | 204 | 1.46 |
+| `41457c1`, with AVX2 and pairs of hashes; profiled | 44 | 125 | 1.30 |
+| The build before that, with counters, for 14 s; profiled | 52 | 146 | 1.43 |
+| `eb3a524`, twice | 45, 45 | 169, 167 | 1.23, 1.16 |
+| `a7a172f`, twice | 40, 41 | 133, 145 | 1.23, 1.28 |
+
+The same on one Zen 3 of 32 cores, three times each in turn:
+
+| Build | p50 | p99 | Cores |
+|---|---|---|---|
+| `eb3a524` | 38, 35, 36 | 112, 94, 129 | 1.28, 1.19, 1.21 |
+| `a4d8683` | 33, 32, 32 | 103, 79, 88 | 1.51, 1.46, 1.39 |
+
+**The p99 is now better than `eb3a524`'s, and the cores are not:** about 5% more on four cores, and 20% more on 32. Signatures cannot close that. They take 0.14 of a core, and with IFMA 0.07. The rest of the profile
+is what each of 190 blocks and 1,600 batches a second costs in system calls and hand-offs; see [block-cost.md](block-cost.md). The run on 32 cores was not profiled.
+
+The tour of all lies, once each. It had a p99 of 958 with three controllers on the library.
+
+| Build | With AVX2 | p50 | p99 | Seconds whose p99 is over 500 |
+|---|---|---|---|---|
+| `5bc17c4`, with `copies` | 3 of 7 | 49 | 268 | 3 of 300, up to 2,572 |
+| `a4d8683` | all | 56 | 228 | 1 of 320: 567 |
+
+No backlog grew under `equivocate`, `mute` or `flood`. The three bad seconds were one stall of 1.6 s, which had nothing to do with the processor. A flooder seems to have been still shut out 4 s after it had stopped, when the next two
+liars were, so no quorum was left. `859f35d` came after that, and the second tour had no such stall. Its one bad second was two liars' windows of forgeries, of which each honest controller refused over a thousand.
