@@ -95,3 +95,45 @@ comes first, and the peak stayed at 480 to 510 MiB. A collection takes about 120
 | More room between collections, only in a surge | Not built. It is a rule and a number more, for at most 1 µs. [runtime.md](runtime.md#the-last-three-each-by-itself) shows what a large heap gains. |
 | Prefetching when routes take in a version | Kept, though `BenchmarkStorm` shows no change, since its caches are warm. |
 
+## On separate machines
+
+These are the means of the seven controllers' profiles in `figures --profile --load 0 cairn-lab rate-40k`, on 4-core machines, one run each on one cluster. Before is 6be6b53 and after is 53ccd73, which
+holds much other work too. Each sample counts for the first stage in its stack. The checker passed on both. The older build changed its leader once.
+
+| Stage, µs a report | Before | After | Floor | Target |
+|---|---|---|---|---|
+| Switches' signatures | 5.6 | 5.3 | 1.5 | 4 |
+| Applying and Merkle hashing | 9.7 | 8.0 | 2, with the next row | 5, with the next row |
+| Freeing old nodes | 1.7 | 0.7 | | |
+| Switches' sockets, TLS and receipts | 5.4 | 5.7 | 3.7 | 6 |
+| Parsing, lanes, blocks and consensus | 5.5 | 5.4 | 0.8 | 2.7 |
+| Peers' sockets, and controllers' signatures | 3.4 | 3.4 | 0.6 | 2 |
+| Log and checkpoints | 2.1 | 2.9 | 0.5 | 1 |
+| Collecting garbage | 3.6 | 1.8 | 0 | 1 |
+| Scheduler and the rest | 1.7 | 2.9 | 0.5 | 2 |
+| **The write path** | **38.7** | **36.1** | **about 10** | **25** |
+| 2,000 reads a second | 4.7 | 3.6 | | |
+| Upkeep of routes | 1.7 | 1.1 | | |
+| The lab's recorder | 0.7 | 0.9 | | |
+| **All** | **45.9** | **41.7** | | |
+| The busiest controller, by the kernel's count | 51.4 | 47.2 | | |
+| Bytes allocated, reads and the recorder included | 1,710 | 1,050 | | 500 |
+| p50 / p99, ms | 188 / 654 | 99 / 389 | | |
+
+An earlier pair, of 15 s on other machines, gave 43.9 against 38.3 in all, 10.5 against 8.5 for applying and freeing, and 3.6 against 2.0 for collecting. There the scheduler and the rest took 1.8 and 2.3, and
+the log and checkpoints 1.9 and 2.0. Spare threads came back between the two pairs. I did not find out whether they, or the hosts, are why those two rows grew here.
+
+## What is missed
+
+- **5 µs for applying.** It is 8.7 with freeing. The benchmark needs 4.5 on one quiet core and about 7 on a busy one. A controller's threads share real cores with other tenants, and spread a block over four of them. The profile is
+  flat: the hash kernel is an eighth, and nothing else over a fifteenth. One build gave 5.3 to 8.9 on the hosts of one run.
+- **25 µs a report, and 60,000 a second on 4-core machines.** Offered 60,000 updates a second, they certified 38,800 reports of 1.5 updates each, with a p99 of 937 ms, and 93 reads failed. No update was lost. The tunnel and
+  the host leave a controller two cores, which at that rate is 33 µs a report for everything. No stage is over a fifth of the whole, and system calls are 15%.
+- **500 bytes a report.** It is 1,050, of which about 50 are the recorder's. A report's own bytes are allocated twice, in its frame and in its final block, and with the arrays' generations that is already 400.
+- **1 µs for collecting.** It is 1.8. Collections come every 70,000 to 95,000 reports, as the heap or the arena asks.
+
+## Wrong guesses
+
+- That prefetching was done with once every line was asked for in time. How close together the requests are mattered as much.
+- That prefetches were being dropped, when loads of fetched nodes still stalled. Real reads did no better.
+- That the benchmark's quarter would come through whole. On separate machines applying itself gained 13 to 18%.
