@@ -22,6 +22,8 @@ const (
 	// lateAfter is when a report's receipt is late. Until it comes no more are signed, and changes merge. That
 	// begins before the report is copied to more homes, so an overload makes fewer reports before it makes more copies.
 	lateAfter = HedgeAfter - 20*time.Millisecond
+	// lateDowns is how many reports of link-downs a late switch may have under way.
+	lateDowns = 2
 	// maxRiders is the most flow changes that go along with a link-down that overtakes.
 	maxRiders = 16
 	// A stream is stuck once stuckProofs certificates, each stuckGap after the last, have passed it
@@ -93,6 +95,15 @@ func (r *report) saysDown() bool {
 	return slices.ContainsFunc(r.ports, func(s statement) bool { return !s.up })
 }
 
+func (s *stream) downsUnderWay() (n int) {
+	for _, r := range s.window {
+		if r.saysDown() {
+			n++
+		}
+	}
+	return n
+}
+
 func (m *Machine) tickStream() {
 	s := &m.stream
 	m.tickBoot()
@@ -125,7 +136,7 @@ func (m *Machine) late() bool {
 
 // signReports signs the waiting changes, for as long as some home would take them. What must wait
 // goes on merging, so an overloaded cluster gets fewer and fuller reports. A switch that is late or held still
-// signs a link-down, unless it is late and one is under way: homes let that overtake, so the next need not wait long.
+// signs a link-down, unless it is late and two are under way: homes let those overtake, so the next need not wait long.
 func (m *Machine) signReports() {
 	s := &m.stream
 	late := m.late()
@@ -136,7 +147,7 @@ func (m *Machine) signReports() {
 		case !wait:
 			m.draftPorts(&d)
 			m.draftFlows(&d)
-		case slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown) && (!late || !slices.ContainsFunc(s.window, (*report).saysDown)):
+		case slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown) && (!late || s.downsUnderWay() < lateDowns):
 			if m.draftPorts(&d); len(m.flows.queue) <= maxRiders {
 				m.draftFlows(&d)
 			}

@@ -221,7 +221,7 @@ func TestALateSwitchStillSignsALinkDownAtOnceButNotWithoutEnd(t *testing.T) {
 		f.setCut(i%2 == 1)
 		w.run(4 * hop)
 	}
-	if len(n.signed) != 2 {
+	if len(n.signed) != 3 {
 		t.Errorf("a flapping link has made %d reports", len(n.signed))
 	}
 	w.halted = false
