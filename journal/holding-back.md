@@ -41,8 +41,18 @@ Ten seconds of `overload-80k`, unless it says otherwise. No run lost an update, 
 | The same with a target of a third of the promise in place of a quarter; up to 161 ms late | a | 45,616; 39,339 | 1.70 | 1,234 | 1,336 |
 | a7a172f; one or two controllers were behind for most of the run | c | 27,635; 20,633 | 2.75 | 754 | 1,696 |
 | The same at 100,000 | c | 30,706; 22,745 | 3.12 | 1,246 | 1,724 |
+| A window that rests at a burst's size (a4d8683), at 90,000, twice; 61 and 51 ms late at p99 | b | 41,652; 36,433 and 44,561; 36,680 | 2.08, 1.96 | 938 and 993 | 1,312 and 1,330 |
+| The same, with two link-downs under way; 30 and 102 ms late at p99 | b | 47,364; 39,702 and 40,316; 34,929 | 1.85, 2.16 | 452 and 1,473 | 1,112 and 1,803 |
 
-**The two halves of the target pull against each other.** Every run certifies all the updates as they come, which is twice as many as at the highest rate. Holding only puts them in fewer reports. To certify 90% as many
+Between those last four, the same cluster held `rate-50k` for 12 s: 48,094 reports a second, with a p99 of 448 ms. So they offered 1.9 times the highest rate, and certified 84% to 98% of it, or 73% to 83% in the worst second.
+
+Two changes were for the overload's first second, which has a tenth of its link-downs. The window had stood wide open while idle, so half a second of other changes went in ahead of them. And a late switch's link-down waited for the one
+before, which nearly doubles its time. The runs above do not rank the second change, and I kept it on that argument.
+
+**What decides these runs is mostly the switches' machines.** I split each link-down's wait by its site and its home. In the run with 1,473 ms, the first second's p99 was 2.7 to 3.8 s for one site's switches through all seven homes, and
+420 to 490 ms for another site's through the same seven. The slow site's machine was using over 5 of its 8 cores, beside the tunnel. The runs that met 500 ms had no such site. Two machines for each site would give a cleaner figure.
+
+**The two halves of the target pull against each other.** Every run certifies the updates about as fast as they come, which is up to twice as many as at the highest rate. Holding only puts them in fewer reports. To certify 90% as many
 *reports* as at the highest rate, with twice the updates in them, takes more CPU than the highest rate does. A wider window gets nearer, by batches that are larger because they wait longer. The only way to meet both is to leave
 flows and link-ups uncommitted for the whole overload, in order to make more and emptier reports. That serves nobody, so I chose the link-downs.
 
@@ -96,6 +106,7 @@ Each drill begins with a load, so each gave a figure.
 | 6be6b53 | 10.7, 11.2, 11.7, 12.2 |
 | One home first, and a boot as a surge (5fea522 and a little later) | 9.3, 9.7, 9.9, 10.6 |
 | The longest table; spare handshakes wait out a crowd; the watchdog (a7a172f) | 7.2, 7.7, 7.8, 9.2 |
+| a4d8683, on another cluster | 6.5, 6.8, 7.2, 7.6, 7.8 |
 
 At ten times the network the second row took 107 s.
 
