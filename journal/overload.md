@@ -1,5 +1,7 @@
 # Overload, outages and boots, as switches meet them
 
+Later work, which replaces the ranks' turns and the pace of handshakes described here, is in [holding-back.md](holding-back.md).
+
 Figures are from seven 4-core virtual machines unless it says otherwise, with one run each. Their hosts were shared, and the same storm's median varied from 50 to 90 ms
 between runs, so only large differences count. The rest of the controller changed during this work, so the rows of a table differ by more than the change named.
 
