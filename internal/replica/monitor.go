@@ -89,10 +89,14 @@ func (r *Replica) review() {
 	r.wakeAt(r.now.Add(r.limits.Heartbeat / 4))
 }
 
-// leaderWrittenOff reports whether the leader has said nothing for the least deadline, and f+1 others complain.
+// leaderWrittenOff reports whether f+1 others complain and cannot do without this controller: f peers, the leader
+// among them, have said nothing for the least deadline.
 func (r *Replica) leaderWrittenOff() bool {
-	leader := r.core.Leader()
-	return leader != 0 && leader != r.self.ID && r.awake-r.peer(leader).heardAwake > r.limits.Deadline && r.core.Complainers() > r.roster().F()
+	if r.core.Complainers() <= r.roster().F() {
+		return false
+	}
+	quiet := slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool { return r.awake-r.peer(id).heardAwake <= r.limits.Deadline })
+	return len(quiet) >= r.roster().F() && slices.Contains(quiet, r.core.Leader())
 }
 
 // listStalled lists the due reports of other lanes while the leader is silent or late.

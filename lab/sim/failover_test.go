@@ -193,18 +193,35 @@ func TestALeaderInTheFarSiteGivesWayOnceAllAreBack(t *testing.T) {
 func TestAVoterWithSlowAnswersDoesNotPutOffTheEndOfASilentLeader(t *testing.T) {
 	t.Parallel()
 	s := storm(t)
+	s.delayPongs(s.Nodes[4:5])
+	s.Nodes[0].Pause()
+	s.Nodes[1].Pause()
+	s.await("the term ends", 120*time.Millisecond, func() bool { return every(s.Nodes[2:], func(n *Node) bool { return n.Status.Term == 3 }) })
+}
+
+func TestVotersWithSlowAnswersKeepTheirPatienceWhileOnlyTheLeaderStalls(t *testing.T) {
+	t.Parallel()
+	s := storm(t)
+	s.delayPongs(s.Nodes[5:])
+	s.Nodes[0].Pause()
+	s.run(110 * time.Millisecond)
+	s.Nodes[0].Resume()
+	s.run(300 * time.Millisecond)
+	s.wantTerm(1)
+}
+
+// delayPongs stretches some voters' deadlines, by holding up the answers that they get from all but the first two leaders.
+func (s scene) delayPongs(voters []*Node) {
+	s.t.Helper()
 	s.Network.Filter = func(from, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
-		if to != s.Nodes[4] || m.GetPong() == nil || slices.Contains(s.Nodes[:2], from) {
+		if !slices.Contains(voters, to) || m.GetPong() == nil || slices.Contains(s.Nodes[:2], from) {
 			return m
 		}
 		s.After(60*time.Millisecond, func() { to.Deliver(replica.Received{From: from.Signer.ID, Message: m}) })
 		return nil
 	}
 	s.run(200 * time.Millisecond)
-	if got := s.Nodes[4].Status.Deadline; got < 120*time.Millisecond {
-		t.Fatalf("its deadline is only %v", got)
+	if got := voters[0].Status.Deadline; got < 120*time.Millisecond {
+		s.t.Fatalf("its deadline is only %v", got)
 	}
-	s.Nodes[0].Pause()
-	s.Nodes[1].Pause()
-	s.await("the term ends", 120*time.Millisecond, func() bool { return every(s.Nodes[2:], func(n *Node) bool { return n.Status.Term == 3 }) })
 }
