@@ -48,8 +48,18 @@ func NewSeries(disk vfs.FS, path string) *Series { return &Series{disk: disk, pa
 func (s *Series) viewPath(side byte) string { return s.path + "." + string(side) }
 
 // Load reads the snapshot at the path, of either format, as Read does. It tells early where the log
-// carries on, before it reads the view.
+// carries on, before it reads the view. It is for a controller's or mirror's own folder, since it also
+// believes the saved links, which no root covers.
 func (s *Series) Load(early func(wal.Segment)) (Snapshot, error) {
+	snap, err := s.load(early)
+	if err == nil {
+		snap.Head.View.RestoreLinks(snap.links)
+	}
+	snap.links = nil
+	return snap, err
+}
+
+func (s *Series) load(early func(wal.Segment)) (Snapshot, error) {
 	f, err := s.disk.Open(s.path)
 	if err != nil {
 		return Snapshot{}, err

@@ -153,3 +153,19 @@ func TestAStartFindsTheLinksDerived(t *testing.T) {
 		t.Errorf("the links were not restored: %v", err)
 	}
 }
+
+// No root covers the links, and a backup may come from a controller that lies.
+func TestLinksAreNotTakenFromABackup(t *testing.T) {
+	disk, snap := memfs.New(), history(12, 1)[0]
+	var whole bytes.Buffer
+	must.Pass(t, snap.writeManifest(&whole, formatWhole, snap.Head.View.SaveLinks()))
+	_, err := snap.Head.View.Tree().WriteTo(&whole)
+	must.Pass(t, err)
+	if got, err := Read(&whole); err != nil || got.Head.View.SaveLinks() != nil {
+		t.Errorf("a whole snapshot's links were believed: %v", err)
+	}
+	must.Pass(t, NewSeries(disk, path).Save(snap))
+	if got, err := Load(disk, path); err != nil || got.Head.View.SaveLinks() != nil {
+		t.Errorf("the links of another folder's checkpoint were believed: %v", err)
+	}
+}

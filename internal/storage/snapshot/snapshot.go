@@ -62,6 +62,8 @@ type Snapshot struct {
 	Member ident.Member
 	// Recovery and Seal are set if the folder was sealed for that recovery, under that token.
 	Recovery, Seal string
+	// links are the saved ones, as they were read.
+	links []byte
 }
 
 // Write writes the snapshot to w.
@@ -103,7 +105,7 @@ func (s *Snapshot) pace() vfs.Pace {
 
 // Load reads a file that Save or a Series wrote. See Read.
 func Load(disk vfs.FS, path string) (Snapshot, error) {
-	return NewSeries(disk, path).Load(func(wal.Segment) {})
+	return NewSeries(disk, path).load(func(wal.Segment) {})
 }
 
 // Read reads what Write wrote. It does not check the certificates. If only the
@@ -140,7 +142,7 @@ func read(r io.Reader, series *Series, early func(wal.Segment)) (Snapshot, error
 	if err != nil {
 		return Snapshot{}, err
 	}
-	v.RestoreLinks(m.Links)
+	s.links = m.Links
 	s.Head = durable.Head{View: v, Header: h, Certificate: m.Certificate}
 	s.State, err = durable.Fold(s.State, m.Records)
 	return s, err
