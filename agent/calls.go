@@ -79,6 +79,7 @@ func (cs *calls) hurry() {
 	})
 }
 
+// waitingInVain returns the spare or idle handshake on which a switch with a change depends, if there is one.
 func (cs *calls) waitingInVain() *call {
 	switch {
 	case cs.settled:

@@ -30,6 +30,7 @@ func spreadOf(s Status) time.Duration {
 	return min(minSpread+time.Duration(s.Switch)*spreadPerSwitch, maxSpread)
 }
 
+// crowdOf returns about how long a restarted home needs for the switches whose numbers are below this one's.
 func crowdOf(s Status) time.Duration { return time.Duration(s.Switch) * returnPerSwitch }
 
 // longestPause returns the most that a switch in this state can wait between two dials of a home.

@@ -68,6 +68,13 @@ func (r *Replica) makeBlocks() {
 	c.sweep = false
 }
 
+// checked takes a check of peers' batches that has run.
+func (r *Replica) checked(job *derive.Job) {
+	r.chargeFlaws(r.chain.checker.Done(job))
+	r.countLoad(job.Verified())
+	r.noteCarried(job.Verified())
+}
+
 // checkWhole goes on with the blocks that were fetched or read from the disk. It reports whether it has begun on one.
 func (r *Replica) checkWhole() bool {
 	c, core, unchecked := &r.chain, r.core, r.core.Unchecked()

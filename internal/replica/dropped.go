@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -19,14 +20,6 @@ const (
 	dropMemory = 10 * time.Second
 )
 
-// Hedged says that a switch has sent a copy of a report, after waiting for another home. It comes before the copy is Submitted.
-type Hedged struct {
-	Report    *evidence.Report
-	WaitedFor ident.Member
-}
-
-func (Hedged) event() {}
-
 // drops is the evidence that a peer drops reports.
 type drops struct {
 	// witnesses are the switches that have shown it since began.
@@ -37,14 +30,19 @@ type drops struct {
 	called bool
 }
 
-// noteCarried takes a report that came in a peer's lane.
-func (r *Replica) noteCarried(report *evidence.Report) {
+// noteCarried takes verified entries that came in peers' lanes.
+func (r *Replica) noteCarried(entries iter.Seq[*evidence.Entry]) {
 	carried := &r.peers.carried
-	if short := int(report.Switch) + 1 - len(*carried); short > 0 {
-		*carried = append(*carried, make([]evidence.Position, short)...)
-	}
-	if at := &(*carried)[report.Switch]; report.Compare(*at) > 0 {
-		*at = report.Position
+	for e := range entries {
+		if e.Report == nil {
+			continue
+		}
+		if short := int(e.Report.Switch) + 1 - len(*carried); short > 0 {
+			*carried = append(*carried, make([]evidence.Position, short)...)
+		}
+		if at := &(*carried)[e.Report.Switch]; e.Report.Compare(*at) > 0 {
+			*at = e.Report.Position
+		}
 	}
 }
 
@@ -54,6 +52,7 @@ func (r *Replica) strained() bool {
 	return r.behind() || r.monitor.least > r.limits.Deadline*3/2 || evidence.Work(r.surge.Rate())*evidence.ReportWork > r.limits.Rate*5/4
 }
 
+// hedged counts a switch as a witness against the home that it waited for, if no lane has brought its report.
 func (r *Replica) hedged(h Hedged) {
 	sw := h.Report.Switch
 	if h.WaitedFor == r.self.ID || r.roster().Member(h.WaitedFor) == nil || r.strained() ||

@@ -45,8 +45,20 @@ type Received struct {
 // HungUp says that a peer has closed the connection that its messages came by, after the last of them.
 type HungUp struct{ From ident.Member }
 
+// Abused says that a peer has sent what its connection could not take: a malformed message, or a flood.
+type Abused struct {
+	From ident.Member
+	Err  error
+}
+
 // Introduced is a change of epoch that a caller outside the roster has proved.
 type Introduced struct{ Change *pb.EpochChange }
+
+// Hedged says that a switch has sent a copy of a report, after waiting for another home. It comes before the copy is Submitted.
+type Hedged struct {
+	Report    *evidence.Report
+	WaitedFor ident.Member
+}
 
 // Submitted is a report from the switch that it names, or a plan change from an operator.
 type Submitted struct{ Entry *evidence.Entry }
@@ -62,7 +74,9 @@ type Checkpointed struct{ Version uint64 }
 
 func (Received) event()      {}
 func (HungUp) event()        {}
+func (Abused) event()        {}
 func (Introduced) event()    {}
+func (Hedged) event()        {}
 func (Submitted) event()     {}
 func (Synced) event()        {}
 func (CheckpointDue) event() {}

@@ -21,14 +21,6 @@ const pardonGrace = 3 * time.Second
 
 var errUseless = errors.New("it sends more than an honest controller has to say")
 
-// Abused says that a peer has sent what its connection could not take: a malformed message, or a flood.
-type Abused struct {
-	From ident.Member
-	Err  error
-}
-
-func (Abused) event() {}
-
 // conduct is what the log holds for and against a controller.
 type conduct struct {
 	pardon    uint64
@@ -66,6 +58,7 @@ func (r *Replica) conduct(id ident.Member) conduct {
 	return conduct{r.head.View.Plan().Pardon(id), r.convicted(id)}
 }
 
+// banned reports whether a peer is in debt, and so shunned or cut off.
 func (r *Replica) banned(p *peer) bool { return r.standing(p) != police.Heard }
 
 func (r *Replica) convicted(member ident.Member) bool { return r.head.View.Standing(member).Convicted }

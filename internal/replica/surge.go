@@ -3,20 +3,8 @@ package replica
 import (
 	"iter"
 
-	"github.com/cairn-sdn/cairn/internal/replica/derive"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 )
-
-// checked takes a check of peers' batches that has run.
-func (r *Replica) checked(job *derive.Job) {
-	r.chargeFlaws(r.chain.checker.Done(job))
-	r.countLoad(job.Verified())
-	for e := range job.Verified() {
-		if e.Report != nil {
-			r.noteCarried(e.Report)
-		}
-	}
-}
 
 // countLoad takes verified entries. They show a surge well before commits would, which it slows.
 func (r *Replica) countLoad(entries iter.Seq[*evidence.Entry]) {

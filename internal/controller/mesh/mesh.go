@@ -1,9 +1,9 @@
 // Package mesh connects a controller to its peers.
 //
-// Two controllers share one connection for each channel, and each dials one of the two. Both send on both, so that TCP's
-// acknowledgements travel with the data. Sending never blocks, and may lose messages. Each peer's input is bounded in size and
-// rate and has its own queue, so a peer that floods slows only itself. One that is cut off is not
-// read at all.
+// Two controllers share one connection for each channel, and each dials one of the two. Both send on
+// both, so that TCP's acknowledgements travel with the data. Sending never blocks, and may lose
+// messages. Each peer's input is bounded in size and rate and has its own queue, so a peer that
+// floods slows only itself. One that is cut off is not read at all.
 package mesh
 
 import (
@@ -198,7 +198,7 @@ func (m *Mesh) Drain(receive func(from ident.Member, message *pb.PeerMessage)) i
 type Link struct {
 	Name      string
 	Connected bool
-	// Banned is set while the peer is not read, for an offence.
+	// Banned is set while the peer is cut off.
 	Banned bool
 	// Mismatched is set while the peer runs a release with another peer protocol.
 	Mismatched bool

@@ -53,9 +53,6 @@ func (n *Node[S]) ends() bool { return !n.Header.NextRoster.IsZero() }
 // Checked reports whether State is set.
 func (n *Node[S]) Checked() bool { return n.checked }
 
-// Locked reports whether a quorum is known to have prepared the block or a descendant.
-func (n *Node[S]) Locked() bool { return n.locked }
-
 // Certified reports whether the block is known to be final.
 func (n *Node[S]) Certified() bool { return n.certified }
 

@@ -133,6 +133,7 @@ func (l *lane[P]) advance(final Position) {
 	l.sweep()
 }
 
+// sweep takes the batches that are gone off the lane's lists.
 func (l *lane[P]) sweep() {
 	gone := func(b *batch[P]) bool { return b.gone }
 	l.batches, l.due, l.unacked = slices.DeleteFunc(l.batches, gone), slices.DeleteFunc(l.due, gone), slices.DeleteFunc(l.unacked, gone)
@@ -155,6 +156,7 @@ func (t *Term[P]) dropStrays(l *lane[P]) {
 	l.sweep()
 }
 
+// refund gives the owner back the room that a batch took.
 func (l *lane[P]) refund(b *batch[P]) {
 	if b.charged {
 		b.charged, l.heldCount, l.heldLength = false, l.heldCount-1, l.heldLength-b.Length

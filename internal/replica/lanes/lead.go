@@ -32,9 +32,6 @@ type Opening struct {
 	Time int64
 }
 
-// Opened reports whether this controller has signed the term's first cut.
-func (t *Term[P]) Opened() bool { return t.lead.last != nil }
-
 // Open signs the term's first cut. It is empty, so that nothing delays its certificate.
 func (t *Term[P]) Open(now time.Duration, o Opening) {
 	t.now = now

@@ -140,8 +140,6 @@ const (
 	MaxBlockWork Work = 32 << 10
 	// MaxBlockEntries bounds a block or batch before its entries are parsed.
 	MaxBlockEntries = int(MaxBlockWork / SignatureWork)
-	// MaxBlockSize bounds the bytes of the entries in a block or batch.
-	MaxBlockSize = 2 * MaxEntrySize
 )
 
 // Work returns the entry's cost. It is never more than MaxBlockWork.

@@ -63,7 +63,7 @@ func (v *Verifier[R]) Verify(purpose Purpose[R], cluster ident.Cluster, digest i
 }
 
 // Batch verifies many signatures for less than they cost one by one. With package comb, a bad signature
-// costs as much as twenty good ones, and leaves the cost of the others almost as it was. Without, it makes the
+// costs up to twenty times what a good one does, and leaves the cost of the others almost as it was. Without, it makes the
 // whole batch about three times dearer, so keep different senders' signatures apart.
 // The zero value is an empty batch.
 type Batch[R Role] struct{ room *room }

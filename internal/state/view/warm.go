@@ -83,10 +83,10 @@ func (v *View) warmKeys(entries []*evidence.Entry) {
 
 // WarmPositions makes Position faster for the switches of these entries, if it is asked soon.
 func (v *View) WarmPositions(parsed []evidence.Parsed) {
-	for _, prefetch := range [...]func(uint32){v.progress.Prefetch, v.progress.PrefetchChange} {
+	for _, fetch := range [...]func(uint32){v.progress.Prefetch, v.progress.PrefetchChange} {
 		for _, p := range parsed {
 			if p.Entry != nil && p.Entry.Report != nil {
-				prefetch(uint32(p.Entry.Report.Switch))
+				fetch(uint32(p.Entry.Report.Switch))
 			}
 		}
 	}
