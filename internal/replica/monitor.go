@@ -21,7 +21,7 @@ type monitor struct {
 	began, reviewed time.Duration
 	// trip is the round trip to a quorum.
 	trip time.Duration
-	// claim is the shortest that has been, in microseconds, and far is set if others are nearer.
+	// claim is the shortest that trip has been, in microseconds, and far is set if others are nearer to a quorum.
 	distances pace.Distances
 	claim     uint32
 	far       bool
@@ -45,22 +45,6 @@ func (r *Replica) monitorTerm() {
 	w.least = max(w.least, r.limits.Deadline)
 	w.began, w.complained, w.dates, w.stalled = r.awake, false, blocktime.Monitor{}, map[*derive.Parcel]bool{}
 	w.judge.Begin(r.awake, w.least, r.core.Leader() != 0)
-}
-
-// measure works out how near the controller is to a quorum.
-func (r *Replica) measure() {
-	w, roster := &r.monitor, r.roster()
-	w.trip = r.peers.trips.Quorum(r.core.Others(), roster.Quorum())
-	w.claim = uint32(w.distances.Claim(roster.Quorum()).Microseconds()) //nolint:gosec // An answer counts for a few promises at most.
-	w.far = w.distances.Far(roster.Quorum(), roster.F(), r.limits.RoundTrip/5)
-}
-
-// givesWay reports whether a leader should resign for one that is nearer to a quorum. It first sees out the
-// fault that brought it into office: it has led for a while, and all its peers vote.
-func (r *Replica) givesWay() bool {
-	const settling = 4
-	return r.monitor.far && r.awake-r.monitor.began > settling*r.limits.Promise && !r.status.Surge &&
-		!slices.ContainsFunc(r.core.Others(), func(id ident.Member) bool { p := r.peer(id); return !p.voting || r.silent(p) || r.lied(p) })
 }
 
 // review complains if there is a reason to.
@@ -97,28 +81,6 @@ func (r *Replica) leaderWrittenOff() bool {
 	}
 	quiet := slices.DeleteFunc(slices.Clone(r.core.Others()), func(id ident.Member) bool { return r.awake-r.peer(id).heardAwake <= r.limits.Deadline })
 	return len(quiet) >= r.roster().F() && slices.Contains(quiet, r.core.Leader())
-}
-
-// listStalled lists the due reports of other lanes while the leader is silent or late.
-func (r *Replica) listStalled() {
-	w := &r.monitor
-	if r.status.Complaint != pace.Late && !slices.Contains(r.status.Silent, r.core.Leader()) || r.awake-w.owed < r.deadline()/2 {
-		clear(w.stalled)
-		return
-	}
-	for p := range r.lanes.Due() {
-		if w.stalled[p] || !p.Sound() {
-			continue
-		}
-		if w.stalled[p] = true; r.out.Stalled == nil {
-			r.out.Stalled = map[ident.Switch]uint64{}
-		}
-		for _, e := range p.Entries() {
-			if e.Report != nil {
-				r.out.Stalled[e.Report.Switch] = max(r.out.Stalled[e.Report.Switch], e.Report.Seq)
-			}
-		}
-	}
 }
 
 func (r *Replica) complaint() pace.ComplaintReason {

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
@@ -230,7 +230,7 @@ func (c *comparison) nearby() (pairs []pair) {
 }
 
 func (c *comparison) tally(pairs []pair) Tally {
-	t, workers := Tally{Total: len(pairs)}, runtime.GOMAXPROCS(0)
+	t, workers := Tally{Total: len(pairs)}, cores.Count()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for first := range workers {

@@ -2,11 +2,11 @@ package trace
 
 import (
 	"net/netip"
-	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -38,7 +38,7 @@ type Coverage struct {
 // each fault, prefix and last switch, and for each port that lacks its fence, in the order of the switches.
 func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
 	var sorting errgroup.Group
-	sorting.SetLimit(runtime.GOMAXPROCS(0))
+	sorting.SetLimit(cores.Count())
 	for id := range ident.Switch(p.NumSwitches()) {
 		t := n.Table(p.Switch(id).Name)
 		sorting.Go(func() error {
@@ -47,7 +47,7 @@ func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
 		})
 	}
 	_ = sorting.Wait() // From here on the snapshot is only read.
-	judge, audited := NewJudge(p), make(chan chan *auditor, 4*runtime.GOMAXPROCS(0))
+	judge, audited := NewJudge(p), make(chan chan *auditor, 4*cores.Count())
 	go func() {
 		defer close(audited)
 		for id := range ident.Switch(p.NumSwitches()) {

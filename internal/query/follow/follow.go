@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/query/coalesce"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
@@ -88,7 +88,7 @@ type Follower struct {
 func New(config Config) *Follower {
 	f := &Follower{
 		config: config, feed: newFeed(config.FeedBytes), have: config.Head, catchup: catchup.NewFollower(0, rand.Uint64()),
-		events: make(chan func() error, 64), workers: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		events: make(chan func() error, 64), workers: make(chan struct{}, cores.Count()),
 	}
 	f.config.Head, f.have.View = durable.Head{}, cmp.Or(f.have.View, new(view.View))
 	f.Ring = versions.NewRing(f.have.View.Plan(), config.Lineage)

@@ -8,10 +8,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	mathrand "math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -117,7 +117,7 @@ func generate[R keys.Role](random *mathrand.ChaCha8, n int) []keys.Private[R] {
 	for i := range seeds {
 		_, _ = random.Read(seeds[i][:]) // It never fails.
 	}
-	workers := min(runtime.GOMAXPROCS(0), 1+n/perWorker)
+	workers := min(cores.Count(), 1+n/perWorker)
 	share := func(first int) {
 		for i := first; i < n; i += workers {
 			made[i] = keys.FromSeed[R](seeds[i])
