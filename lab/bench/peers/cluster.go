@@ -25,6 +25,8 @@ type cluster struct {
 	system string
 	climbs bool
 	nodes  []*child.Process
+	// unprofiled is the kind of the cluster's first trial, until that begins.
+	unprofiled kind
 }
 
 // withCluster starts a cluster on empty disks, warms it up, calls use and ends it. The nodes' logs
@@ -32,13 +34,14 @@ type cluster struct {
 func (b *bench) withCluster(ctx context.Context, system string, climbs bool, use func(*cluster) error) error {
 	s := b.stage
 	s.Dir, s.Timeout = filepath.Join(filepath.Dir(s.Dir), "cluster"), b.timeout
+	first := healthy
 	if climbs {
-		s.Timeout = promise
+		s.Timeout, first = promise, climb
 	}
 	if err := errors.Join(os.RemoveAll(s.Dir), install.Trial(s.Dir, &b.founded)); err != nil {
 		return err
 	}
-	c := &cluster{bench: b, system: system, climbs: climbs}
+	c := &cluster{bench: b, system: system, climbs: climbs, unprofiled: first}
 	err := c.launch(ctx, s)
 	if err == nil {
 		err = use(c)
@@ -53,8 +56,8 @@ func (b *bench) withCluster(ctx context.Context, system string, climbs bool, use
 func (c *cluster) launch(ctx context.Context, s stage.Stage) error {
 	for i := range stage.Nodes {
 		s.Self = ident.Member(i + 1)
-		if c.profiles != "" && !c.climbs {
-			s.Profile = filepath.Join(c.profiles, fmt.Sprint(c.system, "-c", s.Self))
+		if c.profiles != "" {
+			s.Profile = filepath.Join(c.profiles, fmt.Sprintf("%s-%s-c%d", c.system, c.unprofiled, s.Self))
 		}
 		node, err := startChild(c.system, s, fmt.Sprint("c", s.Self), c.cpus[i*c.Cores:(i+1)*c.Cores], func([]byte) {})
 		if err != nil {
@@ -90,11 +93,13 @@ func (c *cluster) play(ctx context.Context, k kind, rate int, length time.Durati
 	}
 	const notice = 100 * time.Millisecond
 	storm.Start = time.Now().Add(notice)
-	switch k {
-	case healthy:
-		for i := 0; i < len(c.nodes) && c.profiles != ""; i++ {
-			c.nodes[i].Profile(storm.Start, storm.Start.Add(length))
+	if c.profiles != "" && k == c.unprofiled {
+		c.unprofiled = ""
+		for _, node := range c.nodes {
+			node.Profile(storm.Start, storm.Start.Add(length))
 		}
+	}
+	switch k {
 	case climb:
 		storm.GiveUp = promise
 	case twoFaults:

@@ -13,7 +13,7 @@ import (
 // promise is the p99 within which a rate counts as held.
 const promise = 500 * time.Millisecond
 
-// firstClimb times the rate of the latency figures is where the first search begins.
+// firstClimb times the rate of the latency figures is where the first search begins, unless it is given a guess.
 const firstClimb = 12
 
 // compare measures the systems in turn, as often as asked. Each run starts with another system.
@@ -21,7 +21,7 @@ func (b *bench) compare(ctx context.Context) (map[string][]run, error) {
 	runs := map[string][]run{}
 	for round := range b.Runs {
 		for i := range b.systems {
-			name, guess := b.systems[(round+i)%len(b.systems)], 0
+			name, guess := b.systems[(round+i)%len(b.systems)], b.From
 			if round > 0 {
 				guess = runs[name][round-1].MaxRate
 			}

@@ -30,6 +30,7 @@ type options struct {
 	Seconds float64 `json:"seconds"`
 	Runs    int     `json:"runs"`
 	Steps   int     `json:"steps"`
+	From    int     `json:"from"`
 	RTT     string  `json:"rtt_ms"`
 	Timeout int     `json:"peers_timeout_ms"`
 
@@ -77,7 +78,7 @@ func command() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&o.out, "out", "peers.json", "the `FILE` for the results")
 	f.StringVar(&o.dir, "dir", os.TempDir(), "a `FOLDER` on the disk under test")
-	f.StringVar(&o.profiles, "profiles", "", "a `FOLDER` for the nodes' CPU profiles of the healthy trial")
+	f.StringVar(&o.profiles, "profiles", "", "a `FOLDER` for the nodes' CPU profiles of the healthy trial, and of the first rate of a search")
 	f.StringSliceVar(&o.systems, "systems", []string{"cairn", "cometbft", "etcd"}, fmt.Sprint("some of ", slices.Sorted(maps.Keys(systems))))
 	f.StringVar(&o.Network, "network", network, "the `PRESET` of cairn-lab gen whose switches and links are used")
 	f.IntVar(&o.Cores, "cores", cores, "the cores that each node is pinned to; 0 pins nothing")
@@ -85,6 +86,7 @@ func command() *cobra.Command {
 	f.Float64Var(&o.Seconds, "seconds", 8, "how long each rate is offered")
 	f.IntVar(&o.Runs, "runs", 3, "how often each system is measured")
 	f.IntVar(&o.Steps, "steps", 7, "the most rates that one search for the highest tries; 0 skips it")
+	f.IntVar(&o.From, "from", 0, "a guess at the highest rate, from which the first search moves in small steps")
 	f.StringVar(&o.RTT, "rtt", "10,20,25", "the round trips dc1-dc2, dc1-dc3 and dc2-dc3, in ms")
 	f.IntVar(&o.Timeout, "timeout", 40, "the ms that CometBFT waits for a proposal, and etcd for its leader, at --rate")
 	return cmd
@@ -96,8 +98,8 @@ func (o *options) settle() error {
 			return fmt.Errorf("%q is not one of %v", name, slices.Sorted(maps.Keys(systems)))
 		}
 	}
-	if sound := o.Rate > 0 && o.Seconds > 0 && o.Seconds <= 3600 && o.Runs > 0 && o.Timeout >= 10 && o.Steps >= 0 && o.Cores >= 0; !sound {
-		return errors.New("--rate and --runs start at 1, --timeout at 10, and --steps and --cores at 0; --seconds is above 0 and at most 3600")
+	if sound := o.Rate > 0 && o.Seconds > 0 && o.Seconds <= 3600 && o.Runs > 0 && o.Timeout >= 10 && o.Steps >= 0 && o.From >= 0 && o.Cores >= 0; !sound {
+		return errors.New("--rate and --runs start at 1, --timeout at 10, and --steps, --from and --cores at 0; --seconds is above 0 and at most 3600")
 	}
 	o.length, o.timeout = time.Duration(o.Seconds*float64(time.Second)), time.Duration(o.Timeout)*time.Millisecond
 	return o.roundTrips.Set(o.RTT)

@@ -65,6 +65,13 @@ func (h *home) saved(v *view.View, block []*evidence.Entry) {
 	h.mu.Unlock()
 	for some := range slices.Chunk(debts, proofsPerWorker) {
 		go func() {
+			v.WarmStreams(func(yield func(ident.Switch) bool) {
+				for _, d := range some {
+					if !yield(d.sw) {
+						return
+					}
+				}
+			})
 			for _, d := range some {
 				answer(v, d.sw, d.back)
 			}
