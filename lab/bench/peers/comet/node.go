@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +22,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -37,6 +37,7 @@ var turns = [stage.Nodes]int{0, 2, 1, 3, 4, 5, 6}
 
 // Run runs a validator until ctx ends.
 func Run(ctx context.Context, s stage.Stage) error {
+	cores.KeepSpareThreads()
 	conf, err := s.Config()
 	if err != nil {
 		return err
@@ -50,7 +51,7 @@ func Run(ctx context.Context, s stage.Stage) error {
 	peers := slices.DeleteFunc(slices.Clone(roster.Members), func(m cert.Member) bool { return m.ID == s.Self })
 
 	pool := newPool(view.Genesis(p))
-	for range runtime.GOMAXPROCS(0) {
+	for range cores.Count() {
 		go pool.verify(ctx)
 	}
 	h := &home{pool: pool, relay: new(relay), ways: map[ident.Switch]*front.Pipe{}}
