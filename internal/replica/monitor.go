@@ -56,7 +56,7 @@ func (r *Replica) review() {
 	}
 	w.reviewed, w.owed = r.awake, r.lanes.Owed()
 	// The leader's four hops are two round trips. Where even a quorum takes longer than the plan assumes, so may it.
-	// But if it is silent, and an honest peer has given up on it, the slow answers are this controller's own trouble.
+	// But once it is written off, the others must not wait for this controller's slow answers.
 	if w.least = r.limits.Deadline; !r.leaderWrittenOff() {
 		w.least = max(w.least, 2*r.peers.freshness.Slowest(r.now, r.roster().Quorum(), r.limits.Promise/2))
 	}

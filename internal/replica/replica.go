@@ -1,7 +1,7 @@
 // Package replica is a whole controller as a pure state machine: events in, effects out, with no
 // clock, socket, disk or goroutine. It joins its own pending entries (home), the order of everyone's
 // batches (lanes), the making of blocks (derive), agreement on them (consensus), the leader's deadline
-// (pace) and catch-up, and adds the rules for restarting.
+// (pace), each peer's budget (police) and catch-up, and adds the rules for restarting.
 // The server and the simulator both drive it through Machine.
 package replica
 

@@ -5,6 +5,9 @@
 // Nothing is queued for a switch but a few notes of what it is owed, and the writer proves those
 // against whatever version is then the latest. So a switch that does not read costs no memory and
 // delays nobody, and a commit costs the controller's own goroutine one look-up for each reporter.
+//
+// Under load, handshakes wait by their errands (admission.go), reports wait at the gate (gate.go), and
+// switches are told to keep their changes unsigned (hold.go).
 package gateway
 
 import (

@@ -1,5 +1,5 @@
-// Package pace decides when a leader is late, and when a controller's answers are fresh. It is pure:
-// time is passed in. Safety never depends on it.
+// Package pace decides when a leader is late or far from a quorum, when the load is a surge, and when a
+// controller's answers are fresh. It is pure: time is passed in. Safety never depends on it.
 package pace
 
 import (

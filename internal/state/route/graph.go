@@ -17,7 +17,8 @@
 // serve on any network, and take over whenever labels mislead a search. Both are distances over an
 // envelope (envelope.go) of the versions that readers have asked about (metric.go). They are repaired
 // when a link gets lighter, and built again when links that got heavier have made that worth while
-// (upkeep.go). Bounds decide how long a search takes, never what it finds.
+// (upkeep.go). A server has them built before anyone asks (prepare.go), and carries the landmarks over a
+// change of wiring (inherit.go). Bounds decide how long a search takes, never what it finds.
 package route
 
 import (

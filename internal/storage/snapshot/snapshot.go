@@ -15,7 +15,8 @@
 // then the changes to each later one. The count roots are those of the trees before the last.
 //
 // Every byte of a view is checked against the roots, of which the last is the manifest's. Bytes after the
-// end of either file mean nothing: they are written over older ones.
+// end of either file mean nothing: they are written over older ones. A manifest of format 2 may also hold
+// the links' costs. No root covers those, so only [Series.Load] uses them.
 package snapshot
 
 import (

@@ -14,8 +14,14 @@
 // A switch has f+1 homes. A report goes to the favourite, and to the others too if that one refuses or
 // has not answered in time: see [Patience]. The favourite is the nearest home, until it is late and another
 // answers first. Then reports go to both, until the nearest answers first again. A home that says that the
-// favourite is silent gets them at once. [Chooser] holds these rules. Only proofs move the
-// machine. A refusal, which has none, holds back only what is sent to the home that gave it.
+// favourite is silent gets them at once, and one that says a report waits only for a leader gets it later.
+// [Chooser] holds these rules. Only proofs move the machine. A refusal, which has none, holds back only
+// what is sent to the home that gave it.
+//
+// # Overload
+//
+// While a receipt is late, or the favourite in a crowded cluster says to hold, changes wait unsigned. Only a
+// link-down is signed, with what can go along, and a report that is already full of flows.
 //
 // # Links
 //
