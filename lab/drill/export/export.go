@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -31,7 +33,7 @@ var (
 
 const (
 	// linksAtOnce bounds the memory, at about a kilobyte for each. Flows stream, and take none.
-	linksAtOnce = 4_000_000
+	linksAtOnce = 6_000_000
 	holdEvery   = 10 * time.Second
 )
 
@@ -43,6 +45,8 @@ func Write(ctx context.Context, c *client.Client, names []string, w *workload.Wo
 	if version, err = sharedVersion(ctx, c, names); err != nil {
 		return 0, fmt.Errorf("no final version could be read: %w", err)
 	}
+	// The client keeps the plan, which each source would otherwise fetch. If this fails, they do.
+	_, _, _ = c.Plan(ctx, client.At(version))
 	errs := make([]error, len(names))
 	var reading sync.WaitGroup
 	rowOf, room := rowsOf(w.Network), make(chan struct{}, max(1, linksAtOnce/(1+len(w.Network.Links))))
@@ -115,12 +119,17 @@ func (s source) write(ctx context.Context, w *workload.Workload, version uint64)
 	if err := os.WriteFile(filepath.Join(s.dir, versionFile), fmt.Appendln(nil, version), 0o644); err != nil {
 		return err
 	}
-	if err := s.writeLinks(ctx); err != nil {
-		return err
-	}
 	if err := s.writeRoutes(ctx, w.Queries); err != nil {
 		return err
 	}
+	// The flows need no room, so they keep the cores busy while the links wait for it.
+	var group errgroup.Group
+	group.Go(func() error { return s.writeLinks(ctx) })
+	group.Go(func() error { return s.writeFlows(ctx) })
+	return group.Wait()
+}
+
+func (s source) writeFlows(ctx context.Context) error {
 	var readErr error
 	err := netfile.WriteTable(filepath.Join(s.dir, netfile.FlowsFile), flowColumns, func(t *netfile.TableWriter) {
 		_, readErr = s.AllFlows(ctx, func(sw string, f *client.Flow) error {
