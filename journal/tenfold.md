@@ -81,6 +81,7 @@ The drill kills the leader and its successor every 10 s, and restarts them after
 |---|---|---|---|---|
 | Idle switches wait behind those with changes (0f14b3c and the boot's changes) | 178 / 12,919 | 7.8 to 11.2 | 180 | 2,755 |
 | The three changes below (d8130d5) | 76 / 2,276 | 3.4 to 7.7 | 277 | 579 |
+| Idle switches keep their places, and the lab ends streams one by one (17ef5f4; the only checked run of the three) | 77 / 1,115 | 3.4 to 7.5 | 0 | 30 |
 
 **A start spent 11 s of CPU on deriving the links' costs.** `BenchmarkCold/Start` had said 2.5, as its network is a ring, whose ports' peers are always in the cache.
 
@@ -97,14 +98,17 @@ rest, which needs no signal and holds them to a quarter of a core.
 
 **100,000 sessions dialled again within 250 ms**, for a home that takes back 1,200 a second. One switch host reached 560,000 goroutines. The pause now grows with the switch's number.
 
-**The promise is missed in this drill**, and the cause is that rate. A restarted home needs 35 to 50 s for its switches, and two more die every 10 s. At the third burst tens of thousands of switches have no home,
-and each of their reports waits for a handshake. Taking 40,000 back in 7 s would cost 1.4 cores of a controller that is already using 2.4. Sessions that outlive a controller, in relays, are the design that would cure it.
-Reads fail in those rounds too, I think because restarted controllers search by landmarks alone, at twice the cost, and are short of CPU.
+**The lab was much of the tail.** When a shared socket ended, 40,000 simulated switches woke at once on one host, ahead of everyone's receipts. A kernel closes a dead process's connections one by one, and the lab
+now does too, at 20,000 a second. That was changed together with the agents' giving up fewer handshakes, so their gains are not known apart.
+
+**The promise is missed in this drill.** In the last run the first three bursts had p99s of about 385 ms each, or less. The fourth had 1,355, after a start of 7.5 s. The margin is thin for a second reason too. A restarted home needs
+35 to 50 s to take back its switches, and two more die every 10 s, so from the third burst on many reports wait for a handshake. Taking 40,000 back in 7 s would cost 1.4 cores of a controller that is
+already using 2.4. Sessions that outlive a controller, in relays, would cure that.
 
 ## The lab
 
 A run holds its machines for about ten minutes: 30 s to generate, 40 to found, 45 to hand out a folder with 120,000 key files, 150 to boot and connect, 110 to export seven views, and 130
-to gather and check. The export's profile is flat, with a third in allocation. None of this was changed.
+to gather and check. The export's profile is flat, with a third in allocation, but it used only half of the cores, as controllers waited their turn for memory for the links. Their flows now go meanwhile.
 
 Half an hour of the reference storm had never been checked. A generated record of 9 million reports, in 12 GB, was measured and checked in 239 s on six threads, within a heap of 21 GiB.
 The disk is nearer its limit than the memory is, so a machine now deletes its records once it has packed them.
