@@ -276,7 +276,7 @@ Suspicions that came to nothing, all argued and none run:
 | A lying favourite holds a switch's changes for 2 s. | A hold counts only while all three homes say that the cluster is crowded. |
 | Liars claim to be near, and so make every honest leader give way. | The leader counts two peers fewer, so the nearest honest one never does. |
 | A session ticket outlives a revoked key. | Both ends check the key again when they resume. A controller's key can forge tickets, but only to that controller. |
-| A liar's backup carries false link costs, which no root covers, into a restored controller. | `restore` and `recover` write the view without them, and they are derived again. |
+| A liar's backup carries false link costs, which no root covers, into a restored controller. | `restore` and `recover` write the view without them, and they are derived again. A later reading took this for a fault, and 0f9d56b's message wrongly says that it was one. That commit only makes it a rule of the reader too: none but a folder's owner uses the saved costs. |
 
 ### Second readings
 

@@ -35,14 +35,14 @@ Ten seconds of `overload-80k`, unless it says otherwise. No run lost an update, 
 
 | Build | Cluster | Reports a second; in the worst second | Updates a report | Link-downs' p99, ms | All updates' p99, ms |
 |---|---|---|---|---|---|
-| 6be6b53, twice | b | 40,847; 35,873 and 41,055; 35,805 | 1.84 | 1,216 and 1,219 | 1,648 and 1,533 |
-| Holds (46562b0) | c | 31,554; 26,379 | 2.44 | 488 | 1,410 |
-| With the return to the nearest home; the switches ran up to 85 ms late | a | 35,215; 28,470 | 2.19 | 1,027 | 1,527 |
-| The same with a target of a third of the promise in place of a quarter; up to 161 ms late | a | 45,616; 39,339 | 1.70 | 1,234 | 1,336 |
-| a7a172f; one or two controllers were behind for most of the run | c | 27,635; 20,633 | 2.75 | 754 | 1,696 |
-| The same at 100,000 | c | 30,706; 22,745 | 3.12 | 1,246 | 1,724 |
-| A window that rests at a burst's size (a4d8683), at 90,000, twice; 61 and 51 ms late at p99 | b | 41,652; 36,433 and 44,561; 36,680 | 2.08, 1.96 | 938 and 993 | 1,312 and 1,330 |
-| The same, with two link-downs under way; 30 and 102 ms late at p99 | b | 47,364; 39,702 and 40,316; 34,929 | 1.85, 2.16 | 452 and 1,473 | 1,112 and 1,803 |
+| 6be6b53, twice | first | 40,847; 35,873 and 41,055; 35,805 | 1.84 | 1,216 and 1,219 | 1,648 and 1,533 |
+| Holds (46562b0) | second | 31,554; 26,379 | 2.44 | 488 | 1,410 |
+| With the return to the nearest home; the switches ran up to 85 ms late | third | 35,215; 28,470 | 2.19 | 1,027 | 1,527 |
+| The same with a target of a third of the promise in place of a quarter; up to 161 ms late | third | 45,616; 39,339 | 1.70 | 1,234 | 1,336 |
+| a7a172f; one or two controllers were behind for most of the run | second | 27,635; 20,633 | 2.75 | 754 | 1,696 |
+| The same at 100,000 | second | 30,706; 22,745 | 3.12 | 1,246 | 1,724 |
+| A window that rests at a burst's size (a4d8683), at 90,000, twice; 61 and 51 ms late at p99 | first | 41,652; 36,433 and 44,561; 36,680 | 2.08, 1.96 | 938 and 993 | 1,312 and 1,330 |
+| The same, with two link-downs under way; 30 and 102 ms late at p99 | first | 47,364; 39,702 and 40,316; 34,929 | 1.85, 2.16 | 452 and 1,473 | 1,112 and 1,803 |
 
 Between those last four, the same cluster held `rate-50k` for 12 s: 48,094 reports a second, with a p99 of 448 ms. So they offered 1.9 times the highest rate, and certified 84% to 98% of it, or 73% to 83% in the worst second.
 
