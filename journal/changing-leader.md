@@ -10,7 +10,7 @@ I expected the protocol's hops to be the cause. They were the smaller part.
 
 ## A timeline
 
-A drill's history has the time of every send, batch, block, lock, commit and receipt. This is three failovers of `kill-bursts`, in ms from the fault, with the first two changes below already made.
+A drill's history has the time of every send, batch, block, lock, commit and receipt. This is three failovers of `kill-bursts`, in ms from the fault. Two of the changes below were already made: the early acks, and the shorter silence.
 
 | Step | The wire | Measured |
 |---|---|---|
@@ -58,13 +58,14 @@ The test with two slow leaders went from 216.5 ms to 137.6, and its limit is 210
 The simulator's test with two paused leaders did not move from 139 ms, probably because the leader could enclose what little of that burst was left.
 
 The deadline itself cannot be shorter, since a leader that stalls for 65 ms is meant to keep its term. But with two controllers down every complaint is needed, and in 4 of 8 failovers one voter's
-own slow round trips had stretched its deadline by 10 to 45 ms. It now drops that allowance if the leader has been wholly silent and f+1 others complain.
+own slow round trips had stretched its deadline by 10 to 45 ms (half of those runs had a sick host). It now drops that allowance if f peers, the leader among them, have been wholly silent and f+1 others complain.
+My first rule asked only for a silent leader, and supplied the fifth complaint against an honest one in a boot.
 
 ## Why an honest leader is late
 
 A build logged each turn of the loop that began or ended late, and ran two probes that slept for 3 ms at a time: a goroutine, and a separate process.
 In three boots on healthy machines the separate process was 15 ms late twice, and never over 20. The goroutine was that late over 100 times in each, by up to 99 ms, and by 149 in a plan change. So the hosts were not starved, as
-[lanes.md](lanes.md) had it. Go's scheduler was: it has no priorities, and with every thread busy it looks at the network only every 10 ms. The leader that fell in one of those boots had two turns of 28 ms and the waits between them.
+[lanes.md](lanes.md) had it. Go's scheduler was: it has no priorities, and with every thread busy it looks at the network only every 10 ms. The leader that fell in one of those boots had two turns of 28 ms, with waits between them.
 
 | Design | Verdict |
 |---|---|
@@ -82,18 +83,38 @@ These are one run each, in turn on one cluster. Each drill begins with a boot.
 | `pause-bursts`: p99, worst window, cores | 238, 246, 1.17 | 254, 273, 1.13 |
 
 That is a modest gain on little evidence. The loop itself began late about as often with either, since it now shares its core by the kernel's rules.
+In a calm storm the spare threads cost 0.08 core, 0.7 ms at the median and 4 at the p99, measured by switching them within one run. Two in place of four used 0.03 to 0.05 core less, and lost a leader in one boot of two. Four lost one in seven, under the first rule above.
+So **a boot can still depose an honest leader**. The stalls that are left mostly come as a collection ends, and one boot drew 29 complaints without losing its leader.
 
 T no longer doubles in a surge. Both overloads above ran without that, and deposed nobody. It is only recomputed for the longer tick and interval, to 93 ms.
 
 T still follows the quorum's round trip, and it has to. In a boot a peer goes unheard for up to 196 ms while no process stalls for half of that. I take the rest to be the queue of the machines' tunnel, which the switches' tables share, but did not measure it.
 One flaw is known: a voter's own stalls both stretch T and are left out of its clock, so voters that run for 3 ms in every 100 take 3 s to depose a leader.
 
+## Where it stands
+
+These are single runs of three or four failovers, on three clusters whose speed drifted. Each cell has the p99 and the worst window.
+
+| Drill | With those first two changes | At the end | With two spare threads |
+|---|---|---|---|
+| `pause-bursts` | 331, 406 | 238, 246 | |
+| `kill-bursts` | 425, 511 | 293, 318; and 406, 434 with one host stalling | 294, 319 |
+| `isolate-bursts` | | 390, 412 | 304, 316 |
+
+Three more runs had a sick host, and a p99 of 437 ms or more, up to 1,429 when the simulated switches ran a second late. With two controllers down, the slowest of the other five sets the pace.
+
+**The aim of 180 is missed.** In the best run the reports were signed up to 8 ms before the fault, the complaints came at 80 to 93, the term began at 98 to 107, and its opening was signed at 120. The first blocks were final at 170 to 180,
+the whole burst at 190 to 210, and the receipts took 10 to 45 more. The two designs that were not built might save 20 ms each, which is still short.
+
+Kills are slower than pauses from the first lock on, with a third more work on the switches' hosts. I suspect the 10,000 redials that begin as the connections close, and would try a longer first pause for a switch that still has a home.
+Once the receipts pass 240 ms the copies come after all. The cut-off controllers were not traced on a healthy cluster.
+
 ## A large plan change
 
 The client gives a change to all seven, and each put it in its lane: 42 transfers of most of a megabyte, each ahead of that lane's reports. The first home to finish verifying had it cut at once, and
 every report then waited for the fifth, which took up to 300 ms longer. After the commit each home proved their new links to all its switches, in the queue that receipts use.
 
-Now the homes take turns, the first waits too, and the news is paced. In one run each the worst window went from 342 ms to 219, and reports signed around the commit waited 58 ms at the median, not 280. The three changes were not timed apart.
+Now the homes take turns, the first waits too, and the news is paced. In one run each the worst window went from 342 ms to 219, and reports signed around the commit waited 58 ms at the median, not 280. The three changes were not timed apart. A later run on sick hosts, which the lab refused for its clocks, gave 475.
 The change itself commits about 0.4 s later. Voters could instead withhold their acks until they have verified it, but the owner's own reports would wait behind it.
 
 ## A leader near a quorum

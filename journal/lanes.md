@@ -107,6 +107,8 @@ which is within the noise and was not followed up. The stuffing liar sends the s
 
 ## Left as it was
 
+The first of these was built later, and the limit of 220 ms below went back to 210: see [changing-leader.md](changing-leader.md).
+
 - **The leader is not chosen for being near a quorum.** By the wire it matters only in the far site, by 10 ms. And liars could use it: by answering one
   honest controller slowly and another quickly they could move the leadership along until it reached one of them, which they cannot do today.
 - **A switch still waits 120 ms for its first home.** A burst's p99 on these machines is above that already, so a shorter wait would copy a burst's reports just when cores are scarcest.

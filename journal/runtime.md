@@ -13,7 +13,7 @@ eb3a524 fought the runtime in six ways, each with its own good reason at the tim
 - a heap that filled 940 MiB, whatever the container allowed.
 
 Most were answers to a collector that walked the view, or to signatures that filled every core. With [the arena](arena.md) and cheaper signatures,
-the rule was to keep one only if it still gained a tenth. None did. 7e7dd35 removed them.
+the rule was to keep one only if it still gained a tenth. None did. 7e7dd35 removed them. Spare threads came back later, for the boot: see [changing-leader.md](changing-leader.md#why-an-honest-leader-is-late).
 
 ## Threads and timers
 
