@@ -127,6 +127,7 @@ A second reader compared each fault test with the third release's. Most are as s
 - `TestABurstGivesTwoSlowLeadersLittleMoreTime` allows 220 ms, where it allowed 210. The product takes 216.5, so the limit was moved to fit it, which it should not have been. It is a small, real
   regression, and the limit should go back once a change of leader is quicker. A commit that meant to restore it tightened the test beside it instead.
 - A controller that is caught forging no longer turns stale, so its switches are not sent away at once. They leave after their usual wait, or once it is convicted. The half of the old test that asserted this is gone.
+  [one-budget.md](one-budget.md) says what took its place.
 - The upgrade tests stop all controllers, and no longer go back, because the product can do neither a rolling upgrade nor a return.
 - An idle leader owes a cut after two heartbeats, where it owed one after one.
 

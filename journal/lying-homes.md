@@ -60,7 +60,21 @@ the guard against a fault that all controllers share ([signature-lanes.md](signa
 
 ## Every pair
 
-PAIRS
+All pairs take 83 minutes, so they were played three ways.
+
+| Where | What | Result |
+|---|---|---|
+| The simulator, at 7bc33c9 | All 465 pairs, for 2 s each at 500 reports a second. Its switches send to all homes at once, and computing is nearly free. | All pass. The worst p99 is 204 ms, for `mute` with `outrun`, and the next 156. |
+| One busy machine, at 859f35d to d8130d5 | All 496 rounds of `all-pairs`, in 16 slices, with 600 switches and 800 updates a second | No violation. One slice failed, as told below. The slices' p99 was 149 to 795 ms, with up to four runnable threads for each core, so this says nothing of speed. |
+| Separate machines, at 7bc33c9 | The first 28 rounds, as `all-pairs+seconds-280` | p50 55 ms, p99 237, and 370 in the worst 5 s. The checker passed it. |
+
+So pairs miss both aims, and 468 of them have not been timed. In that run 15 of the 28 bursts had a p99 over 200 ms, and so did 13 of the seconds in which the lies began. Liars that are
+shut out or withhold their votes leave a bare quorum, which includes the far site, and I take that for the main cause. I did not trace it.
+
+The slice that failed counted one update as lost. A link of the robbed switch was cut while that switch was waiting to boot again. The neighbour's link-down committed at once, so after its
+boot the robbed switch had nothing left to say, but the ledger wants a link-down from each end. The final view was right. That is not mended, and can fail any drill with a stolen key.
+
+The search for delays, with the new moves, found nothing past its bound in 58 seeds. Its longest wait was 301 ms.
 
 Playing them found two faults in the lab, which single lies had hidden. A liar's clock took over three minutes to come back after `postdate`, so that a tour soon had three wrong clocks. And the checker dated a block by the first
 controller that stored it, which is the postdating leader itself.

@@ -73,6 +73,8 @@ votes, and a test's flood of small messages tripped it. Those are bounded by num
 
 ## Still in doubt
 
+The first two were later played, in [one-budget.md](one-budget.md). Dead branches did stop lanes, and are traced again: see [lying-homes.md](lying-homes.md).
+
 - **A voided opening.** A lying leader can end its term on a locked block that holds its own rejoin, and keep that batch from its
   honest successor for a round trip. The successor may then open with the liar's old handover, and lose its term at once. By
   estimate that adds 3R, which the formula for the worst delay leaves out. It was not run.
