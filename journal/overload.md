@@ -77,6 +77,51 @@ Ten seconds at 60,000 updates a second, about twice what the controllers hold th
 Other parts changed between the two as well. A report is now sent 1.1 to 1.3 times once the word of crowding has spread, which takes about two seconds. Link-downs miss their 500 ms. Their median, about 350 ms, is
 no better than other reports', so most of the wait is behind the gate, or for the switch's earlier report. The window's floor and target have not been tuned.
 
+## Reads that fail in a long overload
+
+This is not fixed. `rate-60k`, which lasts 30 s, once had 93 failed reads, while `overload-80k`, which lasts 10 s, had none. That run's history was not kept. I played 2b9fbb7 with scratch counters in the client and
+in the read queues, once at each of two rates, on hosts that had just given others slow runs. The checker passed on both, and no update was lost.
+
+| | Reports a second | Commits' p99, ms | Reads' p99, ms | Failed reads |
+|---|---|---|---|---|
+| `rate-60k` | 42,221 | 1,035 | 428 | 0 |
+| `rate-80k` | 44,409 | 1,129 | 3,745 | 732 |
+
+So the 93 did not come back, and I take them for the same thing as the 732. The second run recorded only 57,973 reads of the 60,000 that it schedules. The lab records no read that is still waiting when the drill ends, so 732 is
+probably too few.
+
+**The cause is that the controllers' ration for small reads runs out.** A 4-core controller has one slot for them, and while it is pressed that slot works for 70% of the time, by the wall clock. The lab's 2,000 questions a second need three
+answers each, or 860 a second from every controller. The ration therefore allows 0.8 ms for an answer. This is one controller, c4, in the second run:
+
+| Seconds into the overload | Requests | Answered | Routes computed | In turns, ms | Resting, ms | For a route, ms |
+|---|---|---|---|---|---|---|
+| 3 | 87 | 81 | 704 | 200 | 0 | 0.28 |
+| 10 | 116 | 112 | 986 | 426 | 0 | 0.43 |
+| 20 | 127 | 119 | 1,040 | 670 | 65 | 0.64 |
+| 23 | 139 | 70 | 636 | 686 | 251 | 1.08 |
+| 26 | 40 | 15 | 609 | 681 | 286 | 1.12 |
+| 29 | 42 | 14 | 727 | 754 | 287 | 1.04 |
+
+1. A route's time in its turn grows as the overload lasts, which is why 10 s show nothing. I did not separate how much of that growth is searching with worn bounds, and how much is waiting for a core. Over the whole first run a route took 0.39 ms of its
+   turn, and 0.18 ms of CPU, so more than half of what the ration is charged is not work. Of that CPU, 66% is the search and 17% is admitting versions to the bounds.
+2. From about second 23, each of the three controllers whose counters I read was at its limit, and computed mostly 600 to 1,000 routes a second.
+3. The client then makes it worse. Late answers make it ask more controllers, and its 32 slots fill, so batches grow from 9 questions to 64. One client's slowest batch went from 0.2 s to 5 s in six seconds.
+4. A request that is left waiting runs into the client's 3 s limit for one attempt. The controllers that it asks next often say that the version is no longer held: at 44,000 reports a second the ring's bound on work keeps about one second of versions.
+   Every failed attempt that I read had `deadline_exceeded` from one to five controllers, and most had `out_of_range` from the others. The second attempt then meets the reader's own 5 s.
+
+It is not a refusal as busy, since no such error was seen and the door's waits were under 50 ms in all in any second. It is not the lab's reader either: the harness was at most 126 ms late.
+
+**My wrong guess** was the bulk queue. Single questions that come within 12 ms share a request of up to 256, and over 64 is bulk work, which gets 4% of a core while a controller is pressed. The first run did show such requests, when the probes of its last cuts
+began. But the second run collapsed with none in that queue. The flaw is real all the same: on the fake clock, against controllers that do no bulk work, 500 of 500 simultaneous reads failed, and none did once a gathered batch stopped at 64. I did not keep that change. It
+would give one client with thousands of callers the small queue's 70% in a storm, and I had not measured what that costs commits.
+
+| Design, neither built | What it should gain | What it risks |
+|---|---|---|
+| Charge a turn its thread's CPU time, and let a second turn run while the first waits for a core | Reads get the 0.7 of a core that the docs name, where they now get about 0.3. That is about twice the routes. | It takes up to 0.4 of a core from commits, on a machine that has about two. It moves the limit, and does not remove it. |
+| In a lasting overload, answer at one version for a quarter of a second or so, kept in the ring for as long as an attempt lasts, and have the client keep to three controllers while all are late | No admitting between requests, no attempt lost to a version that has gone, and three answers for a question where the collapse asks up to seven. | Routes are that much older just when links are failing, and a cut would have to end the interval. Liars must not be able to bring that mode about. |
+
+I would build the first, and with it the batches of 64, and measure both against commits' p99 with `lab/bench/timing/storm`.
+
 ## 120,000 switches at once
 
 Booting switches are let in at the full rate only while no report has waited a second at the gate. Three tries were spoilt by the lab. The first ran a switch machine out of memory. In the second,

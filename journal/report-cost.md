@@ -121,13 +121,27 @@ holds much other work too. Each sample counts for the first stage in its stack. 
 | p50 / p99, ms | 188 / 654 | 99 / 389 | | |
 
 An earlier pair, of 15 s on other machines, gave 43.9 against 38.3 in all, 10.5 against 8.5 for applying and freeing, and 3.6 against 2.0 for collecting. There the scheduler and the rest took 1.8 and 2.3, and
-the log and checkpoints 1.9 and 2.0. Spare threads came back between the two pairs. I did not find out whether they, or the hosts, are why those two rows grew here.
+the log and checkpoints 1.9 and 2.0. Spare threads came back between the two pairs.
+
+A closer look at the profiles, with two more at `rate-60k`, tells the two rows apart. The figures are seconds of CPU, summed over seven controllers for 30 s.
+
+| In the order played | Writing checkpoints, kept blocks and the log (`pwrite`) | Syncing them | Scheduler | Of that, `futex` | Stealing work |
+|---|---|---|---|---|---|
+| 53ccd73, `rate-40k`, the first of its series | 11.2 | 4.2 | 19.7 | 7.8 | 2.8 |
+| 6be6b53, `rate-40k` | 5.4 | 4.0 | 8.3 | 1.8 | 0.7 |
+| 53ccd73, `rate-60k` | 3.4 | 3.7 | 14.0 | 4.1 | 2.2 |
+| 2b9fbb7, `rate-60k` | 4.1 | 3.9 | 14.4 | 4.4 | 2.2 |
+
+- **The log and checkpoints did not grow.** The rise is all inside `pwrite`, which the same program did in under a third of the time two runs later. The likely reason is that new pages of the file cache are slow on these hosts. Both later runs
+  took 1.9 µs a report. About a sixth of the log's share is not the log at all, but turns of the loop that the writer takes after a sync. The rest is the kernel's writing and syncing, and the walk over the changed pages for a checkpoint. I found nothing to remove.
+- **The scheduler did grow**, from about 1.1 µs a report to 1.6 or 1.7 in the later runs. The growth is in waking and parking threads, polling the network and looking for work, which is what eight threads on four cores would add. That fits the spare threads, but they were
+  not timed by themselves.
 
 ## What is missed
 
 - **5 µs for applying.** It is 8.7 with freeing. The benchmark needs 4.5 on one quiet core and about 7 on a busy one. A controller's threads share real cores with other tenants, and spread a block over four of them. The profile is
   flat: the hash kernel is an eighth, and nothing else over a fifteenth. One build gave 5.3 to 8.9 on the hosts of one run.
-- **25 µs a report, and 60,000 a second on 4-core machines.** Offered 60,000 updates a second, they certified 38,800 reports of 1.5 updates each, with a p99 of 937 ms, and 93 reads failed. No update was lost. The tunnel and
+- **25 µs a report, and 60,000 a second on 4-core machines.** Offered 60,000 updates a second, they certified 38,800 reports of 1.5 updates each, with a p99 of 937 ms, and [93 reads failed](overload.md#reads-that-fail-in-a-long-overload). No update was lost. The tunnel and
   the host leave a controller two cores, which at that rate is 33 µs a report for everything. No stage is over a fifth of the whole, and system calls are 15%.
 - **500 bytes a report.** It is 1,050, of which about 50 are the recorder's. A report's own bytes are allocated twice, in its frame and in its final block, and with the arrays' generations that is already 400.
 - **1 µs for collecting.** It is 1.8. Collections come every 70,000 to 95,000 reports, as the heap or the arena asks.
