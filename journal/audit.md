@@ -291,3 +291,14 @@ The rule `block time` now dates a block by the third controller to store it, not
 - **Power cuts of all seven** are made one machine at a time, 0.8 s apart. Commits stop at the third, so the last four had long synced everything, and the earlier runs tested less than they seemed to. All seven processes are now frozen at one moment first.
 - **The upgrade** now runs at full size on separate machines. The released lab plays `blackout`, and its program is replaced on disk before the kill, so the restart is the upgrade, under a storm from released switches and readers.
 - **Three verifiers** share one cluster: AVX-512, AVX2 and the library.
+
+### An update that was not lost
+
+One drill with a stolen key counted a link-down of the robbed switch as lost. The first explanation was that the switch had nothing to say, because its neighbour's link-down had committed. That would have been a fault:
+after a boot an agent reports every broken port that its record shows as up, whatever the neighbour has said.
+
+The record shows something else. The link had been cut and mended a minute earlier, while the thief had just ended the switch's boot. The neighbour's link-ups named that boot, so all were saved and superseded, and the robbed end's statement stayed "down".
+At the next cut it rightly said nothing. The ledger had taken every saved link-up for both ends' statement.
+
+Excusing the robbed switch's link-downs was the easy mend, and would have hidden a real loss. The ledger now passes over only a link-up that names a boot which a thief had ended in an earlier block. The same record then has no loss, and a test shows that the down is still wanted in every other case.
+The record also shows what a thief can do: the real switch did not get a boot in for 67 s, and the link stayed down in the view for that time although it worked.

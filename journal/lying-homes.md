@@ -72,7 +72,7 @@ So pairs miss both aims, and 468 of them have not been timed. In that run 15 of 
 shut out or withhold their votes leave a bare quorum, which includes the far site, and I take that for the main cause. I did not trace it.
 
 The slice that failed counted one update as lost. A link of the robbed switch was cut while that switch was waiting to boot again. The neighbour's link-down committed at once, so after its
-boot the robbed switch had nothing left to say, but the ledger wants a link-down from each end. The final view was right. That is not mended, and can fail any drill with a stolen key.
+boot the robbed switch had nothing left to say, but the ledger wants a link-down from each end. The final view was right. The cause turned out to be [another](audit.md#an-update-that-was-not-lost), and the ledger is mended.
 
 The search for delays, with the new moves, found nothing past its bound in 58 seeds. Its longest wait was 301 ms.
 

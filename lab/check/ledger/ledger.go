@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -27,6 +28,14 @@ type Report struct {
 	Signed time.Duration
 	// Receipt is when its switch first held a receipt that covers it, or Never if it died first.
 	Receipt time.Duration
+	// Theft is the newest boot that a thief had put in the log before it, if any.
+	Theft Boot
+}
+
+// Boot is one boot of a switch, by the plan's number.
+type Boot struct {
+	Switch ident.Switch
+	Number uint64
 }
 
 // Outcome is what became of an update.

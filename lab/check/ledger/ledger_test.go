@@ -116,35 +116,59 @@ func TestSettle(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			key := keys.Generate[keys.Switch]()
-			streams := make([][]Report, 2)
-			for _, s := range append([]signed{{0, -9 * ms, -8 * ms, up(5)}, {0, -7 * ms, -6 * ms, flow("1")}}, c.reports...) {
-				r := &pb.Report{Switch: s.by, Generation: 1, Boot: 1, Nonce: make([]byte, evidence.NonceSize)}
-				if s.says != nil {
-					r.Seq, r.Nonce, r.Observations = 1, nil, []*pb.Observation{s.says}
-				}
-				streams[s.by] = append(streams[s.by], Report{evidence.SignReport(ident.Cluster{}, key, r), s.at, s.receipt})
-			}
-			books, err := Settle(pair, c.events, streams)
-			if err != nil {
-				t.Fatal(err)
-			}
-			var got []time.Duration
-			for _, u := range books.Updates {
-				switch {
-				case u.Outcome == Lost:
-					got = append(got, lost)
-				case u.Outcome == Excused:
-					got = append(got, excused)
-				case u.Done == Never:
-					got = append(got, untimed)
-				default:
-					got = append(got, u.Done-u.At)
-				}
-			}
+			got := waits(t, c.events, c.reports, Boot{})
 			if !slices.Equal(got, c.want) {
 				t.Errorf("waits = %v, want %v", got, c.want)
 			}
 		})
+	}
+}
+
+// waits returns each update's wait. The theft is in the log before every report from time 0 on.
+func waits(t *testing.T, events []workload.Event, reports []signed, theft Boot) []time.Duration {
+	t.Helper()
+	key := keys.Generate[keys.Switch]()
+	streams := make([][]Report, 2)
+	for _, s := range append([]signed{{0, -9 * ms, -8 * ms, up(5)}, {0, -7 * ms, -6 * ms, flow("1")}}, reports...) {
+		r := &pb.Report{Switch: s.by, Generation: 1, Boot: 1, Nonce: make([]byte, evidence.NonceSize)}
+		if s.says != nil {
+			r.Seq, r.Nonce, r.Observations = 1, nil, []*pb.Observation{s.says}
+		}
+		var before Boot
+		if s.at > 0 {
+			before = theft
+		}
+		streams[s.by] = append(streams[s.by], Report{evidence.SignReport(ident.Cluster{}, key, r), s.at, s.receipt, before})
+	}
+	books, err := Settle(pair, events, streams)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []time.Duration
+	for _, u := range books.Updates {
+		switch {
+		case u.Outcome == Lost:
+			got = append(got, lost)
+		case u.Outcome == Excused:
+			got = append(got, excused)
+		case u.Done == Never:
+			got = append(got, untimed)
+		default:
+			got = append(got, u.Done-u.At)
+		}
+	}
+	return got
+}
+
+// A link is cut, mended and cut again, and b says nothing of the second cut.
+func TestARobbedSwitchNeedNotRepeatADownThatNoUpHasReplaced(t *testing.T) {
+	events := []workload.Event{
+		event(10*ms, workload.LinkDown, "b", "1", 0), event(100*ms, workload.LinkUp, "b", "1", 5), event(200*ms, workload.LinkDown, "b", "1", 0),
+	}
+	reports := []signed{{0, 11 * ms, 40 * ms, down()}, {1, 11 * ms, 40 * ms, down()}, {0, 101 * ms, 140 * ms, up(5)}, {0, 201 * ms, 240 * ms, down()}}
+	for theft, want := range map[Boot]time.Duration{{Switch: 1, Number: 2}: 0, {Switch: 1, Number: 1}: lost, {Switch: 7, Number: 2}: lost, {}: lost} {
+		if got := waits(t, events, reports, theft); len(got) != 5 || got[2] != 40*ms || got[4] != want {
+			t.Errorf("after the theft %v, waits = %v", theft, got)
+		}
 	}
 }

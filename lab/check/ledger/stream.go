@@ -63,12 +63,13 @@ func (a *accountant) readStream(sw int, stream []Report) (streamSummary, error) 
 			summary.reports++
 		}
 		heard := entry{kind: said, sides: bothSides, at: r.Signed, receipt: r.Receipt}
-		aboutLink := func(port string, cost uint32) {
+		aboutLink := func(port string, cost uint32, superseded bool) {
 			link, wired := a.truth.LinkAt(name, port)
 			if !wired || a.links[link] == nil {
 				return
 			}
 			about := heard
+			about.superseded = superseded
 			if about.state = state(cost); about.state == absent {
 				about.sides = a.sideOf(link, sw)
 			}
@@ -78,10 +79,11 @@ func (a *accountant) readStream(sw int, stream []Report) (streamSummary, error) 
 		for _, o := range e.Report.Observations() {
 			switch kind := o.Kind.(type) {
 			case *pb.Observation_LinkUp:
-				aboutLink(ups[0].Own.Port, ups[0].Cost)
+				peer := &ups[0].Peer
+				aboutLink(ups[0].Own.Port, ups[0].Cost, peer.Switch == uint32(r.Theft.Switch) && peer.Boot < r.Theft.Number)
 				ups = ups[1:]
 			case *pb.Observation_PortDown:
-				aboutLink(kind.PortDown.Port, 0)
+				aboutLink(kind.PortDown.Port, 0, false)
 			default:
 				book.observe(o, heard)
 			}

@@ -36,6 +36,8 @@ type entry struct {
 	at      time.Duration
 	receipt time.Duration // if said
 	update  int           // if wanted
+	// superseded is set for a link-up that names a boot which a thief had ended. It is saved, and is neither end's statement.
+	superseded bool
 }
 
 // crossing is how long after an update a report of the state before it may still be signed.
@@ -102,7 +104,7 @@ func (t *track) want(e entry) {
 // hear certifies the newest update that asked for the state, and those that it replaced.
 func (t *track) hear(e entry) {
 	for i := range t.last {
-		if e.sides&(1<<i) != 0 {
+		if e.sides&(1<<i) != 0 && !e.superseded {
 			t.last[i] = e
 		}
 	}

@@ -34,6 +34,8 @@ type records struct {
 	blocks  map[ident.Hash]*history.Block
 	commits map[ident.Hash]int64 // when a controller first held the block as final
 	names   map[ident.Member]string
+	// thefts holds the boots that liars signed with a stolen key, by their entries' ids.
+	thefts map[ident.Hash]ledger.Boot
 	// locks holds the header of the highest lock at each height, and recoveries when each height
 	// that a recovery kept was first held as final.
 	locks      map[height]cert.Header
@@ -63,14 +65,15 @@ type signedReport struct {
 	id              ident.Hash
 	position        evidence.Position
 	signed, receipt int64
-	// logged says that it is in the final log.
+	// logged says that it is in the final log, and theft is the newest boot by a thief in an earlier block.
 	logged bool
+	theft  ledger.Boot
 }
 
 func newRecords() *records {
 	return &records{
 		blocks: map[ident.Hash]*history.Block{}, commits: map[ident.Hash]int64{}, names: map[ident.Member]string{},
-		locks: map[height]cert.Header{}, recoveries: map[height]int64{},
+		locks: map[height]cert.Header{}, recoveries: map[height]int64{}, thefts: map[ident.Hash]ledger.Boot{},
 	}
 }
 
@@ -140,6 +143,7 @@ func (rec *records) scan(l *life) error {
 		switch kind := r.Kind.(type) {
 		case *history.Record_Signed:
 			if l.Role != history.Switches {
+				rec.addTheft(kind.Signed.Entry)
 				break // What a liar signs with a stolen key is no switch's update.
 			}
 			e, err := evidence.Parse(kind.Signed.Entry)
@@ -182,6 +186,14 @@ func (rec *records) scan(l *life) error {
 		}
 	}
 	return nil
+}
+
+func (rec *records) addTheft(entry []byte) {
+	if e, err := evidence.Parse(entry); err == nil && e.Report != nil && e.Report.Seq == 0 {
+		rec.mu.Lock()
+		defer rec.mu.Unlock()
+		rec.thefts[e.ID] = ledger.Boot{Switch: e.Report.Switch, Number: e.Report.Boot}
+	}
 }
 
 func (rec *records) addToLog(r *history.Record) error {
@@ -256,7 +268,7 @@ func (rec *records) streams(n *netfile.Network) [][]ledger.Report {
 			if !s.logged {
 				continue
 			}
-			report := ledger.Report{Entry: s.entry, Signed: rec.at(s.signed), Receipt: ledger.Never}
+			report := ledger.Report{Entry: s.entry, Signed: rec.at(s.signed), Receipt: ledger.Never, Theft: s.theft}
 			if s.receipt != 0 {
 				report.Receipt = rec.at(s.receipt)
 			}

@@ -67,10 +67,12 @@ func (rec *records) finalLog() *finalLog {
 			log.blocks, seen[hash], hash = append(log.blocks, block), true, header.Parent
 		}
 	}
+	theftBefore := rec.theftsBy(holder)
 	for _, stream := range rec.switches {
 		for _, s := range stream {
 			if block := holder[s.id]; block != nil {
 				s.logged, block.oldest, block.reports = true, min(block.oldest, rec.at(s.signed)), block.reports+1
+				s.theft = theftBefore(block)
 			}
 		}
 	}
@@ -81,6 +83,19 @@ func (rec *records) finalLog() *finalLog {
 	}
 	slices.SortFunc(log.blocks, func(a, b *finalBlock) int { return a.Mark().Compare(b.Mark()) })
 	return log
+}
+
+// theftsBy returns a function that gives the newest boot that a thief had put in the log before a block.
+func (rec *records) theftsBy(holder map[ident.Hash]*finalBlock) func(*finalBlock) ledger.Boot {
+	logged := slices.DeleteFunc(slices.Collect(maps.Keys(rec.thefts)), func(id ident.Hash) bool { return holder[id] == nil })
+	slices.SortFunc(logged, func(a, b ident.Hash) int { return cmp.Compare(rec.thefts[a].Number, rec.thefts[b].Number) })
+	return func(b *finalBlock) ledger.Boot {
+		i, _ := slices.BinarySearchFunc(logged, b, func(id ident.Hash, b *finalBlock) int { return holder[id].Mark().Compare(b.Mark()) })
+		if i == 0 {
+			return ledger.Boot{}
+		}
+		return rec.thefts[logged[i-1]]
+	}
 }
 
 // measureLog finds the changes of leader, and the longest time in which reports waited and none
