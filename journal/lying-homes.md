@@ -33,12 +33,12 @@ I got the evidence wrong twice.
 
 1. The first version took every message marked as a copy for a hedge. But a switch also sends copies at once, to its nearest home for one. Controllers called honest peers silent
    all through a run, which a log line that I added for the run showed and the latencies did not. A hedge now names the home that was waited for.
-2. On a set with a sick host, honest homes really were that late, and naming them added copies to the strain. Hedges now count only while the load is under 1.25 times the promised rate and
+2. On a cluster with a sick host, honest homes really were that late, and naming them added copies to the strain. Hedges now count only while the load is under 1.25 times the promised rate and
    a quorum answers promptly.
 
 ## Results
 
-Each row is one run of `all-lies` on seven 4-core machines, in ms. The runs were on different sets of machines, and the later builds have other work too, on the change of leader above all. All passed the checker.
+Each row is one run of `all-lies` on seven 4-core machines, in ms. The runs were on different clusters, and the later builds have other work too, on the change of leader above all. All passed the checker.
 
 | Build | Lies | p50 | p99 | Worst 5 s | |
 |---|--:|--:|--:|--:|---|
