@@ -53,7 +53,12 @@ func Write(ctx context.Context, c *client.Client, names []string, w *workload.Wo
 	for i, name := range names {
 		reading.Go(func() {
 			s := source{c, []client.ReadOption{client.At(version), client.From(name)}, filepath.Join(dir, name), rowOf, room}
-			if err := s.write(ctx, w, version); err != nil {
+			err := s.write(ctx, w, version)
+			if errors.Is(err, client.ErrUnavailable) {
+				// A large export keeps this machine so busy that a connection may be given up, and a source has no other to turn to.
+				err = s.write(ctx, w, version)
+			}
+			if err != nil {
 				errs[i] = errors.Join(fmt.Errorf("%s could not be exported: %w", name, err), os.RemoveAll(s.dir))
 			}
 		})
