@@ -302,3 +302,22 @@ At the next cut it rightly said nothing. The ledger had taken every saved link-u
 
 Excusing the robbed switch's link-downs was the easy mend, and would have hidden a real loss. The ledger now passes over only a link-up that names a boot which a thief had ended in an earlier block. The same record then has no loss, and a test shows that the down is still wanted in every other case.
 The record also shows what a thief can do: the real switch did not get a boot in for 67 s, and the link stayed down in the view for that time although it worked.
+
+### The final runs
+
+[promises.md](../docs/promises.md) has every run of `0efbb73`: 17 on separate machines and 5 on one, with seeds that nobody had used. None had a violation or a lost update. The ledger's mend came after, and makes no difference to them.
+Before the freeze, 23,000 seeds of the simulator and 25 searches for delays ran on five builds along the way, and none failed. Three rehearsals on separate machines passed too.
+
+The mixed cluster, which was the open miss, is closed: `all-lies` with three controllers on AVX2 had a p99 of 176 ms, where the library had given 958. That is one run each, on other machines.
+
+**A stall that was the lab's.** One run of `lies.csv` stopped for 9.2 s. Its schedule has the leader and `next` flood from 19 s. Each controller's supervisor finds those roles for itself, and the leader, c7, was deposed within a few milliseconds of its first junk.
+So c2's supervisor, asking a moment later, found that c2 was now next, and three controllers flooded. The result's own list of outages had already said that no honest quorum was left. The same seed then gave 285 ms, and both runs are reported. The race is still in the lab.
+
+**A figure that is wrong in `result.json`.** After a recovery that shrinks the cluster to four, it still counts seven, and says that the outage never ended. The commits and the checker show that it did.
+
+Still in doubt:
+
+- The boot of the network often deposes its first leader. That costs nothing, but it moves the faults that are aimed at `leader`, so the liars in the run with splits were c2 and c3, and not the two that its splits were drawn round.
+- In that run the median was 131 ms, and single seconds between the splits reached 545, where the same lies alone gave 55 and a worst 5 s of 313. Those were other machines, and I did not trace it.
+- `islands+wipe` had reads at 910 ms at the 99th percentile, against 560 the time before. None failed.
+- The lab's shared sockets now end their streams at a steady pace. That is closer to a kernel, but it changed what the drills at ten times the network measure.
