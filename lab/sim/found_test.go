@@ -18,3 +18,16 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 		})
 	}
 }
+
+// In these a lying lane has equal batches in two cuts when a term ends. Which of them is kept must not depend on a map's order.
+func TestSeedsWithEqualBatchesReplayExactly(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{30903611, 30928468} {
+		_, first, _ := Chaos(seed, nil)
+		for range 4 {
+			if _, again, _ := Chaos(seed, nil); again != first {
+				t.Fatalf("seed %d hashes to %v, and then to %v", seed, first, again)
+			}
+		}
+	}
+}

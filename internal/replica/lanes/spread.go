@@ -152,9 +152,9 @@ func (t *Term[P]) inherit(before *Term[P]) {
 	for i := range before.lanes {
 		keep(before.lanes[i].batches)
 	}
-	// Their owners may not have heard yet that these are final.
-	for _, c := range before.cuts.byHeight {
-		keep(c.batches)
+	// Their owners may not have heard yet that these are final. Of two equal batches the later is kept.
+	for _, height := range slices.Sorted(maps.Keys(before.cuts.byHeight)) {
+		keep(before.cuts.byHeight[height].batches)
 	}
 	for _, b := range before.own.batches {
 		t.place(b.content, b.Digest, b.holders)
