@@ -308,6 +308,9 @@ The record also shows what a thief can do: the real switch did not get a boot in
 [promises.md](../docs/promises.md) has every run of `0efbb73`: 17 on separate machines and 5 on one, with seeds that nobody had used. None had a violation or a lost update. The ledger's mend came after, and makes no difference to them.
 Before the freeze, 23,000 seeds of the simulator and 25 searches for delays ran on five builds along the way, and none failed. Three rehearsals on separate machines passed too.
 
+One line of the controller changed afterwards, in `96e98b6`: of two equal batches, a new term now keeps the later, where a map's order had chosen. Both hold the same bytes, so it can change only whether one is verified again.
+It was checked on one machine alone, with 2,000 new seeds, and `crashes.csv`, `lanes.csv` and `lies.csv` on the small network. All passed. The lab's export also tries once more now if its connection is given up; what it exports is checked as before.
+
 The mixed cluster, which was the open miss, is closed: `all-lies` with three controllers on AVX2 had a p99 of 176 ms, where the library had given 958. That is one run each, on other machines.
 
 **A stall that was the lab's.** One run of `lies.csv` stopped for 9.2 s. Its schedule has the leader and `next` flood from 19 s. Each controller's supervisor finds those roles for itself, and the leader, c7, was deposed within a few milliseconds of its first junk.
