@@ -29,13 +29,21 @@ type home struct {
 	relay *relay
 
 	mu   sync.Mutex
-	ways map[ident.Switch]*front.Pipe
+	ways map[ident.Switch]way
+}
+
+// way leads back to a switch until the newest report that it sent to this home is answered.
+type way struct {
+	back   *front.Pipe
+	newest evidence.Position
 }
 
 func (h *home) take(e *evidence.Entry, back *front.Pipe) {
 	sw := e.Report.Switch
 	h.mu.Lock()
-	h.ways[sw] = back
+	if w, ok := h.ways[sw]; !ok || e.Report.Compare(w.newest) >= 0 {
+		h.ways[sw] = way{back, e.Report.Position}
+	}
 	v := h.pool.latest.Load()
 	h.mu.Unlock()
 	switch _, isNew, err := h.pool.add(e); {
@@ -57,9 +65,17 @@ func (h *home) saved(v *view.View, block []*evidence.Entry) {
 		h.pool.latest.Store(v)
 	}
 	for i, e := range block {
+		sw := e.Report.Switch
+		w, ok := h.ways[sw]
+		if !ok {
+			continue
+		}
 		// A proposer keeps a switch's reports together, and one receipt serves them all.
-		if sw := e.Report.Switch; h.ways[sw] != nil && (i == 0 || block[i-1].Report.Switch != sw) {
-			debts = append(debts, debt{sw, h.ways[sw]})
+		if i == 0 || block[i-1].Report.Switch != sw {
+			debts = append(debts, debt{sw, w.back})
+		}
+		if e.Report.Compare(w.newest) >= 0 {
+			delete(h.ways, sw)
 		}
 	}
 	h.mu.Unlock()

@@ -54,7 +54,7 @@ func Run(ctx context.Context, s stage.Stage) error {
 	for range cores.Count() {
 		go pool.verify(ctx)
 	}
-	h := &home{pool: pool, relay: new(relay), ways: map[ident.Switch]*front.Pipe{}}
+	h := &home{pool: pool, relay: new(relay), ways: map[ident.Switch]way{}}
 	go h.relay.run(ctx, id, s.Sites(roster).Dialer(self.Site), peers)
 	if err := cmp.Or(front.Listen(ctx, id, self.PeerAddress, pool.receive), front.Listen(ctx, id, self.SwitchAddress, front.Reports(h.take))); err != nil {
 		return err
