@@ -95,3 +95,59 @@ gain. The two commits were not timed on one machine, so that is a guess. A Cairn
 
 Where both hold a rate, Cairn's wait is about half: at 45,000 a second in the third run, its median and p99 were 99 and 172 ms against 222 and 398.
 Past its limit it falls off faster: at 52,500 the p99 was 999 ms against 634. This workload has no bursts, no readers and no liars.
+
+## With the AVX2 verifier
+
+Three runs at 0efbb73, on a Zen 3. `docs/peers/trials.csv` has the trials. The virtual cores waited for the host's for 204 s in 7,560 s of work, and I have that only for the three together.
+
+| Run | Highest rate: Cairn, CometBFT | Healthy p99, ms | Two stopped, ms |
+|---|---|---|---|
+| 1 | 45,871; 35,793 | 47.8; 97.2 | 94.2; 208.1 |
+| 2 | 59,403; 46,352 | 43.2; 93.4 | 94.1; 204.2 |
+| 3 | 35,837; 22,197 | 43.7; 122.7 | 93.3; 220.7 |
+| The profiled run | both held 36,000 | 44.1; 97.0 | 89.9; 204.8 |
+| One run of 5 s trials, on a quiet host, shortly before that commit | 59,950; lost 55,000 | 43.5; 91.4 | 108.5; 199.6 |
+
+The ratio of the healthy medians is 0.449, which is under the target. I call it missed, since only the run in which the host slowed CometBFT most is under it.
+Cairn's best rate went from 48,750 to 59,403 and CometBFT's from 45,000 to 46,352, on other days and hosts. A Cairn node uses 1.1 cores at 5,000 a second, where it had used 1.3 to 1.5.
+
+### Keeping it fair
+
+The profiles show the AVX2 kernels in both: the one that adds table entries took 34.3 s in Cairn's nodes and 35.2 s in CometBFT's, for the same reports. Reading the two paths side by side
+showed two things that Cairn had gained and CometBFT had not: fetching a crowd's proofs into the cache together, and spare threads. It has both now. The threads were timed in turn, with 5 s trials:
+
+| CometBFT's p99, ms | Healthy | Two stopped | At 55,000 a second | At 42,469 |
+|---|---|---|---|---|
+| No spare threads | 105.5, 92.6, 92.9 | 216, 202, 205 | 817, 726, 652 | 628, 529, 345 |
+| Four (kept) | 94.0, 90.7, 91.4 | 202, 201, 200 | 677, 684, 545 | 590, 462, 515 |
+
+It still lacks Cairn's pooled parsing, which is worth 0.4 µs a report by the profile, and it has eight times the room between collections to make up for the garbage.
+
+**A flaw that I found only in the data.** CometBFT's held trials had thousands of resent reports, with a p99 far below the time at which a report is resent, but only after a lost trial. A home
+remembered every switch that had ever sent it a report, and answered all of that switch's later ones. An overload sends most switches to all three homes, so the rest of that search paid for up to three
+receipts a report. Every earlier search that began too high had the same handicap, so CometBFT's earlier highest rates in this entry are low too. A home now forgets a switch once it has answered it.
+
+At 27,350 a second after three lost trials, the resends fell from 14,024 to 72 and the harness from 5.7 to 4.6 cores. That check gave no usable rates, because the host was starved for most of it:
+
+| With the correction, 4 steps | Wait / work, s | Held; lost | Healthy p99, ms | Two stopped, ms |
+|---|---|---|---|---|
+| CometBFT | 9 / 886 | 27,350; 38,608 | 108 | 208 |
+| Cairn | 496 / 725 | 38,608; 42,239 | 102 | 111 |
+| CometBFT | 387 / 673 | 27,350; 38,608 | 178 | 235 |
+
+The three runs should be repeated on a quiet host. No verdict can change, as the flaw favoured Cairn in a target that it misses.
+
+### The designs tried for the three misses
+
+| Target | Design | Result | Entry |
+|---|---|---|---|
+| Rate | Each signature checked on three controllers | About an eighth more, with a ceiling of a fifth. Removed, since three liars could commit a forgery. | [highest-rate.md](highest-rate.md) |
+| Rate | Voters verify beside the leader | No gain: a burst is bound by each machine's total CPU. | the same |
+| Rate | The AVX2 verifier, and a cheaper view | Kept. They help CometBFT as much. | [signatures-without-avx512.md](signatures-without-avx512.md), [report-cost.md](report-cost.md) |
+| Healthy p99 | Fewer packets between controllers | Kept. A storm's median fell from 45 to 39 ms, and its p99 stayed. | [healthy-latency.md](healthy-latency.md) |
+| Healthy p99 | A turn for each report at once; no syncs, as a bound | No gain; about 4 ms, but unsafe. | the same |
+| Two faults | Acks made on entering a term, and homes that decline needless copies | Kept. With other changes, the p99 of `pause-bursts` fell from 331 to 238 ms. Here, with no bursts, it went from 98 to 94. | [changing-leader.md](changing-leader.md) |
+| Two faults | An opening without handovers; applying during the gap | Not built. Each might save 20 ms of the stall, and this target needs 11. | the same |
+
+The profile says that the rate's target cannot be met by ordering at all. The work that both share is 38 of Cairn's 50 µs, and CometBFT takes 66, so free ordering would give a ratio of 1.7. With AVX-512 the
+signatures cost about a quarter of that, and the ratio should be higher. That has not been measured.

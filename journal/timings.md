@@ -50,3 +50,20 @@ The same files of a 20 s storm, played alternately by an old commit and by cbd1d
 
 On such a processor the present product has half the memory of eb3a524, but a longer tail and a third more CPU, in every pair. I have not profiled it.
 My guess is that lanes check signatures in smaller batches, which costs little with the vector verifier and much with the library.
+
+## Again, at 0efbb73
+
+All tables were measured again on a Zen 3. `lab/bench/timing/tables` looked for the page one folder too low, and so ended in an error after all its work; that is mended.
+
+| At 12,000 switches | Before | 0efbb73 | Cause |
+|---|---|---|---|
+| `Route` | 4.10–4.51 ms | 1.37–1.83 ms | The first searches after a load had cold bounds: see [tenfold.md](tenfold.md). |
+| `Routes of 1000` | 41–62 ms | 31–33 ms | Probably the same. |
+| The storm with no added reader: p99; cores | 111–124 ms; 1.58–1.65 | 84–98 ms; 1.24–1.25 | Probably the AVX2 verifier, above all. |
+| `verify`, and other short commands that check a certificate | 0.00–0.01 s, 14 MiB | 0.02–0.03 s, 18 MiB | Probably the AVX2 verifier's table of 384 KiB for each controller's key, which a single check does not repay. Not profiled. |
+| `NextHopTable` | 50–54 ms | 56–71 ms | not looked into |
+| Bulk reads on a quiet cluster, a second | 38,541–41,698 | 27,065–32,438 | see below |
+| Verified reads on a quiet cluster, a second | 56,701–61,970 | 46,255–48,062 | see below |
+
+The fall in the last two is not explained. The host was busier in that part (the cores waited for 52 s in 1,808 of work, against 6 in 2,300 during the storms), and a reader's share is counted by the clock. In the storms, on
+the same machine, both rates were what they had been. On an overloaded machine, in turn, 6be6b53 gave 22,639 and 24,230 in bulk and 27,301 and 28,103 verified, and the new build between them 19,363 and 27,307. So a real loss in bulk reads is not ruled out.
