@@ -105,10 +105,19 @@ now does too, at 20,000 a second. That was changed together with the agents' giv
 35 to 50 s to take back its switches, and two more die every 10 s, so from the third burst on many reports wait for a handshake. Taking 40,000 back in 7 s would cost 1.4 cores of a controller that is
 already using 2.4. Sessions that outlive a controller, in relays, would cure that.
 
+## The released build
+
+At 0efbb73, on other machines and with seed 11, the same drill gave a p99 of 2,892 ms and 6,714 failed reads, so the 1,115 above was a lucky run. Starts took 4.3 to 7.2 s. The longest waits began in the seconds of the
+second, third and fourth restarts, and those after the second ended together, 6 s later, when the restarted controllers came up. A starting controller listens for switches before it can answer, which helps after a blackout. But a homeless
+switch has one pressing call, and if that goes to such a controller, its other calls wait as spares. That fits the times. It was not traced, it did not show in the earlier runs, and it is not fixed. The cure to try first is
+to let a second call be pressing once the first has gone unanswered for a round trip or two. The failed reads were not traced either.
+
+The boots took 88 to 112 s, where three runs just before had taken 78 to 89. I do not know whether the machines or the seed made that difference.
+
 ## The lab
 
 A run holds its machines for about ten minutes: 30 s to generate, 40 to found, 45 to hand out a folder with 120,000 key files, 150 to boot and connect, 110 to export seven views, and 130
-to gather and check. The export's profile is flat, with a third in allocation, but it used only half of the cores, as controllers waited their turn for memory for the links. Their flows now go meanwhile.
+to gather and check. The export's profile is flat, with a third in allocation, but it used only half of the cores, as controllers waited their turn for memory for the links. Their flows now go meanwhile, which took it from about 130 s to 95. In the first such run the client gave up its connection to one controller, and the run failed for the missing export. A source is now tried twice.
 
 Half an hour of the reference storm had never been checked. A generated record of 9 million reports, in 12 GB, was measured and checked in 239 s on six threads, within a heap of 21 GiB.
 The disk is nearer its limit than the memory is, so a machine now deletes its records once it has packed them.
