@@ -70,3 +70,48 @@ One 32-core machine without AVX-512, nothing pinned. Each run is `cairn-lab gen 
 | cbd1d79 2 | 34.6 | 111.4 | 116.4 | 143 | 55 / 240 | 11.9 | 1.56-1.60 | 480-548 | 0 |
 | e82bdf2 3 | 40.8 | 282.9 | 311.1 | 324 | 86 / 351 | 17.3 | 1.94-2.11 | 837-906 | 1 |
 | cbd1d79 3 | 34.8 | 124.5 | 131.3 | 363 | 60 / 206 | 11.8 | 1.62-1.69 | 493-550 | 0 |
+
+## The figures at 0efbb73
+
+docs/performance.md has these runs. They were not played in turn with cbd1d79, three hours earlier on other hosts, so only large differences count.
+
+| | cbd1d79 | 0efbb73 | |
+|---|---|---|---|
+| Storm, median; p99 | 45-52; 116-141 | 40-44; 112-156 | |
+| `pause-bursts`, p99 | 277-329 | 246-273 | |
+| `kill-bursts`, p99 | 320-367 | 332-441 | Worse, not traced. |
+| `isolate-bursts`, p99 | 310-353 | 294-371 | |
+| `replan`, worst 5 s | 335-457 | 134-154 | |
+| `rate-60k` on 4 of 8 cores, p99 | 261-411 | 140-184 | |
+| `overload-120k`, link-downs' p99 | 1,807 | 2,828-3,149 | Worse. The holds were tuned at 80,000 to 90,000 on small machines, and this drill was not played meanwhile. The switches' machines ran 120-200 ms late. |
+| `long-blackout`, drain, s | 3.5 on large machines | 4.2-7.1 on small ones | No gain, and perhaps a loss. |
+| Load, s | 11.6-14.0 | 8.2-10.4 | |
+
+### Switches with only liars for homes
+
+The 30-minute storm had four spells in which some switches waited for seconds, though the longest gap between commits was 506 ms.
+
+| Second | The pair of lies that had just begun | p99 of the worst second | The round before |
+|---|---|--:|---|
+| 502 | `stuff`, `behind` | 1,042 | two kills |
+| 582 | `freeze`, `swamp` | 4,180 | two kills |
+| 742 | `replay`, `mute` | 1,821 | two kills |
+| 822 | `bad-route`, `flood` | 956 | two kills |
+
+Only a quarter of the pairs follow kills, so that is unlikely to be chance. In the worst spell the p99 fell by about a second each second (4,180, 3,491, 2,435, 1,944, 787), as it does when one group is held and then let go together. The
+restarted controllers were voting by then. But each has 6,000 switches to take back, at 1,200 a second or a sixteenth of that while it is pressed, and the lies begin 4 s after the restart. This is inferred from the timeline and the
+logs. The switches' own records were not read, and nothing was changed.
+
+The fix to try first is in `agent/calls.go`. A switch whose report is overdue at every home that it has is as good as homeless, so its waiting spare handshake should be made again as a pressing one. In a backlog every switch is overdue, so that
+may undo what [one home first](holding-back.md#a-boot) gained. Time it on `long-outage`, a load, and `tenfold+kill-bursts`. `marathon+skip-57+seconds-20` plays the worst two rounds.
+
+### A pardon takes longer than four seconds
+
+One `all-lies` run of three had a gap of 1.5 s. Two flooders had been pardoned 4 s before. One was still catching up. The other's peers had hung up on it again as its three seconds of grace ended, probably over junk that was still
+on its way. Two new liars then made four controllers that did not count. It ended when the others, having no quorum, cut the debts to a second.
+
+### Three seeds that did not replay
+
+Every 53rd seed is played twice. In three of those the two runs differed, and each had a lane that repeated one batch. The messages were the same up to a change of term, and after it the times of jobs differed. A search of the pure
+packages' types for every loop over a map left one that could matter: `inherit` kept batches by digest, so of two equal ones it kept whichever cut the map gave last, and only one of them had been verified.
+Either choice is right, but they cost different numbers of jobs. It now goes by height (96e98b6), and each of the three seeds gave one transcript in ten runs.
