@@ -103,7 +103,7 @@ restarted controllers were voting by then. But each has 6,000 switches to take b
 logs. The switches' own records were not read, and nothing was changed.
 
 The fix to try first is in `agent/calls.go`. A switch whose report is overdue at every home that it has is as good as homeless, so its waiting spare handshake should be made again as a pressing one. In a backlog every switch is overdue, so that
-may undo what [one home first](holding-back.md#a-boot) gained. Time it on `long-outage`, a load, and `tenfold+kill-bursts`. `marathon+skip-57+seconds-20` plays the worst two rounds.
+may undo what [one home first](holding-back.md#a-boot) gained. Time it on `long-outage`, a load, and `tenfold+kill-bursts`. `marathon+skip-57+seconds-20` plays the worst two rounds. Alone on one machine it showed nothing (a worst 5 s of 290 ms), but other controllers led there, and reconnecting was cheaper.
 
 ### A pardon takes longer than four seconds
 
