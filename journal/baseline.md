@@ -110,8 +110,8 @@ may undo what [one home first](holding-back.md#a-boot) gained. Time it on `long-
 One `all-lies` run of three had a gap of 1.5 s. Two flooders had been pardoned 4 s before. One was still catching up. The other's peers had hung up on it again as its three seconds of grace ended, probably over junk that was still
 on its way. Two new liars then made four controllers that did not count. It ended when the others, having no quorum, cut the debts to a second.
 
-### Three seeds that did not replay
+### Four seeds that did not replay
 
-Every 53rd seed is played twice. In three of those the two runs differed, and each had a lane that repeated one batch. The messages were the same up to a change of term, and after it the times of jobs differed. A search of the pure
+Every 53rd seed is played twice. Of 1,000,680 seeds at 0efbb73, four differed between their two runs. Those that I read had a lane that repeated one batch. The messages were the same up to a change of term, and after it the times of jobs differed. A search of the pure
 packages' types for every loop over a map left one that could matter: `inherit` kept batches by digest, so of two equal ones it kept whichever cut the map gave last, and only one of them had been verified.
-Either choice is right, but they cost different numbers of jobs. It now goes by height (96e98b6), and each of the three seeds gave one transcript in ten runs.
+Either choice is right, but they cost different numbers of jobs. It now goes by height (96e98b6), and each of the four seeds gave one transcript in ten runs.
