@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/check/history"
@@ -36,8 +37,13 @@ func (d *drill) expectClean(report *check.Report) {
 
 // recover starts an epoch on the operators' word, from the tip.
 func (d *drill) recover(signers int) {
-	roster := must.Get(d.view.Plan().NextRoster().MarshalVT())
+	next := d.view.Plan().NextRoster()
+	next.LastRecovery = next.Epoch
+	roster := must.Get(next.MarshalVT())
 	d.view = must.Get(d.view.Recover(roster))
+	for sw := range d.positions {
+		d.positions[sw] = d.view.Position(ident.Switch(sw))
+	}
 	root := d.view.Root()
 	order := &pb.Recovery{Version: d.view.Version(), Root: root[:], Time: d.now}
 	for _, key := range d.Operators[:signers] {
@@ -67,7 +73,7 @@ func TestHonestHistoryPasses(t *testing.T) {
 	d.nextEpoch()
 	d.commit(d.report(0))
 	d.recover(2)
-	d.commit(d.report(0))
+	d.commit(d.boot(0), d.report(0))
 	d.ask(d.w.Queries[0], d.w.Queries[0])
 	d.add(controller(1), &history.Record_Status{Status: &history.Status{Fresh: true}})
 	d.wait(time.Second)

@@ -29,6 +29,7 @@ func (c *checker) replay(at func(version uint64)) {
 			if r.recovery != nil {
 				c.model.plan.facts.follow(r.hash, false)
 				c.model.plan.facts.seat(r)
+				c.model.fence()
 			}
 		}
 		whole := map[hash][]byte{}
@@ -42,6 +43,7 @@ func (c *checker) replay(at func(version uint64)) {
 				reports++
 			} else if entry := whole[e.id]; len(entry) > 0 && entry[0] != reportEntry {
 				others.play(b, entry)
+				c.model.fence()
 			} else {
 				c.violate(Evidence, "version %d holds the report %x, which no switch signed", version, e.id)
 			}
@@ -126,4 +128,14 @@ func (c *checker) playLinkUp(reporter uint32, wire *pb.LinkUp, blame func(Rule, 
 		up.ends[i], up.counters[i] = port{end.Switch, end.Port}, counter{end.Generation, end.Boot, end.N}
 	}
 	c.model.raise(up)
+}
+
+// fence brings every switch's stream up to the boot that the newest recovery starts from, as docs/view.md gives it.
+func (m *model) fence() {
+	boot := m.plan.roster.GetLastRecovery() * 1e9
+	for sw := range uint32(len(m.plan.switches)) {
+		if was := m.streams[sw]; was.boot < boot {
+			m.streams[sw] = stream{generation: was.generation, boot: boot, nonce: make([]byte, 16), time: was.time}
+		}
+	}
 }

@@ -35,7 +35,7 @@ func (m *model) hear(sw uint32, heartbeat bool) {
 	}
 	roll.last = m.time
 	for id, s := range m.streams {
-		if m.time > roll.since+silentAfter && (m.time > s.time+silentAfter || m.time < s.time-silentAfter) {
+		if s.generation > 0 && m.time > roll.since+silentAfter && (m.time > s.time+silentAfter || m.time < s.time-silentAfter) {
 			roll.absent[id] = true
 		}
 	}

@@ -83,6 +83,9 @@ func (c *chaos) play() {
 	if c.err == nil && (!c.oneIn(12) || c.disaster()) && c.demandProgress() {
 		c.demandVotes()
 	}
+	if c.err == nil && c.tally.Faults["recovery refused"] == 0 && c.oneIn(12) {
+		c.loseVersions()
+	}
 }
 
 // cast picks the faulty members and their ways. They are often the first leaders, since a run is short.

@@ -18,6 +18,9 @@ func TestChaos(t *testing.T) {
 			t.Errorf("no schedule played %q", s.name)
 		}
 	}
+	if result.Faults["recovery with a loss"] == 0 {
+		t.Error("no schedule recovered from an old backup")
+	}
 	if result.LeaderChanges == 0 || result.Epochs == 0 || result.Convictions == 0 || result.Rejoins == 0 || len(result.Sizes) != 4 {
 		t.Errorf("the sample reaches too little: %+v", result.Tally)
 	}

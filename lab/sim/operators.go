@@ -64,6 +64,12 @@ func (op *Operators) Rekey(s *Switch) {
 	op.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: old.Name, Region: old.Region, Role: string(old.Role), Key: s.nextKey.Public().Bytes()}}})
 }
 
+// Enrol adds a switch to the plan, with the key that it has.
+func (op *Operators) Enrol(s *Switch) {
+	like := op.plan().Switch(0)
+	op.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: s.name, Region: like.Region, Role: string(like.Role), Key: s.key.Public().Bytes()}}})
+}
+
 func (op *Operators) seed() (seed [32]byte) {
 	binary.LittleEndian.PutUint64(seed[:], op.world.Rand.Uint64())
 	return seed
@@ -93,10 +99,54 @@ func (op *Operators) draftRoster(p *plan.Plan, remove []*Node, add int) (roster 
 	return roster, joiners
 }
 
+// recovery is the name that the operators give each recovery.
+const recovery = "simulated"
+
+// order has a recovery drafted and signed, in which new members take the place of all but those that are kept.
+func (op *Operators) order(files map[string]snapshot.Snapshot, kept []*Node, acceptLoss bool) (_ *rescue.Order, start snapshot.Snapshot, joiners []*Node, _ error) {
+	w := op.world
+	salvage, err := rescue.Gather(recovery, w.Cluster.Lineage(), files)
+	if err != nil {
+		return nil, start, nil, err
+	}
+	gone := where(w.Members(), func(n *Node) bool { return !slices.Contains(kept, n) })
+	roster, joiners := op.draftRoster(salvage.View.Plan(), gone, len(gone))
+	order, start, err := salvage.Draft(roster, acceptLoss)
+	if err != nil {
+		return nil, start, nil, err
+	}
+	for _, key := range w.Cluster.Operators {
+		if err := order.Sign(key); err != nil {
+			return nil, start, nil, err
+		}
+	}
+	lineage, err := order.Signed()
+	if err != nil {
+		return nil, start, nil, err
+	}
+	w.Oracle.recovered(lineage, salvage.View, acceptLoss)
+	w.log("the operators recover version %d, and keep %v", salvage.View.Version(), kept)
+	return order, start, joiners, nil
+}
+
+// RecoverFrom starts a new epoch from a backup. The members that are kept run on, and have to hear of it from a peer.
+func (op *Operators) RecoverFrom(backup snapshot.Snapshot, kept []*Node) error {
+	order, start, joiners, err := op.order(map[string]snapshot.Snapshot{"backup": backup}, kept, true)
+	if err != nil {
+		return err
+	}
+	for _, n := range joiners {
+		if err := n.folder().Recover(order, start, true); err != nil {
+			return fmt.Errorf("%v: %w", n, err)
+		}
+		n.Start()
+	}
+	return nil
+}
+
 // Recover stops the survivors, and starts a new epoch from their disks in which new members take the
 // place of all the others. It returns rescue.ErrLoss if the tools warn that saved reports may be lost.
 func (op *Operators) Recover(survivors []*Node) error {
-	const recovery = "simulated"
 	w, backups := op.world, map[string]snapshot.Snapshot{}
 	for _, n := range survivors {
 		n.Kill()
@@ -106,25 +156,10 @@ func (op *Operators) Recover(survivors []*Node) error {
 		}
 		backups[n.String()] = backup
 	}
-	salvage, err := rescue.Gather(recovery, w.Cluster.Lineage(), backups)
+	order, start, joiners, err := op.order(backups, survivors, false)
 	if err != nil {
 		return err
 	}
-	gone := where(w.Members(), func(n *Node) bool { return !slices.Contains(survivors, n) })
-	roster, joiners := op.draftRoster(salvage.View.Plan(), gone, len(gone))
-	order, start, err := salvage.Draft(roster, false)
-	if err != nil {
-		return err
-	}
-	for _, key := range w.Cluster.Operators {
-		if err := order.Sign(key); err != nil {
-			return err
-		}
-	}
-	if w.Oracle.lineage, err = order.Signed(); err != nil {
-		return err
-	}
-	w.log("the operators recover version %d from %v", salvage.View.Version(), survivors)
 	// The others have to hear of the order from a peer.
 	for i, n := range slices.Concat(survivors, joiners) {
 		if i == 0 || !w.oneIn(3) {

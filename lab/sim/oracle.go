@@ -28,8 +28,12 @@ type Oracle struct {
 	final   map[place]ident.Hash
 	// reached lists when each version was first committed.
 	reached []milestone
-	signed  map[ident.Hash]bool
-	streams map[ident.Switch]evidence.Position
+	// evidence lists the reports that switches signed, and signed gives each the recovery that they then knew of.
+	evidence []*evidence.Entry
+	signed   map[ident.Hash]uint64
+	// recovery is the epoch that the newest recovery began, and followed the newest that the switches know of.
+	recovery, followed uint64
+	streams            map[ident.Switch]evidence.Position
 	// newest is the highest final block that checkEntries has seen.
 	newest cert.Header
 	// views holds the final views by root.
@@ -51,7 +55,7 @@ type milestone struct {
 func newOracle(w *World) Oracle {
 	head, lineage := durable.Founding(w.Cluster.Plan)
 	return Oracle{
-		Top: head, world: w, lineage: lineage, final: map[place]ident.Hash{}, signed: map[ident.Hash]bool{},
+		Top: head, world: w, lineage: lineage, final: map[place]ident.Hash{}, signed: map[ident.Hash]uint64{},
 		streams: map[ident.Switch]evidence.Position{}, views: map[ident.Hash]*view.View{}, ballots: newBallots(), ledgers: map[*Node]*ledger{},
 		batches: map[ident.Hash]*sentBatch{},
 	}
@@ -61,7 +65,20 @@ func newOracle(w *World) Oracle {
 func (o *Oracle) Roster() *cert.Roster { return o.lineage.Roster() }
 
 // Signed notes a report that its switches really signed.
-func (o *Oracle) Signed(e *evidence.Entry) { o.signed[e.ID] = true }
+func (o *Oracle) Signed(e *evidence.Entry) {
+	o.signed[e.ID], o.evidence = o.followed, append(o.evidence, e)
+}
+
+// recovered takes in a signed order, and the view that it goes on from.
+func (o *Oracle) recovered(lineage *cert.Lineage, kept *view.View, acceptLoss bool) {
+	for _, s := range o.world.Switches {
+		if !acceptLoss && kept.Position(s.ID).Compare(s.Saved) < 0 {
+			o.world.Fail("the recovery loses saved reports of switch %d", s.ID)
+		}
+	}
+	o.lineage, o.recovery = lineage, lineage.Roster().Epoch
+	o.reached = slices.DeleteFunc(o.reached, func(m milestone) bool { return acceptLoss && m.version > kept.Version() })
+}
 
 func (o *Oracle) honest(id ident.Member) bool {
 	return !slices.ContainsFunc(o.world.Nodes, func(n *Node) bool { return n.Signer.ID == id && n.Faulty })
@@ -120,7 +137,7 @@ func (o *Oracle) commit(n *Node, c *replica.Commit) {
 			}
 			o.newest = header
 			o.checkNamed(b, &header)
-			o.checkEntries(b)
+			o.checkEntries(b, header.Epoch)
 		}
 	}
 	o.agree(n, h)
@@ -132,7 +149,7 @@ func (o *Oracle) commit(n *Node, c *replica.Commit) {
 		o.advance(c.Head)
 	}
 	for _, s := range w.Switches {
-		if s.Pending() > 0 {
+		if s.Pending() > 0 && (h.Epoch >= o.recovery) == (o.followed == o.recovery) {
 			s.receipt(n, c.Head.View.Position(s.ID))
 		}
 	}
@@ -156,15 +173,19 @@ func (o *Oracle) agree(n *Node, h *cert.Header) {
 }
 
 // checkEntries checks that each report of a new final block was signed by its switches, and is new.
-func (o *Oracle) checkEntries(b *pb.Block) {
+func (o *Oracle) checkEntries(b *pb.Block, epoch uint64) {
 	for _, raw := range b.Entries {
 		e, err := evidence.Parse(raw)
-		switch {
-		case err != nil:
+		if err != nil {
 			o.world.Fail("a malformed entry is final: %v", err)
+			continue
+		}
+		switch knew, signed := o.signed[e.ID]; {
 		case e.Report == nil:
-		case !o.signed[e.ID]:
+		case !signed:
 			o.world.Fail("a report of switch %d is final that its switches did not sign", e.Report.Switch)
+		case epoch >= o.recovery && knew < o.recovery:
+			o.world.Fail("a report of switch %d from before the recovery is final after it", e.Report.Switch)
 		case e.Report.Compare(o.streams[e.Report.Switch]) <= 0:
 			o.world.Fail("report %d of switch %d is final twice, or out of order", e.Report.Seq, e.Report.Switch)
 		default:
@@ -189,8 +210,14 @@ func (o *Oracle) advance(head durable.Head) {
 			w.Fail("honest c%d is convicted", m.ID)
 		}
 	}
+	if o.followed < o.recovery && head.Header.Epoch >= o.recovery {
+		o.followed = o.recovery
+		for _, s := range w.Switches {
+			s.forget()
+		}
+	}
 	for _, s := range w.Switches {
-		if head.View.Position(s.ID).Compare(s.Saved) < 0 {
+		if s.generation > 0 && head.View.Position(s.ID).Compare(s.Saved) < 0 {
 			w.Fail("version %d has lost saved reports of switch %d", head.View.Version(), s.ID)
 		}
 		s.follow(head.View)

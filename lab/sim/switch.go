@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,10 +27,12 @@ type Switch struct {
 	world *World
 	// key is of the generation that the switch knows to be enrolled, and nextKey waits for that.
 	key, nextKey keys.Private[keys.Switch]
-	generation   uint32
-	signed       evidence.Position
-	counter      uint64
-	pending      []pendingReport
+	// generation is 0 while the plan has neither key.
+	generation uint32
+	name       string
+	signed     evidence.Position
+	counter    uint64
+	pending    []pendingReport
 }
 
 type pendingReport struct {
@@ -38,24 +41,48 @@ type pendingReport struct {
 }
 
 func newSwitch(w *World, id ident.Switch) *Switch {
-	s := &Switch{ID: id, world: w, key: w.Cluster.Switches[id], generation: 1}
+	s := &Switch{ID: id, world: w, key: w.Cluster.Switches[id], generation: 1, name: w.Cluster.Plan.Switch(id).Name}
+	s.nextKey = s.key
 	s.boot(1)
 	s.resend()
 	return s
 }
 
+// newcomer adds a switch with no links, which waits to be enrolled.
+func (w *World) newcomer() *Switch {
+	s := &Switch{world: w, key: keys.FromSeed[keys.Switch](w.Operators.seed()), name: fmt.Sprint("new", len(w.Switches))}
+	s.nextKey = s.key
+	w.Switches = append(w.Switches, s)
+	s.resend()
+	return s
+}
+
+// Restart begins the next boot. All of the switch's reports must be saved.
+func (s *Switch) Restart() { s.boot(s.Saved.Boot + 1) }
+
 func (s *Switch) boot(number uint64) {
+	if number <= s.Saved.Boot {
+		s.world.Fail("switch %s uses boot %d again", s.name, number)
+	}
 	s.signed, s.pending = evidence.Position{Boot: number}, nil
 	s.send(&pb.Report{Nonce: make([]byte, evidence.NonceSize)})
 }
 
 // follow boots with the next key once a version enrols it. What the old key has not got saved is void.
 func (s *Switch) follow(v *view.View) {
-	if generation := v.Plan().Switch(s.ID).Generation; generation > s.generation {
-		s.key, s.generation = s.nextKey, generation
-		s.boot(v.Position(s.ID).Boot + 1)
+	for _, key := range [...]keys.Private[keys.Switch]{s.nextKey, s.key} {
+		if id, enrolled := v.Plan().WithKey(key.Public().Array()); enrolled {
+			if generation := v.Plan().Switch(id).Generation; generation > s.generation {
+				s.ID, s.key, s.generation = id, key, generation
+				s.boot(v.Position(id).Boot + 1)
+			}
+			return
+		}
 	}
 }
+
+// forget is what a switch does on hearing of a recovery: it waits to be shown its key and number again.
+func (s *Switch) forget() { s.generation, s.pending = 0, nil }
 
 // Pending returns how many reports wait to be saved.
 func (s *Switch) Pending() int { return len(s.pending) }
@@ -82,7 +109,7 @@ func longestReport() *pb.Report {
 }
 
 func (s *Switch) offer(r *pb.Report) {
-	if len(s.pending) < evidence.Window && s.Saved.Boot >= s.signed.Boot {
+	if s.generation > 0 && len(s.pending) < evidence.Window && s.Saved.Boot >= s.signed.Boot {
 		s.signed.Seq++
 		s.send(r)
 	}
@@ -90,6 +117,9 @@ func (s *Switch) offer(r *pb.Report) {
 
 func (s *Switch) observe() *pb.Observation {
 	w := s.world
+	if _, founding := w.Cluster.Plan.Named(s.name); !founding {
+		return viewtest.Set(viewtest.Flow(w.Rand.Uint32N(8), "e0"))
+	}
 	links := w.Cluster.Plan.LinksOf(s.ID)
 	link := w.Cluster.Plan.Link(links[w.Rand.IntN(len(links))])
 	port := link.From(s.ID).Port
@@ -100,6 +130,9 @@ func (s *Switch) observe() *pb.Observation {
 		o = &pb.Observation{Kind: &pb.Observation_PortDown{PortDown: &pb.PortDown{Port: port, N: s.counter}}}
 	case 1:
 		low, high := w.Switches[link.A], w.Switches[link.B]
+		if low.generation == 0 || high.generation == 0 {
+			break
+		}
 		statement, _ := (&pb.LinkStatement{Low: low.end(link.APort), High: high.end(link.BPort), Cost: link.Floor + w.Rand.Uint32N(4)}).MarshalVT()
 		countersignature := evidence.Countersign(w.Cluster.Plan.Cluster(), w.Switches[link.A+link.B-s.ID].key, statement)
 		o = &pb.Observation{Kind: &pb.Observation_LinkUp{LinkUp: &pb.LinkUp{Statement: statement, Countersignature: countersignature}}}

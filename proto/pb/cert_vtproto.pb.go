@@ -50,6 +50,11 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRecovery != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRecovery))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Threshold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Threshold))
 		i--
@@ -1013,6 +1018,9 @@ func (m *Roster) SizeVT() (n int) {
 	if m.Threshold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Threshold))
 	}
+	if m.LastRecovery != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRecovery))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1528,6 +1536,25 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Threshold |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRecovery", wireType)
+			}
+			m.LastRecovery = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRecovery |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4010,6 +4037,25 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Threshold |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRecovery", wireType)
+			}
+			m.LastRecovery = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRecovery |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -33,6 +33,7 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool) (*Order, snapshot.Sn
 	if len(s.Doubts) > 0 && !acceptLoss {
 		return nil, snapshot.Snapshot{}, fmt.Errorf("%w: %s", ErrLoss, strings.Join(s.Doubts, "; "))
 	}
+	roster.LastRecovery = roster.Epoch
 	raw, err := roster.MarshalVT()
 	if err != nil {
 		return nil, snapshot.Snapshot{}, err
@@ -90,6 +91,9 @@ func ParseOrder(raw []byte) (*Order, error) {
 	// Operators are shown the controllers, and must not be slipped anything else.
 	if old := o.Lineage.Roster(); o.Roster.Threshold != old.Threshold || !slices.Equal(o.Roster.Operators, old.Operators) {
 		return nil, errors.New("a recovery order may not change the operators")
+	}
+	if o.Roster.LastRecovery != o.Roster.Epoch {
+		return nil, errors.New("the order would let lost reports be replayed; draft it again with this release")
 	}
 	return o, nil
 }

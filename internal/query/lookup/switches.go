@@ -52,7 +52,7 @@ func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
 }
 
 func silent(stream fact.Stream, now int64) bool {
-	return stream.Boot == 0 || fact.Silent(stream.Time, now)
+	return stream.Generation == 0 || fact.Silent(stream.Time, now)
 }
 
 func (s source) describeSwitch(id ident.Switch, stream fact.Stream) *pb.SwitchInfo {
@@ -63,7 +63,7 @@ func (s source) describeSwitch(id ident.Switch, stream fact.Stream) *pb.SwitchIn
 		Boot: stream.Boot, Seq: stream.Seq, FlowCount: uint32(stream.Flows),
 		Silent: !sw.Revoked && silent(stream, s.now),
 	}
-	if stream.Boot != 0 {
+	if stream.Generation != 0 {
 		info.LastReport = timestamppb.New(time.UnixMicro(stream.Time))
 	}
 	if p := sw.Position; p != nil {

@@ -206,8 +206,13 @@ func (h *Home) Commit(v *view.View, switches []ident.Switch) {
 
 // Jump moves the home to any later final view.
 func (h *Home) Jump(v *view.View) {
-	replanned := v.Plan().Hash() != h.view.Plan().Hash()
+	was, is := h.view.Plan(), v.Plan()
+	replanned := is.Hash() != was.Hash()
 	h.view = v
+	// Only a recovery withdraws a key, and its view may arrive long after its epoch has begun.
+	if is.Roster().LastRecovery != was.Roster().LastRecovery {
+		h.Restart()
+	}
 	h.streams = append(h.streams, make([]stream, max(v.Plan().NumSwitches()-len(h.streams), 0))...)
 	for sw := range h.streams {
 		h.screen(h.streams[sw].items)
@@ -231,8 +236,7 @@ func (h *Home) screen(items []item) {
 	}
 }
 
-// Restart forgets what was sent and verified. It is for a new epoch, which has new lanes, and after a
-// recovery may have other keys.
+// Restart forgets what was sent and verified. It is for a new epoch, which has new lanes.
 func (h *Home) Restart() {
 	h.verifier.restart()
 	for sw := range h.streams {

@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	vt "github.com/cairn-sdn/cairn/lab/kit/viewtest"
@@ -143,6 +144,29 @@ func TestANewEpochSendsEverythingAgainAndTrustsNoEarlierVerdict(t *testing.T) {
 	}
 	b.now = time.Hour
 	b.want(x...)
+}
+
+func TestAVerdictUnderAKeyThatARecoveryLostDoesNotCount(t *testing.T) {
+	b := newBench(t, 2)
+	backup, s := b.net.View, b.net.S[0]
+	b.net.Rekey(s)
+	b.Jump(b.net.View)
+	next := backup.Plan().NextRoster()
+	next.LastRecovery = next.Epoch
+	b.net.View = must.Get(backup.Recover(must.Get(next.MarshalVT())))
+	// The holder of the lost key signs for the recovered stream, while the home still has the old view.
+	s.At = b.net.View.Position(s.ID)
+	b.submit(s.Boot())
+	b.want()
+
+	other := keys.FromSeed[keys.Switch]([32]byte{7}).Public().Bytes()
+	was := backup.Plan().Switch(s.ID)
+	b.net.Commit(b.net.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: was.Name, Region: was.Region, Role: string(was.Role), Key: other}}}))
+	b.Jump(b.net.View)
+	b.want()
+	if refusals := b.Refusals(); len(refusals) != 1 || !errors.Is(refusals[0].Err, view.ErrForged) {
+		t.Errorf("the refusals are %v", refusals)
+	}
 }
 
 func TestOneSwitchFillsOnlyItsShareOfTheLane(t *testing.T) {

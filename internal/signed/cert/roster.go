@@ -35,6 +35,8 @@ type Roster struct {
 	Members   []Member
 	Operators []keys.Public[keys.Operator]
 	Threshold int
+	// LastRecovery is the epoch that the newest recovery began, or 0. What earlier epochs certified may be lost.
+	LastRecovery uint64
 	// Raw is the encoded roster, and Hash its hash.
 	Raw  []byte
 	Hash ident.Hash
@@ -55,7 +57,10 @@ func ParseRoster(cluster ident.Cluster, raw []byte) (*Roster, error) {
 	if m := len(wire.Operators); wire.Threshold < 1 || int(wire.Threshold) > m || m > MaxOperators {
 		return nil, fmt.Errorf("%d of %d operators: need 1 ≤ k ≤ m ≤ %d", wire.Threshold, m, MaxOperators)
 	}
-	r := &Roster{Cluster: cluster, Epoch: wire.Epoch, Threshold: int(wire.Threshold), Raw: raw, Hash: ident.Sum(raw)}
+	if wire.LastRecovery > wire.Epoch {
+		return nil, fmt.Errorf("the roster of epoch %d names a recovery in epoch %d", wire.Epoch, wire.LastRecovery)
+	}
+	r := &Roster{Cluster: cluster, Epoch: wire.Epoch, Threshold: int(wire.Threshold), LastRecovery: wire.LastRecovery, Raw: raw, Hash: ident.Sum(raw)}
 	for _, m := range wire.Members {
 		if err := r.addMember(m); err != nil {
 			return nil, fmt.Errorf("controller %q: %w", m.Name, err)

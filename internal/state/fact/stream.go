@@ -7,7 +7,8 @@ import (
 
 // Stream is how far a switch's reports have committed. It is zero before the first boot.
 type Stream struct {
-	// Generation is that of the key that signed the current boot.
+	// Generation is that of the key that signed the current boot. It is 0 until the switch's first report,
+	// whereas a recovery moves the position of every switch.
 	Generation uint32
 	evidence.Position
 	// Nonce is from the current boot's report.

@@ -54,7 +54,10 @@ func (ed *Editor) Apply(e *evidence.Entry, time int64) error {
 	case evidence.KindProof:
 		return ed.applyProof(e, time)
 	default:
-		return ed.applyChange(e.Body)
+		enrolled := ed.plan.NumSwitches()
+		err := ed.applyChange(e.Body)
+		ed.fenceStreams(enrolled)
+		return err
 	}
 }
 

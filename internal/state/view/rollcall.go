@@ -49,7 +49,7 @@ func (ed *Editor) hear(r *evidence.Report, now int64) {
 
 func (ed *Editor) callRoll(now int64) {
 	for sw := range ident.Switch(ed.plan.NumSwitches()) {
-		if at := ed.progress.at(sw); at.Boot > 0 && !at.absent && fact.Silent(at.time, now) {
+		if at := ed.progress.at(sw); at.Generation > 0 && !at.absent && fact.Silent(at.time, now) {
 			ed.mark(sw, true)
 		}
 	}

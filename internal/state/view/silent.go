@@ -12,7 +12,7 @@ func (v *View) LastReport(sw ident.Switch) int64 { return v.progress.at(sw).time
 // Unlike the absent ones, they include those that have fallen silent together.
 func (v *View) Silent() (silent []ident.Switch) {
 	for sw := range ident.Switch(v.plan.NumSwitches()) {
-		if at := v.progress.at(sw); (at.Boot == 0 || fact.Silent(at.time, v.time)) && !v.plan.Switch(sw).Revoked {
+		if at := v.progress.at(sw); (at.Generation == 0 || fact.Silent(at.time, v.time)) && !v.plan.Switch(sw).Revoked {
 			silent = append(silent, sw)
 		}
 	}

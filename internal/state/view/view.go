@@ -132,6 +132,7 @@ func (v *View) Recover(roster []byte) (*View, error) {
 	}
 	ed := v.Edit()
 	ed.replan(p)
+	ed.fenceStreams(0)
 	return ed.Finish(v.version+1, v.time), nil
 }
 

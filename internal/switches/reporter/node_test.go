@@ -25,10 +25,12 @@ type node struct {
 	// machine is nil while the agent is stopped. A dead switch has no light either.
 	machine *reporter.Machine
 	dead    bool
-	flows   map[string]*pb.Flow
-	costs   map[string]reporter.Port
-	homes   []*cert.Member
-	wake    time.Time
+	// barred says that no home admits the switch's key.
+	barred bool
+	flows  map[string]*pb.Flow
+	costs  map[string]reporter.Port
+	homes  []*cert.Member
+	wake   time.Time
 
 	signed   []*evidence.Entry
 	frames   [][]byte
@@ -190,7 +192,7 @@ func (n *node) connect() {
 	w := n.world
 	for _, member := range w.Plan.Roster().Members {
 		id := member.ID
-		wanted := !w.down[id] && slices.ContainsFunc(n.homes, func(m *cert.Member) bool { return m.ID == id })
+		wanted := !w.down[id] && !n.barred && slices.ContainsFunc(n.homes, func(m *cert.Member) bool { return m.ID == id })
 		if c := n.conn(id); c != nil && !wanted {
 			c.close()
 		} else if c == nil && wanted {

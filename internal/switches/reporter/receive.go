@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -47,8 +48,18 @@ func (m *Machine) follow(change *pb.EpochChange) error {
 		return err
 	}
 	m.lineage, m.out.Lineage = lineage, lineage
+	if m.stream.enrolled && next.LastRecovery == next.Epoch {
+		m.startAfresh()
+	}
 	m.chooseHomes()
 	return nil
+}
+
+// startAfresh forgets what was proved before a recovery, which may have taken back any key, and even this switch's number.
+func (m *Machine) startAfresh() {
+	m.reboot(errRecovered)
+	m.stream.enrolled, m.stream.claim, m.stream.saved = false, claim{}, fact.Stream{}
+	m.peers = peerSet{keys: map[ident.Switch]peerKey{}}
 }
 
 func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
@@ -58,10 +69,16 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 		return err
 	}
 	sw, scope, at := ident.Switch(record.Switch), record.Scope, stamp{c.Header.Epoch, c.Header.Version()}
-	if s.enrolled && sw != s.id {
+	switch {
+	case at.epoch < m.lineage.Roster().LastRecovery: // The home has yet to fetch the recovered view.
+		return nil
+	case s.enrolled && sw != s.id:
 		return fmt.Errorf("the record is of switch %d, not %d", sw, s.id)
-	}
-	if !m.wants(scope, at) {
+	case !s.enrolled && !slices.Contains(scope.GetEnrolments(), record.Switch):
+		// A home proves the enrolment unasked only when a connection begins.
+		m.ask(h, &pb.RecordQuery{Scope: &pb.RecordScope{Enrolments: []uint32{record.Switch}, Standings: true}})
+		return nil
+	case s.enrolled && !m.wants(scope, at):
 		return nil
 	}
 	if c, err = m.config.Certificates.Verify(m.lineage, c); err != nil {
@@ -101,10 +118,7 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 // receipts do not, and are dropped before any check.
 func (m *Machine) wants(scope *pb.RecordScope, at stamp) bool {
 	s := &m.stream
-	switch {
-	case !s.enrolled:
-		return len(scope.GetEnrolments()) > 0
-	case s.newest.epoch < at.epoch, s.newest.before(at) && len(s.window) > 0:
+	if s.newest.epoch < at.epoch || s.newest.before(at) && len(s.window) > 0 {
 		return true
 	}
 	return scope.GetStandings() && m.homes.standingsAt.before(at) ||

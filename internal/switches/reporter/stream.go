@@ -34,8 +34,8 @@ const (
 )
 
 var (
-	errStuck      = errors.New("the stream is stuck while certificates advance")
-	errRolledBack = errors.New("a recovery has lost reports that were saved")
+	errStuck     = errors.New("the stream is stuck while certificates advance")
+	errRecovered = errors.New("the cluster has been recovered, so the switch is compared with the view again")
 )
 
 // stream is the switch's signed reports, and what is proved about them.
@@ -210,8 +210,6 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 		m.confirm(i + 1)
 	case !s.booted:
 		m.claimPassed(before)
-	case seen.Compare(before.Position) < 0:
-		m.reboot(errRolledBack)
 	case seen.Position != before.Position || seen.Hash != before.Hash:
 		m.reboot(fmt.Errorf("%w: report %d of boot %d", ErrStolenKey, seen.Seq, seen.Boot))
 	case len(s.window) > 0 && (blockTime >= s.passedAt+stuckGap.Microseconds() || blockTime < s.passedAt) && m.homes.find(proof.Home).calm(m.now):

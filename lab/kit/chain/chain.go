@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/accuse"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -88,14 +89,14 @@ func (c *Chain) Next(reports, flows int) Step {
 			at[id] = c.Head.View.Position(id)
 		}
 		sign := func(r *pb.Report) {
-			r.Switch, r.Generation, r.Boot = uint32(id), 1, 1
+			r.Switch, r.Generation = uint32(id), 1
 			entries = append(entries, evidence.SignReport(c.Plan.Cluster(), c.Switches[id], r))
 			at[id] = evidence.Position{Boot: r.Boot, Seq: r.Seq}
 		}
-		if at[id].Boot == 0 {
-			sign(&pb.Report{Nonce: make([]byte, evidence.NonceSize)})
+		if at[id].Seq == 0 {
+			sign(&pb.Report{Boot: at[id].Boot + 1, Nonce: make([]byte, evidence.NonceSize)})
 		}
-		r := &pb.Report{Seq: at[id].Seq + 1}
+		r := &pb.Report{Boot: at[id].Boot, Seq: at[id].Seq + 1}
 		for range flows {
 			r.Observations = append(r.Observations, &pb.Observation{Kind: &pb.Observation_FlowSet{FlowSet: c.flow()}})
 		}
@@ -207,5 +208,22 @@ func (c *Chain) NextEpoch() *pb.EpochChange {
 	change := &pb.EpochChange{Roster: c.Head.View.Plan().Roster().Raw, Proof: &pb.EpochChange_Certificate{Certificate: c.Head.Certificate}}
 	c.Lineage = must.Get(c.Lineage.Follow(change))
 	c.Head, c.Term = c.Head.Enter(c.Lineage), 1
+	return change
+}
+
+// Recover starts the next epoch, with the same members, on the operators' order to go on from a view of this one.
+func (c *Chain) Recover(kept *view.View) *pb.EpochChange {
+	next := kept.Plan().NextRoster()
+	next.LastRecovery = next.Epoch
+	v := must.Get(kept.Recover(must.Get(next.MarshalVT())))
+	roster, root := v.Plan().Roster(), v.Root()
+	order := &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}
+	for _, key := range c.Operators {
+		signature := key.Sign(keys.Recovery, roster.Cluster, cert.RecoveryDigest(roster.Hash, order))
+		order.Signatures = append(order.Signatures, &pb.OperatorSignature{Key: key.Public().Bytes(), Signature: signature})
+	}
+	change := &pb.EpochChange{Roster: roster.Raw, Proof: &pb.EpochChange_Recovery{Recovery: order}}
+	c.Lineage = must.Get(c.Lineage.Follow(change))
+	c.Head, c.Term = durable.Head{View: v, Header: cert.Anchor(roster.Epoch, v.Version(), v.Time(), root)}, 1
 	return change
 }

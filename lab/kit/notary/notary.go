@@ -112,3 +112,14 @@ func (n *Notary) Convict(id ident.Member) error {
 	n.mu.Unlock()
 	return n.Submit(proof)
 }
+
+// Recover goes back to an earlier view of the epoch, and certifies the first block of the next.
+func (n *Notary) Recover(now time.Time, kept *view.View) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.chain.Recover(kept)
+	n.Ring.SetLineage(n.chain.Lineage)
+	anchor := n.chain.Head.View
+	n.pending = nil
+	n.certify(now, anchor.Edit().Finish(anchor.Version()+1, now.UnixMicro()))
+}

@@ -42,6 +42,8 @@ var bugs = []bug{
 	{"an epoch left without its last blocks", "internal/replica/epoch.go", "changes, memory := next.Since(r.roster().Epoch), old.Memory()", "changes, memory := next.Since(r.roster().Epoch), old.Memory()\nmemory.Blocks = nil", seed(130)},
 	{"an enclosed batch that needs no seal", "internal/replica/lanes/enclose.go", "!e.fromOwner && !t.sealed(&c.Batches[i], e.seal) {", "false {", seed(31)},
 	{"padding that is kept", "internal/signed/cert/bare.go", "if padded(m) {", "if false {", seed(34)},
+	{"streams that a recovery sets back", "internal/state/view/view.go", "\ted.fenceStreams(0)\n", "", seed(0)},
+	{"a switch that is enrolled again from its first boot", "internal/state/view/editor.go", "ed.fenceStreams(enrolled)", "_ = enrolled", seed(0)},
 	{"block time that cannot come back", "internal/replica/blocktime/blocktime.go", "if wary || ", "if true || ", seed(17)},
 }
 

@@ -1,0 +1,29 @@
+package view
+
+import (
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+)
+
+// bootsPerEpoch is more boots than a switch, or a thief of its key, could commit in years.
+const bootsPerEpoch = 1_000_000_000
+
+// fenceStreams moves the streams of the switches from a number on past every boot that can have begun before
+// the newest recovery. Nobody knows how far the lost versions had got, or which switches they had enrolled. So
+// whatever was signed for them is now a replay, and each switch's next boot has a number that it has never used.
+func (ed *Editor) fenceStreams(from int) {
+	fence := evidence.Position{Boot: ed.plan.Roster().LastRecovery * bootsPerEpoch}
+	for sw := ident.Switch(from); int(sw) < ed.plan.NumSwitches(); sw++ {
+		at := ed.progress.at(sw)
+		if at.Boot >= fence.Boot {
+			continue
+		}
+		stream := ed.Stream(sw)
+		stream.Position, stream.Nonce, stream.Hash = fence, [evidence.NonceSize]byte{}, ident.Hash{}
+		ed.key, ed.value = fact.AppendStreamKey(ed.key[:0], sw), stream.Append(ed.value[:0])
+		ed.put()
+		at.Position = fence
+		ed.setProgress(sw, at)
+	}
+}

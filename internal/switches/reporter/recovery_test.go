@@ -1,0 +1,88 @@
+package reporter_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// enrol gives a switch a key, or adds one under that name, and waits for that to commit.
+func (w *world) enrol(name string, key keys.Private[keys.Switch]) ident.Switch {
+	must.Pass(w, w.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: name, Region: "r", Role: "core", Key: key.Public().Bytes()}}}))
+	w.run(20 * time.Millisecond)
+	id, _ := w.View().Plan().Named(name)
+	return id
+}
+
+func (n *node) restart() {
+	n.stop()
+	n.start()
+	n.world.settle()
+}
+
+func TestNoBootIsUsedTwiceAcrossARecovery(t *testing.T) {
+	w := started(t, 2, 1)
+	backup, f := w.View(), w.fibres[0]
+	w.nodes[0].restart()
+	for i := range 6 {
+		f.setCut(i%2 == 0)
+		w.settle()
+	}
+	lost := slices.Concat(w.nodes[0].signed, w.nodes[1].signed)
+	w.Recover(w.now, backup)
+	for _, e := range lost {
+		if err := w.Submit(e.Raw); !errors.Is(err, view.ErrReplayed) {
+			t.Fatalf("report %v, offered again before its switch has booted: %v", e.Report.Position, err)
+		}
+	}
+	w.run(5 * time.Second)
+	w.settle()
+	for _, n := range w.nodes {
+		if boot := w.View().Position(n.id).Boot; boot <= 2 || count(n.problems, reporter.ErrStolenKey) > 0 {
+			t.Errorf("switch %d is at boot %d, with the problems %v", n.id, boot, n.problems)
+		}
+	}
+}
+
+func TestAKeyThatARecoveryLostSilencesNoNeighbour(t *testing.T) {
+	w := started(t, 3, 1)
+	backup, b := w.View(), w.nodes[1]
+	b.stop()
+	b.key = keys.FromSeed[keys.Switch]([32]byte{7})
+	w.enrol("s1", b.key)
+	b.restart()
+	b.barred = true // It goes on answering handshakes.
+	b.connect()
+	w.Recover(w.now, backup)
+	w.run(5 * time.Second)
+	w.timeTo(w.nodes[0].setFlow(1, "east"))
+	w.timeTo(w.nodes[2].setFlow(1, "west"))
+}
+
+func TestASwitchTakesTheNumberThatItGetsAfterARecovery(t *testing.T) {
+	w := started(t, 2, 1)
+	backup, n := w.View(), w.newNode(0)
+	n.key = keys.FromSeed[keys.Switch]([32]byte{7})
+	n.id = w.enrol("late", n.key)
+	n.start()
+	w.timeTo(n.setFlow(1, "1"))
+	n.barred = true
+	n.connect()
+
+	w.Recover(w.now, backup)
+	w.enrol("other", keys.FromSeed[keys.Switch]([32]byte{8}))
+	n.id, n.barred = w.enrol("late", n.key), false
+	n.connect()
+	w.timeTo(n.setFlow(2, "1"))
+	if flows := w.View().Stream(n.id).Flows; flows != 2 {
+		t.Errorf("the view has %d of the switch's 2 flows", flows)
+	}
+}
