@@ -7,18 +7,18 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/route"
 )
 
-// maxShunnings bounds the searches for a route without absent switches.
+// maxShunnings bounds the searches for a route without deaf switches.
 const maxShunnings = 4
 
 // deaf reports whether a switch can be given no rules, and a service might do without it.
 func (w *work) deaf(s *service, sw ident.Switch) bool {
-	return sw != s.From && sw != s.To && w.View.Absent(sw)
+	return sw != s.From && sw != s.To && (w.View.Absent(sw) || w.switches[sw].reportsOnly() || w.crowded(sw))
 }
 
-// routeFor returns the route that a service should take. An absent switch installs nothing, so a path
+// routeFor returns the route that a service should take. A deaf switch installs nothing, so a path
 // that has to move goes round such switches where it can, or else it would wait for them for ever.
 func (w *work) routeFor(s *service) (route.Route, bool) {
-	best, ok := w.router.Route(uint32(s.From), uint32(s.To))
+	best, ok := w.openRoute(s, nil)
 	var shunned []uint32
 	for r, tries := best, 0; ok && tries <= maxShunnings; tries++ {
 		known := len(shunned)
@@ -31,9 +31,23 @@ func (w *work) routeFor(s *service) (route.Route, bool) {
 			return r, true
 		}
 		var found bool
-		if r, found = w.router.Avoiding(shunned, nil).Route(uint32(s.From), uint32(s.To)); !found || len(r.Unvouched) > len(best.Unvouched) {
+		if r, found = w.openRoute(s, shunned); !found || len(r.Unvouched) > len(best.Unvouched) {
 			break
 		}
 	}
 	return best, ok
+}
+
+// openRoute returns a route that comes to no shut gate, and to none of the shunned switches.
+func (w *work) openRoute(s *service, shunned []uint32) (route.Route, bool) {
+	by := func(router *route.Router) (route.Route, bool) {
+		if len(shunned) > 0 {
+			router = router.Avoiding(shunned, nil)
+		}
+		return router.Route(uint32(s.From), uint32(s.To))
+	}
+	if r, ok := by(w.router); !ok || !w.barred(r) {
+		return r, ok
+	}
+	return by(w.gated())
 }

@@ -31,8 +31,14 @@ func (a *agenda) reset(planned []*service, table costs.Table, cycle uint64) {
 }
 
 func (a *agenda) flag(s *service) {
-	if s.planned && !s.flagged {
+	if !s.flagged {
 		s.flagged, a.flagged = true, append(a.flagged, s)
+	}
+}
+
+func (a *agenda) flagLink(link uint32) {
+	for _, s := range a.byLink[link] {
+		a.flag(s)
 	}
 }
 
@@ -40,9 +46,7 @@ func (a *agenda) flag(s *service) {
 func (a *agenda) followCosts(table costs.Table) {
 	for link := range costs.Diff(a.costs, table) {
 		if table.At(link) == costs.Unusable {
-			for _, s := range a.byLink[link] {
-				a.flag(s)
-			}
+			a.flagLink(link)
 		}
 	}
 	a.costs = table

@@ -1,24 +1,18 @@
 package forwarding
 
 import (
-	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
-	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// What one round takes on. The rest waits for a later one.
-const (
-	// maxMends bounds the services whose path has broken, and maxStarts those that have none, so that
-	// adding thousands delays no repair.
-	maxMends, maxStarts = 2048, 256
-	// maxFlows bounds one switch's change, which has to fit in a message.
-	maxFlows = 4096
-)
+// One round takes on maxMends services whose path has broken, and maxStarts that have none, so that
+// adding thousands delays no repair. The rest wait for a later one. No withdrawal waits.
+const maxMends, maxStarts = 2048, 256
 
 // Deriver decides rounds, in any order. Its zero value is ready for use, by one goroutine.
 type Deriver struct{ index index }
@@ -27,18 +21,29 @@ type Deriver struct{ index index }
 func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.RuleChange {
 	x := &d.index
 	x.advance(r.View)
-	w := &work{Round: r, router: router, doors: x.doors, agenda: &x.agenda, ways: map[gap]route.Route{}, out: changes{r.View, map[ident.Switch]*pb.RuleChange{}}}
+	w := &work{
+		Round: r, index: x, router: router, ways: map[gap]route.Route{}, doorless: map[ident.Switch][]netip.Prefix{},
+		out: changes{x, map[ident.Switch]*[routine + 1]pb.RuleChange{}},
+	}
+	due := x.agenda.take(r)
+	for _, s := range due {
+		w.follow(s)
+	}
 	var broken, pathless []*service
-	for _, s := range x.agenda.take(r) {
-		w.tidy(s)
-		works := s.works(r.View.Costs(), 0, len(s.path))
+	for _, s := range due {
+		works := w.works(s, 0, len(s.path))
 		if !works || s.oldDoors() {
 			x.agenda.flag(s)
+		}
+		if s.oldDoors() {
+			w.shutOldDoors(s)
 		}
 		switch {
 		case works:
 			w.maintain(s)
-		case len(s.links) > 0 || s.evades:
+		case s.evades:
+			w.withdraw(s)
+		case len(s.links) > 0:
 			broken = append(broken, s)
 		default:
 			pathless = append(pathless, s)
@@ -46,48 +51,62 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	w.mendSome(broken, maxMends)
 	w.mendSome(pathless, maxStarts)
-
-	gone := x.unplanned()
-	slices.SortFunc(gone, func(a, b *service) int { return cmp.Compare(a.ID, b.ID) })
-	for _, s := range gone {
-		w.tidy(s)
+	for _, s := range slices.Concat(broken, pathless) {
 		w.sweepIfDue(s)
 	}
-	return w.out.bySwitch
+	w.clearStrays()
+	return w.out.decide(r)
 }
 
 // work is one round's derivation.
 type work struct {
 	Round
-	router *route.Router
-	doors  map[place]bool
-	agenda *agenda
-	ways   map[gap]route.Route
-	out    changes
+	*index
+	router, gatedRouter *route.Router
+	ways                map[gap]route.Route
+	// doorless has the prefixes of the services that lack their first rule, by first switch.
+	doorless map[ident.Switch][]netip.Prefix
+	out      changes
 }
 
-// tidy brings a service's path up to date, and shuts the ways in that the plan has dropped.
-func (w *work) tidy(s *service) {
+// follow brings a service's path up to date.
+func (w *work) follow(s *service) {
 	if s.stale {
 		former := slices.Clone(s.links)
-		s.follow(w.View.Plan())
+		s.follow(w.plan)
 		w.agenda.moved(s, former)
 	}
-	if !s.oldDoors() {
-		return
+	if len(s.path) == 0 {
+		w.doorless[s.From] = append(w.doorless[s.From], s.Prefix)
 	}
-	for _, at := range s.spare() {
-		// A door that has passed to another service is replaced by that one's.
-		if at.Label == 0 && !w.doors[at] {
-			w.out.remove(s, at)
+}
+
+// works reports whether packets get from path[from] to path[to]. To be delivered, they must get to
+// one past the end.
+func (w *work) works(s *service, from, to int) bool {
+	if to == len(s.path) {
+		if to--; !s.arrives {
+			return false
 		}
 	}
+	for i := from; i < to; i++ {
+		if !w.carries(s, i) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayMove reports whether it is time to start on a move onto the route, or to go on with one.
+func (w *work) mayMove(s *service) bool {
+	c := w.choresOf(s.ID)
+	return c.review || c.follow && len(s.rules) > len(s.path)
 }
 
 func (w *work) maintain(s *service) {
-	if c := w.choresOf(s.ID); c.review || c.follow && len(s.rules) > len(s.path) {
+	if w.mayMove(s) {
 		w.review(s)
-	} else if c.sweep {
+	} else {
 		w.sweepIfDue(s)
 	}
 }
@@ -102,91 +121,49 @@ func (w *work) mendSome(services []*service, limit int) {
 // mend drops a service's packets at its first switch unless it has a path to repair. A new service
 // starts so too: nothing is routed for a switch until it has shown that it installs rules.
 func (w *work) mend(s *service) {
-	if len(s.path) > 0 && !s.evades && w.repair(s) {
-		return
-	}
-	if action, ok := s.rules[s.door()]; !ok || action != (rule.Action{}) {
-		w.out.set(s, s.door(), rule.Action{})
-	} else {
-		w.sweepIfDue(s)
+	if (len(s.path) == 0 || !w.repair(s)) && !s.drops() {
+		w.out.set(routine, s.ID, s.door(), rule.Action{})
 	}
 }
 
-// repair takes the next step in getting a path to work, and reports whether there is a way to.
+// repair takes the next step in getting a path to work, and reports whether there is a way to. The view
+// cannot show every switch that takes no rules, so a patch that is not ready by the review has the
+// route for a rival.
 func (w *work) repair(s *service) bool {
-	stops, ok := w.patched(s)
-	if !ok || slices.ContainsFunc(stops, func(at stop) bool { return w.deaf(s, at.sw) }) {
-		r, routed := w.routeFor(s)
-		if !routed {
-			return false
-		}
-		stops = stopsOf(w.View.Plan(), r, s.stage)
+	patch, patched := w.patched(s)
+	patched = patched && !slices.ContainsFunc(patch, func(at stop) bool { return w.deaf(s, at.sw) })
+	if patched && (w.steerRoundGaps(s, patch) || !w.mayMove(s)) {
+		return true
 	}
-	w.steer(s, stops, slices.DeleteFunc(s.detours(stops), func(d detour) bool { return s.works(w.View.Costs(), d.fork, d.join) }))
-	return true
+	r, routed := w.routeFor(s)
+	if routed {
+		if stops := stopsOf(w.plan, r, s.stage); !patched || !slices.Equal(stops, patch) {
+			w.steerRoundGaps(s, stops)
+		}
+	}
+	return routed || patched
 }
 
 // review takes the next step in moving a working path onto its route.
 func (w *work) review(s *service) {
 	if r, ok := w.routeFor(s); ok && !slices.Equal(r.Links, s.links) {
-		stops := stopsOf(w.View.Plan(), r, s.stage)
+		stops := stopsOf(w.plan, r, s.stage)
 		w.steer(s, stops, s.detours(stops))
 	}
 }
 
-func (w *work) steer(s *service, stops []stop, detours []detour) {
+func (w *work) steerRoundGaps(s *service, stops []stop) (turned bool) {
+	return w.steer(s, stops, slices.DeleteFunc(s.detours(stops), func(d detour) bool { return w.works(s, d.fork, d.join) }))
+}
+
+// steer builds detours, and reports whether it turns the path into any.
+func (w *work) steer(s *service, stops []stop, detours []detour) (turned bool) {
 	if slices.ContainsFunc(detours, func(d detour) bool { return s.fall(d) == 0 }) {
 		// Detours within detours have used up the ranks, so the whole path is laid again.
 		detours = []detour{{stops, 0, len(s.path)}}
 	}
 	for _, d := range detours {
-		s.build(d, w.colourOf(s.ID), &w.out)
+		turned = s.build(d, w.colourOf(s.ID), &w.out) || turned
 	}
-}
-
-// sweepIfDue removes the rules that no packet can come to, nor will by a turn that is on its way.
-func (w *work) sweepIfDue(s *service) {
-	if len(s.rules) == len(s.path) || !w.choresOf(s.ID).sweep {
-		return
-	}
-	spare, kept := s.spare(), map[rule.Label]bool{}
-	// By falling rank, a rule comes before the one that it leads to.
-	slices.SortStableFunc(spare, func(a, b place) int { return cmp.Compare(b.rank(), a.rank()) })
-	for _, at := range spare {
-		if at.Label == 0 || kept[at.Label] || s.planned && uint32(at.Label%2) == w.colourOf(s.ID) {
-			kept[s.rules[at].Next] = true
-		} else {
-			w.out.remove(s, at)
-		}
-	}
-}
-
-// changes gathers a round's result.
-type changes struct {
-	view     *view.View
-	bySwitch map[ident.Switch]*pb.RuleChange
-}
-
-func (c *changes) set(s *service, at place, action rule.Action) {
-	if change := c.withRoom(at.sw); change != nil {
-		change.Set = append(change.Set, rule.Rule{Service: s.ID, Match: at.Match, Action: action}.Flow())
-	}
-}
-
-func (c *changes) remove(s *service, at place) {
-	if change := c.withRoom(at.sw); change != nil {
-		change.Remove = append(change.Remove, rule.Rule{Service: s.ID, Match: at.Match}.Flow())
-	}
-}
-
-func (c *changes) withRoom(sw ident.Switch) *pb.RuleChange {
-	change := c.bySwitch[sw]
-	if change == nil {
-		change = &pb.RuleChange{Boot: c.view.Position(sw).Boot}
-		c.bySwitch[sw] = change
-	}
-	if len(change.Set)+len(change.Remove) == maxFlows {
-		return nil
-	}
-	return change
+	return turned
 }

@@ -63,25 +63,36 @@ func (s *service) end(d detour) rule.Label {
 	return s.path[d.join].Label
 }
 
-// fall returns how far rank falls at each hop of a detour, or 0 if there is no room for it.
-func (s *service) fall(d detour) uint32 {
-	return min(rankGap, (s.path[d.fork].rank()-s.end(d).Rank())/uint32(len(d.stops)))
+// floor returns the rank above which a detour's labels start. It differs with the policy, so a path that
+// is laid under a new one takes up no label that a switch which is behind may still give.
+func (s *service) floor(d detour) uint32 {
+	if d.join == len(s.path) {
+		return uint32(s.stage)
+	}
+	return s.end(d).Rank()
 }
 
-// build adds the rules that a detour lacks, or if it lacks none, turns the fork into it.
-func (s *service) build(d detour, colour uint32, out *changes) {
-	next, fall, ready := s.end(d), s.fall(d), true
+// fall returns how far rank falls at each hop of a detour, or 0 if there is no room for it.
+func (s *service) fall(d detour) uint32 {
+	top := s.path[d.fork].rank()
+	return min(rankGap, (top-min(top, s.floor(d)))/uint32(len(d.stops)))
+}
+
+// build adds the rules that a detour lacks, or if it lacks none, turns the fork into it and reports so.
+func (s *service) build(d detour, colour uint32, out *changes) (turned bool) {
+	next, rank, fall, ready := s.end(d), s.floor(d), s.fall(d), true
 	for i, stop := range slices.Backward(d.stops) {
 		action, at := rule.Action{Port: stop.port, Next: next, Deliver: stop.port == ""}, s.path[d.fork]
-		if i > 0 {
-			at = s.newPlace(stop, next.Rank()+fall, colour, action)
+		if rank += fall; i > 0 {
+			at = s.newPlace(stop, rank, colour, action)
 		}
 		if have, ok := s.rules[at]; (!ok || have != action) && (i > 0 || ready) {
-			out.set(s, at, action)
-			ready = false
+			out.set(routine, s.ID, at, action)
+			ready, turned = false, i == 0
 		}
 		next = at.Label
 	}
+	return turned
 }
 
 // newPlace names a rule after what it does, so that the next round gives a detour the same labels.

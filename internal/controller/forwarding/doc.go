@@ -14,6 +14,13 @@
 // pointed at them. So a cut touches a few switches, not the whole path. Package rule says why every
 // mixture of old and new rules is safe.
 //
+// A link carries a service only if its far end has no fence, or reports a gate for it.
+//
+// # Withdrawals
+//
+// A path that evades its policy, as one that is older than the policy may, is taken away at every hop
+// at once. So is a first rule that the plan has dropped. A switch is sent such work by itself.
+//
 // # The cycle
 //
 // A broken path is mended at once. One that works is left alone but for a few moments in a cycle of

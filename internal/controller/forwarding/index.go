@@ -1,133 +1,200 @@
 package forwarding
 
 import (
+	"maps"
+
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+// A switch may report this many flows under Cairn's cookies, and so many more for each service that the
+// plan has ever had. It is given none past half of that, so one that has more did not get them from us.
+const flowsPerSwitch, flowsPerService = 1 << 14, 16
+
+// foreign stands for the actions of a flow that has a rule's cookie and match, but does what no rule
+// does. No port has that name, so a path ends there.
+var foreign = rule.Action{Port: "\x00"}
 
 // index is one version's services and certified rules, sorted by service.
 type index struct {
 	tree merkle.Tree
 	plan *plan.Plan
-	byID map[uint32]*service
-	// planned is in the plan's order, and doors has the first rule of each.
+	// planned is in the plan's order. byID and doors have the same services, by number and by first rule.
 	planned []*service
-	doors   map[place]bool
-	agenda  agenda
+	byID    map[uint32]*service
+	doors   map[place]*service
+	// strays has the rules of the services that the plan lacks.
+	strays   map[place]stray
+	switches []holder
+	agenda   agenda
+}
+
+type stray struct {
+	service uint32
+	action  rule.Action
+}
+
+// holder is what the index knows of one switch.
+type holder struct {
+	// flows counts those under Cairn's cookies. The index holds them only while heeded is set.
+	flows  int
+	heeded bool
+	fence
 }
 
 // advance moves to another version, at a cost that follows what differs.
 func (x *index) advance(v *view.View) {
-	if x.byID == nil {
-		x.byID = map[uint32]*service{}
-	}
 	if p := v.Plan(); x.plan == nil || x.plan.Hash() != p.Hash() {
-		x.followRevocations(p)
 		x.replan(p)
 		x.agenda.reset(x.planned, v.Costs(), cycleOf(p))
 	}
 	x.agenda.followCosts(v.Costs())
 	for change := range merkle.Diff(x.tree, v.Tree(), merkle.Range{}) {
-		if sw, part, _ := fact.Owner(change.Key); part == fact.PartFlow && counts(x.plan, sw) {
-			x.note(sw, change.Key, change.Old, false)
-			x.note(sw, change.Key, change.New, true)
+		if sw, part, _ := fact.Owner(change.Key); part == fact.PartFlow {
+			x.count(sw, ours(change.Key, change.Old), -1)
+			x.count(sw, ours(change.Key, change.New), +1)
 		}
 	}
 	x.tree = v.Tree()
+	for id := range x.switches {
+		if sw := ident.Switch(id); x.switches[sw].heeded != x.matters(sw) {
+			x.reread(sw)
+		}
+	}
 }
 
-// counts reports whether a switch's rules matter. A revoked one can carry nothing, and be told nothing.
-func counts(p *plan.Plan, sw ident.Switch) bool { return p.Switch(sw) != nil && !p.Switch(sw).Revoked }
+// ours returns the flow in a record, if it is among Cairn's own.
+func ours(key, value []byte) *pb.Flow {
+	if value == nil || fact.FlowPriority(key) < rule.IngressPriority {
+		return nil
+	}
+	f, _ := fact.DecodeFlow(key, value) // The view wrote it.
+	if f.Table != 0 || !rule.Owns(f.Cookie) {
+		return nil
+	}
+	return f
+}
 
-func (x *index) followRevocations(next *plan.Plan) {
-	if x.plan == nil {
+func (x *index) limit() int { return flowsPerSwitch + flowsPerService*x.plan.ServicesEver() }
+
+// matters reports whether a switch's flows do. A revoked one can carry nothing, and be told nothing. One
+// that is over its limit lies, and would fill every controller's memory.
+func (x *index) matters(sw ident.Switch) bool {
+	planned := x.plan.Switch(sw)
+	return planned != nil && !planned.Revoked && x.switches[sw].flows <= x.limit()
+}
+
+// crowded reports whether a switch is to be given no more labels.
+func (x *index) crowded(sw ident.Switch) bool { return x.switches[sw].flows > x.limit()/2 }
+
+// count takes a flow that has come or gone, or nil.
+func (x *index) count(sw ident.Switch, f *pb.Flow, delta int) {
+	if f == nil {
 		return
 	}
-	for sw := range ident.Switch(x.plan.NumSwitches()) {
-		if now := counts(next, sw); now != counts(x.plan, sw) {
-			for key, value := range x.tree.Scan(merkle.Prefix(fact.AppendFlowPrefix(nil, sw))) {
-				x.note(sw, key, value, now)
+	h := &x.switches[sw]
+	if h.flows += delta; h.heeded && !x.matters(sw) {
+		x.forget(sw)
+	}
+	if h.heeded {
+		x.note(sw, f, delta)
+	}
+}
+
+// reread takes in a switch's flows if they matter, and otherwise lets go of them.
+func (x *index) reread(sw ident.Switch) {
+	if !x.matters(sw) {
+		x.forget(sw)
+		return
+	}
+	x.switches[sw].heeded = true
+	for key, value := range x.tree.Scan(merkle.Prefix(fact.AppendFlowPrefix(nil, sw))) {
+		if f := ours(key, value); f != nil {
+			x.note(sw, f, +1)
+		}
+	}
+}
+
+func (x *index) forget(sw ident.Switch) {
+	x.switches[sw] = holder{flows: x.switches[sw].flows}
+	maps.DeleteFunc(x.strays, func(at place, _ stray) bool { return at.sw == sw })
+	for _, s := range x.planned {
+		for at := range s.rules {
+			if at.sw == sw {
+				s.delete(at)
+				x.agenda.flag(s)
 			}
 		}
 	}
 }
 
-// note takes a flow's record that has come or gone, if it is a rule.
-func (x *index) note(sw ident.Switch, key, value []byte, present bool) {
-	if value == nil || fact.FlowPriority(key) < rule.IngressPriority {
+func (x *index) note(sw ident.Switch, f *pb.Flow, delta int) {
+	if f.Cookie&rule.CookieMask != rule.Cookie {
+		x.noteFence(sw, f, delta)
 		return
 	}
-	f, _ := fact.DecodeFlow(key, value) // The view wrote it.
-	r, ok := rule.Parse(f)
+	match, ok := rule.MatchOf(f)
 	if !ok {
 		return
 	}
-	s, at, count := x.service(r.Service), place{sw, r.Match}, 1
-	if s.stale = true; present {
-		s.rules[at] = r.Action
+	at, id, action := place{sw, match}, uint32(f.Cookie), foreign
+	if r, ok := rule.Parse(f); ok {
+		action = r.Action
+	}
+	if s := x.byID[id]; delta > 0 {
+		x.put(id, at, action)
+	} else if s != nil {
+		s.delete(at)
+		x.agenda.flag(s)
 	} else {
-		delete(s.rules, at)
-		count = -1
+		delete(x.strays, at)
 	}
-	if r.Label == 0 {
-		s.doors += count
-	}
-	x.agenda.flag(s)
-	x.forgetIfGone(s)
 }
 
-func (x *index) service(id uint32) *service {
-	s := x.byID[id]
-	if s == nil {
-		s = &service{Service: plan.Service{ID: id}, rules: map[place]rule.Action{}}
-		x.byID[id] = s
-	}
-	return s
-}
-
-func (x *index) forgetIfGone(s *service) {
-	if !s.planned && len(s.rules) == 0 {
-		delete(x.byID, s.ID)
+func (x *index) put(id uint32, at place, action rule.Action) {
+	if s := x.byID[id]; s != nil {
+		s.put(at, action)
+		x.agenda.flag(s)
+	} else {
+		x.strays[at] = stray{id, action}
 	}
 }
 
 func (x *index) replan(p *plan.Plan) {
-	via := map[[2]string]rule.Stage{}
+	via := policies{}
 	for _, policy := range p.Policies() {
 		via[[2]string{policy.FromRegion, policy.ToRegion}] = rule.Awaiting(policy.Via)
 	}
-	former := x.planned
-	for _, s := range former {
-		s.planned, s.stale = false, true
+	// With no flows yet, a switch has none to read again.
+	for len(x.switches) < p.NumSwitches() {
+		x.switches = append(x.switches, holder{heeded: true})
 	}
-	x.plan, x.planned, x.doors = p, nil, make(map[place]bool, len(p.Services()))
+	former, strays := x.byID, x.strays
+	x.plan, x.planned, x.strays = p, nil, map[place]stray{}
+	x.byID, x.doors = make(map[uint32]*service, len(p.Services())), make(map[place]*service, len(p.Services()))
 	for _, planned := range p.Services() {
 		if planned.ID > rule.MaxService {
 			continue
 		}
-		s := x.service(planned.ID)
-		s.Service, s.planned, s.stale, s.place = planned, true, true, len(x.planned)
-		s.stage = via[[2]string{p.Switch(s.From).Region, p.Switch(s.To).Region}]
-		x.planned, x.doors[s.door()] = append(x.planned, s), true
+		s := former[planned.ID]
+		if delete(former, planned.ID); s == nil {
+			s = &service{rules: map[place]rule.Action{}}
+		}
+		s.Service, s.stale, s.place, s.via = planned, true, len(x.planned), via
+		s.stage = via.between(p, s.From, s.To)
+		x.planned, x.byID[s.ID], x.doors[s.door()] = append(x.planned, s), s, s
 	}
-	for _, s := range former {
-		x.forgetIfGone(s)
-	}
-}
-
-// unplanned returns the services that have rules, but no place in the plan, in no order.
-func (x *index) unplanned() (gone []*service) {
-	if len(x.byID) == len(x.planned) {
-		return nil
-	}
-	for _, s := range x.byID {
-		if !s.planned {
-			gone = append(gone, s)
+	for id, s := range former {
+		for at, action := range s.rules {
+			x.put(id, at, action)
 		}
 	}
-	return gone
+	for at, r := range strays {
+		x.put(r.service, at, r.action)
+	}
 }

@@ -4,12 +4,11 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
-// gap is a run of unusable links, by the switches at its ends.
+// gap is a run of links that carry nothing, by the switches at its ends.
 type gap struct{ from, to ident.Switch }
 
 // patched returns a service's path with the cheapest way round each gap in it, or false if the path
@@ -19,10 +18,10 @@ func (w *work) patched(s *service) ([]stop, bool) {
 	if !s.arrives {
 		return nil, false
 	}
-	r, table := route.Route{Switches: []uint32{uint32(s.From)}}, w.View.Costs()
+	r := route.Route{Switches: []uint32{uint32(s.From)}}
 	for i := 0; i < len(s.links); {
 		end := i
-		for end < len(s.links) && table.At(s.links[end]) == costs.Unusable {
+		for end < len(s.links) && !w.carries(s, end) {
 			end++
 		}
 		if end == i {
@@ -45,7 +44,9 @@ func (w *work) patched(s *service) ([]stop, bool) {
 func (w *work) wayRound(g gap) route.Route {
 	way, known := w.ways[g]
 	if !known {
-		way, _ = w.router.Segment(uint32(g.from), uint32(g.to))
+		if way, _ = w.router.Segment(uint32(g.from), uint32(g.to)); w.barred(way) {
+			way, _ = w.gated().Segment(uint32(g.from), uint32(g.to))
+		}
 		w.ways[g] = way
 	}
 	return way

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
@@ -29,10 +28,17 @@ func (p place) rank() uint32 {
 	return p.Label.Rank()
 }
 
-// service is a service and its certified rules. It may be one that the plan no longer has.
+// policies has the stage in which a packet starts, by the regions that it goes from and to.
+type policies map[[2]string]rule.Stage
+
+func (via policies) between(p *plan.Plan, from, to ident.Switch) rule.Stage {
+	return via[[2]string{p.Switch(from).Region, p.Switch(to).Region}]
+}
+
+// service is a planned service and its certified rules.
 type service struct {
 	plan.Service
-	planned bool
+	via policies
 	// place is its index among the planned services, and flagged says that it is on the agenda.
 	place   int
 	flagged bool
@@ -54,21 +60,35 @@ type service struct {
 
 func (s *service) door() place { return place{s.From, rule.Match{Prefix: s.Prefix}} }
 
+func (s *service) put(at place, action rule.Action) {
+	if s.rules[at], s.stale = action, true; at.Label == 0 {
+		s.doors++
+	}
+}
+
+func (s *service) delete(at place) {
+	delete(s.rules, at)
+	if s.stale = true; at.Label == 0 {
+		s.doors--
+	}
+}
+
 // follow finds the path. It goes on over links that are down, so that a detour can rejoin it.
 func (s *service) follow(p *plan.Plan) {
 	s.stale, s.path, s.links, s.arrives, s.evades = false, s.path[:0], s.links[:0], false, false
-	for at, stage := s.door(), s.stage; s.planned; {
+	for at, stage := s.door(), s.stage; ; {
 		action, ok := s.rules[at]
 		if !ok {
 			return
 		}
 		s.path, stage = append(s.path, at), stage.After(p.Switch(at.sw).Role)
 		if action.Deliver {
-			s.arrives, s.evades = at.sw == s.To && stage == rule.Cleared, stage != rule.Cleared
+			s.evades = !s.obeys(p, at.sw) || stage != rule.Cleared
+			s.arrives = at.sw == s.To && !s.evades
 			return
 		}
 		next := action.Next
-		s.evades = action.Port != "" && stage != rule.Cleared && next.Stage() != stage
+		s.evades = action.Port != "" && action != foreign && stage != rule.Cleared && next.Stage() != stage
 		link, wired := p.LinkAt(at.sw, action.Port)
 		if !wired || next.Service() != s.ID || next.IPv6() != s.Prefix.Addr().Is6() || next.Stage() != stage || next.Rank() >= at.rank() {
 			return
@@ -78,15 +98,20 @@ func (s *service) follow(p *plan.Plan) {
 	}
 }
 
-// works reports whether packets get from path[from] to path[to]. To be delivered, they must get to
-// one past the end.
-func (s *service) works(table costs.Table, from, to int) bool {
-	if to == len(s.path) {
-		if to--; !s.arrives {
-			return false
-		}
+// obeys reports whether the path meets the policy for the switch that it delivers at, which may be a
+// former end of the service.
+func (s *service) obeys(p *plan.Plan, last ident.Switch) bool {
+	stage := s.via.between(p, s.From, last)
+	for _, at := range s.path {
+		stage = stage.After(p.Switch(at.sw).Role)
 	}
-	return !slices.ContainsFunc(s.links[from:to], func(link uint32) bool { return table.At(link) == costs.Unusable })
+	return stage == rule.Cleared
+}
+
+// drops reports whether the first switch is known to drop the service's packets.
+func (s *service) drops() bool {
+	action, ok := s.rules[s.door()]
+	return ok && action == rule.Action{}
 }
 
 // oldDoors reports whether packets can enter by a rule that the plan no longer asks for.

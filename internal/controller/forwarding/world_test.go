@@ -37,6 +37,13 @@ type device struct {
 	table      *trace.Table
 	inbox      []*pb.RuleChange
 	unreported []*pb.Observation
+	// In a step, a deaf device takes no change, and a full one none that adds a flow.
+	deaf, full bool
+}
+
+func (d *device) takes(change *pb.RuleChange) bool {
+	adds := func(f *pb.Flow) bool { return d.flows[string(fact.AppendFlowKey(nil, 0, f))] == nil }
+	return !d.deaf && (!d.full || !slices.ContainsFunc(change.Set, adds))
 }
 
 func newWorld(t testing.TB, network *netfile.Network) *world {
@@ -121,8 +128,10 @@ func (w *world) step() (flows int) {
 	w.decide()
 	for sw, d := range w.devices {
 		for _, change := range d.inbox {
-			d.install(change)
-			flows += len(change.Set) + len(change.Remove)
+			if d.takes(change) {
+				d.install(change)
+				flows += len(change.Set) + len(change.Remove)
+			}
 		}
 		d.inbox = nil
 		w.report(sw)

@@ -27,6 +27,9 @@ func compareServices(a, b Service) int { return cmp.Compare(a.Name, b.Name) }
 // HadServices reports whether the plan has, or ever had, a service.
 func (p *Plan) HadServices() bool { return p.head.lastService > 0 }
 
+// ServicesEver counts the services that the plan has had, removed ones included.
+func (p *Plan) ServicesEver() int { return int(p.head.lastService) }
+
 // Service returns the service with that name.
 func (p *Plan) Service(name string) (Service, bool) {
 	if i, ok := slices.BinarySearchFunc(p.services, Service{Name: name}, compareServices); ok {

@@ -16,3 +16,8 @@ const (
 	// Admit is the text of a gate's one action.
 	Admit = "admit"
 )
+
+// Owns reports whether a cookie is that of a rule, the fence or the trap.
+func Owns(cookie uint64) bool {
+	return cookie&CookieMask == Cookie || cookie == FenceCookie || cookie == TrapCookie
+}

@@ -1,0 +1,90 @@
+package forwarding
+
+import (
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// fence counts the flows that a switch's driver keeps for itself. They show where it takes labels.
+type fence struct {
+	// parts counts all under the fence's cookie, and walls those that drop every label.
+	traps, parts, walls int
+	gates               map[string]int
+}
+
+// reportsOnly tells a bridge whose agent installs nothing: any other puts up its fence first.
+func (f *fence) reportsOnly() bool { return f.traps > 0 && f.parts == 0 }
+
+func (f *fence) shuts(port string) bool { return f.walls > 0 && f.gates[port] == 0 }
+
+// noteFence takes one of those flows, and flags the services that it may have shut out.
+func (x *index) noteFence(sw ident.Switch, f *pb.Flow, delta int) {
+	h, port := &x.switches[sw], f.Match.InPort
+	switch f.Cookie {
+	case rule.TrapCookie:
+		h.traps += delta
+	case rule.FenceCookie:
+		h.parts += delta
+	}
+	switch {
+	case f.Cookie != rule.FenceCookie || f.Match.Label != rule.AnyLabel:
+	case port == "" && len(f.Actions) == 0:
+		if h.walls += delta; h.walls == 1 {
+			for _, link := range x.plan.LinksOf(sw) {
+				x.agenda.flagLink(link)
+			}
+		}
+	case len(f.Actions) == 1 && f.Actions[0].GetOther() == rule.Admit:
+		if h.gates == nil {
+			h.gates = map[string]int{}
+		}
+		if h.gates[port] += delta; h.gates[port] == 0 {
+			delete(h.gates, port)
+			if link, ok := x.plan.LinkAt(sw, port); ok {
+				x.agenda.flagLink(link)
+			}
+		}
+	}
+}
+
+// shut reports whether the labels that a switch sends over a link meet a fence with no gate.
+func (x *index) shut(from ident.Switch, link uint32) bool {
+	wire := x.plan.Link(link).From(from)
+	return x.switches[wire.Peer].shuts(wire.PeerPort)
+}
+
+// barred reports whether a route comes to a shut gate.
+func (x *index) barred(r route.Route) bool {
+	for i, link := range r.Links {
+		if x.shut(ident.Switch(r.Switches[i]), link) {
+			return true
+		}
+	}
+	return false
+}
+
+// carries reports whether a service's packets get over the i'th link of its path.
+func (w *work) carries(s *service, i int) bool {
+	return w.View.Costs().At(s.links[i]) != costs.Unusable && !w.shut(s.path[i].sw, s.links[i])
+}
+
+// gated returns a router that takes no link which is shut at either end.
+func (w *work) gated() *route.Router {
+	if w.gatedRouter == nil {
+		var links []uint32
+		for id := range ident.Switch(w.plan.NumSwitches()) {
+			if h := &w.switches[id]; h.walls > 0 {
+				for _, link := range w.plan.LinksOf(id) {
+					if h.shuts(w.plan.Link(link).From(id).Port) {
+						links = append(links, link)
+					}
+				}
+			}
+		}
+		w.gatedRouter = w.router.Avoiding(nil, links)
+	}
+	return w.gatedRouter
+}

@@ -1,0 +1,84 @@
+package forwarding
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+)
+
+// withdraw stops a path that evades its policy at every hop, so any one switch that listens is enough.
+// The spare rules go too, since a switch may have turned into them and not have said so.
+func (w *work) withdraw(s *service) {
+	for _, at := range slices.SortedFunc(maps.Keys(s.rules), comparePlaces) {
+		if at == s.door() {
+			w.out.set(urgent, s.ID, at, rule.Action{})
+		} else if at.Label != 0 {
+			w.out.remove(urgent, s.ID, at)
+		}
+	}
+}
+
+// shutDoor takes away a way in that the plan has dropped. While a service lacks its own door for some of
+// the same addresses, the old one drops them, or they would fall to a flow that knows of no policy.
+func (w *work) shutDoor(service uint32, at place, action rule.Action) {
+	switch {
+	case w.doors[at] != nil: // It has passed to another service, whose own door replaces it.
+		w.out.set(urgent, w.doors[at].ID, at, rule.Action{})
+	case !slices.ContainsFunc(w.doorless[at.sw], at.Prefix.Overlaps):
+		w.out.remove(urgent, service, at)
+	case action != rule.Action{}:
+		w.out.set(urgent, service, at, rule.Action{})
+	}
+}
+
+func (w *work) shutOldDoors(s *service) {
+	for _, at := range s.spare() {
+		if at.Label == 0 {
+			w.shutDoor(s.ID, at, s.rules[at])
+		}
+	}
+}
+
+// sweepIfDue removes the labels that no packet should come to, nor will by a turn that is on its way. What
+// an old door leads to goes too, since its switch may never shut it.
+func (w *work) sweepIfDue(s *service) {
+	if len(s.rules) == len(s.path) || !w.choresOf(s.ID).sweep {
+		return
+	}
+	spare, kept := s.spare(), map[rule.Label]bool{}
+	if len(s.path) > 0 {
+		// A path that is cut short by a change of the plan may still carry packets.
+		kept[s.rules[s.path[len(s.path)-1]].Next] = true
+	}
+	// By falling rank, a rule comes before the one that it leads to.
+	slices.SortStableFunc(spare, func(a, b place) int { return cmp.Compare(b.rank(), a.rank()) })
+	for _, at := range spare {
+		switch {
+		case at.Label == 0:
+		case kept[at.Label] || uint32(at.Label%2) == w.colourOf(s.ID):
+			kept[s.rules[at].Next] = true
+		default:
+			w.out.remove(routine, s.ID, at)
+		}
+	}
+}
+
+// clearStrays shuts the doors of services that the plan lacks, and removes their labels at their sweep.
+func (w *work) clearStrays() {
+	var due []place
+	for at, r := range w.strays {
+		if at.Label == 0 || w.choresOf(r.service).sweep {
+			due = append(due, at)
+		}
+	}
+	slices.SortFunc(due, comparePlaces)
+	for _, at := range due {
+		if r := w.strays[at]; at.Label == 0 {
+			w.shutDoor(r.service, at, r.action)
+		} else {
+			w.out.remove(routine, r.service, at)
+		}
+	}
+}
