@@ -8,6 +8,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -21,8 +22,12 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// maxQueuedFrames bounds the frames that wait on one port. More are lost, as on a busy link.
-const maxQueuedFrames = 16
+const (
+	// maxQueuedFrames bounds the frames that wait on one port. More are lost, as on a busy link.
+	maxQueuedFrames = 16
+	// flowEventsPerTurn bounds the changes of flows that a keep-alive may have to wait for.
+	flowEventsPerTurn = 2048
+)
 
 // event is a call of the machine, made in a turn of the runner.
 type event func(m *reporter.Machine, now time.Time)
@@ -36,12 +41,13 @@ type Agent struct {
 	scheduled atomic.Bool
 	turn      func()
 
-	mu      sync.Mutex
-	events  []event
-	frames  map[string]int
-	status  Status
-	changes bool // whether events holds a change that status does not know of
-	stopped bool
+	mu sync.Mutex
+	// flowEvents has a queue of its own, which the other events overtake.
+	events, flowEvents []event
+	frames             map[string]int
+	status             Status
+	changes            bool // whether a change waits that status does not know of
+	stopped            bool
 }
 
 // New returns an agent that has yet to run.
@@ -49,8 +55,14 @@ func New(config Config) (*Agent, error) {
 	if reflect.ValueOf(config.Key).IsZero() || config.Trust == nil || config.Driver == nil {
 		return nil, errors.New("an agent needs a key, a trust and a driver")
 	}
-	if config.KeepAlive != 0 && config.KeepAlive < time.Millisecond {
-		return nil, fmt.Errorf("the time between keep-alives is at least 1ms, not %v", config.KeepAlive)
+	_, fences := config.Installer.(Fencer)
+	switch config.KeepAlive = cmp.Or(config.KeepAlive, DefaultKeepAlive); {
+	case config.KeepAlive == LightOnly && fences:
+		return nil, errors.New("a switch that fences needs keep-alives, or a gate would outlast its neighbour")
+	case config.KeepAlive == LightOnly:
+		config.KeepAlive = 0
+	case config.KeepAlive < time.Millisecond || config.KeepAlive > MaxKeepAlive:
+		return nil, fmt.Errorf("the time between keep-alives is from 1ms to %v, not %v", MaxKeepAlive, config.KeepAlive)
 	}
 	if config.Observer == nil {
 		config.Observer = NopObserver{}
@@ -76,6 +88,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	_, config.Fences = a.config.Installer.(Fencer)
 	_, _ = rand.Read(config.Seed[:]) // It never fails.
 	r := newRunner(ctx, a, reporter.New(time.Now(), config))
+	defer r.aside.Wait()
 	defer r.homes.wait()
 	defer a.stop()
 	defer context.AfterFunc(ctx, a.rouse)()
@@ -106,7 +119,7 @@ func (a *Agent) SetFlow(flow *pb.Flow, tag Tag) error {
 	if err != nil {
 		return err
 	}
-	a.post(true, func(m *reporter.Machine, now time.Time) { m.SetFlow(now, f, tag) })
+	a.postFlows(func(m *reporter.Machine, now time.Time) { m.SetFlow(now, f, tag) })
 	return nil
 }
 
@@ -116,14 +129,14 @@ func (a *Agent) DeleteFlow(flow *pb.Flow, tag Tag) error {
 	if err != nil {
 		return err
 	}
-	a.post(true, func(m *reporter.Machine, now time.Time) { m.DeleteFlow(now, f, tag) })
+	a.postFlows(func(m *reporter.Machine, now time.Time) { m.DeleteFlow(now, f, tag) })
 	return nil
 }
 
 // Reconcile reads the driver's listings and the certified record again, and reports what differs.
 // The tag is certified once the view holds the listed flows and no others.
 func (a *Agent) Reconcile(tag Tag) {
-	a.post(true, func(m *reporter.Machine, now time.Time) { m.Reconcile(now, tag) })
+	a.postFlows(func(m *reporter.Machine, now time.Time) { m.Reconcile(now, tag) })
 }
 
 // Deliver passes on a frame that arrived on a port. It copies the bytes.
@@ -152,10 +165,14 @@ func (a *Agent) admit(port string) bool {
 	return true
 }
 
-func (a *Agent) post(change bool, e event) {
+func (a *Agent) post(change bool, e event) { a.enqueue(&a.events, change, e) }
+
+func (a *Agent) postFlows(e event) { a.enqueue(&a.flowEvents, true, e) }
+
+func (a *Agent) enqueue(queue *[]event, change bool, e event) {
 	a.mu.Lock()
 	if !a.stopped {
-		a.events = append(a.events, e)
+		*queue = append(*queue, e)
 	}
 	if change {
 		a.changes, a.status.Settled = true, false
@@ -181,16 +198,24 @@ func (a *Agent) rouse() {
 	}
 }
 
-// take returns the waiting events, and keeps the memory of the last lot for the next.
+// take returns the events for one turn, and keeps the memory of the last lot for the next. If some are
+// left, it asks for another turn.
 func (a *Agent) take(spent []event) []event {
 	if clear(spent); cap(spent) > 256 {
 		spent = nil
 	}
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	events := a.events
-	a.events, a.changes = spent[:0], false
+	n := min(len(a.flowEvents), flowEventsPerTurn)
+	events := append(a.events, a.flowEvents[:n]...) //nolint:gocritic // a.events is replaced below.
+	clear(a.flowEvents[:n])
+	a.events, a.flowEvents = spent[:0], a.flowEvents[n:]
+	more := len(a.flowEvents) > 0
+	a.changes = more
 	clear(a.frames)
+	a.mu.Unlock()
+	if more {
+		a.poke()
+	}
 	return events
 }
 
@@ -204,5 +229,5 @@ func (a *Agent) publish(s Status) {
 func (a *Agent) stop() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.stopped, a.events, a.status.Connected = true, nil, 0
+	a.stopped, a.events, a.flowEvents, a.status.Connected = true, nil, nil, 0
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
 type (
@@ -25,6 +26,16 @@ type (
 	CertificateCache = receipt.Cache
 )
 
+const (
+	// DefaultKeepAlive is the time between keep-alives unless another is set.
+	DefaultKeepAlive = 100 * time.Millisecond
+	// MaxKeepAlive is the longest that may be set.
+	MaxKeepAlive = reporter.MaxKeepAlive
+	// LightOnly turns keep-alives off, at both ends of each link. It is for a switch whose Light goes out
+	// at any failure or change of the far end, as under BFD, and for simulations. A Fencer cannot use it.
+	LightOnly time.Duration = -1
+)
+
 // ParseKey reads the text of a switch's key file.
 func ParseKey(text string) (Key, error) { return keys.ParsePrivate[keys.Switch](text) }
 
@@ -38,12 +49,12 @@ type Config struct {
 	Driver Driver
 	// Installer puts the services' rules on the switch. With none, the agent only reports.
 	Installer Installer
-	// SaveTrust stores the trust after the agent has followed a change of controllers.
+	// SaveTrust stores the trust after the agent has followed a change of controllers. Calls come one at a
+	// time, on a goroutine of their own, so they may wait for a disk.
 	SaveTrust func(*Trust) error
 	Observer  Observer
-	// KeepAlive is the time between keep-alives on each link. A link is down when four in a row go
-	// missing in either direction. 0 relies on light alone. Both ends of a link must agree on
-	// whether to use them.
+	// KeepAlive is the time between keep-alives on each link: from 1 ms to MaxKeepAlive, 0 for
+	// DefaultKeepAlive, or LightOnly. A link is down when four in a row go missing in either direction.
 	KeepAlive time.Duration
 	// Dial opens a connection to a controller's address. The default is TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)

@@ -9,15 +9,17 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Driver connects an Agent to one kind of switch. The agent calls it from one goroutine at a time.
+// Driver connects an Agent to one kind of switch. The agent calls it from one goroutine at a time, but for Flows.
 //
 // The driver in turn tells the agent of each change, in order and after the listings show it, through
 // [Agent.SetPort], [Agent.SetFlow], [Agent.DeleteFlow] and [Agent.Deliver]. Those never block and
 // never call the driver, so the driver may hold its own lock around them.
 type Driver interface {
 	// Ports and Flows list the switch's whole state. The agent reads them when it starts, after
-	// [Agent.Reconcile], and every few minutes. It keeps none of the flows' memory.
+	// [Agent.Reconcile], and about every 15 minutes. Ports must not block.
 	Ports() []Port
+	// Flows is called and read on a goroutine of its own, beside the other calls, and may take its time.
+	// A change that the driver tells of meanwhile counts as newer. The agent keeps none of the flows' memory.
 	Flows() iter.Seq[*pb.Flow]
 	// Send puts a frame of at most MaxFrame bytes on a port's link. It must not block, and may lose
 	// the frame. It may keep the bytes, but not change them.
@@ -29,7 +31,7 @@ const MaxFrame = reporter.MaxFrame
 
 type (
 	// Port is the state of a port: its Name, whether it has Light, and a Cost for its link (0 for no
-	// change) with the time CostSet at which that was chosen.
+	// change) with the time CostSet at which that was chosen. A Fencer's listing also says if it is Gated.
 	Port = reporter.Port
 	// Tag is a driver's name for one change. Observer.Certified gives it back once the switch holds
 	// proof that the change is saved. 0 asks for no word.

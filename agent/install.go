@@ -8,7 +8,7 @@ import (
 )
 
 // Installer changes a switch's flow table. The agent never calls it during another call of it or of the
-// [Driver], and only with changes that f+1 controllers have signed, newer than all before them.
+// [Driver], but for Flows, and only with changes that f+1 controllers have signed, newer than all before them.
 type Installer interface {
 	// Install adds the flows of set, each in place of any with its table, priority and match, and
 	// removes those of remove. A flow may be there, or gone, already. It must not block, and must keep
@@ -19,11 +19,15 @@ type Installer interface {
 	Install(set, remove []*pb.Flow)
 }
 
-// Fencer is an Installer whose switch has hosts that could send labelled packets of their own.
+// Fencer is an Installer that drops labelled packets from all ports but the trusted ones. Another Fencer
+// takes no labels from a switch whose Installer is not one.
 type Fencer interface {
-	// Fence names, in order, the ports that face the neighbour that the plan gives them, if that is not
-	// revoked. Labels from any other port are to be dropped. It is called again whenever a cable or the
-	// plan changes the list, and must not block.
+	// Fence names, in order, the ports that face the neighbour that the plan gives them, if that fences and
+	// is not revoked. Labels from any other port are to be dropped. It is called before the first frame is
+	// sent, and again whenever a cable or the plan changes the list, and must not block.
+	//
+	// The first list has only those ports that the driver's listing shows as Gated, so a driver that sets
+	// that loses no packet in a restart.
 	Fence(trusted []string)
 }
 

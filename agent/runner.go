@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -25,6 +24,12 @@ type runner struct {
 	timer     *time.Timer
 	alarm     time.Time
 	ended     bool
+
+	// aside counts the goroutines that do slow work, which must hold up no keep-alive.
+	aside sync.WaitGroup
+	// unsaved is the newest trust that waits for SaveTrust, and saving says that a call is under way.
+	unsaved *Trust
+	saving  bool
 }
 
 func newRunner(ctx context.Context, a *Agent, m *reporter.Machine) *runner {
@@ -82,9 +87,7 @@ func (r *runner) carryOut(effects reporter.Effects) {
 	r.sendFrames(effects.Frames)
 	homes.send(effects.Send)
 	if effects.Lineage != nil && a.config.SaveTrust != nil {
-		if err := a.config.SaveTrust(effects.Lineage); err != nil {
-			a.config.Observer.Problem(0, fmt.Errorf("saving the new list of controllers: %w", err))
-		}
+		r.save(effects.Lineage)
 	}
 	if effects.Homes != nil {
 		homes.choose(r.ctx, effects.Homes)
@@ -95,28 +98,4 @@ func (r *runner) sendFrames(frames []reporter.Frame) {
 	for _, f := range frames {
 		r.agent.config.Driver.Send(f.Port, f.Data)
 	}
-}
-
-// list reads the driver's whole state. What is malformed is left out, and named to the observer.
-func (r *runner) list() {
-	a := r.agent
-	wellFormed := func(err error) bool {
-		if err != nil {
-			a.config.Observer.Problem(0, fmt.Errorf("the driver's listing: %w", err))
-		}
-		return err == nil
-	}
-	var ports []Port
-	for _, p := range a.config.Driver.Ports() {
-		if wellFormed(reporter.CheckPort(p)) {
-			ports = append(ports, p)
-		}
-	}
-	r.machine.List(time.Now(), ports, func(yield func(reporter.Flow) bool) {
-		for flow := range a.config.Driver.Flows() {
-			if f, err := reporter.NewFlow(flow); wellFormed(err) && !yield(f) {
-				return
-			}
-		}
-	})
 }

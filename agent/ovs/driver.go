@@ -15,7 +15,8 @@ import (
 // session, whose ports are dark and whose flows are the last that were known.
 type driver struct {
 	current atomic.Pointer[session]
-	trusted atomic.Pointer[[]string]
+	// installs is false if the agent only reports.
+	installs bool
 }
 
 // adopt makes a session the one that the agent hears of.
@@ -25,25 +26,24 @@ func (d *driver) adopt(s *session, a sink) {
 	s.sink = a
 	if d.current.Swap(s) != nil {
 		a.Reconcile(0)
+		if d.installs {
+			s.trust([]string{}) // Every port has been dark meanwhile.
+		}
 	}
-	d.fence(s)
 }
 
-// fence needs the session's lock.
-func (d *driver) fence(s *session) {
-	if trusted := d.trusted.Load(); trusted != nil {
-		s.trusted, s.unfenced = *trusted, true
-		s.signal()
-		poke(s.retrusted)
-	}
+// trust needs the session's lock.
+func (s *session) trust(ports []string) {
+	s.trusted, s.unfenced = ports, true
+	s.signal()
+	poke(s.retrusted)
 }
 
 func (d *driver) Fence(trusted []string) {
-	d.trusted.Store(&trusted)
 	s := d.current.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	d.fence(s)
+	s.trust(trusted)
 }
 
 // darken reports that no port of a session that has ended is known to work.
@@ -63,7 +63,7 @@ func (d *driver) Ports() (ports []agent.Port) {
 	defer s.mu.Unlock()
 	for _, p := range s.ports.numbered {
 		if !p.Number.Reserved() {
-			ports = append(ports, agent.Port{Name: p.Name, Light: p.Live})
+			ports = append(ports, agent.Port{Name: p.Name, Light: p.Live, Gated: s.gated(p.Number)})
 		}
 	}
 	return ports
@@ -87,7 +87,8 @@ func (d *driver) Send(port string, frame []byte) {
 	s := d.current.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p, ok := s.ports.named[port]; ok {
+	// Its frames tell the neighbours that this bridge fences, so none leaves while that is not so.
+	if p, ok := s.ports.named[port]; ok && (!d.installs || s.fenced()) {
 		select {
 		case s.frames <- openflow.Frame{In: p.Number, Data: wrap(p.Address, frame)}:
 		default:

@@ -3,6 +3,7 @@ package ovs
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
@@ -12,8 +13,13 @@ import (
 // have passed the firewall. A gate marks the frames from one trusted port, and has table 0 look at them
 // again. So a port is fenced from the moment that it exists, with no help from the agent.
 
-// admitted is the bit of the last register that a gate sets.
-const admitted = 31
+const (
+	// admitted is the bit of the last register that a gate sets.
+	admitted = 31
+	// A gate lapses by itself after gateLease seconds, so that none outlasts the agent that watches its link.
+	// The agent renews it every renewEvery, which leaves a restart more than the 10 s that neighbours allow.
+	gateLease, renewEvery = 15, 3 * time.Second
+)
 
 var (
 	// labelled matches every frame that bears a service's label.
@@ -31,7 +37,7 @@ var (
 
 func gate(n openflow.PortNumber) openflow.Flow {
 	match := append(openflow.Match{openflow.Exactly(openflow.InPort, n)}, unadmitted...)
-	return openflow.Flow{Priority: trap.Priority - 1, Cookie: rule.FenceCookie, Match: match, Actions: admit}
+	return openflow.Flow{Priority: trap.Priority - 1, Cookie: rule.FenceCookie, Match: match, Actions: admit, HardTimeout: gateLease}
 }
 
 // isUnadmitted reports whether a match is the fence's, or else that and a port.
@@ -49,24 +55,53 @@ func sameEffect(a, b openflow.Flow) bool {
 
 // fenced reports whether the bridge has the fence.
 func (s *session) fenced() bool {
-	f, ok := s.flows[fence.Key()]
+	f, ok := s.fences[fence.Key()]
 	return ok && sameEffect(f, fence)
+}
+
+// gated reports whether the bridge's fence lets a port's labels in. The first release's fence was a drop at
+// each port that it did not trust, and had no gates.
+func (s *session) gated(n openflow.PortNumber) bool {
+	g := gate(n)
+	if f, ok := s.fences[g.Key()]; ok || s.fenced() {
+		return ok && sameEffect(f, g)
+	}
+	_, dropped := s.fences[openflow.Flow{Priority: g.Priority, Match: slices.Concat(g.Match[:1], labelled)}.Key()]
+	return !dropped && slices.ContainsFunc(slices.Collect(maps.Values(s.fences)), func(f openflow.Flow) bool {
+		return f.Priority == g.Priority && len(f.Actions) == 0
+	})
+}
+
+// gates returns, by key, the gates of the trusted ports.
+func (s *session) gates() map[string]openflow.Flow {
+	gates := map[string]openflow.Flow{}
+	for _, name := range s.trusted {
+		if p, ok := s.ports.named[name]; ok {
+			g := gate(p.Number)
+			gates[g.Key()] = g
+		}
+	}
+	return gates
+}
+
+// renewGates writes again the right gates that the bridge has. That takes no room in a full table.
+func (s *session) renewGates() (changes []openflow.Change) {
+	for key, g := range s.gates() {
+		if _, ok := s.fences[key]; ok {
+			changes = append(changes, openflow.Change{Flow: g})
+		}
+	}
+	return changes
 }
 
 // mendFence returns the next changes towards the fence and the right gates. Wrong gates go first and by
 // themselves, since a full table refuses a whole bundle that adds a flow.
 func (s *session) mendFence() []openflow.Change {
-	wanted := map[string]openflow.Flow{fence.Key(): fence, stray.Key(): stray}
-	for _, name := range s.trusted {
-		if p, ok := s.ports.named[name]; ok {
-			g := gate(p.Number)
-			wanted[g.Key()] = g
-		}
-	}
+	wanted := s.gates()
+	wanted[fence.Key()], wanted[stray.Key()] = fence, stray
 	var shut, others []openflow.Change
-	for key, f := range s.flows {
+	for key, f := range s.fences {
 		switch want, right := wanted[key]; {
-		case f.Cookie != rule.FenceCookie:
 		case !right && len(f.Actions) > 0:
 			shut = append(shut, openflow.Change{Flow: f, Remove: true})
 		case !right:

@@ -18,10 +18,16 @@ const retryAfter = time.Second
 // writeFlows applies one bundle at a time, until the connection ends. It waits until the monitor has
 // told of each, so the next is planned against all that came before.
 func (s *session) writeFlows(installs bool) {
+	renewal := time.NewTicker(renewEvery)
+	defer renewal.Stop()
 	for {
 		select {
 		case <-s.conn.Done():
 			return
+		case <-renewal.C:
+			s.mu.Lock()
+			s.lapsing = true
+			s.mu.Unlock()
 		case <-s.wake:
 		}
 		changes, owed, err := s.nextBundle(installs)
@@ -58,6 +64,8 @@ func (s *session) nextBundle(installs bool) (changes []openflow.Change, owed *bo
 		s.untrapped, changes, owed = false, []openflow.Change{{Flow: trap}}, &s.untrapped
 	case s.trusted == nil:
 		return nil, nil, nil
+	case s.lapsing:
+		s.lapsing, changes = false, s.renewGates()
 	case s.unfenced:
 		s.unfenced, changes, owed = false, s.mendFence(), &s.unfenced
 	case len(s.decisions) > 0 && s.fenced(): // A rule without the fence would take a host's own label.

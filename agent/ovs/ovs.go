@@ -19,14 +19,14 @@ import (
 
 const (
 	// DefaultKeepAlive is the time between keep-alives unless another is set.
-	DefaultKeepAlive = 100 * time.Millisecond
+	DefaultKeepAlive = agent.DefaultKeepAlive
 
 	redial = 50 * time.Millisecond
 )
 
 // Config is what Run needs.
 type Config struct {
-	// Agent's Driver and Installer are set by Run. Keep-alives cannot be turned off.
+	// Agent's Driver and Installer are set by Run.
 	Agent agent.Config
 	// Socket is the path of the bridge's management socket, BRIDGE.mgmt.
 	Socket string
@@ -42,8 +42,8 @@ type Config struct {
 // is not there yet, and for one that restarts. It gives ErrUnfit for a bridge that it cannot use. If
 // the bridge turns unfit later, its links are reported down until that is put right.
 func Run(ctx context.Context, c Config) error {
-	d, log := new(driver), cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	c.Agent.Driver, c.Agent.Installer, c.Agent.KeepAlive = d, d, cmp.Or(c.Agent.KeepAlive, DefaultKeepAlive)
+	d, log := &driver{installs: !c.ReportOnly}, cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	c.Agent.Driver, c.Agent.Installer = d, d
 	c.Database = cmp.Or(c.Database, filepath.Join(filepath.Dir(c.Socket), "db.sock"))
 	if c.ReportOnly {
 		c.Agent.Installer = nil

@@ -45,14 +45,15 @@ type session struct {
 	// sink is nil until the session is the bridge's current one.
 	sink  sink
 	ports portTable
-	flows map[string]openflow.Flow
-	// trusted is nil until the agent knows the plan. Till then the gates stay as they are, and decisions wait.
+	// fences has those of the flows that bear the fence's cookie.
+	flows, fences map[string]openflow.Flow
+	// trusted is nil until the agent's first word, which never comes if it only reports.
 	trusted []string
 	// What is yet to be written to the bridge: decisions, rules to take off port numbers that have
-	// lost their ports, the trap, and the fence with its gates.
-	decisions           []decided
-	vacated             []openflow.PortNumber
-	untrapped, unfenced bool
+	// lost their ports, the trap, the fence with its gates, and the gates' renewal.
+	decisions                    []decided
+	vacated                      []openflow.PortNumber
+	untrapped, unfenced, lapsing bool
 }
 
 type decided struct{ set, remove []*pb.Flow }
@@ -61,7 +62,7 @@ type decided struct{ set, remove []*pb.Flow }
 func connect(ctx context.Context, path string, log *slog.Logger) (*session, error) {
 	s := &session{
 		log: log, frames: make(chan openflow.Frame, maxQueuedFrames), wake: make(chan struct{}, 1), retrusted: make(chan struct{}, 1),
-		ports: newPortTable(), flows: map[string]openflow.Flow{},
+		ports: newPortTable(), flows: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, lapsing: true,
 	}
 	var err error
 	if s.control, err = dial(ctx, path, func(openflow.Event) {}, setTrap); err != nil {
@@ -155,6 +156,11 @@ func (s *session) checkName(p openflow.Port) error {
 }
 
 func (s *session) tell(p openflow.Port, light bool) {
+	if i := slices.Index(s.trusted, p.Name); i >= 0 && !light {
+		// The agent will say so too, but by then another port may have the name.
+		s.trusted, s.unfenced = slices.Delete(slices.Clone(s.trusted), i, i+1), true
+		s.signal()
+	}
 	if s.sink != nil && !p.Number.Reserved() {
 		s.log.Debug("port", "name", p.Name, "light", light)
 		s.warn(s.sink.SetPort(agent.Port{Name: p.Name, Light: light}, 0))
@@ -164,6 +170,9 @@ func (s *session) tell(p openflow.Port, light bool) {
 func (s *session) flowChanged(e openflow.Change) {
 	key := e.Key()
 	if e.Cookie == rule.FenceCookie || s.flows[key].Cookie == rule.FenceCookie {
+		if delete(s.fences, key); !e.Remove && e.Cookie == rule.FenceCookie {
+			s.fences[key] = e.Flow
+		}
 		s.unfenced = true
 		s.signal()
 	}

@@ -15,7 +15,6 @@ import (
 	"log"
 	"os"
 	"os/signal"
-	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -58,7 +57,6 @@ func run(ctx context.Context, toy *toy, keyPath, trustPath string, commands io.R
 		Key: key, Trust: trust, Driver: toy, Observer: logger{},
 		SaveTrust: func(t *agent.Trust) error { return renameio.WriteFile(trustPath, t.Bytes(), 0o644) },
 		// A UDP socket always has light, so only keep-alives can tell that the link works.
-		KeepAlive: 100 * time.Millisecond,
 	})
 	if err != nil {
 		return err

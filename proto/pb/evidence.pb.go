@@ -428,7 +428,9 @@ type LinkStatement struct {
 	Low  *End `protobuf:"bytes,1,opt,name=low,proto3" json:"low,omitempty"`
 	High *End `protobuf:"bytes,2,opt,name=high,proto3" json:"high,omitempty"`
 	// 0 gives the link whatever cost the plan does, at each version.
-	Cost          uint32 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	Cost uint32 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	// The end that countersigns has no fence. This is for the other end; the view ignores it.
+	Unfenced      bool `protobuf:"varint,4,opt,name=unfenced,proto3" json:"unfenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,13 @@ func (x *LinkStatement) GetCost() uint32 {
 		return x.Cost
 	}
 	return 0
+}
+
+func (x *LinkStatement) GetUnfenced() bool {
+	if x != nil {
+		return x.Unfenced
+	}
+	return false
 }
 
 // LinkUp is a statement, reported by one end and countersigned by the other.
@@ -1068,11 +1077,12 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\rR\n" +
 	"generation\x12\x12\n" +
 	"\x04boot\x18\x04 \x01(\x04R\x04boot\x12\f\n" +
-	"\x01n\x18\x05 \x01(\x04R\x01n\"g\n" +
+	"\x01n\x18\x05 \x01(\x04R\x01n\"\x83\x01\n" +
 	"\rLinkStatement\x12\x1f\n" +
 	"\x03low\x18\x01 \x01(\v2\r.cairn.v1.EndR\x03low\x12!\n" +
 	"\x04high\x18\x02 \x01(\v2\r.cairn.v1.EndR\x04high\x12\x12\n" +
-	"\x04cost\x18\x03 \x01(\rR\x04cost\"R\n" +
+	"\x04cost\x18\x03 \x01(\rR\x04cost\x12\x1a\n" +
+	"\bunfenced\x18\x04 \x01(\bR\bunfenced\"R\n" +
 	"\x06LinkUp\x12\x1c\n" +
 	"\tstatement\x18\x01 \x01(\fR\tstatement\x12*\n" +
 	"\x10countersignature\x18\x02 \x01(\fR\x10countersignature\",\n" +

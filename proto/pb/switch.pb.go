@@ -1127,7 +1127,13 @@ type LinkOffer struct {
 	// The sender takes a statement with no cost, which gives the link the plan's.
 	TakesPlanCost bool `protobuf:"varint,5,opt,name=takes_plan_cost,json=takesPlanCost,proto3" json:"takes_plan_cost,omitempty"`
 	// The sender will say when the statement is saved.
-	TellsSaved    bool `protobuf:"varint,6,opt,name=tells_saved,json=tellsSaved,proto3" json:"tells_saved,omitempty"`
+	TellsSaved bool `protobuf:"varint,6,opt,name=tells_saved,json=tellsSaved,proto3" json:"tells_saved,omitempty"`
+	// The nonces of the sender's and the receiver's keep-alives, if they use them.
+	// The offer is good only while both stand.
+	Nonce uint64 `protobuf:"fixed64,7,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Heard uint64 `protobuf:"fixed64,8,opt,name=heard,proto3" json:"heard,omitempty"`
+	// The sender has no fence, so its hosts' labels could come over this link.
+	Unfenced      bool `protobuf:"varint,9,opt,name=unfenced,proto3" json:"unfenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1210,27 @@ func (x *LinkOffer) GetTellsSaved() bool {
 	return false
 }
 
+func (x *LinkOffer) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *LinkOffer) GetHeard() uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
+func (x *LinkOffer) GetUnfenced() bool {
+	if x != nil {
+		return x.Unfenced
+	}
+	return false
+}
+
 // LinkSaved is the reporting end's word that a statement is in the view.
 type LinkSaved struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1262,12 +1289,17 @@ func (x *LinkSaved) GetVersion() uint64 {
 // LinkKeepAlive shows that a link works in both directions.
 type LinkKeepAlive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chosen at random for each port when its agent starts.
+	// Chosen at random for each port when its light comes, and for each boot.
 	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The nonce that the sender has lately heard on this link, or 0.
 	Heard uint64 `protobuf:"fixed64,2,opt,name=heard,proto3" json:"heard,omitempty"`
 	// How long the receiver should wait for the next keep-alive.
-	HoldMs        uint32 `protobuf:"varint,3,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	HoldMs uint32 `protobuf:"varint,3,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// The sender is not sure who is at the other end, and asks for a greeting.
+	Doubts   bool          `protobuf:"varint,4,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	Greeting *LinkGreeting `protobuf:"bytes,5,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	// As in an offer. Here it is not signed, and can only shut a gate.
+	Unfenced      bool `protobuf:"varint,6,opt,name=unfenced,proto3" json:"unfenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1353,91 @@ func (x *LinkKeepAlive) GetHoldMs() uint32 {
 		return x.HoldMs
 	}
 	return 0
+}
+
+func (x *LinkKeepAlive) GetDoubts() bool {
+	if x != nil {
+		return x.Doubts
+	}
+	return false
+}
+
+func (x *LinkKeepAlive) GetGreeting() *LinkGreeting {
+	if x != nil {
+		return x.Greeting
+	}
+	return nil
+}
+
+func (x *LinkKeepAlive) GetUnfenced() bool {
+	if x != nil {
+		return x.Unfenced
+	}
+	return false
+}
+
+// LinkGreeting says that its sender has held this link since before the receiver
+// chose its nonce. Unlike a handshake it needs no boot, and so no quorum.
+type LinkGreeting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's public key and port.
+	Key  []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Port string `protobuf:"bytes,2,opt,name=port,proto3" json:"port,omitempty"`
+	// Of the port, and the two nonces of the keep-alive.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkGreeting) Reset() {
+	*x = LinkGreeting{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkGreeting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkGreeting) ProtoMessage() {}
+
+func (x *LinkGreeting) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkGreeting.ProtoReflect.Descriptor instead.
+func (*LinkGreeting) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LinkGreeting) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LinkGreeting) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *LinkGreeting) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 var File_cairn_v1_switch_proto protoreflect.FileDescriptor
@@ -1395,7 +1512,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04kind\"E\n" +
 	"\x0fSignedLinkOffer\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\fR\x05offer\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc0\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x88\x02\n" +
 	"\tLinkOffer\x12!\n" +
 	"\x04from\x18\x01 \x01(\v2\r.cairn.v1.EndR\x04from\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x19\n" +
@@ -1403,14 +1520,24 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\abooting\x18\x04 \x01(\bR\abooting\x12&\n" +
 	"\x0ftakes_plan_cost\x18\x05 \x01(\bR\rtakesPlanCost\x12\x1f\n" +
 	"\vtells_saved\x18\x06 \x01(\bR\n" +
-	"tellsSaved\"D\n" +
+	"tellsSaved\x12\x14\n" +
+	"\x05nonce\x18\a \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05heard\x18\b \x01(\x06R\x05heard\x12\x1a\n" +
+	"\bunfenced\x18\t \x01(\bR\bunfenced\"D\n" +
 	"\tLinkSaved\x12\x1d\n" +
 	"\x02to\x18\x01 \x01(\v2\r.cairn.v1.EndR\x02to\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"T\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbc\x01\n" +
 	"\rLinkKeepAlive\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x06R\x05heard\x12\x17\n" +
-	"\ahold_ms\x18\x03 \x01(\rR\x06holdMs*~\n" +
+	"\ahold_ms\x18\x03 \x01(\rR\x06holdMs\x12\x16\n" +
+	"\x06doubts\x18\x04 \x01(\bR\x06doubts\x122\n" +
+	"\bgreeting\x18\x05 \x01(\v2\x16.cairn.v1.LinkGreetingR\bgreeting\x12\x1a\n" +
+	"\bunfenced\x18\x06 \x01(\bR\bunfenced\"R\n" +
+	"\fLinkGreeting\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04port\x18\x02 \x01(\tR\x04port\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature*~\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14REFUSAL_REASON_STALE\x10\x01\x12\x17\n" +
@@ -1430,7 +1557,7 @@ func file_cairn_v1_switch_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_switch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cairn_v1_switch_proto_goTypes = []any{
 	(RefusalReason)(0),      // 0: cairn.v1.RefusalReason
 	(*SwitchMessage)(nil),   // 1: cairn.v1.SwitchMessage
@@ -1448,10 +1575,11 @@ var file_cairn_v1_switch_proto_goTypes = []any{
 	(*LinkOffer)(nil),       // 13: cairn.v1.LinkOffer
 	(*LinkSaved)(nil),       // 14: cairn.v1.LinkSaved
 	(*LinkKeepAlive)(nil),   // 15: cairn.v1.LinkKeepAlive
-	(*EpochChange)(nil),     // 16: cairn.v1.EpochChange
-	(*Decision)(nil),        // 17: cairn.v1.Decision
-	(*LinkUp)(nil),          // 18: cairn.v1.LinkUp
-	(*End)(nil),             // 19: cairn.v1.End
+	(*LinkGreeting)(nil),    // 16: cairn.v1.LinkGreeting
+	(*EpochChange)(nil),     // 17: cairn.v1.EpochChange
+	(*Decision)(nil),        // 18: cairn.v1.Decision
+	(*LinkUp)(nil),          // 19: cairn.v1.LinkUp
+	(*End)(nil),             // 20: cairn.v1.End
 }
 var file_cairn_v1_switch_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.SwitchMessage.hello:type_name -> cairn.v1.SwitchHello
@@ -1461,22 +1589,23 @@ var file_cairn_v1_switch_proto_depIdxs = []int32{
 	5,  // 4: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
 	9,  // 5: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
 	10, // 6: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	16, // 7: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
-	17, // 8: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
+	17, // 7: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
+	18, // 8: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
 	8,  // 9: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
 	4,  // 10: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
 	0,  // 11: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
 	12, // 12: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
-	18, // 13: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
+	19, // 13: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
 	15, // 14: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
 	14, // 15: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
-	19, // 16: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
-	19, // 17: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 16: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
+	20, // 17: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
+	16, // 18: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_switch_proto_init() }
@@ -1516,7 +1645,7 @@ func file_cairn_v1_switch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_switch_proto_rawDesc), len(file_cairn_v1_switch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,8 @@ type Flow struct {
 	Others []Instruction
 	// Goto is the table that the packet goes on to, or 0 for none, since tables only go forward.
 	Goto uint8
+	// HardTimeout is the seconds after which the switch removes the flow, or 0. It is only written, never read.
+	HardTimeout uint16
 }
 
 // Key identifies the entry within its switch.
@@ -38,7 +40,8 @@ func (c Change) encode() []byte {
 		command, instructions = deleteStrict, nil
 	}
 	var cookieMask uint64
-	var timeouts, flagsAndImportance [2]uint16
+	var flagsAndImportance [2]uint16
+	timeouts := [2]uint16{0, c.HardTimeout}
 	head := pack(c.Cookie, cookieMask, c.Table, command, timeouts, c.Priority, [3]uint32{none, none, none}, flagsAndImportance)
 	return slices.Concat(head, c.Match.encode(), instructions)
 }

@@ -1,9 +1,6 @@
 package reporter
 
 import (
-	"iter"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -18,6 +15,8 @@ const (
 	maxUnconfirmedFlows = 16 * evidence.MaxObservations
 	// maxQueuedDeletes bounds the queue, whose other changes are at most one for each flow in the table.
 	maxQueuedDeletes = 1 << 16
+	// flowsPerFlush bounds the part of a table that one Flush goes through, so that keep-alives wait for no more.
+	flowsPerFlush = 2048
 )
 
 // Flow is a well-formed flow, encoded as the view holds it, so that equal flows have equal bytes.
@@ -39,7 +38,9 @@ func encodeFlow(f *pb.Flow) Flow {
 
 // flowTable is the switch's flows, and the changes to them that are not signed yet.
 type flowTable struct {
-	entries map[string]flowEntry
+	// entries is in no order, and index finds a flow in it by its key.
+	entries []flowEntry
+	index   map[string]int
 	// queue is oldest first, and queued finds a flow's change in it.
 	queue   []*flowChange
 	queued  map[string]*flowChange
@@ -48,12 +49,11 @@ type flowTable struct {
 	clear bool
 	// unconfirmed counts the flow changes in the window.
 	unconfirmed int
-	// listings numbers the driver's listings.
-	listings uint32
+	listing     listing
 }
 
 type flowEntry struct {
-	value string
+	Flow
 	// listed is the last listing that had the flow, and surveyed the last survey that need not
 	// report it.
 	listed, surveyed uint32
@@ -68,57 +68,73 @@ type flowChange struct {
 
 func (t *flowTable) idle() bool { return len(t.queue) == 0 && !t.clear }
 
+// find returns a flow's entry, which is good until the table changes, or nil.
+func (t *flowTable) find(f Flow) *flowEntry {
+	if i, ok := t.index[f.key]; ok {
+		return &t.entries[i]
+	}
+	return nil
+}
+
+func (t *flowTable) put(e flowEntry) {
+	if old := t.find(e.Flow); old != nil {
+		*old = e
+		return
+	}
+	t.index[e.key], t.entries = len(t.entries), append(t.entries, e)
+}
+
+// remove puts the last entry in the flow's place, and reports whether there was such a flow.
+func (t *flowTable) remove(f Flow) bool {
+	i, ok := t.index[f.key]
+	if ok {
+		last := len(t.entries) - 1
+		t.entries[i], t.index[t.entries[last].key] = t.entries[last], i
+		t.entries[last], t.entries = flowEntry{}, t.entries[:last]
+		delete(t.index, f.key)
+	}
+	return ok
+}
+
+// walk visits up to flowsPerFlush of the first *left entries, the last first, and reports whether it is done.
+// A walk that is spread over many calls misses no entry that was there at its start, whatever is removed meanwhile.
+func (t *flowTable) walk(left *int, visit func(flowEntry)) (done bool) {
+	*left = min(*left, len(t.entries))
+	for range min(*left, flowsPerFlush) {
+		*left--
+		visit(t.entries[*left])
+	}
+	return *left == 0
+}
+
 // SetFlow takes a flow that was added, or that replaced another.
 func (m *Machine) SetFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
-	if e, ok := m.flows.entries[f.key]; !ok || e.value != f.value || tag != 0 {
-		m.putFlow(f, tag)
-	}
+	m.flows.listing.overtake(f)
+	m.setFlow(f, tag)
 }
 
 // DeleteFlow takes the removal of the flow with f's table, priority and match.
 func (m *Machine) DeleteFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
-	if _, ok := m.flows.entries[f.key]; ok || tag != 0 {
-		delete(m.flows.entries, f.key)
-		m.queueFlow(f, true, tag)
-	}
+	m.flows.listing.overtake(f)
+	m.deleteFlow(f, tag)
 }
 
-func (m *Machine) putFlow(f Flow, tag Tag) {
-	m.flows.entries[f.key] = flowEntry{f.value, m.flows.listings, m.survey.number}
+func (m *Machine) setFlow(f Flow, tag Tag) {
+	t := &m.flows
+	if e := t.find(f); e != nil && e.value == f.value && tag == 0 {
+		e.listed = t.listing.number
+		return
+	}
+	t.put(flowEntry{f, t.listing.number, m.survey.number})
 	m.queueFlow(f, false, tag)
 }
 
-// List takes the switch's whole state. Ports must have passed CheckPort.
-func (m *Machine) List(now time.Time, ports []Port, flows iter.Seq[Flow]) {
-	m.now = now
-	m.listPorts(ports)
-	t := &m.flows
-	t.listings++
-	for f := range flows {
-		if e, ok := t.entries[f.key]; ok && e.value == f.value {
-			e.listed = t.listings
-			t.entries[f.key] = e
-		} else {
-			m.putFlow(f, 0)
-		}
+func (m *Machine) deleteFlow(f Flow, tag Tag) {
+	if m.flows.remove(f) || tag != 0 {
+		m.queueFlow(f, true, tag)
 	}
-	for _, f := range t.matching(func(e flowEntry) bool { return e.listed != t.listings }) {
-		m.DeleteFlow(now, f, 0)
-	}
-}
-
-// matching returns the chosen flows in the order of their keys.
-func (t *flowTable) matching(chosen func(flowEntry) bool) []Flow {
-	var flows []Flow
-	for key, e := range t.entries {
-		if chosen(e) {
-			flows = append(flows, Flow{key, e.value})
-		}
-	}
-	slices.SortFunc(flows, func(a, b Flow) int { return strings.Compare(a.key, b.key) })
-	return flows
 }
 
 func (m *Machine) queueFlow(f Flow, gone bool, tag Tag) {

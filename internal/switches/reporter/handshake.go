@@ -36,7 +36,7 @@ func (m *Machine) handleFrame(p *port, data []byte) {
 	switch {
 	case err != nil:
 	case frame.GetKeepAlive() != nil:
-		m.keepAliveSeen(p, frame.GetKeepAlive())
+		err = m.keepAliveSeen(p, frame.GetKeepAlive())
 	case !m.stream.shakesHands() || m.health(p) != working:
 	case frame.GetOffer() != nil:
 		err = m.offerSeen(p, frame.GetOffer(), data)
@@ -74,8 +74,10 @@ func (m *Machine) prepareOffer(p *port) {
 	m.enter(p, offering)
 	m.raise(p)
 	p.up = false
+	p.takePrice(p.n)
 	offer, _ := (&pb.LinkOffer{
 		From: wireEnd(m.end(p)), Cost: p.price.cost, CostSet: p.price.set, Booting: !m.stream.booted, TakesPlanCost: true, TellsSaved: true,
+		Nonce: p.pulse.nonce, Heard: p.pulse.partner, Unfenced: !m.config.Fences,
 	}).MarshalVT() // It never fails.
 	signed := &pb.SignedLinkOffer{Offer: offer, Signature: m.config.Key.Sign(keys.LinkFrame, m.lineage.Cluster(), ident.Sum(offer))}
 	p.frame = encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Offer{Offer: signed}})
@@ -101,7 +103,7 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	from, theirs := fact.EndOf(offer.From), price{offer.Cost, offer.CostSet}
 	order := theirs.compare(p.price)
 	switch {
-	case from.Switch == m.stream.id, p.outdates(from):
+	case from.Switch == m.stream.id, p.outdates(from), offer.Nonce != 0 && (offer.Nonce != p.pulse.partner || offer.Heard != p.pulse.nonce):
 		return nil
 	case !m.stream.booted && order <= 0:
 		// This end's offer stands. The repeat is paced, since a neighbour may answer it with a repeat of its own.
@@ -128,8 +130,12 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	if p.price = theirs; !m.stream.booted {
 		m.offer(p) // It may not countersign yet, so it offers the other end's cost.
 	} else if cost, ok := m.costOf(p, &offer, data); ok {
+		if m.bind(p, from, key.Public(), offer.Unfenced) && p.mayBeUp {
+			m.sayDown(p)
+		}
 		m.accept(p, from, cost)
 		m.awaitSaved(p, offer.TellsSaved)
+		m.offerNewPrice(p)
 	}
 	return nil
 }
@@ -145,9 +151,9 @@ func (p *port) outdates(e fact.End) bool {
 func (m *Machine) accept(p *port, from fact.End, cost uint32) {
 	m.enter(p, checking)
 	m.raise(p)
-	p.peer, p.up, p.seq = from, true, 0
-	m.face(p, farEnd{from.Switch, from.Name})
-	s := &pb.LinkStatement{Low: wireEnd(m.end(p)), High: wireEnd(from), Cost: cost}
+	p.sayUp(from)
+	p.seq = 0
+	s := &pb.LinkStatement{Low: wireEnd(m.end(p)), High: wireEnd(from), Cost: cost, Unfenced: !m.config.Fences}
 	if s.Low.Switch > s.High.Switch {
 		s.Low, s.High = s.High, s.Low
 	}
@@ -181,14 +187,26 @@ func (m *Machine) acceptSeen(p *port, up *pb.LinkUp, data []byte) error {
 		m.offerOnRequest(p)
 	case p.price.cost != 0 && s.Cost != p.price.cost:
 		return fmt.Errorf("the statement has cost %d, not the %d that was offered", s.Cost, p.price.cost)
+	case m.bind(p, peer, key.Public(), s.Unfenced) && p.mayBeUp:
+		m.retract(p)
 	default:
-		p.peer, p.up, p.frame = peer, true, nil
-		m.face(p, farEnd{peer.Switch, peer.Name})
+		p.sayUp(peer)
+		p.frame = nil
 		// A new message leaves out whatever else the neighbour put in the frame.
 		signed := &pb.LinkUp{Statement: up.Statement, Countersignature: up.Countersignature}
-		m.enqueue(p, &pb.Observation{Kind: &pb.Observation_LinkUp{LinkUp: signed}})
+		m.enqueue(p, farEndOf(peer), &pb.Observation{Kind: &pb.Observation_LinkUp{LinkUp: signed}})
+		m.offerNewPrice(p)
 	}
 	return nil
+}
+
+// offerNewPrice follows a handshake with another, if the driver has given a later cost meanwhile.
+func (m *Machine) offerNewPrice(p *port) {
+	if p.repriced() {
+		m.offer(p)
+	} else {
+		p.takePrice(p.n)
+	}
 }
 
 func wireEnd(e fact.End) *pb.End {

@@ -11,6 +11,8 @@ const (
 	missedKeepAlives = 4
 	// restartGrace is how long a link is trusted while the agent at one end restarts.
 	restartGrace = 10 * time.Second
+	// MaxKeepAlive is the longest time between keep-alives. A neighbour waits no longer than for a restart.
+	MaxKeepAlive = restartGrace / missedKeepAlives
 )
 
 // health says whether a link works in both directions.
@@ -24,13 +26,17 @@ const (
 )
 
 // pulse is a port's keep-alives. Each end sends a nonce, and echoes the other's while it hears it.
-// They are not signed: whoever could forge them on the wire could as well relay true ones.
+// They show that something answers, and the port's bond says who.
 type pulse struct {
-	health       health
-	nonce, heard uint64
+	health health
+	// partner is the nonce of the last keep-alive that echoed this end's.
+	nonce, heard, partner uint64
 	// heardUntil is when to stop echoing heard, and goodUntil when the link is broken if no echo comes.
 	heardUntil, goodUntil time.Time
 	sendAt                time.Time
+	// asked says that the other end wants a greeting. said and checked are the last that went each way.
+	asked         bool
+	said, checked greeting
 }
 
 func (m *Machine) health(p *port) health {
@@ -43,16 +49,24 @@ func (m *Machine) health(p *port) health {
 	return p.pulse.health
 }
 
-func (m *Machine) lightChanged(p *port) {
+// startPulse begins a port's keep-alives anew, or ends them if it has no light.
+func (m *Machine) startPulse(p *port, h health) {
 	p.pulse = pulse{}
 	if !p.light || m.config.KeepAlive == 0 {
 		return
 	}
-	p.pulse.nonce = m.random.Uint64() | 1
-	if !m.ports.listed {
-		p.pulse.health, p.pulse.goodUntil = unknown, m.now.Add(restartGrace)
+	if p.pulse.health = h; h == unknown {
+		p.pulse.goodUntil = m.now.Add(restartGrace)
 	}
-	m.sendKeepAlive(p, m.holdTime())
+	m.renewNonce(p)
+}
+
+// renewNonce has the other end take this one for a newcomer.
+func (m *Machine) renewNonce(p *port) {
+	if m.config.KeepAlive != 0 {
+		p.pulse.nonce = m.random.Uint64() | 1
+		m.sendKeepAlive(p, m.holdTime())
+	}
 }
 
 func (m *Machine) holdTime() time.Duration { return missedKeepAlives * m.config.KeepAlive }
@@ -60,30 +74,53 @@ func (m *Machine) holdTime() time.Duration { return missedKeepAlives * m.config.
 func (m *Machine) sendKeepAlive(p *port, hold time.Duration) {
 	k := &p.pulse
 	if m.due(k.heardUntil) {
-		k.heard = 0
+		k.heard, k.asked = 0, false
 	}
-	alive := &pb.LinkKeepAlive{Nonce: k.nonce, Heard: k.heard, HoldMs: uint32(hold.Milliseconds())}
+	alive := &pb.LinkKeepAlive{
+		Nonce: k.nonce, Heard: k.heard, HoldMs: uint32(hold.Milliseconds()),
+		Doubts: p.bond.doubted(), Greeting: m.greet(p), Unfenced: !m.config.Fences,
+	}
 	m.out.Frames = append(m.out.Frames, Frame{p.name, encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_KeepAlive{KeepAlive: alive}})})
 	// All ports keep one beat, so that the agent wakes once for them.
 	k.sendAt = m.now.Add(m.config.KeepAlive - m.now.Sub(m.started)%m.config.KeepAlive)
 	m.ports.wake = earliest(m.ports.wake, k.sendAt)
 }
 
-func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) {
+func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) error {
 	k := &p.pulse
 	if m.config.KeepAlive == 0 || alive.Nonce == k.nonce {
-		return
+		return nil
+	}
+	if alive.Unfenced {
+		m.distrust(p)
 	}
 	until := m.now.Add(max(m.holdTime(), min(time.Duration(alive.HoldMs)*time.Millisecond, restartGrace)))
-	stranger := alive.Nonce != k.heard
-	if k.heard, k.heardUntil = alive.Nonce, until; stranger {
+	echo := alive.Heard == k.nonce
+	// A new partner is the same agent after a restart, or another switch after a change of cables.
+	newPartner := echo && alive.Nonce != k.partner
+	if newPartner {
+		k.partner = alive.Nonce
+		m.doubt(p, k.goodUntil)
+	}
+	answer := newPartner && p.bond.holds || alive.Nonce != k.heard || alive.Doubts && !k.asked
+	if k.heard, k.heardUntil, k.asked = alive.Nonce, until, alive.Doubts; answer {
 		m.sendKeepAlive(p, m.holdTime())
 	}
-	if alive.Heard == k.nonce {
-		k.goodUntil = until
-		m.ports.wake = earliest(m.ports.wake, until)
-		m.setPulse(p, working)
+	if !echo {
+		return nil
 	}
+	k.goodUntil, m.ports.wake = until, earliest(m.ports.wake, until)
+	switch {
+	case k.health != working:
+		k.health = working
+		m.restate(p)
+	case !newPartner:
+	case m.stream.booted && !m.atMostEvery(offerAgain/2, &p.provokedAt):
+		m.supersede(p)
+	default:
+		m.restate(p)
+	}
+	return m.greetingSeen(p, alive.Greeting, until)
 }
 
 func (m *Machine) tickPulse(p *port) {
@@ -91,14 +128,7 @@ func (m *Machine) tickPulse(p *port) {
 		m.sendKeepAlive(p, m.holdTime())
 	}
 	if m.due(p.pulse.goodUntil) {
-		p.pulse.goodUntil = time.Time{}
-		m.setPulse(p, broken)
-	}
-}
-
-func (m *Machine) setPulse(p *port, h health) {
-	if p.pulse.health != h {
-		p.pulse.health = h
+		p.pulse.goodUntil, p.pulse.health = time.Time{}, broken
 		m.restate(p)
 	}
 }

@@ -92,8 +92,15 @@ func TestSupersededLinkUpIsNotCertified(t *testing.T) {
 	w.nodes[1].start()
 	w.run(time.Second)
 	w.discard = nil
+	w.onCommit = func(v *view.View) {
+		if f.costIn(v) == 50 {
+			t.Fatalf("the superseded statement holds at version %d", v.Version())
+		}
+	}
 	w.run(10 * time.Second)
-	if status := w.nodes[0].machine.Status(); status.Unconfirmed > 0 || f.costIn(w.View()) != floor {
+	w.onCommit = nil
+	// By now the other end has given up waiting for an answer.
+	if status := w.nodes[0].machine.Status(); status.Unconfirmed > 0 || f.costIn(w.View()) != 0 {
 		t.Fatalf("the report was to commit and be superseded: %+v, cost %d", status, f.costIn(w.View()))
 	}
 	if !w.certified[tag].IsZero() {

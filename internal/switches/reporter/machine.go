@@ -24,7 +24,7 @@ type Config struct {
 	Certificates *receipt.Cache
 	// Installs asks the homes for decisions, which the driver handles itself.
 	Installs bool
-	// Fences asks for Effects.Trusted.
+	// Fences asks for Effects.Trusted, and tells the neighbours that they may take this switch's labels. It needs keep-alives.
 	Fences bool
 	// Seed is the source of nonces and jitter. It must be secret, and new at every start.
 	Seed [32]byte
@@ -40,9 +40,10 @@ type Effects struct {
 	Homes []*cert.Member
 	// Lineage, if not nil, has grown and should be stored.
 	Lineage *cert.Lineage
-	// Trusted, if not nil, names in order the ports that face their planned neighbour, if that is not revoked.
+	// Trusted, if not nil, names in order the ports that may bring labels.
 	Trusted []string
-	// List asks for a call of Machine.List. The first Flush does.
+	// List asks for a call of Machine.ListPorts, and then for one of ListFlows, which may come much later.
+	// The first Flush does.
 	List bool
 	// Wake is when to call Flush if nothing happens sooner.
 	Wake time.Time
@@ -88,10 +89,10 @@ func New(now time.Time, config Config) *Machine {
 	m.entropy = rand.NewChaCha8(config.Seed)
 	m.random = rand.New(m.entropy)
 	m.ports.named, m.peers.keys = map[string]*port{}, map[ident.Switch]peerKey{}
-	m.flows.entries, m.flows.queued = map[string]flowEntry{}, map[string]*flowChange{}
+	m.flows.index, m.flows.queued = map[string]int{}, map[string]*flowChange{}
 	m.homes.lonelySince = now
 	m.chooseHomes()
-	m.out.List = true
+	m.flows.listing.wanted = true
 	return m
 }
 
@@ -102,12 +103,15 @@ func (m *Machine) Flush(now time.Time) Effects {
 	m.tickPorts()
 	m.askAboutPeers()
 	m.tickSurvey()
+	listingWake := m.tickListing()
 	wiringWake := m.tickWiring()
-	m.tickStream()
+	if m.flows.listing.complete {
+		m.tickStream()
+	}
 	m.signReports()
 	m.sendReports()
 	out := m.out
-	out.Wake = earliest(m.homesWake(), m.ports.wake, m.surveyWake(), m.streamWake(), wiringWake)
+	out.Wake = earliest(m.homesWake(), m.ports.wake, m.surveyWake(), m.streamWake(), listingWake, wiringWake)
 	m.out = Effects{Send: out.Send[:0], Frames: out.Frames[:0]}
 	return out
 }
@@ -118,7 +122,8 @@ func (m *Machine) Status() Status {
 	return Status{
 		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.homes.connected(),
 		Starved: m.due(m.starvedAt()),
-		Settled: s.booted && !slices.ContainsFunc(s.window, (*report).holdsChange) && m.ports.unsettled == 0 && m.flows.idle() && !m.survey.active(),
+		Settled: s.booted && !slices.ContainsFunc(s.window, (*report).holdsChange) && m.ports.unsettled == 0 &&
+			m.flows.idle() && !m.flows.listing.busy() && !m.survey.active() && !m.survey.finishing,
 	}
 }
 

@@ -2,7 +2,6 @@ package reporter_test
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -39,6 +38,10 @@ type node struct {
 	problems []error
 	// trusted holds each list of ports that the driver was told to trust.
 	trusted [][]string
+	// gates is the ports at which the switch admits labels. They outlast an agent.
+	gates []string
+	// reportOnly keeps this switch from fencing in a world that does.
+	reportOnly bool
 }
 
 func (w *world) newNode(id ident.Switch) *node {
@@ -72,7 +75,7 @@ func (n *node) Certified(tag reporter.Tag, _ uint64) {
 
 func (n *node) start() {
 	w := n.world
-	config := reporter.Config{Key: n.key, Lineage: n.lineage, Observer: n, KeepAlive: w.keepAlive, Certificates: &w.cache, Fences: w.fences}
+	config := reporter.Config{Key: n.key, Lineage: n.lineage, Observer: n, KeepAlive: w.keepAlive, Certificates: &w.cache, Fences: w.fences && !n.reportOnly}
 	binary.BigEndian.PutUint64(config.Seed[:], w.random.Uint64())
 	n.machine, n.wake = reporter.New(w.now, config), time.Time{}
 	n.do(func(*reporter.Machine) {})
@@ -85,7 +88,7 @@ func (n *node) stop() {
 
 // setDead cuts or restores the power. The switch comes back with no flows.
 func (n *node) setDead(dead bool) {
-	n.dead, n.flows = dead, map[string]*pb.Flow{}
+	n.dead, n.flows, n.gates = dead, map[string]*pb.Flow{}, nil
 	if n.stop(); !dead {
 		n.start()
 	}
@@ -134,7 +137,7 @@ func (n *node) do(call func(*reporter.Machine)) {
 		w.after(hop, func() { c.receive(envelope.Message) })
 	}
 	if e.Trusted != nil {
-		n.trusted = append(n.trusted, e.Trusted)
+		n.trusted, n.gates = append(n.trusted, e.Trusted), e.Trusted
 	}
 	if e.Lineage != nil {
 		n.lineage = e.Lineage
@@ -169,14 +172,15 @@ func (n *node) list(m *reporter.Machine) {
 	var ports []reporter.Port
 	n.eachFibre(func(f *fibre, end int) {
 		state := n.costs[f.port[end]]
-		state.Name, state.Light = f.port[end], f.lit()
+		state.Name, state.Light, state.Gated = f.port[end], f.lit(), slices.Contains(n.gates, f.port[end])
 		ports = append(ports, state)
 	})
-	m.List(n.world.now, ports, func(yield func(reporter.Flow) bool) {
-		for _, key := range slices.Sorted(maps.Keys(n.flows)) {
-			yield(must.Get(reporter.NewFlow(n.flows[key])))
+	m.ListPorts(n.world.now, ports)
+	m.ListFlows(reporter.NewListing(func(yield func(reporter.Flow) bool) {
+		for _, f := range n.flows {
+			yield(must.Get(reporter.NewFlow(f)))
 		}
-	})
+	}))
 }
 
 func (n *node) conn(home ident.Member) *conn {

@@ -2,6 +2,7 @@ package reporter
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -52,7 +53,7 @@ type portSet struct {
 type port struct {
 	name  string
 	light bool
-	// price is the later of own and the neighbour's. told is own as the driver gave it.
+	// price is the later of own and the neighbour's, as of the newest offer. told is own as the driver gave it.
 	price, own, told price
 	phase            phase
 	// n is the counter of the newest offer or statement.
@@ -61,15 +62,14 @@ type port struct {
 	// "down" has followed it.
 	peer fact.End
 	up   bool
-	// faces is where the cable is known to lead. It is recalled if only an earlier run's statement says so,
-	// which counts until the link fails, and not once the port is relit, that is, its light has changed.
-	faces           farEnd
-	recalled, relit bool
-	// observation is a queued port's statement, and seq the report that took it, or 0 if the other
-	// end reports it.
-	observation *pb.Observation
-	seq         uint64
-	inQueue     bool
+	// mayBeUp says that the view may hold an "up" of this end that no "down" is to follow, and saidDown
+	// that this boot has made a "down".
+	mayBeUp, saidDown bool
+	// unsigned holds the statements that wait for room in the window: a "down", an "up", or the two in
+	// that order. seq is the report that took the newest, or 0 if the other end reports it.
+	unsigned []waitingStatement
+	seq      uint64
+	inQueue  bool
 	// hearsay says that it is settled on its neighbour's word alone.
 	hearsay bool
 	// frame is the offer or acceptance to send again, and held a frame that waits for a home's answer.
@@ -82,6 +82,15 @@ type port struct {
 	missedAt      uint64
 	waiting       []waiter
 	pulse         pulse
+	bond          bond
+}
+
+// waitingStatement is a statement that no report has taken yet.
+type waitingStatement struct {
+	statement
+	observation *pb.Observation
+	// far is the other end of the link that it brings up or takes down, or zero if that could be any of several.
+	far farEnd
 }
 
 // waiter is a change that any certified statement from counter n on covers.
@@ -89,6 +98,9 @@ type waiter struct {
 	tag Tag
 	n   uint64
 }
+
+// unnumbered is the counter of a waiter whose cost is in no offer yet.
+const unnumbered = math.MaxUint64
 
 // CheckPort checks the form of a port's state.
 func CheckPort(p Port) error {
@@ -101,10 +113,12 @@ func CheckPort(p Port) error {
 // SetPort takes a change to a port that has passed CheckPort.
 func (m *Machine) SetPort(now time.Time, state Port, tag Tag) {
 	m.now = now
-	p := m.port(state.Name)
+	p := m.portAs(state)
 	m.update(p, state.Light, state.Cost != 0 && p.tell(now, state))
 	switch {
 	case tag == 0:
+	case p.light && p.repriced():
+		p.waiting = append(p.waiting, waiter{tag, unnumbered})
 	case p.light && m.health(p) != working:
 		p.waiting = append(p.waiting, waiter{tag, p.n + 1})
 	case p.phase == settled && !p.hearsay:
@@ -118,14 +132,18 @@ func (m *Machine) SetPort(now time.Time, state Port, tag Tag) {
 	}
 }
 
-// listPorts takes the state of every port. One that is left out has no light.
-func (m *Machine) listPorts(states []Port) {
+// ListPorts takes the state of every port, each of which has passed CheckPort. One that is left out has no light.
+func (m *Machine) ListPorts(now time.Time, states []Port) {
+	m.now = now
 	named := make(map[*port]bool, len(states))
 	for _, state := range states {
-		p := m.port(state.Name)
+		p := m.portAs(state)
 		named[p] = true
 		if !m.ports.listed && state.CostSet.IsZero() {
 			state.CostSet = time.UnixMicro(0)
+		}
+		if !m.ports.listed && state.Gated && p.bond.holds {
+			p.bond.gate = inherited
 		}
 		m.update(p, state.Light, state.Cost != 0 && (state.Cost != p.told.cost || !state.CostSet.IsZero()) && p.tell(m.now, state))
 	}
@@ -134,7 +152,20 @@ func (m *Machine) listPorts(states []Port) {
 			m.update(p, false, false)
 		}
 	}
-	m.ports.listed = true
+	m.ports.listed, m.wiring.review = true, true
+}
+
+// portAs returns the port that a driver names. One that has had light since the agent started may be up
+// in the view and carrying traffic, so it is given time to prove its link.
+func (m *Machine) portAs(state Port) *port {
+	known := m.ports.named[state.Name] != nil
+	p := m.port(state.Name)
+	if !known && !m.ports.listed && state.Light {
+		p.light, p.bond.holds = true, true
+		m.inherit(p)
+		m.startPulse(p, unknown)
+	}
+	return p
 }
 
 func (m *Machine) port(name string) *port {
@@ -155,42 +186,63 @@ func (m *Machine) update(p *port, light, repriced bool) {
 	before := m.health(p)
 	if light != p.light {
 		// What the neighbour said of itself and the cost goes with the light: the cable may lead elsewhere now.
-		p.light, p.held, p.price, p.relit = light, nil, p.own, m.ports.listed
-		m.face(p, farEnd{})
-		m.lightChanged(p)
+		p.light, p.held = light, nil
+		p.forgetPrice()
+		m.startPulse(p, broken)
 	}
-	if after := m.health(p); after != before || repriced && after == working {
+	// A new cost waits for the handshake that is under way, or costs that change faster would never finish one.
+	if after := m.health(p); after != before || repriced && after == working && p.phase != offering {
 		m.restate(p)
 	}
 }
 
-// restate starts a new statement about a port, in place of any that is under way.
+// restate starts a new statement about a port, as its health calls for.
 func (m *Machine) restate(p *port) {
-	if p.recalled && m.health(p) == broken {
-		m.face(p, farEnd{})
-	}
-	if !m.stream.shakesHands() {
-		return
-	}
 	switch m.health(p) {
 	case working:
-		m.offer(p)
-	case broken:
-		if !m.stream.booted && p.n == 0 {
-			return // The survey will tell whether it needs a statement.
+		if m.stream.shakesHands() {
+			m.offer(p)
 		}
-		m.raise(p)
-		p.up, p.frame = false, nil
-		m.enqueue(p, &pb.Observation{Kind: &pb.Observation_PortDown{PortDown: &pb.PortDown{Port: p.name, N: p.n}}})
+	case broken:
+		m.unbind(p)
+		m.sayDown(p)
 	case unknown: // The first keep-alives, or their absence, will tell.
 	}
+}
+
+// sayDown queues a "down" in place of the port's unsigned statements.
+func (m *Machine) sayDown(p *port) {
+	if !m.stream.booted && p.n == 0 {
+		return // The survey will tell whether it needs a statement.
+	}
+	far := farEndOf(p.peer)
+	if p.waitsToSayDown() && p.unsigned[0].far != far {
+		far = farEnd{}
+	}
+	m.raise(p)
+	p.up, p.frame, p.mayBeUp, p.saidDown, p.unsigned = false, nil, false, true, nil
+	m.enqueue(p, far, &pb.Observation{Kind: &pb.Observation_PortDown{PortDown: &pb.PortDown{Port: p.name, N: p.n}}})
+}
+
+// retract takes back what the view may hold of a port, and starts afresh if something answers there.
+func (m *Machine) retract(p *port) {
+	if m.sayDown(p); m.health(p) == working {
+		m.restate(p)
+	}
+}
+
+// sayUp notes that this end has signed an "up". That replaces an unsigned one, and the "down" of the
+// same link. The "down" of another link stays, since the new statement may never reach the view.
+func (p *port) sayUp(peer fact.End) {
+	p.peer, p.up, p.mayBeUp = peer, true, true
+	p.unsigned = slices.DeleteFunc(p.unsigned, func(s waitingStatement) bool { return s.up || s.far == farEndOf(peer) })
 }
 
 func (m *Machine) enter(p *port, next phase) {
 	if p.phase == settled {
 		m.ports.unsettled++
 	}
-	p.phase, p.observation, p.tries, p.misses, p.retryAt, p.hearsay = next, nil, 0, 0, time.Time{}, false
+	p.phase, p.tries, p.misses, p.retryAt, p.hearsay = next, 0, 0, time.Time{}, false
 	if next == settled {
 		m.ports.unsettled--
 		m.release(p, p.n)
@@ -207,29 +259,42 @@ func (m *Machine) release(p *port, n uint64) {
 	})
 }
 
-func (m *Machine) enqueue(p *port, o *pb.Observation) {
+// enqueue has the port's newest statement wait for a report.
+func (m *Machine) enqueue(p *port, far farEnd, o *pb.Observation) {
 	m.enter(p, queued)
-	if p.observation = o; !p.inQueue {
+	if p.unsigned = append(p.unsigned, waitingStatement{statement{p, p.n, p.up}, o, far}); !p.inQueue {
 		p.inQueue, m.ports.queue = true, append(m.ports.queue, p)
 	}
 }
 
-func (p *port) waitsToSayDown() bool { return p.phase == queued && !p.up }
+func (p *port) waitsToSayDown() bool { return len(p.unsigned) > 0 && !p.unsigned[0].up }
 
 func (m *Machine) draftPorts(d *draft) {
 	taken := 0
 	for _, p := range m.ports.queue {
-		if p.phase == queued {
-			if !d.add(p.observation) {
-				break
-			}
-			m.enter(p, reported)
-			p.seq, d.ports = m.stream.last.at.Seq+1, append(d.ports, statement{p, p.n, p.up})
+		if !m.draftPort(d, p) {
+			break
 		}
 		p.inQueue = false
 		taken++
 	}
 	m.ports.queue = slices.Delete(m.ports.queue, 0, taken)
+}
+
+// draftPort reports whether the draft had room for all of a port's statements.
+func (m *Machine) draftPort(d *draft, p *port) bool {
+	for ; len(p.unsigned) > 0; p.unsigned = p.unsigned[1:] {
+		s := p.unsigned[0]
+		if !d.add(s.observation) {
+			return false
+		}
+		if d.ports = append(d.ports, s.statement); s.n == p.n {
+			m.enter(p, reported)
+			p.seq = m.stream.last.at.Seq + 1
+		}
+	}
+	p.unsigned = nil
+	return true
 }
 
 // statement is what a report says of a port.
@@ -255,12 +320,18 @@ func (m *Machine) portReported(s statement) {
 	}
 }
 
+// resetPorts forgets all of a boot, and leaves each link as a restart of the agent would.
 func (m *Machine) resetPorts() {
 	for _, p := range m.ports.all {
 		m.enter(p, undecided)
-		p.n, p.up, p.frame = 0, false, nil
+		p.n, p.up, p.frame, p.mayBeUp, p.saidDown, p.unsigned = 0, false, nil, false, false, nil
+		p.takePrice(0)
 		for i := range p.waiting {
 			p.waiting[i].n = 0
+		}
+		if p.bond.holds {
+			m.inherit(p)
+			m.renewNonce(p)
 		}
 	}
 }
@@ -278,6 +349,7 @@ func (m *Machine) tickPorts() {
 	var span *pb.PortSpan
 	for _, p := range m.ports.all {
 		m.tickPulse(p)
+		m.tickBond(p)
 		switch {
 		case p.phase == offering && m.due(p.retryAt):
 			p.tries++
@@ -291,7 +363,7 @@ func (m *Machine) tickPorts() {
 			m.retryPort(p, doubled(checkAfter, p.tries, checkLimit))
 			span = receipt.Widen(span, p.name)
 		}
-		m.ports.wake = earliest(m.ports.wake, p.retryAt, p.pulse.sendAt, p.pulse.goodUntil)
+		m.ports.wake = earliest(m.ports.wake, p.retryAt, p.pulse.sendAt, p.pulse.goodUntil, p.bond.until)
 	}
 	if span != nil && !m.late() {
 		m.askOne(&pb.RecordQuery{Scope: &pb.RecordScope{Ports: span}})
@@ -326,8 +398,8 @@ func (m *Machine) portsSeen(span *pb.PortSpan, facts *receipt.Facts) {
 	}
 }
 
-// supersede starts again after the view passed over this end's "up": the other end had rebooted or
-// changed its key. The pause keeps a neighbour that does so on purpose from filling the stream.
+// supersede starts again after the other end has rebooted or changed its key.
+// The pause keeps a neighbour that does so on purpose from filling the stream.
 func (m *Machine) supersede(p *port) {
 	m.prepareOffer(p)
 	m.retryPort(p, offerAgain)
@@ -341,10 +413,6 @@ func (m *Machine) portSeen(record *fact.Port) {
 		}
 		p = m.port(record.Name)
 	}
-	if p.faces == (farEnd{}) && m.health(p) != broken && !p.relit && record.SaysUp() {
-		m.face(p, farEnd{record.Peer.Switch, record.Peer.Name})
-		p.recalled = true
-	}
 	own := m.end(p).Counter
 	switch order := record.Compare(own); {
 	case order > 0, order == 0 && (record.SaysUp() != p.up || p.up && record.Peer != p.peer):
@@ -354,8 +422,8 @@ func (m *Machine) portSeen(record *fact.Port) {
 			m.tellSaved(p)
 		}
 		m.enter(p, settled)
-	case p.n == 0 && record.SaysUp() && m.health(p) == broken:
-		m.restate(p)
+	case record.Boot != own.Boot && record.SaysUp() && !p.saidDown:
+		m.recall(p, record.Peer)
 	case record.Generation == own.Generation && record.Boot == own.Boot:
 		m.release(p, record.N)
 	}

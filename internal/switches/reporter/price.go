@@ -18,7 +18,28 @@ func (p price) compare(o price) int {
 	return cmp.Or(cmp.Compare(p.set, o.set), cmp.Compare(p.cost, o.cost))
 }
 
-// tell takes a cost from the driver, and reports whether it changes the link's price.
+// repriced reports whether the driver has given a cost that is yet to be offered.
+func (p *port) repriced() bool { return p.own.compare(p.price) > 0 }
+
+// takePrice makes the driver's cost the link's, if it is the later, as of the statement with counter n.
+func (p *port) takePrice(n uint64) {
+	if p.repriced() {
+		p.price = p.own
+	}
+	for i := range p.waiting {
+		if p.waiting[i].n == unnumbered {
+			p.waiting[i].n = n
+		}
+	}
+}
+
+// forgetPrice drops a cost that came from the neighbour.
+func (p *port) forgetPrice() {
+	p.price = p.own
+	p.takePrice(p.n + 1)
+}
+
+// tell takes a cost from the driver, and reports whether it calls for a new offer.
 func (p *port) tell(now time.Time, state Port) bool {
 	told := price{state.Cost, state.CostSet.UnixMicro()}
 	if state.CostSet.IsZero() {
@@ -32,9 +53,6 @@ func (p *port) tell(now time.Time, state Port) bool {
 	if p.told.cost != 0 && told.set <= p.own.set {
 		own.set = p.own.set + 1 // The driver's calls are in order, whatever their dates.
 	}
-	if p.told, p.own = told, own; own.compare(p.price) <= 0 {
-		return false
-	}
-	p.price = own
-	return true
+	p.told, p.own = told, own
+	return p.repriced()
 }

@@ -38,6 +38,9 @@ type survey struct {
 	tags []Tag
 	// portsRead says whether this boot has read all its ports.
 	portsRead bool
+	// finishing says that all pages are read, and unsearched counts the switch's flows that may yet be missing from them.
+	finishing  bool
+	unsearched int
 }
 
 func (s *survey) active() bool { return s.scope != nil }
@@ -57,7 +60,7 @@ func (s *survey) wants(scope *pb.RecordScope, at stamp) bool {
 // Reconcile starts a survey, with a new listing of the switch. The tag is certified once the view
 // holds the listed flows and no others.
 func (m *Machine) Reconcile(now time.Time, tag Tag) {
-	m.now, m.out.List = now, true
+	m.now, m.flows.listing.wanted = now, true
 	m.survey.tags = appendTag(m.survey.tags, tag)
 	if m.stream.booted {
 		m.startSurvey()
@@ -66,7 +69,7 @@ func (m *Machine) Reconcile(now time.Time, tag Tag) {
 
 func (m *Machine) startSurvey() {
 	s := &m.survey
-	s.number, s.asks = s.number+1, 0
+	s.number, s.asks, s.finishing = s.number+1, 0, false
 	s.barrier, s.begun, s.askAt = m.stream.last.at.Seq, false, m.now
 	s.scope = &pb.RecordScope{Ports: &pb.PortSpan{}, Flows: &pb.FlowSpan{}}
 	for _, p := range m.ports.all {
@@ -85,9 +88,9 @@ func (m *Machine) surveyAfterBoot() {
 	}
 }
 
-// surveyPaused reports whether the survey waits for the stream: for its barrier, or for room in the queue.
+// surveyPaused reports whether the survey waits for a listing, or for the stream: for its barrier, or for room in the queue.
 func (m *Machine) surveyPaused() bool {
-	return m.stream.saved.Seq < m.survey.barrier || m.flows.deletes > maxQueuedDeletes/2
+	return m.flows.listing.busy() || m.stream.saved.Seq < m.survey.barrier || m.flows.deletes > maxQueuedDeletes/2
 }
 
 func (m *Machine) tickSurvey() {
@@ -95,6 +98,7 @@ func (m *Machine) tickSurvey() {
 	if !m.stream.booted {
 		return
 	}
+	m.reportMissingFlows()
 	if !s.active() && m.due(s.nextAt) {
 		m.Reconcile(m.now, 0)
 	}
@@ -111,6 +115,8 @@ func (m *Machine) tickSurvey() {
 func (m *Machine) surveyWake() time.Time {
 	switch s := &m.survey; {
 	case !m.stream.booted:
+	case s.finishing && !m.flows.listing.busy():
+		return m.now
 	case !s.active():
 		return s.nextAt
 	case !m.surveyPaused():
@@ -148,22 +154,29 @@ func (m *Machine) surveySeen(scope *pb.RecordScope, at stamp, facts *receipt.Fac
 }
 
 func (m *Machine) flowSeen(certified Flow) {
-	switch e, ok := m.flows.entries[certified.key]; {
-	case !ok:
+	switch e := m.flows.find(certified); {
+	case e == nil:
 		m.queueFlow(certified, true, 0)
 	case e.value == certified.value:
 		e.surveyed = m.survey.number
-		m.flows.entries[certified.key] = e
 	}
 }
 
-// finishFlows reports the flows that the record lacks or has wrong.
-func (m *Machine) finishFlows() {
+// finishFlows begins to report the flows that the record lacks or has wrong.
+func (m *Machine) finishFlows() { m.survey.finishing, m.survey.unsearched = true, len(m.flows.entries) }
+
+func (m *Machine) reportMissingFlows() {
 	s, t := &m.survey, &m.flows
-	for _, f := range t.matching(func(e flowEntry) bool { return e.surveyed != s.number }) {
-		m.queueFlow(f, false, 0)
+	if !s.finishing || t.listing.busy() {
+		return
 	}
-	if len(s.tags) > 0 {
+	s.finishing = !t.walk(&s.unsearched, func(e flowEntry) {
+		if e.surveyed != s.number {
+			t.find(e.Flow).surveyed = s.number
+			m.queueFlow(e.Flow, false, 0)
+		}
+	})
+	if !s.finishing && len(s.tags) > 0 {
 		t.queue, s.tags = append(t.queue, &flowChange{tags: s.tags}), nil
 	}
 }

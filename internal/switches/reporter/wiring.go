@@ -2,7 +2,6 @@ package reporter
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -38,24 +37,11 @@ type neighbour struct {
 	at              stamp
 }
 
-// farEnd is the port at the other end of a cable.
-type farEnd struct {
-	sw   ident.Switch
-	port string
-}
-
-// face notes where a port's cable leads, as the switch at that end has signed. The zero farEnd is unknown.
-func (m *Machine) face(p *port, far farEnd) {
-	if p.recalled = false; p.faces != far {
-		p.faces, m.wiring.review = far, true
-	}
-}
-
 // tickWiring returns when to call it again.
 func (m *Machine) tickWiring() time.Time {
 	w := &m.wiring
 	if m.config.Fences && w.review {
-		m.reviewTrust()
+		m.reviewGates()
 	}
 	lacksWires := w.wires == nil && (m.config.Fences || w.wanted)
 	if !m.stream.booted || !lacksWires && w.unproved == 0 {
@@ -71,26 +57,6 @@ func (m *Machine) tickWiring() time.Time {
 	}
 	m.askAll(query)
 	return w.askAt
-}
-
-// reviewTrust tells the driver which ports face the neighbour that the plan gives them, unrevoked. The first
-// word waits until all is known, so that a restart of the agent shuts no working link.
-func (m *Machine) reviewTrust() {
-	w := &m.wiring
-	if w.trusted == nil && (w.wires == nil || w.unproved > 0 || !m.survey.portsRead) {
-		return
-	}
-	trusted := []string{}
-	for _, p := range m.ports.all {
-		wire, planned := w.wires[p.name]
-		if n := w.neighbours[wire.Peer]; planned && p.faces == (farEnd{wire.Peer, wire.PeerPort}) && n.proved && !n.revoked {
-			trusted = append(trusted, p.name)
-		}
-	}
-	slices.Sort(trusted)
-	if w.review = false; w.trusted == nil || !slices.Equal(trusted, w.trusted) {
-		w.trusted, m.out.Trusted = trusted, trusted
-	}
 }
 
 func (m *Machine) wantsWiring(at stamp) bool { return m.wiring.wires == nil || m.wiring.at.before(at) }

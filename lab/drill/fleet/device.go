@@ -116,6 +116,7 @@ func (d *device) boot(fleetCtx context.Context) {
 	a, err := agent.New(agent.Config{
 		Key: d.key, Trust: f.sites.Lineage(), SaveTrust: f.sites.Follow, Dial: f.dial, Certificates: &f.certificates,
 		Driver: driver{d, ctx.Err}, Installer: driver{d, ctx.Err}, Seals: &f.seals, Schedule: d.schedule, Observer: &observer{device: d},
+		KeepAlive: agent.LightOnly, // A simulated fibre fails only by going dark.
 	})
 	if err != nil {
 		panic(err) // the key, trust and driver are all there
