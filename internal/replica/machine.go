@@ -45,7 +45,7 @@ type Received struct {
 // HungUp says that a peer has closed the connection that its messages came by, after the last of them.
 type HungUp struct{ From ident.Member }
 
-// Abused says that a peer has sent what its connection could not take: a malformed message, or a flood.
+// Abused says that a peer has sent what its connection could not take: a malformed message.
 type Abused struct {
 	From ident.Member
 	Err  error

@@ -19,7 +19,7 @@ const sampleLength = lanes.BatchLength / 4
 // pardonGrace covers a new connection, and the second for which a peer keeps what it could not send.
 const pardonGrace = 3 * time.Second
 
-var errUseless = errors.New("it sends more than an honest controller has to say")
+var errUseless = errors.New("it sends more than can be read")
 
 // conduct is what the log holds for and against a controller.
 type conduct struct {
@@ -27,7 +27,8 @@ type conduct struct {
 	convicted bool
 }
 
-// admit is the one place that decides whether a peer's message is used.
+// admit is the one place that decides whether a peer's message is used. What the peer cannot pay for is dropped, and is no
+// offence: the network can hold back any amount of an honest peer's messages, and deliver them at once.
 func (r *Replica) admit(p *peer, m *pb.PeerMessage) bool {
 	switch price, reserve := police.Price(m); {
 	case r.standing(p) == police.CutOff:
@@ -37,8 +38,8 @@ func (r *Replica) admit(p *peer, m *pb.PeerMessage) bool {
 	case p.budget.Affords(r.awake, price+reserve):
 		p.budget.Charge(r.awake, price)
 		return true
-	case reserve == 0 && r.now.Before(r.status.FreshUntil): // A stale controller may be reading a backlog, and only drops the rest.
-		r.offence(p.id, errUseless)
+	case reserve == 0:
+		r.doubt(p.id, errUseless)
 	}
 	return false
 }

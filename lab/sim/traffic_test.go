@@ -11,7 +11,7 @@ import (
 )
 
 // None of these is false, and each is simply of no use. Reading them could take all of a voter's time.
-func TestUselessTrafficIsAnOffence(t *testing.T) {
+func TestUselessTrafficIsDroppedAndRecorded(t *testing.T) {
 	t.Parallel()
 	passed := slices.Repeat([]lanes.ID{{Owner: 1, From: lanes.Position{End: 1}, Length: lanes.MinLength}}, 12000)
 	for name, junk := range map[string]func(*Node) *pb.PeerMessage{

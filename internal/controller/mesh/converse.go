@@ -75,9 +75,9 @@ func (m *Mesh) converse(conn *tls.Conn, from io.Reader, p *peer, channel Channel
 		m.tasks.Go(func() { beat(writing, p.out[channel]) })
 	}
 	switch err := m.read(ctx, from, p, channel); {
-	case errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize) || errors.Is(err, errFlood):
+	case errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize):
 		m.config.Offence(p.name, Abuse{p.id, err})
-	case channel == Normal && writing.Err() == nil && !errors.Is(err, errCutOff):
+	case channel == Normal && writing.Err() == nil && !errors.Is(err, errCutOff) && !errors.Is(err, errBacklog):
 		p.in[channel].hangUp()
 		m.config.Arrived()
 	}
@@ -86,11 +86,12 @@ func (m *Mesh) converse(conn *tls.Conn, from io.Reader, p *peer, channel Channel
 func (m *Mesh) read(ctx context.Context, from io.Reader, p *peer, channel Channel) error {
 	in := p.in[channel]
 	// A peer that is in debt cannot get round its token bucket by calling again.
-	if err := in.limiter.WaitN(ctx, messageCharge); err != nil {
+	if err := in.limiter.WaitN(ctx, leastCharge); err != nil {
 		return err
 	}
 	defer m.config.Arrived()
 	var header transport.FrameReader
+	var lag lag
 	for frames := bufio.NewReaderSize(from, readBuffer); ; {
 		if err := p.serveCutOff(ctx); err != nil {
 			return err
@@ -100,8 +101,8 @@ func (m *Mesh) read(ctx context.Context, from io.Reader, p *peer, channel Channe
 			return err
 		}
 		p.received.Add(uint64(transport.FrameHeaderSize + len(frame)))
-		if now := time.Now(); in.strained(now) && !p.invited(now, channel) {
-			return errFlood
+		if channel == Normal && lag.tooLong(time.Now(), in) { // Bulk is only slowed, as a catch-up may fill it.
+			return errBacklog
 		}
 		if err := in.put(ctx, frame, channel); err != nil {
 			return err

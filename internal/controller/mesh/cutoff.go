@@ -9,7 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
-// Abuse is the offence of a peer that sends malformed messages, or floods. The mesh closes that connection, and leaves
+// Abuse is the offence of a peer that sends malformed messages. The mesh closes that connection, and leaves
 // any penalty to whoever calls CutOff.
 type Abuse struct {
 	From ident.Member

@@ -3,7 +3,6 @@ package mesh
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,14 +12,17 @@ import (
 )
 
 // The token bucket of one channel of one peer, in bytes of decoded memory. An honest leader at ten times
-// the promised rate sends about 2,000 messages and 15 MB a second.
+// the promised rate sends about 2,000 messages and 15 MB a second. Two lying lanes can make an honest peer pass on
+// 8,200 batches or 32 MiB besides.
 const (
-	refillRate    = 96 << 20 // a second
-	burst         = refillRate / 2
-	messageCharge = refillRate / 10000
-	// A peer that has used all its tokens for this long is flooding. An honest backlog is bounded
-	// by maxQueued, and clears sooner.
-	maxStrain = time.Second
+	refillRate = 96 << 20 // a second
+	burst      = refillRate / 2
+	// leastCharge is what even the shortest message takes.
+	leastCharge = refillRate / 20000
+	// slack is more tokens than a reader gains by waking late.
+	slack = refillRate / 50
+	// maxLag is how long a connection may wait for tokens. All that an outbox keeps for a new connection clears sooner.
+	maxLag = 250 * time.Millisecond
 
 	queuedMessages = 256
 	// A turn ends after this many messages, or after the message that passes turnWeight.
@@ -28,7 +30,7 @@ const (
 	turnWeight   = 1 << 20
 )
 
-var errFlood = errors.New("it sends more than an honest controller could")
+var errBacklog = errors.New("the connection holds more than can be read in time")
 
 type received struct {
 	message *pb.PeerMessage
@@ -41,10 +43,6 @@ type inbox struct {
 	queue   chan received
 	memory  *semaphore.Weighted
 	limiter *rate.Limiter
-
-	mu sync.Mutex
-	// eased is when a message last left some tokens to spare.
-	eased time.Time
 }
 
 func newInbox() *inbox {
@@ -55,14 +53,19 @@ func newInbox() *inbox {
 	}
 }
 
-// strained reports whether the peer has used all its tokens for maxStrain. Call it for each message.
-func (in *inbox) strained(now time.Time) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.limiter.TokensAt(now) > burst/2 {
-		in.eased = now
+// lag watches one connection for a backlog. That is no offence: a pause or a congested link leaves megabytes of an
+// honest peer's messages in the sockets. But they are out of date, and its newest votes wait behind them.
+type lag struct {
+	// eased is when the connection began, or its peer last had tokens to spare.
+	eased time.Time
+}
+
+// tooLong reports whether the connection has waited for tokens for maxLag. Call it for each message.
+func (l *lag) tooLong(now time.Time, in *inbox) bool {
+	if l.eased.IsZero() || in.limiter.TokensAt(now) > slack {
+		l.eased = now
 	}
-	return now.Sub(in.eased) > maxStrain
+	return now.Sub(l.eased) > maxLag
 }
 
 // put decodes and queues a frame, waiting first until the peer's token bucket and queue have room. A heartbeat
@@ -72,7 +75,7 @@ func (in *inbox) put(ctx context.Context, frame []byte, channel Channel) error {
 	if err != nil {
 		return err
 	}
-	if err := in.limiter.WaitN(ctx, weight+messageCharge); err != nil || len(frame) == 0 {
+	if err := in.limiter.WaitN(ctx, max(weight, leastCharge)); err != nil || len(frame) == 0 {
 		return err
 	}
 	if err := in.memory.Acquire(ctx, int64(weight)); err != nil {

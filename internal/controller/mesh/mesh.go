@@ -3,7 +3,7 @@
 // Two controllers share one connection for each channel, and each dials one of the two. Both send on
 // both, so that TCP's acknowledgements travel with the data. Sending never blocks, and may lose
 // messages. Each peer's input is bounded in size and rate and has its own queue, so a peer that
-// floods slows only itself. One that is cut off is not read at all.
+// floods slows only itself, and loses its backlog. One that is cut off is not read at all.
 package mesh
 
 import (
@@ -32,7 +32,7 @@ const (
 )
 
 // protocols names the channels in the TLS handshake. The number is the version of the peer protocol.
-var protocols = [channels]string{"cairn-peer/2", "cairn-bulk/2"}
+var protocols = [channels]string{"cairn-peer/3", "cairn-bulk/3"}
 
 // Config is what a mesh needs.
 type Config struct {
@@ -71,22 +71,10 @@ type peer struct {
 	lines [channels]line
 	// cutOff is set while the peer is not read.
 	cutOff atomic.Bool
-	// asked is when the peer was last sent a catch-up request.
-	asked atomic.Pointer[time.Time]
-
 	// mismatched is set while the peer refuses this release's protocol.
 	mismatched atomic.Bool
 
 	received, dropped atomic.Uint64
-}
-
-// invitation is how long after a catch-up request a peer may empty the Bulk channel's token bucket.
-const invitation = 10 * time.Second
-
-// invited reports whether the peer has been asked for as much as it can send on a channel.
-func (p *peer) invited(now time.Time, channel Channel) bool {
-	asked := p.asked.Load()
-	return channel == Bulk && asked != nil && now.Sub(*asked) < invitation
 }
 
 // New starts dialling the members of a roster.
@@ -161,9 +149,6 @@ func (m *Mesh) Send(now time.Time, to []ident.Member, channel Channel, message *
 	for _, id := range to {
 		if p := m.withID(id); p != nil {
 			p.dropped.Add(p.out[channel].push(now, frame))
-			if message.GetCatchupRequest() != nil {
-				p.asked.Store(new(now))
-			}
 		}
 	}
 }

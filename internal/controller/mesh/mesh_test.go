@@ -113,6 +113,17 @@ func until(t *testing.T, condition func() bool) {
 	}
 }
 
+// deliver sends pings until one arrives. The mesh may lose any one of them while a connection is replaced.
+func deliver(t *testing.T, nodes []*node, from, to ident.Member) {
+	t.Helper()
+	heard := false
+	until(t, func() bool {
+		nodes[from-1].send(to, Normal, ping(1))
+		nodes[to-1].Drain(func(id ident.Member, m *pb.PeerMessage) { heard = heard || id == from && m.GetPing() != nil })
+		return heard
+	})
+}
+
 func TestMessagesArriveInOrderUnderTheirSendersName(t *testing.T) {
 	_, nodes, _ := start(t, 2)
 	until(t, func() bool { return nodes[0].Links()[0].Connected })
@@ -215,10 +226,8 @@ func TestASilentConnectionIsReplaced(t *testing.T) {
 	until(t, func() bool { return !connected() })
 	nodes[1].host.Heal()
 	until(t, connected)
-	nodes[0].send(2, Normal, ping(5))
-	nodes[1].await(t, func(_ ident.Member, m *pb.PeerMessage) bool { return m.GetPing().GetNonce() == 5 })
-	nodes[1].send(1, Normal, ping(6))
-	nodes[0].await(t, func(_ ident.Member, m *pb.PeerMessage) bool { return m.GetPing().GetNonce() == 6 })
+	deliver(t, nodes, 1, 2)
+	deliver(t, nodes, 2, 1)
 }
 
 func call(t *testing.T, id *transport.Identity, to cert.Member) (*tls.Conn, error) {
@@ -335,26 +344,64 @@ func TestABannedPeerIsNotReadAndLosesItsBacklog(t *testing.T) {
 	hear(2, 5)
 }
 
-func TestOnlyALastingUninvitedExcessIsAFlood(t *testing.T) {
+func TestOnlyALastingExcessIsABacklog(t *testing.T) {
 	in, now := newInbox(), time.Now()
-	send := func(perSecond int, span time.Duration) (strained bool) {
+	var l lag
+	send := func(perSecond int, span time.Duration) (behind bool) {
 		for range span / time.Millisecond {
 			now = now.Add(time.Millisecond)
-			strained = in.strained(now) || strained
+			behind = l.tooLong(now, in) || behind
 			in.limiter.AllowN(now, min(perSecond/1000, int(in.limiter.TokensAt(now))))
 		}
-		return strained
+		return behind
 	}
-	if send(refillRate*9/10, time.Minute) || send(100*refillRate, maxStrain/2) || send(0, time.Second) {
-		t.Error("a busy peer, or a backlog, counts as a flood")
+	if send(refillRate*9/10, time.Minute) || send(100*refillRate, maxLag*9/10) || send(0, time.Second) {
+		t.Error("a busy peer, or a burst, counts as a backlog")
 	}
-	if !send(2*refillRate, 2*maxStrain) {
-		t.Error("a flood is not seen")
+	if !send(2*refillRate, time.Second) {
+		t.Error("a backlog is not seen")
 	}
-	_, nodes, _ := start(t, 1)
-	nodes[0].Send(now, []ident.Member{3}, Normal, &pb.PeerMessage{Kind: &pb.PeerMessage_CatchupRequest{CatchupRequest: &pb.CatchupRequest{}}})
-	if p := nodes[0].withID(3); !p.invited(now, Bulk) || p.invited(now, Normal) || p.invited(now.Add(invitation), Bulk) || nodes[0].withID(4).invited(now, Bulk) {
-		t.Error("a catch-up request invites the wrong traffic")
+	if l = (lag{}); send(2*refillRate, maxLag*9/10) {
+		t.Error("a new connection has no time of its own")
+	}
+}
+
+func batchOf(size int) *pb.PeerMessage {
+	return &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: &pb.Block{Entries: [][]byte{make([]byte, size)}}}}
+}
+
+func TestABacklogIsDroppedWithItsConnectionAndIsNoOffence(t *testing.T) {
+	_, nodes, _ := start(t, 2)
+	p := nodes[0].withID(2)
+	current := func() *conversation {
+		p.lines[Normal].mu.Lock()
+		defer p.lines[Normal].mu.Unlock()
+		return p.lines[Normal].current
+	}
+	until(t, func() bool { return current() != nil })
+	// With few tokens, the peer outruns them even on a slow machine.
+	first, limiter := current(), p.in[Normal].limiter
+	limiter.SetLimit(refillRate / 100)
+	limiter.ReserveN(time.Now(), burst)
+	until(t, func() bool {
+		nodes[1].send(1, Normal, batchOf(64<<10))
+		nodes[0].Drain(func(ident.Member, *pb.PeerMessage) {})
+		return current() != first
+	})
+	limiter.SetLimit(refillRate)
+	deliver(t, nodes, 2, 1)
+	if nodes[0].Close(); len(nodes[0].offences) > 0 {
+		t.Error(<-nodes[0].offences)
+	}
+}
+
+func TestAnHonestHolderCanPassOnTwoLyingLanes(t *testing.T) {
+	const lanes, batchesASecond, ownASecond = 2, 4096, 2000
+	in, frame := newInbox(), transport.AppendMessage(nil, batchOf(4096))
+	in.limiter.SetLimit(0)
+	must.Pass(t, in.put(t.Context(), frame[transport.FrameHeaderSize:], Normal))
+	if each := burst - in.limiter.Tokens(); each*(lanes*batchesASecond+ownASecond) > refillRate*3/4 {
+		t.Errorf("each batch takes %.0f tokens", each)
 	}
 }
 

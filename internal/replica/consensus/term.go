@@ -23,6 +23,8 @@ type turnover struct {
 	complaints map[grievance]*complaint
 	// own is the controller's handover for the present term.
 	own *pb.Handover
+	// shown is what Update has sent since the last retry.
+	shown map[showing]bool
 }
 
 type grievance struct {
@@ -35,9 +37,12 @@ type complaint struct {
 	age  int
 }
 
-func newTurnover() turnover { return turnover{complaints: map[grievance]*complaint{}} }
+func newTurnover() turnover {
+	return turnover{complaints: map[grievance]*complaint{}, shown: map[showing]bool{}}
+}
 
 func (t *turnover) age() {
+	clear(t.shown)
 	maps.DeleteFunc(t.complaints, func(_ grievance, c *complaint) bool {
 		c.age++
 		return c.age > complaintLife
@@ -155,19 +160,30 @@ func (c *Core[S]) handOver() {
 	c.promise([]ident.Member{c.Leader()}, &pb.PeerMessage{Kind: &pb.PeerMessage_Handover{Handover: c.turnover.own}})
 }
 
-// Update sends a peer the proof of the present term, if it is in an older one, and the newest
-// certificate, if it asks for that.
+// showing is a proof that a peer has been sent: a *pb.TermEnd or a *pb.Certificate.
+type showing struct {
+	peer  ident.Member
+	proof any
+}
+
+// Update sends a peer the proof of the present term, if it is in an older one, and the newest certificate, if it asks
+// for that. Each goes once between two retries, however many old pings and complaints ask for it.
 func (c *Core[S]) Update(peer ident.Member, term uint64, certificate bool) {
-	to := []ident.Member{peer}
+	show := func(proof any, m *pb.PeerMessage) {
+		if s := (showing{peer, proof}); !c.turnover.shown[s] {
+			c.turnover.shown[s] = true
+			c.send([]ident.Member{peer}, m)
+		}
+	}
 	switch {
 	case term >= c.term:
 	case c.termEnd != nil && c.termEnd.Term+1 == c.term:
-		c.send(to, termEndMessage(c.termEnd))
+		show(c.termEnd, termEndMessage(c.termEnd))
 	case c.lock.cert != nil:
-		c.send(to, certificateMessage(c.lock.cert))
+		show(c.lock.cert, certificateMessage(c.lock.cert))
 	}
 	if certificate && c.target.cert != nil && slices.Contains(c.others, peer) {
-		c.send(to, certificateMessage(c.target.cert))
+		show(c.target.cert, certificateMessage(c.target.cert))
 	}
 }
 
