@@ -44,7 +44,24 @@ func (r *Replica) monitorTerm() {
 	w := &r.monitor
 	w.least = max(w.least, r.limits.Deadline)
 	w.began, w.complained, w.dates, w.stalled = r.awake, false, blocktime.Monitor{}, map[*derive.Parcel]bool{}
+	if !r.quorumVotes() { // No leader could have saved the term that ends.
+		w.judge.Skip()
+	}
 	w.judge.Begin(r.awake, w.least, r.core.Leader() != 0)
+}
+
+// quorumVotes reports whether a quorum has lately said that it votes. Those that do not vote can still end a term.
+func (r *Replica) quorumVotes() bool {
+	voters := 0
+	if r.core.Voting() {
+		voters++
+	}
+	for _, id := range r.core.Others() {
+		if p := r.peer(id); p.voting && !r.deaf(p) {
+			voters++
+		}
+	}
+	return voters >= r.roster().Quorum()
 }
 
 // review complains if there is a reason to.
@@ -60,7 +77,7 @@ func (r *Replica) review() {
 	if w.least = r.limits.Deadline; !r.leaderWrittenOff() {
 		w.least = max(w.least, 2*r.peers.freshness.Slowest(r.now, r.roster().Quorum(), r.limits.Promise/2))
 	}
-	w.judge.Relax(r.awake, 20*r.limits.Promise)
+	w.judge.Relax(r.awake, w.least, w.owed, r.limits.Promise)
 	r.status.Complaint, r.status.Silent = r.complaint(), r.silentPeers()
 	if r.status.Complaint != "" {
 		if passes := r.passesNext(); !w.complained || w.repeat || passes && !w.passed {

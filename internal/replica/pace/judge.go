@@ -6,6 +6,8 @@ const (
 	maxDoublings = 6
 	// stalledDeadlines is the time for a certificate, and a term that lasts that long is not short.
 	stalledDeadlines = 10
+	// calmPromises is how long a term lasts before a deadline that its leader uses is halved.
+	calmPromises = 20
 )
 
 // ComplaintReason is a reason to complain about a term. The empty one is none.
@@ -32,9 +34,10 @@ type Judge struct {
 	shortTerms, barren int
 
 	// began is when the term began, and calm the same or when the deadline was last halved. Progress is when
-	// there was last a certificate, put off by the controller's own work since.
-	began, calm, progress time.Duration
-	// timed is set if the term has a leader, and there has been no reason to skip it.
+	// there was last a certificate, put off by the controller's own work since. Needed is when the term began, or its
+	// leader was last late by the least deadline.
+	began, calm, progress, needed time.Duration
+	// timed is set if the term has a leader that could have saved it.
 	timed bool
 }
 
@@ -45,7 +48,8 @@ func NewJudge(n, f int) *Judge { return &Judge{n: n, f: f} }
 func (j *Judge) Deadline(least time.Duration) time.Duration { return least << j.doublings }
 
 // Begin starts a term. The deadline doubles only after f+1 short terms in a row, as one of them must have
-// been an honest leader's: doubling sooner would reward liars.
+// been an honest leader's, unless the faults move from one leader to the next. So it doubles again only if
+// none of those terms made a certificate.
 func (j *Judge) Begin(now, least time.Duration, hasLeader bool) {
 	if now-j.began >= stalledDeadlines*j.Deadline(least) && j.barren == 0 {
 		j.shortTerms = 0
@@ -53,18 +57,27 @@ func (j *Judge) Begin(now, least time.Duration, hasLeader bool) {
 		j.shortTerms++
 	}
 	if j.shortTerms > j.f {
-		j.shortTerms, j.doublings = 0, min(j.doublings+1, maxDoublings)
+		if j.shortTerms = 0; j.doublings == 0 || j.barren > j.f {
+			j.doublings = min(j.doublings+1, maxDoublings)
+		}
 	}
 	j.barren++
-	j.began, j.calm, j.progress, j.timed = now, now, now, hasLeader
+	j.began, j.calm, j.progress, j.needed, j.timed = now, now, now, now, hasLeader
 }
 
 // Certified notes a new certificate of the present term.
 func (j *Judge) Certified(now time.Duration) { j.progress, j.barren = now, 0 }
 
-// Relax halves a doubled deadline once the term has lasted for so long.
-func (j *Judge) Relax(now, quiet time.Duration) {
-	if j.doublings > 0 && now-j.calm >= quiet {
+// Relax ends all doubling once the leader has made certificates and kept the least deadline for a whole promise. One
+// that goes on using the longer deadline has it halved now and then. The leader has owed a confirmed cut since owed.
+func (j *Judge) Relax(now, least, owed, promise time.Duration) {
+	if j.barren > 0 || j.late(now, least, owed) != "" {
+		j.needed = now
+	}
+	switch {
+	case now-j.needed >= promise:
+		j.doublings = 0
+	case j.doublings > 0 && now-j.calm >= calmPromises*promise:
 		j.doublings, j.calm = j.doublings-1, now
 	}
 }
@@ -81,7 +94,11 @@ func (j *Judge) Skip() { j.timed = false }
 
 // Complaint returns why the leader is late, if it is. It has owed a confirmed cut since owed.
 func (j *Judge) Complaint(now, least, owed time.Duration) ComplaintReason {
-	switch deadline := j.Deadline(least); {
+	return j.late(now, j.Deadline(least), owed)
+}
+
+func (j *Judge) late(now, deadline, owed time.Duration) ComplaintReason {
+	switch {
 	case now-owed >= deadline:
 		return Late
 	case now-j.progress >= stalledDeadlines*deadline:

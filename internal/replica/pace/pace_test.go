@@ -78,14 +78,44 @@ func TestTermsWithoutACertificateDoubleTheDeadlineHoweverLongTheyLast(t *testing
 	}
 }
 
-func TestDeadlineHalvesAfterAQuietTime(t *testing.T) {
+const promise = 500 * ms
+
+// lead has a leader make certificates for so long, always owing a cut since lag ago, and returns the time.
+func lead(j *Judge, now, length, lag time.Duration) time.Duration {
+	for end := now + length; now < end; {
+		now += 10 * ms
+		j.Certified(now)
+		j.Relax(now, least, now-lag, promise)
+	}
+	return now
+}
+
+func TestADeadlineThatIsInUseHalvesAfterAQuietTime(t *testing.T) {
 	j := begun()
-	now := endTerms(j, 0, 3, least, j.Certified)
-	if j.Relax(now+9*time.Second, 10*time.Second); j.Deadline(least) != 2*least {
+	now := lead(j, endTerms(j, 0, 3, least, j.Certified), 9*time.Second, least)
+	if j.Deadline(least) != 2*least {
 		t.Error("it was halved too soon")
 	}
-	if j.Relax(now+10*time.Second, 10*time.Second); j.Deadline(least) != least {
+	if lead(j, now, time.Second, least); j.Deadline(least) != least {
 		t.Error("it was not halved")
+	}
+}
+
+func TestADeadlineThatIsNotInUseFallsBackAtOnce(t *testing.T) {
+	j := begun()
+	now := endTerms(j, 0, 30, least, func(time.Duration) {})
+	if j.Relax(now+promise, least, now+promise, promise); j.Deadline(least) != least<<maxDoublings {
+		t.Errorf("with no certificate yet it is %v", j.Deadline(least))
+	}
+	if lead(j, now+promise, promise, least/2); j.Deadline(least) != least {
+		t.Errorf("it is %v", j.Deadline(least))
+	}
+}
+
+func TestTermsWithCertificatesDoubleTheDeadlineOnlyOnce(t *testing.T) {
+	j := begun()
+	if endTerms(j, 0, 30, least, j.Certified); j.Deadline(least) != 2*least {
+		t.Errorf("the deadline is %v", j.Deadline(least))
 	}
 }
 
