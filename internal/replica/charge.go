@@ -81,10 +81,17 @@ func (r *Replica) charge(s suspicion) {
 	named := c.named(s.Batch)
 	switch {
 	case owner == r.self.ID || slices.Contains(c.proving, owner):
-	case named != nil && !r.convicted(owner):
+	case named == nil && s.Batch.Version > r.head.View.Version() && r.now.Sub(s.since) < viewLife:
+		if !slices.ContainsFunc(c.waiting, func(o suspicion) bool { return o.Batch.Member == s.Batch.Member }) {
+			c.waiting = append(c.waiting, s)
+		}
+	case named == nil && !s.Certain:
+		r.doubt(owner, fmt.Errorf("it sent an entry under an old or unknown root: %w", s.Err))
+	case !r.convicted(owner):
+		at := cmp.Or(named, r.head.View) // A malformed entry is a lie under any root.
 		c.proving = append(c.proving, owner)
 		r.start(Normal, func() finished {
-			proof, err := accuse.BadBatch(named, s.Batch, s.Index)
+			proof, err := accuse.BadBatch(at, s.Batch, s.Suspects...)
 			return func(r *Replica) {
 				c.proving = slices.DeleteFunc(c.proving, func(m ident.Member) bool { return m == owner })
 				if err == nil {
@@ -92,13 +99,6 @@ func (r *Replica) charge(s suspicion) {
 				}
 			}
 		})
-	case named != nil:
-	case s.Batch.Version > r.head.View.Version() && r.now.Sub(s.since) < viewLife:
-		if !slices.ContainsFunc(c.waiting, func(o suspicion) bool { return o.Batch.Member == s.Batch.Member }) {
-			c.waiting = append(c.waiting, s)
-		}
-	case !s.Certain:
-		r.doubt(owner, fmt.Errorf("it sent an entry under an old or unknown root: %w", s.Err))
 	}
 }
 

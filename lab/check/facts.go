@@ -108,7 +108,7 @@ func flowFact(sw uint32, f *pb.Flow) (e entry) {
 	return e
 }
 
-// convict keeps a proof against a member, whose messages in it carry a pardon's nonce.
+// convict keeps a proof against a member, under the nonce of its latest pardon.
 func (m *model) convict(member uint32, pardon uint64, proof []byte) {
 	s := m.standings[member]
 	s.convictions, s.convictedUnder = s.convictions+1, pardon

@@ -112,15 +112,14 @@ func (o *others) playProof(b *block, entry []byte) error {
 		return err
 	}
 	accused := cmp.Or(proof.GetDoubleVote().GetFirst().GetMember(), proof.GetBadEntry().GetBatch().GetMember())
-	pardon := cmp.Or(proof.GetDoubleVote().GetFirst().GetStamp(), proof.GetBadEntry().GetBatch().GetStamp()).GetPardon()
 	if signed := cmp.Or(proof.GetDoubleProposal().GetFirst(), proof.GetBadEntry().GetBlock()); signed != nil {
 		proposal, err := parseBlock(signed.Header)
 		if err != nil {
 			return err
 		}
-		accused, pardon = proposal.Proposer, proposal.Pardon
+		accused = proposal.Proposer
 	}
-	o.model.convict(accused, pardon, entry)
+	o.model.convict(accused, o.model.plan.facts.pardons[accused], entry)
 	name := o.name(accused)
 	lied, reformed := o.record.lastFault(name, workload.StartLie, b.saved), o.record.lastFault(name, workload.Honest, b.saved)
 	if lied < 0 {

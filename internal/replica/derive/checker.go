@@ -12,6 +12,10 @@ import (
 // minJob is the least work that is worth a core of its own. Less is left for whoever makes the block.
 const minJob = 48 * evidence.SignatureWork
 
+// mostQueued is the length of one owner's batches that may wait for a cut: all that its lane can hold. The lane forgets a
+// batch that loses its place, so an owner whose batches are slow to check could otherwise fill the queue without end.
+const mostQueued = 2 * lanes.Window
+
 // Views gives the views that parcels are checked under.
 type Views interface {
 	// Head returns the newest final view.
@@ -29,17 +33,20 @@ type Checker struct {
 	urgent, rest []*Parcel
 	// waiting is the length of those that have not.
 	waiting evidence.Work
+	// resting is the length of each owner's parcels in rest.
+	resting map[uint32]evidence.Work
 }
 
 // NewChecker returns a checker that runs that many jobs at once.
 func NewChecker(views Views, memo *view.Memo, workers int) *Checker {
-	return &Checker{views: views, memo: memo, workers: max(workers, 1)}
+	return &Checker{views: views, memo: memo, workers: max(workers, 1), resting: map[uint32]evidence.Work{}}
 }
 
-// Add queues a parcel that a cut is likely to name.
+// Add queues a batch that a cut is likely to name. If its owner has no room, it is checked once a cut does.
 func (c *Checker) Add(p *Parcel) {
-	if p.stage == idle && !p.spent {
+	if owner := p.Batch.Member; p.stage == idle && !p.spent && c.resting[owner]+p.length <= mostQueued {
 		p.stage, c.rest, c.waiting = queued, append(c.rest, p), c.waiting+p.length
+		c.resting[owner] += p.length
 	}
 }
 
@@ -64,7 +71,10 @@ func (c *Checker) Clear() {
 			}
 		}
 	}
-	c.urgent, c.rest, c.waiting = nil, nil, 0
+	clear(c.urgent)
+	clear(c.rest)
+	clear(c.resting)
+	c.urgent, c.rest, c.waiting = c.urgent[:0], c.rest[:0], 0
 }
 
 // Job checks some parcels. It is run once, on any goroutine, and then given to Done.
@@ -101,8 +111,12 @@ func (c *Checker) Next(all bool) *Job {
 	j, limit := &Job{head: c.views.Head(), memo: c.memo, counted: true}, min(max(c.waiting/evidence.Work(free), minJob), lanes.BatchLength)
 	for _, queue := range []*[]*Parcel{&c.urgent, &c.rest} {
 		for ; len(*queue) > 0 && j.length < limit; *queue = (*queue)[1:] {
-			if p := (*queue)[0]; p.stage != idle { // It may have been retired since.
+			p := (*queue)[0]
+			if p.stage != idle { // It may have been retired since.
 				c.take(j, p)
+			}
+			if queue == &c.rest {
+				c.resting[p.Batch.Member] -= p.length
 			}
 			(*queue)[0] = nil
 		}
@@ -131,9 +145,7 @@ func (c *Checker) Finish(parcels []*Parcel) *Job {
 		c.take(j, p)
 	}
 	if c.waiting == 0 {
-		clear(c.urgent)
-		clear(c.rest)
-		c.urgent, c.rest = c.urgent[:0], c.rest[:0]
+		c.Clear()
 	}
 	return j
 }

@@ -85,7 +85,7 @@ func TestWhatNoHonestHomeSendsIsDroppedAndHeldAgainstIt(t *testing.T) {
 		"more than its length":        NewParcel(parcelOf(good, n.S[1].Report()).Batch, lanes.Length(good)),
 		"a plan change among reports": NewParcel(parcelOf(good, change).Batch, lanes.BlockLength),
 	} {
-		if flaws := check(known{n.View, n.View}, p); len(flaws) != 1 || !flaws[0].Certain || flaws[0].Index != 1 {
+		if flaws := check(known{n.View, n.View}, p); len(flaws) != 1 || !flaws[0].Certain || !slices.Equal(flaws[0].Suspects, []int{1}) {
 			t.Errorf("%s gives %v", name, flaws)
 		}
 		wantBlock(t, n.View, []*Parcel{p}, good)

@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/accuse"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -102,11 +103,13 @@ func Retire(parcels []*Parcel) {
 	}
 }
 
-// Flaw is an entry that a peer should not have sent.
+// Flaw is what a peer should not have sent in a batch.
 type Flaw struct {
 	Batch *pb.Batch
-	Index int
-	Err   error
+	// Suspects lists all the entries at fault. Not every fault can be proved, and its sender chose their order.
+	Suspects []int
+	// Err is the first fault that is certain, or else the first.
+	Err error
 	// Certain is set if no honest peer could have sent it. Otherwise that depends on the view that the
 	// batch names, which was not at hand.
 	Certain bool
@@ -119,14 +122,17 @@ type inspection struct {
 	*Parcel
 	// named is the view that its batch names, or nil.
 	named *view.View
-	// flaw is the first that is certain, or else the first.
-	flaw Flaw
+	flaw  Flaw
 }
 
 func (in *inspection) note(index int, err error, certain bool) {
-	if in.Batch != nil && (in.flaw.Err == nil || certain && !in.flaw.Certain) {
-		in.flaw = Flaw{in.Batch, index, err, certain, in.length}
+	if in.Batch == nil {
+		return
 	}
+	if in.flaw.Err == nil || certain && !in.flaw.Certain {
+		in.flaw = Flaw{in.Batch, in.flaw.Suspects, err, certain, in.length}
+	}
+	in.flaw.Suspects = append(in.flaw.Suspects, index)
 }
 
 // parse reads the entries, and leaves out the reports that the head has passed. The first of those is
@@ -182,7 +188,7 @@ func (p *Parcel) parsed(head *view.View) iter.Seq2[int, evidence.Parsed] {
 func (in *inspection) noteReplay(index int, e *evidence.Entry) {
 	if in.named == nil {
 		in.note(index, view.ErrReplayed, false)
-	} else if e.Report.Compare(in.named.Position(e.Report.Switch)) <= 0 && !in.flaw.Certain {
+	} else if e.Report.Compare(in.named.Position(e.Report.Switch)) <= 0 {
 		in.note(index, in.named.Screen(e), true)
 	}
 }
@@ -193,7 +199,7 @@ func (in *inspection) refute(head *view.View, i int, err error) {
 	e := in.entries[i]
 	in.refuted = append(in.refuted, e)
 	samePlan := in.named != nil && in.named.Plan().Hash() == head.Plan().Hash()
-	forged := e.Report != nil && errors.Is(err, view.ErrForged)
+	forged := e.Report != nil && errors.Is(err, view.ErrForged) || errors.Is(err, accuse.ErrMalformed)
 	if certain := samePlan || forged || e.Kind != evidence.KindChange && head.Screen(e) == nil; certain || in.named == nil {
 		in.note(slices.IndexFunc(in.raw, func(raw []byte) bool { return len(raw) == len(e.Raw) && &raw[0] == &e.Raw[0] }), err, certain)
 	}

@@ -169,7 +169,6 @@ func TestOnlyTrueDoubleVotesConvict(t *testing.T) {
 		"term":        {a, vote(n, 2, func(v *pb.Vote) { v.Term++ })},
 		"height":      {a, vote(n, 2, func(v *pb.Vote) { v.Height++ })},
 		"incarnation": {a, vote(n, 2, func(v *pb.Vote) { v.Stamp.Incarnation++ })},
-		"pardon":      {a, vote(n, 2, func(v *pb.Vote) { v.Stamp.Pardon++ })},
 		"handovers":   {vote(n, 1, handover), vote(n, 2, handover)},
 		"unsigned":    {a, unsigned},
 	} {
@@ -184,13 +183,11 @@ func TestOnlyTrueDoubleProposalsConvict(t *testing.T) {
 	a := n.Propose(liar, ident.Hash{1})
 	wantConviction(t, n, accuse.DoubleProposal(a, n.Propose(liar, ident.Hash{2})), accuse.ProposedTwice)
 	for name, change := range map[string]func(*cert.Header){
-		"same block":  func(*cert.Header) {},
-		"epoch":       func(h *cert.Header) { h.Epoch++ },
-		"term":        func(h *cert.Header) { h.Term++ },
-		"height":      func(h *cert.Header) { h.Height++ },
-		"proposer":    func(h *cert.Header) { h.Proposer++ },
-		"incarnation": func(h *cert.Header) { h.Incarnation++ },
-		"pardon":      func(h *cert.Header) { h.Pardon++ },
+		"same block": func(*cert.Header) {},
+		"epoch":      func(h *cert.Header) { h.Epoch++ },
+		"term":       func(h *cert.Header) { h.Term++ },
+		"height":     func(h *cert.Header) { h.Height++ },
+		"proposer":   func(h *cert.Header) { h.Proposer++ },
 	} {
 		h, _ := cert.ParseHeader(a.Header)
 		change(&h)

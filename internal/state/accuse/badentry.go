@@ -1,6 +1,7 @@
 package accuse
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -25,34 +26,46 @@ type Prover interface {
 	Plan() *plan.Plan
 }
 
-// BadBatch returns the proof that entry index of a batch is a lie by its owner.
-// It fails with ErrNoLie if it is not one. The proof that it returns has been verified.
-func BadBatch(at Prover, b *pb.Batch, index int) (*evidence.Entry, error) {
+// BadBatch returns the proof that a batch is a lie by its owner, from the first of the suspect entries that gives one.
+// It fails with ErrNoLie if none does. The proof that it returns has been verified.
+func BadBatch(at Prover, b *pb.Batch, suspects ...int) (*evidence.Entry, error) {
 	bare := &pb.Batch{Member: b.Member, Version: b.Version, Root: b.Root, Stamp: bareStamp(b.Stamp), Signature: b.Signature, Overdue: b.Overdue}
-	return build(at, &pb.BadEntryProof{Carrier: &pb.BadEntryProof_Batch{Batch: bare}}, b.Entries, index)
+	p, owner, root := &pb.BadEntryProof{Carrier: &pb.BadEntryProof_Batch{Batch: bare}}, ident.Member(b.Member), at.Tree().Root()
+	named := bytes.Equal(b.Root, root[:])
+	if pardon := at.Plan().Pardon(owner); named && pardon != 0 && pardon != b.Stamp.GetPardon() {
+		_, p.Pardon = fact.Prove(at.Tree(), pardonOf(owner))
+	}
+	return build(at, named, p, b.Entries, suspects)
 }
 
-func build(at Prover, p *pb.BadEntryProof, entries [][]byte, index int) (*evidence.Entry, error) {
-	if index < 0 || index >= len(entries) {
-		return nil, fmt.Errorf("there is no entry %d among %d", index, len(entries))
-	}
-	p.Entry = entries[index]
+// build completes a proof. Only the view that its carrier names can show that a well-formed entry is a lie.
+func build(at Prover, named bool, p *pb.BadEntryProof, entries [][]byte, suspects []int) (*evidence.Entry, error) {
 	for _, id := range cert.EntryIDs(entries) {
 		p.Ids = append(p.Ids, id[:]...)
 	}
-	if e, err := evidence.Parse(p.Entry); err == nil {
-		if !findLie(at, e, p) {
-			return nil, ErrNoLie
+	for _, i := range suspects {
+		p.Entry, p.Signer, p.Facts = entries[i], 0, nil
+		if e, err := evidence.Parse(p.Entry); err == nil && (!named || !findLie(at, e, p)) || p.SizeVT() > MaxProofSize {
+			continue
+		}
+		proof, err := entryOf(&pb.LieProof{Kind: &pb.LieProof_BadEntry{BadEntry: p}})
+		if err == nil {
+			_, err = Verify(at.Plan(), proof)
+		}
+		if err == nil {
+			return proof, nil
 		}
 	}
-	proof, err := entryOf(&pb.LieProof{Kind: &pb.LieProof_BadEntry{BadEntry: p}})
-	if err == nil {
-		_, err = Verify(at.Plan(), proof)
+	return nil, ErrNoLie
+}
+
+func pardonOf(m ident.Member) fact.Query[uint64] {
+	return func(r *fact.Reader) uint64 {
+		if head := r.Head(); head != nil {
+			return head.Pardon(m)
+		}
+		return 0
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNoLie, err)
-	}
-	return proof, nil
 }
 
 // findLie fills in the first signer of e that shows a lie, and the facts about it.
@@ -103,6 +116,8 @@ func examine(cluster ident.Cluster, e *evidence.Entry, signer uint32) fact.Query
 type badEntry struct {
 	*pb.BadEntryProof
 	header cert.Header // if the carrier is a block
+	// pardon is the one that is proved under a batch's root, or 0.
+	pardon uint64
 }
 
 func parseBadEntry(wire *pb.BadEntryProof) (_ proof, err error) {
@@ -110,17 +125,23 @@ func parseBadEntry(wire *pb.BadEntryProof) (_ proof, err error) {
 	if len(wire.GetIds())%len(ident.Hash{}) != 0 {
 		return nil, errors.New("the list of ids is cut short")
 	}
-	if wire.GetBatch() == nil {
+	switch b := wire.GetBatch(); {
+	case b == nil:
 		p.header, err = cert.ParseHeader(wire.GetBlock().GetHeader())
+	case len(wire.Pardon) > 0:
+		var root ident.Hash
+		if root, err = ident.HashOf(b.Root); err == nil {
+			p.pardon, err = fact.Verify(root, wire.Pardon, pardonOf(ident.Member(b.Member)))
+		}
 	}
 	return p, err
 }
 
 func (p badEntry) claim() Claim {
 	if b := p.GetBatch(); b != nil {
-		return Claim{ident.Member(b.Member), b.Stamp.GetPardon()}
+		return Claim{ident.Member(b.Member), [2]uint64{b.Stamp.GetPardon(), p.pardon}}
 	}
-	return Claim{p.header.Proposer, p.header.Pardon}
+	return Claim{p.header.Proposer, [2]uint64{p.header.Pardon}}
 }
 
 // verifyCarrier checks that the accused sent the entry, and returns the root that it named.

@@ -65,8 +65,8 @@ func parseDoubleVote(p *pb.DoubleVoteProof) (proof, error) {
 	switch {
 	case a.Kind != b.Kind || a.Kind != cert.Prepare && a.Kind != cert.Commit:
 		return nil, errors.New("the votes are not both to prepare or both to commit")
-	case a.Member != b.Member || a.Stamp.GetIncarnation() != b.Stamp.GetIncarnation() || a.Stamp.GetPardon() != b.Stamp.GetPardon():
-		return nil, errors.New("the votes are not from one incarnation of one controller under one pardon")
+	case a.Member != b.Member || a.Stamp.GetIncarnation() != b.Stamp.GetIncarnation():
+		return nil, errors.New("the votes are not from one incarnation of one controller")
 	case a.Epoch != b.Epoch || a.Term != b.Term || a.Height != b.Height:
 		return nil, errors.New("the votes are not of one term and height")
 	case bytes.Equal(a.Block, b.Block):
@@ -75,7 +75,9 @@ func parseDoubleVote(p *pb.DoubleVoteProof) (proof, error) {
 	return doubleVote{a, b}, nil
 }
 
-func (p doubleVote) claim() Claim { return Claim{ident.Member(p.a.Member), p.a.Stamp.GetPardon()} }
+func (p doubleVote) claim() Claim {
+	return Claim{ident.Member(p.a.Member), [2]uint64{p.a.Stamp.GetPardon(), p.b.Stamp.GetPardon()}}
+}
 
 func (p doubleVote) verify(cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {
 	verb := "prepare"
@@ -90,6 +92,7 @@ func (p doubleVote) verify(cluster ident.Cluster, key *keys.Verifier[keys.Contro
 type doubleProposal struct {
 	a, b   *pb.Block
 	header cert.Header // a's
+	pardon uint64      // b's
 }
 
 func parseDoubleProposal(p *pb.DoubleProposalProof) (proof, error) {
@@ -98,17 +101,19 @@ func parseDoubleProposal(p *pb.DoubleProposalProof) (proof, error) {
 	switch {
 	case errA != nil || errB != nil:
 		return nil, cmp.Or(errA, errB)
-	case a.Proposer != b.Proposer || a.Incarnation != b.Incarnation || a.Pardon != b.Pardon:
-		return nil, errors.New("the proposals are not from one incarnation of one controller under one pardon")
+	case a.Proposer != b.Proposer:
+		return nil, errors.New("the proposals are not from one controller")
 	case a.Mark() != b.Mark():
 		return nil, errors.New("the proposals are not of one term and height")
 	case a == b:
 		return nil, errors.New("the proposals are the same block")
 	}
-	return doubleProposal{p.First, p.Second, a}, nil
+	return doubleProposal{p.First, p.Second, a, b.Pardon}, nil
 }
 
-func (p doubleProposal) claim() Claim { return Claim{p.header.Proposer, p.header.Pardon} }
+func (p doubleProposal) claim() Claim {
+	return Claim{p.header.Proposer, [2]uint64{p.header.Pardon, p.pardon}}
+}
 
 func (p doubleProposal) verify(cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {
 	return ProposedTwice,

@@ -8,8 +8,10 @@
 // Only what an honest controller can never do is a lie, however late, lagging or
 // restarted it is:
 //
-//   - two prepare votes, two commit votes or two proposals, for different blocks at
-//     one epoch, term and height, from one incarnation;
+//   - two prepare votes or two commit votes, for different blocks at one epoch, term and
+//     height, from one incarnation;
+//   - two proposals at one epoch, term and height, from any incarnations. A leader's rejoin
+//     can commit only in a later term than any that it has opened;
 //   - a block or batch that holds a malformed entry;
 //   - a block or batch that holds a report which, under the root that it names,
 //     was not signed by its switches or had already committed.
@@ -18,6 +20,7 @@ package accuse
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -45,9 +48,14 @@ const (
 // Claim is whom a proof accuses.
 type Claim struct {
 	Member ident.Member
-	// Pardon is the nonce that the signed messages carry. The proof convicts only
-	// while that is the member's latest.
-	Pardon uint64
+	// pardons are the nonces that the signed messages show their signer to have known.
+	pardons [2]uint64
+}
+
+// Postdates reports whether the lie was told after the member's latest pardon, whose nonce is 0 if it has had none. Only the
+// nonce can show that: any term, height or time could have been signed beforehand, to convict a controller again and again.
+func (c Claim) Postdates(pardon uint64) bool {
+	return pardon == 0 || slices.Contains(c.pardons[:], pardon)
 }
 
 // Verdict is what a checked proof shows.
@@ -87,7 +95,18 @@ type proof interface {
 	verify(ident.Cluster, *keys.Verifier[keys.Controller]) (Lie, string, error)
 }
 
+// ErrMalformed is for a proof that no view can take.
+var ErrMalformed = errors.New("malformed proof")
+
 func parse(e *evidence.Entry) (proof, error) {
+	p, err := decode(e)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return p, nil
+}
+
+func decode(e *evidence.Entry) (proof, error) {
 	if e.Kind != evidence.KindProof {
 		return nil, errors.New("the entry is not a proof")
 	}
@@ -96,7 +115,7 @@ func parse(e *evidence.Entry) (proof, error) {
 	}
 	var wire pb.LieProof
 	if err := wire.UnmarshalVTUnsafe(e.Body); err != nil {
-		return nil, fmt.Errorf("malformed proof: %w", err)
+		return nil, err
 	}
 	switch kind := wire.Kind.(type) {
 	case *pb.LieProof_DoubleVote:

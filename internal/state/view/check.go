@@ -100,7 +100,7 @@ func (s *state) screenProof(e *evidence.Entry) (accuse.Claim, error) {
 	switch standing, ok := s.standings[c.Member]; {
 	case !ok:
 		return c, fmt.Errorf("proof against controller %d: %w", c.Member, ErrNotEnrolled)
-	case standing.Convicted || c.Pardon != standing.Pardon:
+	case standing.Convicted || !c.Postdates(standing.Pardon):
 		return c, fmt.Errorf("proof against controller %d, which is convicted or pardoned: %w", c.Member, ErrReplayed)
 	}
 	return c, nil

@@ -121,9 +121,9 @@ func (ed *Editor) applyProof(e *evidence.Entry, time int64) error {
 	if err != nil {
 		return err
 	}
-	c := ed.controller(claim.Member)
-	c.Convictions, c.ConvictedUnder = c.Convictions+1, claim.Pardon
-	conviction := fact.Conviction{Time: time, Pardon: claim.Pardon, Entry: e.Raw}
+	c, pardon := ed.controller(claim.Member), ed.plan.Pardon(claim.Member)
+	c.Convictions, c.ConvictedUnder = c.Convictions+1, pardon
+	conviction := fact.Conviction{Time: time, Pardon: pardon, Entry: e.Raw}
 	ed.key, ed.value = fact.ConvictionKey(claim.Member, c.Convictions), conviction.Append(ed.value[:0])
 	ed.put()
 	ed.putController(claim.Member, c)

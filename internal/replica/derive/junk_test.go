@@ -1,0 +1,47 @@
+package derive
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	vt "github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestAMalformedProofIsCertainUnderAnyRootAndHidesNoOtherFlaw(t *testing.T) {
+	n := vt.New(t, vt.Ring(2, 1)).Boot()
+	decoy := n.Entry(evidence.Wrap(evidence.KindProof, nil))
+	if flaws := check(known{head: n.View}, parcelOf(decoy)); len(flaws) != 1 || !flaws[0].Certain {
+		t.Errorf("under an unknown root it finds %v", flaws)
+	}
+	flaws := check(known{n.View, n.View}, parcelOf(decoy, n.S[1].Report(), forgedBy(n, n.S[0])))
+	if len(flaws) != 1 || !slices.Equal(flaws[0].Suspects, []int{0, 2}) {
+		t.Errorf("before a forgery it finds %v", flaws)
+	}
+}
+
+func TestAnOwnerCanFillOnlyItsOwnShareOfTheQueue(t *testing.T) {
+	c := NewChecker(known{head: vt.New(t, vt.Ring(2, 1)).View}, new(view.Memo), 1)
+	add := func(member uint32) *Parcel {
+		p := NewParcel(&pb.Batch{Member: member}, lanes.BlockLength)
+		c.Add(p)
+		return p
+	}
+	for range 100 {
+		add(owner)
+	}
+	if c.waiting > 2*lanes.Window || add(owner+1).stage != queued {
+		t.Fatalf("a length of %d is queued", c.waiting)
+	}
+	left := add(owner)
+	c.Hurry([]*Parcel{left})
+	for j := c.Next(true); j != nil; j = c.Next(true) {
+		c.Done(j)
+	}
+	if left.stage != checked || add(owner).stage != queued {
+		t.Error("a named batch is not checked, or its owner does not get its room back")
+	}
+}
