@@ -10,113 +10,135 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
-// spareGrace is how long a spare or idle handshake may take once the switch depends on it.
-const spareGrace = 100 * time.Millisecond
+// A switch gives a handshake callGrace before it relies on another, or bootGrace while it boots, when thousands may wait.
+const callGrace, bootGrace = 100 * time.Millisecond, time.Second
 
-var errMorePressing = errors.New("the call became more pressing while it waited its turn")
+var (
+	errMorePressing = errors.New("the call became more pressing while it waited its turn")
+	errLessPressing = errors.New("another home answered first")
+)
 
-// calls decides the errand of each of a switch's handshakes. One at a time is pressing, and only while the switch
-// has no home. The nearest home tends to answer a dial first, and so gets that one.
+// calls decides the errand of each of a switch's handshakes, by which a busy home puts them in order.
+//
+// A switch that has no home makes one call that is not spare. The nearest home tends to answer a dial first, and so gets
+// that one. But any home may be starting, paused or lying. So for as long as the switch has something to report that no
+// home saves, it makes one more of its calls again as a pressing one after each grace.
 type calls struct {
-	mu sync.Mutex
-	// leads counts the open connections, and the pressing handshake if there is one.
-	leads int
-	// spares has the other handshakes that are under way.
-	spares []*call
-	// idle is the pressing handshake, if it began while the switch had nothing to report, as settled says.
-	idle    *call
-	settled bool
+	mu   sync.Mutex
+	need need
+	// open counts the connections, and waiting has the handshakes that are under way, oldest first.
+	open    int
+	waiting []*call
+	// movedAt is when a call was last made pressing, or opened.
+	movedAt time.Time
+	timer   *time.Timer
 }
 
-// call is one handshake, and then its connection.
+// need is what a switch's errands depend on. Idle says that it has nothing to report.
+type need struct{ booted, idle, starved bool }
+
+// call is one handshake.
 type call struct {
 	errand receipt.Errand
 	cancel context.CancelCauseFunc
 	began  time.Time
+	// first is set if the switch had no home when it began.
+	first bool
 }
 
-// begin notes a handshake, which cancel would end.
-func (cs *calls) begin(booted bool, cancel context.CancelCauseFunc) *call {
+func (c *call) pressing() bool { return c.errand < receipt.Idle }
+
+// follow takes the switch's state.
+func (cs *calls) follow(s Status) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	c := &call{receipt.Booting, cancel, time.Now()}
-	if cs.leads > 0 {
-		c.errand, cs.spares = receipt.Spare, append(cs.spares, c)
-		return c
+	if n := (need{s.Booted, s.Settled && s.Unconfirmed == 0, s.Starved}); n != cs.need {
+		cs.need = n
+		cs.review()
 	}
-	if cs.leads++; cs.settled {
-		c.errand, cs.idle = receipt.Idle, c
-	} else if booted {
-		c.errand = receipt.Homeless
+}
+
+// pressed reports whether the switch waits for a home that it lacks.
+func (cs *calls) pressed() bool { return cs.need.starved || cs.open == 0 && !cs.need.idle }
+
+// begin notes a handshake, which cancel would end. Hurried says that the one before it ended in errMorePressing.
+func (cs *calls) begin(hurried bool, cancel context.CancelCauseFunc) *call {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c := &call{receipt.Spare, cancel, time.Now(), cs.open == 0}
+	switch {
+	case cs.pressed() && (hurried || !slices.ContainsFunc(cs.waiting, (*call).pressing)):
+		// A home takes the booting more slowly as its backlog grows. That suits a starved switch, whose homes may only be overloaded.
+		if c.errand, cs.movedAt = receipt.Booting, c.began; c.first && cs.need.booted {
+			c.errand = receipt.Homeless
+		}
+	case c.first && !slices.ContainsFunc(cs.waiting, func(o *call) bool { return o.errand != receipt.Spare }):
+		c.errand = receipt.Idle
 	}
+	cs.waiting = append(cs.waiting, c)
+	cs.review()
 	return c
 }
 
-// setSettled notes whether the switch has nothing to report. When controllers fail, far more switches lose
-// their last home than have changes, so one that gets a change gives up its place among the idle.
-func (cs *calls) setSettled(settled bool) {
+// finish notes that a handshake has ended. If it opened a connection, closed must follow.
+func (cs *calls) finish(c *call, opened bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	was := cs.settled
-	if cs.settled = settled; was {
-		cs.hurry()
+	if cs.drop(c); opened {
+		cs.open, cs.movedAt = cs.open+1, time.Now()
+	}
+	cs.review()
+}
+
+// closed notes that a connection has ended.
+func (cs *calls) closed() {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.open--
+	cs.review()
+}
+
+func (cs *calls) drop(c *call) {
+	cs.waiting = slices.DeleteFunc(cs.waiting, func(o *call) bool { return o == c })
+}
+
+// misplaced returns a handshake whose errand no longer fits, if there is one, and why.
+func (cs *calls) misplaced() (*call, error) {
+	for _, c := range cs.waiting {
+		switch {
+		case cs.pressed() && !c.pressing():
+			return c, errMorePressing
+		case !cs.pressed() && cs.open > 0 && c.first && c.pressing():
+			return c, errLessPressing
+		}
+	}
+	return nil, nil
+}
+
+// review ends each misplaced handshake once it has had its grace, so that it is made again. It needs the lock.
+func (cs *calls) review() {
+	grace := callGrace
+	if !cs.need.booted && cs.open == 0 {
+		grace = bootGrace
+	}
+	for c, why := cs.misplaced(); c != nil; c, why = cs.misplaced() {
+		if wait := grace - min(time.Since(c.began), time.Since(cs.movedAt)); wait > 0 {
+			cs.reviewIn(wait)
+			return
+		}
+		c.cancel(why)
+		cs.drop(c)
+		cs.movedAt = time.Now()
 	}
 }
 
-// hurry gives up a handshake that a busy home may keep waiting for long, if the switch has a change and
-// depends on that one. It is then made again as a pressing one. It needs the lock.
-func (cs *calls) hurry() {
-	c := cs.waitingInVain()
-	if c == nil {
-		return
+func (cs *calls) reviewIn(d time.Duration) {
+	if cs.timer != nil {
+		cs.timer.Stop()
 	}
-	time.AfterFunc(spareGrace-time.Since(c.began), func() {
+	cs.timer = time.AfterFunc(d, func() {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
-		if c := cs.waitingInVain(); c != nil {
-			c.cancel(errMorePressing)
-		}
+		cs.review()
 	})
-}
-
-// waitingInVain returns the spare or idle handshake on which a switch with a change depends, if there is one.
-func (cs *calls) waitingInVain() *call {
-	switch {
-	case cs.settled:
-		return nil
-	case cs.leads == 0 && len(cs.spares) > 0:
-		return cs.spares[0]
-	}
-	return cs.idle
-}
-
-// opened notes that a handshake has succeeded.
-func (cs *calls) opened(c *call) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	if cs.dropSpare(c) {
-		cs.leads++
-	}
-	if c == cs.idle {
-		cs.idle = nil
-	}
-}
-
-// end notes that a handshake has failed, or a connection ended.
-func (cs *calls) end(c *call) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	if !cs.dropSpare(c) {
-		cs.leads--
-	}
-	if c == cs.idle {
-		cs.idle = nil
-	}
-	cs.hurry()
-}
-
-func (cs *calls) dropSpare(c *call) bool {
-	before := len(cs.spares)
-	cs.spares = slices.DeleteFunc(cs.spares, func(o *call) bool { return o == c })
-	return len(cs.spares) < before
 }

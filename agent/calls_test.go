@@ -10,69 +10,113 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
-func TestASwitchNeverDependsForLongOnASpareHandshake(t *testing.T) {
+var (
+	withChange = Status{Booted: true, Unconfirmed: 1}
+	starved    = Status{Booted: true, Unconfirmed: 1, Starved: true}
+	settled    = Status{Booted: true, Settled: true}
+)
+
+// caller is a switch's calls under test.
+type caller struct {
+	calls
+	t *testing.T
+}
+
+type dialled struct {
+	*call
+	ctx context.Context
+}
+
+func calling(t *testing.T, from Status, test func(cs *caller)) {
 	synctest.Test(t, func(t *testing.T) {
-		var cs calls
-		begin := func(want receipt.Errand) (*call, context.Context) {
-			t.Helper()
-			ctx, cancel := context.WithCancelCause(t.Context())
-			c := cs.begin(true, cancel)
-			if c.errand != want {
-				t.Fatalf("the errand is %s, not %s", c.errand.Protocol(), want.Protocol())
-			}
-			return c, ctx
+		cs := &caller{t: t}
+		cs.follow(from)
+		test(cs)
+	})
+}
+
+func (cs *caller) dial(hurried bool, want receipt.Errand) dialled {
+	cs.t.Helper()
+	ctx, cancel := context.WithCancelCause(cs.t.Context())
+	c := cs.begin(hurried, cancel)
+	if c.errand != want {
+		cs.t.Fatalf("the errand is %s, not %s", c.errand.Protocol(), want.Protocol())
+	}
+	return dialled{c, ctx}
+}
+
+// after checks why each handshake has been given up once some time has passed. Nil is for one that goes on.
+func (cs *caller) after(d time.Duration, want error, handshakes ...dialled) {
+	cs.t.Helper()
+	time.Sleep(d)
+	synctest.Wait()
+	for _, h := range handshakes {
+		if got := context.Cause(h.ctx); !errors.Is(got, want) {
+			cs.t.Fatalf("a call as %s has ended with %v, not %v", h.errand.Protocol(), got, want)
 		}
-		first, _ := begin(receipt.Homeless)
-		second, secondCtx := begin(receipt.Spare)
-		third, thirdCtx := begin(receipt.Spare)
-		cs.end(first)
-		cs.opened(second)
-		if time.Sleep(time.Second); secondCtx.Err() != nil || thirdCtx.Err() != nil {
-			t.Fatal("a handshake was given up although the switch has a home")
-		}
-		cs.end(second)
-		if time.Sleep(2 * spareGrace); !errors.Is(context.Cause(thirdCtx), errMorePressing) {
-			t.Fatal("the last handshake goes on waiting as a spare")
-		}
-		cs.end(third)
-		begin(receipt.Homeless)
+	}
+}
+
+func TestASwitchNeverDependsForLongOnASpareHandshake(t *testing.T) {
+	calling(t, withChange, func(cs *caller) {
+		first, second, third := cs.dial(false, receipt.Homeless), cs.dial(false, receipt.Spare), cs.dial(false, receipt.Spare)
+		cs.finish(first.call, false)
+		cs.finish(second.call, true)
+		cs.after(time.Second, nil, second, third)
+		cs.closed()
+		cs.after(0, errMorePressing, third)
+		cs.dial(true, receipt.Homeless)
 	})
 }
 
 func TestAnIdleSwitchCallsAgainAsHomelessOnceItHasAChange(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var cs calls
-		cs.setSettled(true)
-		ctx, cancel := context.WithCancelCause(t.Context())
-		c := cs.begin(true, cancel)
-		if time.Sleep(time.Second); c.errand != receipt.Idle || ctx.Err() != nil {
-			t.Fatalf("a settled switch calls as %s, and its call has ended with %v", c.errand.Protocol(), ctx.Err())
-		}
-		cs.setSettled(false)
-		if synctest.Wait(); !errors.Is(context.Cause(ctx), errMorePressing) {
-			t.Fatal("it goes on waiting among the idle")
-		}
-		if cs.end(c); cs.begin(true, cancel).errand != receipt.Homeless {
-			t.Error("its next call is no more pressing")
-		}
+	calling(t, settled, func(cs *caller) {
+		c := cs.dial(false, receipt.Idle)
+		cs.after(time.Second, nil, c)
+		cs.follow(withChange)
+		cs.after(0, errMorePressing, c)
+		cs.dial(true, receipt.Homeless)
 	})
 }
 
 func TestASwitchWithNothingToReportKeepsItsPlaceAmongTheSpares(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var cs calls
-		cs.setSettled(true)
-		home := cs.begin(true, func(error) {})
-		cs.opened(home)
-		ctx, cancel := context.WithCancelCause(t.Context())
-		cs.begin(true, cancel)
-		cs.end(home)
-		if time.Sleep(time.Second); ctx.Err() != nil {
-			t.Fatal("it gave up a handshake, only to make another that is no more pressing")
-		}
-		cs.setSettled(false)
-		if synctest.Wait(); !errors.Is(context.Cause(ctx), errMorePressing) {
-			t.Error("with a change to report, it goes on waiting as a spare")
-		}
+	calling(t, settled, func(cs *caller) {
+		cs.finish(cs.dial(false, receipt.Idle).call, true)
+		spare := cs.dial(false, receipt.Spare)
+		cs.closed()
+		cs.after(time.Second, nil, spare)
+		cs.follow(withChange)
+		cs.after(0, errMorePressing, spare)
 	})
+}
+
+func TestASwitchWhoseHomesAreAllSilentIsPressing(t *testing.T) {
+	calling(t, withChange, func(cs *caller) {
+		cs.finish(cs.dial(false, receipt.Homeless).call, true)
+		cs.finish(cs.dial(false, receipt.Spare).call, true)
+		third := cs.dial(false, receipt.Spare)
+		cs.after(time.Second, nil, third)
+		cs.follow(starved)
+		cs.after(0, errMorePressing, third)
+		// In an overload it is starved at every report, and must not dial again for each.
+		third = cs.dial(true, receipt.Booting)
+		cs.follow(withChange)
+		cs.after(time.Second, nil, third)
+	})
+}
+
+func TestAPressingCallThatIsNotAnsweredHoldsUpNoOther(t *testing.T) {
+	for errand, from := range map[receipt.Errand]Status{receipt.Homeless: withChange, receipt.Booting: {}} {
+		calling(t, from, func(cs *caller) {
+			grace := map[bool]time.Duration{true: callGrace, false: bootGrace}[from.Booted]
+			starting, second, third := cs.dial(false, errand), cs.dial(false, receipt.Spare), cs.dial(false, receipt.Spare)
+			cs.after(grace-1, nil, second)
+			cs.after(1, errMorePressing, second)
+			second = cs.dial(true, errand)
+			cs.after(grace-1, nil, starting, second, third)
+			cs.finish(second.call, true)
+			cs.after(callGrace, errLessPressing, starting)
+			cs.after(time.Minute, nil, third)
+		})
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
-	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
 // connection writes without blocking its caller. It has a goroutine only while the socket is full.
@@ -17,7 +16,6 @@ type connection struct {
 	conn     *tls.Conn
 	eager    transport.Eager
 	watchdog *transport.Watchdog
-	call     *call
 	// open is set once the handshake is over.
 	open atomic.Bool
 
@@ -26,7 +24,7 @@ type connection struct {
 }
 
 // connect dials a home, and dials again after each pause for as long as no dial has ended.
-func (h *home) connect(ctx context.Context, pause func(context.Context)) (*connection, error) {
+func (h *home) connect(ctx context.Context, hurried bool, pause func(context.Context)) (*connection, error) {
 	hs, member := h.homes, h.member
 	c, dial := new(connection), hs.agent.config.Dial
 	if dial == nil {
@@ -40,13 +38,13 @@ func (h *home) connect(ctx context.Context, pause func(context.Context)) (*conne
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	c.call = hs.calls.begin(hs.agent.Status().Booted, cancel)
-	errand := c.call.errand
+	call := hs.calls.begin(hurried, cancel)
+	errand := call.errand
 	ctx, stop = context.WithTimeout(ctx, errand.Wait()+handshakeTimeout)
 	defer stop()
 	c.watchdog = transport.Watch(raw, func() bool {
 		if !c.open.Load() {
-			return errand < receipt.Idle
+			return call.pressing()
 		}
 		return hs.agent.awaitsHome()
 	})
@@ -55,12 +53,11 @@ func (h *home) connect(ctx context.Context, pause func(context.Context)) (*conne
 	h.ticket.Use(config)
 	config.NextProtos = []string{errand.Protocol()}
 	c.conn = tls.Client(&c.eager, config)
-	if err := c.conn.HandshakeContext(ctx); err != nil {
+	err = c.conn.HandshakeContext(ctx)
+	if hs.calls.finish(call, err == nil); err != nil {
 		c.close()
-		hs.calls.end(c.call)
 		return nil, fmt.Errorf("TLS handshake with %s: %w", member.SwitchAddress, cmp.Or(context.Cause(ctx), err))
 	}
-	hs.calls.opened(c.call)
 	c.open.Store(true)
 	c.eager.Hurry()
 	return c, nil

@@ -46,16 +46,16 @@ func (h *home) is(m *cert.Member) bool {
 }
 
 func (h *home) run(ctx context.Context, spread time.Duration) {
-	for reported, rest := "", time.Duration(0); ; {
+	for reported, rest, hurried := "", time.Duration(0), false; ; {
 		if !h.homes.redials.wait(ctx, rest, spread) {
 			return
 		}
 		began, bound := time.Now(), spread
-		c, err := h.connect(ctx, func(ctx context.Context) {
+		c, err := h.connect(ctx, hurried, func(ctx context.Context) {
 			bound = min(max(2*bound, redialFirst), redialLimit)
 			h.homes.redials.wait(ctx, redialFirst, bound)
 		})
-		if errors.Is(err, errMorePressing) {
+		if hurried = errors.Is(err, errMorePressing); hurried {
 			rest, spread = 0, 0
 			continue
 		}
@@ -67,7 +67,7 @@ func (h *home) run(ctx context.Context, spread time.Duration) {
 		if c != nil && time.Since(began) > steady {
 			spread, reported = 0, ""
 		}
-		if ctx.Err() == nil && err.Error() != reported {
+		if ctx.Err() == nil && !errors.Is(err, errLessPressing) && err.Error() != reported {
 			reported = err.Error()
 			h.complain(err)
 		}
@@ -85,7 +85,7 @@ func (h *home) complain(err error) {
 // serve reads a connection, and returns why it ended.
 func (h *home) serve(ctx context.Context, c *connection) error {
 	hs, a := h.homes, h.homes.agent
-	defer hs.calls.end(c.call)
+	defer hs.calls.closed()
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 	a.post(false, func(m *reporter.Machine, now time.Time) { hs.attach(m, now, h, c) })

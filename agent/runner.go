@@ -69,7 +69,7 @@ func (r *runner) turn(own event) bool {
 		}
 		status := m.Status()
 		a.publish(status)
-		r.homes.calls.setSettled(status.Settled && status.Unconfirmed == 0)
+		r.homes.calls.follow(status)
 		r.homes.redials.follow(status)
 		if wake := effects.Wake; !wake.IsZero() && (!wake.Equal(r.alarm) || !now.Before(wake)) {
 			r.alarm = wake

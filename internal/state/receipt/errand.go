@@ -11,9 +11,9 @@ type Errand uint8
 
 // The errands, most pressing first.
 const (
-	// Homeless switches have booted, have changes to report, and have no other connection or handshake.
+	// Homeless switches have booted, have changes to report, and have no connection.
 	Homeless Errand = iota
-	// Booting switches have none either, and will report their whole state. A caller that names no errand counts as one.
+	// Booting switches have none either, and will report their whole state; or have only homes that save nothing. A caller that names no errand counts as one.
 	Booting
 	// Idle switches are homeless ones that have nothing to report yet.
 	Idle
