@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,8 +31,12 @@ const (
 	maxNotices = 2 * evidence.Window
 
 	// messageWork is what a message costs to read and answer, and the others what a query adds.
-	messageWork, keyWork, pageWork evidence.Work = 24, 8, 1500
+	messageWork, keyWork, pageWork evidence.Work = 40, 8, 1500
+	// weightPerWork is the decoded memory that a unit of work pays for.
+	weightPerWork = 64
 )
+
+var switchMessage = new(pb.SwitchMessage).ProtoReflect().Descriptor()
 
 // session is one connection of a switch.
 type session struct {
@@ -141,6 +146,14 @@ func (s *session) receive(frame []byte) (evidence.Work, error) {
 	if report, ok := onlyReport(frame); ok && s.greeted {
 		return s.report(report, false, 0)
 	}
+	// Two bytes can make a part, which costs far more to decode than the little that the message may turn out to mean.
+	weight, err := transport.Weigh(frame, switchMessage, math.MaxInt)
+	if err != nil {
+		return 0, fmt.Errorf("malformed message: %w", err)
+	}
+	if !s.charge(min(evidence.Work(weight/weightPerWork), workBurst/2)) {
+		return 0, nil
+	}
 	var message pb.SwitchMessage
 	if err := message.UnmarshalVTUnsafe(frame); err != nil {
 		return 0, fmt.Errorf("malformed message: %w", err)
@@ -159,7 +172,7 @@ func (s *session) receive(frame []byte) (evidence.Work, error) {
 	case *pb.SwitchMessage_Mind:
 		s.mind(kind.Mind)
 	}
-	return evidence.Work(len(frame) / 256), nil // A later release may have more to say.
+	return 0, nil // A later release may have more to say.
 }
 
 // onlyReport decodes the usual message, which holds a report and nothing else, with no allocation.
