@@ -16,6 +16,8 @@ func build(g *graph, o Options) (*netfile.Network, error) {
 	if err := g.dropGroups(); err != nil {
 		return nil, err
 	}
+	g.noteLines("quarantined links left out, which the plan does not have", g.unplanned)
+	g.noteLines("quarantined links given their floor, and not the lower cost that they claim", g.belowFloor)
 	if len(g.nodes) == 0 {
 		return nil, errors.New("the file holds no nodes")
 	}

@@ -31,7 +31,9 @@ type graph struct {
 	policies string
 	// badLength is the first length that could not be read. It matters only if lengths become the costs.
 	badLength error
-	notes     []string
+	// unplanned and belowFloor are the edges that one of Cairn's exports marks as quarantined.
+	unplanned, belowFloor leftOut
+	notes                 []string
 }
 
 type node struct {
@@ -71,7 +73,7 @@ var (
 		{"b_port", "target_port", "targetport", "dst_port"},
 	}
 	usedKeys = slices.Concat(metricKeys, lengthKeys, latKeys, lonKeys, portKeys[0], portKeys[1],
-		[]string{"id", "source", "target", "directed", "isgroup", "label", "name", "region", "site", "country", "role", "policies"})
+		[]string{"id", "source", "target", "directed", "isgroup", "label", "name", "region", "site", "country", "role", "policies", "why", "floor"})
 )
 
 // attributes maps those of usedKeys that an item has to their values.
@@ -127,6 +129,11 @@ func (g *graph) addEdge(e edge, attrs attributes) error {
 	if len(g.edges) == MaxEdges {
 		return g.errorf(e.line, "the file has more than %d edges, which is the limit", MaxEdges)
 	}
+	quarantined := netfile.IsQuarantined(attrs["why"])
+	if quarantined && !(number(attrs["floor"]) > 0) {
+		g.unplanned.add(e.line)
+		return nil
+	}
 	for side := range e.ends {
 		end := &e.ends[side]
 		if end.Switch == "" {
@@ -144,6 +151,10 @@ func (g *graph) addEdge(e edge, attrs attributes) error {
 		if e.metric, e.metricKey = number(text), uint8(i); math.IsNaN(e.metric) || e.metric <= 0 {
 			return g.errorf(e.line, "the cost %.80q is not a number above 0", text)
 		}
+	}
+	if quarantined {
+		g.belowFloor.add(e.line)
+		e.metric = number(attrs["floor"])
 	}
 	if text := attrs.first(lengthKeys...); text != "" {
 		if e.km = kilometers(text); math.IsNaN(e.km) && g.badLength == nil {

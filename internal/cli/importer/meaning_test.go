@@ -48,6 +48,12 @@ func TestAnImportKeepsTheFilesMeaning(t *testing.T) {
 		return fmt.Sprintf("a b c a:1-b:1=%d b:2-c:1=%d a:2-c:2=%d", ab, bc, ac)
 	}
 	for name, c := range map[string]struct{ input, want, note string }{
+		"an export's unplanned link": {
+			sides("cost 10 floor 10", "cost 10 floor 10", `cost 1 floor 0 why "quarantined: not in the planned wiring"`), "a b c a:1-b:1=10 b:2-c:1=10", "which the plan does not have: 1 (line 4)",
+		},
+		"an export's link below its floor": {
+			sides("cost 10 floor 10", "cost 10 floor 0", `cost 1 floor 50 why "quarantined: below its cost floor"`), costing(10, 10, 50), "given their floor",
+		},
 		"tiny weights":           {sides("weight 0.00002", "weight 0.00003", "weight 0.001"), costing(2, 3, 100), "times 100000"},
 		"weights that are close": {sides("weight 1.0001", "weight 1.0002", "weight 2"), costing(10001, 10002, 20000), ""},
 		"endless fractions":      {sides("cost 0.3333333333", "cost 0.5", "cost 1"), costing(3333333, 5000000, 10000000), ""},

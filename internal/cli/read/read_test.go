@@ -195,8 +195,15 @@ func TestExportsReadBack(t *testing.T) {
 	cluster := troubled(t)
 	dir := t.TempDir()
 	want(t, cluster, "export csv "+dir, "5 switches, 6 links and 1 policies")
+	if _, err := netfile.Read(dir); err == nil || !strings.Contains(err.Error(), `line 7: the export marks this link as "quarantined`) {
+		t.Errorf("a quarantined link is read as a planned one: %v", err)
+	}
+	rows := strings.SplitAfter(string(read(t, filepath.Join(dir, netfile.LinksFile))), "\n")
+	if err := os.WriteFile(filepath.Join(dir, netfile.LinksFile), []byte(strings.Join(rows[:6], "")), 0o600); err != nil || strings.Contains(rows[6], ",=1+1") {
+		t.Fatalf("%v, with the last row %s", err, rows[6])
+	}
 	network, err := netfile.Read(dir)
-	if err != nil || len(network.Links) != 6 || network.Links[4] != standin.Sample().Links[4] {
+	if err != nil || len(network.Links) != 5 || network.Links[4] != standin.Sample().Links[4] {
 		t.Fatalf("got %+v, %v", network, err)
 	}
 	if !slices.Equal(network.Policies, standin.Sample().Policies) {
@@ -215,7 +222,7 @@ func TestExportsReadBack(t *testing.T) {
 
 	graph, _ := run(t, cluster, "export", "graphml", "-")
 	imported, err := importer.Import(strings.NewReader(graph), "export")
-	if err != nil || len(imported.Network.Links) != 6 || imported.Network.Links[4] != network.Links[4] || imported.Network.Switches[2].Role != netfile.Firewall {
+	if err != nil || len(imported.Network.Links) != 5 || imported.Network.Links[4] != network.Links[4] || imported.Network.Switches[2].Role != netfile.Firewall {
 		t.Errorf("got %+v, %v from:\n%s", imported, err, graph)
 	}
 

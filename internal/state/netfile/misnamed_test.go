@@ -11,6 +11,8 @@ func TestPoliciesUnderANearNameAreNotPassedOver(t *testing.T) {
 	for name, refused := range map[string]bool{
 		"Policies.csv": true, "policies.csv.txt": true, "policy.csv": true, "policies (1).csv": true, "policies.xlsx": true,
 		"policies": true, "policies.txt": true, "policies .csv": true, "policies - Sheet1.csv": true,
+		"policies copy.csv": true, "policies 2.csv": true, "policies-1.csv": true, "policies_v2.csv": true, "Copy of policies.csv": true,
+		"network - policies.csv": true, "policies.2026.01.xlsx": true, "policies.csv copy": true, "~$policies.xlsx": false, ".policies.csv.swp": false,
 		"policies.csv.1.bak": false, "policies.md": false, "notes.csv": false,
 	} {
 		dir := t.TempDir()

@@ -148,7 +148,7 @@ func CheckLabel(label string) error {
 		return fmt.Errorf("%.80q is longer than %d bytes", label, MaxName)
 	case strings.ContainsRune(label, utf8.RuneError):
 		return fmt.Errorf("%q is not UTF-8 text; save the file as CSV UTF-8", label)
-	case strings.ContainsFunc(label, func(c rune) bool { return !unicode.IsPrint(c) }):
+	case !IsVisible(label):
 		return fmt.Errorf("%q holds a line break or an invisible character", label)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 )
 
 var (
@@ -12,7 +13,7 @@ var (
 		Optional: []string{"lat", "lon"},
 		Aliases:  map[string]string{"latitude": "lat", "longitude": "lon", "lng": "lon"},
 	}
-	linksSchema    = Schema{Required: []string{"a", "a_port", "b", "b_port", "cost"}}
+	linksSchema    = Schema{Required: []string{"a", "a_port", "b", "b_port", "cost"}, Optional: []string{"why"}}
 	policiesSchema = Schema{Required: []string{"from_region", "to_region", "via_role"}}
 	servicesSchema = Schema{Required: []string{"name", "prefix", "from", "to"}}
 )
@@ -67,10 +68,16 @@ func (n *Network) readSwitches(path string) error {
 	return err
 }
 
+// IsQuarantined reports whether what an export says under "why" marks a link that is up against the plan.
+func IsQuarantined(why string) bool { return strings.HasPrefix(why, "quarantined:") }
+
 func (n *Network) readLinks(path string) error {
-	const a, aPort, b, bPort, cost = 0, 1, 2, 3, 4
+	const a, aPort, b, bPort, cost, why = 0, 1, 2, 3, 4, 5
 	index, seen := n.Index(), firstLines[Port]{}
 	return ReadTable(path, linksSchema, func(r *Row) {
+		if IsQuarantined(r.Text(why)) {
+			r.Failf("the export marks this link as %q, and this row would put it to use; delete the row, or to accept the link at this cost, empty its cell under why", r.Text(why))
+		}
 		l := Link{r.Switch(a, index), r.Label(aPort), r.Switch(b, index), r.Label(bPort), r.Uint(cost, 1, MaxCost)}
 		for _, end := range l.Ends() {
 			if line, taken := seen.claim(r, end); taken {

@@ -57,7 +57,7 @@ func (e *Error) Unwrap() error { return e.Err }
 func ReadTable(path string, schema Schema, visit func(*Row)) error {
 	f, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(refuseMisnamed(path), err)
+		return cmp.Or(refuseMisnamed(path, schema), err)
 	} else if err != nil {
 		return err
 	}
@@ -68,14 +68,14 @@ func ReadTable(path string, schema Schema, visit func(*Row)) error {
 // ReadOptionalTable is [ReadTable] for a file that need not exist.
 func ReadOptionalTable(path string, schema Schema, visit func(*Row)) error {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		return refuseMisnamed(path)
+		return refuseMisnamed(path, schema)
 	}
 	return ReadTable(path, schema, visit)
 }
 
 // ScanTable is [ReadTable] for a stream. Errors call it by name.
 func ScanTable(src io.Reader, name string, schema Schema, visit func(*Row)) error {
-	text := bufio.NewReaderSize(transform.NewReader(src, unicode.BOMOverride(transform.Nop)), headerWindow)
+	text := bufio.NewReaderSize(decoded(src), headerWindow)
 	start, err := text.Peek(headerWindow)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: %w", name, err)
@@ -83,6 +83,9 @@ func ScanTable(src io.Reader, name string, schema Schema, visit func(*Row)) erro
 	head, err := findHeader(start, schema)
 	if err != nil {
 		return &Error{name, head.line, err}
+	}
+	if line := head.rowAbove(start, len(schema.Required)); line > 0 {
+		return &Error{name, line, fmt.Errorf("this looks like a row, but the header is below it, on line %d; move the header to the top, or if this is a title, delete it", head.line)}
 	}
 	if _, err := text.Discard(head.end); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
@@ -122,6 +125,10 @@ func ScanTable(src io.Reader, name string, schema Schema, visit func(*Row)) erro
 	}
 }
 
+func decoded(src io.Reader) io.Reader {
+	return transform.NewReader(src, unicode.BOMOverride(transform.Nop))
+}
+
 func crToLF(c rune) rune {
 	if c == '\r' {
 		return '\n'
@@ -142,7 +149,7 @@ type header struct {
 }
 
 // findHeader returns the first line that, under one of the usual separators,
-// names every required column. Lines above it are titles.
+// names every required column. Lines above it are titles; see rowAbove.
 func findHeader(text []byte, schema Schema) (header, error) {
 	nearest := header{line: 1, missing: schema.Required}
 	for line, offset := 1, 0; offset < len(text); line++ {
@@ -168,6 +175,28 @@ func findHeader(text []byte, schema Schema) (header, error) {
 	return nearest, fmt.Errorf("the header row lacks %s; expected the columns %s", strings.Join(nearest.missing, " and "), want)
 }
 
+// rowAbove returns the first line above the header that fills every required column, or 0. Sorting a file
+// together with its header leaves such lines, and they must not pass for titles.
+func (h header) rowAbove(text []byte, required int) int {
+	for line := 1; line < h.line; line++ {
+		content, ending := cutLine(text)
+		text = text[len(content)+len(ending):]
+		cells := splitLine(content, h.separator)
+		if !slices.ContainsFunc(h.places[:required], func(place int) bool { return place >= len(cells) || strings.TrimSpace(cells[place]) == "" }) {
+			return line
+		}
+	}
+	return 0
+}
+
+// splitLine returns no cells for a line that is not CSV.
+func splitLine(line []byte, separator rune) []string {
+	r := csv.NewReader(bytes.NewReader(line))
+	r.Comma, r.LazyQuotes, r.TrimLeadingSpace = separator, true, separator != '\t'
+	cells, _ := r.Read()
+	return cells
+}
+
 func cutLine(text []byte) (content, ending []byte) {
 	i := bytes.IndexAny(text, "\r\n")
 	switch {
@@ -184,9 +213,7 @@ func parseHeader(line []byte, separator rune, schema Schema) header {
 	if !bytes.ContainsRune(line, separator) && len(schema.Required) > 1 {
 		return h
 	}
-	r := csv.NewReader(bytes.NewReader(line))
-	r.Comma, r.LazyQuotes, r.TrimLeadingSpace = separator, true, separator != '\t'
-	h.headings, _ = r.Read() // a line that is not CSV has no headings, and so is no header
+	h.headings = splitLine(line, separator)
 	folded := make([]string, len(h.headings))
 	for i, heading := range h.headings {
 		folded[i] = foldHeading(heading)
