@@ -57,7 +57,7 @@ func (p *Plan) Services() (services []Service) {
 func (p *Plan) Drains() (drains []Drain) {
 	whole := sealed.Open(p)
 	for _, d := range whole.Drains() {
-		drains = append(drains, Drain{whole.Switch(d.Switch).Name, d.Port, time.UnixMicro(d.Until), d.Reason})
+		drains = append(drains, Drain{whole.Switch(d.Switch).Name, d.Port, d.End(), d.Reason})
 	}
 	return drains
 }

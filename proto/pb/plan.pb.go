@@ -210,7 +210,10 @@ type PlanChange struct {
 	// An encoded PlanEdit, which is decoded only after the signatures are checked.
 	Edit []byte `protobuf:"bytes,5,opt,name=edit,proto3" json:"edit,omitempty"`
 	// In the operators' changes, the hash of the content of the plan that they were shown.
-	Content       []byte `protobuf:"bytes,6,opt,name=content,proto3" json:"content,omitempty"`
+	Content []byte `protobuf:"bytes,6,opt,name=content,proto3" json:"content,omitempty"`
+	// In the operators' changes, the drains that they agree to end early, each as the plan
+	// lists it. While any other drain that the change would end holds, it cannot commit.
+	Ends          []*PlanDrain `protobuf:"bytes,7,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +286,13 @@ func (x *PlanChange) GetEdit() []byte {
 func (x *PlanChange) GetContent() []byte {
 	if x != nil {
 		return x.Content
+	}
+	return nil
+}
+
+func (x *PlanChange) GetEnds() []*PlanDrain {
+	if x != nil {
+		return x.Ends
 	}
 	return nil
 }
@@ -1573,7 +1583,7 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\vPlanGenesis\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
 	"\afounded\x18\x02 \x01(\x03R\afounded\x12&\n" +
-	"\x04edit\x18\x03 \x01(\v2\x12.cairn.v1.PlanEditR\x04edit\"\xaf\x01\n" +
+	"\x04edit\x18\x03 \x01(\v2\x12.cairn.v1.PlanEditR\x04edit\"\xd8\x01\n" +
 	"\n" +
 	"PlanChange\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x17\n" +
@@ -1581,7 +1591,8 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\afollows\x18\x03 \x01(\v2\x12.cairn.v1.PlanMarkR\afollows\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12\x12\n" +
 	"\x04edit\x18\x05 \x01(\fR\x04edit\x12\x18\n" +
-	"\acontent\x18\x06 \x01(\fR\acontent\"\x9f\x01\n" +
+	"\acontent\x18\x06 \x01(\fR\acontent\x12'\n" +
+	"\x04ends\x18\a \x03(\v2\x13.cairn.v1.PlanDrainR\x04ends\"\x9f\x01\n" +
 	"\fPlanProposal\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12.\n" +
@@ -1728,32 +1739,33 @@ var file_cairn_v1_plan_proto_goTypes = []any{
 var file_cairn_v1_plan_proto_depIdxs = []int32{
 	8,  // 0: cairn.v1.PlanGenesis.edit:type_name -> cairn.v1.PlanEdit
 	7,  // 1: cairn.v1.PlanChange.follows:type_name -> cairn.v1.PlanMark
-	6,  // 2: cairn.v1.PlanProposal.records:type_name -> cairn.v1.PlanRecord
-	5,  // 3: cairn.v1.PlanProposal.cabling:type_name -> cairn.v1.PlanCabling
-	13, // 4: cairn.v1.PlanCabling.up:type_name -> cairn.v1.PlanLink
-	9,  // 5: cairn.v1.PlanEdit.promise:type_name -> cairn.v1.PlanPromise
-	10, // 6: cairn.v1.PlanEdit.switches:type_name -> cairn.v1.PlanSwitchEdit
-	12, // 7: cairn.v1.PlanEdit.unwire:type_name -> cairn.v1.PlanPort
-	13, // 8: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
-	14, // 9: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
-	15, // 10: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
-	16, // 11: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
-	12, // 12: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
-	17, // 13: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
-	11, // 14: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
-	0,  // 15: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
-	12, // 16: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
-	7,  // 17: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
-	7,  // 18: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
-	9,  // 19: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
-	19, // 20: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
-	17, // 21: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
-	11, // 22: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 2: cairn.v1.PlanChange.ends:type_name -> cairn.v1.PlanDrain
+	6,  // 3: cairn.v1.PlanProposal.records:type_name -> cairn.v1.PlanRecord
+	5,  // 4: cairn.v1.PlanProposal.cabling:type_name -> cairn.v1.PlanCabling
+	13, // 5: cairn.v1.PlanCabling.up:type_name -> cairn.v1.PlanLink
+	9,  // 6: cairn.v1.PlanEdit.promise:type_name -> cairn.v1.PlanPromise
+	10, // 7: cairn.v1.PlanEdit.switches:type_name -> cairn.v1.PlanSwitchEdit
+	12, // 8: cairn.v1.PlanEdit.unwire:type_name -> cairn.v1.PlanPort
+	13, // 9: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
+	14, // 10: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
+	15, // 11: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
+	16, // 12: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
+	12, // 13: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
+	17, // 14: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
+	11, // 15: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
+	0,  // 16: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
+	12, // 17: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
+	7,  // 18: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
+	7,  // 19: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
+	9,  // 20: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
+	19, // 21: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
+	17, // 22: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
+	11, // 23: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_plan_proto_init() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -20,81 +21,120 @@ const (
 // sending it again is safe.
 var ErrUnknown = errors.New("the change is not known to have committed; applying it again is safe")
 
+// ErrHidden reports a change whose turn has passed, and of which the cluster no longer shows whether it took that
+// turn. It must not be drafted again unseen: it may have committed, and been undone on purpose.
+var ErrHidden = errors.New("the change is not known to have committed, and can no longer commit: the plan has changed more than once since it was drafted. " +
+	"See 'cairnctl plan show' before you repeat it")
+
 // Cluster is what changing a plan needs of a Reader.
 type Cluster interface {
 	Plan(context.Context, ...client.ReadOption) (*plan.Plan, client.AsOf, error)
 	PlanHead(context.Context, ...client.ReadOption) (*plan.Head, client.AsOf, error)
+	HeadAt(ctx context.Context, version uint64) (*plan.Head, error)
 	SubmitChange(context.Context, []byte) error
 	Membership() client.Membership
 }
 
+// Guard judges a change on the cluster as it is now. Its Objection or Refusal ends Apply, unless the change is
+// already on its way. After any other error it is asked again.
+type Guard func(context.Context, *Proposal) error
+
 // Apply sends a signed change until a certified version shows it and the client has followed any
-// new roster, and returns that version. It gives plan.ErrSpent if another change came first, and
-// ErrUnknown if ctx ends before the change's fate is known.
-func Apply(ctx context.Context, cluster Cluster, p *Proposal) (client.AsOf, error) {
-	if err := p.Base.VerifyChange(p.Change.Bytes()); err != nil {
+// new roster, and returns that version. The guards must pass before each sending. It gives plan.ErrSpent
+// only if the change is known never to commit, and ErrUnknown or ErrHidden if its fate is not known.
+func Apply(ctx context.Context, cluster Cluster, p *Proposal, guards ...Guard) (client.AsOf, error) {
+	return (&attempt{Proposal: p, cluster: cluster, guards: guards}).run(ctx)
+}
+
+type attempt struct {
+	*Proposal
+	cluster Cluster
+	guards  []Guard
+	// unseen says that nobody else has a copy of the change, so it cannot commit before it is sent.
+	unseen bool
+	sent   bool
+	// due is when to ask the guards and send the change next.
+	began, due time.Time
+	// open is the newest version at which the change was seen still to have its turn, or 0.
+	open uint64
+}
+
+func (a *attempt) run(ctx context.Context) (client.AsOf, error) {
+	if err := a.Base.VerifyChange(a.Change.Bytes()); err != nil {
 		return client.AsOf{}, err
 	}
-	a := attempt{Proposal: p, cluster: cluster, began: time.Now()}
+	a.began = time.Now()
+	var trouble error
 	for {
 		asOf, done, err := a.step(ctx)
 		if done {
 			return asOf, err
 		}
 		if err != nil && ctx.Err() == nil {
-			a.trouble = err
+			trouble = err
 		}
 		select {
 		case <-ctx.Done():
-			return asOf, errors.Join(ErrUnknown, a.trouble)
+			return asOf, errors.Join(ErrUnknown, trouble)
 		case <-time.After(pollInterval):
 		}
 	}
-}
-
-type attempt struct {
-	*Proposal
-	cluster     Cluster
-	began, sent time.Time
-	trouble     error
 }
 
 // step looks at the plan once, and sends the change if that is due.
 func (a *attempt) step(ctx context.Context) (asOf client.AsOf, done bool, err error) {
 	head, asOf, err := a.cluster.PlanHead(ctx)
 	if err != nil {
-		return asOf, a.sent.IsZero(), err
+		return asOf, !a.sent, err
 	}
-	if done, err := a.outcome(head); done {
+	switch tip, follows := head.Tip(a.Change.OnCall), a.Change.Follows; {
+	case head.Cluster != a.Change.Cluster:
+		return asOf, true, fmt.Errorf("the change is for cluster %.12s, and this is %.12s", a.Change.Cluster, head.Cluster)
+	case tip.Serial < follows.Serial:
+		// A fresh version can still be a moment older than the change that was applied just before.
+		return asOf, !a.sent && !asOf.Stale && time.Since(a.began) > resendInterval, errors.New("the change follows another, which must be applied first")
+	case tip != follows:
+		err := a.fate(ctx, tip, asOf.Version)
 		return asOf, err != nil || a.cluster.Membership().Epoch >= head.Roster.Epoch, err
 	}
-	if head.Tip(a.Change.OnCall) != a.Change.Follows {
-		// A fresh version can still be a moment older than the change that was applied just before.
-		return asOf, !asOf.Stale && time.Since(a.began) > resendInterval, errors.New("the change follows another, which must be applied first")
+	if a.open = asOf.Version; time.Now().Before(a.due) {
+		return asOf, false, nil
 	}
-	if time.Since(a.sent) > resendInterval {
-		a.sent, err = time.Now(), a.cluster.SubmitChange(ctx, a.Change.Bytes())
+	defer func() { a.due = time.Now().Add(resendInterval) }()
+	for _, guard := range a.guards {
+		if err := guard(ctx, a.Proposal); err != nil {
+			_, refused := errors.AsType[Refusal](err)
+			return asOf, !a.sent && (refused || IsObjection(err)), err
+		}
 	}
-	return asOf, false, err
+	a.sent = true
+	return asOf, false, a.cluster.SubmitChange(ctx, a.Change.Bytes())
 }
 
-// errHidden reports that the head no longer shows whether a change was among those since its base.
-var errHidden = fmt.Errorf("%w, more than once; see the present plan for whether this change was among them", plan.ErrSpent)
-
-// outcome reports whether a certified head settles the change's fate, and how.
-func (p *Proposal) outcome(head *plan.Head) (done bool, err error) {
-	got, want := head.Tip(p.Change.OnCall), p.Next.Head().Tip(p.Change.OnCall)
-	switch {
-	case head.Cluster != p.Change.Cluster:
-		return true, fmt.Errorf("the change is for cluster %.12s, and this is %.12s", p.Change.Cluster, head.Cluster)
-	case got == want:
-		return true, nil
-	case got.Serial > want.Serial:
-		return true, errHidden
-	case got.Serial == want.Serial, got.Serial == p.Change.Follows.Serial && got != p.Change.Follows:
-		return true, plan.ErrSpent
+// fate returns nil if the change committed, given the tip of a version at which its turn has passed. Only the tip
+// just after that turn tells, so it may have to search the versions since the turn was last seen open.
+func (a *attempt) fate(ctx context.Context, tip plan.Mark, version uint64) error {
+	want := a.Next.Head().Tip(a.Change.OnCall)
+	for open := a.open; tip.Serial > want.Serial; {
+		if a.unseen && !a.sent {
+			return plan.ErrSpent
+		}
+		if open == 0 || version <= open+1 {
+			return ErrHidden
+		}
+		middle := open + (version-open)/2
+		head, err := a.cluster.HeadAt(ctx, middle)
+		// The oldest versions go first, so one that cannot be read leaves only the later ones.
+		if err != nil || head.Tip(a.Change.OnCall).Serial < want.Serial {
+			open = middle
+		} else {
+			tip, version = head.Tip(a.Change.OnCall), middle
+		}
 	}
-	return false, nil
+	if tip != want {
+		return plan.ErrSpent
+	}
+	return nil
 }
 
 // Commit drafts a change of the cluster's present plan, signs it with the operators' keys and applies
@@ -121,25 +161,40 @@ func Commit(ctx context.Context, cluster Cluster, operators []keys.Private[keys.
 // Drafter drafts an on-call change, given the present plan and block time. See Drain and Undrain.
 type Drafter func(base *plan.Plan, now time.Time) (*Proposal, error)
 
-// CommitOnCall drafts, signs and applies an on-call change, and starts again if another comes first.
-func CommitOnCall(ctx context.Context, cluster Cluster, key keys.Private[keys.OnCall], draft Drafter) (*Proposal, client.AsOf, error) {
-	var since []client.ReadOption
-	for {
-		base, asOf, err := cluster.Plan(ctx, since...)
+// CommitOnCall drafts, signs and applies an on-call change. It starts again only if another change is known to
+// have come first, and never so as to end a drain that the first draft would not have ended.
+func CommitOnCall(ctx context.Context, cluster Cluster, key keys.Private[keys.OnCall], draft Drafter, guards ...Guard) (*Proposal, client.AsOf, error) {
+	var meant []plan.Drain
+	for first := true; ; first = false {
+		base, asOf, err := Present(ctx, cluster)
 		if err != nil {
 			return nil, asOf, err
-		}
-		if asOf.Stale {
-			return nil, asOf, errors.New("the cluster has no quorum, so it cannot take a change")
 		}
 		p, err := draft(base, asOf.Time)
 		if err != nil {
 			return nil, asOf, err
 		}
+		if first {
+			meant = p.cutShort(asOf.Time)
+		}
+		for _, d := range p.cutShort(asOf.Time) {
+			if !slices.Contains(meant, d) {
+				return nil, asOf, fmt.Errorf("nothing was changed, since another drain came first and this would end it: %s", base.DrainText(d))
+			}
+		}
 		p.Change.SignOnCall(key)
-		if asOf, err = Apply(ctx, cluster, p); !errors.Is(err, plan.ErrSpent) {
+		a := attempt{Proposal: p, cluster: cluster, guards: guards, unseen: true}
+		if asOf, err = a.run(ctx); !errors.Is(err, plan.ErrSpent) {
 			return p, asOf, err
 		}
-		since = []client.ReadOption{client.AtLeast(asOf.Version)}
 	}
+}
+
+// Present returns a plan that has every change which was certified before the call.
+func Present(ctx context.Context, cluster Cluster) (*plan.Plan, client.AsOf, error) {
+	p, asOf, err := cluster.Plan(ctx, client.Linearizable())
+	if errors.Is(err, client.ErrUnavailable) {
+		err = fmt.Errorf("the cluster has no quorum in reach, so it cannot take a change: %w", err)
+	}
+	return p, asOf, err
 }

@@ -91,7 +91,7 @@ func (c *Cabling) absent(sw ident.Switch) bool {
 // BearsOnRoutes reports whether the change's effect depends on the cabling.
 func (p *Proposal) BearsOnRoutes() bool {
 	e, err := p.Change.Edit()
-	return err == nil && len(e.Wire)+len(e.Unwire)+len(e.Switches)+len(e.Policies)+len(e.Drains)+len(e.Undrain) > 0
+	return err == nil && len(e.Wire)+len(e.Unwire)+len(e.Switches)+len(e.Policies)+len(e.Services)+len(e.Drains)+len(e.Undrain) > 0
 }
 
 // CheckPreview objects to a change that would now lose routes which its signers were not shown to lose,
@@ -116,7 +116,7 @@ func CheckPreview(p *Proposal, current *plan.Plan, cabling *Cabling, now time.Ti
 	}
 	foretold := map[[2]string]bool{}
 	for _, c := range was.Changes {
-		foretold[[2]string{c.Src, c.Dst}] = c.lost()
+		foretold[[2]string{c.Src, c.Dst}] = foretold[[2]string{c.Src, c.Dst}] || c.lost()
 	}
 	var more []string
 	for _, c := range is.Changes {

@@ -53,10 +53,15 @@ type cluster struct {
 	submit    func(body []byte)
 	// unfollowed counts the polls until the client has followed the newest roster.
 	unfollowed int
+	// past has the plan of each version from 1 up to the present one. Those up to forgotten cannot be read.
+	past      []*plan.Plan
+	forgotten uint64
 }
 
 func (c *cluster) commit(body []byte) {
 	if c.plan.VerifyChange(body) == nil {
+		// Versions that change no plan lie between.
+		c.past = append(c.past, c.plan, c.plan, c.plan)
 		c.plan = must.Get(c.plan.Apply(body))
 	}
 }
@@ -67,7 +72,14 @@ func (c *cluster) Plan(context.Context, ...client.ReadOption) (*plan.Plan, clien
 
 func (c *cluster) PlanHead(context.Context, ...client.ReadOption) (*plan.Head, client.AsOf, error) {
 	c.unfollowed--
-	return c.plan.Head(), client.AsOf{}, nil
+	return c.plan.Head(), client.AsOf{Version: uint64(len(c.past) + 1)}, nil
+}
+
+func (c *cluster) HeadAt(_ context.Context, version uint64) (*plan.Head, error) {
+	if version <= c.forgotten {
+		return nil, errors.New("the version has gone")
+	}
+	return c.past[version-1].Head(), nil
 }
 
 func (c *cluster) SubmitChange(_ context.Context, body []byte) error {
@@ -101,6 +113,11 @@ func TestApplyBelievesOnlyTheCertifiedPlan(t *testing.T) {
 			c.commit(rival.Change.Bytes())
 			c.commit(pardon(f, c.plan, "c3").Change.Bytes())
 		}, plan.ErrSpent},
+		"committed and followed twice": {func(c *cluster, body []byte) {
+			c.commit(body)
+			c.commit(pardon(f, c.plan, "c2").Change.Bytes())
+			c.commit(pardon(f, c.plan, "c3").Change.Bytes())
+		}, nil},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := &cluster{plan: f.Plan}

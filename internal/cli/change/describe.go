@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -50,11 +49,12 @@ func Describe(p *Proposal) []Line {
 	d.roster()
 	d.access()
 	d.switches()
+	d.stillRevoked()
 	d.traffic()
 	d.coverage()
 	d.links()
 	edit, _ := p.Change.Edit() // It was decoded to make p.Next.
-	d.drains(edit)
+	d.drains(edit, p.Change.Ends)
 	return d.lines
 }
 
@@ -141,6 +141,26 @@ func (d *describer) switches() {
 	}
 }
 
+// stillRevoked names the revoked switches that the change alters, or gives a link or a service, as if they were back.
+func (d *describer) stillRevoked() {
+	used := map[ident.Switch]bool{}
+	for _, is := range plan.DiffLinks(d.old, d.next) {
+		if is != nil {
+			used[is.A], used[is.B] = true, true
+		}
+	}
+	for _, s := range d.next.Services() {
+		if old, _ := d.old.Service(s.Name); old != s {
+			used[s.From], used[s.To] = true, true
+		}
+	}
+	for id := range ident.Switch(d.old.NumSwitches()) {
+		if was, is := d.old.Switch(id), d.next.Switch(id); was.Revoked && is.Revoked && (used[id] || was != is) {
+			d.add(Altered, "switch", "%s stays revoked, and carries no route until it has a new key", is.Name)
+		}
+	}
+}
+
 func (d *describer) traffic() {
 	compare(d, d.old.Policies(), d.next.Policies(), itself, func(p plan.Policy) (string, string) { return "policy", PolicyText(p) })
 	compare(d, serviceRows(d.old), serviceRows(d.next), itself, func(s netfile.Service) (string, string) {
@@ -176,47 +196,30 @@ func (d *describer) coverage() {
 	}
 }
 
-func linkText(p *plan.Plan, l plan.Link) string {
-	return fmt.Sprintf("%s:%s - %s:%s", p.Switch(l.A).Name, l.APort, p.Switch(l.B).Name, l.BPort)
-}
-
 func (d *describer) links() {
 	for was, is := range plan.DiffLinks(d.old, d.next) {
 		if was != nil && is != nil && was.B == is.B && was.BPort == is.BPort {
-			d.add(Altered, "link", "%s, floor %d -> %d", linkText(d.old, *was), was.Floor, is.Floor)
+			d.add(Altered, "link", "%s, floor %d -> %d", d.old.LinkText(*was), was.Floor, is.Floor)
 			continue
 		}
 		if was != nil {
-			d.add(Removed, "link", "%s", linkText(d.old, *was))
+			d.add(Removed, "link", "%s", d.old.LinkText(*was))
 		}
 		if is != nil {
-			d.add(Added, "link", "%s, floor %d", linkText(d.next, *is), is.Floor)
+			d.add(Added, "link", "%s, floor %d", d.next.LinkText(*is), is.Floor)
 		}
 	}
 }
 
-func targetText(p *plan.Plan, sw ident.Switch, port string) string {
-	if id, ok := p.LinkAt(sw, port); ok {
-		return linkText(p, p.Link(id))
+// drains reads the change itself, since the drains of a proposal's base are only the drafter's word.
+func (d *describer) drains(edit *pb.PlanEdit, ends []plan.Drain) {
+	for _, ended := range ends {
+		d.add(Removed, "drain", "%s", d.old.DrainText(ended))
 	}
-	return p.Switch(sw).Name
-}
-
-// DrainText describes one of p's drains.
-func DrainText(p *plan.Plan, d plan.Drain) string {
-	text := targetText(p, d.Switch, d.Port) + " until " + time.UnixMicro(d.Until).UTC().Format(time.RFC3339)
-	if d.Reason != "" {
-		text += ": " + d.Reason
-	}
-	return text
-}
-
-// drains reads the edit itself, since the drains of a proposal's base are only the drafter's word.
-func (d *describer) drains(edit *pb.PlanEdit) {
 	for _, target := range edit.Undrain {
-		d.add(Removed, "drain", "%s", targetText(d.next, ident.Switch(target.Switch), target.Port))
+		d.add(Removed, "drain", "%s", d.next.TargetText(ident.Switch(target.Switch), target.Port))
 	}
 	for _, wire := range edit.Drains {
-		d.add(Added, "drain", "%s", DrainText(d.next, plan.ParseDrain(wire)))
+		d.add(Added, "drain", "%s", d.next.DrainText(plan.ParseDrain(wire)))
 	}
 }

@@ -10,14 +10,11 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// MaxDrain is the longest drain that Drain drafts. Anything longer belongs in the wiring.
-const MaxDrain = 30 * 24 * time.Hour
-
 // Drain returns the on-call change that drains a link from now, which is a block time. A target with
 // no port name is a whole switch. With no reason, that of the target's present drain stays. See also CheckDrain.
 func Drain(base *plan.Plan, now time.Time, target netfile.Port, length time.Duration, reason string) (*Proposal, error) {
-	if length < time.Second || length > MaxDrain {
-		return nil, fmt.Errorf("a drain lasts from 1s to %.0fh, not %v", MaxDrain.Hours(), length)
+	if length < time.Second || length > plan.MaxDrain {
+		return nil, fmt.Errorf("a drain lasts from 1s to %.0fh, not %v", plan.MaxDrain.Hours(), length)
 	}
 	d, err := aim(base, target)
 	if err != nil {

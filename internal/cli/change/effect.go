@@ -3,6 +3,7 @@ package change
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,9 +31,10 @@ type Effect struct {
 	// Pairs is over all ordered pairs of switches if Complete, and otherwise a random sample.
 	Pairs    Tally `json:"pairs"`
 	Complete bool  `json:"complete"`
-	// Services is over every service that both plans have.
+	// Services is over every service of the later plan, from the ends that it had to those that it has. One that
+	// is new counts as lost if it has no route, and otherwise as gained.
 	Services Tally `json:"services"`
-	// CutOff names every unrevoked switch that the change parts from the bulk of the network.
+	// CutOff names every unrevoked switch that the change parts from the bulk of those that it could reach.
 	CutOff []string `json:"cut_off"`
 	// Quarantined names the links that the change takes out of use, as their own cost is below the new floor.
 	Quarantined []string `json:"quarantined"`
@@ -66,6 +68,13 @@ func (c RouteChange) lost() bool { return c.After == nil }
 type Path struct {
 	Cost     uint64   `json:"cost"`
 	Switches []string `json:"path"`
+}
+
+func (p *Path) switches() []string {
+	if p == nil {
+		return nil
+	}
+	return p.Switches
 }
 
 type pair [2]ident.Switch
@@ -112,19 +121,8 @@ func (w *world) route(ends pair) (*Path, []plan.Link) {
 	return path, links
 }
 
-// bulk marks the switches of the largest connected part.
-func (w *world) bulk() map[ident.Switch]bool {
-	var largest []ident.Switch
-	for _, part := range connectedParts(w.plan, func(id uint32) bool { return w.costs.At(id) != costs.Unusable }) {
-		if len(part) > len(largest) {
-			largest = part
-		}
-	}
-	marks := make(map[ident.Switch]bool, len(largest))
-	for _, sw := range largest {
-		marks[sw] = true
-	}
-	return marks
+func (w *world) parts() [][]ident.Switch {
+	return connectedParts(w.plan, func(id uint32) bool { return w.costs.At(id) != costs.Unusable })
 }
 
 // EffectOf compares routes before and after a change, on its cabling and with the drains that hold at now.
@@ -134,7 +132,7 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 	if err := cmp.Or(beforeErr, afterErr); err != nil {
 		return nil, err
 	}
-	c := comparison{before: before, after: after, changes: map[pair]RouteChange{}}
+	c := comparison{before: before, after: after, changes: map[[2]pair]RouteChange{}}
 	e := &Effect{CutOff: []string{}, Quarantined: []string{}, NotUp: []string{}, Changes: []RouteChange{}}
 	if p.Cabling != nil {
 		e.Version = new(p.Cabling.wire.Version)
@@ -142,19 +140,14 @@ func EffectOf(p *Proposal, now time.Time) (*Effect, error) {
 	e.noteIdleLinks(p, now)
 	var pairs []pair
 	pairs, e.Complete = sample(p.Next.NumSwitches())
-	e.Pairs, e.Services = c.tally(pairs), c.tally(sharedServices(p))
+	e.Pairs, e.Services = c.tally(pairs), c.services()
 	c.tally(c.nearby())
-	was, is := before.bulk(), after.bulk()
-	for sw := range ident.Switch(p.Base.NumSwitches()) {
-		if s := p.Next.Switch(sw); was[sw] && !is[sw] && !s.Revoked {
-			e.CutOff = append(e.CutOff, s.Name)
-		}
-	}
+	e.CutOff = append(e.CutOff, cutOff(p.Next, before.parts(), after.parts())...)
 	for _, change := range c.changes {
 		e.Changes = append(e.Changes, change)
 	}
 	slices.SortFunc(e.Changes, func(a, b RouteChange) int {
-		return cmp.Or(cmp.Compare(b.rise(), a.rise()), cmp.Compare(a.Src, b.Src), cmp.Compare(a.Dst, b.Dst))
+		return cmp.Or(cmp.Compare(b.rise(), a.rise()), cmp.Compare(a.Src, b.Src), cmp.Compare(a.Dst, b.Dst), slices.Compare(a.Before.switches(), b.Before.switches()))
 	})
 	return e, nil
 }
@@ -168,9 +161,9 @@ func (e *Effect) noteIdleLinks(p *Proposal, now time.Time) {
 		}
 		switch judged := p.Cabling.judge(p.Next, l, now); {
 		case judged.Status() == fact.Down:
-			e.NotUp = append(e.NotUp, linkText(p.Next, l))
+			e.NotUp = append(e.NotUp, p.Next.LinkText(l))
 		case judged.Status() == fact.BelowFloor:
-			e.Quarantined = append(e.Quarantined, fmt.Sprintf("%s, cost %d", linkText(p.Next, l), judged.Cost()))
+			e.Quarantined = append(e.Quarantined, fmt.Sprintf("%s, cost %d", p.Next.LinkText(l), judged.Cost()))
 		}
 	}
 }
@@ -201,18 +194,9 @@ func sample(n int) (pairs []pair, complete bool) {
 	return pairs, all <= sampleSize
 }
 
-func sharedServices(p *Proposal) (pairs []pair) {
-	for _, s := range p.Next.Services() {
-		if old, ok := p.Base.Service(s.Name); ok && old == s {
-			pairs = append(pairs, pair{s.From, s.To})
-		}
-	}
-	return pairs
-}
-
 type comparison struct {
 	before, after *world
-	changes       map[pair]RouteChange
+	changes       map[[2]pair]RouteChange
 }
 
 // nearby returns the ends of links whose cost changes, which a sample of a large network would miss.
@@ -229,17 +213,37 @@ func (c *comparison) nearby() (pairs []pair) {
 	return pairs
 }
 
+// nowhere is the ends that a new service had.
+var nowhere = pair{math.MaxUint32, math.MaxUint32}
+
+func (c *comparison) services() Tally {
+	services := c.after.plan.Services()
+	return c.tallyMoving(len(services), func(i int) (was, is pair) {
+		is = pair{services[i].From, services[i].To}
+		if old, ok := c.before.plan.Service(services[i].Name); ok {
+			return pair{old.From, old.To}, is
+		}
+		return nowhere, is
+	})
+}
+
 func (c *comparison) tally(pairs []pair) Tally {
-	t, workers := Tally{Total: len(pairs)}, cores.Count()
+	return c.tallyMoving(len(pairs), func(i int) (was, is pair) { return pairs[i], pairs[i] })
+}
+
+// tallyMoving compares n routes, each of which may have other ends after the change.
+func (c *comparison) tallyMoving(n int, ends func(i int) (was, is pair)) Tally {
+	t, workers := Tally{Total: n}, cores.Count()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for first := range workers {
 		wg.Go(func() {
-			for i := first; i < len(pairs); i += workers {
-				if change, differs := c.compare(pairs[i]); differs {
+			for i := first; i < n; i += workers {
+				was, is := ends(i)
+				if change, differs := c.compare(was, is); differs {
 					mu.Lock()
 					t.count(change)
-					c.changes[pairs[i]] = change
+					c.changes[[2]pair{was, is}] = change
 					mu.Unlock()
 				}
 			}
@@ -249,12 +253,12 @@ func (c *comparison) tally(pairs []pair) Tally {
 	return t
 }
 
-func (c *comparison) compare(ends pair) (RouteChange, bool) {
-	before, oldLinks := c.before.route(ends)
-	after, newLinks := c.after.route(ends)
+func (c *comparison) compare(was, is pair) (RouteChange, bool) {
+	before, oldLinks := c.before.route(was)
+	after, newLinks := c.after.route(is)
 	name := func(sw ident.Switch) string { return c.after.plan.Switch(sw).Name }
-	same := (before == nil) == (after == nil) && slices.Equal(oldLinks, newLinks)
-	return RouteChange{name(ends[0]), name(ends[1]), before, after, same}, !same || before != nil && before.Cost != after.Cost
+	same := was == is && (before == nil) == (after == nil) && slices.Equal(oldLinks, newLinks)
+	return RouteChange{name(is[0]), name(is[1]), before, after, same}, !same || before != nil && before.Cost != after.Cost
 }
 
 func (t *Tally) count(c RouteChange) {

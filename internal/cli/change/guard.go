@@ -7,10 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Objection is a refusal of a valid change that is most likely a slip. An operator who means it may overrule it.
@@ -23,6 +21,9 @@ func IsObjection(err error) bool {
 	_, is := errors.AsType[Objection](err)
 	return is
 }
+
+// Refusal is the cluster's reason not to take a valid change now. Nobody may overrule it.
+type Refusal struct{ error }
 
 // some lists the first few of many things.
 func some(things []string, separator string) string {
@@ -40,11 +41,11 @@ func CheckDrain(p *Proposal, now time.Time, down []netfile.Port) error {
 	if err != nil {
 		return err
 	}
+	if cut := p.cutShort(now); len(cut) > 0 {
+		return objectf("this would cut short the drain of %s", p.Base.DrainText(cut[0]))
+	}
 	for _, wire := range edit.Drains {
 		d := plan.ParseDrain(wire)
-		if old, ok := drainOf(p.Base, d, now); ok && old.Until > d.Until {
-			return objectf("this would cut short the drain of %s", DrainText(p.Base, old))
-		}
 		if err := checkRoutes(p.Base, d, now, nil); err != nil {
 			return Objection{err}
 		}
@@ -97,63 +98,63 @@ func markDrained(p *plan.Plan, d plan.Drain, out []bool) {
 	}
 }
 
+func (p *Proposal) cutShort(now time.Time) []plan.Drain {
+	return p.Base.CutShort(p.Next, now.UnixMicro())
+}
+
 // CheckRewiring objects to a change that wires a drained link's port anew, and so would put it to use
-// before the drain ends, unless the change itself ends that drain. The drains are the cluster's present ones.
-func CheckRewiring(p *Proposal, drains []plan.Drain, now time.Time) error {
-	edit, err := p.Change.Edit()
-	if err != nil {
-		return err
-	}
-	for _, f := range freedPorts(p, drains, now) {
-		if !slices.ContainsFunc(edit.Undrain, func(port *pb.PlanPort) bool { return port.Switch == f.port.Switch && port.Port == f.port.Port }) {
-			return objectf("the new link at %s:%s would carry routes, although that port is drained: %s",
-				p.Base.Switch(ident.Switch(f.port.Switch)).Name, f.port.Port, DrainText(p.Base, f.drain))
-		}
+// before the drain ends. The cluster refuses such a change, unless it has been through EndingDrains.
+func CheckRewiring(p *Proposal, now time.Time) error {
+	if cut := p.cutShort(now); len(cut) > 0 {
+		return objectf("a new link would carry routes at a port that is drained: %s", p.Base.DrainText(cut[0]))
 	}
 	return nil
 }
 
-// freedPort is an end of a drained link, whose next link is not drained for as long.
-type freedPort struct {
-	port  *pb.PlanPort
-	drain plan.Drain
-}
-
-func freedPorts(p *Proposal, drains []plan.Drain, now time.Time) (freed []freedPort) {
-	for _, d := range drains {
-		id, isLink := p.Base.LinkAt(d.Switch, d.Port)
-		if !isLink || !d.Holds(now.UnixMicro()) {
-			continue
-		}
-		// The drain stays with its own port, so only the far end can be freed.
-		far := p.Base.Link(id).From(d.Switch)
-		next, wired := p.Next.LinkAt(far.Peer, far.PeerPort)
-		if wired && !slices.ContainsFunc(drains, func(x plan.Drain) bool { return x.Covers(p.Next.Link(next)) && x.Until >= d.Until }) {
-			freed = append(freed, freedPort{&pb.PlanPort{Switch: uint32(far.Peer), Port: far.PeerPort}, d})
-		}
-	}
-	return freed
-}
-
-// EndingDrains returns the unsigned change p with an undrain for each port that CheckRewiring would
-// object to, so that the signers see and sign the end of those drains.
+// EndingDrains returns the unsigned change p, made to name the drains that CheckRewiring objects to, so that the
+// signers see and sign the end of those and of no others.
 func EndingDrains(p *Proposal, now time.Time) (*Proposal, error) {
-	freed := freedPorts(p, p.Base.Drains(), now)
-	if len(freed) == 0 {
+	cut := p.cutShort(now)
+	if len(cut) == 0 {
 		return p, nil
 	}
 	edit, err := p.Change.Edit()
 	if err != nil {
 		return nil, err
 	}
-	for _, f := range freed {
-		edit.Undrain = append(edit.Undrain, f.port)
-	}
-	c, err := p.Base.NewChange(edit, p.Change.Note)
+	c, err := p.Base.NewChange(edit, p.Change.Note, cut...)
 	if err != nil {
 		return nil, err
 	}
 	return newProposal(p.Base, c)
+}
+
+// CheckAdmission returns the Refusal that the cluster would give a change, with that plan and at that block time.
+func CheckAdmission(p *Proposal, current *plan.Plan, now time.Time) error {
+	if err := current.Admit(p.Change.Bytes(), now.UnixMicro()); err != nil {
+		return Refusal{err}
+	}
+	return nil
+}
+
+// CheckVoters objects to a change of controllers after which fewer than a quorum would be voting, given the names
+// of those that vote now. One that is new, or must move to other addresses, does not count.
+func CheckVoters(p *Proposal, voting []string) error {
+	var left, others []string
+	next := p.Next.Roster()
+	for _, m := range next.Members {
+		was := p.Base.Roster().Member(m.ID)
+		if was != nil && plan.Addresses(was) == plan.Addresses(&m) && slices.Contains(voting, m.Name) {
+			left = append(left, m.Name)
+		} else {
+			others = append(others, m.Name)
+		}
+	}
+	if len(left) >= next.Quorum() {
+		return nil
+	}
+	return objectf("writes would stop, and the change could not be taken back: it needs %d controllers to vote, and leaves %d (%s); down, new or moved are %s",
+		next.Quorum(), len(left), strings.Join(left, " "), strings.Join(others, " "))
 }
 
 // CheckClock objects if block time is far from the local time. A drain that was dated by a wrong block time

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -134,6 +135,7 @@ func (d *Draft) compareNetwork(edit *pb.PlanEdit) error {
 
 func (d *Draft) compareSwitches(edit *pb.PlanEdit) (plan.Numbering, error) {
 	listed, enrolled := d.target().Index(), map[string]ident.Switch{}
+	exported := sync.OnceValue(func() map[string]int { return d.base.Network().Index() })
 	for i := range ident.Switch(d.base.NumSwitches()) {
 		s := d.base.Switch(i)
 		row := s.Row()
@@ -142,8 +144,15 @@ func (d *Draft) compareSwitches(edit *pb.PlanEdit) (plan.Numbering, error) {
 			row = d.network.Switches[at]
 		}
 		e := plan.WireSwitch(row)
-		if key, given := d.switchKeys[s.Name]; given && key != s.Key(s.Generation).Public() {
+		key, given := d.switchKeys[s.Name]
+		if given && key != s.Key(s.Generation).Public() {
 			e.Key = key.Bytes()
+		}
+		if s.Revoked && e.Key == nil && !d.revoked[s.Name] {
+			// A folder of all the cards may well hold that of a switch which has gone for good.
+			if _, needed := exported()[s.Name]; kept && (given || !needed) || given && len(d.switchKeys) == 1 {
+				return nil, fmt.Errorf("%s is revoked, and only a new key ends that; make one on the switch and add its card, or leave the switch and its old card out", s.Name)
+			}
 		}
 		e.Revoke = (d.revoked[s.Name] || !kept && !s.Revoked) && (!s.Revoked || e.Key != nil)
 		if e.Key != nil || e.Revoke || !reflect.DeepEqual(row, s.Row()) {

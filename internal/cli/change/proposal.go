@@ -1,6 +1,7 @@
 package change
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -67,7 +68,7 @@ func ParseProposal(raw []byte) (*Proposal, error) {
 	if c.OnCall || c.Content != base.Content() {
 		return nil, errors.New("the copy of the plan in this file is not the one that the change was drafted from")
 	}
-	if err := c.VerifySoFar(base); err != nil {
+	if err := cmp.Or(c.VerifySoFar(base), base.CheckChange(c)); err != nil {
 		return nil, err
 	}
 	p, err := newProposal(base, c)

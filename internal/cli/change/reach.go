@@ -76,7 +76,7 @@ func (r reach) lossTo(after reach) error {
 		return nil
 	}
 	var causes []string
-	if names := r.cutOff(after); len(names) > 0 {
+	if names := cutOff(r.plan, r.parts, after.parts); len(names) > 0 {
 		causes = append(causes, fmt.Sprintf("it cuts %s off from the rest", some(names, " ")))
 	}
 	for _, policy := range r.plan.Policies() {
@@ -87,25 +87,34 @@ func (r reach) lossTo(after reach) error {
 	return fmt.Errorf("the drain would lose %d routes: %s", r.routes-after.routes, some(causes, ", and "))
 }
 
-// cutOff names the switches that are not in the largest piece of the part that they were in.
-func (r reach) cutOff(after reach) (names []string) {
-	was := make([]int, r.plan.NumSwitches())
-	for i, part := range r.parts {
-		for _, sw := range part {
-			was[sw] = i
+// cutOff names, in p's order, the switches that are not in the largest piece of the part that they were in.
+// If the part falls into single switches, all are. One that was in no part, or is in none, is not cut off.
+func cutOff(p *plan.Plan, before, after [][]ident.Switch) (names []string) {
+	is := map[ident.Switch]int{}
+	for piece, switches := range after {
+		for _, sw := range switches {
+			is[sw] = piece
 		}
 	}
-	pieces, hasLargest := slices.Clone(after.parts), map[int]bool{}
-	slices.SortStableFunc(pieces, func(a, b []ident.Switch) int { return cmp.Compare(len(b), len(a)) })
-	for _, piece := range pieces {
-		for _, sw := range piece {
-			if hasLargest[was[sw]] {
-				names = append(names, r.plan.Switch(sw).Name)
+	var cut []ident.Switch
+	for _, part := range before {
+		hadCompany := len(part) > 1
+		part = slices.DeleteFunc(slices.Clone(part), func(sw ident.Switch) bool { _, stays := is[sw]; return !stays })
+		if len(part) == 0 {
+			continue
+		}
+		bulk := is[slices.MaxFunc(part, func(a, b ident.Switch) int {
+			return cmp.Or(cmp.Compare(len(after[is[a]]), len(after[is[b]])), cmp.Compare(is[b], is[a]))
+		})]
+		for _, sw := range part {
+			if is[sw] != bulk || hadCompany && len(after[bulk]) == 1 {
+				cut = append(cut, sw)
 			}
 		}
-		if len(piece) > 0 {
-			hasLargest[was[piece[0]]] = true
-		}
+	}
+	slices.Sort(cut)
+	for _, sw := range cut {
+		names = append(names, p.Switch(sw).Name)
 	}
 	return names
 }

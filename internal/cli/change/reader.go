@@ -20,6 +20,12 @@ func (r Reader) Plan(ctx context.Context, options ...client.ReadOption) (*plan.P
 	return sealed.Open(p), asOf, nil
 }
 
+// HeadAt returns the plan's head at a version, if the controllers still have that.
+func (r Reader) HeadAt(ctx context.Context, version uint64) (*plan.Head, error) {
+	head, _, err := r.PlanHead(ctx, client.At(version))
+	return head, err
+}
+
 // PlanHead returns the plan less its switches, wiring and traffic.
 func (r Reader) PlanHead(ctx context.Context, options ...client.ReadOption) (*plan.Head, client.AsOf, error) {
 	head, asOf, err := r.Client.PlanHead(ctx, options...)

@@ -2,29 +2,47 @@ package change
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
 // CheckUndoing objects to an edited copy of the exported network that would undo what has changed
 // between that and the present one.
 func CheckUndoing(exported, present, edited *netfile.Network) error {
-	was, is, wanted := facts(exported), facts(present), facts(edited)
-	var undone []string
-	for _, side := range []map[string]string{was, is} {
-		for thing := range side {
-			if was[thing] != is[thing] && wanted[thing] != is[thing] {
-				undone = append(undone, thing)
-			}
-		}
-	}
+	changed := differing(exported, present)
+	undone := slices.DeleteFunc(differing(edited, present), func(thing string) bool {
+		_, found := slices.BinarySearch(changed, thing)
+		return !found
+	})
 	if len(undone) == 0 {
 		return nil
 	}
-	slices.Sort(undone)
-	return objectf("the folder would undo newer changes of %s", some(slices.Compact(undone), ", "))
+	return objectf("the folder would undo newer changes of %s", some(undone, ", "))
+}
+
+// CheckRedoing objects to every edit in a folder that is several changes behind the plan. One of those may have
+// made the edit and another taken it back, which CheckUndoing cannot see.
+func CheckRedoing(present, edited *netfile.Network) error {
+	if things := differing(edited, present); len(things) > 0 {
+		return objectf("one of those changes may have taken back what the folder says of %s", some(things, ", "))
+	}
+	return nil
+}
+
+// differing lists in order the things of which two networks do not say the same.
+func differing(a, b *netfile.Network) (things []string) {
+	inA, inB := facts(a), facts(b)
+	for thing, said := range inA {
+		if inB[thing] != said {
+			things = append(things, thing)
+		}
+		delete(inB, thing)
+	}
+	things = slices.AppendSeq(things, maps.Keys(inB))
+	slices.Sort(things)
+	return things
 }
 
 // facts maps each thing in a network to all that the network says of it.
@@ -50,6 +68,18 @@ func policyName(p netfile.Policy) string {
 	return fmt.Sprintf("the policy from %s to %s", p.FromRegion, p.ToRegion)
 }
 
+// CheckRegions objects to a region that no policy names, and that is one slip of the hand from one that a policy
+// does name. Those that the earlier network has too are passed over; it is empty at the founding.
+func CheckRegions(earlier, n *netfile.Network) error {
+	known := earlier.Slips()
+	for _, slip := range n.Slips() {
+		if !slices.ContainsFunc(known, func(k netfile.Slip) bool { return k.Region == slip.Region && k.Like == slip.Like }) {
+			return objectf("switch %s is in the region %q, so the policies for %q would not apply to it; that looks like a typing error", slip.Switch, slip.Region, slip.Like)
+		}
+	}
+	return nil
+}
+
 // CheckPolicies objects if the network from SetNetwork takes routes out from under a policy, and no
 // later call asked for that by name. It is for a network that may be older than the plan.
 func (d *Draft) CheckPolicies() error {
@@ -65,19 +95,19 @@ func (d *Draft) CheckPolicies() error {
 			lifted = append(lifted, fmt.Sprintf("send %s via %s", policyName(p), d.network.Policies[i].Via))
 		}
 	}
-	listed := d.target().Index()
-	for id := range ident.Switch(d.base.NumSwitches()) {
-		s := d.base.Switch(id)
-		at, kept := listed[s.Name]
-		if !kept || d.namedSwitches[s.Name] {
+	for _, row := range d.target().Switches {
+		if d.namedSwitches[row.Name] {
 			continue
 		}
-		row := d.network.Switches[at]
-		if covered[s.Region] && row.Region != s.Region {
-			lifted = append(lifted, fmt.Sprintf("move %s out of the region %q, which a policy names", s.Name, s.Region))
+		var was netfile.Switch
+		if id, known := d.base.Named(row.Name); known {
+			was = d.base.Switch(id).Row()
 		}
-		if row.Role == netfile.Firewall && s.Role != netfile.Firewall {
-			lifted = append(lifted, fmt.Sprintf("count %s as a firewall", s.Name))
+		if covered[was.Region] && row.Region != was.Region {
+			lifted = append(lifted, fmt.Sprintf("move %s out of the region %q, which a policy names", row.Name, was.Region))
+		}
+		if row.Role == netfile.Firewall && was.Role != netfile.Firewall {
+			lifted = append(lifted, fmt.Sprintf("count %s as a firewall", row.Name))
 		}
 	}
 	if len(lifted) == 0 {

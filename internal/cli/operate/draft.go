@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"strconv"
@@ -107,7 +108,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	latency := flags.Duration("latency", 0, "the promised commit latency")
 	rate := flags.Int("rate", 0, "the updates a second up to which the promise holds")
 	note := flags.String("note", "", "a line of `TEXT` for the signers and the log")
-	overrule := forcing(cmd, "draft it even if the folder undoes newer changes, or the new wiring ends a drain")
+	overrule := forcing(cmd, "draft it even if the folder may undo newer changes, the new wiring ends a drain, or a region looks mistyped")
 	values := make([]*[]string, len(wishes))
 	for i, w := range wishes {
 		values[i] = flags.StringArray(w.flag, nil, w.usage+": `"+w.columns+"`")
@@ -149,7 +150,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 		if err != nil {
 			return err
 		}
-		if err := overrule(change.CheckRewiring(p, base.Drains(), now)); err != nil {
+		if err := overrule(cmp.Or(change.CheckRewiring(p, now), change.CheckRegions(base.Network(), p.Next.Network()))); err != nil {
 			return err
 		}
 		if p, err = change.EndingDrains(p, now); err != nil {

@@ -26,35 +26,17 @@ func (connect Connect) drain() *cobra.Command {
 	draft := func(base *plan.Plan, now time.Time, target netfile.Port) (*change.Proposal, error) {
 		return change.Drain(base, now, target, *length, *reason)
 	}
-	return connect.onCall(cmd, draft, func(ctx context.Context, cluster Cluster, p *change.Proposal, now time.Time) error {
-		if forced, _ := cmd.Flags().GetBool("force"); forced { // The flag exists.
+	return connect.onCall(cmd, draft, func(ctx context.Context, cluster Cluster, p *change.Proposal) error {
+		if forced(cmd) {
 			return nil // There is no need to fetch the network.
 		}
-		if err := change.CheckClock(now, time.Now()); err != nil {
-			return overrule(err)
-		}
-		down, err := linksDown(ctx, cluster)
-		if err != nil {
-			return err
-		}
-		return overrule(change.CheckDrain(p, now, down))
+		return overrule(judgeDrain(ctx, cluster, p))
 	})
-}
-
-// linksDown returns an end of each planned link that would carry no route even if it were not drained.
-func linksDown(ctx context.Context, cluster Cluster) (down []netfile.Port, err error) {
-	network, _, err := cluster.Network(ctx)
-	for _, l := range network.Links {
-		if l.Floor > 0 && (!l.Up || l.Quarantined) {
-			down = append(down, netfile.Port{Switch: l.A, Name: l.APort})
-		}
-	}
-	return down, err
 }
 
 func (connect Connect) undrain() *cobra.Command {
 	cmd := &cobra.Command{Use: "undrain SWITCH [PORT] --key KEY", Short: "End a drain before it expires"}
-	return connect.onCall(cmd, change.Undrain, func(context.Context, Cluster, *change.Proposal, time.Time) error { return nil })
+	return connect.onCall(cmd, change.Undrain, func(context.Context, Cluster, *change.Proposal) error { return nil })
 }
 
 // notDrained reports an undrain that had nothing to do.
@@ -64,8 +46,8 @@ type notDrained struct {
 
 func (notDrained) print(line printer) { line("It has no drain of its own to end.") }
 
-// vetter may object to an on-call change before it is signed.
-type vetter func(ctx context.Context, cluster Cluster, p *change.Proposal, now time.Time) error
+// vetter may object to an on-call change before it is sent.
+type vetter func(ctx context.Context, cluster Cluster, p *change.Proposal) error
 
 func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Time, netfile.Port) (*change.Proposal, error), vet vetter) *cobra.Command {
 	keyPath, write, show := keyFlag(cmd, "the on-call private `KEY` file"), connect.writing(cmd), reporting(cmd)
@@ -97,7 +79,7 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 		if err := showReview(show, changeDocument{p}, asOf.Time); err != nil {
 			return err
 		}
-		if err = vet(ctx, cluster, p, asOf.Time); change.IsObjection(err) {
+		if err = vet(ctx, cluster, p); change.IsObjection(err) {
 			cmd.PrintErrf("It would be refused: %v.\n", err)
 			return nil
 		}
@@ -109,13 +91,7 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 			return err
 		}
 		return write(func(ctx context.Context, cluster *Connection) error {
-			p, asOf, err := change.CommitOnCall(ctx, cluster, key, func(base *plan.Plan, now time.Time) (*change.Proposal, error) {
-				p, err := draft(base, now)
-				if err == nil {
-					err = vet(ctx, cluster, p, now)
-				}
-				return p, err
-			})
+			p, asOf, err := change.CommitOnCall(ctx, cluster, key, draft, func(ctx context.Context, p *change.Proposal) error { return vet(ctx, cluster, p) })
 			if err != nil {
 				return err
 			}

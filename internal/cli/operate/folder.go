@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/cli/change"
@@ -14,8 +15,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
-// An exported folder keeps an unedited copy of itself, with the name of the plan that it came from.
-// That tells the operator's edits from what others have changed since.
+// An exported folder keeps an unedited copy of the plan that it was last compared with, and that plan's name and
+// number. That tells the operator's edits from what others have changed since.
 const (
 	originDir  = ".exported"
 	originFile = "plan"
@@ -25,18 +26,22 @@ const (
 func planName(p *plan.Plan) string { return p.Content().String() }
 
 func exportFolder(dir string, p *plan.Plan, n *netfile.Network) error {
-	origin := filepath.Join(dir, originDir)
-	if err := netfile.Write(origin, n); err != nil {
-		return err
-	}
-	if err := config.ReplaceFile(filepath.Join(origin, originFile), []byte(planName(p)+"\n")); err != nil {
+	if err := recordOrigin(dir, p, n); err != nil {
 		return err
 	}
 	return netfile.Write(dir, n)
 }
 
+func recordOrigin(dir string, p *plan.Plan, n *netfile.Network) error {
+	origin := filepath.Join(dir, originDir)
+	if err := netfile.Write(origin, n); err != nil {
+		return err
+	}
+	return config.ReplaceFile(filepath.Join(origin, originFile), fmt.Appendln(nil, planName(p), p.Head().Base.Serial))
+}
+
 // setNetwork drafts the network in dir. It returns a check, for when the draft is complete, that objects
-// if the folder is behind the plan.
+// if the folder is behind the plan, and otherwise counts it as an export of that plan from now on.
 //
 // It keeps the policies and services if the folder has no file for them. A freshly imported
 // folder has none, and must not take every firewall out of the routes.
@@ -58,14 +63,16 @@ func setNetwork(d *change.Draft, base *plan.Plan, dir string) (checkAge func() e
 	}
 	d.SetNetwork(n)
 
-	var undoing error
 	origin := filepath.Join(dir, originDir)
-	name, err := os.ReadFile(filepath.Join(origin, originFile))
+	stamp, err := os.ReadFile(filepath.Join(origin, originFile))
+	name, number, _ := strings.Cut(strings.TrimSpace(string(stamp)), " ")
+	var undoing, redoing error
+	followed := func() {}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return nil, err
-	case strings.TrimSpace(string(name)) == planName(base):
+	case name == planName(base):
 		return current, nil
 	default:
 		exported, err := netfile.Read(origin)
@@ -73,14 +80,24 @@ func setNetwork(d *change.Draft, base *plan.Plan, dir string) (checkAge func() e
 			return nil, err
 		}
 		undoing = change.CheckUndoing(exported, present, n)
+		if serial, _ := strconv.ParseUint(number, 10, 64); base.Head().Base.Serial > serial+1 { // With no number, it may be as old as the cluster.
+			redoing = change.CheckRedoing(present, n)
+		}
+		// If this cannot be written, later drafts from the folder are only refused sooner.
+		followed = func() { _ = recordOrigin(dir, base, base.Network()) }
 	}
 	return func() error {
+		const again = "Export it again, and repeat your edits there"
 		if undoing != nil {
-			return fmt.Errorf("the plan has changed since %s was exported, and %w. Export it again, and repeat your edits there", dir, undoing)
+			return fmt.Errorf("the plan has changed since %s was exported, and %w. %s", dir, undoing, again)
 		}
 		if err := d.CheckPolicies(); err != nil {
 			return fmt.Errorf("%s is not an export of the present plan, and %w. Edit a new export, or give that change its own flag", dir, err)
 		}
+		if redoing != nil {
+			return fmt.Errorf("the plan has changed more than once since %s was exported, and %w. %s", dir, redoing, again)
+		}
+		followed()
 		return nil
 	}, nil
 }

@@ -25,6 +25,8 @@ import (
 type Cluster interface {
 	change.Cluster
 	Network(context.Context, ...client.ReadOption) (client.Network, client.AsOf, error)
+	Accusations(context.Context, ...client.ReadOption) ([]*client.Accusation, client.AsOf, error)
+	Controllers(context.Context) []client.Controller
 }
 
 // Connection is an open cluster.
@@ -132,6 +134,11 @@ func forcing(cmd *cobra.Command, usage string) (overrule func(error) error) {
 		}
 		return fmt.Errorf("%w. If you mean it, pass --force", err)
 	}
+}
+
+func forced(cmd *cobra.Command) bool {
+	force, _ := cmd.Flags().GetBool("force") // Without the flag nothing is forced.
+	return force
 }
 
 func keyFlag(cmd *cobra.Command, usage string) *string {

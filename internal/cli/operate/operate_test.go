@@ -18,10 +18,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
@@ -37,6 +39,10 @@ type cluster struct {
 	down []netfile.Port
 	// priced has the first end of each link whose cost is its own.
 	priced []netfile.Port
+	// dead names the controllers that do not answer.
+	dead []string
+	// meanwhile runs once, just after the next read of the head.
+	meanwhile func()
 }
 
 func (c *cluster) connect() (*Connection, error) {
@@ -54,13 +60,39 @@ func (c *cluster) Membership() client.Membership {
 	return client.Membership{Epoch: c.plan.Roster().Epoch}
 }
 
-func (c *cluster) Plan(context.Context, ...client.ReadOption) (*plan.Plan, client.AsOf, error) {
+// Plan takes any option to ask for a linearizable read.
+func (c *cluster) Plan(_ context.Context, options ...client.ReadOption) (*plan.Plan, client.AsOf, error) {
+	if c.stale && len(options) > 0 {
+		return nil, client.AsOf{}, client.ErrUnavailable
+	}
 	return c.plan, client.AsOf{Version: c.version, Stale: c.stale, Time: time.UnixMicro(c.plan.Founded()).Add(c.skew)}, nil
 }
 
 func (c *cluster) PlanHead(ctx context.Context, _ ...client.ReadOption) (*plan.Head, client.AsOf, error) {
 	p, asOf, err := c.Plan(ctx)
+	if meanwhile := c.meanwhile; meanwhile != nil {
+		c.meanwhile = nil
+		meanwhile()
+	}
 	return p.Head(), asOf, err
+}
+
+func (c *cluster) HeadAt(context.Context, uint64) (*plan.Head, error) {
+	return nil, errors.New("the version has gone")
+}
+
+func (c *cluster) Accusations(context.Context, ...client.ReadOption) ([]*client.Accusation, client.AsOf, error) {
+	return nil, client.AsOf{}, nil
+}
+
+func (c *cluster) Controllers(context.Context) (all []client.Controller) {
+	for _, m := range c.plan.Roster().Members {
+		all = append(all, client.Controller{Name: m.Name, Site: m.Site})
+		if !slices.Contains(c.dead, m.Name) {
+			all[len(all)-1].Status = &pb.ServerStatus{Phase: health.Voting}
+		}
+	}
+	return all
 }
 
 func (c *cluster) Network(ctx context.Context, _ ...client.ReadOption) (network client.Network, asOf client.AsOf, err error) {
@@ -79,7 +111,7 @@ func (c *cluster) SubmitChange(_ context.Context, body []byte) (err error) {
 	if c.stale {
 		return errors.New("no quorum")
 	}
-	if err = c.plan.VerifyChange(body); err == nil {
+	if err = cmp.Or(c.plan.VerifyChange(body), c.plan.Admit(body, c.plan.Founded()+c.skew.Microseconds())); err == nil {
 		c.plan, err = c.plan.Apply(body)
 		c.version++
 	}

@@ -88,19 +88,6 @@ func liveCabling(ctx context.Context, cluster Cluster, p *plan.Plan) (*change.Ca
 	return change.CablingOf(p, network, asOf.Version), nil
 }
 
-// checkPreview judges a change again, on the cluster's present links and drains.
-func checkPreview(ctx context.Context, cluster Cluster, p *change.Proposal) error {
-	current, asOf, err := cluster.Plan(ctx)
-	if err != nil || current.Head().Base != p.Change.Follows {
-		return err
-	}
-	cabling, err := liveCabling(ctx, cluster, current)
-	if err != nil {
-		return err
-	}
-	return change.CheckPreview(p, current, cabling, asOf.Time)
-}
-
 func (connect Connect) export() *cobra.Command {
 	cmd := &cobra.Command{Use: "export DIR", Short: "Write the plan as a network folder, to edit for 'plan draft --network'", Args: cobra.ExactArgs(1)}
 	start := connect.starting(cmd)
@@ -221,7 +208,7 @@ Applying a change again does no harm.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	write, show := connect.writing(cmd), reporting(cmd)
-	overrule := forcing(cmd, "apply it even if it now loses routes, or ends a drain, that the signers did not see")
+	overrule := forcing(cmd, "apply it even if it now loses routes that the signers did not see, or leaves too few controllers voting")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		p, err := readProposal(args[0])
 		if err != nil {
@@ -241,17 +228,9 @@ Applying a change again does no harm.`,
 				return errors.New("the change removes this reader's own key, so it could not see the result; " +
 					"apply it as a reader that stays, adding the new key in an earlier change if need be")
 			}
-			head, asOf, err := cluster.PlanHead(ctx)
-			if err == nil && head.Base == p.Change.Follows {
-				err = overrule(change.CheckRewiring(p, head.Drains, asOf.Time))
-			}
-			if forced, _ := cmd.Flags().GetBool("force"); err == nil && !forced && p.BearsOnRoutes() { // The flag exists.
-				err = overrule(checkPreview(ctx, cluster, p))
-			}
-			if err != nil {
-				return err
-			}
-			asOf, err = change.Apply(ctx, cluster, p)
+			asOf, err := change.Apply(ctx, cluster, p, func(ctx context.Context, p *change.Proposal) error {
+				return overrule(judge(ctx, cluster, p, forced(cmd)))
+			})
 			if errors.Is(err, plan.ErrSpent) {
 				return fmt.Errorf("%w; if it is still wanted, draft it again", err)
 			} else if err != nil {

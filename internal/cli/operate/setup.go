@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/card"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -75,6 +76,7 @@ type founding struct {
 
 func initCommand() *cobra.Command {
 	var f founding
+	var overrule func(error) error
 	cmd := &cobra.Command{
 		Use:   "init NETWORK DIR",
 		Short: "Found a cluster for a network folder",
@@ -86,6 +88,9 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			network, err := netfile.Read(args[0])
 			if err != nil {
+				return err
+			}
+			if err := overrule(change.CheckRegions(new(netfile.Network), network)); err != nil {
 				return err
 			}
 			write := f.trial
@@ -105,6 +110,7 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 			})
 		},
 	}
+	overrule = forcing(cmd, "found it even if a region looks mistyped")
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.cards, "keys", nil, "a card, or a folder of cards, at `PATH` (may be repeated)")
 	flags.IntVar(&f.N, "controllers", 7, "how many controllers, from 4 to 31, to put on this machine")

@@ -166,12 +166,12 @@ func TestARewireDoesNotEndADrain(t *testing.T) {
 	s := founded(t)
 	early := s.signed(rewire)
 	s.says("cairnctl drain w2 3 --reason optics" + onCallKey)
-	s.refuses("cairnctl plan apply "+early, "e2:3", "optics", "--force")
+	s.refuses("cairnctl plan apply "+early, "e2:3", "optics", "end the drain first")
 	s.refuses("cairnctl plan draft x "+rewire, "e2:3", "optics", "--force")
 	s.change("--wire w2,3,e2,3,6") // A new floor keeps the drain.
 	s.change("--unwire w2,3 --wire w2,3,e2,4,5")
 	s.says("cairnctl plan show", "drain w2:3 - e2:4")
-	s.change("--unwire w2,3 --wire w2,5,e2,4,5 --force", "- drain w2:5 - e2:4")
+	s.change("--unwire w2,3 --wire w2,5,e2,4,5 --force", "- drain w2:3 - e2:4")
 }
 
 func TestARegionThatNearlyMatchesAPolicysIsRefused(t *testing.T) {
@@ -188,6 +188,6 @@ func TestSignersSeePoliciesAndTheRegionsThatNoneCovers(t *testing.T) {
 	s := founded(t)
 	s.says("cairnctl plan check run/plan", "policy from west to east via firewall", `region "middle" (fw) is covered by no policy`)
 	s.says("cairnctl plan check run/plan --json", `"via_role": "firewall"`, `"region": "middle"`)
-	s.says("cairnctl plan check "+s.signed("--switch e1,eats,edge"), `region "eats" (e1) is covered by no policy`)
+	s.says("cairnctl plan check "+s.signed("--switch e1,north,edge"), `region "north" (e1) is covered by no policy`)
 	s.says("cairnctl plan check "+s.signed("--remove-policy west,east"), `region "west" (w1 w2) is covered by no policy`)
 }

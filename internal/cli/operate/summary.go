@@ -97,7 +97,7 @@ func summarize(p *plan.Plan, now time.Time) summary {
 	}
 	for _, d := range p.Drains() {
 		if d.Holds(now.UnixMicro()) {
-			s.Drains = append(s.Drains, drain{p.Switch(d.Switch).Name, d.Port, time.UnixMicro(d.Until).UTC(), d.Reason, change.DrainText(p, d)})
+			s.Drains = append(s.Drains, drain{p.Switch(d.Switch).Name, d.Port, d.End().UTC(), d.Reason, p.DrainText(d)})
 		}
 	}
 	return s

@@ -201,12 +201,24 @@ func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadRespon
 	return head, nil
 }
 
+// admit returns why a plan change could not go into the next block.
+func (s *service) admit(change []byte) error {
+	p := s.Ring.Plan()
+	if err := p.VerifyChange(change); err != nil {
+		return err
+	}
+	if latest := s.Ring.Latest(); latest != nil {
+		return p.Admit(change, latest.Header.Time)
+	}
+	return nil
+}
+
 func (s *service) SubmitChange(ctx context.Context, req *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
 	if s.Submit == nil {
 		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("this server takes no plan changes; send them to the controllers"))
 	}
 	var invalid error
-	if err := readerOf(ctx).run(ctx, s.turns.quick, func() { invalid = s.Ring.Plan().VerifyChange(req.Change) }); err != nil {
+	if err := readerOf(ctx).run(ctx, s.turns.quick, func() { invalid = s.admit(req.Change) }); err != nil {
 		return nil, err
 	}
 	if invalid != nil {

@@ -30,6 +30,9 @@ func PlanChange(body []byte, later *plan.Plan) (*pb.PlanChangeInfo, error) {
 	w.trust(edit)
 	w.traffic(edit)
 	w.wiring(edit)
+	for _, d := range c.Ends {
+		w.add("end the drain of %s", w.place(uint32(d.Switch), d.Port))
+	}
 	info := &pb.PlanChangeInfo{Id: c.Digest().String(), Note: c.Note, OnCall: c.OnCall, Edits: w.lines}
 	for _, signature := range c.Signatures {
 		info.Signers = append(info.Signers, signer(signature.Key, c.OnCall, later))

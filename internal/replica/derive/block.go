@@ -28,9 +28,13 @@ func Block(parent *view.View, parcels []*Parcel, height uint64, time int64) Cont
 	entries := s.entries
 	c := Content{Entries: make([][]byte, 0, len(entries)), Switches: make([]ident.Switch, 0, len(entries))}
 	ed := parent.Edit()
+	certified := len(parcels) > 0 && parcels[0].trusted // An earlier release's voters may have admitted more.
 	ed.Expect(slices.Values(entries))
 	for _, e := range entries {
 		r := e.Report
+		if r == nil && !certified && ed.Admit(e, time) != nil {
+			continue
+		}
 		// Apply would refuse the same reports, at the cost of describing each.
 		if r != nil && !r.Follows(ed.Position(r.Switch)) || ed.Apply(e, time) != nil {
 			continue

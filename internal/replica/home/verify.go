@@ -41,7 +41,14 @@ type Job struct {
 }
 
 // Run does the work.
-func (j *Job) Run() { j.verdicts = j.memo.Verify(j.view, j.entries) }
+func (j *Job) Run() {
+	j.verdicts = j.memo.Verify(j.view, j.entries)
+	for i, e := range j.entries {
+		if j.verdicts[i] == nil {
+			j.verdicts[i] = j.view.Admit(e, j.view.Time())
+		}
+	}
+}
 
 // Next returns a job for an idle worker, or else nil and when to ask again if nothing else happens. Jobs start
 // a tick apart unless many entries wait, and each brings a batch, so this is what spaces the batches.

@@ -30,37 +30,50 @@ type Change struct {
 	// Content is that of the plan which the operators were shown. It is zero in an on-call change.
 	Content ident.Hash
 	Note    string
+	// Ends lists the drains that the operators agree to end early. See Admit.
+	Ends []Drain
 
-	edit []byte
+	wire *pb.PlanChange
 }
 
 // NewChange returns an unsigned change for the operators to sign, if the edit applies to p.
-func (p *Plan) NewChange(edit *pb.PlanEdit, note string) (*Change, error) {
-	return p.newChange(edit, note, false)
+// It may end the given drains of p early.
+func (p *Plan) NewChange(edit *pb.PlanEdit, note string, ends ...Drain) (*Change, error) {
+	content := p.Content()
+	wire := &pb.PlanChange{Note: note, Content: content[:]}
+	for _, d := range ends {
+		wire.Ends = append(wire.Ends, d.Wire())
+	}
+	return p.newChange(edit, wire)
 }
 
 // NewOnCallChange is NewChange for an edit that only drains and undrains, which one on-call key signs.
 func (p *Plan) NewOnCallChange(edit *pb.PlanEdit, note string) (*Change, error) {
-	return p.newChange(edit, note, true)
+	return p.newChange(edit, &pb.PlanChange{Note: note, OnCall: true})
 }
 
-func (p *Plan) newChange(edit *pb.PlanEdit, note string, onCall bool) (*Change, error) {
-	if size := edit.SizeVT(); size > MaxEdit {
+func (p *Plan) newChange(edit *pb.PlanEdit, wire *pb.PlanChange) (*Change, error) {
+	if size := edit.SizeVT() + (&pb.PlanChange{Ends: wire.Ends}).SizeVT(); size > MaxEdit {
 		return nil, fmt.Errorf("the change takes %d bytes, and the limit is %d; make it in several steps", size, MaxEdit)
 	}
-	wire := &pb.PlanChange{Cluster: p.head.Cluster[:], OnCall: onCall, Follows: p.head.Tip(onCall).wire(), Note: note, Edit: encode(edit)}
-	if !onCall {
-		content := p.Content()
-		wire.Content = content[:]
-	}
+	wire.Cluster, wire.Follows, wire.Edit = p.head.Cluster[:], p.head.Tip(wire.OnCall).wire(), encode(edit)
 	c, err := ParseChange((&Signed{Body: encode(wire)}).Bytes())
 	if err != nil {
 		return nil, err
 	}
-	if _, err := p.After(c); err != nil {
+	if err := p.CheckChange(c); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+// CheckChange checks that a change applies to p, and is of a form that the cluster takes. Signers rely on it.
+func (p *Plan) CheckChange(c *Change) error {
+	next, err := p.After(c)
+	if err != nil {
+		return err
+	}
+	return p.checkForm(c, next)
 }
 
 // ParseChange decodes a change, all but its edit. The result refers to body.
@@ -82,8 +95,11 @@ func ParseChange(body []byte) (*Change, error) {
 	if err := checkNote(wire.Note); err != nil {
 		return nil, err
 	}
-	c := &Change{Signed: signed, Cluster: ident.Cluster(cluster), OnCall: wire.OnCall, Follows: follows, Note: wire.Note, edit: wire.Edit}
+	c := &Change{Signed: signed, Cluster: ident.Cluster(cluster), OnCall: wire.OnCall, Follows: follows, Note: wire.Note, wire: &wire}
 	copy(c.Content[:], wire.Content)
+	for _, d := range wire.Ends {
+		c.Ends = append(c.Ends, ParseDrain(d))
+	}
 	return c, nil
 }
 
@@ -125,7 +141,8 @@ func (p *Plan) screen(c *Change) error {
 	return nil
 }
 
-// VerifyChange checks a change's form, predecessor and signatures, and that it applies.
+// VerifyChange checks a change's form, predecessor and signatures, and that it applies. What depends on
+// the time is left to Admit.
 func (p *Plan) VerifyChange(body []byte) error {
 	c, err := ParseChange(body)
 	if err != nil {
@@ -153,6 +170,9 @@ func (p *Plan) prepare(c *Change) error {
 	defer p.preparing.Unlock()
 	next, err := p.After(c)
 	if err != nil || p.prepared(next) != nil {
+		return err
+	}
+	if err := p.checkForm(c, next); err != nil {
 		return err
 	}
 	var records [][2][]byte
@@ -188,7 +208,8 @@ func (p *Plan) verifySigners(c *Change) error {
 	return nil
 }
 
-// Apply returns the plan after a change, with no check of its signatures.
+// Apply returns the plan after a change, with no check of its signatures. It replays stored blocks, so it
+// must take all that any release has certified: a new rule belongs in VerifyChange or Admit.
 func (p *Plan) Apply(body []byte) (*Plan, error) {
 	c, err := ParseChange(body)
 	if err != nil {
@@ -232,11 +253,11 @@ func (p *Plan) After(c *Change) (*Plan, error) {
 // Edit decodes what the change does, and checks its form.
 func (c *Change) Edit() (*pb.PlanEdit, error) {
 	edit := new(pb.PlanEdit)
-	if err := edit.UnmarshalVT(c.edit); err != nil {
+	if err := edit.UnmarshalVT(c.wire.Edit); err != nil {
 		return nil, about("malformed change", err)
 	}
-	if hasUnknown(edit) {
-		return nil, errors.New("the change holds parts that this release does not know")
+	if len(edit.ProtoReflect().GetUnknown()) > 0 {
+		return nil, errUnknownParts
 	}
 	if drains := (&pb.PlanEdit{Drains: edit.Drains, Undrain: edit.Undrain}); c.OnCall && drains.SizeVT() != edit.SizeVT() {
 		return nil, errors.New("an on-call key may only drain and undrain")
@@ -248,10 +269,6 @@ func (c *Change) Edit() (*pb.PlanEdit, error) {
 	}
 	return edit, nil
 }
-
-// hasUnknown reports whether an edit has parts from a later release. To skip them would give a
-// plan other than the one that was signed.
-func hasUnknown(edit *pb.PlanEdit) bool { return len(edit.ProtoReflect().GetUnknown()) > 0 }
 
 // follow returns a copy of p that has moved on by the change with that digest, ready to be edited.
 func (p *Plan) follow(digest ident.Hash, onCall bool) *Plan {

@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"unicode"
-	"unicode/utf8"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -19,6 +18,9 @@ const (
 	// MaxNote bounds the bytes in a change's note or a drain's reason.
 	MaxNote = 120
 )
+
+// MaxDrain is the longest that a drain may last. Anything longer belongs in the wiring.
+const MaxDrain = 30 * 24 * time.Hour
 
 // Drain keeps routes off the link at a port, or off every link of a switch.
 type Drain struct {
@@ -37,6 +39,12 @@ func (d Drain) Covers(l Link) bool {
 
 // Holds reports whether the drain is in force at a block time.
 func (d Drain) Holds(time int64) bool { return time < d.Until }
+
+// End returns when the drain runs out. A stored drain may have any expiry, and no later year than 9999
+// can be written in JSON, so a later end is given as the start of that year.
+func (d Drain) End() time.Time {
+	return time.UnixMicro(min(d.Until, time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()))
+}
 
 // Wire returns the drain as an edit lists it.
 func (d Drain) Wire() *pb.PlanDrain {
@@ -67,6 +75,44 @@ func (p *Plan) Aim(d Drain) (Drain, error) {
 	l := p.Link(id)
 	d.Switch, d.Port = l.A, l.APort
 	return d, nil
+}
+
+// DrainText describes one of p's drains.
+func (p *Plan) DrainText(d Drain) string {
+	text := p.TargetText(d.Switch, d.Port) + " until " + d.End().UTC().Format(time.RFC3339)
+	if d.Reason != "" {
+		text += ": " + d.Reason
+	}
+	return text
+}
+
+// TargetText names the link at a port, or with no port the switch.
+func (p *Plan) TargetText(sw ident.Switch, port string) string {
+	if id, ok := p.LinkAt(sw, port); ok {
+		return p.LinkText(p.Link(id))
+	}
+	return p.Switch(sw).Name
+}
+
+// CutShort returns p's drains that hold at a block time, and whose switch or either of whose ports the later
+// plan puts to use before they run out. A port that is left with no link is not put to use.
+func (p *Plan) CutShort(next *Plan, now int64) (cut []Drain) {
+	freed := func(end Drain) bool {
+		target, err := next.Aim(end)
+		i, drained := slices.BinarySearchFunc(next.head.Drains, target, compareDrains)
+		return err == nil && (!drained || next.head.Drains[i].Until < end.Until)
+	}
+	for _, d := range p.head.Drains {
+		far := d
+		if id, isLink := p.LinkAt(d.Switch, d.Port); isLink {
+			wire := p.Link(id).From(d.Switch)
+			far.Switch, far.Port = wire.Peer, wire.PeerPort
+		}
+		if d.Holds(now) && (freed(d) || freed(far)) {
+			cut = append(cut, d)
+		}
+	}
+	return cut
 }
 
 func (p *Plan) editDrains(edit *pb.PlanEdit) error {
@@ -106,7 +152,7 @@ func checkNote(note string) error {
 	if len(note) > MaxNote {
 		return fmt.Errorf("the note has %d bytes; the limit is %d", len(note), MaxNote)
 	}
-	if !utf8.ValidString(note) || strings.ContainsFunc(note, func(c rune) bool { return !unicode.IsPrint(c) }) {
+	if !netfile.IsVisible(note) {
 		return fmt.Errorf("the note %q holds a line break or an invisible character", note)
 	}
 	return nil

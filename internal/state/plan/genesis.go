@@ -48,7 +48,7 @@ func newGenesis(signed *Signed, wire *pb.PlanGenesis) (*Genesis, error) {
 	if len(wire.Edit.GetRoster()) == 0 || len(wire.Edit.Switches) == 0 {
 		return nil, errors.New("a founding plan lists controllers and switches")
 	}
-	if wire.Founded < 0 || hasUnknown(wire.Edit) {
+	if wire.Founded < 0 || hasUnknown(signed.Body, wire) {
 		return nil, errors.New("not a founding plan that this release can read")
 	}
 	mark := Mark{Hash: signed.Digest()}

@@ -64,14 +64,15 @@ func (p *Plan) editRoster(edit *pb.PlanEdit) error {
 // unmatched counts the members of a that b lacks, or has at other addresses.
 func unmatched(a, b *cert.Roster) (n int) {
 	for i := range a.Members {
-		if m := b.Member(a.Members[i].ID); m == nil || addresses(m) != addresses(&a.Members[i]) {
+		if m := b.Member(a.Members[i].ID); m == nil || Addresses(m) != Addresses(&a.Members[i]) {
 			n++
 		}
 	}
 	return n
 }
 
-func addresses(m *cert.Member) [3]string {
+// Addresses returns where a controller listens for peers, switches and readers.
+func Addresses(m *cert.Member) [3]string {
 	return [3]string{m.PeerAddress, m.SwitchAddress, m.APIAddress}
 }
 
@@ -119,7 +120,7 @@ func checkMember(m *cert.Member, taken map[string]string) error {
 	if m.FirstIncarnation == 0 {
 		return errors.New("it has no first incarnation")
 	}
-	for _, address := range addresses(m) {
+	for _, address := range Addresses(m) {
 		if err := CheckAddress(address); err != nil {
 			return err
 		}

@@ -57,6 +57,11 @@ func (p *Plan) LinkRow(l Link) netfile.Link {
 	return netfile.Link{A: p.Switch(l.A).Name, APort: l.APort, B: p.Switch(l.B).Name, BPort: l.BPort, Cost: l.Floor}
 }
 
+// LinkText names a link by its two ends.
+func (p *Plan) LinkText(l Link) string {
+	return fmt.Sprintf("%s:%s - %s:%s", p.Switch(l.A).Name, l.APort, p.Switch(l.B).Name, l.BPort)
+}
+
 // ServiceRow returns a service as a network folder lists it.
 func (p *Plan) ServiceRow(s Service) netfile.Service {
 	return netfile.Service{Name: s.Name, Prefix: s.Prefix, From: p.Switch(s.From).Name, To: p.Switch(s.To).Name}

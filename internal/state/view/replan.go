@@ -8,12 +8,22 @@ import (
 	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/costs"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
 func (s *state) screenChange(body []byte) error { return spentIsReplayed(s.plan.ScreenChange(body)) }
+
+// Admit returns nil if a verified entry may go into a new block of that time. Only plan changes depend on the
+// time. A block that is already certified is not held to it.
+func (s *state) Admit(e *evidence.Entry, time int64) error {
+	if e.Kind != evidence.KindChange {
+		return nil
+	}
+	return spentIsReplayed(s.plan.Admit(e.Body, time))
+}
 
 func spentIsReplayed(err error) error {
 	if errors.Is(err, plan.ErrSpent) {

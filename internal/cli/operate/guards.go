@@ -1,0 +1,99 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/query/health"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+)
+
+var errMoved = errors.New("the plan changed while the change was being judged")
+
+// judge looks at the operators' change again, on the cluster's present drains, links and voters.
+func judge(ctx context.Context, cluster Cluster, p *change.Proposal, forced bool) error {
+	current, asOf, err := change.Present(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	if current.Head().Base != p.Change.Follows {
+		return errMoved
+	}
+	if err := change.CheckAdmission(p, current, asOf.Time); err != nil || forced {
+		return err
+	}
+	if p.BearsOnRoutes() {
+		cabling, err := liveCabling(ctx, cluster, current)
+		if err != nil {
+			return err
+		}
+		if err := change.CheckPreview(p, current, cabling, asOf.Time); err != nil {
+			return err
+		}
+	}
+	if p.Next.Roster().Epoch == current.Roster().Epoch {
+		return nil
+	}
+	return judgeVoters(ctx, cluster, p)
+}
+
+// judgeVoters gives the controllers a few seconds, as some are slow to vote again after an earlier change of members.
+func judgeVoters(ctx context.Context, cluster Cluster, p *change.Proposal) error {
+	const patience, pause = 5 * time.Second, 250 * time.Millisecond
+	for start := time.Now(); ; {
+		names, err := voters(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		if err = change.CheckVoters(p, names); err == nil || time.Since(start) > patience {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(pause):
+		}
+	}
+}
+
+// voters names the controllers that 'cairnctl status' counts as fresh, voting and unconvicted.
+func voters(ctx context.Context, cluster Cluster) (names []string, err error) {
+	accusations, _, err := cluster.Accusations(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var members []health.Member
+	for _, c := range cluster.Controllers(ctx) {
+		members = append(members, health.Member{Name: c.Name, Site: c.Site, Status: c.Status})
+	}
+	membership := cluster.Membership()
+	sum := health.Sum(members, accusations, membership.F, membership.Quorum)
+	for _, m := range members {
+		if phase, _ := sum.State(m); phase == health.Voting && !m.Status.Stale && !slices.Contains(sum.Convicted, m.Name) {
+			names = append(names, m.Name)
+		}
+	}
+	return names, nil
+}
+
+// judgeDrain looks at a drain on the cluster's present links and clock.
+func judgeDrain(ctx context.Context, cluster Cluster, p *change.Proposal) error {
+	network, asOf, err := cluster.Network(ctx, client.Linearizable())
+	if err != nil {
+		return err
+	}
+	if err := change.CheckClock(asOf.Time, time.Now()); err != nil {
+		return err
+	}
+	var down []netfile.Port
+	for _, l := range network.Links {
+		if l.Floor > 0 && (!l.Up || l.Quarantined) {
+			down = append(down, netfile.Port{Switch: l.A, Name: l.APort})
+		}
+	}
+	return change.CheckDrain(p, asOf.Time, down)
+}
