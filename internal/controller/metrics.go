@@ -106,7 +106,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge("cairn_version", "The latest final version.", float64(latest.Header.Version()))
 		gauge("cairn_version_age_seconds", "The age of the latest final version.", age.Seconds())
 		gauge("cairn_quarantined_links", "Links that are up against the plan.", float64(latest.View.NumQuarantined()))
-		gauge("cairn_silent_switches", "Unrevoked switches that have not reported for 150 s, or ever.", float64(latest.View.NumSilent()))
+		gauge("cairn_silent_switches", "Unrevoked switches that have not reported for 90 s, or ever.", float64(latest.View.NumSilent()))
 		p, now := latest.View.Plan(), latest.View.Time()
 		for _, d := range p.Drains() {
 			if d.Holds(now) {

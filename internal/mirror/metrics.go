@@ -45,7 +45,7 @@ func newMetrics(ring *versions.Ring) *metrics {
 	gauge("epoch", "The newest known epoch.", func() float64 { return float64(ring.Lineage().Roster().Epoch) })
 	ofLatest("version", "The newest version.", func(v *versions.Version) float64 { return float64(v.View.Version()) })
 	ofLatest("quarantined_links", "Links that are up against the plan.", func(v *versions.Version) float64 { return float64(v.View.NumQuarantined()) })
-	ofLatest("silent_switches", "Unrevoked switches that have not reported for 150 s, or ever.", func(v *versions.Version) float64 { return float64(v.View.NumSilent()) })
+	ofLatest("silent_switches", "Unrevoked switches that have not reported for 90 s, or ever.", func(v *versions.Version) float64 { return float64(v.View.NumSilent()) })
 	return &metrics{
 		registry: registry,
 		blocks:   counter("blocks_total", "Blocks that were checked and applied."),

@@ -84,7 +84,7 @@ func (c *checker) playReport(version int, e *logged) {
 		was.chain, was.nonce = hash{}, r.Nonce
 	}
 	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time}
-	m.hear(r.Switch, len(r.Observations) > 0 && r.Observations[len(r.Observations)-1].GetHeartbeat() != nil)
+	m.hear(r.Switch, r.Observations)
 
 	aboutFlows := false
 	for _, o := range r.Observations {
@@ -95,7 +95,7 @@ func (c *checker) playReport(version int, e *logged) {
 			m.state(port{r.Switch, o.PortDown.GetPort()}, statement{counter: counter{r.Generation, boot, o.PortDown.GetN()}})
 		case *pb.Observation_FlowSet, *pb.Observation_FlowDelete, *pb.Observation_FlowsClear:
 			aboutFlows = true
-		case *pb.Observation_Heartbeat:
+		case *pb.Observation_Heartbeat, *pb.Observation_PacedHeartbeat:
 		default:
 			blame(Evidence, "with an observation of no known kind")
 		}

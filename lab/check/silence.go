@@ -1,12 +1,18 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Times of the roll call, in microseconds, as docs/routes.md gives them.
-const callEvery, breakAfter, silentAfter = 5e6, 65e6, 150e6
+const callEvery, shortBreak, longBreak, silentAfter, timeToReturn = 5e6, 20e6, 65e6, 90e6, 150e6
+
+// pacemakers is how many switches report every 10 s.
+const pacemakers = 64
 
 // unvouchedWeight is added to the cost of a link between absent switches. No route costs as much.
 const unvouchedWeight = 1 << 44
@@ -14,28 +20,46 @@ const unvouchedWeight = 1 << 44
 // rollCall is nil until a report has held a heartbeat.
 type rollCall struct {
 	since, last int64
-	absent      map[uint32]bool
+	// breakAfter is 0 until a report has held a paced heartbeat.
+	breakAfter int64
+	absent     map[uint32]bool
 }
 
 // hear follows the roll call through a report, once its switch's stream has moved.
-func (m *model) hear(sw uint32, heartbeat bool) {
-	if m.roll == nil && heartbeat {
-		m.roll = &rollCall{m.time, m.time, map[uint32]bool{}}
+func (m *model) hear(sw uint32, observations []*pb.Observation) {
+	var last *pb.Observation
+	if len(observations) > 0 {
+		last = observations[len(observations)-1]
+	}
+	paced := last.GetPacedHeartbeat() != nil
+	begins := m.roll == nil && (paced || last.GetHeartbeat() != nil)
+	if begins {
+		m.roll = &rollCall{absent: map[uint32]bool{}}
 	}
 	roll := m.roll
 	if roll == nil {
 		return
 	}
 	delete(roll.absent, sw)
-	if m.time > roll.last+breakAfter || m.time < roll.last-breakAfter {
-		roll.since, roll.last = m.time, m.time
-	}
-	if m.time < roll.last+callEvery {
+	beyond := func(then, limit int64) bool { return m.time > then+limit || m.time < then-limit }
+	if begins || paced && roll.breakAfter == 0 || beyond(roll.last, cmp.Or(roll.breakAfter, longBreak)) {
+		roll.since = m.time
+	} else if m.time < roll.last+callEvery {
 		return
 	}
-	roll.last = m.time
+	if roll.last = m.time; paced || roll.breakAfter != 0 {
+		roll.breakAfter = longBreak
+	}
 	for id, s := range m.streams {
-		if s.generation > 0 && m.time > roll.since+silentAfter && (m.time > s.time+silentAfter || m.time < s.time-silentAfter) {
+		if s.generation == 0 {
+			continue
+		}
+		if roll.breakAfter != 0 && id < pacemakers && !beyond(s.time, shortBreak) {
+			roll.breakAfter = shortBreak
+		}
+		lapsed := roll.breakAfter != 0 && s.time >= roll.since && m.time > s.time+silentAfter
+		lost := m.time > roll.since+timeToReturn && beyond(s.time, timeToReturn)
+		if lapsed || lost {
 			roll.absent[id] = true
 		}
 	}
@@ -70,6 +94,9 @@ func (r *rollCall) entries() []entry {
 		return nil
 	}
 	entries := []entry{{key: []byte{rollCallArea}, value: numbers(uint64(r.since), uint64(r.last))}}
+	if r.breakAfter != 0 {
+		entries[0].value = numbers(uint64(r.since), uint64(r.last), uint64(r.breakAfter))
+	}
 	for sw := range r.absent {
 		entries = append(entries, entry{key: numberedKey(absentArea, sw), value: []byte{1}})
 	}

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,4 +46,15 @@ func TestCheckerCatchesRoutesThatIgnoreSilence(t *testing.T) {
 	if report := d.checkIn(d.write()); !strings.Contains(report.String(), "vouched") {
 		t.Errorf("got %v", report)
 	}
+}
+
+func TestCheckerAgreesOnThePacedRollCall(t *testing.T) {
+	d := smallDrill(t, 1, 1)
+	d.hush()
+	for _, seconds := range slices.Concat([]int{1}, slices.Repeat([]int{9}, 12), []int{30}, slices.Repeat([]int{3, 16}, 10)) {
+		d.wait(time.Duration(seconds) * time.Second)
+		d.commit(d.report(0, viewtest.PacedHeartbeat()), d.report(1+seconds%5))
+		d.ask(d.w.Queries[:5]...)
+	}
+	d.expectClean(d.checkIn(d.write()))
 }

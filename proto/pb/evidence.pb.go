@@ -205,6 +205,7 @@ type Observation struct {
 	//	*Observation_FlowSet
 	//	*Observation_FlowDelete
 	//	*Observation_FlowsClear
+	//	*Observation_PacedHeartbeat
 	//	*Observation_Heartbeat
 	Kind          isObservation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -293,6 +294,15 @@ func (x *Observation) GetFlowsClear() *FlowsClear {
 	return nil
 }
 
+func (x *Observation) GetPacedHeartbeat() *Heartbeat {
+	if x != nil {
+		if x, ok := x.Kind.(*Observation_PacedHeartbeat); ok {
+			return x.PacedHeartbeat
+		}
+	}
+	return nil
+}
+
 func (x *Observation) GetHeartbeat() *Heartbeat {
 	if x != nil {
 		if x, ok := x.Kind.(*Observation_Heartbeat); ok {
@@ -328,6 +338,10 @@ type Observation_FlowsClear struct {
 	FlowsClear *FlowsClear `protobuf:"bytes,5,opt,name=flows_clear,json=flowsClear,proto3,oneof"`
 }
 
+type Observation_PacedHeartbeat struct {
+	PacedHeartbeat *Heartbeat `protobuf:"bytes,14,opt,name=paced_heartbeat,json=pacedHeartbeat,proto3,oneof"`
+}
+
 type Observation_Heartbeat struct {
 	Heartbeat *Heartbeat `protobuf:"bytes,15,opt,name=heartbeat,proto3,oneof"`
 }
@@ -341,6 +355,8 @@ func (*Observation_FlowSet) isObservation_Kind() {}
 func (*Observation_FlowDelete) isObservation_Kind() {}
 
 func (*Observation_FlowsClear) isObservation_Kind() {}
+
+func (*Observation_PacedHeartbeat) isObservation_Kind() {}
 
 func (*Observation_Heartbeat) isObservation_Kind() {}
 
@@ -640,6 +656,8 @@ func (*FlowsClear) Descriptor() ([]byte, []int) {
 
 // Heartbeat says that the switch reports at least once a minute. It may only be a
 // report's last observation. The first in a cluster's log begins the roll call.
+// A paced_heartbeat also says that the switch reports every 10 s if it is one of the
+// first 64, and the first of those gives the roll call its present limits.
 type Heartbeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1059,7 +1077,7 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\x04boot\x18\x03 \x01(\x04R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\"\n" +
-	"\fobservations\x18\x06 \x03(\fR\fobservations\"\xc3\x02\n" +
+	"\fobservations\x18\x06 \x03(\fR\fobservations\"\x83\x03\n" +
 	"\vObservation\x12+\n" +
 	"\alink_up\x18\x01 \x01(\v2\x10.cairn.v1.LinkUpH\x00R\x06linkUp\x121\n" +
 	"\tport_down\x18\x02 \x01(\v2\x12.cairn.v1.PortDownH\x00R\bportDown\x12+\n" +
@@ -1067,7 +1085,8 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\vflow_delete\x18\x04 \x01(\v2\x0e.cairn.v1.FlowH\x00R\n" +
 	"flowDelete\x127\n" +
 	"\vflows_clear\x18\x05 \x01(\v2\x14.cairn.v1.FlowsClearH\x00R\n" +
-	"flowsClear\x123\n" +
+	"flowsClear\x12>\n" +
+	"\x0fpaced_heartbeat\x18\x0e \x01(\v2\x13.cairn.v1.HeartbeatH\x00R\x0epacedHeartbeat\x123\n" +
 	"\theartbeat\x18\x0f \x01(\v2\x13.cairn.v1.HeartbeatH\x00R\theartbeatB\x06\n" +
 	"\x04kind\"s\n" +
 	"\x03End\x12\x16\n" +
@@ -1153,16 +1172,17 @@ var file_cairn_v1_evidence_proto_depIdxs = []int32{
 	9,  // 3: cairn.v1.Observation.flow_set:type_name -> cairn.v1.Flow
 	9,  // 4: cairn.v1.Observation.flow_delete:type_name -> cairn.v1.Flow
 	7,  // 5: cairn.v1.Observation.flows_clear:type_name -> cairn.v1.FlowsClear
-	8,  // 6: cairn.v1.Observation.heartbeat:type_name -> cairn.v1.Heartbeat
-	3,  // 7: cairn.v1.LinkStatement.low:type_name -> cairn.v1.End
-	3,  // 8: cairn.v1.LinkStatement.high:type_name -> cairn.v1.End
-	10, // 9: cairn.v1.Flow.match:type_name -> cairn.v1.Match
-	11, // 10: cairn.v1.Flow.actions:type_name -> cairn.v1.Action
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 6: cairn.v1.Observation.paced_heartbeat:type_name -> cairn.v1.Heartbeat
+	8,  // 7: cairn.v1.Observation.heartbeat:type_name -> cairn.v1.Heartbeat
+	3,  // 8: cairn.v1.LinkStatement.low:type_name -> cairn.v1.End
+	3,  // 9: cairn.v1.LinkStatement.high:type_name -> cairn.v1.End
+	10, // 10: cairn.v1.Flow.match:type_name -> cairn.v1.Match
+	11, // 11: cairn.v1.Flow.actions:type_name -> cairn.v1.Action
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_evidence_proto_init() }
@@ -1176,6 +1196,7 @@ func file_cairn_v1_evidence_proto_init() {
 		(*Observation_FlowSet)(nil),
 		(*Observation_FlowDelete)(nil),
 		(*Observation_FlowsClear)(nil),
+		(*Observation_PacedHeartbeat)(nil),
 		(*Observation_Heartbeat)(nil),
 	}
 	file_cairn_v1_evidence_proto_msgTypes[11].OneofWrappers = []any{

@@ -68,7 +68,8 @@ type Report struct {
 	// Links holds the link-ups alone.
 	Links []Link
 	// Heartbeat says that the report ends with a pb.Heartbeat, which does not count among its observations.
-	Heartbeat bool
+	// Paced says that this is a paced_heartbeat.
+	Heartbeat, Paced bool
 
 	observations [][]byte
 }
@@ -173,7 +174,8 @@ func (r *Report) check(index int, o *pb.Observation, p *parser) error {
 		return CheckFlow(o.FlowDelete)
 	case *pb.Observation_FlowsClear:
 		return nil
-	case *pb.Observation_Heartbeat:
+	case *pb.Observation_Heartbeat, *pb.Observation_PacedHeartbeat:
+		_, r.Paced = o.(*pb.Observation_PacedHeartbeat)
 		if r.Heartbeat = index == len(r.observations)-1; !r.Heartbeat {
 			return errors.New("a heartbeat must be the last observation")
 		}

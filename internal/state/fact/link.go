@@ -11,7 +11,8 @@ const (
 	Unplanned
 	// BelowFloor links are up at a cost under the plan's floor.
 	BelowFloor
-	// Revoked links are up, but the plan has revoked an end.
+	// Revoked links are up, but the plan has revoked an end. If it has revoked both, neither can report the
+	// link down, so it has this status whatever else applies.
 	Revoked
 	// Drained links are up, but they or an end are drained.
 	Drained
@@ -36,8 +37,9 @@ func (s Status) Quarantined() bool { return s == Unplanned || s == BelowFloor }
 // Terms is what the plan says, at one time, of a link between two ports.
 type Terms struct {
 	// Floor is the least cost allowed, or 0 if the plan does not wire the ports together.
-	Floor            uint32
-	Revoked, Drained bool
+	Floor uint32
+	// Revoked says that an end is revoked, and Retired that both are.
+	Revoked, Retired, Drained bool
 }
 
 // Link is two ports, and what their statements and the plan make of them.
@@ -51,6 +53,8 @@ func (l *Link) Status() Status {
 	switch {
 	case !Joined(&l.A, &l.B):
 		return Down
+	case l.Retired:
+		return Revoked
 	case l.Floor == 0:
 		return Unplanned
 	case l.A.Cost < l.Floor:

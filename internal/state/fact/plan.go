@@ -70,6 +70,7 @@ func TermsOf(l plan.Link, a, b *plan.Switch, drains []plan.Drain, time int64) Te
 	return Terms{
 		Floor:   l.Floor,
 		Revoked: a == nil || b == nil || a.Revoked || b.Revoked,
+		Retired: a != nil && b != nil && a.Revoked && b.Revoked,
 		Drained: slices.ContainsFunc(drains, func(d plan.Drain) bool { return d.Holds(time) && d.Covers(l) }),
 	}
 }

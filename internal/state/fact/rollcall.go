@@ -7,8 +7,21 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
-// SilentAfter is the limit of silence. A quiet switch reports at least once a minute.
-const SilentAfter = 150 * time.Second
+const (
+	// SilentAfter is the limit of silence: a heartbeat, an outage that is too short to notice, and time to reconnect.
+	SilentAfter = 90 * time.Second
+	// Pacemakers is how many switches, from number 0, report often. While one lives, a short outage can be
+	// told from a quiet network.
+	Pacemakers = 64
+)
+
+// Heartbeat returns the longest that a switch goes without a report.
+func Heartbeat(sw ident.Switch) time.Duration {
+	if sw < Pacemakers {
+		return 10 * time.Second
+	}
+	return time.Minute
+}
 
 // Silent reports whether a report in a block of that time is too old to vouch for anything now. So is
 // one from as far in the future, which a block can have had while the controllers' clocks were wrong.
@@ -20,6 +33,8 @@ func Silent(reported, now int64) bool {
 type RollCall struct {
 	// Since is when reports began to commit without a break, and Last is the time of the newest call.
 	Since, Last int64
+	// Gap is the longest time to the next call that is no break. It is 0 until a report has held a paced heartbeat.
+	Gap int64
 }
 
 // RollCallKey returns the key of the RollCall. A view has none until an agent has sent a pb.Heartbeat.
@@ -27,14 +42,20 @@ func RollCallKey() []byte { return []byte{areaRollCall} }
 
 // Append appends the roll call's record.
 func (c RollCall) Append(dst []byte) []byte {
-	return appendNumbers(dst, uint64(c.Since), uint64(c.Last))
+	if dst = appendNumbers(dst, uint64(c.Since), uint64(c.Last)); c.Gap != 0 {
+		dst = appendNumbers(dst, uint64(c.Gap))
+	}
+	return dst
 }
 
 // RollCall reads the roll call, or false if none has begun.
 func (r *Reader) RollCall() (RollCall, bool) {
 	return record(r, RollCallKey(), func(value []byte) (RollCall, error) {
 		d := decoder{rest: value}
-		c := RollCall{int64(d.number()), int64(d.number())}
+		c := RollCall{Since: int64(d.number()), Last: int64(d.number())}
+		if len(d.rest) > 0 {
+			c.Gap = int64(d.number())
+		}
 		return c, d.end()
 	})
 }

@@ -86,11 +86,10 @@ func (ed *Editor) reassess(sw ident.Switch, port string) {
 	}
 }
 
-// reassessSwitch is reassess for each planned link of a switch.
+// reassessSwitch is reassess for each port of a switch, whether or not the plan gives it a link.
 func (ed *Editor) reassessSwitch(sw ident.Switch) {
-	for _, id := range ed.plan.LinksOf(sw) {
-		l := ed.plan.Link(id)
-		ed.reassess(l.A, l.APort)
+	for p := range records(ed.tree, fact.AppendPortKey(nil, sw, ""), fact.DecodePort) {
+		ed.reassess(sw, p.Name)
 	}
 }
 

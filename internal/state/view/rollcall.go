@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -12,15 +13,20 @@ import (
 
 // The roll call marks the switches that have stayed silent while others were heard. Only reports drive
 // it, so it stands still while no switch reaches the controllers, and after such a break every switch
-// has the whole limit of silence to come back. A mark lasts until the switch's next report.
+// has returnWithin to come back. A mark lasts until the switch's next report.
 //
-// It begins with the first report that holds a pb.Heartbeat. Blocks from before that observation
-// existed hold none, and so replay to the roots that they were certified with.
+// It begins with the first report that holds a pb.Heartbeat. Until one holds a paced heartbeat, it sees
+// only long breaks, and allows every switch returnWithin. Older blocks hold no such observations, and so
+// replay to the roots that they were certified with.
 
+// These are in microseconds, as block time is.
 const (
-	callEvery = 5 * time.Second
-	// breakAfter is longer than the time between two calls can be while even one switch is heard.
-	breakAfter = time.Minute + callEvery
+	callEvery = int64(5 * time.Second / time.Microsecond)
+	// shortGap is longer than the time between two calls can be while a pacemaker is heard, and longGap
+	// while any switch is.
+	shortGap     = int64(20 * time.Second / time.Microsecond)
+	longGap      = int64(65 * time.Second / time.Microsecond)
+	returnWithin = int64(150 * time.Second / time.Microsecond)
 )
 
 // Absent reports whether a roll call has found a switch silent since its newest report.
@@ -32,27 +38,49 @@ func (ed *Editor) hear(r *evidence.Report, now int64) {
 		ed.mark(r.Switch, false)
 	}
 	call := &ed.rollCall
+	paced := call.Gap != 0 || r.Paced
 	switch since := now - call.Last; {
 	case !ed.callsRoll && !r.Heartbeat:
 		return
-	case !ed.callsRoll || max(since, -since) > breakAfter.Microseconds():
+	case !ed.callsRoll || apart(now, call.Last) > cmp.Or(call.Gap, longGap) || paced && call.Gap == 0:
 		ed.callsRoll, call.Since = true, now
-	case since < callEvery.Microseconds():
+	case since < callEvery:
 		return
-	case now-call.Since > fact.SilentAfter.Microseconds():
+	default:
 		ed.callRoll(now)
 	}
-	call.Last = now
+	if call.Last = now; paced {
+		call.Gap = ed.expectedGap(now)
+	}
 	ed.key, ed.value = fact.RollCallKey(), call.Append(ed.value[:0])
 	ed.put()
 }
 
+func apart(a, b int64) int64 { return max(a-b, b-a) }
+
+func (ed *Editor) expectedGap(now int64) int64 {
+	for sw := range ident.Switch(min(ed.plan.NumSwitches(), fact.Pacemakers)) {
+		if at := ed.progress.at(sw); at.Generation > 0 && apart(now, at.time) <= shortGap {
+			return shortGap
+		}
+	}
+	return longGap
+}
+
 func (ed *Editor) callRoll(now int64) {
 	for sw := range ident.Switch(ed.plan.NumSwitches()) {
-		if at := ed.progress.at(sw); at.Generation > 0 && !at.absent && fact.Silent(at.time, now) {
+		if at := ed.progress.at(sw); at.Generation > 0 && !at.absent && overdue(ed.rollCall, at.time, now) {
 			ed.mark(sw, true)
 		}
 	}
+}
+
+// overdue reports whether a switch that was last heard at that time is absent now.
+func overdue(call fact.RollCall, heard, now int64) bool {
+	if call.Gap != 0 && call.Since <= heard && heard <= now {
+		return fact.Silent(heard, now)
+	}
+	return now-call.Since > returnWithin && apart(now, heard) > returnWithin
 }
 
 func (ed *Editor) mark(sw ident.Switch, absent bool) {

@@ -11,7 +11,7 @@ import (
 
 // savedLinksFormat starts saved links. Each planned link's cost follows as a varint, and then the keys of
 // each quarantined link's two ports. It must change whenever the rule for a link's status does.
-const savedLinksFormat = 1
+const savedLinksFormat = 2
 
 // SaveLinks encodes what DeriveLinks works out, or returns nil if that has not been done.
 func (v *View) SaveLinks() []byte {

@@ -39,7 +39,7 @@ func TestAQuietSwitchDoesNotAvoidItsNearestHomeForAnOldWordOfSilence(t *testing.
 	for _, step := range []struct {
 		quiet time.Duration
 		sends int
-	}{{time.Second, 1}, {10 * time.Second, 2}} {
+	}{{time.Second, 1}, {5 * time.Second, 2}} {
 		w.run(step.quiet)
 		n.sent = 0
 		if w.timeTo(n.setFlow(2, step.quiet.String())); n.sent != step.sends {

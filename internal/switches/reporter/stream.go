@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// heartbeat is the longest that a quiet switch goes without a report.
-	heartbeat = time.Minute
 	// resendAfter is the first wait for a receipt before a report is sent again. It doubles. An honest
 	// home that is connected and has not refused still holds the report, so this is a last resort,
 	// and a shorter wait would feed an overload.
@@ -167,7 +165,7 @@ func (m *Machine) signReports() {
 func (m *Machine) signDraft(d *draft) {
 	d.quiet = len(d.observations) == 0
 	if m.stream.last.at.Seq++; m.stream.last.at.Seq == 1 || len(d.observations) == 0 {
-		d.add(&pb.Observation{Kind: &pb.Observation_Heartbeat{Heartbeat: &pb.Heartbeat{}}})
+		d.add(&pb.Observation{Kind: &pb.Observation_PacedHeartbeat{PacedHeartbeat: &pb.Heartbeat{}}})
 	}
 	r := d.report
 	m.sign(&pb.Report{Observations: d.observations}, &r)
@@ -184,6 +182,7 @@ func (m *Machine) sign(body *pb.Report, r *report) {
 	if s.window = append(s.window, r); len(s.window) == 1 {
 		m.streamMoved()
 	}
+	heartbeat := fact.Heartbeat(s.id)
 	s.signedAt, s.heartbeatAt = m.now, m.after(heartbeat/6).Add(heartbeat*3/4)
 	m.observer.Signed(r.at, entry)
 }

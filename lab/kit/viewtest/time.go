@@ -16,3 +16,8 @@ func (n *Net) Pass(d time.Duration) {
 func Heartbeat() *pb.Observation {
 	return &pb.Observation{Kind: &pb.Observation_Heartbeat{Heartbeat: &pb.Heartbeat{}}}
 }
+
+// PacedHeartbeat is the heartbeat that gives the roll call its shorter limits.
+func PacedHeartbeat() *pb.Observation {
+	return &pb.Observation{Kind: &pb.Observation_PacedHeartbeat{PacedHeartbeat: &pb.Heartbeat{}}}
+}
