@@ -56,8 +56,6 @@ func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskReq
 // agree returns the answers at h's version that enough controllers signed alike. It asks those in
 // order. Lead, unless nil, is the word of one more, and counts like any other.
 func (c *Client) agree(ctx context.Context, h head, order []*peer, questions []*pb.RouteQuestion, lead *word) (*pb.RouteAnswers, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	request := &pb.AskRequest{Version: h.version, Questions: questions}
 	signers := map[ident.Hash][]*peer{}
 	var best word
@@ -108,7 +106,7 @@ func parseAnswers(encoded []byte, request *pb.AskRequest) (*pb.RouteAnswers, err
 }
 
 func stampOf(answers *pb.RouteAnswers) stamp {
-	of := stamp{time: answers.GetTime()}
+	of := stamp{version: answers.GetVersion(), time: answers.GetTime()}
 	copy(of.root[:], answers.GetRoot())
 	return of
 }

@@ -19,14 +19,9 @@ func Linearizable() ReadOption { return func(o *readOptions) { o.linearizable = 
 // barrier returns a version that holds everything saved before the call, as the head of a fresh poll.
 func (c *Client) barrier(ctx context.Context, from string) (head, error) {
 	if from != "" {
-		m := c.members.Load()
-		p, err := m.named(from)
-		if err != nil {
-			return head{}, err
-		}
-		return c.pollBarrier(m.only(p), 0, 1)
+		return c.ownHead(ctx, from, c.pollBarrier)
 	}
-	return c.barriers.Do(ctx, func() (head, error) { return c.pollNewestMembers(c.pollBarrier) })
+	return c.barriers.Do(ctx, func() (head, error) { return c.pollNewestMembers("", c.pollBarrier) })
 }
 
 // pollBarrier has all of m pass a barrier, of whom f may lie. It waits for 2f+1 and takes the middle

@@ -1,10 +1,10 @@
 // Package client reads a Cairn cluster without believing any one controller.
 //
 // Facts come with Merkle proofs under a commit certificate. A route needs
-// matching signed answers from f+1 controllers. An answer counts as fresh only
-// if a quorum was asked, and is otherwise tagged stale. A Client never goes
-// back to an older version unless one is named, and follows changes of
-// membership by itself.
+// matching signed answers from f+1 controllers, or else is worked out from proved
+// facts. An answer counts as fresh only if a quorum was asked, and is otherwise
+// tagged stale. A Client never goes back to an older version unless one is named,
+// and follows changes of membership by itself.
 //
 // One Client serves any number of goroutines, and should be shared: it gathers
 // their route questions into common requests.
@@ -14,9 +14,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/query/coalesce"
@@ -48,11 +50,16 @@ type Client struct {
 
 	following sync.Mutex
 	members   atomic.Pointer[members]
+	floor     floor
 	heads     sharedHeads
 	barriers  coalesce.Group[head]
 	routes    gatherer
 	leads     atomic.Uint64
 	lastPlan  atomic.Pointer[knownPlan]
+	own       ownRoutes
+	// holder tells its holds from those of other programs with the same key.
+	holder uint64
+	uses   uses
 }
 
 // Option changes how a Client is made.
@@ -120,17 +127,39 @@ func newClient(key keys.Private[keys.Reader], lineage *cert.Lineage, options []O
 		dial:      transport.TCP{}.Dial,
 		saveTrust: func(*cert.Lineage) error { return nil },
 		alarm:     func(error) {},
+		holder:    rand.Uint64(),
+		uses:      uses{told: map[uint64]time.Time{}},
 	}
 	for _, option := range options {
 		option(c)
 	}
 	c.ctx, c.close = context.WithCancel(context.Background())
-	c.members.Store(c.connect(lineage, nil, new(atomic.Uint64)))
+	c.members.Store(c.connect(lineage, nil))
 	return c
 }
 
 // Trust returns the trust file, with every change of membership followed so far.
 func (c *Client) Trust() []byte { return c.members.Load().lineage.Bytes() }
+
+// untilClosed returns a context that also ends at Close.
+func (c *Client) untilClosed(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(c.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// pause waits, and reports whether ctx still runs.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
 
 // Close ends the reads in progress and closes the connections.
 func (c *Client) Close() {

@@ -23,13 +23,14 @@ const (
 	freshWithin, loadPoll = time.Second, 5 * time.Millisecond
 )
 
-var errEnough = errors.New("the watcher has had enough")
-
 // Copy is a local copy of the view, which keeps itself up to date. It holds only versions whose
 // certificates it has checked, and whose roots it has computed itself. Reading it asks nobody.
 //
+// Its Client reads no older version than the copy has given.
+//
 // It is safe for concurrent use. It holds the flows too, since they are under the same root.
 type Copy struct {
+	client   *Client
 	follower *follow.Follower
 	// ctx ends at Close, or that of the Client.
 	ctx   context.Context
@@ -43,7 +44,7 @@ func (c *Client) Copy(ctx context.Context) (*Copy, error) {
 	if c.mirror != nil {
 		return nil, errors.New("a copy follows the controllers; through a mirror, use Network and Watch")
 	}
-	local := &Copy{done: make(chan struct{}), follower: follow.New(follow.Config{
+	local := &Copy{client: c, done: make(chan struct{}), follower: follow.New(follow.Config{
 		Identity: c.identity, Dial: c.dial, Lineage: c.members.Load().lineage, FeedBytes: copyFeedBytes, Log: slog.New(slog.DiscardHandler),
 		Caught:   func(name string, err error) { c.alarm(&LieError{Controller: name, Err: err}) },
 		Advanced: func(follow.Step) error { return nil },
@@ -93,13 +94,12 @@ func (c *Copy) Close() {
 }
 
 func (c *Copy) newest() (*versions.Version, AsOf) {
-	fresh, age := c.follower.Ring.Fresh()
-	v := c.follower.Ring.Latest()
-	h := head{version: v.View.Version(), stale: !fresh}
-	if h.stale {
-		h.age = age
-	}
-	return v, h.asOf(stamp{v.Header.Root, v.Header.Time})
+	ring := c.follower.Ring
+	fresh, _ := ring.Fresh()
+	v := ring.Latest()
+	of := stamp{v.View.Version(), v.Header.Root, v.Header.Time}
+	c.client.gave(v.Header.Epoch, of.version)
+	return v, of.tag(!fresh, ring.Age(of.version, of.time))
 }
 
 // Version returns the newest version that the copy holds.
@@ -134,14 +134,19 @@ func lookInCopy[T any](c *Copy, query lookup.Lookup[lookup.Result[T]]) (T, AsOf,
 	return result.Value, asOf, result.Err
 }
 
-// Sync waits until the copy holds everything that was saved before the call, and returns its version. It
-// fails with ErrUnavailable if no quorum confirms that within two seconds.
+// Sync waits until the copy holds everything that was saved before the call, and returns its version, which is
+// never stale. It fails with ErrUnavailable if no quorum confirms that within two seconds.
 func (c *Copy) Sync(ctx context.Context) (AsOf, error) {
+	ctx, cancel := c.client.untilClosed(ctx)
+	defer cancel()
 	err := c.follower.Barrier(ctx)
-	if errors.Is(err, follow.ErrNoQuorum) {
+	asOf := c.Version()
+	if err == nil {
+		asOf.Stale, asOf.Age = false, 0
+	} else if errors.Is(err, follow.ErrNoQuorum) {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	return c.Version(), err
+	return asOf, err
 }
 
 // Watch yields every change of a switch, a link, a policy or the plan after a version, and each
@@ -159,12 +164,8 @@ func (c *Copy) Watch(ctx context.Context, after AsOf) iter.Seq2[Update, error] {
 		if from.Version == 0 {
 			from = c.Version()
 		}
-		err := c.follower.Watch(ctx, from.Version, from.knownRoot(), false, func(r *pb.WatchResponse) error {
-			if !yield(updateOf(r, [32]byte(r.Root)), nil) {
-				return errEnough
-			}
-			return nil
-		})
+		w := watch{client: c.client, yield: yield, last: from}
+		err := c.follower.Watch(ctx, from.Version, from.knownRoot(), false, func(r *pb.WatchResponse) error { return w.take(r, false) })
 		switch {
 		case errors.Is(err, errEnough):
 		case ctx.Err() != nil:

@@ -49,6 +49,7 @@ func (c *Client) Accusations(ctx context.Context, options ...ReadOption) ([]*Acc
 // Flows returns all the flows of a switch, by rising table, priority and prefix.
 func (c *Client) Flows(ctx context.Context, sw string, options ...ReadOption) (flows []*Flow, asOf AsOf, err error) {
 	asOf, err = c.aboutSwitch(ctx, sw, options, func(ctx context.Context, h head, id ident.Switch) error {
+		defer c.keep(h)()
 		entries, _, err := c.scan(ctx, h, []merkle.Range{lookup.FlowRange(id)})
 		if err != nil {
 			return err

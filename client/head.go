@@ -27,8 +27,9 @@ const (
 	// Once f+1 controllers have replied, the rest get a few times as long again and
 	// this much more before the cluster is called stale; less if f+1 say that it is.
 	headGrace, staleGrace = 150 * time.Millisecond, 20 * time.Millisecond
-	// While liars could have pulled the version back, a poll waits until it is this old.
-	doubtGrace = time.Second
+	// A stale poll waits for each controller until that has been silent for so long, which allows for a first
+	// connection. The nearest may have been cut off, or removed, while the rest are fresh.
+	reachWithin = time.Second
 	// Replies that come this long after a poll is decided still show who is alive.
 	headLinger = 250 * time.Millisecond
 )
@@ -40,7 +41,6 @@ type head struct {
 	need    int
 	version uint64
 	stale   bool
-	age     time.Duration
 	began   time.Time
 	// lease is for how long after began a read may start, and still take the version for fresh.
 	lease time.Duration
@@ -50,6 +50,14 @@ type head struct {
 	brisk bool
 	// hearsay says that only a lead has named the version, so others may be waiting for one that does not exist.
 	hearsay bool
+
+	// replies are those of a stale poll.
+	replies []headReply
+	// exact says that the version was named. Otherwise the read may be of any from oldest on.
+	exact  bool
+	oldest uint64
+	// proofTimeout, unless 0, cuts short the wait for each proof.
+	proofTimeout time.Duration
 }
 
 // sharedHeads lets concurrent reads share polls.
@@ -80,10 +88,13 @@ func (c *Client) currentHead(ctx context.Context) (head, error) {
 
 // headSince returns the outcome of a poll that began no earlier than since.
 func (c *Client) headSince(ctx context.Context, since time.Time) (head, error) {
-	shared := c.pollSince(since)
+	return c.pollSince(since).await(ctx)
+}
+
+func (s *sharedHead) await(ctx context.Context) (head, error) {
 	select {
-	case <-shared.done:
-		return shared.head, shared.err
+	case <-s.done:
+		return s.head, s.err
 	case <-ctx.Done():
 		return head{}, ctx.Err()
 	}
@@ -100,7 +111,10 @@ func (c *Client) pollSince(since time.Time) *sharedHead {
 	c.heads.newest = shared
 	go func() {
 		defer close(shared.done)
-		shared.head, shared.err = c.pollNewestMembers(c.poll)
+		shared.head, shared.err = c.pollNewestMembers("", c.poll(0))
+		if shared.err == nil && !shared.head.stale {
+			c.own.last.Store(nil)
+		}
 		c.heads.mu.Lock()
 		defer c.heads.mu.Unlock()
 		if !shared.head.began.Before(c.heads.decided.began) {
@@ -122,12 +136,22 @@ func (c *Client) leasedHead() (h head, ok bool) {
 	return h, true
 }
 
-// pollNewestMembers polls again whenever a poll brings a change of membership.
-func (c *Client) pollNewestMembers(poll func(m *members, f, quorum int) (head, error)) (head, error) {
+// poller asks all of m, of whom f may lie.
+type poller func(m *members, f, quorum int) (head, error)
+
+// pollNewestMembers polls the named controller, or else whom the client reads from. It polls again
+// whenever a poll brings a change of membership.
+func (c *Client) pollNewestMembers(from string, poll poller) (head, error) {
 	for {
 		m := c.members.Load()
 		asked, f, quorum := m, m.lineage.Roster().F(), m.lineage.Roster().Quorum()
-		if c.mirror != nil {
+		if from != "" {
+			p, err := m.named(from)
+			if err != nil {
+				return head{}, err
+			}
+			asked, f, quorum = m.only(p), 0, 1
+		} else if c.mirror != nil {
 			asked, f, quorum = m.only(c.mirror), 0, 1
 		}
 		h, err := poll(asked, f, quorum)
@@ -137,65 +161,103 @@ func (c *Client) pollNewestMembers(poll func(m *members, f, quorum int) (head, e
 	}
 }
 
-type headReply struct {
-	*pb.HeadResponse
-	err error
+// ownHead returns the outcome of a poll that no other read shares.
+func (c *Client) ownHead(ctx context.Context, from string, poll poller) (head, error) {
+	own := &sharedHead{done: make(chan struct{})}
+	go func() {
+		defer close(own.done)
+		own.head, own.err = c.pollNewestMembers(from, poll)
+	}()
+	return own.await(ctx)
 }
 
-// poll asks all of m for their versions, of whom f may lie.
-func (c *Client) poll(m *members, f, quorum int) (head, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, headTimeout)
-	defer func() { time.AfterFunc(headLinger, cancel) }()
-	h := head{members: m, need: f + 1, stale: true, began: time.Now()}
-	incoming := make(chan headReply, len(m.peers))
-	for _, p := range m.peers {
-		go func() {
-			r := c.askHead(ctx, m, p, new(pb.HeadRequest))
-			// After a partition it is often the old connection that has failed, and a new one works at once.
-			if r.err != nil && connect.CodeOf(r.err) == connect.CodeUnavailable {
-				r = c.askHead(ctx, m, p, new(pb.HeadRequest))
-			}
-			incoming <- r
-		}()
+// orWithNewerMembers runs try, and again if it has failed for want of a change of membership. A plain
+// poll brings that from any member that is left, which a barrier or a question to one controller may not.
+func orWithNewerMembers[T any](ctx context.Context, c *Client, try func() (T, error)) (T, error) {
+	known := c.members.Load()
+	result, err := try()
+	if err != nil && ctx.Err() == nil {
+		if _, _ = c.currentHead(ctx); c.members.Load() != known {
+			return try()
+		}
 	}
+	return result, err
+}
+
+type headReply struct {
+	*pb.HeadResponse
+	from *peer
+	err  error
+}
+
+// poll asks for the versions, and says that one is in use unless that is 0.
+func (c *Client) poll(using uint64) poller {
+	return func(m *members, f, quorum int) (head, error) {
+		ctx, cancel := context.WithTimeout(c.ctx, headTimeout)
+		defer func() { time.AfterFunc(headLinger, cancel) }()
+		h := head{members: m, need: f + 1, stale: true, began: time.Now()}
+		incoming, owing := make(chan headReply, len(m.peers)), map[*peer]time.Time{}
+		for _, p := range m.peers {
+			owing[p] = p.polled(h.began)
+			go func() {
+				r := c.askHead(ctx, m, p, &pb.HeadRequest{Using: using})
+				// After a partition it is often the old connection that has failed, and a new one works at once.
+				if r.err != nil && connect.CodeOf(r.err) == connect.CodeUnavailable {
+					r = c.askHead(ctx, m, p, &pb.HeadRequest{Using: using})
+				}
+				incoming <- r
+			}()
+		}
+		err := h.collect(incoming, owing, f, quorum)
+		return h, err
+	}
+}
+
+// collect takes replies until h is fresh, or nobody else is likely to answer. Owing has since when each has been silent.
+func (h *head) collect(incoming <-chan headReply, owing map[*peer]time.Time, f, quorum int) error {
 	var replies []*pb.HeadResponse
 	var failures []error
 	patience := 2 * headTimeout // from when the poll began
 	giveUp := time.NewTimer(patience)
 	defer giveUp.Stop()
-	for waiting := true; waiting && h.stale && len(replies)+len(failures) < len(m.peers); {
+	for h.stale && len(owing) > 0 {
+		var r headReply
 		select {
+		case r = <-incoming:
 		case <-giveUp.C:
-			waiting = false
-		case r := <-incoming:
-			if r.err != nil {
-				failures = append(failures, r.err)
-				continue
-			}
-			replies, h.took = append(replies, r.HeadResponse), time.Since(h.began)
+			clear(owing)
+			continue
+		}
+		if delete(owing, r.from); r.err != nil {
+			failures = append(failures, r.err)
+		} else {
+			replies, h.replies, h.took = append(replies, r.HeadResponse), append(h.replies, r), time.Since(h.began)
 			h.judge(replies, f, quorum)
 			if r.Stale && count(replies, (*pb.HeadResponse).GetStale) == f+1 {
 				patience = staleGrace + 2*h.took
 			} else if len(replies) == f+1 {
 				patience = headGrace + 5*h.took
 			}
-			if h.doubtful(replies, f) {
-				giveUp.Reset(max(patience, doubtGrace) - h.took)
-			} else {
-				giveUp.Reset(patience - h.took)
-			}
 		}
+		wait := patience - time.Since(h.began)
+		for _, since := range owing {
+			wait = max(wait, reachWithin-time.Since(since))
+		}
+		giveUp.Reset(wait)
+	}
+	if !h.stale {
+		h.replies = nil
 	}
 	if len(replies) == 0 && len(failures) == 1 {
 		err := fmt.Errorf("%w: %w", ErrUnavailable, failures[0])
 		if connect.CodeOf(err) == connect.CodeInvalidArgument { // The only server's reply is malformed, and may be huge.
 			err = finalError{err}
 		}
-		return h, err
+		return err
 	} else if len(replies) == 0 {
-		return h, fmt.Errorf("%w: no controller answered:\n%w", ErrUnavailable, errors.Join(failures...))
+		return fmt.Errorf("%w: no controller answered:\n%w", ErrUnavailable, errors.Join(failures...))
 	}
-	return h, nil
+	return nil
 }
 
 func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadRequest) headReply {
@@ -203,19 +265,24 @@ func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadR
 	began := time.Now()
 	reply, err := p.api.Head(ctx, req)
 	if err != nil {
-		return headReply{err: p.failed(err)}
+		return headReply{from: p, err: p.failed(err)}
 	}
 	if len(reply.Changes) > 0 {
 		c.follow(m, p, reply.Changes)
 		reply.Changes = nil
 	}
+	// A server that has not caught up with a recovery may be at a version that it gave up.
+	lineage := c.members.Load().lineage
+	if kept := lineage.LastKept(cmp.Or(reply.Epoch, lineage.Roster().Epoch)); reply.Version > kept {
+		reply = &pb.HeadResponse{Version: kept, Stale: true}
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.heard, p.head = time.Now(), reply
+	p.heard, p.head, p.silentSince = time.Now(), reply, time.Time{}
 	if !req.Barrier {
 		p.roundTrip = remote.Estimate(p.roundTrip, time.Since(began))
 	}
-	return headReply{HeadResponse: reply}
+	return headReply{HeadResponse: reply, from: p}
 }
 
 // judge picks the version from the replies so far. An honest controller has
@@ -223,8 +290,6 @@ func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadR
 // f+1 controllers call it, or an older one, fresh, since one of those is honest.
 func (h *head) judge(replies []*pb.HeadResponse, f, quorum int) {
 	trusted := min(f, len(replies)-1)
-	slices.SortFunc(replies, func(a, b *pb.HeadResponse) int { return cmp.Compare(a.Age.AsDuration(), b.Age.AsDuration()) })
-	age := max(replies[trusted].Age.AsDuration(), 0)
 	slices.SortFunc(replies, func(a, b *pb.HeadResponse) int { return cmp.Compare(b.Version, a.Version) })
 	h.version = replies[trusted].Version
 	var leases []time.Duration
@@ -233,17 +298,11 @@ func (h *head) judge(replies []*pb.HeadResponse, f, quorum int) {
 			leases = append(leases, r.FreshFor.AsDuration())
 		}
 	}
-	if h.stale, h.age = len(replies) < quorum || len(leases) <= f, 0; h.stale {
-		h.age = age
+	if h.stale = len(replies) < quorum || len(leases) <= f; h.stale {
 		return
 	}
 	slices.Sort(leases)
 	h.lease = leases[len(leases)-1-f]
-}
-
-// doubtful reports whether the version may be older than that of every honest controller that has replied.
-func (h *head) doubtful(replies []*pb.HeadResponse, f int) bool {
-	return len(replies) <= 2*f && slices.ContainsFunc(replies, func(r *pb.HeadResponse) bool { return r.Version > h.version })
 }
 
 func count[T any](list []T, counts func(T) bool) (n int) {

@@ -58,7 +58,7 @@ func (r race[T]) run(ctx context.Context) error {
 	var failures []error
 	for missing := r.first - r.held; missing > 0; {
 		if askMore(missing - len(waiting)); len(waiting) < missing {
-			return r.failure(missing, failures)
+			return r.failure(failures)
 		}
 		select {
 		case <-late.C:
@@ -81,7 +81,7 @@ func (r race[T]) run(ctx context.Context) error {
 	return nil
 }
 
-func (r race[T]) failure(missing int, failures []error) error {
-	err := fmt.Errorf("%w for version %d: %d of the %d matching answers needed", ErrUnavailable, r.head.version, r.first-missing, r.first)
+func (r race[T]) failure(failures []error) error {
+	err := fmt.Errorf("%w for version %d: too few matching answers, where %d would do", ErrUnavailable, r.head.version, r.first)
 	return errors.Join(append([]error{err}, failures...)...)
 }

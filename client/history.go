@@ -29,53 +29,42 @@ func (c *Client) PlanHistory(ctx context.Context, before uint64, limit int) (His
 
 // RouteHistory asks an archiving mirror how a route changed in a span of up to an hour. It yields the route as
 // it was found at the start, each change with its causes, and the route at the last version searched. Across
-// a gap in the archive it yields such a last and a found route too.
+// a gap in the archive it yields such a last and a found route too. Unless the final event is Complete,
+// the rest of the span was not searched.
 //
 // The signed reports and plan changes are proved to be in a certified block of their version. The routes, and
 // that no change is left out, are the mirror's word.
 func (c *Client) RouteHistory(ctx context.Context, src, dst string, since, until time.Time) iter.Seq2[*RouteEvent, error] {
 	return func(yield func(*RouteEvent, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		if err := c.meetArchive(ctx); err != nil {
-			yield(nil, err)
-			return
-		}
-		stream, err := c.mirror.api.RouteHistory(ctx, &pb.RouteHistoryRequest{Src: src, Dst: dst, Since: timestamppb.New(since), Until: timestamppb.New(until)})
-		if err != nil {
-			yield(nil, c.mirror.failed(err))
-			return
-		}
-		context.AfterFunc(ctx, func() { _ = stream.Close() })
-		for stream.Receive() {
-			event := stream.Msg()
-			err := c.checkEvents(event.Evidence)
-			for _, e := range event.Evidence {
-				if err == nil && e.Version != event.Version {
-					err = c.caught(c.mirror, fmt.Errorf("it explains version %d by version %d", event.Version, e.Version))
-				}
-			}
+		request := &pb.RouteHistoryRequest{Src: src, Dst: dst, Since: timestamppb.New(since), Until: timestamppb.New(until)}
+		wanted := true
+		err := c.search(ctx, func(ctx context.Context) error {
+			stream, err := c.mirror.api.RouteHistory(ctx, request)
 			if err != nil {
-				yield(nil, err)
-				return
+				return c.mirror.failed(err)
 			}
-			if !yield(event, nil) {
-				return
+			context.AfterFunc(ctx, func() { _ = stream.Close() })
+			for wanted && stream.Receive() {
+				if err := c.checkRouteEvent(stream.Msg()); err != nil {
+					return err
+				}
+				wanted = yield(stream.Msg(), nil)
 			}
-		}
-		if err := stream.Err(); err != nil {
-			yield(nil, c.mirror.failed(err))
+			return c.mirror.failed(stream.Err())
+		})
+		if wanted && err != nil {
+			yield(nil, err)
 		}
 	}
 }
 
-// meetArchive brings the lineage up to the mirror's, so that its proofs can be checked.
-func (c *Client) meetArchive(ctx context.Context) error {
-	if c.mirror == nil {
-		return errNoMirror
+func (c *Client) checkRouteEvent(event *RouteEvent) error {
+	for _, e := range event.Evidence {
+		if e.Version != event.Version {
+			return c.caught(c.mirror, fmt.Errorf("it explains version %d by version %d", event.Version, e.Version))
+		}
 	}
-	_, err := c.currentHead(ctx)
-	return err
+	return c.checkEvents(event.Evidence)
 }
 
 func (c *Client) checkEvents(events []*LinkEvent) error {
@@ -94,36 +83,56 @@ type History struct {
 	Missing []*pb.VersionRange
 	// Next is 0 if there is nothing older to search, and otherwise the before of the next call.
 	Next uint64
+	// Version is the mirror's newest, with its Stale and Age as in AsOf. If it is stale, there may be later changes.
+	Version uint64
+	Stale   bool
+	Age     time.Duration
 }
 
 // History asks an archiving mirror for up to about limit changes of the link at a port, at versions
 // below before, or at any for 0. Each event's evidence is proved to be in a certified block of its
-// version and time. That no event is left out is the mirror's word.
+// version and time. That no event is left out is the mirror's word. It fails with ErrNotFound for a port
+// that has no link, and had none in the archive.
 func (c *Client) History(ctx context.Context, sw, port string, before uint64, limit int) (History, error) {
-	return c.history(ctx, &pb.HistoryRequest{Switch: sw, Port: port, Before: before}, limit)
+	h, err := c.history(ctx, &pb.HistoryRequest{Switch: sw, Port: port, Before: before}, limit)
+	if err != nil || len(h.Events) > 0 || h.Next != 0 {
+		return h, err
+	}
+	if _, _, err = c.Link(ctx, sw, port); errors.Is(err, ErrNotFound) && before != 0 {
+		_, err = c.History(ctx, sw, port, 0, 1)
+	}
+	if err != nil {
+		return History{}, err
+	}
+	return h, nil
 }
 
 func (c *Client) history(ctx context.Context, request *pb.HistoryRequest, limit int) (History, error) {
-	if err := c.meetArchive(ctx); err != nil {
+	h := History{Next: request.Before}
+	err := c.search(ctx, func(ctx context.Context) error {
+		for first := true; first || h.Next != 0 && len(h.Events) < limit; first = false {
+			request.Before, request.Limit = h.Next, uint32(max(limit-len(h.Events), 1))
+			page, err := c.mirror.api.History(ctx, request)
+			if err != nil {
+				return c.mirror.failed(err)
+			}
+			if h.Next != 0 && page.Next >= h.Next {
+				return c.caught(c.mirror, errors.New("its pages do not go back in time"))
+			}
+			if err := c.checkEvents(page.Events); err != nil {
+				return err
+			}
+			if tag := mirrorsTag(page.AsOf); first {
+				h.Version, h.Stale, h.Age = tag.Version, tag.Stale, tag.Age
+			}
+			h.Events, h.Missing, h.Next = append(h.Events, page.Events...), append(h.Missing, page.Missing...), page.Next
+		}
+		return nil
+	})
+	if err != nil {
 		return History{}, err
 	}
-	for h := (History{Next: request.Before}); ; {
-		request.Before, request.Limit = h.Next, uint32(max(limit-len(h.Events), 1))
-		page, err := c.mirror.api.History(ctx, request)
-		if err != nil {
-			return History{}, c.mirror.failed(err)
-		}
-		if h.Next != 0 && page.Next >= h.Next {
-			return History{}, c.caught(c.mirror, errors.New("its pages do not go back in time"))
-		}
-		if err := c.checkEvents(page.Events); err != nil {
-			return History{}, err
-		}
-		h = History{append(h.Events, page.Events...), append(h.Missing, page.Missing...), page.Next}
-		if h.Next == 0 || len(h.Events) >= limit {
-			return h, nil
-		}
-	}
+	return h, nil
 }
 
 func checkEvent(lineage *cert.Lineage, event *LinkEvent) error {

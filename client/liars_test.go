@@ -139,7 +139,7 @@ func TestLiarsCannotMakeAStaleClusterLookFresh(t *testing.T) {
 	})
 }
 
-func TestTwoLiarsAndOneHonestControllerGiveNoRoute(t *testing.T) {
+func TestTwoLiarsAndOneHonestControllerGiveTheRightRoute(t *testing.T) {
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		for _, s := range cluster.Servers[:2] {
 			s.Behave(bypass(s))
@@ -147,9 +147,7 @@ func TestTwoLiarsAndOneHonestControllerGiveNoRoute(t *testing.T) {
 		for _, s := range cluster.Servers[3:] {
 			s.Stop()
 		}
-		if r, err := open(t, cluster).Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) {
-			t.Errorf("got %+v, %v", r, err)
-		}
+		wantRoute(t, open(t, cluster), 8, 1, true)
 	})
 }
 
@@ -172,21 +170,24 @@ func TestLiarsCannotHurryAPollBackToAnOldVersion(t *testing.T) {
 	})
 }
 
-func TestAStaleAnswerIsQuickWhenThoseInReachAgree(t *testing.T) {
+func TestAStaleAnswerIsQuickOnceTheRestHaveBeenSilent(t *testing.T) {
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		for i, s := range cluster.Servers {
 			if s.SetFresh(false); i >= 4 {
 				s.Behave(standin.Hang(""))
 			}
 		}
-		start := time.Now()
-		if wantRoute(t, open(t, cluster), 8, 1, true); time.Since(start) > 50*time.Millisecond {
-			t.Errorf("it took %v", time.Since(start))
+		c := open(t, cluster)
+		for _, longest := range []time.Duration{time.Second, 50 * time.Millisecond, 50 * time.Millisecond} {
+			start := time.Now()
+			if wantRoute(t, c, 8, 1, true); time.Since(start) > longest {
+				t.Errorf("it took %v", time.Since(start))
+			}
 		}
 	})
 }
 
-func TestTwoSilentLiarsDoNotProlongALostRead(t *testing.T) {
+func TestTwoSilentLiarsDoNotProlongAStaleRead(t *testing.T) {
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		for _, s := range cluster.Servers[:2] {
 			s.Behave(standin.Hang(pbconnect.ViewServiceAskProcedure))
@@ -195,8 +196,8 @@ func TestTwoSilentLiarsDoNotProlongALostRead(t *testing.T) {
 			s.Stop()
 		}
 		start := time.Now()
-		if _, err := open(t, cluster).Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) || time.Since(start) > time.Second {
-			t.Errorf("got %v after %v", err, time.Since(start))
+		if wantRoute(t, open(t, cluster), 8, 1, true); time.Since(start) > time.Second {
+			t.Errorf("it took %v", time.Since(start))
 		}
 	})
 }

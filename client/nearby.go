@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -24,7 +23,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	if !ok || h.backlog(questions) > 0 {
 		return nil, AsOf{}, false
 	}
-	h.version, h.brisk = max(h.version, h.newest.Load(), atLeast), true
+	h.version, h.brisk = max(h.version, c.oldestAllowed(), atLeast), true
 	order := h.inOrder(quickQueue, timeFor(questions))
 	lead := c.askLead(ctx, h, order, questions)
 	if version := lead.version(); lead != nil && version >= h.version {
@@ -45,7 +44,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 		}
 		return nil, AsOf{}, false
 	}
-	h.saw(h.version)
+	c.gave(h.lineage.Roster().Epoch, h.version)
 	return agreed.Answers, h.asOf(stampOf(agreed)), true
 }
 
@@ -97,14 +96,6 @@ func (w *word) version() uint64 {
 // That proves no lie, as it may have been cut off since.
 func (c *Client) doubt(ctx context.Context, p *peer, version uint64) {
 	if h, err := c.currentHead(ctx); err == nil && h.version < version {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.boastedTil = time.Now().Add(shunLiar)
+		p.boast()
 	}
-}
-
-func (p *peer) boasted() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return time.Now().Before(p.boastedTil)
 }

@@ -23,7 +23,7 @@ type Network struct {
 func (c *Client) Network(ctx context.Context, options ...ReadOption) (network Network, asOf AsOf, err error) {
 	asOf, err = c.aboutPlan(ctx, options, func(ctx context.Context, h head, p *plan.Plan, of stamp) error {
 		whole := lookup.NewNetwork(p, of.time)
-		err := scanMany(ctx, c, h, append([]merkle.Range{lookup.AbsentRange()}, rangesOf(p, lookup.StateRange)...), func(e merkle.Entry) (merkle.Entry, error) { return e, nil }, whole.Add)
+		err := scanMany(ctx, c, h, append([]merkle.Range{lookup.AbsentRange()}, rangesOf(p, lookup.StateRange)...), undecoded, whole.Add)
 		if err == nil {
 			network = Network{whole.Switches(), whole.Links(), lookup.Policies(p)}
 		}

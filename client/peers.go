@@ -29,32 +29,10 @@ const (
 type members struct {
 	lineage *cert.Lineage
 	peers   []*peer
-	// newest is the highest version that an answer has been of. Epochs share it, up to a recovery.
-	newest *atomic.Uint64
 }
 
-// only returns m with one server to ask.
-func (m *members) only(p *peer) *members { return &members{m.lineage, []*peer{p}, m.newest} }
-
-func (m *members) saw(version uint64) {
-	for old := m.newest.Load(); old < version && !m.newest.CompareAndSwap(old, version); {
-		old = m.newest.Load()
-	}
-}
-
-// newestIn returns what newest becomes in a later lineage. A recovery may have lost versions, and a
-// client that waited for their numbers to come round again could read nothing for hours.
-func (m *members) newestIn(later *cert.Lineage) *atomic.Uint64 {
-	newest := m.newest
-	for _, change := range later.Since(m.lineage.Roster().Epoch) {
-		if recovery := change.GetRecovery(); recovery != nil {
-			kept := min(newest.Load(), recovery.Version)
-			newest = new(atomic.Uint64)
-			newest.Store(kept)
-		}
-	}
-	return newest
-}
+// only returns m with other servers to ask.
+func (m *members) only(peers ...*peer) *members { return &members{m.lineage, peers} }
 
 func (m *members) named(name string) (*peer, error) {
 	i := slices.IndexFunc(m.peers, func(p *peer) bool { return p.Name == name })
@@ -75,7 +53,9 @@ type peer struct {
 	heard      time.Time
 	head       *pb.HeadResponse
 	shunnedTil time.Time
-	// boastedTil is until when it may not choose the version of a read.
+	// asked is when it was last polled, and silentSince the first poll of a row that it has not answered.
+	asked, silentSince time.Time
+	// boastedTil is until when it is remembered to have named a version that could not be read.
 	boastedTil time.Time
 	roundTrip  time.Duration
 	// queuedTil is when each of its queues is expected to be free.
@@ -88,9 +68,33 @@ func (p *peer) distance() time.Duration {
 	return p.roundTrip
 }
 
+// polled notes a poll, and returns since when the controller has owed an answer. A silence that has not
+// been tested lately counts for nothing.
+func (p *peer) polled(now time.Time) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.silentSince.IsZero() || now.Sub(p.asked) > reachWithin {
+		p.silentSince = now
+	}
+	p.asked = now
+	return p.silentSince
+}
+
+func (p *peer) boast() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.boastedTil = time.Now().Add(shunLiar)
+}
+
+func (p *peer) boasted() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Now().Before(p.boastedTil)
+}
+
 // connect makes the peers of a lineage, keeping those of old that have not changed.
-func (c *Client) connect(lineage *cert.Lineage, old []*peer, newest *atomic.Uint64) *members {
-	m := &members{lineage: lineage, newest: newest}
+func (c *Client) connect(lineage *cert.Lineage, old []*peer) *members {
+	m := &members{lineage: lineage}
 	for _, member := range lineage.Roster().Members {
 		i := slices.IndexFunc(old, func(p *peer) bool {
 			return p.Name == member.Name && p.Site == member.Site && p.APIAddress == member.APIAddress && p.Key.Public() == member.Key.Public()
@@ -126,7 +130,7 @@ func (c *Client) enter(lineage *cert.Lineage) {
 	if lineage.Roster().Epoch <= old.lineage.Roster().Epoch {
 		return
 	}
-	c.members.Store(c.connect(lineage, old.peers, old.newestIn(lineage)))
+	c.members.Store(c.connect(lineage, old.peers))
 	if err := c.saveTrust(lineage); err != nil {
 		c.alarm(fmt.Errorf("saving the new list of controllers: %w", err))
 	}

@@ -119,22 +119,28 @@ type knownPlan struct {
 // aboutPlan is a long read, which holds its version and first gets the whole plan.
 func (c *Client) aboutPlan(ctx context.Context, options []ReadOption, then func(context.Context, head, *plan.Plan, stamp) error) (AsOf, error) {
 	return c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
-		c.hold(ctx, h)
-		record, of, err := c.planHeadRecord(ctx, h)
+		defer c.keep(h)()
+		p, of, err := c.planAt(ctx, h)
 		if err != nil {
 			return of, err
 		}
-		known := c.lastPlan.Load()
-		if known == nil || !bytes.Equal(known.record, record) {
-			p, err := c.fetchPlan(ctx, h)
-			if err != nil {
-				return of, err
-			}
-			known = &knownPlan{p, record}
-			c.lastPlan.Store(known)
-		}
-		return of, then(ctx, h, known.Plan, of)
+		return of, then(ctx, h, p, of)
 	})
+}
+
+func (c *Client) planAt(ctx context.Context, h head) (*plan.Plan, stamp, error) {
+	record, of, err := c.planHeadRecord(ctx, h)
+	if err != nil {
+		return nil, of, err
+	}
+	if known := c.lastPlan.Load(); known != nil && bytes.Equal(known.record, record) {
+		return known.Plan, of, nil
+	}
+	p, err := c.fetchPlan(ctx, h)
+	if err == nil {
+		c.lastPlan.Store(&knownPlan{p, record})
+	}
+	return p, of, err
 }
 
 func (c *Client) fetchPlan(ctx context.Context, h head) (*plan.Plan, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,9 @@ import (
 
 // A mirror may have to rebuild a past version before it can prove anything.
 const proveTimeout, mirrorTimeout = 10 * time.Second, 30 * time.Second
+
+// timePerProof is what a controller is allowed for a proof before others are asked.
+const timePerProof = 100 * time.Millisecond
 
 // question is a lookup: its request, and the query that checks the proof.
 type question[T any] struct {
@@ -44,10 +48,9 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 	if c.mirror != nil {
 		timeout = mirrorTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(h.proofTimeout, timeout))
 	defer cancel()
 	request := &pb.ProveRequest{Version: h.version, Lookup: q.request.Lookup}
-	const timePerProof = 100 * time.Millisecond
 	in, work := quickQueue, time.Duration(0)
 	if len(request.GetScan().GetRanges()) > 1 {
 		in, work = bulkQueue, timePerProof
@@ -88,7 +91,7 @@ func (q question[T]) check(lineage *cert.Lineage, version uint64, reply *pb.Prov
 	if header.Version() != version {
 		return got, fmt.Errorf("it passed off version %d as %d", header.Version(), version)
 	}
-	got.stamp = stamp{header.Root, header.Time}
+	got.stamp = stamp{version, header.Root, header.Time}
 	if got.value, err = fact.Verify(header.Root, reply.Proof, q.query(header.Time)); err != nil {
 		return got, fmt.Errorf("its proof: %w", err)
 	}
@@ -119,6 +122,8 @@ func (c *Client) scan(ctx context.Context, h head, ranges []merkle.Range) (entri
 	}
 	return entries, of, nil
 }
+
+func undecoded(e merkle.Entry) (merkle.Entry, error) { return e, nil }
 
 // scanMany is scan for any number of ranges, several requests at a time. It
 // decodes the records on several cores, and calls visit with each, in order.

@@ -18,23 +18,33 @@ type AsOf struct {
 	// Stale means that the version is not known to be current: no quorum
 	// vouched for it, or it was named and a newer one exists.
 	Stale bool
-	// Age is 0 unless no quorum vouched for the newest version. Then it is that version's age, by the controllers' clocks.
+	// Age is 0 if the answer is fresh. Otherwise it is how old this version is.
 	Age time.Duration
 	// Time is when the version's block was proposed, by its proposer's clock.
 	Time time.Time
-	// Root is the Merkle root of the view. Versions with one root hold the same facts.
+	// Root is the Merkle root of the view. Versions with one root hold the same records. What follows
+	// from those and from Time may still differ, as when a drain runs out or a switch falls silent.
 	Root [32]byte
 }
 
 // stamp is what a verified answer says of its version.
 type stamp struct {
-	root [32]byte
-	time int64 // in microseconds since 1970
+	version uint64
+	root    [32]byte
+	time    int64 // in microseconds since 1970
 }
 
-func (h head) asOf(of stamp) AsOf {
-	return AsOf{Version: h.version, Stale: h.stale, Age: h.age, Time: time.UnixMicro(of.time), Root: of.root}
+// tag makes every AsOf. The age is by the version's own time, which no liar can move. A server's
+// word for the least that it is covers a clock that is behind here.
+func (s stamp) tag(stale bool, leastAge time.Duration) AsOf {
+	a := AsOf{Version: s.version, Stale: stale, Time: time.UnixMicro(s.time), Root: s.root}
+	if stale {
+		a.Age = max(time.Since(a.Time), leastAge, 0)
+	}
+	return a
 }
+
+func (h head) asOf(of stamp) AsOf { return of.tag(h.stale, h.leastAge(of.version)) }
 
 // finalError ends a read that must not start again: the caller has seen a part of it, or it would fail alike.
 type finalError struct{ error }
@@ -71,68 +81,72 @@ func gatherOptions(options []ReadOption) (o readOptions) {
 	return o
 }
 
+// fetcher does a read at the version of a head.
+type fetcher func(context.Context, head) (stamp, error)
+
+// mayPass reports whether a read has failed in a way that another try may not.
+func mayPass(err error) bool {
+	_, final := errors.AsType[finalError](err)
+	return !final && errors.Is(err, ErrUnavailable)
+}
+
 // read settles which version to read, and runs fetch for it, again after a
 // failure that may pass.
-func (c *Client) read(ctx context.Context, o readOptions, fetch func(context.Context, head) (stamp, error)) (AsOf, error) {
-	ctx, cancel := context.WithCancel(ctx)
+func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, error) {
+	ctx, cancel := c.untilClosed(ctx)
 	defer cancel()
-	defer context.AfterFunc(c.ctx, cancel)()
 	for attempt := 1; ; attempt++ {
 		h, err := c.choose(ctx, o)
 		var of stamp
 		if err == nil {
-			of, err = fetch(ctx, h)
+			of, err = c.fetchBest(ctx, h, fetch)
 		}
 		if err == nil || errors.Is(err, ErrNotFound) {
 			if o.from == "" {
-				h.saw(h.version)
+				c.gave(h.lineage.Roster().Epoch, of.version)
 			}
 			return h.asOf(of), err
 		}
 		if ctx.Err() != nil {
 			return AsOf{}, ctx.Err()
 		}
-		if _, final := errors.AsType[finalError](err); final || attempt == readAttempts || !errors.Is(err, ErrUnavailable) {
+		if attempt == readAttempts || !mayPass(err) {
 			return AsOf{}, err
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(retryPause):
-		}
+		pause(ctx, retryPause)
 	}
 }
 
-// choose returns the head with the version that a read must be of.
+// choose returns the head with the lowest version that a read may be of.
 func (c *Client) choose(ctx context.Context, o readOptions) (h head, err error) {
 	switch {
 	case o.linearizable && o.at == 0:
-		h, err = c.barrier(ctx, o.from)
-	case o.from == "":
-		h, err = c.currentHead(ctx)
+		h, err = orWithNewerMembers(ctx, c, func() (head, error) { return c.barrier(ctx, o.from) })
+	case o.from != "":
+		h, err = orWithNewerMembers(ctx, c, func() (head, error) { return c.ownHead(ctx, o.from, c.poll(o.at)) })
+	case o.at != 0 && c.uses.due(o.at):
+		h, err = c.ownHead(ctx, "", c.poll(o.at))
 	default:
-		h, err = c.headOf(o.from)
+		h, err = c.currentHead(ctx)
 	}
 	switch {
 	case err != nil:
 		return h, err
 	case o.at != 0:
-		h.version, h.stale = o.at, h.stale || o.at < h.version
+		h.version, h.stale, h.exact = o.at, h.stale || o.at < h.version, true
 	case o.from != "":
-		h.version = max(h.version, o.atLeast)
+		h.oldest = o.atLeast
 	default:
-		h.version = max(h.version, o.atLeast, h.newest.Load())
+		h.oldest = max(o.atLeast, c.oldestAllowed())
 	}
-	if h.version == 0 {
+	if h.version = max(h.version, h.oldest); h.version > 0 {
+		return h, nil
+	}
+	// To a server, version 0 means its newest.
+	claims := h.newerClaims()
+	if len(claims) == 0 {
 		return h, fmt.Errorf("%w: the controllers that answered hold no certified version yet", ErrUnavailable)
 	}
+	h.version = claims[len(claims)-1]
 	return h, nil
-}
-
-func (c *Client) headOf(controller string) (head, error) {
-	m := c.members.Load()
-	p, err := m.named(controller)
-	if err != nil {
-		return head{}, err
-	}
-	return c.poll(m.only(p), 0, 1)
 }

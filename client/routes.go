@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +20,8 @@ const (
 	// maxQuestions is how many questions go in one request.
 	maxQuestions = 256
 	askTimeout   = 3 * time.Second
+	// A call of many requests keeps bulkWindow of them under way, and fails if none is answered for bulkTimeout.
+	bulkWindow, bulkTimeout = 8, 10 * time.Second
 	// timePerQuestion is what a controller is allowed for one route before others are asked.
 	timePerQuestion = 200 * time.Microsecond
 	timePerTable    = 200 * time.Millisecond
@@ -97,7 +101,7 @@ func (c *Client) answer(ctx context.Context, q *pb.RouteQuestion, options []Read
 	}
 	ask := c.askTogether
 	// A question that may take long shares no request.
-	if o := gatherOptions(options); q.Table || q.Avoid != nil || o.special() || o.atLeast > c.members.Load().newest.Load() {
+	if o := gatherOptions(options); q.Table || q.Avoid != nil || o.special() || o.atLeast > c.oldestAllowed() {
 		ask = func(ctx context.Context, q *pb.RouteQuestion) (*pb.RouteAnswer, AsOf, error) {
 			answers, asOf, err := c.askAll(ctx, []*pb.RouteQuestion{q}, o)
 			if err != nil {
@@ -151,23 +155,61 @@ func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o re
 	}
 	answers := make([]*pb.RouteAnswer, len(questions))
 	asOf, err := c.read(ctx, o, func(ctx context.Context, h head) (stamp, error) {
-		const atOnce = 8
-		var of stamp
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(atOnce)
-		for from := 0; from < len(questions); from += maxQuestions {
-			group.Go(func() error {
-				some := questions[from:min(from+maxQuestions, len(questions))]
-				agreed, err := c.agree(ctx, h, h.inOrder(queueOf(some), timeFor(some)), some, nil)
-				copy(answers[from:], agreed.GetAnswers())
-				if from == 0 {
-					of = stampOf(agreed)
-				}
-				return err
-			})
+		inReach := h.inReach()
+		// Among 2f+1 there are enough honest signers, so a failure is theirs too, and more work would not help.
+		if h.need == 1 || inReach >= 2*h.need-1 {
+			return c.agreeOnAll(ctx, h, questions, answers)
 		}
-		err := group.Wait()
-		return of, err
+		if inReach >= h.need && !c.own.last.Load().serves(h) {
+			if of, err := c.agreeOnAll(ctx, h, questions, answers); err == nil || ctx.Err() != nil {
+				return of, err
+			}
+		}
+		return c.workOut(ctx, h, questions, answers)
 	})
 	return answers, asOf, err
+}
+
+// agreeOnAll has the controllers sign the answers, in as many requests as it takes.
+func (c *Client) agreeOnAll(ctx context.Context, h head, questions []*pb.RouteQuestion, answers []*pb.RouteAnswer) (of stamp, _ error) {
+	timeout := askTimeout
+	if len(questions) > maxQuestions {
+		defer c.keep(h)()
+		timeout = bulkTimeout
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	var answered atomic.Int64
+	// A request waits for the one that was a window before it. A swamped controller serves by lot, so
+	// an unlucky request would never have its turn if new ones kept coming.
+	var window [bulkWindow]chan struct{}
+	for from := 0; from == 0 || from < len(questions) && ctx.Err() == nil; from += maxQuestions {
+		place, done := &window[from/maxQuestions%bulkWindow], make(chan struct{})
+		if *place != nil {
+			<-*place
+		}
+		*place = done
+		group.Go(func() error {
+			defer close(done)
+			some := questions[from:min(from+maxQuestions, len(questions))]
+			for {
+				before := answered.Load()
+				limited, cancel := context.WithTimeout(ctx, timeout)
+				agreed, err := c.agree(limited, h, h.inOrder(queueOf(some), timeFor(some)), some, nil)
+				if cancel(); err == nil {
+					if copy(answers[from:], agreed.Answers); answered.Add(1) == 1 {
+						of = stampOf(agreed)
+					}
+					return nil
+				}
+				if ctx.Err() != nil || answered.Load() == before {
+					return err
+				}
+			}
+		})
+	}
+	cut := ctx.Err() // Requests may have been left unsent.
+	if err := cmp.Or(group.Wait(), cut); err != nil {
+		return stamp{}, err
+	}
+	return of, nil
 }

@@ -144,15 +144,13 @@ func TestWithoutAQuorumAnswersAreStale(t *testing.T) {
 	}
 }
 
-func TestTwoControllersCanProveFactsButNotRoutes(t *testing.T) {
+func TestTwoControllersGiveStaleFactsAndRoutes(t *testing.T) {
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		for _, s := range cluster.Servers[2:] {
 			s.Stop()
 		}
 		c := open(t, cluster)
-		if r, err := c.Route(t.Context(), "w", "e"); !errors.Is(err, client.ErrUnavailable) {
-			t.Errorf("got %+v, %v", r, err)
-		}
+		wantRoute(t, c, 8, 1, true)
 		if l, asOf, err := c.Link(t.Context(), "w", "1"); err != nil || !l.Usable || !asOf.Stale {
 			t.Errorf("got %v, %+v, %v", l, asOf, err)
 		}

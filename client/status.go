@@ -61,7 +61,7 @@ func (c *Client) Controllers(ctx context.Context) []Controller {
 
 // Controller asks one controller to describe itself.
 func (c *Client) Controller(ctx context.Context, name string) (*pb.ServerStatus, error) {
-	p, err := c.members.Load().named(name)
+	p, err := orWithNewerMembers(ctx, c, func() (*peer, error) { return c.members.Load().named(name) })
 	if err != nil {
 		return nil, err
 	}
@@ -84,31 +84,12 @@ func (c *Client) Version(ctx context.Context, options ...ReadOption) (AsOf, erro
 	})
 }
 
-// Hold returns the version that a read would be of, and has the controllers
-// keep it for a minute after its last use, so that several reads can name it.
-func (c *Client) Hold(ctx context.Context, options ...ReadOption) (AsOf, error) {
-	return c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
-		c.hold(ctx, h)
-		_, of, err := c.scan(ctx, h, nil)
-		return of, err
-	})
-}
-
-// hold asks every controller to keep h's version, and waits a short while for them.
-func (c *Client) hold(ctx context.Context, h head) {
-	ctx, cancel := context.WithTimeout(ctx, headGrace+h.roundTrips())
-	defer cancel()
-	var asking sync.WaitGroup
-	for _, p := range h.peers {
-		asking.Go(func() { c.askHead(ctx, h.members, p, &pb.HeadRequest{Hold: h.version}) })
-	}
-	asking.Wait()
-}
-
 // SubmitChange sends a signed plan change to every controller. It returns nil
 // once f+1 have taken it, so that an honest one will see it through if it can.
 // Whether it has committed shows in the plan. Sending it again is safe.
 func (c *Client) SubmitChange(ctx context.Context, change []byte) error {
+	ctx, stop := c.untilClosed(ctx)
+	defer stop()
 	h, err := c.currentHead(ctx)
 	if err != nil {
 		return err

@@ -118,7 +118,7 @@ def follow(mirror, shown):
             changed = True
         # In a storm versions come faster than routes can be found, so searching gets half of the time.
         began = time.monotonic()
-        if changed and began > rested:
+        if changed and began > rested and not update.get("more"):  # A large version comes in parts.
             for (src, dst), old in shown.items():
                 shown[src, dst] = now = graph.route(src, dst)
                 if now != old:

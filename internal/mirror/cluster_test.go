@@ -114,10 +114,9 @@ func TestAWatcherSeesNoGapOrIsToldToStartAgain(t *testing.T) {
 	m.awaitMetric("cairn_mirror_leaps_total 0")
 
 	// While the mirror is away every controller restarts, and forgets the blocks that it would need.
+	m.stop()
 	c.forgetful = true
 	c.restartAll()
-	m.stop()
-	c.AwaitSaved()
 	c.restartAll()
 	m.start()
 	if err := w.catchUp(c); !errors.Is(err, client.ErrStartAgain) {

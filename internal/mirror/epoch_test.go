@@ -8,11 +8,8 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func TestAChangeOfMembershipLeavesNoGap(t *testing.T) {
@@ -54,21 +51,7 @@ func loseVersions(t *testing.T) (_ *standin.Cluster, _ *running, lost client.AsO
 	}
 	lost = m.await(4, false)
 
-	next := cluster.Plan.NextRoster()
-	roster, err := next.MarshalVT()
-	must.Pass(t, err)
-	v, err := kept.View.Recover(roster)
-	must.Pass(t, err)
-	root := v.Root()
-	order := &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}
-	for _, key := range cluster.Operators {
-		signature := key.Sign(keys.Recovery, cluster.Plan.Cluster(), cert.RecoveryDigest(v.Plan().Roster().Hash, order))
-		public := key.Public().Array()
-		order.Signatures = append(order.Signatures, &pb.OperatorSignature{Key: public[:], Signature: signature})
-	}
-	cluster.Lineage, err = cluster.Lineage.Follow(&pb.EpochChange{Roster: roster, Proof: &pb.EpochChange_Recovery{Recovery: order}})
-	must.Pass(t, err)
-	cluster.Head = kept.Enter(cluster.Lineage)
+	cluster.RecoverFrom(kept)
 	m.stop()
 	for range 4 {
 		cluster.AddFlows("w", 1)

@@ -6,9 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
-	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -20,7 +18,7 @@ func (s *service) Network(ctx context.Context, req *pb.NetworkRequest, stream *c
 		return err
 	}
 	defer s.listings.leave()
-	v, asOf, err := api.Tagged(s.ring, func() (*versions.Version, error) { return s.version(ctx, req.Version) })
+	v, asOf, err := s.tagged(ctx, req.Version)
 	if err != nil {
 		return err
 	}

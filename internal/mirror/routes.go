@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
-	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -34,12 +33,12 @@ func (s *service) RouteHistory(ctx context.Context, req *pb.RouteHistoryRequest,
 		before *versions.Version
 		route  *pb.RouteInfo
 	)
-	err := s.archive.Walk(ctx, s.ring.Lineage(), since, until, func(v *versions.Version) error {
+	complete, err := s.archive.Walk(ctx, s.ring.Lineage(), since, until, func(v *versions.Version) error {
 		previous, old := before, route
 		if before = v; v.Block != nil && v.Header.Root == previous.Header.Root && len(v.View.Plan().Drains()) == 0 {
 			return nil
 		}
-		route = api.RouteAt(&s.pastRouters, v.View, req.Src, req.Dst)
+		route = s.pastRouters.Answerer(v.View).Answer(&pb.RouteQuestion{Src: req.Src, Dst: req.Dst}).Route
 		event := routeEvent(v, pb.RouteEvent_KIND_FOUND, route)
 		if v.Block != nil {
 			if proto.Equal(old, route) {
@@ -58,7 +57,9 @@ func (s *service) RouteHistory(ctx context.Context, req *pb.RouteHistoryRequest,
 	} else if err != nil {
 		return err
 	}
-	return stream.Send(routeEvent(before, pb.RouteEvent_KIND_LAST, route))
+	last := routeEvent(before, pb.RouteEvent_KIND_LAST, route)
+	last.Complete = complete
+	return stream.Send(last)
 }
 
 func routeEvent(v *versions.Version, kind pb.RouteEvent_Kind, route *pb.RouteInfo) *pb.RouteEvent {

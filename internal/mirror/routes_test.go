@@ -77,7 +77,8 @@ func TestWhyNamesTheReportOrThePlanChange(t *testing.T) {
 	cluster.Certify(change.Entry())
 	cluster.Certify()
 	cluster.Certify()
-	m.await(7, false)
+	cluster.Publish(cluster.Pause(time.Second))
+	m.await(8, false)
 	signed := "change " + change.Digest().String()[:16] + " of the plan\n        note: ticket 4711\n        signed by " + cluster.Operators[0].Public().String()
 	for command, wants := range map[string][]string{
 		"why w e " + at: {
@@ -90,7 +91,7 @@ func TestWhyNamesTheReportOrThePlanChange(t *testing.T) {
 		"why w e " + at + " --json":     {`"kind": "KIND_CHANGED"`, `"note": "ticket 4711"`},
 		"why w e " + at + " --for 2h":   {"at most 1h"},
 		"why w e 2001-01-01T00:00Z":     {"does not hold the version from before 2001-01-01T00:01:00Z"},
-		"why w e 2101-01-01T00:00Z":     {"7 was cost 3", "the archive has no version between", "changes: 0"},
+		"why w e 2101-01-01T00:00Z":     {"8 was cost 3", "NOT SEARCHED: the archive has no version between", "changes: 0"},
 		"why w nowhere " + at:           {`no switch named "nowhere"`},
 		"history":                       {"5 plan\n", signed, "        remove the policy from west to east\n        drain hub port 4 until"},
 		"history hub 4 --before 6":      {signed, ": splicing"},
@@ -99,7 +100,7 @@ func TestWhyNamesTheReportOrThePlanChange(t *testing.T) {
 		var out bytes.Buffer
 		cli.Run(t.Context(), append(strings.Fields(command), "--config", cluster.Config, "--mirror", m.address), nil, &out, &out)
 		for _, want := range wants {
-			if !strings.Contains(out.String(), want) || strings.Contains(out.String(), "xe-0") || strings.Contains(out.String(), "NOT SEARCHED") {
+			if !strings.Contains(out.String(), want) || strings.Contains(out.String(), "xe-0") || strings.Contains(out.String(), "NOT SEARCHED") != strings.Contains(command, "2101") {
 				t.Errorf("%s: no %q, or too much, in:\n%s", command, want, &out)
 			}
 		}

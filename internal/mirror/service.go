@@ -21,8 +21,7 @@ const (
 	// rebuildTime bounds the rebuilding of a past version, with the wait for those asked for before it.
 	rebuildTime = 30 * time.Second
 	// searchTime bounds the search for one page of history.
-	searchTime      = 2 * time.Second
-	differencesPage = 2048
+	searchTime = 2 * time.Second
 
 	maxWatchers = 256
 	// maxSearches bounds the diffs and histories in progress.
@@ -67,7 +66,7 @@ func (m *Mirror) past(ctx context.Context, number uint64) (*versions.Version, er
 	} else if err != nil {
 		return nil, err
 	}
-	if archive.GivenUp(m.ring.Lineage(), v.Header) {
+	if m.ring.Lineage().GivenUp(v.Header) {
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the archive's version %d is one that a recovery gave up", number))
 	}
 	return v, nil
@@ -76,6 +75,11 @@ func (m *Mirror) past(ctx context.Context, number uint64) (*versions.Version, er
 // version returns any version that the mirror has, or the newest for 0.
 func (m *Mirror) version(ctx context.Context, number uint64) (*versions.Version, error) {
 	return api.Config{Ring: m.ring, Past: m.past}.Version(ctx, number, follow.AwaitVersion)
+}
+
+// tagged is version, with the tag of an answer about it.
+func (m *Mirror) tagged(ctx context.Context, number uint64) (*versions.Version, *pb.AsOf, error) {
+	return api.Tagged(m.ring, func() (*versions.Version, error) { return m.version(ctx, number) })
 }
 
 func (s *service) Watch(ctx context.Context, req *pb.WatchRequest, stream *connect.ServerStream[pb.WatchResponse]) error {
@@ -108,7 +112,7 @@ func (s *service) Diff(ctx context.Context, req *pb.DiffRequest, stream *connect
 		return err
 	}
 	defer s.searches.leave()
-	to, err := s.version(ctx, req.To)
+	to, asOf, err := s.tagged(ctx, req.To)
 	if err != nil {
 		return err
 	}
@@ -116,17 +120,12 @@ func (s *service) Diff(ctx context.Context, req *pb.DiffRequest, stream *connect
 	if err != nil {
 		return err
 	}
-	page := &pb.DiffResponse{From: from.View.Version(), To: to.View.Version()}
-	for d := range lookup.Differences(from.View, to.View, req.Flows) {
-		if len(page.Differences) == differencesPage {
-			if err := stream.Send(page); err != nil {
-				return err
-			}
-			page.Differences = nil
+	for part := range follow.Parts(lookup.Differences(from.View, to.View, req.Flows)) {
+		if err := stream.Send(&pb.DiffResponse{From: from.View.Version(), To: asOf.Version, AsOf: asOf, Differences: part}); err != nil {
+			return err
 		}
-		page.Differences = append(page.Differences, d)
 	}
-	return stream.Send(page)
+	return nil
 }
 
 // enterArchive admits a search of the archive about some switches. The caller must leave s.searches.
@@ -153,7 +152,16 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 		return nil, err
 	}
 	defer s.searches.leave()
+	_, asOf, err := s.tagged(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
-	return s.archive.History(ctx, s.ring.Plan(), s.ring.Lineage(), req)
+	page, err := s.archive.History(ctx, s.ring.Plan(), s.ring.Lineage(), asOf.Version, req)
+	if err != nil {
+		return nil, err
+	}
+	page.AsOf = asOf
+	return page, nil
 }

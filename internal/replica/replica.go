@@ -171,7 +171,7 @@ func (r *Replica) setLimits() {
 // beatDue lets a beat come a little early if a vote is going out, so that its pings share the packets.
 func (r *Replica) beatDue() bool {
 	wait := r.heartbeat.Sub(r.now)
-	return wait <= 0 || wait < r.limits.Heartbeat/5 && slices.ContainsFunc(r.out.Send, func(e Envelope) bool { return e.Message.GetVote() != nil })
+	return wait <= 0 || wait < r.limits.Pulse/5 && slices.ContainsFunc(r.out.Send, func(e Envelope) bool { return e.Message.GetVote() != nil })
 }
 
 // beat does all that is periodic, and so makes up for any lost message.
@@ -179,7 +179,7 @@ func (r *Replica) beat() {
 	if r.heartbeat.Before(r.now) {
 		r.heartbeat = r.now
 	}
-	r.heartbeat = r.heartbeat.Add(r.limits.Heartbeat)
+	r.heartbeat = r.heartbeat.Add(r.limits.Pulse)
 	r.ping()
 	r.probe()
 	r.core.Retry()

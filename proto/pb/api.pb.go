@@ -29,7 +29,7 @@ type AsOf struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The version is not known to be current.
 	Stale bool `protobuf:"varint,2,opt,name=stale,proto3" json:"stale,omitempty"`
-	// How old the server's newest version is.
+	// How old the version is.
 	Age *durationpb.Duration `protobuf:"bytes,3,opt,name=age,proto3" json:"age,omitempty"`
 	// When the version's block was proposed, by its proposer's clock.
 	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
@@ -2380,12 +2380,19 @@ type HeadRequest struct {
 	// The newest epoch that the client knows.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Keep this version readable for a minute after its last use, and ten minutes at most.
+	// The call fails with RESOURCE_EXHAUSTED if too many are held.
 	Hold uint64 `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Send the version's certificate too.
 	Certificate bool `protobuf:"varint,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Answer only once the server's newest version holds everything that was saved
 	// before this request, and fail with ABORTED if no quorum confirms that.
-	Barrier       bool `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Barrier bool `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// Any number, which tells this hold from others that are made with the same key.
+	Holder uint64 `protobuf:"varint,5,opt,name=holder,proto3" json:"holder,omitempty"`
+	// End the holder's hold of this version.
+	Release uint64 `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
+	// This version is being read, perhaps elsewhere. If it is held, that counts as a use.
+	Using         uint64 `protobuf:"varint,7,opt,name=using,proto3" json:"using,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2448,6 +2455,27 @@ func (x *HeadRequest) GetBarrier() bool {
 	return false
 }
 
+func (x *HeadRequest) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *HeadRequest) GetRelease() uint64 {
+	if x != nil {
+		return x.Release
+	}
+	return 0
+}
+
+func (x *HeadRequest) GetUsing() uint64 {
+	if x != nil {
+		return x.Using
+	}
+	return 0
+}
+
 type HeadResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2459,7 +2487,9 @@ type HeadResponse struct {
 	FreshFor    *durationpb.Duration `protobuf:"bytes,5,opt,name=fresh_for,json=freshFor,proto3" json:"fresh_for,omitempty"`
 	Certificate *Certificate         `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The barrier that was asked for has been passed.
-	Barrier       bool `protobuf:"varint,7,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Barrier bool `protobuf:"varint,7,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// The version's epoch. After a recovery with a loss, a later epoch uses the lost numbers again.
+	Epoch         uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2541,6 +2571,13 @@ func (x *HeadResponse) GetBarrier() bool {
 		return x.Barrier
 	}
 	return false
+}
+
+func (x *HeadResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // RouteQuestion asks for a route or, if at is set, for a next hop.
@@ -3741,12 +3778,15 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03dst\x18\x01 \x01(\tR\x03dst\x12#\n" +
 	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12(\n" +
-	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\"s\n" +
+	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\"\xbb\x01\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x04R\x04hold\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\bR\vcertificate\x12\x18\n" +
-	"\abarrier\x18\x04 \x01(\bR\abarrier\"\xa7\x02\n" +
+	"\abarrier\x18\x04 \x01(\bR\abarrier\x12\x16\n" +
+	"\x06holder\x18\x05 \x01(\x04R\x06holder\x12\x18\n" +
+	"\arelease\x18\x06 \x01(\x04R\arelease\x12\x14\n" +
+	"\x05using\x18\a \x01(\x04R\x05using\"\xbd\x02\n" +
 	"\fHeadResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +
@@ -3754,7 +3794,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\x126\n" +
 	"\tfresh_for\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\x127\n" +
 	"\vcertificate\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x18\n" +
-	"\abarrier\x18\a \x01(\bR\abarrier\"\xc4\x01\n" +
+	"\abarrier\x18\a \x01(\bR\abarrier\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xc4\x01\n" +
 	"\rRouteQuestion\x12\x10\n" +
 	"\x03src\x18\x01 \x01(\tR\x03src\x12\x10\n" +
 	"\x03dst\x18\x02 \x01(\tR\x03dst\x12\x0e\n" +

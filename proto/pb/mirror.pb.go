@@ -9,6 +9,7 @@ package pb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -642,8 +643,16 @@ type WatchResponse struct {
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	AsOf  *AsOf  `protobuf:"bytes,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	Root  []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
-	// They all came with the version in as_of.
-	Differences   []*Difference `protobuf:"bytes,4,rep,name=differences,proto3" json:"differences,omitempty"`
+	// They all came with the version in as_of, unless more is set.
+	Differences []*Difference `protobuf:"bytes,4,rep,name=differences,proto3" json:"differences,omitempty"`
+	// The differences are a part of those of the next version, which is too large for one response.
+	// Keep them until its last part. All else here still describes the version before, tagged stale.
+	More bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
+	// The version's epoch.
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Until how long after the call arrived the version may pass for fresh. A response that
+	// is read later than this, counted from when the call was sent, is stale whatever its tag.
+	FreshUntil    *durationpb.Duration `protobuf:"bytes,7,opt,name=fresh_until,json=freshUntil,proto3" json:"fresh_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +711,27 @@ func (x *WatchResponse) GetRoot() []byte {
 func (x *WatchResponse) GetDifferences() []*Difference {
 	if x != nil {
 		return x.Differences
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *WatchResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WatchResponse) GetFreshUntil() *durationpb.Duration {
+	if x != nil {
+		return x.FreshUntil
 	}
 	return nil
 }
@@ -768,10 +798,12 @@ func (x *DiffRequest) GetFlows() bool {
 }
 
 type DiffResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Differences   []*Difference          `protobuf:"bytes,3,rep,name=differences,proto3" json:"differences,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	From        uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To          uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Differences []*Difference          `protobuf:"bytes,3,rep,name=differences,proto3" json:"differences,omitempty"`
+	// The tag of the version in to.
+	AsOf          *AsOf `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +855,13 @@ func (x *DiffResponse) GetTo() uint64 {
 func (x *DiffResponse) GetDifferences() []*Difference {
 	if x != nil {
 		return x.Differences
+	}
+	return nil
+}
+
+func (x *DiffResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
 	}
 	return nil
 }
@@ -912,7 +951,9 @@ type HistoryResponse struct {
 	// If not 0, older versions are left to search: ask again with this as before.
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The versions that were to be searched and that the archive lacks, newest first.
-	Missing       []*VersionRange `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
+	Missing []*VersionRange `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
+	// The mirror's newest version. If it is stale, there may be later changes.
+	AsOf          *AsOf `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +1005,13 @@ func (x *HistoryResponse) GetNext() uint64 {
 func (x *HistoryResponse) GetMissing() []*VersionRange {
 	if x != nil {
 		return x.Missing
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
 	}
 	return nil
 }
@@ -1335,7 +1383,10 @@ type RouteEvent struct {
 	Causes []*Difference `protobuf:"bytes,5,rep,name=causes,proto3" json:"causes,omitempty"`
 	// The signed reports or the plan change behind the causes. There is none if a
 	// drain ran out, or switches fell silent.
-	Evidence      []*LinkEvent `protobuf:"bytes,6,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	Evidence []*LinkEvent `protobuf:"bytes,6,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	// Set on the final LAST if the very next version is known to come after the span. Otherwise
+	// the rest of the span was not searched.
+	Complete      bool `protobuf:"varint,7,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1461,13 @@ func (x *RouteEvent) GetEvidence() []*LinkEvent {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *RouteEvent) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 // ArchiveFrame is what a mirror writes to its archive at one time.
@@ -1522,7 +1580,7 @@ var File_cairn_v1_mirror_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/mirror.proto\x12\bcairn.v1\x1a\x12cairn/v1/api.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"*\n" +
+	"\x15cairn/v1/mirror.proto\x12\bcairn.v1\x1a\x12cairn/v1/api.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"*\n" +
 	"\x0eNetworkRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\xd8\x01\n" +
 	"\x0fNetworkResponse\x12#\n" +
@@ -1558,30 +1616,36 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
-	"\x05flows\x18\x03 \x01(\bR\x05flows\"\x96\x01\n" +
+	"\x05flows\x18\x03 \x01(\bR\x05flows\"\xfc\x01\n" +
 	"\rWatchResponse\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12#\n" +
 	"\x05as_of\x18\x02 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x126\n" +
-	"\vdifferences\x18\x04 \x03(\v2\x14.cairn.v1.DifferenceR\vdifferences\"G\n" +
+	"\vdifferences\x18\x04 \x03(\v2\x14.cairn.v1.DifferenceR\vdifferences\x12\x12\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12:\n" +
+	"\vfresh_until\x18\a \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"freshUntil\"G\n" +
 	"\vDiffRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
-	"\x05flows\x18\x03 \x01(\bR\x05flows\"j\n" +
+	"\x05flows\x18\x03 \x01(\bR\x05flows\"\x8f\x01\n" +
 	"\fDiffResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x126\n" +
-	"\vdifferences\x18\x03 \x03(\v2\x14.cairn.v1.DifferenceR\vdifferences\"~\n" +
+	"\vdifferences\x18\x03 \x03(\v2\x14.cairn.v1.DifferenceR\vdifferences\x12#\n" +
+	"\x05as_of\x18\x04 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\"~\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04plan\x18\x05 \x01(\bR\x04plan\"\x84\x01\n" +
+	"\x04plan\x18\x05 \x01(\bR\x04plan\"\xa9\x01\n" +
 	"\x0fHistoryResponse\x12+\n" +
 	"\x06events\x18\x01 \x03(\v2\x13.cairn.v1.LinkEventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x120\n" +
-	"\amissing\x18\x03 \x03(\v2\x16.cairn.v1.VersionRangeR\amissing\"8\n" +
+	"\amissing\x18\x03 \x03(\v2\x16.cairn.v1.VersionRangeR\amissing\x12#\n" +
+	"\x05as_of\x18\x04 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xfc\x01\n" +
@@ -1606,7 +1670,7 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x03src\x18\x01 \x01(\tR\x03src\x12\x10\n" +
 	"\x03dst\x18\x02 \x01(\tR\x03dst\x120\n" +
 	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
-	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xde\x02\n" +
+	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xfa\x02\n" +
 	"\n" +
 	"RouteEvent\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.cairn.v1.RouteEvent.KindR\x04kind\x12\x18\n" +
@@ -1614,7 +1678,8 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12)\n" +
 	"\x05route\x18\x04 \x01(\v2\x13.cairn.v1.RouteInfoR\x05route\x12,\n" +
 	"\x06causes\x18\x05 \x03(\v2\x14.cairn.v1.DifferenceR\x06causes\x12/\n" +
-	"\bevidence\x18\x06 \x03(\v2\x13.cairn.v1.LinkEventR\bevidence\"M\n" +
+	"\bevidence\x18\x06 \x03(\v2\x13.cairn.v1.LinkEventR\bevidence\x12\x1a\n" +
+	"\bcomplete\x18\a \x01(\bR\bcomplete\"M\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1677,10 +1742,11 @@ var file_cairn_v1_mirror_proto_goTypes = []any{
 	(*LinkInfo)(nil),              // 25: cairn.v1.LinkInfo
 	(*AccusationInfo)(nil),        // 26: cairn.v1.AccusationInfo
 	(*FlowInfo)(nil),              // 27: cairn.v1.FlowInfo
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 29: cairn.v1.VersionProof
-	(*RouteInfo)(nil),             // 30: cairn.v1.RouteInfo
-	(*CertifiedRun)(nil),          // 31: cairn.v1.CertifiedRun
+	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 30: cairn.v1.VersionProof
+	(*RouteInfo)(nil),             // 31: cairn.v1.RouteInfo
+	(*CertifiedRun)(nil),          // 32: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_mirror_proto_depIdxs = []int32{
 	22, // 0: cairn.v1.NetworkResponse.as_of:type_name -> cairn.v1.AsOf
@@ -1702,39 +1768,42 @@ var file_cairn_v1_mirror_proto_depIdxs = []int32{
 	27, // 16: cairn.v1.FlowDifference.after:type_name -> cairn.v1.FlowInfo
 	22, // 17: cairn.v1.WatchResponse.as_of:type_name -> cairn.v1.AsOf
 	3,  // 18: cairn.v1.WatchResponse.differences:type_name -> cairn.v1.Difference
-	3,  // 19: cairn.v1.DiffResponse.differences:type_name -> cairn.v1.Difference
-	15, // 20: cairn.v1.HistoryResponse.events:type_name -> cairn.v1.LinkEvent
-	14, // 21: cairn.v1.HistoryResponse.missing:type_name -> cairn.v1.VersionRange
-	28, // 22: cairn.v1.LinkEvent.time:type_name -> google.protobuf.Timestamp
-	25, // 23: cairn.v1.LinkEvent.link:type_name -> cairn.v1.LinkInfo
-	16, // 24: cairn.v1.LinkEvent.evidence:type_name -> cairn.v1.LinkEvidence
-	29, // 25: cairn.v1.LinkEvent.proof:type_name -> cairn.v1.VersionProof
-	17, // 26: cairn.v1.LinkEvidence.change:type_name -> cairn.v1.PlanChangeInfo
-	28, // 27: cairn.v1.RouteHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	28, // 28: cairn.v1.RouteHistoryRequest.until:type_name -> google.protobuf.Timestamp
-	0,  // 29: cairn.v1.RouteEvent.kind:type_name -> cairn.v1.RouteEvent.Kind
-	28, // 30: cairn.v1.RouteEvent.time:type_name -> google.protobuf.Timestamp
-	30, // 31: cairn.v1.RouteEvent.route:type_name -> cairn.v1.RouteInfo
-	3,  // 32: cairn.v1.RouteEvent.causes:type_name -> cairn.v1.Difference
-	15, // 33: cairn.v1.RouteEvent.evidence:type_name -> cairn.v1.LinkEvent
-	31, // 34: cairn.v1.ArchiveFrame.runs:type_name -> cairn.v1.CertifiedRun
-	21, // 35: cairn.v1.ArchiveFrame.links:type_name -> cairn.v1.ArchivedLink
-	25, // 36: cairn.v1.ArchivedLink.link:type_name -> cairn.v1.LinkInfo
-	1,  // 37: cairn.v1.MirrorService.Network:input_type -> cairn.v1.NetworkRequest
-	8,  // 38: cairn.v1.MirrorService.Watch:input_type -> cairn.v1.WatchRequest
-	10, // 39: cairn.v1.MirrorService.Diff:input_type -> cairn.v1.DiffRequest
-	12, // 40: cairn.v1.MirrorService.History:input_type -> cairn.v1.HistoryRequest
-	18, // 41: cairn.v1.MirrorService.RouteHistory:input_type -> cairn.v1.RouteHistoryRequest
-	2,  // 42: cairn.v1.MirrorService.Network:output_type -> cairn.v1.NetworkResponse
-	9,  // 43: cairn.v1.MirrorService.Watch:output_type -> cairn.v1.WatchResponse
-	11, // 44: cairn.v1.MirrorService.Diff:output_type -> cairn.v1.DiffResponse
-	13, // 45: cairn.v1.MirrorService.History:output_type -> cairn.v1.HistoryResponse
-	19, // 46: cairn.v1.MirrorService.RouteHistory:output_type -> cairn.v1.RouteEvent
-	42, // [42:47] is the sub-list for method output_type
-	37, // [37:42] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 19: cairn.v1.WatchResponse.fresh_until:type_name -> google.protobuf.Duration
+	3,  // 20: cairn.v1.DiffResponse.differences:type_name -> cairn.v1.Difference
+	22, // 21: cairn.v1.DiffResponse.as_of:type_name -> cairn.v1.AsOf
+	15, // 22: cairn.v1.HistoryResponse.events:type_name -> cairn.v1.LinkEvent
+	14, // 23: cairn.v1.HistoryResponse.missing:type_name -> cairn.v1.VersionRange
+	22, // 24: cairn.v1.HistoryResponse.as_of:type_name -> cairn.v1.AsOf
+	29, // 25: cairn.v1.LinkEvent.time:type_name -> google.protobuf.Timestamp
+	25, // 26: cairn.v1.LinkEvent.link:type_name -> cairn.v1.LinkInfo
+	16, // 27: cairn.v1.LinkEvent.evidence:type_name -> cairn.v1.LinkEvidence
+	30, // 28: cairn.v1.LinkEvent.proof:type_name -> cairn.v1.VersionProof
+	17, // 29: cairn.v1.LinkEvidence.change:type_name -> cairn.v1.PlanChangeInfo
+	29, // 30: cairn.v1.RouteHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	29, // 31: cairn.v1.RouteHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	0,  // 32: cairn.v1.RouteEvent.kind:type_name -> cairn.v1.RouteEvent.Kind
+	29, // 33: cairn.v1.RouteEvent.time:type_name -> google.protobuf.Timestamp
+	31, // 34: cairn.v1.RouteEvent.route:type_name -> cairn.v1.RouteInfo
+	3,  // 35: cairn.v1.RouteEvent.causes:type_name -> cairn.v1.Difference
+	15, // 36: cairn.v1.RouteEvent.evidence:type_name -> cairn.v1.LinkEvent
+	32, // 37: cairn.v1.ArchiveFrame.runs:type_name -> cairn.v1.CertifiedRun
+	21, // 38: cairn.v1.ArchiveFrame.links:type_name -> cairn.v1.ArchivedLink
+	25, // 39: cairn.v1.ArchivedLink.link:type_name -> cairn.v1.LinkInfo
+	1,  // 40: cairn.v1.MirrorService.Network:input_type -> cairn.v1.NetworkRequest
+	8,  // 41: cairn.v1.MirrorService.Watch:input_type -> cairn.v1.WatchRequest
+	10, // 42: cairn.v1.MirrorService.Diff:input_type -> cairn.v1.DiffRequest
+	12, // 43: cairn.v1.MirrorService.History:input_type -> cairn.v1.HistoryRequest
+	18, // 44: cairn.v1.MirrorService.RouteHistory:input_type -> cairn.v1.RouteHistoryRequest
+	2,  // 45: cairn.v1.MirrorService.Network:output_type -> cairn.v1.NetworkResponse
+	9,  // 46: cairn.v1.MirrorService.Watch:output_type -> cairn.v1.WatchResponse
+	11, // 47: cairn.v1.MirrorService.Diff:output_type -> cairn.v1.DiffResponse
+	13, // 48: cairn.v1.MirrorService.History:output_type -> cairn.v1.HistoryResponse
+	19, // 49: cairn.v1.MirrorService.RouteHistory:output_type -> cairn.v1.RouteEvent
+	45, // [45:50] is the sub-list for method output_type
+	40, // [40:45] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_mirror_proto_init() }

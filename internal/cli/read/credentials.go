@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 )
@@ -46,7 +47,7 @@ each controller's address and key pin. A controller's plain answers are its word
 				return err
 			}
 			pin := sha256.Sum256(public)
-			r.Controllers = append(r.Controllers, pinnedPeer{m.Name, "https://" + m.APIAddress, "sha256//" + base64.StdEncoding.EncodeToString(pin[:])})
+			r.Controllers = append(r.Controllers, pinnedPeer{m.Name, remote.URL(&m), "sha256//" + base64.StdEncoding.EncodeToString(pin[:])})
 		}
 		own := transport.NewIdentity(loaded.Key).Certificate()
 		private, err := x509.MarshalPKCS8PrivateKey(own.PrivateKey)

@@ -10,6 +10,9 @@ import (
 )
 
 type historyReport struct {
+	Version uint64                       `json:"version"`
+	Stale   bool                         `json:"stale"`
+	AgeMS   int64                        `json:"age_ms"`
 	Events  []message[*client.LinkEvent] `json:"events"`
 	Missing []message[*pb.VersionRange]  `json:"missing"`
 	Next    uint64                       `json:"next"`
@@ -42,11 +45,12 @@ a certified block of that version. With --json it gives them as they were signed
 		if err != nil {
 			return nil, err
 		}
-		return historyReport{messages(h.Events), messages(h.Missing), h.Next}, nil
+		return historyReport{h.Version, h.Stale, h.Age.Milliseconds(), messages(h.Events), messages(h.Missing), h.Next}, nil
 	})
 }
 
 func (r historyReport) print(p *printer) {
+	tag{Version: r.Version, Stale: r.Stale, AgeMS: r.AgeMS}.print(p)
 	if len(r.Events) == 0 {
 		p.line("the archive holds no such change")
 	}

@@ -139,6 +139,8 @@ and says to start again. With --json each line is one version.`,
 type diffReport struct {
 	From        uint64                        `json:"from"`
 	To          uint64                        `json:"to"`
+	Stale       bool                          `json:"stale"`
+	AgeMS       int64                         `json:"age_ms"`
 	Differences []message[*client.Difference] `json:"differences"`
 }
 
@@ -162,11 +164,12 @@ func (a app) diff() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return diffReport{diff.From, diff.To, messages(diff.Differences)}, nil
+		return diffReport{diff.From, diff.To, diff.Stale, diff.Age.Milliseconds(), messages(diff.Differences)}, nil
 	})
 }
 
 func (r diffReport) print(p *printer) {
+	tag{Version: r.To, Stale: r.Stale, AgeMS: r.AgeMS}.print(p)
 	p.line("from version %d to %d, differences: %d", r.From, r.To, len(r.Differences))
 	for _, d := range r.Differences {
 		p.line("%s", describeDifference(d.of))

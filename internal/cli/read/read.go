@@ -44,6 +44,16 @@ type call struct {
 	out     io.Writer
 	// progress is standard error.
 	progress io.Writer
+	held     *[]uint64
+}
+
+// Hold holds a version until the command ends, so that commands in a row do not use up their key's holds.
+func (c call) Hold(ctx context.Context, options ...client.ReadOption) (client.AsOf, error) {
+	asOf, err := c.Client.Hold(ctx, options...)
+	if err == nil {
+		*c.held = append(*c.held, asOf.Version)
+	}
+	return asOf, err
 }
 
 // report is what a command found. It is encoded as JSON, or prints itself.
@@ -84,7 +94,11 @@ func (a app) running(cmd *cobra.Command, run func(call) (report, error)) *cobra.
 			return err
 		}
 		defer c.Close()
-		found, err := run(call{c, cmd.Context(), args, nil, *asJSON, cmd.OutOrStdout(), cmd.ErrOrStderr()})
+		var held []uint64
+		found, err := run(call{c, cmd.Context(), args, nil, *asJSON, cmd.OutOrStdout(), cmd.ErrOrStderr(), &held})
+		for _, version := range held {
+			c.Release(version)
+		}
 		if found == nil {
 			return err
 		}
@@ -144,12 +158,9 @@ func tagOf(asOf client.AsOf) tag {
 }
 
 func (t tag) print(p *printer) {
-	switch {
-	case !t.Stale:
+	if t.Stale {
+		p.line("version %d, STALE: %v old, and not known to be the newest", t.Version, time.Duration(t.AgeMS)*time.Millisecond)
+	} else {
 		p.line("version %d, fresh", t.Version)
-	case t.AgeMS > 0:
-		p.line("version %d, STALE: no quorum vouches for it, and the newest is %v old", t.Version, time.Duration(t.AgeMS)*time.Millisecond)
-	default:
-		p.line("version %d, STALE: not known to be the newest", t.Version)
 	}
 }

@@ -99,13 +99,9 @@ func routeText(r *pb.RouteInfo) string {
 	return text
 }
 
-// archiveLag is how far from the end of a span the last version may be, before that needs saying. An idle
-// cluster makes twenty versions a second.
-const archiveLag = 2 * time.Second
-
 func (r whyReport) print(p *printer) {
 	p.line("the route from %s to %s, from %s until %s", r.Src, r.Dst, r.Since.Format(preciseTime), r.Until.Format(preciseTime))
-	changes, searched := 0, r.Since
+	changes, searched, complete := 0, r.Since, false
 	for _, event := range r.Events {
 		e := event.of
 		at := e.Time.AsTime()
@@ -125,10 +121,10 @@ func (r whyReport) print(p *printer) {
 				printEvidence(p, proved)
 			}
 		}
-		searched = at
+		searched, complete = at, e.Complete
 	}
-	if r.Until.Sub(searched) > archiveLag {
-		p.line("the archive has no version between %s and the end of this time", searched.Format(preciseTime))
+	if !complete {
+		p.line("NOT SEARCHED: the archive has no version between %s and the end of this time", searched.Format(preciseTime))
 	}
 	p.line("changes: %d", changes)
 }

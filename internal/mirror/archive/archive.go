@@ -131,7 +131,7 @@ func (a *Archive) reopen(lineage *cert.Lineage) (durable.Head, error) {
 		return head, err
 	}
 	a.tip = markOf(head)
-	if GivenUp(lineage, head.Header) {
+	if lineage.GivenUp(head.Header) {
 		return durable.Head{}, nil
 	}
 	if head.Certificate != nil {

@@ -90,7 +90,7 @@ func (s story) unsearched(t *testing.T, a *Archive) (missing int) {
 	t.Helper()
 	told := make([]int, last+1)
 	for request := (&pb.HistoryRequest{Switch: "s1", Port: "2", Limit: 5, Before: last + 1}); request.Before != 0; {
-		page, err := a.History(t.Context(), s.Plan, s.Lineage, request)
+		page, err := a.History(t.Context(), s.Plan, s.Lineage, last, request)
 		must.Pass(t, err)
 		for _, e := range page.Events {
 			told[e.Version]++
@@ -298,7 +298,7 @@ func TestAWalkGoesByTimeAndShowsItsGaps(t *testing.T) {
 					want = append(want, fmt.Sprint(version))
 				}
 			}
-			must.Pass(t, a.Walk(t.Context(), s.Lineage, at(first), at(end), func(v *versions.Version) error {
+			must.Get(a.Walk(t.Context(), s.Lineage, at(first), at(end), func(v *versions.Version) error {
 				text := fmt.Sprint(v.View.Version())
 				if v.Block == nil {
 					text = "found " + text

@@ -12,16 +12,16 @@ import (
 
 const (
 	maxEvents = 256
-	// fullPage is in bytes. An event's proof has the ids of all its block's entries.
-	fullPage = 8 << 20
+	// fullPage is in bytes. An event's proof has the ids of all its block's entries, and gRPC's clients take 4 MiB.
+	fullPage = 1 << 20
 )
 
 // History returns a page of the changes of the link at a port, or of the plan, newest first. The plan gives the
-// switches' names, and the lineage the versions that were given up. When ctx ends it returns what it
-// has found, and where to go on from.
-func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+// switches' names, and the lineage the versions that were given up. The mirror has reached a version, which the
+// archive lacks if it was leapt to. When ctx ends it returns what it has found, and where to go on from.
+func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, reached uint64, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
 	a.queueing.Lock()
-	end := a.tip.version + 1
+	end := max(a.tip.version, reached) + 1
 	a.queueing.Unlock()
 	files, err := a.flushed()
 	if err != nil {

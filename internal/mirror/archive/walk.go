@@ -18,19 +18,19 @@ var errWalked = errors.New("the walk has reached its end")
 
 // Walk calls visit with the versions from one time up to another, in order. It starts with the last one
 // before them, if the archive holds that. A version that does not follow on from the one before it, such
-// as the first, has no Block.
-func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(*versions.Version) error) error {
+// as the first, has no Block. The walk is complete if the archive holds the version right after the last one.
+func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(*versions.Version) error) (complete bool, _ error) {
 	files, err := a.flushed()
 	if err != nil {
-		return err
+		return false, err
 	}
 	start, in, err := a.versionBefore(files, since.UnixMicro())
 	if err != nil {
-		return err
+		return false, err
 	}
 	w := walk{lineage: l, until: until.UnixMicro(), visit: visit}
 	if w.head, err = a.headAt(ctx, files[:in+1], start); err != nil && !errors.Is(err, ErrMissing) {
-		return err
+		return false, err
 	}
 	err = w.arrive(w.head)
 	for i := in; i < len(files) && err == nil; i++ {
@@ -42,7 +42,7 @@ func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.T
 	if err == nil && !w.begun {
 		err = fmt.Errorf("%w from before %s", ErrMissing, until.UTC().Format(time.RFC3339))
 	}
-	return err
+	return w.complete, err
 }
 
 // versionBefore returns the last version in a log from before a time, and that log's index. If there is
@@ -100,7 +100,8 @@ type walk struct {
 	lineage *cert.Lineage
 	until   int64
 	visit   func(*versions.Version) error
-	begun   bool
+
+	begun, complete bool
 }
 
 // arrive moves to a version without its block.
@@ -113,9 +114,10 @@ func (w *walk) arrive(head durable.Head) error {
 
 func (w *walk) show(v *versions.Version) error {
 	switch {
-	case GivenUp(w.lineage, v.Header):
+	case w.lineage.GivenUp(v.Header):
 		return nil
 	case v.Header.Time >= w.until:
+		w.complete = v.Block != nil
 		return errWalked
 	}
 	v.View, w.begun = w.head.View, true
@@ -124,7 +126,7 @@ func (w *walk) show(v *versions.Version) error {
 
 func (a *Archive) walkFile(ctx context.Context, w *walk, f file) error {
 	if f.kind == viewKind {
-		if w.head.View != nil && f.version == w.head.Header.Version() && !GivenUp(w.lineage, w.head.Header) {
+		if w.head.View != nil && f.version == w.head.Header.Version() && !w.lineage.GivenUp(w.head.Header) {
 			return nil
 		}
 		s, err := snapshot.Load(a.disk, a.path(f))

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -21,7 +22,7 @@ const (
 	maxResponse = 32 << 20
 	// HTTP/1.1 has no ping, so an idle connection, which may have died, is soon dropped.
 	briskConnections, briskIdle = 16, 5 * time.Second
-	// One version may clear a million flows, and a watch gives it as one message.
+	// An event of a route's history comes whole, with all its causes.
 	maxMirrorResponse = 256 << 20
 )
 
@@ -52,15 +53,18 @@ func Controller(self *transport.Identity, dial transport.DialFunc, m *cert.Membe
 	shared.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: dialTimeout}
 	brisk.MaxConnsPerHost, brisk.MaxIdleConnsPerHost, brisk.IdleConnTimeout = briskConnections, briskConnections, briskIdle
 	over := func(t *http.Transport) pbconnect.ViewServiceClient {
-		return pbconnect.NewViewServiceClient(web(bounded{t}), "https://"+m.APIAddress, limits(maxResponse), connect.WithCodec(weighing{}))
+		return pbconnect.NewViewServiceClient(web(bounded{t}), URL(m), limits(maxResponse), connect.WithCodec(weighing{}))
 	}
 	return &Server{ViewServiceClient: over(shared), Brisk: over(brisk), transports: []*http.Transport{shared, brisk}}
 }
 
+// URL returns the base address of a controller's API.
+func URL(m *cert.Member) string { return (&url.URL{Scheme: "https", Host: m.APIAddress}).String() }
+
 // Mirror reaches a mirror at a URL, or over plain HTTP at a host and port.
 func Mirror(address string) *Server {
 	if !strings.Contains(address, "://") {
-		address = "http://" + address
+		address = (&url.URL{Scheme: "http", Host: address}).String()
 	}
 	plain := &http.Transport{DialContext: dialer(transport.TCP{}.Dial), DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
 	view := pbconnect.NewViewServiceClient(web(plain), address, limits(maxResponse))

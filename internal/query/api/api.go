@@ -86,7 +86,7 @@ func New(config Config) http.Handler {
 	if config.Pressed != nil {
 		slots /= 2
 	}
-	s := &service{Config: config, turns: newScheduler(max(1, slots))}
+	s := &service{Config: config, turns: newScheduler(max(1, slots)), held: holds{ring: config.Ring}}
 	s.turns.pressed = config.Pressed
 	_, handler := pbconnect.NewViewServiceHandler(s, web.CallOptions(maxChangeRequest))
 	return s.guard(handler)
@@ -184,21 +184,31 @@ func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadRespon
 	fresh, age := s.Ring.Fresh()
 	head := &pb.HeadResponse{Barrier: req.Barrier, Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}
 	if v := s.Ring.Latest(); v != nil {
-		if head.Version = v.View.Version(); req.Certificate {
+		if head.Version, head.Epoch = v.View.Version(), v.Header.Epoch; req.Certificate {
 			head.Certificate = v.Proof.GetCertificate()
 		}
 	}
 	if lineage := s.Ring.Lineage(); req.Epoch < lineage.Roster().Epoch {
 		head.Changes = lineage.Since(req.Epoch)
 	}
-	if req.Hold != 0 {
-		v, err := s.version(ctx, req.Hold)
-		if err != nil {
-			return nil, err
-		}
-		s.held.add(readerOf(ctx).identity, v)
+	return head, s.tendHolds(ctx, req)
+}
+
+func (s *service) tendHolds(ctx context.Context, req *pb.HeadRequest) error {
+	if req.Using != 0 {
+		s.held.use(req.Using)
 	}
-	return head, nil
+	if req.Release != 0 {
+		s.held.release(readerOf(ctx).identity, req.Holder, req.Release)
+	}
+	if req.Hold == 0 {
+		return nil
+	}
+	v, err := s.version(ctx, req.Hold)
+	if err != nil {
+		return err
+	}
+	return s.held.add(readerOf(ctx).identity, req.Holder, v)
 }
 
 // admit returns why a plan change could not go into the next block.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -30,6 +33,26 @@ const (
 	// answersField is the number of the answers in a RouteAnswers.
 	answersField = 4
 )
+
+// checkQuestions refuses what would otherwise get a good answer to another question.
+func checkQuestions(questions []*pb.RouteQuestion) error {
+	if len(questions) > maxQuestions {
+		return fmt.Errorf("a request takes at most %d questions, not %d", maxQuestions, len(questions))
+	}
+	for _, q := range questions {
+		switch avoided := len(q.Avoid.GetSwitches()) + len(q.Avoid.GetLinks()); {
+		case avoided > lookup.MaxAvoided:
+			return fmt.Errorf("a question avoids at most %d switches and links, not %d", lookup.MaxAvoided, avoided)
+		case q.Table && len(questions) > 1:
+			return errors.New("a question for a table must be alone in its request")
+		case q.Table && (q.Dst != "" || q.At != "" || q.PastWaypoint || q.EqualCost):
+			return errors.New("a question for a table names only src, and what to avoid")
+		case q.EqualCost && q.At == "":
+			return errors.New("a question for equal-cost hops must say which switch the packet is at")
+		}
+	}
+	return nil
+}
 
 func (s *service) Ask(ctx context.Context, req *pb.AskRequest) (*pb.SignedAnswers, error) {
 	if err := checkQuestions(req.Questions); err != nil {
@@ -109,14 +132,15 @@ func (s *service) answer(ctx context.Context, v *versions.Version, questions []*
 	if len(questions) > quickQuestions || len(questions) == 1 && questions[0].Table {
 		queue = s.turns.bulk
 	}
-	a, ctx := &answerer{plan: v.View.Plan()}, withTicket(ctx, lotOf(v, questions))
+	var a *routers.Answerer
+	ctx = withTicket(ctx, lotOf(v, questions))
 	for some := range slices.Chunk(questions, questionsPerTurn) {
 		err := readerOf(ctx).run(ctx, queue, func() {
-			if a.router == nil {
-				a.router = s.Routers.At(v.View)
+			if a == nil {
+				a = s.Routers.Answerer(v.View)
 			}
 			for _, q := range some {
-				take(a.answer(q))
+				take(a.Answer(q))
 			}
 		})
 		if err != nil {

@@ -50,15 +50,19 @@ func (f *Follower) adopt(a *catchup.Advance) error {
 		return err
 	}
 	f.Ring.Add(time.Now(), made...) // A watcher may read the version that it is told of.
-	f.feed.add(updates)
+	for _, feed := range f.feeds {
+		feed.add(updates)
+	}
 	return nil
 }
 
 // leap moves to a version without passing through those before it.
 func (f *Follower) leap(head durable.Head) {
 	f.series = lookup.Series{}
-	f.feed.restart(newUpdate(&head.Header, nil))
 	if head.Certificate != nil {
 		f.Ring.Add(time.Now(), &versions.Version{View: head.View, Header: head.Header, Proof: &pb.VersionProof{Certificate: head.Certificate}})
+	}
+	for _, feed := range f.feeds {
+		feed.restart(newUpdate(&head.Header, nil))
 	}
 }

@@ -15,13 +15,19 @@ const barrierTimeout = 2 * time.Second
 // ErrNoQuorum means that too few controllers could show which version holds everything saved.
 var ErrNoQuorum = errors.New("too few controllers have confirmed with a quorum that nothing newer is saved")
 
-// Barrier returns once the newest version holds everything that was saved before the call.
+// Barrier returns once the newest version holds everything that was saved before the call, and is fresh.
 func (f *Follower) Barrier(ctx context.Context) error {
 	_, err := f.barriers.Do(ctx, func() (struct{}, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), barrierTimeout)
 		defer cancel()
 		for !f.confirm(ctx) {
 			if ctx.Err() != nil {
+				return struct{}{}, ErrNoQuorum
+			}
+		}
+		// When a quorum comes back, the barrier may end before the polls that bring the word for freshness.
+		for fresh, _ := f.Ring.Fresh(); !fresh; fresh, _ = f.Ring.Fresh() {
+			if !pause(ctx, pollEvery/10) {
 				return struct{}{}, ErrNoQuorum
 			}
 		}

@@ -17,10 +17,13 @@ const (
 	differenceSize = 400
 	// maxBatch bounds the versions that a watcher takes at once, and so keeps alive.
 	maxBatch = 256
+	// hugeFor is how long a version that would take half of a feed is kept on top of its limit.
+	hugeFor = 5 * time.Second
 )
 
 // update is what one version changed.
 type update struct {
+	epoch       uint64
 	version     uint64
 	root        ident.Hash
 	time        int64
@@ -30,7 +33,7 @@ type update struct {
 }
 
 func newUpdate(h *cert.Header, differences []*pb.Difference) update {
-	return update{version: h.Version(), root: h.Root, time: h.Time, differences: differences}
+	return update{epoch: h.Epoch, version: h.Version(), root: h.Root, time: h.Time, differences: differences}
 }
 
 func (u *update) size() int { return updateSize + differenceSize*len(u.differences) }
@@ -38,14 +41,21 @@ func (u *update) size() int { return updateSize + differenceSize*len(u.differenc
 // feed holds the recent updates, with no gap, for watchers. It never waits for one.
 type feed struct {
 	limit int
+	// flows says whether it keeps the differences of flows.
+	flows bool
 
 	mu      sync.Mutex
 	updates []update // of consecutive versions; the first is only a place to start from
 	size    int
 	changed chan struct{}
+	// spare is the room that the last huge version has been lent, and until when.
+	spare      int
+	spareUntil time.Time
 }
 
-func newFeed(limit int) *feed { return &feed{limit: limit, changed: make(chan struct{})} }
+func newFeed(limit int, flows bool) *feed {
+	return &feed{limit: limit, flows: flows, changed: make(chan struct{})}
+}
 
 func (f *feed) restart(at update) {
 	f.mu.Lock()
@@ -57,16 +67,35 @@ func (f *feed) restart(at update) {
 func (f *feed) add(updates []update) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	now := time.Now()
+	if now.After(f.spareUntil) {
+		f.spare = 0
+	}
 	for _, u := range updates {
+		if !f.flows {
+			u.differences = withoutFlows(u.differences)
+		}
+		if u.size() > f.limit/2 {
+			f.spare, f.spareUntil = max(f.spare, u.size()), now.Add(hugeFor)
+		}
 		u.until = f.updates[len(f.updates)-1].until
 		f.updates, f.size = append(f.updates, u), f.size+u.size()
 	}
-	for f.size > f.limit && len(f.updates) > 1 {
+	for f.size > f.limit+f.spare && len(f.updates) > 1 {
 		f.updates[0], f.updates = update{}, f.updates[1:]
 		f.size -= f.updates[0].size()
 		f.updates[0].differences = nil
 	}
 	f.announce()
+}
+
+func withoutFlows(all []*pb.Difference) (rest []*pb.Difference) {
+	for _, d := range all {
+		if d.GetFlow() == nil {
+			rest = append(rest, d)
+		}
+	}
+	return rest
 }
 
 // renew says until when the newest version may pass for fresh.

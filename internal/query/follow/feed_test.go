@@ -8,7 +8,7 @@ import (
 
 func TestATrimmedFeedRefusesALateWatcher(t *testing.T) {
 	const maxFeed = 128 << 20
-	b, quarter := newFeed(maxFeed), make([]*pb.Difference, maxFeed/differenceSize/4)
+	b, quarter := newFeed(maxFeed, true), make([]*pb.Difference, maxFeed/differenceSize/4)
 	b.restart(update{version: 10})
 	for version := uint64(11); version <= 20; version++ {
 		b.add([]update{{version: version, differences: quarter}})

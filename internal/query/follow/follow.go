@@ -46,7 +46,7 @@ type Config struct {
 	Routes bool
 	// Flows makes it list the flows among each version's differences.
 	Flows bool
-	// FeedBytes is about how many bytes of differences it keeps for watchers.
+	// FeedBytes is about how many bytes of differences it keeps for watchers, and as many again for those of flows.
 	FeedBytes int
 	Log       *slog.Logger
 
@@ -64,8 +64,9 @@ type Follower struct {
 	// Ring holds the recent versions.
 	Ring *versions.Ring
 
-	config   Config
-	feed     *feed
+	config Config
+	// feeds has one without flows, so that those cannot crowd out the rest, and then one with them if Flows is set.
+	feeds    []*feed
 	barriers coalesce.Group[struct{}]
 	events   chan func() error
 	workers  chan struct{}
@@ -87,8 +88,11 @@ type Follower struct {
 // New returns a follower. The caller must call Run.
 func New(config Config) *Follower {
 	f := &Follower{
-		config: config, feed: newFeed(config.FeedBytes), have: config.Head, catchup: catchup.NewFollower(0, rand.Uint64()),
+		config: config, feeds: []*feed{newFeed(config.FeedBytes, false)}, have: config.Head, catchup: catchup.NewFollower(0, rand.Uint64()),
 		events: make(chan func() error, 64), workers: make(chan struct{}, cores.Count()),
+	}
+	if config.Flows {
+		f.feeds = append(f.feeds, newFeed(config.FeedBytes, true))
 	}
 	f.config.Head, f.have.View = durable.Head{}, cmp.Or(f.have.View, new(view.View))
 	f.Ring = versions.NewRing(f.have.View.Plan(), config.Lineage)

@@ -24,7 +24,9 @@ func (f *Follower) Progress() Progress { return *f.progress.Load() }
 func (f *Follower) judge() {
 	roster, sources := f.Ring.Lineage().Roster(), *f.sources.Load()
 	if until := freshUntil(sources, f.have.Header.Version(), roster.F()); f.have.Header.Epoch == roster.Epoch && until.After(f.Ring.FreshUntil()) {
-		f.feed.renew(until)
+		for _, feed := range f.feeds {
+			feed.renew(until)
+		}
 		f.Ring.SetFreshUntil(until)
 	}
 	fresh, _ := f.Ring.Fresh()

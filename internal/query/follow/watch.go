@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	heartbeat = 250 * time.Millisecond
 	// AwaitVersion is how long a reader waits for a version that the follower has not reached.
 	AwaitVersion = 5 * time.Second
+	// partBytes keeps a response well below the 4 MiB that gRPC's clients take by default.
+	partBytes = 1 << 20
 )
 
 // GapError means that a watch cannot go on from its version, ever.
@@ -31,10 +34,13 @@ var ErrNotReached = errors.New("the version has not been reached")
 // Watch calls send with every change after a version, whose root may be empty, until send fails or ctx
 // ends. All watchers share the differences.
 func (f *Follower) Watch(ctx context.Context, after uint64, root []byte, flows bool, send func(*pb.WatchResponse) error) error {
-	w := watcher{ring: f.Ring, send: send, flows: flows, told: after}
-	began, seen := time.Now(), after
-	for {
-		updates, changed, err := f.feed.from(seen, root)
+	w := watcher{ring: f.Ring, send: send, began: time.Now(), told: update{version: after}}
+	feed := f.feeds[0]
+	if flows {
+		feed = f.feeds[len(f.feeds)-1]
+	}
+	for seen := after; ; {
+		updates, changed, err := feed.from(seen, root)
 		switch {
 		case err != nil:
 			return GapError{err}
@@ -46,7 +52,7 @@ func (f *Follower) Watch(ctx context.Context, after uint64, root []byte, flows b
 			if seen, root = last.version, last.root[:]; len(updates) == maxBatch {
 				continue
 			}
-		case time.Since(began) > AwaitVersion:
+		case time.Since(w.began) > AwaitVersion:
 			if fresh, _ := f.Ring.Fresh(); fresh {
 				return GapError{fmt.Errorf("the cluster has not reached version %d", seen)}
 			}
@@ -64,9 +70,9 @@ func (f *Follower) Watch(ctx context.Context, after uint64, root []byte, flows b
 type watcher struct {
 	ring  *versions.Ring
 	send  func(*pb.WatchResponse) error
-	flows bool
-	// told is the version of the last response, and sent its time.
-	told uint64
+	began time.Time
+	// told is the update of the last response, without its differences, and sent its time.
+	told update
 	sent time.Time
 }
 
@@ -74,22 +80,49 @@ type watcher struct {
 func (w *watcher) tell(updates []update) error {
 	updates[0].differences = nil
 	for i, u := range updates {
-		if !w.flows {
-			u.differences = slices.DeleteFunc(slices.Clone(u.differences), func(d *pb.Difference) bool { return d.GetFlow() != nil })
-		}
 		due := w.sent.IsZero() || i == len(updates)-1 && time.Since(w.sent) >= heartbeat
 		if len(u.differences) == 0 && !due {
 			continue
 		}
-		fresh, age := w.ring.Fresh()
-		asOf := &pb.AsOf{
-			Version: u.version, Stale: !fresh || elapsed.Between(u.until, time.Now()) >= 0,
-			Age: durationpb.New(age), Time: timestamppb.New(time.UnixMicro(u.time)),
+		for part, more := range Parts(slices.Values(u.differences)) {
+			if err := w.send(w.response(u, part, more)); err != nil {
+				return err
+			}
 		}
-		if err := w.send(&pb.WatchResponse{After: w.told, AsOf: asOf, Root: u.root[:], Differences: u.differences}); err != nil {
-			return err
-		}
-		w.told, w.sent = u.version, time.Now()
+		u.differences = nil
+		w.told, w.sent = u, time.Now()
 	}
 	return nil
+}
+
+// response names a version only with its last part. A watcher that resumes from what it was last told then misses nothing.
+func (w *watcher) response(u update, part []*pb.Difference, more bool) *pb.WatchResponse {
+	if more {
+		u = w.told
+	}
+	r := &pb.WatchResponse{After: w.told.version, Epoch: u.epoch, Root: u.root[:], Differences: part, More: more, AsOf: &pb.AsOf{
+		Version: u.version, Stale: true, Age: durationpb.New(w.ring.Age(u.version, u.time)), Time: timestamppb.New(time.UnixMicro(u.time)),
+	}}
+	if fresh, _ := w.ring.Fresh(); fresh && !more && elapsed.Between(u.until, time.Now()) < 0 {
+		r.AsOf.Stale, r.FreshUntil = false, durationpb.New(u.until.Sub(w.began))
+	}
+	return r
+}
+
+// Parts yields differences in parts that each fit a response, and whether more follow. There is one part at least.
+func Parts(differences iter.Seq[*pb.Difference]) iter.Seq2[[]*pb.Difference, bool] {
+	return func(yield func([]*pb.Difference, bool) bool) {
+		var part []*pb.Difference
+		size := 0
+		for d := range differences {
+			if size >= partBytes {
+				if !yield(part, true) {
+					return
+				}
+				part, size = nil, 0
+			}
+			part, size = append(part, d), size+d.SizeVT()
+		}
+		yield(part, false)
+	}
 }

@@ -144,12 +144,12 @@ func (r *Ring) Latest() *Version {
 	return nil
 }
 
-// At returns a version, or nil if it is gone or yet to come.
+// At returns a version, or nil if it is gone, given up or yet to come.
 func (r *Ring) At(version uint64) *Version {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	i, found := slices.BinarySearchFunc(r.slots, version, func(s slot, n uint64) int { return cmp.Compare(s.number, n) })
-	if !found {
+	if !found || r.Lineage().GivenUp(r.slots[i].Header) {
 		return nil
 	}
 	return r.slots[i].Version
@@ -189,6 +189,15 @@ func (r *Ring) Fresh() (fresh bool, age time.Duration) {
 	}
 	// The block's time covers a restart; our own clock covers a proposer whose clock runs ahead.
 	return elapsed.Between(until, now) < 0, max(now.Sub(s.added), now.Sub(time.UnixMicro(s.Header.Time)), 0)
+}
+
+// Age returns how old a version is, given its block's time.
+func (r *Ring) Age(version uint64, proposed int64) time.Duration {
+	age := max(time.Since(time.UnixMicro(proposed)), 0)
+	if s := r.latest.Load(); s != nil && s.number >= version {
+		age = max(age, time.Since(s.added))
+	}
+	return age
 }
 
 // Lineage returns the known rosters.

@@ -15,7 +15,7 @@ func version(n uint64, entries int) *Version {
 }
 
 func TestTheRingIsBoundedByAgeAndByWork(t *testing.T) {
-	r, now := NewRing(nil, nil), time.Now()
+	r, now := NewRing(nil, new(cert.Lineage)), time.Now()
 	for n := range uint64(100) {
 		r.Add(now.Add(time.Duration(n)*time.Second), version(n, 0))
 	}
@@ -35,7 +35,7 @@ func TestTheRingIsBoundedByAgeAndByWork(t *testing.T) {
 }
 
 func TestAClosingBlockRenewsTheProofAndKeepsTheBlock(t *testing.T) {
-	r, ending, closing := NewRing(nil, nil), version(7, 1), version(8, 0)
+	r, ending, closing := NewRing(nil, new(cert.Lineage)), version(7, 1), version(8, 0)
 	closing.Header.Closing, closing.Proof = 1, new(pb.VersionProof)
 	r.Add(time.Now(), ending, closing)
 	if v := r.At(7); v != r.Latest() || v.Block != ending.Block || v.Proof != closing.Proof || len(r.slots) != 1 {
@@ -45,7 +45,7 @@ func TestAClosingBlockRenewsTheProofAndKeepsTheBlock(t *testing.T) {
 
 func TestAwait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := NewRing(nil, nil)
+		r := NewRing(nil, new(cert.Lineage))
 		time.AfterFunc(time.Second, func() { r.Add(time.Now(), version(1, 0)) })
 		time.AfterFunc(2*time.Second, func() { r.Add(time.Now(), version(2, 0)) })
 		time.AfterFunc(3*time.Second, func() { r.Add(time.Now(), version(9, 0)) })
@@ -60,7 +60,7 @@ func TestAwait(t *testing.T) {
 
 func TestFreshnessLapsesWithoutAWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := NewRing(nil, nil)
+		r := NewRing(nil, new(cert.Lineage))
 		r.SetFreshUntil(time.Now().Add(500 * time.Millisecond))
 		if fresh, _ := r.Fresh(); fresh {
 			t.Error("it is fresh with no version")

@@ -59,8 +59,10 @@ type Limits struct {
 	Tick, Interval time.Duration
 	// RoundTrip must exceed the round trip between any two honest controllers.
 	RoundTrip time.Duration
-	// Heartbeat spaces empty cuts, pings and all that is sent again in case it was lost.
-	Heartbeat time.Duration
+	// Heartbeat is the most time between empty cuts, pings and all that is sent again in case it was lost. Peers are
+	// judged by it. Pulse is the time that a controller itself leaves, which is less under a long promise, since a
+	// linearizable read waits for a ping and then for a cut.
+	Heartbeat, Pulse time.Duration
 	// Deadline is T, the time from a batch falling due to the confirmation of a cut that names it. It allows
 	// four hops (acks, echoes, the cut, its acks), the wait before each of them, and a stall of the host.
 	Deadline time.Duration
@@ -97,10 +99,11 @@ func (l *Limits) deadline() time.Duration {
 // NewLimits returns the limits for n controllers that promise a latency at so many reports a second.
 func NewLimits(promise time.Duration, rate, n int) Limits {
 	const tickPerMember, intervalPerMember = 300 * time.Microsecond, 700 * time.Microsecond
+	const longestPulse = 250 * time.Millisecond
 	l := Limits{
 		Promise: promise, Rate: max(evidence.Work(rate)*evidence.ReportWork, evidence.Work(time.Duration(Window)*time.Second/promise)),
 		Tick: time.Duration(n) * tickPerMember, Interval: time.Duration(n) * intervalPerMember,
-		RoundTrip: promise / 20, Heartbeat: promise / 10,
+		RoundTrip: promise / 20, Heartbeat: promise / 10, Pulse: min(promise/10, longestPulse),
 		acks: 2 * n * heldWindows * WindowBatches, horizon: uint64(n+2) * WindowBatches,
 	}
 	l.Deadline = l.deadline()

@@ -47,6 +47,7 @@ func Write(ctx context.Context, c *client.Client, names []string, w *workload.Wo
 	}
 	// The client keeps the plan, which each source would otherwise fetch. If this fails, they do.
 	_, _, _ = c.Plan(ctx, client.At(version))
+	defer c.Release(version)
 	errs := make([]error, len(names))
 	var reading sync.WaitGroup
 	rowOf, room := rowsOf(w.Network), make(chan struct{}, max(1, linksAtOnce/(1+len(w.Network.Links))))
@@ -80,6 +81,7 @@ func sharedVersion(ctx context.Context, c *client.Client, names []string) (uint6
 		if err != nil || try == tries || !slices.ContainsFunc(names, lacks) {
 			return held.Version, err
 		}
+		c.Release(held.Version)
 	}
 }
 

@@ -1,40 +1,19 @@
-package api
+package routers
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// checkQuestions refuses what would otherwise get a good answer to another question.
-func checkQuestions(questions []*pb.RouteQuestion) error {
-	if len(questions) > maxQuestions {
-		return fmt.Errorf("a request takes at most %d questions, not %d", maxQuestions, len(questions))
-	}
-	for _, q := range questions {
-		switch avoided := len(q.Avoid.GetSwitches()) + len(q.Avoid.GetLinks()); {
-		case avoided > lookup.MaxAvoided:
-			return fmt.Errorf("a question avoids at most %d switches and links, not %d", lookup.MaxAvoided, avoided)
-		case q.Table && len(questions) > 1:
-			return errors.New("a question for a table must be alone in its request")
-		case q.Table && (q.Dst != "" || q.At != "" || q.PastWaypoint || q.EqualCost):
-			return errors.New("a question for a table names only src, and what to avoid")
-		case q.EqualCost && q.At == "":
-			return errors.New("a question for equal-cost hops must say which switch the packet is at")
-		}
-	}
-	return nil
-}
-
-// answerer puts names to one version's routes.
-type answerer struct {
+// Answerer puts names to one version's routes.
+type Answerer struct {
 	plan   *plan.Plan
 	router *route.Router
 
@@ -42,7 +21,11 @@ type answerer struct {
 	lastRoute pb.RouteInfo
 }
 
-func (a *answerer) answer(q *pb.RouteQuestion) *pb.RouteAnswer {
+// Answerer returns an Answerer of a version, for one goroutine.
+func (c *Cache) Answerer(v *view.View) *Answerer { return &Answerer{plan: v.Plan(), router: c.At(v)} }
+
+// Answer returns the answer to a question, which the next one overwrites.
+func (a *Answerer) Answer(q *pb.RouteQuestion) *pb.RouteAnswer {
 	a.last = pb.RouteAnswer{Question: q, Heeded: lookup.NeedsHeeding(q)}
 	answer := &a.last
 	src, router := a.id(q.Src), a.avoiding(q.Avoid)
@@ -73,7 +56,7 @@ func (a *answerer) answer(q *pb.RouteQuestion) *pb.RouteAnswer {
 }
 
 // id notes in the answer the first name that the plan lacks.
-func (a *answerer) id(name string) uint32 {
+func (a *Answerer) id(name string) uint32 {
 	id, ok := a.plan.Named(name)
 	if !ok && a.last.Unknown == nil {
 		a.last.Unknown = new(name)
@@ -81,7 +64,7 @@ func (a *answerer) id(name string) uint32 {
 	return uint32(id)
 }
 
-func (a *answerer) avoiding(avoid *pb.Avoid) *route.Router {
+func (a *Answerer) avoiding(avoid *pb.Avoid) *route.Router {
 	if avoid == nil {
 		return a.router
 	}
@@ -107,11 +90,11 @@ func (a *answerer) avoiding(avoid *pb.Avoid) *route.Router {
 	return a.router.Avoiding(switches, links)
 }
 
-func (a *answerer) name(sw uint32) string { return a.plan.Switch(ident.Switch(sw)).Name }
+func (a *Answerer) name(sw uint32) string { return a.plan.Switch(ident.Switch(sw)).Name }
 
-func (a *answerer) port(sw, link uint32) string { return a.plan.Link(link).From(ident.Switch(sw)).Port }
+func (a *Answerer) port(sw, link uint32) string { return a.plan.Link(link).From(ident.Switch(sw)).Port }
 
-func (a *answerer) route(r route.Route) *pb.RouteInfo {
+func (a *Answerer) route(r route.Route) *pb.RouteInfo {
 	info := &a.lastRoute
 	*info = pb.RouteInfo{Cost: r.Cost, Unvouched: r.Unvouched, Path: slices.Grow(info.Path[:0], len(r.Switches)), Ports: slices.Grow(info.Ports[:0], len(r.Links))}
 	for _, sw := range r.Switches {
@@ -126,7 +109,7 @@ func (a *answerer) route(r route.Route) *pb.RouteInfo {
 	return info
 }
 
-func (a *answerer) hop(at uint32, hop route.Hop) *pb.HopInfo {
+func (a *Answerer) hop(at uint32, hop route.Hop) *pb.HopInfo {
 	info := &pb.HopInfo{Target: a.name(hop.Target), PastWaypoint: hop.PastWaypoint, Unvouched: hop.Unvouched}
 	if !hop.Arrived {
 		info.Port, info.Next = a.port(at, hop.Link), a.name(hop.Next)
@@ -134,11 +117,11 @@ func (a *answerer) hop(at uint32, hop route.Hop) *pb.HopInfo {
 	return info
 }
 
-func (a *answerer) step(at uint32, step route.Step) *pb.Step {
+func (a *Answerer) step(at uint32, step route.Step) *pb.Step {
 	return &pb.Step{Port: a.port(at, step.Link), Next: a.name(step.Next)}
 }
 
-func (a *answerer) table(sw uint32, entries []route.Entry) (table []*pb.TableEntry) {
+func (a *Answerer) table(sw uint32, entries []route.Entry) (table []*pb.TableEntry) {
 	for dst, e := range entries {
 		if !e.Reachable {
 			continue

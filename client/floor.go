@@ -1,0 +1,28 @@
+package client
+
+import "sync"
+
+// floor is the newest version that the client has given its caller, by a read, a watch or a copy.
+// It keeps the epoch too, since a recovery may give up the version, and use its number again.
+type floor struct {
+	mu             sync.Mutex
+	epoch, version uint64
+}
+
+// oldestAllowed returns the lowest version that a read may be of.
+func (c *Client) oldestAllowed() uint64 {
+	c.floor.mu.Lock()
+	defer c.floor.mu.Unlock()
+	return min(c.floor.version, c.members.Load().lineage.LastKept(c.floor.epoch))
+}
+
+// gave notes a version that the caller is about to see. A watch may bring an epoch before a poll does.
+func (c *Client) gave(epoch, version uint64) {
+	f := &c.floor
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l := c.members.Load().lineage
+	if epoch > max(f.epoch, l.Roster().Epoch) || min(version, l.LastKept(epoch)) > min(f.version, l.LastKept(f.epoch)) {
+		f.epoch, f.version = epoch, version
+	}
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// A read that has taken keepAfter has its version held.
+	keepAfter = 100 * time.Millisecond
+	// renewEvery is how often all controllers are told that a version is in use. They wait longer than a minute by more than this.
+	renewEvery = 5 * time.Second
+)
+
+// Hold returns the version that a read would be of, and has the controllers keep it, so that several reads can
+// name it. They keep it for a minute after its last use, and ten minutes at most. Hold fails if they have no room:
+// they keep 4 versions for one reader's key, and 8 in all. A single read needs no Hold, however long it is.
+func (c *Client) Hold(ctx context.Context, options ...ReadOption) (AsOf, error) {
+	return c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
+		if err := c.hold(ctx, h); err != nil {
+			return stamp{}, err
+		}
+		_, of, err := c.scan(ctx, h, nil)
+		return of, err
+	})
+}
+
+// Release ends this client's hold of a version, which makes room for another at once.
+func (c *Client) Release(version uint64) {
+	h := head{members: c.members.Load(), version: version}
+	if c.mirror != nil {
+		h.members = h.only(c.mirror)
+	}
+	var asking sync.WaitGroup
+	for _, p := range h.peers {
+		asking.Go(func() { _ = c.tell(h, p, &pb.HeadRequest{Release: version, Holder: c.holder}) })
+	}
+	waitBriefly(&asking, headLinger)
+}
+
+// hold returns nil once as many hold h's version as must sign a route, or all in reach if those are fewer.
+// It gives the rest a moment, so that the version outlasts faults.
+func (c *Client) hold(ctx context.Context, h head) error {
+	results := make(chan error, len(h.peers))
+	for _, p := range h.peers {
+		go func() { results <- c.tell(h, p, &pb.HeadRequest{Hold: h.version, Holder: c.holder}) }()
+	}
+	need, taken := max(1, min(h.need, h.inReach())), 0
+	var refusals []error
+	var enough <-chan time.Time
+	for taken+len(refusals) < len(h.peers) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-enough:
+			return nil
+		case err := <-results:
+			if err != nil {
+				refusals = append(refusals, err)
+			} else if taken++; taken == need {
+				enough = time.After(headGrace + h.roundTrips())
+			}
+		}
+	}
+	if taken < need {
+		return fmt.Errorf("%w: too few controllers hold version %d:\n%w", ErrUnavailable, h.version, errors.Join(refusals...))
+	}
+	return nil
+}
+
+// keep holds h's version for a read of many requests, if that takes long, until done is called. Where there is
+// no room, the read may still end in time.
+func (c *Client) keep(h head) (done func()) {
+	reading, end := context.WithCancel(c.ctx)
+	holder := rand.Uint64()
+	var keeping sync.WaitGroup
+	for _, p := range h.peers {
+		keeping.Go(func() {
+			if !pause(reading, keepAfter) {
+				return
+			}
+			for again := true; again; again = pause(reading, renewEvery) {
+				_ = c.tell(h, p, &pb.HeadRequest{Hold: h.version, Holder: holder})
+			}
+			_ = c.tell(h, p, &pb.HeadRequest{Release: h.version, Holder: holder})
+		})
+	}
+	return func() {
+		end()
+		waitBriefly(&keeping, 2*h.roundTrips()) // The program may be about to exit.
+	}
+}
+
+// tell sends a request about a hold. Close does not cut it short, as a release may then be lost.
+func (c *Client) tell(h head, p *peer, request *pb.HeadRequest) error {
+	ctx, cancel := context.WithTimeout(context.Background(), headTimeout)
+	defer cancel()
+	request.Epoch = h.lineage.Roster().Epoch
+	_, err := p.api.Head(ctx, request)
+	return p.failed(err)
+}
+
+func waitBriefly(group *sync.WaitGroup, longest time.Duration) {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		group.Wait()
+		cancel()
+	}()
+	pause(ctx, longest)
+}
+
+// uses remembers which named versions all controllers have lately been told of. A read asks only some
+// of them, and each times a hold by itself.
+type uses struct {
+	mu   sync.Mutex
+	told map[uint64]time.Time
+}
+
+// due reports whether the caller must tell the controllers that a version is in use.
+func (u *uses) due(version uint64) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if time.Since(u.told[version]) < renewEvery {
+		return false
+	}
+	maps.DeleteFunc(u.told, func(_ uint64, at time.Time) bool { return time.Since(at) >= renewEvery })
+	u.told[version] = time.Now()
+	return true
+}
