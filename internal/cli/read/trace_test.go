@@ -6,8 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func TestTraceAndAudit(t *testing.T) {
@@ -18,7 +21,14 @@ func TestTraceAndAudit(t *testing.T) {
 	cluster := standin.New(t, network)
 	cluster.AddFlows("w", 3)
 	cluster.AddFlows("hub", 1)
-	want(t, cluster, "trace w 10.0.0.0", "hub 1 0 100 10.0.0.0/32 output:1", "LOOP: loops at hub")
+	want(t, cluster, "trace w 10.0.0.0", "hub 1 0 100 10.0.0.0/32 output:1", "BLACK HOLE: lost by an output to its in-port at hub")
+	for _, sw := range []string{"w", "hub"} {
+		cluster.SetFlow(sw, &pb.Flow{
+			Priority: 100, Match: &pb.Match{Prefix: evidence.PrefixBytes(netip.MustParsePrefix("10.0.0.0/32"))},
+			Actions: []*pb.Action{{Kind: &pb.Action_Other{Other: rule.ClearInPort}}, {Kind: &pb.Action_Output{Output: "1"}}},
+		})
+	}
+	want(t, cluster, "trace w 10.0.0.0", "LOOP: loops at hub")
 	want(t, cluster, "trace web", "service web", "BLACK HOLE: no flow matches at hub")
 	want(t, cluster, "trace w 10.0.0.2 --json", `"fault": "black hole", "path": [ "w", "hub" ]`, `"flow": null`)
 	for command, text := range map[string]string{"trace w": "no service", "trace x ::1": "no switch", "trace w 10.0.0.0/8": "not an IPv4"} {

@@ -29,7 +29,8 @@ type Finding struct {
 // Coverage says how much an audit saw.
 type Coverage struct {
 	Packets int
-	// Unfollowed counts the ways that ended as Unknown, and the prefixes with too many parts to try all.
+	// Unfollowed counts the ways that ended as Unknown, the prefixes with too many parts to try all, and
+	// the bypasses and gates that are faults only if a link that is down in the view carries packets.
 	Unfollowed int
 }
 
@@ -67,7 +68,7 @@ func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
 }
 
 func auditSwitch(judge *Judge, n Network, id ident.Switch) *auditor {
-	a := &auditor{Judge: judge, follower: follower{Network: n}, seen: map[sighting]bool{}}
+	a := &auditor{Judge: judge, follower: follower{Network: n, auditing: true}, seen: map[sighting]bool{}}
 	origins := a.origins(id)
 	tried := make(map[origin]bool, len(origins))
 	for _, o := range origins {
@@ -111,7 +112,7 @@ func (a *auditor) origins(id ident.Switch) []origin {
 		all = append(all, origin{End{Switch: name}, 0, s.Prefix})
 	}
 	// The view does not list a bridge's host ports, but its flows name them.
-	if slices.ContainsFunc(entries, func(e entry) bool { return e.cookie == rule.TrapCookie }) {
+	if a.Table(name).trapped {
 		for _, port := range a.Table(name).knownPorts() {
 			if _, _, link := a.Link(name, port); !link && port != NewPort {
 				all = append(all, origin{End{name, port}, 0, everywhere[0]}, origin{End{name, port}, 0, everywhere[1]})
@@ -121,7 +122,7 @@ func (a *auditor) origins(id ident.Switch) []origin {
 	for _, e := range entries {
 		switch at := (End{name, e.inPort}); {
 		case e.table != 0, e.label == rule.AnyLabel:
-		case e.label != 0 && e.cookie&rule.CookieMask == rule.Cookie: // Only its service's packets bear that label.
+		case e.label != 0 && e.isRule(): // Only its service's packets bear that label.
 		case e.label != 0 || e.prefix.IsValid():
 			all = append(all, origin{at, e.label, e.prefix})
 		default:
@@ -179,11 +180,14 @@ func (a *auditor) try(o origin, dst netip.Addr) []Way {
 	p := Packet{o.End, o.label, dst}
 	ways := a.follow(p)
 	for _, w := range ways {
-		if w.Fate == Unknown {
+		fault := a.Fault(p, w)
+		if fault == Bypass && !a.entrance(a.Network, p) {
+			continue
+		}
+		if w.Fate == Unknown || fault == Bypass && w.doubtful() {
 			a.Unfollowed++
 		}
-		fault := a.Fault(p, w)
-		if fault == "" || fault == Bypass && !a.entrance(a.Network, p) {
+		if fault == "" || w.doubtful() {
 			continue
 		}
 		service, served := a.Service(p.Switch, dst)

@@ -32,7 +32,7 @@ func (a *auditor) checkFence(id ident.Switch) {
 	table := a.Table(sw.Name)
 	var rules []*entry
 	for i := range table.entries {
-		if e := &table.entries[i]; e.label != 0 && e.cookie&rule.CookieMask == rule.Cookie {
+		if e := &table.entries[i]; e.label != 0 && e.isRule() {
 			rules = append(rules, e)
 		}
 	}
@@ -42,8 +42,20 @@ func (a *auditor) checkFence(id ident.Switch) {
 	for _, port := range table.knownPorts() {
 		if !a.trusts(id, port) {
 			a.checkPort(End{sw.Name, port}, rules)
+		} else if _, up, _ := a.Link(sw.Name, port); !up && table.hasGate(port) {
+			a.Unfollowed++ // Nobody knows what is at the far end.
 		}
 	}
+}
+
+func (t *Table) hasGate(port string) bool {
+	fences := key{label: rule.AnyLabel}
+	for rest := t.from(fences); len(rest) > 0 && rest[0].key == fences; rest = rest[1:] {
+		if rest[0].inPort == port && rest[0].isGate() {
+			return true
+		}
+	}
+	return false
 }
 
 // knownPorts names, in order, the ports that have a link or that a flow names. A switch whose agent traps
@@ -60,16 +72,17 @@ func (t *Table) knownPorts() []string {
 			for _, action := range e.actions {
 				ports[action.GetOutput()] = true
 			}
-			if e.cookie == rule.TrapCookie {
-				ports[NewPort] = true
-			}
 		}
+	}
+	if t.trapped {
+		ports[NewPort] = true
 	}
 	delete(ports, "")
 	return slices.Sorted(maps.Keys(ports))
 }
 
-// trusts reports whether the plan gives a port a neighbour that is not revoked, and no other is known to be there.
+// trusts reports whether the plan gives a port a neighbour that is not revoked, and no other is known to be
+// there. A bridge with no fence would pass on its hosts' labels.
 func (a *auditor) trusts(sw ident.Switch, port string) bool {
 	id, planned := a.plan.LinkAt(sw, port)
 	if !planned {
@@ -78,22 +91,27 @@ func (a *auditor) trusts(sw ident.Switch, port string) bool {
 	wire := a.plan.Link(id).From(sw)
 	peer := a.plan.Switch(wire.Peer)
 	far, _, _ := a.Link(a.plan.Switch(sw).Name, port)
-	return !peer.Revoked && far == End{peer.Name, wire.PeerPort}
+	return !peer.Revoked && far == End{peer.Name, wire.PeerPort} && (!a.Table(peer.Name).trapped || a.Table(peer.Name).fenced)
 }
 
 func (a *auditor) checkPort(at End, rules []*entry) {
 	var worst *Finding
+	unfollowed := false
 	for _, r := range rules {
 		service := a.numbered[rule.Label(r.label).Service()]
 		p := Packet{at, r.label, service.Prefix.Addr()}
 		a.Packets++
 		ways := a.follow(p)
-		if first := ways[0].Steps[0].entry; first != nil && first.cookie == rule.FenceCookie && len(first.actions) == 0 {
+		if first := ways[0].Steps[0].entry; len(ways) == 1 && first != nil && first.cookie == rule.FenceCookie && len(first.actions) == 0 {
 			break // It drops every label alike.
 		}
 		for _, w := range ways {
-			bypass := service.Name != "" && w.Fate == Delivered && a.misses(w, service.From, service.To)
-			if w.Steps[0].entry != r || worst != nil && !bypass {
+			if w.Fate == Unknown && !unfollowed {
+				unfollowed = true
+				a.Unfollowed++
+			}
+			bypass := service.Name != "" && w.Fate == Delivered && !w.doubtful() && a.misses(w, service.From, service.To)
+			if took := w.Steps[0].entry; took == nil || !took.actsAs(r) || worst != nil && !bypass {
 				continue
 			}
 			if worst = (&Finding{MissingFence, service.Name, p, Way{slices.Clone(w.Steps), w.Fate}}); bypass {

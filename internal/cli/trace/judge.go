@@ -70,7 +70,8 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 		return ""
 	case w.Fate == Delivered && j.misses(w, from, last):
 		return Bypass
-	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown, w.Fate == Unmatched && slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.table == 0 }):
+	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown,
+		(w.Fate == Unmatched || w.Fate == TurnedBack) && slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.table == 0 }):
 		return BlackHole
 	}
 	return ""

@@ -6,7 +6,8 @@ import (
 	"net/netip"
 	"slices"
 	"sort"
-	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -46,22 +47,24 @@ func (k *key) compare(other *key) int {
 	return cmp.Compare(k.prefix.Bits(), other.prefix.Bits())
 }
 
+func (e *entry) isRule() bool { return e.cookie&rule.CookieMask == rule.Cookie }
+
+// actsAs reports whether a packet goes the same ways by either entry.
+func (e *entry) actsAs(other *entry) bool {
+	return e.isRule() == other.isRule() && slices.EqualFunc(e.actions, other.actions, func(a, b *pb.Action) bool { return proto.Equal(a, b) })
+}
+
 func (e *entry) flow() *pb.Flow {
 	match := &pb.Match{Prefix: evidence.PrefixBytes(e.prefix), InPort: e.inPort, Label: e.label, Other: e.other}
 	return &pb.Flow{Table: e.table, Priority: e.priority, Match: match, Actions: e.actions, Cookie: e.cookie}
-}
-
-// takesType reports whether the entry's further conditions allow that Ethernet type. Bridges have
-// flows for ARP and for link frames, which would otherwise fork every way at every switch.
-func (e *entry) takesType(ethType string) bool {
-	_, rest, named := strings.Cut(e.other, "eth_type=0x")
-	return !named || strings.HasPrefix("0x"+rest, ethType)
 }
 
 // Table is one switch's flows. Its zero value is empty.
 type Table struct {
 	entries []entry
 	sorted  bool
+	// trapped says that the switch is a bridge with an agent, and fenced that it has some of a fence.
+	trapped, fenced bool
 	// shapes lists the kinds of prefix in use, and tables the tables.
 	shapes []shape
 	tables []uint32
@@ -85,6 +88,7 @@ func (t *Table) Add(f *pb.Flow) {
 	if !slices.Contains(t.tables, f.Table) {
 		t.tables = append(t.tables, f.Table)
 	}
+	t.trapped, t.fenced = t.trapped || f.Cookie == rule.TrapCookie, t.fenced || f.Cookie == rule.FenceCookie
 	t.entries, t.sorted = append(t.entries, e), false
 }
 

@@ -2,7 +2,8 @@
 // black holes, missing fences and firewall bypasses that they make.
 //
 // It knows an entry's table, priority, destination, port and label. An entry with further conditions
-// may match or not, so both cases are followed, and so is each of several outputs.
+// may match or not, so both cases are followed. So is each of several outputs, and each of several
+// entries with one priority. Whatever it cannot follow ends a way of its own, as [Unknown].
 package trace
 
 import (
@@ -45,7 +46,10 @@ const (
 	Unmatched Fate = "no flow matches"
 	LinkDown  Fate = "sent to a link that is down"
 	Looped    Fate = "loops"
-	// Unknown is the fate of a packet that is left to an action that is only text, such as NORMAL.
+	// TurnedBack packets are lost, as a switch skips an output to the port that they came in by.
+	TurnedBack Fate = "lost by an output to its in-port"
+	// Unknown is the fate of a packet that is left to an action that is only text, such as NORMAL, or
+	// that is past the limits of one trace.
 	Unknown Fate = "cannot be followed"
 )
 
@@ -55,6 +59,8 @@ type Step struct {
 	table  uint32
 	labels []uint64
 	entry  *entry
+	// doubtful says that the packet has crossed a link that is down in the view, which may yet carry it.
+	doubtful bool
 }
 
 // Flow returns the entry that matched, or nil.
@@ -74,6 +80,8 @@ type Way struct {
 // Last returns the switch at which the way ends.
 func (w Way) Last() string { return w.Steps[len(w.Steps)-1].Switch }
 
+func (w Way) doubtful() bool { return w.Steps[len(w.Steps)-1].doubtful }
+
 // Switches returns the switches that the packet comes to, in order.
 func (w Way) Switches() (names []string) {
 	for _, s := range w.Steps {
@@ -89,8 +97,10 @@ func Follow(n Network, p Packet) []Way { return (&follower{Network: n}).follow(p
 
 type follower struct {
 	Network
-	dst  netip.Addr
-	ways []Way
+	// auditing asks for each way once, whichever entries make it, and for what a link that is down would lead to.
+	auditing bool
+	dst      netip.Addr
+	ways     []Way
 	// ended holds the steps of all the ways, and current those of the one being followed.
 	ended   []Step
 	current [16]Step
@@ -122,16 +132,29 @@ func (f *follower) look(steps []Step, at Step) {
 		f.end(append(steps, at), Unknown)
 		return
 	}
-	for _, e := range f.Table(at.Switch).matching(at.table, at.Port, top(at.labels), f.dst) {
-		if at.entry = e; len(f.ways) > maxWays {
+	found, sure := f.Table(at.Switch).matching(at.table, at.Port, top(at.labels), f.dst), false
+	var followed []*entry
+	for i, e := range found {
+		if sure && e.priority < found[i-1].priority {
+			break
+		}
+		sure = sure || e.certain(top(at.labels))
+		if f.auditing && slices.ContainsFunc(followed, e.actsAs) {
+			continue
+		}
+		if at.entry = e; len(f.ways) >= maxWays {
+			f.end(append(steps, at), Unknown)
 			return
 		}
-		if f.act(append(steps, at)); e.certain(top(at.labels)) {
-			return
+		if f.act(append(steps, at)); f.auditing && i+1 < len(found) {
+			followed = append(followed, e)
 		}
 	}
+	if sure {
+		return
+	}
 	fate := Unmatched
-	if at.entry = nil; at.table == rule.LocalTable && steps[len(steps)-1].entry.cookie&rule.CookieMask == rule.Cookie {
+	if at.entry = nil; at.table == rule.LocalTable && steps[len(steps)-1].entry.isRule() {
 		fate = Delivered
 	}
 	f.end(append(steps, at), fate)
@@ -158,25 +181,39 @@ func (f *follower) act(steps []Step) {
 		case *pb.Action_PopLabel:
 			labels = below()
 		case *pb.Action_GotoTable:
-			f.look(steps, Step{End: at.End, table: kind.GotoTable, labels: labels})
+			f.look(steps, Step{End: at.End, table: kind.GotoTable, labels: labels, doubtful: at.doubtful})
 		case *pb.Action_Output:
-			f.send(steps, kind.Output, labels)
+			if kind.Output != at.Port || at.entry.isRule() {
+				f.send(steps, kind.Output, labels)
+			} else if fate != Unknown {
+				fate = TurnedBack
+			}
 		default:
-			fate = Unknown
+			switch text := a.GetOther(); {
+			case text == rule.ClearInPort:
+				at.Port = ""
+			case text == outputInPort && at.Port != "":
+				f.send(steps, at.Port, labels)
+			case !isHarmless(text, len(labels) > 0):
+				fate = Unknown
+			}
 		}
 	}
-	if len(f.ways) == ways {
+	if len(f.ways) == ways || fate == Unknown {
 		f.end(steps, fate)
 	}
 }
 
 func (f *follower) send(steps []Step, port string, labels []uint64) {
-	switch far, up, ok := f.Link(steps[len(steps)-1].Switch, port); {
+	at := steps[len(steps)-1]
+	far, up, ok := f.Link(at.Switch, port)
+	switch {
 	case !ok:
 		f.end(steps, Delivered)
 	case !up:
 		f.end(steps, LinkDown)
-	default:
-		f.look(steps, Step{End: far, labels: labels})
+	}
+	if up || ok && f.auditing {
+		f.look(steps, Step{End: far, labels: labels, doubtful: at.doubtful || !up})
 	}
 }

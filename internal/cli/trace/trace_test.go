@@ -88,7 +88,7 @@ func parseFlow(words []string) *pb.Flow {
 		a := &pb.Action{Kind: &pb.Action_Output{Output: word}}
 		if label, ok := strings.CutPrefix(word, "push="); ok {
 			a.Kind = &pb.Action_PushLabel{PushLabel: number(label)}
-		} else if word == "NORMAL" || word == rule.Admit {
+		} else if word == "NORMAL" || word == rule.Admit || word == rule.ClearInPort || strings.Contains(word, ":") {
 			a.Kind = &pb.Action_Other{Other: word}
 		}
 		f.Actions = append(f.Actions, a)
@@ -106,7 +106,7 @@ func TestAuditFindsWhatOtherRulesDo(t *testing.T) {
 		"the service alone":    {},
 		"a lower rule":         {flows: []string{"w 5 dst=10.1.0.0/16 host"}},
 		"a deliberate drop":    {flows: []string{"w 5 dst=10.9.0.0/16 hub", "hub 5 any"}},
-		"through the firewall": {flows: []string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16 e", "hub 6 dst=10.9.0.0/16,in=w fw", "fw 5 dst=10.9.0.0/16 hub", "e 5 dst=10.9.0.0/16 host"}},
+		"through the firewall": {flows: []string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16 e", "hub 6 dst=10.9.0.0/16,in=w fw", "fw 5 dst=10.9.0.0/16,in=hub output:in_port", "e 5 dst=10.9.0.0/16 host"}},
 		"part of a service":    {append(onward, "w 65000 dst=10.1.7.0/24 hub"), []string{"web bypass 10.1.7.0 [w hub e]"}},
 		"one TCP port":         {append(onward, "w 65000 dst=10.1.0.0/16,tcp=22 hub"), []string{"web bypass 10.1.0.0 [w hub e]"}},
 		"one host":             {append(onward, "w 65000 dst=10.1.0.0/16,in=host hub"), []string{"web bypass 10.1.0.0 [w hub e]"}},
@@ -115,7 +115,13 @@ func TestAuditFindsWhatOtherRulesDo(t *testing.T) {
 		"a copy":               {[]string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16 host e", "e 5 dst=10.9.0.0/16 host"}, []string{"bypass 10.9.0.0 [w hub e]"}},
 		"the rest of a prefix": {[]string{"e 5 dst=2001:db8::/32 hub", "hub 5 dst=2001:db8::/33 host"}, []string{"black hole 2001:db8:8000:: [e hub]"}},
 		"a host on a bridge":   {append(onward, "hub 65535 frames", "hub 1 dst=10.8.0.0/16 host"), []string{"bypass 10.1.0.0 [hub e]"}},
-		"a loop":               {[]string{"e 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.4.0/24 e", "hub 1 dst=10.9.0.0/16 host"}, []string{"loop 10.9.4.0 [e hub e hub]", "loop 10.9.4.0 [hub e hub e]"}},
+		"two of one priority": {
+			[]string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/24,in=w", "hub 5 dst=10.8.0.0/15,in=w e", "e 5 dst=10.9.0.0/24 host", "e 1 any"},
+			[]string{"bypass 10.9.0.0 [w hub e]"},
+		},
+		"an output to the in-port": {[]string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16,in=w w"}, []string{"black hole 10.9.0.0 [w hub]"}},
+		"a rewritten address":      {flows: []string{"e 1 table=1,dst=10.1.0.0/16 dec_nw_ttl: set_field:eth_dst=06:00:00:00:00:02 host"}},
+		"a loop":                   {[]string{"e 5 dst=10.9.0.0/16 clear_in_port hub", "hub 5 dst=10.9.4.0/24 clear_in_port e", "hub 1 dst=10.9.0.0/16 host"}, []string{"loop 10.9.4.0 [e hub e hub]", "loop 10.9.4.0 [hub e hub e]"}},
 	} {
 		if got, coverage := audit(t, slices.Concat(c.flows, fences)...); !slices.Equal(got, c.want) || coverage.Unfollowed > 0 {
 			t.Errorf("%s: found %q with %+v; want %q", name, got, coverage, c.want)
@@ -126,11 +132,36 @@ func TestAuditFindsWhatOtherRulesDo(t *testing.T) {
 func TestAuditCountsWhatItCannotFollow(t *testing.T) {
 	for _, flows := range [][]string{
 		{"e 5 any NORMAL"},
-		{"e 5 any push=7 hub hub", "hub 5 any push=7 e e"},
+		{"e 5 any clear_in_port push=7 hub hub", "hub 5 any clear_in_port push=7 e e"},
+		{"w 5 dst=10.9.0.0/16 hub group:1", "hub 5 dst=10.9.0.0/16"},
+		{"w 5 dst=10.9.0.0/16 set_field:ipv4_dst=10.8.0.1 hub", "hub 5 dst=10.9.0.0/16"},
 	} {
 		if got, coverage := audit(t, flows...); len(got) > 0 || coverage.Unfollowed == 0 {
 			t.Errorf("%v: found %q with %+v", flows, got, coverage)
 		}
+	}
+}
+
+func TestAuditSaysWhatALinkThatIsDownMayHide(t *testing.T) {
+	got, coverage := audit(t, "w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16,in=w dark", "dark 5 dst=10.9.0.0/16 host")
+	if !slices.Contains(got, "black hole 10.9.0.0 [w hub]") || coverage.Unfollowed == 0 {
+		t.Errorf("found %q with %+v", got, coverage)
+	}
+}
+
+func TestAuditLooksBelowManyConditionalFlows(t *testing.T) {
+	flows := func(action func(port int) string) []string {
+		all := []string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16,in=w e", "e 5 dst=10.9.0.0/16 host", "e 65533 labels", "e 65534 labels,in=hub admit"}
+		for port := range 300 {
+			all = append(all, fmt.Sprintf("w 9 dst=10.9.0.0/16,tcp=%d %s", port, action(port)))
+		}
+		return all
+	}
+	if got, _ := audit(t, flows(func(int) string { return "" })...); !slices.Contains(got, "bypass 10.9.0.0 [w hub e]") {
+		t.Errorf("below 300 drops it found %q", got)
+	}
+	if _, coverage := audit(t, flows(func(port int) string { return fmt.Sprint("host", port) })...); coverage.Unfollowed == 0 {
+		t.Error("it gave up after too many ways, and did not say so")
 	}
 }
 
@@ -139,13 +170,14 @@ func TestAuditFindsAMissingFence(t *testing.T) {
 	fence, gate := "e 65533 labels", "e 65534 labels,in=hub admit"
 	const bypass = "web bypass 10.1.0.0 [e]"
 	for name, c := range map[string]struct{ flows, want []string }{
-		"a fence and its gate":         {flows: []string{host, trap, fence, gate}},
-		"no fence":                     {[]string{host}, []string{bypass}},
-		"a gate for a host":            {[]string{host, fence, gate, "e 65534 labels,in=host admit"}, []string{bypass}},
-		"a drop for each known port":   {flows: []string{host, "e 65534 mpls,in=host"}},
-		"and a bridge that may grow":   {[]string{host, trap, "e 65534 mpls,in=host"}, []string{bypass}},
-		"no gate for a link":           {[]string{host, fence}, []string{"web black hole 10.1.0.0 [w hub fw hub e]"}},
-		"an open port that skips none": {[]string{"fw 1 table=1,dst=10.7.0.0/16 host"}, []string{"web missing fence 10.1.0.0 [fw hub e]"}},
+		"a fence and its gate":              {flows: []string{host, trap, fence, gate}},
+		"no fence":                          {[]string{host, "e 1 table=1,dst=10.7.0.0/16 guest"}, []string{bypass, "web missing fence 10.1.0.0 [e]"}},
+		"a gate for a host":                 {[]string{host, fence, gate, "e 65534 labels,in=guest admit"}, []string{bypass}},
+		"a drop for each known port":        {flows: []string{host, "e 65534 mpls,in=host"}},
+		"and a bridge that may grow":        {[]string{host, trap, "e 65534 mpls,in=host"}, []string{bypass}},
+		"no gate for a link":                {[]string{host, fence}, []string{"web black hole 10.1.0.0 [w hub fw hub e]"}},
+		"a gate for a bridge with no fence": {[]string{host, fence, gate, "hub 65535 frames"}, []string{bypass, "web bypass 10.1.0.0 [hub e]", "web missing fence 10.1.0.0 [fw hub e]"}},
+		"an open port that skips none":      {[]string{"fw 1 table=1,dst=10.7.0.0/16 host"}, []string{"web missing fence 10.1.0.0 [fw hub e]"}},
 	} {
 		if got, coverage := audit(t, c.flows...); !slices.Equal(got, c.want) || coverage.Unfollowed > 0 {
 			t.Errorf("%s: found %q with %+v; want %q", name, got, coverage, c.want)

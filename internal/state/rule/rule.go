@@ -33,6 +33,9 @@ const (
 	Cookie uint64 = 0xca12 << 48
 	// CookieMask selects the upper half.
 	CookieMask uint64 = 0xffffffff << 32
+	// ClearInPort is the text of the action after which a flow may output to the port that its packet came
+	// in by. A rule always may, and does not show it.
+	ClearInPort = "clear_in_port"
 )
 
 // Match is what a rule applies to: unlabelled packets for a prefix, or else a label.

@@ -1,0 +1,44 @@
+package trace
+
+import (
+	"slices"
+	"strings"
+)
+
+// outputInPort is the text of the action that sends a packet back the way it came.
+const outputInPort = "output:in_port"
+
+// harmless has the names of the actions that send a packet nowhere, and change nothing that a trace follows.
+var harmless = []string{
+	"dec_nw_ttl", "set_nw_ttl", "dec_mpls_ttl", "set_mpls_ttl", "copy_ttl_in", "copy_ttl_out",
+	"push_vlan", "pop_vlan", "set_queue", "meter", "write_metadata", "clear_actions",
+}
+
+// unfollowedFields has the header fields of which the same holds when they are set. A flow that matches on
+// one is followed both ways, whatever its value.
+var unfollowedFields = []string{
+	"eth_src", "vlan_vid", "vlan_pcp", "ip_dscp", "ip_ecn", "ipv4_src", "ipv6_src", "ipv6_flabel", "mpls_tc", "metadata", "tunnel_id",
+	"tcp_src", "tcp_dst", "udp_src", "udp_dst", "sctp_src", "sctp_dst",
+}
+
+// isHarmless reports whether an action that is only text is known to leave a packet's way as it is.
+func isHarmless(action string, labelled bool) bool {
+	name, argument, _ := strings.Cut(action, ":")
+	if name != "set_field" {
+		return slices.Contains(harmless, name)
+	}
+	// The destination address holds part of a label.
+	field, _, _ := strings.Cut(argument, "=")
+	return slices.Contains(unfollowedFields, field) || field == "eth_dst" && !labelled
+}
+
+// takesType reports whether the entry's further conditions allow that Ethernet type. Bridges have
+// flows for ARP and for link frames, which would otherwise fork every way at every switch.
+func (e *entry) takesType(ethType string) bool {
+	for condition := range strings.SplitSeq(e.other, ",") {
+		if named, ok := strings.CutPrefix(condition, "eth_type="); ok && len(named) == len(ethType) && strings.HasPrefix(named, "0x") {
+			return strings.EqualFold(named, ethType)
+		}
+	}
+	return true
+}
