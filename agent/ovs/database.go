@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
 // databasePatience is how long the database may take to answer.
@@ -18,7 +20,10 @@ type (
 	operation map[string]any
 	// condition is a column, a comparison and a value.
 	condition [3]any
-	row       struct{ Name string }
+	row       struct {
+		Name   string
+		Ofport openflow.PortNumber
+	}
 )
 
 // unset is the value of an optional column that has none.

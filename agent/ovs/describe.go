@@ -23,10 +23,10 @@ func (ports portTable) describe(f openflow.Flow) *pb.Flow {
 		return flow
 	}
 	for rest := f.Actions; len(rest) > 0; {
-		if isRule(f) && len(rest) > 1 && rest[0].Equal(openflow.ForgetInPort()) {
-			rest = rest[1:]
-		}
 		action, used := ports.describeAction(rest)
+		if isRule(f) {
+			action, used = ports.describeRuleAction(rest, rule.Label(flow.Match.Label))
+		}
 		flow.Actions, rest = append(flow.Actions, action), rest[used:]
 	}
 	for _, instruction := range f.Others {
@@ -102,6 +102,21 @@ func prefixOf(m openflow.Match, id openflow.FieldID, everywhere netip.Addr) []by
 	return evidence.PrefixBytes(netip.PrefixFrom(addr, ones))
 }
 
+// describeRuleAction is describeAction for a flow with a rule's cookie. An action that is not exactly as
+// encode writes it is only text, so the controllers see that the rule has been tampered with.
+func (ports portTable) describeRuleAction(list []openflow.Action, label rule.Label) (*pb.Action, int) {
+	if len(list) > 1 && list[0].Equal(openflow.ForgetInPort()) {
+		if next, _ := ports.describeAction(list[1:]); next.GetOutput() != "" {
+			return next, 2
+		}
+	}
+	action, used := ports.describeAction(list)
+	if action.GetOutput() != "" || action.GetPopLabel() && !list[0].Equal(openflow.PopMPLS(ipType(label.IPv6()))) {
+		return otherAction(list[0].String()), 1
+	}
+	return action, used
+}
+
 // describeAction describes the first actions of a list as one, and says how many that took.
 func (ports portTable) describeAction(list []openflow.Action) (*pb.Action, int) {
 	first := list[0]
@@ -110,7 +125,10 @@ func (ports portTable) describeAction(list []openflow.Action) (*pb.Action, int) 
 			return &pb.Action{Kind: &pb.Action_Output{Output: port.Name}}, 1
 		}
 	}
-	if first.PopsMPLS() {
+	if first.Equal(openflow.ForgetInPort()) {
+		return otherAction(rule.ClearInPort), 1
+	}
+	if slices.ContainsFunc([]uint16{typeIPv4, typeIPv6, typeMPLS}, func(under uint16) bool { return first.Equal(openflow.PopMPLS(under)) }) {
 		return &pb.Action{Kind: &pb.Action_PopLabel{PopLabel: true}}, 1
 	}
 	if label, used := labelSet(list[1:]); used > 0 && first.Equal(openflow.PushMPLS(typeMPLS)) {

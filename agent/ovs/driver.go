@@ -71,9 +71,11 @@ func (d *driver) Ports() (ports []agent.Port) {
 
 func (d *driver) Flows() iter.Seq[*pb.Flow] {
 	s := d.current.Load()
+	_ = s.monitor.Check() // If the bridge is out of reach, the next session is listed too.
+	flows := s.monitor.Flows()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	ports, flows := portTable{numbered: maps.Clone(s.ports.numbered)}, slices.Collect(maps.Values(s.flows))
+	ports := portTable{numbered: maps.Clone(s.ports.numbered)}
 	return func(yield func(*pb.Flow) bool) {
 		for _, f := range flows {
 			if !yield(ports.describe(f)) {

@@ -1,9 +1,38 @@
 package ovs
 
 import (
+	"context"
+	"log/slog"
+	"path/filepath"
+
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+type Driver = driver
+
+// Attach runs a driver with no agent until stop is called.
+func Attach(c Config, to sink) (d *Driver, stop func(), err error) {
+	if c.Database == "" {
+		c.Database = filepath.Join(filepath.Dir(c.Socket), "db.sock")
+	}
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	s, err := connect(context.Background(), c.Socket, c.Log)
+	if err != nil {
+		return nil, nil, err
+	}
+	d = &driver{installs: !c.ReportOnly}
+	d.adopt(s, to)
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = s.serve(ctx, &c)
+	}()
+	return d, func() { cancel(); <-done }, nil
+}
 
 // Translators returns encode and describe for a bridge whose port 1 is "east".
 func Translators() (func(*pb.Flow) (openflow.Flow, error), func(openflow.Flow) *pb.Flow) {

@@ -51,6 +51,7 @@ func (c *Config) checkSettings(ctx context.Context) error {
 // watchSettings returns once the bridge is unfit, or with nil once ctx ends. A database that is out of
 // reach changes nothing on the bridge.
 func (s *session) watchSettings(ctx context.Context, c *Config) error {
+	var said string
 	for {
 		select {
 		case <-ctx.Done():
@@ -61,8 +62,11 @@ func (s *session) watchSettings(ctx context.Context, c *Config) error {
 		if err := c.checkSettings(ctx); errors.Is(err, ErrUnfit) {
 			return err
 		}
-		if err := s.widenLinks(ctx, database(c.Database)); err != nil {
-			s.log.Debug("the links' MTUs were not checked", "error", err)
+		if err := s.widenLinks(ctx, database(c.Database)); err == nil {
+			said = ""
+		} else if err.Error() != said && ctx.Err() == nil {
+			said = err.Error()
+			s.log.Error("links may be too narrow for a labelled packet of 1500 bytes", "mtu", linkMTU, "error", err)
 		}
 	}
 }

@@ -2,10 +2,9 @@ package ovs
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -30,97 +29,122 @@ func (s *session) writeFlows(installs bool) {
 			s.mu.Unlock()
 		case <-s.wake:
 		}
-		changes, owed, err := s.nextBundle(installs)
-		if len(changes) > 0 {
-			err = cmp.Or(s.control.Apply(changes), s.conn.Sync())
-		}
-		if err == nil {
+		j, err := s.nextJob(installs)
+		if err = cmp.Or(err, s.write(j.changes)); err == nil {
 			continue
 		}
-		s.log.Error("rules were not installed", "error", err)
-		if owed != nil {
+		s.log.Error("rules were not installed", "error", errors.Join(err, s.write(j.fallback)))
+		if j.owed != nil {
 			time.AfterFunc(retryAfter, func() {
 				s.mu.Lock()
 				defer s.mu.Unlock()
-				*owed = true
+				*j.owed = true
 				s.signal()
 			})
 		}
 	}
 }
 
-// nextBundle takes the most urgent work. Each kind has a bundle of its own, so that one which is
-// refused holds up no other. For work that nobody else would ask for again, owed is the flag that does.
-func (s *session) nextBundle(installs bool) (changes []openflow.Change, owed *bool, err error) {
+func (s *session) write(changes []openflow.Change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	return cmp.Or(s.control.Apply(changes), s.monitor.Sync())
+}
+
+// job is one bundle.
+type job struct {
+	changes []openflow.Change
+	// If the bridge refuses the changes, fallback is written in their place. For work that nobody else
+	// would ask for again, owed is the flag that does.
+	fallback []openflow.Change
+	owed     *bool
+}
+
+// nextJob takes the most urgent work. Each kind has a bundle of its own, so that one which is
+// refused holds up no other.
+func (s *session) nextJob(installs bool) (j job, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case len(s.vacated) > 0:
+	case s.orphaned:
 		if installs {
-			changes = s.orphans()
+			j.changes = s.orphans()
 		}
-		s.vacated = nil
+		s.orphaned, s.vacated, j.owed = false, nil, &s.orphaned
 	case s.untrapped:
-		s.untrapped, changes, owed = false, []openflow.Change{{Flow: trap}}, &s.untrapped
+		s.untrapped, j = false, job{changes: []openflow.Change{{Flow: trap}}, owed: &s.untrapped}
+	case !installs && s.uncleared:
+		s.uncleared, j = false, job{changes: s.leftovers(), owed: &s.uncleared}
 	case s.trusted == nil:
-		return nil, nil, nil
+		return j, nil
 	case s.lapsing:
-		s.lapsing, changes = false, s.renewGates()
+		s.lapsing, j.changes = false, s.renewGates()
 	case s.unfenced:
-		s.unfenced, changes, owed = false, s.mendFence(), &s.unfenced
-	case len(s.decisions) > 0 && s.fenced(): // A rule without the fence would take a host's own label.
-		changes, err = s.bundle(s.decisions[0])
+		s.unfenced, j = false, job{changes: s.mendFence(), owed: &s.unfenced}
+	case len(s.decisions) > 0:
+		j, err = s.carryOut(s.decisions[0])
 		s.decisions = slices.Delete(s.decisions, 0, 1)
 	default:
-		return nil, nil, nil
+		return j, nil
 	}
 	s.signal()
-	return changes, owed, err
+	return j, err
 }
 
-// orphans makes the rules that output to a vacated number drop, before another port takes the number.
+// orphans makes the rules drop that output to a number which has lost its port, before another takes it.
 func (s *session) orphans() (changes []openflow.Change) {
-	vacated := func(a openflow.Action) bool {
-		n, ok := a.Output()
-		return ok && slices.Contains(s.vacated, n)
+	lost := func(a openflow.Action) bool {
+		n, outputs := a.Output()
+		_, present := s.ports.numbered[n]
+		return outputs && (!present || slices.Contains(s.vacated, n))
 	}
-	for _, f := range s.flows {
-		if isRule(f) && slices.ContainsFunc(f.Actions, vacated) {
+	for _, f := range s.rules {
+		if slices.ContainsFunc(f.Actions, lost) {
 			changes = append(changes, openflow.Change{Flow: dropping(f)})
 		}
 	}
 	return changes
 }
 
-func (s *session) bundle(d decided) (changes []openflow.Change, _ error) {
-	for _, f := range d.remove {
-		flow, err := s.ports.encode(&pb.Flow{Table: f.Table, Priority: f.Priority, Match: f.Match})
-		found := err == nil
-		if !found {
-			flow, found = s.find(f)
-		}
-		if found {
-			changes = append(changes, openflow.Change{Flow: flow, Remove: true})
+// leftovers removes what an agent that installed has left. Nobody could change it any more.
+func (s *session) leftovers() (changes []openflow.Change) {
+	for _, flows := range []map[string]openflow.Flow{s.rules, s.fences} {
+		for _, f := range flows {
+			changes = append(changes, openflow.Change{Flow: f, Remove: true})
 		}
 	}
+	if len(changes) > 0 {
+		s.log.Warn("this agent only reports, so it removes Cairn's rules and fence from the bridge", "flows", len(changes))
+	}
+	return changes
+}
+
+// carryOut returns the job for a decision. Any part of one is safe by itself. So a full table still gets the
+// part that needs no room, and a bridge that has no fence the part that stops packets: any other rule would
+// take a host's own label.
+func (s *session) carryOut(d decided) (j job, _ error) {
+	for _, f := range d.remove {
+		flow, err := s.ports.encode(&pb.Flow{Table: f.Table, Priority: f.Priority, Match: f.Match})
+		if err != nil {
+			return job{}, err
+		}
+		j.changes = append(j.changes, openflow.Change{Flow: flow, Remove: true})
+	}
+	j.fallback = slices.Clone(j.changes)
+	fenced := s.fenced()
 	for _, f := range d.set {
 		flow, err := s.ports.encode(f)
 		if err != nil {
-			return nil, err
+			return job{}, err
 		}
-		changes = append(changes, openflow.Change{Flow: flow})
-	}
-	return changes, nil
-}
-
-// find looks for a flow that something else installed under a rule's cookie, whose match may be one
-// that only describe can write.
-func (s *session) find(f *pb.Flow) (openflow.Flow, bool) {
-	for _, flow := range s.flows {
-		if isRule(flow) && uint32(flow.Table) == f.Table && uint32(flow.Priority) == f.Priority &&
-			proto.Equal(s.ports.describeMatch(flow.Match), f.Match) {
-			return flow, true
+		_, replaces := s.rules[flow.Key()]
+		if !fenced && (!replaces || len(f.Actions) > 0) {
+			continue
+		}
+		if j.changes = append(j.changes, openflow.Change{Flow: flow}); replaces {
+			j.fallback = append(j.fallback, openflow.Change{Flow: flow})
 		}
 	}
-	return openflow.Flow{}, false
+	return j, nil
 }

@@ -32,7 +32,8 @@ type Config struct {
 	Socket string
 	// Database is the path of the OVSDB socket. The default is db.sock beside Socket.
 	Database string
-	// ReportOnly installs no rule. The only flow written is the one that traps link frames.
+	// ReportOnly installs no rule. The only flow written is the one that traps link frames, and any rules
+	// and fence that an earlier agent left are removed.
 	ReportOnly bool
 	// Log may be nil.
 	Log *slog.Logger

@@ -3,6 +3,7 @@ package ovs_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -10,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -67,12 +67,24 @@ func TestARuleForAMissingPortDrops(t *testing.T) {
 	}
 }
 
+func TestARuleThatWasRewrittenIsNotTakenForOne(t *testing.T) {
+	label := rule.NewLabel(7, false, rule.Cleared, 9, 0)
+	last := must.Get(encode(rule.Rule{Service: 7, Match: rule.Match{Label: label}, Action: rule.Action{Deliver: true}}.Flow()))
+	last.Actions = []openflow.Action{openflow.PopMPLS(0x86dd)}
+	onward := must.Get(encode(rule.Rule{Service: 7, Match: rule.Match{Label: label}, Action: rule.Action{Port: "east", Next: label - 1}}.Flow()))
+	onward.Actions = slices.DeleteFunc(onward.Actions, openflow.ForgetInPort().Equal)
+	for _, f := range []openflow.Flow{last, onward} {
+		if r, ok := rule.Parse(describe(f)); ok {
+			t.Errorf("%v is taken for %+v", f.Actions, r)
+		}
+	}
+}
+
 // bridge is a real bridge's table, as its monitor shows it.
 type bridge struct {
 	*testbed.Bridge
-	watch, control *openflow.Conn
-	mu             sync.Mutex
-	flows          map[string]openflow.Flow
+	control *openflow.Conn
+	monitor *openflow.Monitor
 }
 
 func newBridge(t testing.TB) *bridge {
@@ -82,37 +94,30 @@ func newBridge(t testing.TB) *bridge {
 	running, err := testbed.NewBridge(t.Context(), log)
 	must.Pass(t, err)
 	t.Cleanup(func() { must.Pass(t, errors.Join(running.Close(), log.Close())) })
-	b := &bridge{Bridge: running, flows: map[string]openflow.Flow{}}
-	for _, conn := range []**openflow.Conn{&b.watch, &b.control} {
-		socket, err := net.Dial("unix", running.Socket())
-		must.Pass(t, err)
-		*conn, err = openflow.Open(socket, b.handle)
-		must.Pass(t, err)
-		t.Cleanup(func() { _ = (*conn).Close() })
-	}
-	must.Pass(t, b.watch.Watch(1))
+	b := &bridge{Bridge: running}
+	b.control, err = b.dial(func(openflow.Event) {})
+	must.Pass(t, err)
+	b.monitor, err = openflow.NewMonitor(t.Context(), b.dial, func(openflow.Change) {})
+	must.Pass(t, err)
+	t.Cleanup(func() { _, _ = b.control.Close(), b.monitor.Close() })
 	return b
 }
 
-func (b *bridge) handle(e openflow.Event) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if c, ok := e.(openflow.Change); ok && c.Remove {
-		delete(b.flows, c.Key())
-	} else if ok {
-		b.flows[c.Key()] = c.Flow
+func (b *bridge) dial(handle func(openflow.Event)) (*openflow.Conn, error) {
+	socket, err := net.Dial("unix", b.Socket())
+	if err != nil {
+		return nil, err
 	}
+	return openflow.Open(socket, handle)
 }
 
 // holds waits until the monitor has shown that many flows. A monitor that has paused is behind a barrier.
 func (b *bridge) holds(t testing.TB, count int) {
 	t.Helper()
 	must.Pass(t, testbed.Until(t.Context(), func() error {
-		err := b.watch.Sync()
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		if err == nil && len(b.flows) != count {
-			err = errors.New("the bridge has another number of flows")
+		err := b.monitor.Sync()
+		if n := len(b.monitor.Flows()); err == nil && n != count {
+			err = fmt.Errorf("the bridge has %d flows, and is to have %d", n, count)
 		}
 		return err
 	}))
@@ -131,8 +136,12 @@ func TestARealBridgeGivesRulesBackAsTheyWereGiven(t *testing.T) {
 	flows, changes := rules(t, 5000)
 	must.Pass(t, b.control.Apply(changes))
 	b.holds(t, len(flows))
+	shown := map[string]openflow.Flow{}
+	for _, f := range b.monitor.Flows() {
+		shown[f.Key()] = f
+	}
 	for i, c := range changes {
-		if got := describe(b.flows[c.Key()]); !proto.Equal(got, flows[i]) {
+		if got := describe(shown[c.Key()]); !proto.Equal(got, flows[i]) {
 			t.Fatalf("%v became %v", flows[i], got)
 		}
 	}

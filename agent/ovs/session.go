@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/cairn-sdn/cairn/agent"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -31,30 +30,32 @@ type sink interface {
 // session is one spell of contact with the bridge, and all that it has said in that time. Nothing carries
 // over to the next, since a restart may have changed every flow and every port's number.
 type session struct {
-	// conn watches and carries frames. The monitor shows in full only what another connection
-	// writes, so bundles go by control.
+	// conn watches the ports and carries frames, which must not wait behind flows. Bundles go by control.
 	conn, control *openflow.Conn
+	monitor       *openflow.Monitor
 	log           *slog.Logger
 	frames        chan openflow.Frame // In is the port to leave by.
 	// wake has the writer look for work, and retrusted has watchSettings look at the links.
 	wake, retrusted chan struct{}
-	// narrow belongs to watchSettings: the links that it has last complained of.
-	narrow []string
 
+	// mu holds up frames, so no work under it grows with the flows that are not Cairn's.
 	mu sync.Mutex
 	// sink is nil until the session is the bridge's current one.
 	sink  sink
 	ports portTable
-	// fences has those of the flows that bear the fence's cookie.
-	flows, fences map[string]openflow.Flow
+	// rules and fences have, by key, the flows of table 0 that bear a service's cookie and the fence's.
+	rules, fences map[string]openflow.Flow
 	// trusted is nil until the agent's first word, which never comes if it only reports.
 	trusted []string
 	// What is yet to be written to the bridge: decisions, rules to take off port numbers that have
-	// lost their ports, the trap, the fence with its gates, and the gates' renewal.
-	decisions                    []decided
-	vacated                      []openflow.PortNumber
-	untrapped, unfenced, lapsing bool
+	// lost their ports, the trap, the fence with its gates, and the gates' renewal. Uncleared says that Cairn's
+	// rules or fence have changed, which an agent that only reports is to remove.
+	decisions                                         []decided
+	vacated                                           []openflow.PortNumber
+	orphaned, untrapped, unfenced, lapsing, uncleared bool
 }
+
+var trapKey = trap.Key()
 
 type decided struct{ set, remove []*pb.Flow }
 
@@ -62,14 +63,18 @@ type decided struct{ set, remove []*pb.Flow }
 func connect(ctx context.Context, path string, log *slog.Logger) (*session, error) {
 	s := &session{
 		log: log, frames: make(chan openflow.Frame, maxQueuedFrames), wake: make(chan struct{}, 1), retrusted: make(chan struct{}, 1),
-		ports: newPortTable(), flows: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, lapsing: true,
+		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, orphaned: true, lapsing: true,
 	}
 	var err error
 	if s.control, err = dial(ctx, path, func(openflow.Event) {}, setTrap); err != nil {
 		return nil, err
 	}
-	if s.conn, err = dial(ctx, path, s.handle, watch); err != nil {
+	if s.conn, err = dial(ctx, path, s.handle, func(c *openflow.Conn) error { return c.Watch(listener) }); err != nil {
 		_ = s.control.Close()
+		return nil, err
+	}
+	if s.monitor, err = monitor(ctx, path, s.flowChanged); err != nil {
+		_, _ = s.control.Close(), s.conn.Close()
 		return nil, err
 	}
 	return s, nil
@@ -77,12 +82,14 @@ func connect(ctx context.Context, path string, log *slog.Logger) (*session, erro
 
 func setTrap(c *openflow.Conn) error { return c.Apply([]openflow.Change{{Flow: trap}}) }
 
-func watch(c *openflow.Conn) error {
-	err := c.Watch(listener)
+func monitor(ctx context.Context, path string, handle func(openflow.Change)) (*openflow.Monitor, error) {
+	m, err := openflow.NewMonitor(ctx, func(handle func(openflow.Event)) (*openflow.Conn, error) {
+		return dial(ctx, path, handle, (*openflow.Conn).Sync)
+	}, handle)
 	if _, refused := errors.AsType[openflow.Error](err); refused {
-		return fmt.Errorf("%w: %w; the flow monitor of OpenFlow 1.4 needs Open vSwitch 3.0 or later", ErrUnfit, err)
+		return nil, fmt.Errorf("%w: %w; the flow monitor of OpenFlow 1.4 needs Open vSwitch 3.0 or later", ErrUnfit, err)
 	}
-	return err
+	return m, err
 }
 
 // dial opens a connection, and makes its first request.
@@ -111,8 +118,6 @@ func (s *session) handle(event openflow.Event) {
 	switch e := event.(type) {
 	case openflow.PortChange:
 		s.portChanged(e)
-	case openflow.Change:
-		s.flowChanged(e)
 	case openflow.Frame:
 		port, known := s.ports.numbered[e.In]
 		if payload, ok := unwrap(e.Data); ok && known && s.sink != nil {
@@ -122,20 +127,32 @@ func (s *session) handle(event openflow.Event) {
 }
 
 func (s *session) portChanged(e openflow.PortChange) {
-	old, known := s.ports.numbered[e.Number]
-	same := known && !e.Remove && old.Name == e.Name
-	if known && !same {
-		s.ports.remove(old)
-		s.tell(old, false)
-		s.vacated = append(s.vacated, old.Number)
+	old, known := s.ports.all[e.Number]
+	if s.ports.all[e.Number] = e.Port; e.Remove {
+		delete(s.ports.all, e.Number)
 	}
-	if !e.Remove {
-		if err := s.checkName(e.Port); err != nil {
-			s.log.Warn("leaving a port out", "number", e.Number, "name", e.Name, "error", err)
-		} else {
-			s.ports.put(e.Port)
-			s.tell(e.Port, e.Live)
-		}
+	if known && old.Name != e.Name {
+		s.settle(old.Name)
+	}
+	s.settle(e.Name)
+}
+
+// settle gives a name to the port that now bears it, or to none.
+func (s *session) settle(name string) {
+	was, had := s.ports.named[name]
+	is, has, err := s.ports.bearer(name)
+	if err != nil {
+		s.log.Warn("leaving a port out", "name", name, "error", err)
+	}
+	same := had == has && (!has || was.Number == is.Number)
+	if had && !same {
+		s.ports.remove(was)
+		s.tell(was, false)
+		s.vacated, s.orphaned = append(s.vacated, was.Number), true
+	}
+	if has {
+		s.ports.put(is)
+		s.tell(is, is.Live)
 	}
 	if same {
 		return
@@ -146,13 +163,6 @@ func (s *session) portChanged(e openflow.PortChange) {
 		// The flows that name this number now mean another port, or none.
 		s.sink.Reconcile(0)
 	}
-}
-
-func (s *session) checkName(p openflow.Port) error {
-	if other, ok := s.ports.named[p.Name]; ok && other.Number != p.Number {
-		return errors.New("another port's name starts with the same 15 bytes, which is all that OpenFlow shows")
-	}
-	return evidence.CheckPort(p.Name)
 }
 
 func (s *session) tell(p openflow.Port, light bool) {
@@ -169,19 +179,23 @@ func (s *session) tell(p openflow.Port, light bool) {
 
 func (s *session) flowChanged(e openflow.Change) {
 	key := e.Key()
-	if e.Cookie == rule.FenceCookie || s.flows[key].Cookie == rule.FenceCookie {
-		if delete(s.fences, key); !e.Remove && e.Cookie == rule.FenceCookie {
-			s.fences[key] = e.Flow
-		}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, was := s.fences[key]; was {
+		delete(s.fences, key)
 		s.unfenced = true
 		s.signal()
 	}
-	if e.Remove {
-		delete(s.flows, key)
-	} else {
-		s.flows[key] = e.Flow
+	switch delete(s.rules, key); {
+	case e.Remove || e.Table != 0:
+	case e.Cookie == rule.FenceCookie:
+		s.fences[key], s.unfenced, s.uncleared = e.Flow, true, true
+		s.signal()
+	case isRule(e.Flow):
+		s.rules[key], s.uncleared = e.Flow, true
+		s.signal()
 	}
-	if key == trap.Key() {
+	if key == trapKey {
 		// Another controller may clear the table at any time.
 		s.untrapped = e.Remove || !slices.EqualFunc(e.Actions, trap.Actions, openflow.Action.Equal)
 		s.signal()
@@ -216,6 +230,7 @@ func (s *session) serve(ctx context.Context, c *Config) error {
 	defer helpers.Wait()
 	defer s.control.Close()
 	defer s.conn.Close()
+	defer s.monitor.Close()
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	unfit := make(chan error, 1)
@@ -231,6 +246,8 @@ func (s *session) serve(ctx context.Context, c *Config) error {
 			return s.conn.Close()
 		case <-s.control.Done():
 			return s.control.Close()
+		case <-s.monitor.Done():
+			return s.monitor.Close()
 		case <-ctx.Done():
 			// The agent's last frames ask its neighbours to wait for it.
 			for len(s.frames) > 0 {

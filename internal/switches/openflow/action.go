@@ -85,9 +85,6 @@ func (a Action) Output() (PortNumber, bool) {
 	return PortNumber(be.Uint32(a.item[4:])), a.kind() == actionOutput
 }
 
-// PopsMPLS reports whether the action takes off a label.
-func (a Action) PopsMPLS() bool { return a.kind() == actionPopMPLS }
-
 // Sets returns the value that an action gives to the whole of that field.
 func (a Action) Sets(id FieldID) (uint64, bool) {
 	f, _, err := parseField(a.item[4:])

@@ -148,9 +148,15 @@ func (c *Conn) call(build func(xid uint32) []byte) error {
 	}
 }
 
-// Watch asks for every change of ports and flows from now on, and for the frames that [ToListener]
-// sends to that number. It returns once all present ports, and then all flows, have been handled.
-// A switch does not describe the changes that this connection makes: make them on another.
+// request sends a multipart request, and returns once the replies have been handled.
+func (c *Conn) request(body []byte) error {
+	c.calling.Lock()
+	defer c.calling.Unlock()
+	return c.call(func(xid uint32) []byte { return appendMessage(nil, typeMultipartRequest, xid, body) })
+}
+
+// Watch asks for every change of ports from now on, and for the frames that [ToListener] sends to that
+// number. It returns once all present ports have been handled.
 func (c *Conn) Watch(listener uint16) error {
 	c.calling.Lock()
 	defer c.calling.Unlock()
@@ -163,8 +169,7 @@ func (c *Conn) Watch(listener uint16) error {
 		b := appendMessage(nil, typeExperimenter, xid, pack(uint32(nicira), uint32(setControllerID), [6]byte{}, listener))
 		// Open vSwitch tells its management socket of nothing until it is given a length for frames.
 		b = appendMessage(b, typeSetConfig, xid, pack(uint16(c.fragments.Load()), uint16(whole)))
-		b = appendMessage(b, typeMultipartRequest, xid, multipart(multipartPorts, nil))
-		return appendMessage(b, typeMultipartRequest, xid, monitorRequest())
+		return appendMessage(b, typeMultipartRequest, xid, multipart(multipartPorts, nil))
 	})
 }
 

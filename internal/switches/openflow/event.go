@@ -13,6 +13,20 @@ func (PortChange) event() {}
 func (Change) event()     {}
 func (Frame) event()      {}
 
+// These events concern only a [Monitor].
+type (
+	// pause is the start or the end of a time in which the switch tells of few changes.
+	pause struct{ starts bool }
+	// listed is a part of a listing of flows.
+	listed []Flow
+	// sizes has the number of flows in each table.
+	sizes map[uint8]int
+)
+
+func (pause) event()  {}
+func (listed) event() {}
+func (sizes) event()  {}
+
 // PortNumber is a port's number, which a switch may give to another port once that one is gone.
 type PortNumber uint32
 
@@ -74,6 +88,10 @@ func decode(m message) ([]Event, error) {
 		return parsePorts(b[8:], false)
 	case be.Uint16(b) == multipartMonitor:
 		return parseUpdates(b[8:])
+	case be.Uint16(b) == multipartFlows:
+		return parseListing(b[8:])
+	case be.Uint16(b) == multipartTables:
+		return parseSizes(b[8:])
 	}
 	return nil, nil
 }

@@ -1,6 +1,7 @@
 package openflow
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 )
@@ -25,6 +26,11 @@ type Flow struct {
 func (f Flow) Key() string {
 	sorted := Match(slices.SortedStableFunc(slices.Values(f.Match), func(a, b Field) int { return cmp.Compare(a.ID, b.ID) }))
 	return string(append(pack(f.Table, f.Priority), sorted.encode()...))
+}
+
+// doesAs reports whether two flows have the same cookie and instructions.
+func (f Flow) doesAs(g Flow) bool {
+	return f.Cookie == g.Cookie && bytes.Equal(f.instructions(), g.instructions())
 }
 
 // Change adds a flow in place of any with its table, priority and match, or removes that one.
@@ -80,41 +86,79 @@ func (f *Flow) parseInstructions(b []byte) error {
 	})
 }
 
-// monitorRequest asks for every flow, and then every change. It does not ask for the connection's own
-// changes in full, since Open vSwitch 3.1 refuses that flag.
-func monitorRequest() []byte {
+// monitorRequest asks for every flow that has at least the conditions of one of the matches, and then for
+// every change of those.
+func monitorRequest(matches ...Match) []byte {
 	const (
 		initial, added, removed, modified, instructions = 1, 2, 4, 8, 16
 		allTables, add                                  = 0xff, 0
 	)
-	flags := uint16(initial | added | removed | modified | instructions)
-	return multipart(multipartMonitor, pack(uint32(1), [2]uint32{none, none}, flags, uint8(allTables), uint8(add), Match{}.encode()))
+	var body []byte
+	for id, m := range matches {
+		flags := uint16(initial | added | removed | modified | instructions)
+		body = append(body, pack(uint32(id), [2]uint32{none, none}, flags, uint8(allTables), uint8(add), m.encode())...)
+	}
+	return multipart(multipartMonitor, body)
+}
+
+// listRequest asks for a table's flows that have at least the conditions of a match.
+func listRequest(table uint8, within Match) []byte {
+	var cookieAndMask [2]uint64
+	return multipart(multipartFlows, pack(table, [3]byte{}, [2]uint32{none, none}, [4]byte{}, cookieAndMask, within.encode()))
 }
 
 func multipart(kind uint16, body []byte) []byte { return append(pack(kind, [6]byte{}), body...) }
 
-// parseUpdates decodes what the flow monitor says. A switch that pauses the monitor makes up for it
-// when it resumes, so neither event matters.
+// parseUpdates decodes what the flow monitor says.
 func parseUpdates(b []byte) (events []Event, err error) {
-	const removed, lastFull, fixedSize = 2, 3, 24
+	const removed, lastFull, paused, resumed, fixedSize = 2, 3, 5, 6, 24
 	err = each(b, 0, 8, func(update []byte) error {
-		event := be.Uint16(update[2:])
-		if event > lastFull {
-			return nil
-		}
-		if len(update) < fixedSize {
+		switch event := be.Uint16(update[2:]); {
+		case event == paused || event == resumed:
+			events = append(events, pause{starts: event == paused})
+		case event > lastFull:
+		case len(update) < fixedSize:
 			return errTruncated
-		}
-		// One flow that stays must not hold on to a whole message.
-		update = slices.Clone(update)
-		match, rest, err := parseMatch(update[fixedSize:])
-		if err != nil {
+		default:
+			f := Flow{Table: update[4], Priority: be.Uint16(update[10:]), Cookie: be.Uint64(update[16:])}
+			err := f.parse(update[fixedSize:])
+			events = append(events, Change{f, event == removed})
 			return err
 		}
-		f := Flow{Table: update[4], Priority: be.Uint16(update[10:]), Cookie: be.Uint64(update[16:]), Match: match}
-		err = f.parseInstructions(rest)
-		events = append(events, Change{f, event == removed})
-		return err
+		return nil
 	})
 	return events, err
+}
+
+func parseListing(b []byte) ([]Event, error) {
+	const fixedSize = 48
+	var flows listed
+	err := each(b, 0, fixedSize, func(entry []byte) error {
+		f := Flow{Table: entry[2], Priority: be.Uint16(entry[12:]), Cookie: be.Uint64(entry[24:])}
+		err := f.parse(entry[fixedSize:])
+		flows = append(flows, f)
+		return err
+	})
+	return []Event{flows}, err
+}
+
+// parse reads a flow's match and instructions.
+func (f *Flow) parse(b []byte) (err error) {
+	// One flow that stays must not hold on to a whole message.
+	if f.Match, b, err = parseMatch(slices.Clone(b)); err != nil {
+		return err
+	}
+	return f.parseInstructions(b)
+}
+
+func parseSizes(b []byte) ([]Event, error) {
+	const entrySize = 24
+	if len(b)%entrySize != 0 {
+		return nil, errTruncated
+	}
+	tables := sizes{}
+	for entry := range slices.Chunk(b, entrySize) {
+		tables[entry[0]] = int(be.Uint32(entry[4:]))
+	}
+	return []Event{tables}, nil
 }

@@ -38,6 +38,9 @@ func (id FieldID) String() string {
 	if n := int(id ^ basic); n < len(basicNames) {
 		return basicNames[n]
 	}
+	if id == vlanTCI {
+		return "vlan_tci"
+	}
 	return fmt.Sprintf("oxm_%04x_%d", uint32(id>>7), uint32(id&0x7f))
 }
 

@@ -42,6 +42,8 @@ const (
 )
 
 const (
+	multipartFlows   = 1
+	multipartTables  = 3
 	multipartPorts   = 13
 	multipartMonitor = 16
 

@@ -1,0 +1,97 @@
+package openflow
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// Open vSwitch can match any of the three bits of a VLAN tag's priority. OpenFlow can say only all or
+// none, and only with a VLAN number, so flows that differ may be described alike. But a request may name
+// those bits in Open vSwitch's own field, and is answered with the flows that fix them so.
+const (
+	vlanPCP         = basic | 7
+	vlanTCI FieldID = 4
+
+	priorityBits, priorityShift = 3, 13
+	wholePriority               = 1<<priorityBits - 1
+)
+
+// tagPriority is a condition on some bits of a tag's priority.
+type tagPriority struct{ value, mask uint16 }
+
+func (p tagPriority) match() Match {
+	if p.mask == 0 {
+		return Match{}
+	}
+	return Match{{ID: vlanTCI, Masked: true, Data: pack(p.value<<priorityShift, p.mask<<priorityShift)}}
+}
+
+func (p tagPriority) implies(q tagPriority) bool {
+	return p.mask&q.mask == q.mask && p.value&q.mask == q.value
+}
+
+// tagPriorities returns every condition, the narrowest first, and so the empty one last.
+func tagPriorities() (all []tagPriority) {
+	for mask := range uint16(wholePriority + 1) {
+		for value := range uint16(wholePriority + 1) {
+			if value&^mask == 0 {
+				all = append(all, tagPriority{value, mask})
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b tagPriority) int { return bits.OnesCount16(b.mask) - bits.OnesCount16(a.mask) })
+	return all
+}
+
+// anyPriorityBit returns matches that between them select every flow with a condition on a tag's priority.
+func anyPriorityBit() (matches []Match) {
+	for _, p := range tagPriorities() {
+		if bits.OnesCount16(p.mask) == 1 {
+			matches = append(matches, p.match())
+		}
+	}
+	return matches
+}
+
+// restore puts the condition into a flow as it was described, unless that says it exactly.
+func (p tagPriority) restore(f Flow) Flow {
+	if _, said := f.Match.Find(vlanPCP); p.mask != 0 && (!said || p.mask != wholePriority) {
+		f.Match = append(slices.DeleteFunc(slices.Clone(f.Match), func(field Field) bool { return field.ID == vlanPCP }), p.match()...)
+	}
+	return f
+}
+
+// readExactly returns a table's flows by key, and whether any has a condition on a tag's priority. A flow
+// has the narrowest condition under which it is listed.
+func readExactly(list func(within Match) ([]Flow, error)) (flows map[string]Flow, tagged bool, _ error) {
+	type sighting struct {
+		Flow
+		tagPriority
+	}
+	flows, narrower := map[string]Flow{}, map[string][]sighting{}
+	for _, p := range tagPriorities() {
+		listed, err := list(p.match())
+		if err != nil {
+			return nil, false, err
+		}
+		// Each flow of a narrower condition accounts for one in this listing.
+		unaccounted := map[string][]sighting{}
+		for key, seen := range narrower {
+			unaccounted[key] = slices.DeleteFunc(slices.Clone(seen), func(s sighting) bool { return !s.implies(p) })
+		}
+		for _, f := range listed {
+			key := f.Key()
+			if i := slices.IndexFunc(unaccounted[key], func(s sighting) bool { return s.doesAs(f) }); i >= 0 {
+				unaccounted[key] = slices.Delete(unaccounted[key], i, i+1)
+				continue
+			}
+			if p.mask != 0 {
+				narrower[key] = append(narrower[key], sighting{f, p})
+				f = p.restore(f)
+				key = f.Key()
+			}
+			flows[key] = f
+		}
+	}
+	return flows, len(narrower) > 0, nil
+}
