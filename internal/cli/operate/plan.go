@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/cli/signlog"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -162,6 +163,11 @@ func signCommand() *cobra.Command {
 		}
 		if err := d.Sign(key); err != nil {
 			return err
+		}
+		if c, ok := d.(changeDocument); ok && c.Next.Roster().Epoch != c.Base.Roster().Epoch {
+			if err := signlog.NoteMembers(*keyPath, c.Next.Roster(), c.Change.Digest()); err != nil {
+				return err
+			}
 		}
 		if err := config.ReplaceFile(args[0], d.Bytes()); err != nil {
 			return err

@@ -191,3 +191,11 @@ func TestSignersSeePoliciesAndTheRegionsThatNoneCovers(t *testing.T) {
 	s.says("cairnctl plan check "+s.signed("--switch e1,north,edge"), `region "north" (e1) is covered by no policy`)
 	s.says("cairnctl plan check "+s.signed("--remove-policy west,east"), `region "west" (w1 w2) is covered by no policy`)
 }
+
+func TestSigningAChangeOfControllersIsNotedBesideTheKey(t *testing.T) {
+	s := founded(t)
+	s.signed("--remove-controller c7")
+	if noted := string(must.Get(os.ReadFile("run/operators/operator1.key.orders"))); !strings.Contains(noted, " 2 ") || !strings.HasSuffix(noted, " members\n") {
+		t.Errorf("the key's list is %q", noted)
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/cli/rescue"
+	"github.com/cairn-sdn/cairn/internal/cli/signlog"
 	"github.com/cairn-sdn/cairn/internal/setup/card"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -147,11 +148,11 @@ func signCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sign DIR --key KEY",
 		Short: "Add an operator's signature to a recovery order",
-		Long:  "Add an operator's signature to DIR/" + orderFile + ", which is the only file needed. The last signature\nalso writes DIR/" + config.TrustFile + ", for new controllers to join with. A key signs one order for an epoch,\nand lists those that it has signed in KEY" + ordersSuffix + ".",
+		Long:  "Add an operator's signature to DIR/" + orderFile + ", which is the only file needed. The last signature\nalso writes DIR/" + config.TrustFile + ", for new controllers to join with. A key signs no order for an epoch\nthat it has helped to start before, and lists those epochs in KEY" + signlog.Suffix + ".",
 		Args:  cobra.ExactArgs(1),
 	}
 	keyPath := cmd.Flags().String("key", "", "the operator's private `KEY` file")
-	force := cmd.Flags().Bool("force", false, "sign although this key has signed another order for the epoch, all copies of which are destroyed")
+	force := cmd.Flags().Bool("force", false, "sign although this key has signed an order or a change of controllers for the epoch, which never took effect")
 	_ = cmd.MarkFlagRequired("key") // The flag exists.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		order, err := readOrder(args[0])
@@ -165,7 +166,7 @@ func signCommand() *cobra.Command {
 		if err := order.Sign(key); err != nil {
 			return err
 		}
-		if err := recordSigning(*keyPath, order, *force); err != nil {
+		if err := signlog.NoteOrder(*keyPath, order, *force); err != nil {
 			return err
 		}
 		if err := saveOrder(args[0], order); err != nil {

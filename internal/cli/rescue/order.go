@@ -25,6 +25,8 @@ type Order struct {
 	Change  *pb.EpochChange
 	// Seals are the survivors' tokens, by member.
 	Seals map[uint32]string
+	// Lossless says that it was drafted with no doubts. Like Seals, it is not signed, and only guards against mistakes.
+	Lossless bool
 }
 
 // Draft returns an unsigned order to carry on from the salvage with another
@@ -48,7 +50,7 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool) (*Order, snapshot.Sn
 	root := v.Root()
 	order := &Order{s.Lineage, v.Plan().Roster(), &pb.EpochChange{
 		Roster: raw, Proof: &pb.EpochChange_Recovery{Recovery: &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}},
-	}, map[uint32]string{}}
+	}, map[uint32]string{}, len(s.Doubts) == 0}
 	for id, token := range s.Survivors {
 		order.Seals[uint32(id)] = token
 	}
@@ -81,7 +83,7 @@ func ParseOrder(raw []byte) (*Order, error) {
 	if err != nil || wire.Format != orderFormat || len(wire.Change.GetRecovery().GetRoot()) != len(ident.Hash{}) {
 		return nil, errors.New("not a recovery order, or damaged")
 	}
-	o := &Order{Change: wire.Change, Seals: wire.Seals}
+	o := &Order{Change: wire.Change, Seals: wire.Seals, Lossless: wire.Lossless}
 	if o.Lineage, err = cert.ParseLineage(wire.Trust); err != nil {
 		return nil, err
 	}
@@ -100,7 +102,7 @@ func ParseOrder(raw []byte) (*Order, error) {
 
 // Bytes encodes the order.
 func (o *Order) Bytes() []byte {
-	b, _ := (&pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals}).MarshalVT() // It never fails.
+	b, _ := (&pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals, Lossless: o.Lossless}).MarshalVT() // It never fails.
 	return b
 }
 

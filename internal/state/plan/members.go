@@ -55,6 +55,9 @@ func (p *Plan) editRoster(edit *pb.PlanEdit) error {
 	if err := p.setRoster(edit.Roster); err != nil || old == nil {
 		return err
 	}
+	if p.Roster().LastRecovery != old.LastRecovery {
+		return errors.New("only a recovery may change which recovery the roster names")
+	}
 	if unmatched(old, p.Roster()) > 1 || unmatched(p.Roster(), old) > 1 {
 		return errors.New("a change may add, remove, replace or move only one controller")
 	}

@@ -1,0 +1,42 @@
+package signlog
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/cli/rescue"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestNoOrderStartsAnEpochThatAChangeOfMembersMayHaveStarted(t *testing.T) {
+	ours, theirs := ident.Cluster{1}, ident.Cluster{2}
+	for _, c := range []struct {
+		cluster                  ident.Cluster
+		epoch                    uint64
+		lossless, force, refused bool
+	}{
+		{cluster: ours, epoch: 3, refused: true},
+		{cluster: ours, epoch: 2, refused: true},
+		{cluster: ours, epoch: 2, lossless: true, refused: true},
+		{cluster: ours, epoch: 3, lossless: true},
+		{cluster: ours, epoch: 3, force: true},
+		{cluster: ours, epoch: 4},
+		{cluster: theirs, epoch: 3},
+	} {
+		key := filepath.Join(t.TempDir(), "key")
+		for draft := range byte(2) {
+			must.Pass(t, NoteMembers(key, &cert.Roster{Cluster: ours, Epoch: 3}, ident.Hash{draft}))
+		}
+		order := &rescue.Order{
+			Roster: &cert.Roster{Cluster: c.cluster, Epoch: c.epoch}, Lossless: c.lossless,
+			Change: &pb.EpochChange{Proof: &pb.EpochChange_Recovery{Recovery: new(pb.Recovery)}},
+		}
+		if err := NoteOrder(key, order, c.force); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "newer trust file") {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
