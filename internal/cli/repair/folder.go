@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
@@ -76,12 +77,20 @@ func isFolder(path string) bool {
 	return err == nil && info.IsDir()
 }
 
-func readFolder(path string) (snapshot.Snapshot, error) {
+// inspect reads a data folder or a backup. flaw is what is wrong with it, besides a lost memory.
+func inspect(path string) (held snapshot.Snapshot, flaw, err error) {
+	if !isFolder(path) && filepath.Ext(path) != ".toml" {
+		if held, err = snapshot.Load(disk, path); err == nil && held.Seal == "" {
+			flaw = rescue.CheckBackup(held)
+		}
+		return held, flaw, err
+	}
 	c, err := locate(path)
 	if err != nil {
-		return snapshot.Snapshot{}, err
+		return held, nil, err
 	}
-	return c.folder.Inspect()
+	held, err = c.folder.Inspect()
+	return held, blocklog.Check(disk, c.DataDir, c.folder.Owner.Cluster), err
 }
 
 func backupCommand() *cobra.Command {
@@ -156,17 +165,12 @@ func inspectCommand() *cobra.Command {
 		Use:   "inspect CONTROLLER|FILE",
 		Short: "Check a data folder or a backup, and say what it holds",
 		Long: "Check every checksum and hash of a data folder or a backup, and say what it holds. It changes\n" +
-			"nothing, and fails if the memory is lost. " + controllerHelp,
+			"nothing, and fails on damage or lost memory. " + controllerHelp,
 		Args: cobra.ExactArgs(1),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		var held snapshot.Snapshot
-		if isFolder(args[0]) || filepath.Ext(args[0]) == ".toml" {
-			held, err = readFolder(args[0])
-		} else {
-			held, err = snapshot.Load(disk, args[0])
-		}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		held, flaw, err := inspect(args[0])
 		if err != nil {
 			return err
 		}
@@ -179,7 +183,7 @@ func inspectCommand() *cobra.Command {
 		if err == nil && s.Lost != "" {
 			err = errors.New("the controller has lost its memory, and must rejoin before it votes")
 		}
-		return err
+		return errors.Join(err, flaw)
 	}
 	return cmd
 }

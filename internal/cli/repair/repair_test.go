@@ -4,17 +4,21 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // expect runs a command line. A want that starts with "!" is part of its error,
@@ -44,13 +48,46 @@ func open(t *testing.T, name string) *store.Store {
 // trial lays out, in the working folder, a cluster that has committed one block.
 func trial(t *testing.T) {
 	t.Chdir(t.TempDir())
-	c := chain.New(4, 1)
-	must.Pass(t, install.Trial(".", c.Cluster))
-	step := c.Next(3, 3)
-	for _, m := range c.Plan.Roster().Members {
-		s := open(t, m.Name)
-		must.Pass(t, errors.Join(s.Append(c.Records(m.ID, step)), s.Close()))
+	founded(t, ".", 1, 1)
+}
+
+// founded lays out a cluster that has committed some blocks.
+func founded(t *testing.T, dir string, seed uint64, blocks int) {
+	c := chain.New(4, seed)
+	must.Pass(t, install.Trial(dir, c.Cluster))
+	for range blocks {
+		step := c.Next(3, 3)
+		for _, m := range c.Plan.Roster().Members {
+			s := open(t, filepath.Join(dir, m.Name))
+			must.Pass(t, errors.Join(s.Append(c.Records(m.ID, step)), s.Close()))
+		}
 	}
+}
+
+func TestNoBackupPassesThatCannotBeRestored(t *testing.T) {
+	t.Chdir(t.TempDir())
+	founded(t, ".", 1, 0)
+	expect(t, "inspect c1", "memory   whole")
+	expect(t, "backup c1 nightly", "!could not be restored")
+	expect(t, "inspect nightly", "!no such file")
+	founding := must.Get(must.Get(locate("c1")).folder.Backup())
+	must.Pass(t, founding.Save(disk, "earlier"))
+	expect(t, "inspect earlier", "!could not be restored")
+}
+
+func TestInspectReadsTheBlocksKeptForMirrors(t *testing.T) {
+	trial(t)
+	c := chain.New(4, 1)
+	log := must.Get(blocklog.Open(disk, "c1/data", c.Plan.Cluster(), 1<<20))
+	step := c.Next(3, 3)
+	log.Add(catchup.Keep(step.Head.Finals([]*pb.Block{step.Block})))
+	must.Pass(t, log.Close())
+	expect(t, "inspect c1", "memory   whole")
+	path := must.Get(filepath.Glob("c1/data/*.blocks"))[0]
+	content := must.Get(os.ReadFile(path))
+	content[len(content)/2] ^= 1
+	must.Pass(t, os.WriteFile(path, content, 0o600))
+	expect(t, "inspect c1", "!.blocks is damaged")
 }
 
 func TestBackUpAndRestore(t *testing.T) {
@@ -82,9 +119,10 @@ func TestANightlyBackupReplacesOnlyAnOlderBackup(t *testing.T) {
 
 	expect(t, "restore nightly c3", "Restored")
 	expect(t, "backup c3 nightly", "!nightly is kept")
-	must.Pass(t, install.Trial("young", chain.New(4, 1).Cluster))
-	expect(t, "backup young/c1 nightly", "!holds version 1")
-	must.Pass(t, install.Trial("other", chain.New(4, 2).Cluster))
+	founded(t, "ahead", 1, 2)
+	expect(t, "backup ahead/c1 newer", "version  2")
+	expect(t, "backup c1 newer", "!holds version 2")
+	founded(t, "other", 2, 1)
 	expect(t, "backup other/c1 nightly", "!a backup of cluster")
 	must.Pass(t, os.MkdirAll("nightly.new.tmp/full", 0o700)) // The new copy cannot be written.
 	expect(t, "backup c1 nightly", "!nightly.new.tmp")

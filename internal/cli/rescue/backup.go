@@ -16,6 +16,9 @@ const newSuffix = ".new"
 // and only once the new one is on the disk and has been read back, so a crash or a full disk leaves a good copy.
 // The caller keeps other writers of path away.
 func SaveBackup(disk vfs.FS, path string, backup snapshot.Snapshot) error {
+	if err := CheckBackup(backup); err != nil {
+		return err
+	}
 	if err := checkReplaceable(disk, path, backup); err != nil {
 		return err
 	}
@@ -27,6 +30,14 @@ func SaveBackup(disk vfs.FS, path string, backup snapshot.Snapshot) error {
 		return errors.Join(fmt.Errorf("the new backup does not read back: %w", err), disk.Remove(fresh))
 	}
 	return vfs.RenameDurably(disk, fresh, path)
+}
+
+// CheckBackup returns nil if a backup can be restored by those who trust its lineage.
+func CheckBackup(backup snapshot.Snapshot) error {
+	if err := checkHead(backup.Lineage, backup.Head); err != nil {
+		return fmt.Errorf("such a backup could not be restored, as %w; back up a controller that has caught up", err)
+	}
+	return nil
 }
 
 func checkReplaceable(disk vfs.FS, path string, backup snapshot.Snapshot) error {

@@ -95,8 +95,16 @@ func (l *Log) reopen() error {
 		}
 	}
 	slices.Reverse(l.segments)
-	if len(l.segments) > 0 {
-		l.file, err = l.disk.Edit(l.path(l.segments[len(l.segments)-1].first))
+	if len(l.segments) == 0 {
+		return nil
+	}
+	if l.file, err = l.disk.Edit(l.path(l.segments[len(l.segments)-1].first)); err != nil {
+		return err
+	}
+	// What a crash left, once partly written over, would look like damage.
+	size, err := l.file.Size()
+	if err == nil && size > l.offset {
+		_, err = l.file.WriteAt(make([]byte, size-l.offset), l.offset)
 	}
 	return err
 }

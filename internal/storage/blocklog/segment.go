@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
+	"math"
 
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -49,19 +50,33 @@ func appendFrame(to []byte, k catchup.Kept) []byte {
 func frames(segment, preface []byte) iter.Seq2[catchup.Kept, int] {
 	return func(yield func(catchup.Kept, int) bool) {
 		rest, ours := bytes.CutPrefix(segment, preface)
-		for ours && len(rest) >= headerSize {
-			blockEnd := headerSize + int64(le.Uint32(rest[16:]))
-			end := blockEnd + int64(le.Uint32(rest[20:]))
-			if end+crc32.Size > int64(len(rest)) || crc32.Checksum(rest[:end], castagnoli) != le.Uint32(rest[end:]) {
-				return
-			}
-			k := catchup.Kept{
-				Place: durable.Place{Epoch: le.Uint64(rest), Height: le.Uint64(rest[8:])},
-				Block: rest[headerSize:blockEnd], Certificate: rest[blockEnd:end],
-			}
-			if rest = rest[end+crc32.Size:]; !yield(k, len(segment)-len(rest)) {
+		for ours {
+			k, size := frameAt(rest)
+			if rest = rest[size:]; size == 0 || !yield(k, len(segment)-len(rest)) {
 				return
 			}
 		}
 	}
+}
+
+// frameSize returns the size that the frame at the start of b claims, or the least that any frame has.
+func frameSize(b []byte) int64 {
+	if len(b) < headerSize {
+		return headerSize + crc32.Size
+	}
+	return headerSize + int64(le.Uint32(b[16:])) + int64(le.Uint32(b[20:])) + crc32.Size
+}
+
+// frameAt decodes the frame at the start of b. Its size is 0 if it is torn or damaged.
+func frameAt(b []byte) (_ catchup.Kept, size int) {
+	claimed := frameSize(b)
+	if claimed > int64(len(b)) || le.Uint64(b) > math.MaxUint32 { // No epoch is that high, and asking saves most checksums of junk.
+		return catchup.Kept{}, 0
+	}
+	blockEnd, end := headerSize+int64(le.Uint32(b[16:])), claimed-crc32.Size
+	if crc32.Checksum(b[:end], castagnoli) != le.Uint32(b[end:]) {
+		return catchup.Kept{}, 0
+	}
+	place := durable.Place{Epoch: le.Uint64(b), Height: le.Uint64(b[8:])}
+	return catchup.Kept{Place: place, Block: b[headerSize:blockEnd], Certificate: b[blockEnd:end]}, int(claimed)
 }

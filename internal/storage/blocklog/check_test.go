@@ -1,0 +1,73 @@
+package blocklog
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/lab/kit/memfs"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+func openOn(t *testing.T, disk *memfs.FS) *Log {
+	must.Pass(t, disk.MkdirAll("data"))
+	return must.Get(Open(disk, "data", ident.Cluster{1}, 4*segmentSize))
+}
+
+func TestCheckFindsAFlippedByteInAnySegment(t *testing.T) {
+	disk := memfs.New()
+	l := openOn(t, disk)
+	add(l, 1, 44)
+	must.Pass(t, l.Close())
+	must.Pass(t, Check(disk, "data", ident.Cluster{1}))
+	for _, name := range must.Get(disk.List("data")) {
+		path := filepath.Join("data", name)
+		size := len(must.Get(vfs.ReadFile(disk, path)))
+		for _, offset := range []int{0, 20, 44, 44 + 19, 100, size / 2, size - 1} { // 44+19 is in the first block's size.
+			disk.Flip(path, offset)
+			if err := Check(disk, "data", ident.Cluster{1}); err == nil || !strings.Contains(err.Error(), path) {
+				t.Errorf("byte %d of %s: %v", offset, name, err)
+			}
+			disk.Flip(path, offset)
+		}
+	}
+}
+
+// unsynced is a disk whose files take every write, and lose the power at their first sync.
+type unsynced struct{ *memfs.FS }
+
+type unsyncedFile struct{ vfs.File }
+
+func (unsyncedFile) Sync() error { return vfs.ErrLocked }
+
+func (d unsynced) Edit(path string) (vfs.File, error) {
+	f, err := d.FS.Edit(path)
+	return unsyncedFile{f}, err
+}
+
+func (d unsynced) Create(path string) (vfs.File, error) {
+	f, err := d.FS.Create(path)
+	return unsyncedFile{f}, err
+}
+
+func TestCheckTakesNoTornWriteForDamage(t *testing.T) {
+	for seed := range uint64(40) {
+		disk := memfs.New()
+		l := openOn(t, disk)
+		add(l, 1, seed%3)
+		must.Pass(t, l.Close())
+		l = must.Get(Open(unsynced{disk}, "data", ident.Cluster{1}, segmentSize))
+		if add(l, 3, 6); l.Flush() == nil {
+			t.Fatal("the write was synced")
+		}
+		disk.Crash(seed)
+		must.Pass(t, Check(disk, "data", ident.Cluster{1}))
+
+		l = openOn(t, disk) // It writes over only a part of what the crash left.
+		add(l, 8, 8)
+		must.Pass(t, l.Close())
+		must.Pass(t, Check(disk, "data", ident.Cluster{1}))
+	}
+}
