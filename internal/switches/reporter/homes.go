@@ -21,6 +21,9 @@ const (
 	// lonelyAfter is how long no home may be in reach before another controller is tried as well.
 	// The switch may have slept through the replacement of all its homes.
 	lonelyAfter = 5 * time.Second
+	// unheardAfter is the same for homes that are in reach but prove nothing new, as one that was removed
+	// may not know. It doubles, since in an outage every switch waits so.
+	unheardAfter, unheardLimit = 10 * time.Second, 40 * time.Second
 )
 
 // homeSet is the switch's connections.
@@ -30,10 +33,11 @@ type homeSet struct {
 	choice Chooser
 	// standingsAt is the version that the chooser's list of the convicted is from.
 	standingsAt stamp
-	// lonelySince is zero while some controller is connected. scouts counts the others tried since,
-	// and scout is the last one's index in the roster.
-	lonelySince   time.Time
+	// lonelySince is zero while some controller is connected, and heardAt is when one last proved a newer version.
+	lonelySince, heardAt time.Time
+	// scouts counts the other controllers that have been tried. The last was at scoutedAt, and has the index scout in the roster.
 	scouts, scout int
+	scoutedAt     time.Time
 	// hedgeAt is when more homes get the window.
 	hedgeAt time.Time
 	// joinedAt is when the newest connection was made.
@@ -96,7 +100,11 @@ func (hs *homeSet) confirmed(n int) {
 // Connected says that there is a new connection to a controller.
 func (m *Machine) Connected(now time.Time, id ident.Member) {
 	m.Disconnected(now, id)
-	m.homes.all = append(m.homes.all, &home{id: id, limit: evidence.Window})
+	h := &home{id: id, limit: evidence.Window}
+	if m.homes.scouts > 0 {
+		h.strainedAt = now // It has missed whatever strain the switch has waited through.
+	}
+	m.homes.all = append(m.homes.all, h)
 	m.homes.choice.Connected(id)
 	m.homes.lonelySince, m.homes.joinedAt = time.Time{}, now
 	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Installs: m.config.Installs, Fences: m.config.Fences}
@@ -133,18 +141,34 @@ func (m *Machine) chooseHomes() {
 
 func (m *Machine) tickHomes() {
 	m.remeasure()
-	hs := &m.homes
+	hs, s := &m.homes, &m.stream
 	switch {
-	case !hs.lonelySince.IsZero() && m.now.Sub(hs.lonelySince) >= lonelyAfter:
-		hs.lonelySince = m.now
+	case m.due(m.scoutAt()):
+		hs.scoutedAt = m.now
 		hs.scouts++
 		m.chooseHomes()
 		m.out.Homes = append(m.out.Homes, m.nextScout())
-	case hs.scouts > 0 && len(hs.all) > 1:
+	case hs.scouts > 0 && len(hs.all) > 1 && s.booted && (len(s.window) == 0 || s.window[0].SignedAt.After(hs.scoutedAt)):
 		hs.scouts = 0
 		m.chooseHomes()
 	}
 }
+
+// scoutAt returns when to try a controller that is not a home. It is zero if a home is in reach and the switch waits for nothing.
+func (m *Machine) scoutAt() time.Time {
+	hs, s := &m.homes, &m.stream
+	switch patience := doubled(unheardAfter, hs.scouts, unheardLimit); {
+	case !hs.lonelySince.IsZero():
+		return latest(hs.lonelySince, hs.scoutedAt).Add(lonelyAfter)
+	case len(s.window) > 0:
+		return latest(s.window[0].SignedAt, hs.heardAt, hs.scoutedAt).Add(patience)
+	case !s.enrolled:
+		return latest(m.started, hs.heardAt, hs.scoutedAt).Add(patience)
+	}
+	return time.Time{}
+}
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // nextScout takes the controllers that are not homes in turn, so that a sole survivor is sure to be
 // found. Each switch starts at a random one.
@@ -161,8 +185,8 @@ func (m *Machine) nextScout() *cert.Member {
 }
 
 func (m *Machine) homesWake() (wake time.Time) {
-	if !m.homes.lonelySince.IsZero() {
-		return m.homes.lonelySince.Add(lonelyAfter)
+	if wake = m.scoutAt(); len(m.homes.all) == 0 {
+		return wake
 	}
 	for _, h := range m.homes.all {
 		if h.pausedUntil.After(m.now) {
@@ -182,7 +206,7 @@ func (m *Machine) starvedAt() time.Time {
 	if len(window) == 0 || len(hs.all) == 0 || len(hs.all) > m.lineage.Roster().F() {
 		return time.Time{}
 	}
-	return slices.MaxFunc([]time.Time{window[0].SignedAt, hs.joinedAt}, time.Time.Compare).Add(starvedAfter)
+	return latest(window[0].SignedAt, hs.joinedAt).Add(starvedAfter)
 }
 
 func (m *Machine) sendReports() {

@@ -59,7 +59,7 @@ func (m *Machine) follow(change *pb.EpochChange) error {
 func (m *Machine) startAfresh() {
 	m.reboot(errRecovered)
 	m.stream.enrolled, m.stream.claim, m.stream.saved = false, claim{}, fact.Stream{}
-	m.peers = peerSet{keys: map[ident.Switch]peerKey{}}
+	m.peers, m.homes.heardAt = peerSet{keys: map[ident.Switch]peerKey{}}, m.now
 }
 
 func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
@@ -94,7 +94,7 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 		}
 	}
 	if s.newest.before(at) {
-		s.newest = at
+		s.newest, m.homes.heardAt = at, m.now
 		m.streamSeen(facts.Stream, Receipt{
 			Home: h.id, Epoch: at.epoch, Version: at.version, Root: c.Header.Root,
 			Position: facts.Stream.Position, Hash: facts.Stream.Hash, Certificate: c.Raw, Scope: scope, Proof: record.Proof,

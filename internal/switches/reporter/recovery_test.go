@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -84,5 +85,28 @@ func TestASwitchTakesTheNumberThatItGetsAfterARecovery(t *testing.T) {
 	w.timeTo(n.setFlow(2, "1"))
 	if flows := w.View().Stream(n.id).Flows; flows != 2 {
 		t.Errorf("the view has %d of the switch's 2 flows", flows)
+	}
+}
+
+// The homes were removed while the switch was off, and do not know it.
+func TestSwitchLeavesHomesThatProveNothingNew(t *testing.T) {
+	for name, answer := range map[string]func(old *versions.Version) lie{
+		"silent": func(*versions.Version) lie { return func(*conn, *pb.HomeMessage) []*pb.HomeMessage { return nil } },
+		"stale": func(old *versions.Version) lie {
+			return func(c *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
+				return []*pb.HomeMessage{record(old, c.node.id, honest.GetRecord().GetScope())}
+			}
+		},
+	} {
+		for running := 1; running <= 3; running++ {
+			w := newWorld(t, 1, 1)
+			for i, m := range reporter.Homes(w.Plan.Roster(), w.Switches[0].Public(), nil) {
+				w.lies[m.ID], w.down[m.ID] = answer(w.Ring.Latest()), i >= running
+			}
+			w.nodes[0].start()
+			if w.run(15 * time.Second); !w.nodes[0].machine.Status().Booted {
+				t.Errorf("the switch stays with %d %s homes", running, name)
+			}
+		}
 	}
 }
