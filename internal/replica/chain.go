@@ -161,6 +161,7 @@ func (r *Replica) finalize(blocks []*node) {
 // publish makes a final version the head.
 func (r *Replica) publish(c Commit) {
 	replanned := c.Head.View.Plan() != r.head.View.Plan()
+	shown := r.head.Certificate != nil && r.head.View.Version() == c.Head.View.Version()
 	if r.head = c.Head; replanned {
 		r.setLimits()
 	}
@@ -172,6 +173,9 @@ func (r *Replica) publish(c Commit) {
 	c.Kept = catchup.Keep(c.Head.Finals(c.Blocks))
 	r.recovery.server.Add(r.now, c.Kept, c.Head)
 	r.charges.remember(r.now, c.Head.View)
+	if c.CaughtUp && !shown {
+		c.Head = c.Head.Certified(r.lineage)
+	}
 	if !c.CaughtUp || c.Head.Certificate != nil {
 		r.out.Commits = append(r.out.Commits, c)
 	}

@@ -114,3 +114,25 @@ func TestMemberThatSleptThroughTheReplacementOfAllItsPeersVotesAgain(t *testing.
 	s.awaitVote(sleeper, 2*time.Second)
 	s.save(2 * time.Second)
 }
+
+// The newcomer never starts, so the new epoch has no block, and what the others hold is its anchor.
+func TestAControllerThatRestartsAtAnAnchorShowsTheLastCertifiedVersion(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Controllers: 4}).boot()
+	s.Nodes[2].Kill()
+	s.Operators.Reshuffle(s.Nodes[3:], 1)
+	n := s.Nodes[0]
+	s.await("the epoch ends", time.Second, func() bool { return n.Status.Lineage.Roster().Epoch == 2 })
+	s.run(100 * time.Millisecond)
+	n.Kill()
+	var shown []replica.Commit
+	n.Watch = func(e *replica.Effects) { shown = append(shown, e.Commits...) }
+	n.Start()
+	s.run(100 * time.Millisecond)
+	if len(shown) != 1 {
+		t.Fatalf("it shows %d versions", len(shown))
+	}
+	if h, err := n.Status.Lineage.VerifyCommit(shown[0].Head.Certificate); err != nil || h.Root != s.Oracle.Top.Header.Root {
+		t.Errorf("it shows %+v: %v", h, err)
+	}
+}

@@ -61,6 +61,14 @@ func (s *site) reach(step chain.Step, stage int, ids ...ident.Member) {
 	}
 }
 
+// vote stores no more than the votes that a step's certificates hold of the survivors.
+func (s *site) vote(step chain.Step) {
+	for _, id := range []ident.Member{4, 5} {
+		records := s.Records(id, step)
+		s.store(id, records[prepared-1], records[committed-2])
+	}
+}
+
 func (s *site) backups(ids ...ident.Member) map[string]snapshot.Snapshot {
 	all := map[string]snapshot.Snapshot{}
 	for _, id := range ids {
@@ -162,11 +170,14 @@ func TestPossibleLossMustBeAccepted(t *testing.T) {
 	for want, harm := range map[string]func(*site) *Salvage{
 		"only 2 of the controllers": func(s *site) *Salvage { return s.gather(4, 5) },
 		"no backup holds the blocks": func(s *site) *Salvage {
-			s.store(4, &pb.Record{Kind: &pb.Record_Lock{Lock: s.Next(1, 1).Lock}})
+			step := s.Next(1, 1)
+			s.vote(step)
+			s.store(4, &pb.Record{Kind: &pb.Record_Lock{Lock: step.Lock}})
 			return s.gather(survivors...)
 		},
 		"changes the membership": func(s *site) *Salvage {
 			last, _ := s.Remove(1)
+			s.vote(last)
 			s.reach(last, locked, 4)
 			return s.gather(survivors...)
 		},
@@ -184,6 +195,7 @@ func TestPossibleLossMustBeAccepted(t *testing.T) {
 func TestRecoveryFollowsAFinalChangeOfMembers(t *testing.T) {
 	s := newSite(t)
 	last, _ := s.Remove(1)
+	s.vote(last)
 	s.reach(last, committed, 5)
 	salvage := s.gather(survivors...)
 	order, view := s.signed(salvage)
@@ -198,6 +210,7 @@ func TestRecoveryFromBeforeTheNewestEpoch(t *testing.T) {
 	s := newSite(t)
 	missed := []chain.Step{s.Next(2, 2), s.Next(2, 2), s.Next(2, 2)}
 	last, change := s.Remove(1)
+	s.vote(last)
 	s.store(4, &pb.Record{Kind: &pb.Record_Epoch{Epoch: change}})
 
 	salvage := s.gather(survivors...)
@@ -217,7 +230,9 @@ func TestRecoveryFromBeforeTheNewestEpoch(t *testing.T) {
 		t.Error("a lost version, whose number will be used again, still verifies")
 	}
 
-	backups := newSite(t).backups(survivors...)
+	again := newSite(t)
+	again.vote(last)
+	backups := again.backups(survivors...)
 	backups["removed"] = snapshot.Snapshot{State: durable.State{Head: last.Head, Lineage: s.Lineage}, Member: 1}
 	if whole := must.Get(Gather(recovery, s.Lineage, backups)); len(whole.Doubts) > 0 || whole.View.Root() != last.Head.Header.Root {
 		t.Errorf("with the removed controller's backup: version %d, %v", whole.View.Version(), whole.Doubts)
@@ -230,8 +245,10 @@ func TestBadOrdersAreRefused(t *testing.T) {
 	order, view := s.signed(salvage)
 	short, _, err := salvage.Draft(withoutDC1(salvage), false)
 	must.Pass(t, errors.Join(err, short.Sign(s.Operators[0]), short.Sign(s.Operators[0])))
-	must.Pass(t, s.folders[5].Unseal())
-	s.reach(s.Next(1, 1), committed, 5)
+	must.Pass(t, errors.Join(s.folders[4].Unseal(), s.folders[5].Unseal()))
+	later := s.Next(1, 1)
+	s.vote(later)
+	s.reach(later, committed, 5)
 	rival, rivalView := s.signed(s.gather(survivors...))
 	must.Pass(t, s.folders[6].Recover(rival, rivalView, false))
 	for want, err := range map[string]error{

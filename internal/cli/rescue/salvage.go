@@ -51,63 +51,68 @@ func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.
 			s.Lineage = next
 		}
 	}
-	s.count(recovery, sources)
-	records := evidence(s.Lineage, sources)
-	var doubt string
-	for _, lock := range locks(s.Lineage, sources) {
-		why := "no backup holds the blocks that lead to it"
-		if !lock.NextRoster.IsZero() {
-			why = "it changes the membership, and no backup shows that change final"
-		} else if s.View = build(s.Lineage, sources, records, lock); s.View != nil {
-			if doubt != "" {
-				s.Doubts = append(s.Doubts, doubt)
-			}
-			return s, nil
+	found := locks(s.Lineage, sources)
+	top, err := s.rebuild(sources, found)
+	if err != nil {
+		return nil, err
+	}
+	if s.count(recovery, sources, found); len(s.Doubts) > 0 && top >= 0 {
+		// A later term, which no file shows, may have abandoned a locked block and certified others of those
+		// numbers. So the locked view is kept, but as the successor of the last version that is known to be final.
+		var final uint64
+		if i := slices.IndexFunc(found[top:], lock.final); i >= 0 {
+			final = found[top+i].Version()
 		}
-		if doubt == "" {
-			doubt = fmt.Sprintf("block %d may have been certified, but %s", lock.Height, why)
+		s.View = s.View.At(final, s.View.Time())
+	}
+	return s, nil
+}
+
+// rebuild sets the view to that of the highest lock that the sources lead to, and returns that lock's index, or -1.
+func (s *Salvage) rebuild(sources []snapshot.Snapshot, locks []lock) (int, error) {
+	records := blocksOf(s.Lineage, sources)
+	var doubts []string
+	for i, l := range locks {
+		if i > 0 && l.Header == locks[i-1].Header {
+			continue
+		}
+		why := "no backup holds the blocks that lead to it"
+		if !l.NextRoster.IsZero() {
+			why = "it changes the membership, and no backup shows that change final"
+		} else if s.View = build(s.Lineage, sources, records, l.Header); s.View != nil {
+			s.Doubts = doubts
+			return i, nil
+		}
+		if doubts == nil {
+			doubts = []string{fmt.Sprintf("block %d may have been certified, but %s", l.Height, why)}
 		}
 	}
-	return s.fallBack(sources)
+	return -1, s.fallBack(sources)
 }
 
 // fallBack is for survivors that know of the newest epoch, but not the version that it started from: they
 // had joined too lately, or had fallen behind. It brings their newest version under the newest roster.
-func (s *Salvage) fallBack(sources []snapshot.Snapshot) (_ *Salvage, err error) {
-	sources = slices.DeleteFunc(sources, func(b snapshot.Snapshot) bool { return checkHead(s.Lineage, b.Head) != nil })
+func (s *Salvage) fallBack(sources []snapshot.Snapshot) error {
+	sources = slices.DeleteFunc(slices.Clone(sources), func(b snapshot.Snapshot) bool { return checkHead(s.Lineage, b.Head) != nil })
 	if len(sources) == 0 {
-		return nil, fmt.Errorf("%w: no backup holds a certified version", ErrLoss)
+		return fmt.Errorf("%w: no backup holds a certified version", ErrLoss)
 	}
 	s.View = slices.MaxFunc(sources, func(a, b snapshot.Snapshot) int { return durable.Compare(&a.Head.Header, &b.Head.Header) }).Head.View
 	anchor, _ := s.Lineage.Anchor()
 	s.Doubts = append(s.Doubts, fmt.Sprintf(
 		"epoch %d started from version %d, but the backups reach only version %d; a removed controller's may hold the rest", anchor.Epoch, anchor.Height, s.View.Version()))
 	for _, change := range s.Lineage.Since(s.View.Plan().Roster().Epoch) {
-		if s.View, err = s.View.Recover(change.Roster); err != nil {
-			return nil, err
+		next, err := s.View.Recover(change.Roster)
+		if err != nil {
+			return err
 		}
+		s.View = next.At(s.View.Version(), s.View.Time()) // The next number is that of a lost version.
 	}
-	return s, nil
+	return nil
 }
 
-func (s *Salvage) count(recovery string, sources []snapshot.Snapshot) {
-	roster, remembers := s.Lineage.Roster(), map[ident.Member]string{}
-	for _, b := range sources {
-		if roster.Member(b.Member) != nil && b.Memory.GetLost() == "" && b.Seal != "" && b.Recovery == recovery {
-			remembers[b.Member] = b.Seal
-		}
-	}
-	outside := roster.N() - roster.Quorum() // the most that a certificate leaves out
-	s.Survivors = remembers
-	s.Liars = max(0, len(remembers)-outside-1)
-	if len(remembers) <= outside {
-		s.Doubts = append(s.Doubts, fmt.Sprintf(
-			"only %d of the controllers were sealed for this recovery with their memory whole, and it takes %d to be sure of seeing every certified block", len(remembers), outside+1))
-	}
-}
-
-// evidence returns the backups' sound blocks, and the certificates that ended epochs.
-func evidence(l *cert.Lineage, sources []snapshot.Snapshot) []*pb.Record {
+// blocksOf returns the backups' sound blocks, and the certificates that ended epochs.
+func blocksOf(l *cert.Lineage, sources []snapshot.Snapshot) []*pb.Record {
 	var records []*pb.Record
 	for _, source := range sources {
 		for _, b := range source.Blocks {
@@ -124,25 +129,33 @@ func evidence(l *cert.Lineage, sources []snapshot.Snapshot) []*pb.Record {
 	return records
 }
 
+// lock is a block that a quorum voted for, or an anchor, which has no certificate.
+type lock struct {
+	cert.Header
+	certificate *pb.Certificate
+}
+
+func (l lock) final() bool { return l.certificate.GetKind() != cert.Prepare }
+
 // locks returns the true locks of the newest epoch, its anchor included, highest first.
-func locks(l *cert.Lineage, sources []snapshot.Snapshot) []cert.Header {
-	var found []cert.Header
+func locks(l *cert.Lineage, sources []snapshot.Snapshot) []lock {
+	var found []lock
 	if anchor, known := l.Anchor(); known {
-		found = append(found, anchor)
+		found = append(found, lock{Header: anchor})
 	}
 	for _, source := range sources {
 		for _, c := range []*pb.Certificate{source.Lock, source.Head.Certificate} {
 			if h, err := l.Roster().VerifyLock(c); err == nil {
-				found = append(found, h)
+				found = append(found, lock{h, c})
 			}
 		}
 	}
-	slices.SortFunc(found, func(a, b cert.Header) int { return b.Mark().Compare(a.Mark()) })
-	return slices.Compact(found)
+	slices.SortFunc(found, func(a, b lock) int { return b.Mark().Compare(a.Mark()) })
+	return found
 }
 
 // build returns the view of a locked block, or nil. A head needs no check of its
-// own, since only the true one is linked to the lock by hashes.
+// own, since only the true one is linked to the lock by hashes, and an anchor's time is the lineage's.
 func build(l *cert.Lineage, sources []snapshot.Snapshot, records []*pb.Record, lock cert.Header) *view.View {
 	asFinal := &pb.Certificate{Kind: cert.Commit, Header: lock.Bytes()}
 	records = append(slices.Clip(records), &pb.Record{Kind: &pb.Record_Commit{Commit: asFinal}})

@@ -46,7 +46,19 @@ func (h Head) Enter(l *cert.Lineage) Head {
 	if v.Version() != anchor.Height || v.Root() != anchor.Root {
 		return h
 	}
-	return Head{View: v, Header: anchor}
+	return Head{View: v.At(anchor.Height, anchor.Time), Header: anchor}
+}
+
+// Certified returns the head in a form that has a certificate, if there is one. The anchor that follows a
+// change of members is the version that ended the epoch before, and the lineage holds the proof of that.
+func (h Head) Certified(l *cert.Lineage) Head {
+	if l.IsAnchor(h.Header) {
+		c := l.Since(h.Header.Epoch - 1)[0].GetCertificate()
+		if last, err := cert.ParseHeader(c.GetHeader()); err == nil {
+			return Head{View: h.View, Header: last, Certificate: c}
+		}
+	}
+	return h
 }
 
 // State is all that a controller keeps. Nothing that it points to may be changed.
@@ -59,7 +71,7 @@ type State struct {
 	TermEnd *pb.TermEnd
 	// Lock is the highest lock or commit certificate of the newest epoch, or nil.
 	Lock *pb.Certificate
-	// Prepared is the controller's own newest prepare vote of the newest epoch, or nil.
+	// Prepared is the controller's own newest prepare vote of the newest epoch and its present incarnation, or nil.
 	Prepared *pb.Vote
 	// Blocks are those stored above Head, forks and unattached ones included, by height.
 	Blocks []*pb.Block

@@ -58,6 +58,8 @@ func (f *folder) add(r *pb.Record) error {
 		m := &pb.Memory{Incarnation: k.Memory.GetIncarnation(), Counter: k.Memory.GetCounter(), Lost: k.Memory.GetLost()}
 		if m.Incarnation == f.Memory.Incarnation {
 			m.Counter = max(m.Counter, f.Memory.Counter)
+		} else {
+			f.Prepared = nil
 		}
 		f.Memory = m
 	default:
@@ -67,9 +69,10 @@ func (f *folder) add(r *pb.Record) error {
 }
 
 func (f *folder) vote(v *pb.Vote) {
-	if v.GetStamp().GetIncarnation() == f.Memory.Incarnation {
-		f.Memory.Counter = max(f.Memory.Counter, v.GetStamp().GetCounter())
+	if v.GetStamp().GetIncarnation() != f.Memory.Incarnation {
+		return
 	}
+	f.Memory.Counter = max(f.Memory.Counter, v.GetStamp().GetCounter())
 	mark := func(v *pb.Vote) cert.Mark { return cert.Mark{Term: v.GetTerm(), Height: v.GetHeight()} }
 	if v.GetKind() == cert.Prepare && v.Epoch == f.epoch() && !mark(f.Prepared).After(mark(v)) {
 		f.Prepared = v

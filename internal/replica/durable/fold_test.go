@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -93,4 +94,28 @@ func FuzzFold(f *testing.F) {
 			t.Fatal("the head's view is not that of its header")
 		}
 	})
+}
+
+func TestANewIncarnationRemembersNoVoteOfTheOld(t *testing.T) {
+	c := chain.New(4, 1)
+	prepared := c.Records(1, c.Next(1, 1))[:2]
+	rejoined := &pb.Record{Kind: &pb.Record_Memory{Memory: &pb.Memory{Incarnation: 9}}}
+	for _, records := range [][]*pb.Record{{prepared[1], rejoined}, {rejoined, prepared[1]}} {
+		if vote := must.Get(durable.Fold(founded(c), records)).Prepared; vote != nil {
+			t.Errorf("it would send again %v", vote)
+		}
+	}
+}
+
+// An empty rival of another term has the recovered root, and another time.
+func TestAnAnchorHasItsOwnTimeWhateverBlockLedToIt(t *testing.T) {
+	c := chain.New(4, 1)
+	parent := c.Next(1, 1).Head
+	rival := c.Pause(time.Second)
+	c.Head, c.Term = parent, 2
+	c.Recover(c.Commit().Head.View)
+	entered := durable.PoolOf([]*pb.Block{rival.Block}).Enter(parent, c.Lineage)
+	if entered.Header != c.Head.Header || entered.View.Time() != entered.Header.Time {
+		t.Errorf("a view of time %d has the header %+v", entered.View.Time(), entered.Header)
+	}
 }

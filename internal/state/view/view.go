@@ -136,6 +136,14 @@ func (v *View) Recover(roster []byte) (*View, error) {
 	return ed.Finish(v.version+1, v.time), nil
 }
 
+// At returns the same content as another version, or at another time. The root covers neither.
+func (v *View) At(version uint64, time int64) *View {
+	if version == v.version && time == v.time {
+		return v
+	}
+	return v.Edit().Finish(version, time)
+}
+
 // Root returns the hash that commits to the whole view, but not to its version or time.
 func (v *View) Root() ident.Hash { return v.tree.Root() }
 
