@@ -75,7 +75,7 @@ func (r *Replica) review() {
 	// The leader's four hops are two round trips. Where even a quorum takes longer than the plan assumes, so may it.
 	// But once it is written off, the others must not wait for this controller's slow answers.
 	if w.least = r.limits.Deadline; !r.leaderWrittenOff() {
-		w.least = max(w.least, 2*r.peers.freshness.Slowest(r.now, r.roster().Quorum(), r.limits.Promise/2))
+		w.least = max(w.least, 2*r.peers.freshness.Slowest(r.awake, r.roster().Quorum(), r.limits.Promise/2))
 	}
 	w.judge.Relax(r.awake, w.least, w.owed, r.limits.Promise)
 	r.status.Complaint, r.status.Silent = r.complaint(), r.silentPeers()

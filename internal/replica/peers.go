@@ -137,7 +137,7 @@ func (r *Replica) ping() {
 	_, lock := r.core.Lock()
 	r.peers.settled, r.peers.settling = r.peers.settling, target
 	nonce := r.random.Uint64()
-	r.peers.freshness.Ask(r.now, nonce, lock)
+	r.peers.freshness.Ask(r.now, r.awake, nonce, lock)
 	r.send(r.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Ping{Ping: &pb.Ping{Nonce: nonce, Term: r.core.Term(), Committed: wireMark(target)}}})
 	r.measure()
 }
@@ -162,7 +162,7 @@ func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
 }
 
 func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {
-	if trip, ok := r.peers.freshness.Answer(r.now, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
+	if trip, ok := r.peers.freshness.Answer(r.now, r.awake, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
 		r.peers.trips.Add(from, trip)
 		r.monitor.distances.Add(from, trip, time.Duration(pong.GetQuorumTrip())*time.Microsecond)
 		p.voting, p.answered = pong.GetVoting(), r.awake

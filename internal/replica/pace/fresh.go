@@ -28,6 +28,7 @@ type Freshness struct {
 type question struct {
 	nonce   uint64
 	sent    time.Time
+	awake   time.Duration
 	own     cert.Mark
 	answers []answer
 }
@@ -36,22 +37,23 @@ type answer struct {
 	from   ident.Member
 	lock   cert.Mark
 	counts bool
-	took   time.Duration
+	// took is by the Clock.
+	took time.Duration
 }
 
 // Ask notes a ping, and the controller's own lock as it is sent.
-func (f *Freshness) Ask(now time.Time, nonce uint64, own cert.Mark) {
-	f.questions = append(f.questions, question{nonce: nonce, sent: now, own: own})
+func (f *Freshness) Ask(now time.Time, awake time.Duration, nonce uint64, own cert.Mark) {
+	f.questions = append(f.questions, question{nonce: nonce, sent: now, awake: awake, own: own})
 	f.questions = f.questions[max(0, len(f.questions)-openQuestions):]
 }
 
 // Answer notes a pong, and returns its round trip if it is the peer's first to an open ping. Only
 // the answer of a peer that votes, and so has its memory, counts towards a quorum.
-func (f *Freshness) Answer(now time.Time, from ident.Member, nonce uint64, lock cert.Mark, voting bool) (time.Duration, bool) {
+func (f *Freshness) Answer(now time.Time, awake time.Duration, from ident.Member, nonce uint64, lock cert.Mark, voting bool) (time.Duration, bool) {
 	for i := range f.questions {
 		q := &f.questions[i]
 		if q.nonce == nonce && !slices.ContainsFunc(q.answers, func(a answer) bool { return a.from == from }) {
-			q.answers = append(q.answers, answer{from, lock, voting, now.Sub(q.sent)})
+			q.answers = append(q.answers, answer{from, lock, voting, awake - q.awake})
 			return now.Sub(q.sent), true
 		}
 	}
@@ -60,14 +62,14 @@ func (f *Freshness) Answer(now time.Time, from ident.Member, nonce uint64, lock 
 
 // Slowest returns the longest that a quorum has taken to answer one of the last few pings, or has been taking.
 // It is at most limit, and a wait that goes on past that is an outage, which does not count.
-// Liars cannot lengthen that: without them the honest are a quorum.
-func (f *Freshness) Slowest(now time.Time, quorum int, limit time.Duration) (longest time.Duration) {
+// It goes by the Clock, as the deadline does that it stretches. Liars cannot lengthen it: without them the honest are a quorum.
+func (f *Freshness) Slowest(awake time.Duration, quorum int, limit time.Duration) (longest time.Duration) {
 	answered, waiting := false, time.Duration(0)
 	for _, q := range slices.Backward(f.questions[max(0, len(f.questions)-recentQuestions):]) {
 		if len(q.answers) >= quorum-1 {
 			longest, answered = max(longest, min(q.answers[quorum-2].took, limit)), true
 		} else if !answered { // Otherwise it was lost, not slow.
-			waiting = now.Sub(q.sent)
+			waiting = awake - q.awake
 		}
 	}
 	if waiting <= limit {

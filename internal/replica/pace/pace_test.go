@@ -121,14 +121,15 @@ func TestTermsWithCertificatesDoubleTheDeadlineOnlyOnce(t *testing.T) {
 
 func TestOnlyAQuorumsSlownessCountsAndOnlyForAWhile(t *testing.T) {
 	var f Freshness
-	now := time.Unix(100, 0)
+	start := time.Unix(100, 0)
+	now := start
 	ping := func(nonce uint64, trips ...time.Duration) time.Duration {
-		f.Ask(now, nonce, cert.Mark{})
+		f.Ask(now, now.Sub(start), nonce, cert.Mark{})
 		for i, trip := range trips {
-			f.Answer(now.Add(trip), ident.Member(i+2), nonce, cert.Mark{}, true)
+			f.Answer(now.Add(trip), now.Sub(start)+trip, ident.Member(i+2), nonce, cert.Mark{}, true)
 		}
 		now = now.Add(50 * ms)
-		return f.Slowest(now, 5, 250*ms)
+		return f.Slowest(now.Sub(start), 5, 250*ms)
 	}
 	if got := ping(0, ms, ms, 10*ms, 20*ms, 49*ms); got != 20*ms {
 		t.Errorf("one liar that is slow and one that is silent make it %v", got)
@@ -142,11 +143,11 @@ func TestOnlyAQuorumsSlownessCountsAndOnlyForAWhile(t *testing.T) {
 	for nonce := range uint64(recentQuestions) {
 		ping(3+nonce, ms, ms, ms, ms)
 	}
-	if got := f.Slowest(now, 5, 250*ms); got != ms {
+	if got := f.Slowest(now.Sub(start), 5, 250*ms); got != ms {
 		t.Errorf("it stays at %v", got)
 	}
 	ping(20)
-	if got := f.Slowest(now.Add(201*ms), 5, 250*ms); got != ms {
+	if got := f.Slowest(now.Sub(start)+201*ms, 5, 250*ms); got != ms {
 		t.Errorf("an outage makes it %v", got)
 	}
 }
@@ -183,9 +184,9 @@ func TestReasonsToSkipLapseOnceEveryLeaderHasBeenTried(t *testing.T) {
 func TestFreshnessNeedsAQuorumsLocksAndANewCertificate(t *testing.T) {
 	sent, at := time.Unix(100, 0), func(height uint64) cert.Mark { return cert.Mark{Epoch: 1, Term: 1, Height: height} }
 	var f Freshness
-	f.Ask(sent, 42, at(5))
+	f.Ask(sent, 0, 42, at(5))
 	answer := func(from ident.Member, nonce, height uint64, voting bool) {
-		f.Answer(sent.Add(20*ms), from, nonce, at(height), voting)
+		f.Answer(sent.Add(20*ms), 20*ms, from, nonce, at(height), voting)
 	}
 	answer(2, 42, 5, true)
 	answer(2, 42, 5, true)
