@@ -657,7 +657,9 @@ type SwitchInfo struct {
 	// The links that are planned or up, with this switch as a. Left out of a whole network's list.
 	Links []*LinkInfo `protobuf:"bytes,15,rep,name=links,proto3" json:"links,omitempty"`
 	// It has stayed silent while other switches were heard, and vouches for none of its links.
-	Absent        bool `protobuf:"varint,20,opt,name=absent,proto3" json:"absent,omitempty"`
+	Absent bool `protobuf:"varint,20,opt,name=absent,proto3" json:"absent,omitempty"`
+	// Its flows fill the room that the view has for one switch, so it may have others that the view lacks.
+	FlowsFull     bool `protobuf:"varint,21,opt,name=flows_full,json=flowsFull,proto3" json:"flows_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +802,13 @@ func (x *SwitchInfo) GetLinks() []*LinkInfo {
 func (x *SwitchInfo) GetAbsent() bool {
 	if x != nil {
 		return x.Absent
+	}
+	return false
+}
+
+func (x *SwitchInfo) GetFlowsFull() bool {
+	if x != nil {
+		return x.FlowsFull
 	}
 	return false
 }
@@ -3635,7 +3644,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"c\n" +
 	"\x0eSwitchResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12,\n" +
-	"\x06switch\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06switch\"\xd1\x03\n" +
+	"\x06switch\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06switch\"\xf0\x03\n" +
 	"\n" +
 	"SwitchInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
@@ -3656,7 +3665,9 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"flow_count\x18\x0e \x01(\rR\tflowCount\x12(\n" +
 	"\x05links\x18\x0f \x03(\v2\x12.cairn.v1.LinkInfoR\x05links\x12\x16\n" +
-	"\x06absent\x18\x14 \x01(\bR\x06absentB\x06\n" +
+	"\x06absent\x18\x14 \x01(\bR\x06absent\x12\x1d\n" +
+	"\n" +
+	"flows_full\x18\x15 \x01(\bR\tflowsFullB\x06\n" +
 	"\x04_latB\x06\n" +
 	"\x04_lon\"S\n" +
 	"\vLinkRequest\x12\x18\n" +

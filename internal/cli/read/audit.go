@@ -22,6 +22,8 @@ type auditReport struct {
 	Loops         int             `json:"loops"`
 	BlackHoles    int             `json:"black_holes"`
 	Findings      []findingReport `json:"findings"`
+	// Full names the switches whose flows the view may not hold in full. Each counts as unfollowed.
+	Full []string `json:"full_switches,omitempty"`
 }
 
 type findingReport struct {
@@ -66,6 +68,11 @@ func (a app) audit() *cobra.Command {
 			Bypasses: tally.counts[trace.Bypass], Loops: tally.counts[trace.Loop], BlackHoles: tally.counts[trace.BlackHole],
 			MissingFences: tally.counts[trace.MissingFence],
 		}
+		for _, sw := range network.Switches {
+			if sw.FlowsFull {
+				r.Full, r.Unfollowed = append(r.Full, sw.Name), r.Unfollowed+1
+			}
+		}
 		if len(tally.counts) > 0 {
 			return r, errAudit
 		}
@@ -104,6 +111,9 @@ func (r auditReport) print(p *printer) {
 	p.line("%d packets followed: %d bypasses, %d loops, %d black holes, %d missing fences", r.Packets, r.Bypasses, r.Loops, r.BlackHoles, r.MissingFences)
 	if r.Unfollowed > 0 {
 		p.line("%d could not be followed to the end", r.Unfollowed)
+	}
+	for _, name := range r.Full {
+		p.line("%s has reached the view's limit on flows, so it may have others that were not audited", name)
 	}
 	if len(r.Findings) > 0 {
 		p.row("FAULT", "SERVICE", "PACKET", "IN", "END", "PATH")

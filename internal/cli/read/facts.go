@@ -37,6 +37,9 @@ func (r switchReport) print(p *printer) {
 	if sw.Silent {
 		p.line("SILENT: it has missed its heartbeats, so what the view says of it may be out of date")
 	}
+	if sw.FlowsFull {
+		p.line("FULL: its flows have reached the view's limit, so it may have others that are not shown")
+	}
 	if sw.Revoked {
 		p.line("REVOKED: its key is no longer accepted, and no route uses it")
 	}

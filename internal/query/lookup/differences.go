@@ -99,6 +99,7 @@ func switchDifference(before, after Whole, id ident.Switch) *pb.SwitchDifference
 	}
 	moved := proto.CloneOf(d.Before)
 	moved.Boot, moved.Seq, moved.LastReport, moved.FlowCount = d.After.Boot, d.After.Seq, d.After.LastReport, d.After.FlowCount
+	moved.FlowsFull = d.After.FlowsFull
 	if proto.Equal(moved, d.After) {
 		return nil
 	}

@@ -60,7 +60,7 @@ func (s source) describeSwitch(id ident.Switch, stream fact.Stream) *pb.SwitchIn
 	info := &pb.SwitchInfo{
 		Name: sw.Name, Id: uint32(id), Region: sw.Region, Role: string(sw.Role),
 		KeyGeneration: sw.Generation, Revoked: sw.Revoked, Drained: s.drained(id),
-		Boot: stream.Boot, Seq: stream.Seq, FlowCount: uint32(stream.Flows),
+		Boot: stream.Boot, Seq: stream.Seq, FlowCount: uint32(stream.Flows), FlowsFull: stream.FlowsFull(),
 		Silent: !sw.Revoked && silent(stream, s.now),
 	}
 	if stream.Generation != 0 {

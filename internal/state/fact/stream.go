@@ -5,6 +5,15 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
+// Limits on what one switch, or its stolen key, may add to the view. An
+// observation past them is superseded, so that the stream still moves.
+const (
+	// MaxPorts does not apply to ports in the planned wiring.
+	MaxPorts = 4096
+	// MaxFlowBytes is room for about a million usual flows.
+	MaxFlowBytes = 32 << 20
+)
+
 // Stream is how far a switch's reports have committed. It is zero before the first boot.
 type Stream struct {
 	// Generation is that of the key that signed the current boot. It is 0 until the switch's first report,
@@ -20,6 +29,9 @@ type Stream struct {
 	// Flows counts the switch's flows, and FlowBytes the room that they take in the view.
 	Flows, FlowBytes int64
 }
+
+// FlowsFull reports whether the view would pass over a further flow.
+func (s *Stream) FlowsFull() bool { return s.FlowBytes >= MaxFlowBytes }
 
 // Append appends the stream's record.
 func (s *Stream) Append(dst []byte) []byte {

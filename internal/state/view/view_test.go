@@ -270,7 +270,7 @@ func TestOneSwitchCannotFillTheView(t *testing.T) {
 		}
 		return len(ed.Superseded())
 	}
-	for i := range view.MaxPorts / 512 {
+	for i := range fact.MaxPorts / 512 {
 		var downs []*pb.Observation
 		for k := range 512 {
 			downs = append(downs, s.Down(fmt.Sprint(i, "/", k)))
@@ -287,7 +287,7 @@ func TestOneSwitchCannotFillTheView(t *testing.T) {
 		return vt.Set(f)
 	}
 	for i := uint32(0); apply(large(i), large(i+1), large(i+2), large(i+3), large(i+4), large(i+5)) == 0; i += 6 {
-		if ed.Stream(0).FlowBytes > view.MaxFlowBytes+5000 {
+		if ed.Stream(0).FlowBytes > fact.MaxFlowBytes+5000 {
 			t.Fatal("there is no limit on flows")
 		}
 	}

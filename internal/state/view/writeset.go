@@ -15,15 +15,6 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Limits on what one switch, or its stolen key, may add to the view. An
-// observation past them is superseded, so that the stream still moves.
-const (
-	// MaxPorts does not apply to ports in the planned wiring.
-	MaxPorts = 4096
-	// MaxFlowBytes is room for about a million usual flows.
-	MaxFlowBytes = 32 << 20
-)
-
 // writeSet holds reports that have been judged, until they are written. It is a merkle.Groups with a
 // group for each switch.
 type writeSet struct {
@@ -307,7 +298,7 @@ func (w *writer) restate(s *statement) {
 
 func (w *writer) hasRoomFor(port string) bool {
 	_, planned := w.plan.LinkAt(w.sw, port)
-	return planned || w.batch.Uncommitted().Count(merkle.Prefix(fact.AppendPortKey(nil, w.sw, ""))) < MaxPorts
+	return planned || w.batch.Uncommitted().Count(merkle.Prefix(fact.AppendPortKey(nil, w.sw, ""))) < fact.MaxPorts
 }
 
 func (w *writer) changeFlows(o *pb.Observation) (applied bool) {
@@ -315,7 +306,7 @@ func (w *writer) changeFlows(o *pb.Observation) (applied bool) {
 	switch kind := o.Kind.(type) {
 	case *pb.Observation_FlowSet:
 		key, value := fact.AppendFlowKey(w.key[:0], w.sw, kind.FlowSet), fact.AppendFlow(w.value[:0], kind.FlowSet)
-		if w.stream.FlowBytes >= MaxFlowBytes {
+		if w.stream.FlowsFull() {
 			if old, _ := w.batch.Get(key); len(value) > len(old) {
 				return false
 			}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/memfs"
@@ -66,7 +67,7 @@ func TestCheckTakesNoTornWriteForDamage(t *testing.T) {
 		must.Pass(t, Check(disk, "data", ident.Cluster{1}))
 
 		l = openOn(t, disk) // It writes over only a part of what the crash left.
-		add(l, 8, 8)
+		l.Add([]catchup.Kept{{Place: at(8), Block: []byte("short")}})
 		must.Pass(t, l.Close())
 		must.Pass(t, Check(disk, "data", ident.Cluster{1}))
 	}

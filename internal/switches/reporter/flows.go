@@ -192,7 +192,9 @@ func (m *Machine) draftFlows(d *draft) {
 			if !d.add(c.observation()) {
 				break
 			}
-			d.flows++
+			if d.flows++; !c.gone {
+				d.flowBytes += c.room()
+			}
 			t.count(c, -1)
 			delete(t.queued, c.key)
 		}
@@ -203,7 +205,7 @@ func (m *Machine) draftFlows(d *draft) {
 			last := window[len(window)-1]
 			last.tags = append(last.tags, c.tags...)
 		default:
-			m.certify(c.tags...)
+			m.certifyFlows(c.tags)
 		}
 	}
 	t.unconfirmed += d.flows

@@ -30,7 +30,7 @@ func (m *Machine) awaitSaved(p *port, wordComes bool) {
 func (m *Machine) savedSeen(p *port, saved *pb.LinkSaved) {
 	switch {
 	case p.phase != checking || p.seq != 0 || saved.To == nil || fact.EndOf(saved.To) != m.end(p):
-	case len(p.waiting) == 0:
+	case len(p.waiting) == 0 && !m.nearPortLimit():
 		m.enter(p, settled)
 		p.hearsay = true
 	case m.atMostEvery(checkAfter, &p.askedAt):

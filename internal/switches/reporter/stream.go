@@ -82,7 +82,9 @@ type report struct {
 	message *pb.SwitchMessage
 	ports   []statement
 	flows   int
-	tags    []Tag
+	// flowBytes is the most that it can add to the flows in the view.
+	flowBytes int64
+	tags      []Tag
 	// quiet says that it only shows the switch to be alive.
 	quiet bool
 }
@@ -206,6 +208,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	case i >= 0:
 		m.observer.Saved(proof)
 		m.homes.choice.Won(m.now, proof.Home, &s.window[0].Offer)
+		m.doubtFlows(before, s.window[:i+1])
 		m.confirm(i + 1)
 	case !s.booted:
 		m.claimPassed(before)
@@ -223,7 +226,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 func (m *Machine) confirm(n int) {
 	s := &m.stream
 	for _, r := range s.window[:n] {
-		m.certify(r.tags...)
+		m.certifyFlows(r.tags)
 		m.flows.unconfirmed -= r.flows
 		for _, said := range r.ports {
 			m.portReported(said)

@@ -36,6 +36,12 @@ type survey struct {
 	asks int
 	// tags are certified with the reports that the survey leads to.
 	tags []Tag
+	// doubtful says that the view may have passed over a flow since the survey began, and foundMissing
+	// that the survey found some missing. warnedAt is when the observer last heard that the view is full.
+	doubtful, foundMissing bool
+	warnedAt               time.Time
+	// ports is the most port records that a survey has read, and counting how many this one has.
+	ports, counting int
 	// portsRead says whether this boot has read all its ports.
 	portsRead bool
 	// finishing says that all pages are read, and unsearched counts the switch's flows that may yet be missing from them.
@@ -70,8 +76,13 @@ func (m *Machine) Reconcile(now time.Time, tag Tag) {
 func (m *Machine) startSurvey() {
 	s := &m.survey
 	s.number, s.asks, s.finishing = s.number+1, 0, false
+	s.doubtful, s.foundMissing, s.counting = false, false, 0
 	s.barrier, s.begun, s.askAt = m.stream.last.at.Seq, false, m.now
 	s.scope = &pb.RecordScope{Ports: &pb.PortSpan{}, Flows: &pb.FlowSpan{}}
+	m.distrustHearsay()
+}
+
+func (m *Machine) distrustHearsay() {
 	for _, p := range m.ports.all {
 		m.demandProof(p, checkLimit)
 	}
@@ -130,6 +141,10 @@ func (m *Machine) surveySeen(scope *pb.RecordScope, at stamp, facts *receipt.Fac
 	if !m.stream.booted || !s.wants(scope, at) {
 		return
 	}
+	s.counting += len(facts.Ports)
+	if s.ports = max(s.ports, s.counting); len(facts.Ports) > 0 && m.nearPortLimit() {
+		m.distrustHearsay()
+	}
 	next := new(pb.RecordScope)
 	if facts.NextPort != "" {
 		next.Ports = &pb.PortSpan{First: facts.NextPort}
@@ -140,6 +155,7 @@ func (m *Machine) surveySeen(scope *pb.RecordScope, at stamp, facts *receipt.Fac
 	s.scope, s.askAt, s.portsRead = next, m.now, s.portsRead || next.Ports == nil
 	if s.asks = 0; next.Ports == nil && next.Flows == nil {
 		s.scope, s.nextAt = nil, m.after(surveyEvery)
+		m.planRecheck()
 	}
 	if scope.Flows == nil {
 		return
@@ -172,7 +188,7 @@ func (m *Machine) reportMissingFlows() {
 	}
 	s.finishing = !t.walk(&s.unsearched, func(e flowEntry) {
 		if e.surveyed != s.number {
-			t.find(e.Flow).surveyed = s.number
+			t.find(e.Flow).surveyed, s.foundMissing = s.number, true
 			m.queueFlow(e.Flow, false, 0)
 		}
 	})
