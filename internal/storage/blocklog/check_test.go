@@ -72,3 +72,15 @@ func TestCheckTakesNoTornWriteForDamage(t *testing.T) {
 		must.Pass(t, Check(disk, "data", ident.Cluster{1}))
 	}
 }
+
+func TestAStartErasesWhatItCannotRead(t *testing.T) {
+	disk := memfs.New()
+	l := openOn(t, disk)
+	add(l, 1, 4)
+	must.Pass(t, l.Close())
+	disk.Flip(l.path(at(1)), blockSize+blockSize/2)
+	l = openOn(t, disk)
+	l.Add([]catchup.Kept{{Place: at(8), Block: []byte("short")}})
+	must.Pass(t, l.Close())
+	must.Pass(t, Check(disk, "data", ident.Cluster{1}))
+}
