@@ -78,7 +78,10 @@ type SignedPlan struct {
 	// An encoded PlanGenesis or PlanChange. Signatures are over its hash.
 	Body []byte `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
 	// For each signer, its 32-byte public key and then its 64-byte signature.
-	Signatures    []byte `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures []byte `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	// If set, the hash of the plan, drains included, on which the sender judged the change.
+	// This copy commits on no other. Nobody signs it. Fields 4 to 6 are PlanProposal's.
+	Judged        []byte `protobuf:"bytes,7,opt,name=judged,proto3" json:"judged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +133,13 @@ func (x *SignedPlan) GetBody() []byte {
 func (x *SignedPlan) GetSignatures() []byte {
 	if x != nil {
 		return x.Signatures
+	}
+	return nil
+}
+
+func (x *SignedPlan) GetJudged() []byte {
+	if x != nil {
+		return x.Judged
 	}
 	return nil
 }
@@ -1572,14 +1582,15 @@ var File_cairn_v1_plan_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/plan.proto\x12\bcairn.v1\"X\n" +
+	"\x13cairn/v1/plan.proto\x12\bcairn.v1\"p\n" +
 	"\n" +
 	"SignedPlan\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
-	"signatures\"e\n" +
+	"signatures\x12\x16\n" +
+	"\x06judged\x18\a \x01(\fR\x06judged\"e\n" +
 	"\vPlanGenesis\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
 	"\afounded\x18\x02 \x01(\x03R\afounded\x12&\n" +

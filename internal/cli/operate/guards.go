@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/query/health"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
@@ -22,6 +23,10 @@ func judge(ctx context.Context, cluster Cluster, p *change.Proposal, forced bool
 	}
 	if current.Head().Base != p.Change.Follows {
 		return errMoved
+	}
+	// Only a change of routes is tied to the drains, so that a thief's drains cannot hold up the removal of the key.
+	if p.Change.Judged = (ident.Hash{}); p.BearsOnRoutes() && !forced {
+		p.Change.Judged = current.Hash()
 	}
 	if err := change.CheckAdmission(p, current, asOf.Time); err != nil || forced {
 		return err

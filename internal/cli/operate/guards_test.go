@@ -17,6 +17,18 @@ func TestAChangeThatWaitedForItsPredecessorIsJudged(t *testing.T) {
 	s.says("cairnctl plan apply "+second+" --force", "certified")
 }
 
+func TestADrainCannotComeBetweenTheJudgingAndTheCommit(t *testing.T) {
+	s := founded(t)
+	file := s.signed("--unwire w2,2")
+	synctest.Test(t, func(t *testing.T) {
+		s := &session{t: t, cluster: s.cluster}
+		s.cluster.overtake = func() { s.says("cairnctl drain fw 2 --force" + onCallKey) }
+		_, err := s.run("cairnctl plan apply " + file)
+		s.holds("apply", fmt.Sprint(err), []string{"not known to have committed", "cut off fw"})
+		s.says("cairnctl plan show", "links 5")
+	})
+}
+
 func TestAForcedDraftEndsOnlyTheDrainThatItsSignersSaw(t *testing.T) {
 	s := founded(t)
 	s.says("cairnctl drain w2 3 --for 10m --reason first" + onCallKey)

@@ -43,6 +43,8 @@ type cluster struct {
 	dead []string
 	// meanwhile runs once, just after the next read of the head.
 	meanwhile func()
+	// overtake runs once, just before the next change arrives.
+	overtake func()
 }
 
 func (c *cluster) connect() (*Connection, error) {
@@ -108,6 +110,10 @@ func (c *cluster) Network(ctx context.Context, _ ...client.ReadOption) (network 
 }
 
 func (c *cluster) SubmitChange(_ context.Context, body []byte) (err error) {
+	if overtake := c.overtake; overtake != nil {
+		c.overtake = nil
+		overtake()
+	}
 	if c.stale {
 		return errors.New("no quorum")
 	}

@@ -20,7 +20,7 @@ const clockSlack = time.Minute
 
 // Admit checks what depends on the time of the block that a verified change is to go into: no drain may last
 // over MaxDrain, and the operators may cut short only the drains that their change names. An on-call change
-// follows the very plan that its signer saw, so it need name none.
+// follows the very plan that its signer saw, so it need name none. See also Signed.Judged.
 func (p *Plan) Admit(body []byte, now int64) error {
 	c, err := ParseChange(body)
 	if err != nil {
@@ -29,6 +29,9 @@ func (p *Plan) Admit(body []byte, now int64) error {
 	next, err := p.After(c)
 	if err != nil {
 		return err
+	}
+	if !c.Judged.IsZero() && c.Judged != p.Hash() {
+		return errors.New("the drains have changed since the change was judged")
 	}
 	for _, d := range next.Drains() {
 		// Only the operators' changes move a drain to another link.

@@ -21,6 +21,9 @@ const (
 type Signed struct {
 	Body       []byte
 	Signatures []*pb.OperatorSignature
+	// Judged, unless it is zero, is the Hash of the only plan on which this copy of a change may commit. Its sender
+	// sets it, so that no drain can come between its last look at the change and the commit.
+	Judged ident.Hash
 }
 
 // ParseSigned decodes the envelope of a founding plan or a change. The result refers to raw.
@@ -36,6 +39,7 @@ func ParseSigned(raw []byte) (*Signed, error) {
 		return nil, errors.New("the list of signatures is malformed")
 	}
 	s := &Signed{Body: wire.Body}
+	copy(s.Judged[:], wire.Judged)
 	for b := range slices.Chunk(wire.Signatures, signatureSize) {
 		s.Signatures = append(s.Signatures, &pb.OperatorSignature{Key: b[:keys.PublicSize], Signature: b[keys.PublicSize:]})
 	}
@@ -45,6 +49,9 @@ func ParseSigned(raw []byte) (*Signed, error) {
 // Bytes encodes s with its signatures.
 func (s *Signed) Bytes() []byte {
 	wire := &pb.SignedPlan{Format: format, Body: s.Body}
+	if !s.Judged.IsZero() {
+		wire.Judged = s.Judged[:]
+	}
 	for _, sig := range s.Signatures {
 		wire.Signatures = slices.Concat(wire.Signatures, sig.Key, sig.Signature)
 	}
