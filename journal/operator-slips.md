@@ -40,3 +40,6 @@ refuses another cluster's file, a newer version, a controller with no memory, an
 
 **Recovery orders.** Only a sentence in bold kept operators from signing two orders for one epoch. `recover sign` now remembers beside the key
 what it signed. Two majorities share an operator, so one of them is refused. A copy of the key elsewhere does not share that memory.
+
+Several of these choices did not hold. The cluster now checks drains itself ([admitting-changes.md](admitting-changes.md)); see also
+[stale-folder-undoes-rollback](bugs/stale-folder-undoes-rollback.md) and [mistyped-region](bugs/mistyped-region.md).

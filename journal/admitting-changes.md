@@ -1,0 +1,29 @@
+# Rules for new changes that stored blocks need not meet
+
+**Problem.** Every guard on a change lived in `cairnctl`, because the cluster must replay old blocks to their old roots
+([operator-slips.md](operator-slips.md)). But a check in the client can be raced, and another program can skip it.
+
+**Decision.** What a change does is frozen: `Plan.Apply` is as it was released. New rules may only refuse, and only while a block is made.
+
+| Where | What it checks | Who runs it |
+|---|---|---|
+| `Apply` | nothing new | replays, mirrors, local copies |
+| `VerifyChange` | unknown fields, unassigned characters | all who check signatures |
+| `Admit` | a drain's length, drains cut short, the plan that the sender judged on | `derive.Block` at the block's time; the API and the homes at their newest time |
+
+A block that comes whole with no certificate gets the same verdict as one derived from a cut. A certified one skips `Admit`, as it skips
+signatures: an earlier release may have locked it just before the upgrade.
+
+| Option | Why not |
+|---|---|
+| Keep the drain on both ports, or cut a long one to 30 days | Changes roots. Released readers with a local copy outlive the controllers' upgrade, and would fail. |
+| A rule that starts at a version or format | The same for those readers, and two rule sets for ever. |
+| Put the time into `VerifyChange` | Its verdicts are reused for any view with the same plan, and a failure under the same plan is an offence. Honest homes would be blamed as time passed. |
+| Put it into `Screen` | That runs on the loop for each version, and applying a large change takes up to half a second. |
+| Name the drains inside the edit | Released readers refuse an edit with an unknown field. They skip one in `PlanChange`, which is signed too. |
+
+**What remains.** `Signed.Judged` is not signed, since the operators sign long before it is known. A lying controller that has been
+given a signed change can strip it, as it can submit that change at any later time. A link can also fail just after the last look.
+
+**Checked.** A cluster of the released programs stored a drain dropped by a rewiring and a drain of 10,000 years, and was killed. The new
+programs opened it with no error, and showed the same three changes.
