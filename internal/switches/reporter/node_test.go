@@ -42,6 +42,10 @@ type node struct {
 	gates []string
 	// reportOnly keeps this switch from fencing in a world that does.
 	reportOnly bool
+	// offline switches reach no home.
+	offline bool
+	// listingTakes is how old a listing of the flows is when the machine gets it.
+	listingTakes time.Duration
 }
 
 func (w *world) newNode(id ident.Switch) *node {
@@ -137,6 +141,9 @@ func (n *node) do(call func(*reporter.Machine)) {
 		w.after(hop, func() { c.receive(envelope.Message) })
 	}
 	if e.Trusted != nil {
+		if w.onGates != nil {
+			w.onGates(n, e.Trusted)
+		}
 		n.trusted, n.gates = append(n.trusted, e.Trusted), e.Trusted
 	}
 	if e.Lineage != nil {
@@ -176,11 +183,16 @@ func (n *node) list(m *reporter.Machine) {
 		ports = append(ports, state)
 	})
 	m.ListPorts(n.world.now, ports)
-	m.ListFlows(reporter.NewListing(func(yield func(reporter.Flow) bool) {
+	flows := reporter.NewListing(func(yield func(reporter.Flow) bool) {
 		for _, f := range n.flows {
 			yield(must.Get(reporter.NewFlow(f)))
 		}
-	}))
+	})
+	n.world.after(n.listingTakes, func() {
+		if n.machine == m {
+			n.do(func(*reporter.Machine) { m.ListFlows(flows) })
+		}
+	})
 }
 
 func (n *node) conn(home ident.Member) *conn {
@@ -196,7 +208,7 @@ func (n *node) connect() {
 	w := n.world
 	for _, member := range w.Plan.Roster().Members {
 		id := member.ID
-		wanted := !w.down[id] && !n.barred && slices.ContainsFunc(n.homes, func(m *cert.Member) bool { return m.ID == id })
+		wanted := !w.down[id] && !n.offline && !n.barred && slices.ContainsFunc(n.homes, func(m *cert.Member) bool { return m.ID == id })
 		if c := n.conn(id); c != nil && !wanted {
 			c.close()
 		} else if c == nil && wanted {

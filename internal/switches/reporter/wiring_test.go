@@ -14,13 +14,15 @@ import (
 )
 
 // fenced returns three switches in a row that fence, and give their links no cost.
-func fenced(t *testing.T) *world {
-	w := newWorld(t, 3, 1)
+func fenced(t *testing.T) *world { return fencedRow(t, 3, 1).start() }
+
+func fencedRow(t *testing.T, switches int, seed uint64) *world {
+	w := newWorld(t, switches, seed)
 	w.fences, w.keepAlive = true, 100*time.Millisecond
 	for _, n := range w.nodes {
 		clear(n.costs)
 	}
-	return w.start()
+	return w
 }
 
 // trusts fails unless the middle switch trusts just these ports a second from now.

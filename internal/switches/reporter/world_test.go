@@ -53,7 +53,9 @@ type world struct {
 	keepAlive time.Duration
 	// fences has the machines tell their drivers which ports to trust.
 	fences bool
-	cache  receipt.Cache
+	// onGates sees each list of trusted ports before it takes effect.
+	onGates func(*node, []string)
+	cache   receipt.Cache
 	// onCommit sees every version.
 	onCommit  func(*view.View)
 	lastTag   reporter.Tag
@@ -241,14 +243,14 @@ func (f *fibre) setCut(cut bool) (low, high reporter.Tag) {
 }
 
 func (f *fibre) carry(to int, frame []byte) {
-	n, w, delay := f.ends[to], f.ends[to].world, hop
+	n, port, w, delay := f.ends[to], f.port[to], f.ends[to].world, hop
 	if f.short {
 		delay /= 5
 	}
 	for again := f.lit() && !f.deaf[to]; again; again = w.random.Float64() < f.copies {
 		if w.random.Float64() >= f.loss {
 			w.after(delay+time.Duration(w.random.Int64N(int64(f.jitter)+1)), func() {
-				n.do(func(m *reporter.Machine) { m.Deliver(w.now, f.port[to], frame) })
+				n.do(func(m *reporter.Machine) { m.Deliver(w.now, port, frame) })
 			})
 		}
 	}
