@@ -1,0 +1,19 @@
+# refusing-home-not-probed
+
+Open.
+
+**Found by** the tester of the controllers (a model), with seven real controllers, each in a network namespace of its own behind a router that drops packets, and 600 agents.
+
+**How it showed.** c6 is cut off from its peers for 2 s, so it refuses reports as stale, and the switches save them through their other homes. Then it loses power, and
+returns. As soon as all seven are ready, c3 and c4 are killed. Five controllers are connected, yet the switches that c6 had refused, and whose other homes are those two, wait
+3.7 to 4.6 s, in both of two tries. If c6 loses power without having been cut off first, the longest wait in three tries is 0.8 s. It first showed after
+c6's link had been congested.
+
+**Cause.** A refusal as stale pauses a home until it sends `Resume`, or for 20 s, so the agent writes nothing to it. The connection's `transport.Watchdog` looks only after a write, and only a
+look changes the probes from 7 s to 1 s. So the dead connection counts as a home until the idle probe finds it, although switches.md says that probing starts after 1 s while a report
+waits. Three homes seem in reach, so the switch is not starved either.
+
+**A wrong guess.** The first runs showed waits of over 6 s. The tester's `Dial` returned a wrapper round the TCP connection, on which the agent cannot set its probes, so Go's 15 s applied.
+A driver that wraps its connections meets that too.
+
+**Test.** `TestAWaitingSwitchLooksAfterAHomeThatRefusedIt` in `agent`, expected to fail.
