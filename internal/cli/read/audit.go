@@ -32,6 +32,8 @@ type findingReport struct {
 	InPort  string `json:"in_port"`
 	Label   uint64 `json:"label,string"`
 	Address string `json:"address"`
+	// EthType is set for a frame that is not IP.
+	EthType string `json:"eth_type,omitempty"`
 	wayReport
 }
 
@@ -96,7 +98,7 @@ func (t *auditTally) add(f trace.Finding) {
 	if uint(len(t.kept[rank])) < t.limit {
 		address, _ := f.Packet.Dst.MarshalText() // It never fails, and is empty for a packet that is known by its label.
 		t.kept[rank] = append(t.kept[rank], findingReport{
-			f.Service, f.Packet.Switch, f.Packet.Port, f.Packet.Label, string(address), describeWay(f.Way, f.Fault),
+			f.Service, f.Packet.Switch, f.Packet.Port, f.Packet.Label, string(address), f.Packet.EthType, describeWay(f.Way, f.Fault),
 		})
 	}
 }
@@ -122,6 +124,8 @@ func (r auditReport) print(p *printer) {
 		packet := f.Address
 		if f.Label != 0 {
 			packet = fmt.Sprint("label:", f.Label)
+		} else if f.EthType != "" {
+			packet = "eth_type:" + f.EthType
 		}
 		p.row(f.Fault, orDash(f.Service), packet, orDash(f.InPort), f.Fate, strings.Join(f.Path, " "))
 	}

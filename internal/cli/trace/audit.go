@@ -15,7 +15,7 @@ import (
 // maxProbes bounds the addresses that are tried from one switch for one prefix.
 const maxProbes = 4096
 
-var everywhere = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+var everywhere = []kind{{prefix: netip.MustParsePrefix("0.0.0.0/0")}, {prefix: netip.MustParsePrefix("::/0")}}
 
 // Finding is a packet, and a way that it may go wrong.
 type Finding struct {
@@ -90,43 +90,69 @@ type auditor struct {
 	seen     map[sighting]bool
 }
 
-// origin is the packets for a prefix, or under a label, at a port.
+// kind is the packets for a prefix, or under a label, or the frames of another Ethernet type.
+type kind struct {
+	label   uint64
+	prefix  netip.Prefix
+	ethType string
+}
+
+// origin is a kind of packets at a port.
 type origin struct {
 	End
-	label  uint64
-	prefix netip.Prefix
+	kind
 }
 
 type sighting struct {
-	fault  Fault
-	label  uint64
-	prefix netip.Prefix
-	last   string
+	fault Fault
+	kind
+	last string
+}
+
+// kinds returns what is sent to try an entry. ARP stands for all that is not IP.
+func (e *entry) kinds() []kind {
+	switch ethType := e.ethType(); {
+	case e.table != 0, e.cookie == rule.TrapCookie, e.cookie == rule.FenceCookie:
+		return nil
+	case e.label != 0 && e.isRule(): // Only its service's packets bear that label.
+		return nil
+	case e.label != 0 || e.prefix.IsValid():
+		return []kind{{label: e.label, prefix: e.prefix}}
+	case ethType == "":
+		return append(slices.Clip(everywhere), kind{ethType: typeARP})
+	case ethType == typeIPv4 || ethType == typeIPv6:
+		return everywhere
+	default:
+		return []kind{{ethType: ethType}}
+	}
 }
 
 func (a *auditor) origins(id ident.Switch) []origin {
 	name := a.plan.Switch(id).Name
-	entries := a.Network.Table(name).from(key{})
+	table := a.Table(name)
+	entries := table.from(key{})
 	all := make([]origin, 0, len(entries)+len(a.services[id]))
 	for _, s := range a.services[id] {
-		all = append(all, origin{End{Switch: name}, 0, s.Prefix})
+		all = append(all, origin{End{Switch: name}, kind{prefix: s.Prefix}})
 	}
 	// The view does not list a bridge's host ports, but its flows name them.
-	if a.Table(name).trapped {
-		for _, port := range a.Table(name).knownPorts() {
+	var hosts []End
+	if table.trapped {
+		for _, port := range table.knownPorts() {
 			if _, _, link := a.Link(name, port); !link && port != NewPort {
-				all = append(all, origin{End{name, port}, 0, everywhere[0]}, origin{End{name, port}, 0, everywhere[1]})
+				hosts = append(hosts, End{name, port})
+				all = append(all, origin{End{name, port}, everywhere[0]}, origin{End{name, port}, everywhere[1]})
 			}
 		}
 	}
-	for _, e := range entries {
-		switch at := (End{name, e.inPort}); {
-		case e.table != 0, e.label == rule.AnyLabel:
-		case e.label != 0 && e.isRule(): // Only its service's packets bear that label.
-		case e.label != 0 || e.prefix.IsValid():
-			all = append(all, origin{at, e.label, e.prefix})
-		default:
-			all = append(all, origin{at, 0, everywhere[0]}, origin{at, 0, everywhere[1]})
+	for i := range entries {
+		for _, k := range entries[i].kinds() {
+			all = append(all, origin{End{name, entries[i].inPort}, k})
+			if entries[i].inPort == "" && !k.prefix.IsValid() {
+				for _, at := range hosts {
+					all = append(all, origin{at, k})
+				}
+			}
 		}
 	}
 	return all
@@ -177,7 +203,7 @@ func after(p netip.Prefix) netip.Addr {
 
 func (a *auditor) try(o origin, dst netip.Addr) []Way {
 	a.Packets++
-	p := Packet{o.End, o.label, dst}
+	p := Packet{o.End, o.label, dst, o.ethType}
 	ways := a.follow(p)
 	for _, w := range ways {
 		fault := a.Fault(p, w)
@@ -191,7 +217,7 @@ func (a *auditor) try(o origin, dst netip.Addr) []Way {
 			continue
 		}
 		service, served := a.Service(p.Switch, dst)
-		s := sighting{fault, o.label, o.prefix, w.Last()}
+		s := sighting{fault, o.kind, w.Last()}
 		if served {
 			s.prefix = service.Prefix
 		} else if first := w.Steps[0].entry; first != nil && first.prefix.Bits() > o.prefix.Bits() {

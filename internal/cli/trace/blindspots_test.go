@@ -1,39 +1,33 @@
 package trace_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
-
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 // bridgeAtTheEnd makes e a real bridge, with its trap and its fence.
 var bridgeAtTheEnd = []string{"e 65535 frames", "e 65533 labels", "e 65534 labels,in=hub admit"}
 
-// unnoticed returns an error if an audit with those flows neither finds a fault nor admits to a gap.
-func unnoticed(t *testing.T, flows ...string) error {
-	all := append([]string{"hub 65533 labels"}, bridgeAtTheEnd...)
+func TestAuditSeesWhatABridgeDoes(t *testing.T) {
+	const toTheHosts = "e 1 table=1,dst=10.1.0.0/16 host"
+	fences := append([]string{"hub 65533 labels"}, bridgeAtTheEnd...)
 	for _, port := range []string{"w", "fw", "e"} {
-		all = append(all, "hub 65534 labels,in="+port+" admit")
+		fences = append(fences, "hub 65534 labels,in="+port+" admit")
 	}
-	if found, coverage := audit(t, append(all, flows...)...); len(found) > 0 || coverage.Unfollowed > 0 {
-		return nil
+	for name, c := range map[string]struct{ flows, want []string }{
+		"a sound network":       {flows: []string{toTheHosts}},
+		"no flow for the hosts": {want: []string{"web black hole 10.1.0.0 [w hub fw hub e]"}},
+		"a host's own label": {
+			[]string{toTheHosts, "w 5 label=100,in=host hub", "hub 5 label=100,in=w e", "e 5 label=100,in=hub host"},
+			[]string{"bypass invalid IP [w hub e]"},
+		},
+		"a loop of ARP": {
+			[]string{toTheHosts, "w 5 eth_type=0x0806,in=hub output:in_port", "hub 5 eth_type=0x0806,in=w output:in_port"},
+			[]string{"loop invalid IP [hub w hub]", "loop invalid IP [w hub w]"},
+		},
+	} {
+		if got, coverage := audit(t, slices.Concat(c.flows, fences)...); !slices.Equal(got, c.want) || coverage.Unfollowed > 0 {
+			t.Errorf("%s: found %q with %+v; want %q", name, got, coverage, c.want)
+		}
 	}
-	return fmt.Errorf("the audit is clean with the flows %q", flows)
-}
-
-const toTheHosts = "e 1 table=1,dst=10.1.0.0/16 host"
-
-func TestAuditFindsABridgeWithNoFlowForAServicesHosts(t *testing.T) {
-	if unnoticed(t, toTheHosts) == nil {
-		t.Fatal("the audit of a sound network is not clean")
-	}
-	known.Bug(t, "trace-delivers-into-empty-table", unnoticed(t))
-}
-
-func TestAuditFindsAHostsOwnLabelThatMissesTheFirewall(t *testing.T) {
-	if unnoticed(t, toTheHosts) == nil {
-		t.Fatal("the audit of a sound network is not clean")
-	}
-	known.Bug(t, "audit-skips-other-frames", unnoticed(t, toTheHosts, "w 5 label=100,in=host hub", "hub 5 label=100,in=w e", "e 5 label=100,in=hub host"))
 }

@@ -19,7 +19,7 @@ func (e *entry) isGate() bool {
 // certain reports whether an entry that may take a packet surely does. A fence's further conditions are
 // only that the label be a service's.
 func (e *entry) certain(label uint64) bool {
-	return e.other == "" || e.label == rule.AnyLabel || e.cookie == rule.FenceCookie && rule.Label(label).Service() != 0
+	return e.other == "" || e.other == "eth_type="+e.ethType() || e.label == rule.AnyLabel || e.cookie == rule.FenceCookie && rule.Label(label).Service() != 0
 }
 
 // checkFence sends the labels that a switch has rules for into each of its ports that is not to be trusted.
@@ -99,7 +99,7 @@ func (a *auditor) checkPort(at End, rules []*entry) {
 	unfollowed := false
 	for _, r := range rules {
 		service := a.numbered[rule.Label(r.label).Service()]
-		p := Packet{at, r.label, service.Prefix.Addr()}
+		p := Packet{End: at, Label: r.label, Dst: service.Prefix.Addr()}
 		a.Packets++
 		ways := a.follow(p)
 		if first := ways[0].Steps[0].entry; len(ways) == 1 && first != nil && first.cookie == rule.FenceCookie && len(first.actions) == 0 {
@@ -110,7 +110,7 @@ func (a *auditor) checkPort(at End, rules []*entry) {
 				unfollowed = true
 				a.Unfollowed++
 			}
-			bypass := service.Name != "" && w.Fate == Delivered && !w.doubtful() && a.misses(w, service.From, service.To)
+			bypass := service.Name != "" && w.handedOver() && !w.doubtful() && a.misses(w, service.From, service.To)
 			if took := w.Steps[0].entry; took == nil || !took.actsAs(r) || worst != nil && !bypass {
 				continue
 			}

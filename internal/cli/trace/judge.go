@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 // Fault is what is wrong with a way, or empty.
@@ -68,8 +69,10 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 		return Loop
 	case w.Fate == Unknown:
 		return ""
-	case w.Fate == Delivered && j.misses(w, from, last):
+	case w.handedOver() && j.misses(w, from, last):
 		return Bypass
+	case p.EthType != "": // Few networks mean to carry such frames everywhere.
+		return ""
 	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown,
 		(w.Fate == Unmatched || w.Fate == TurnedBack) && slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.table == 0 }):
 		return BlackHole
@@ -85,8 +88,11 @@ func (j *Judge) misses(w Way, from, to ident.Switch) bool {
 // entrance reports whether a packet could be new to the network, and not one that has passed its
 // firewall already.
 func (j *Judge) entrance(n Network, p Packet) bool {
-	if _, _, link := n.Link(p.Switch, p.Port); link || p.Label != 0 {
-		return false
+	if _, _, link := n.Link(p.Switch, p.Port); link || rule.Label(p.Label).Service() != 0 {
+		return false // A service's label is the fence's matter.
+	}
+	if p.Label != 0 {
+		return p.Port != ""
 	}
 	_, served := j.Service(p.Switch, p.Dst)
 	return served || p.Port != "" || j.plan.Switch(j.id(p.Switch)).Role == netfile.Edge

@@ -122,13 +122,8 @@ func (t *Table) from(k key) []entry {
 
 // matching returns the entries that may take a packet, by falling priority, and of equals the most
 // specific first. Label is the packet's outermost, or 0.
-func (t *Table) matching(table uint32, inPort string, label uint64, dst netip.Addr) (found []*entry) {
-	ethType := "0x0800"
-	if label != 0 {
-		ethType = "0x8847"
-	} else if dst.Is6() {
-		ethType = "0x86dd"
-	}
+func (t *Table) matching(table uint32, inPort string, label uint64, p *Packet) (found []*entry) {
+	ethType, dst := p.typeUnder(label), p.Dst
 	look := func(label uint64, prefix netip.Prefix) {
 		k := key{table, label, prefix}
 		for rest := t.from(k); len(rest) > 0 && rest[0].key == k; rest = rest[1:] {

@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// The Ethernet types, as a flow's further conditions name them.
+const typeIPv4, typeARP, typeIPv6, typeMPLS = "0x0800", "0x0806", "0x86dd", "0x8847"
+
 // outputInPort is the text of the action that sends a packet back the way it came.
 const outputInPort = "output:in_port"
 
@@ -32,13 +35,19 @@ func isHarmless(action string, labelled bool) bool {
 	return slices.Contains(unfollowedFields, field) || field == "eth_dst" && !labelled
 }
 
+// ethType returns the Ethernet type that the entry's further conditions ask for, if any.
+func (e *entry) ethType() string {
+	for condition := range strings.SplitSeq(e.other, ",") {
+		if named, ok := strings.CutPrefix(condition, "eth_type="); ok && len(named) == len(typeIPv4) && strings.HasPrefix(named, "0x") {
+			return strings.ToLower(named)
+		}
+	}
+	return ""
+}
+
 // takesType reports whether the entry's further conditions allow that Ethernet type. Bridges have
 // flows for ARP and for link frames, which would otherwise fork every way at every switch.
 func (e *entry) takesType(ethType string) bool {
-	for condition := range strings.SplitSeq(e.other, ",") {
-		if named, ok := strings.CutPrefix(condition, "eth_type="); ok && len(named) == len(ethType) && strings.HasPrefix(named, "0x") {
-			return strings.EqualFold(named, ethType)
-		}
-	}
-	return true
+	named := e.ethType()
+	return named == "" || named == ethType
 }

@@ -33,6 +33,21 @@ type Packet struct {
 	End
 	Label uint64
 	Dst   netip.Addr
+	// EthType is set, as in "0x0806", for a frame that is not IP. Such a frame has no Dst.
+	EthType string
+}
+
+// typeUnder returns the packet's Ethernet type while that is its outermost label, or 0.
+func (p *Packet) typeUnder(label uint64) string {
+	switch {
+	case label != 0:
+		return typeMPLS
+	case p.EthType != "":
+		return p.EthType
+	case p.Dst.Is6():
+		return typeIPv6
+	}
+	return typeIPv4
 }
 
 // Fate is how a packet's way ends.
@@ -40,7 +55,8 @@ type Fate string
 
 // The fates.
 const (
-	// Delivered packets left by a port that has no link, or were handed over by a service's last rule.
+	// Delivered packets left by a port that has no link, or were handed over by a service's last rule on a
+	// switch that, unlike a bridge, needs no flow for its hosts.
 	Delivered Fate = "delivered"
 	Dropped   Fate = "dropped"
 	Unmatched Fate = "no flow matches"
@@ -82,6 +98,12 @@ func (w Way) Last() string { return w.Steps[len(w.Steps)-1].Switch }
 
 func (w Way) doubtful() bool { return w.Steps[len(w.Steps)-1].doubtful }
 
+// handedOver reports whether the packet is delivered, or would be if a service's last switch had a flow for its host.
+func (w Way) handedOver() bool {
+	last := len(w.Steps) - 1
+	return w.Fate == Delivered || w.Fate == Unmatched && w.Steps[last].table == rule.LocalTable && w.Steps[last-1].entry.isRule()
+}
+
 // Switches returns the switches that the packet comes to, in order.
 func (w Way) Switches() (names []string) {
 	for _, s := range w.Steps {
@@ -99,7 +121,7 @@ type follower struct {
 	Network
 	// auditing asks for each way once, whichever entries make it, and for what a link that is down would lead to.
 	auditing bool
-	dst      netip.Addr
+	packet   Packet
 	ways     []Way
 	// ended holds the steps of all the ways, and current those of the one being followed.
 	ended   []Step
@@ -108,7 +130,7 @@ type follower struct {
 
 // follow overwrites the ways that it returned before.
 func (f *follower) follow(p Packet) []Way {
-	f.dst, f.ways, f.ended = p.Dst, f.ways[:0], f.ended[:0]
+	f.packet, f.ways, f.ended = p, f.ways[:0], f.ended[:0]
 	first := Step{End: p.End}
 	if p.Label != 0 {
 		first.labels = []uint64{p.Label}
@@ -128,11 +150,13 @@ func (f *follower) look(steps []Step, at Step) {
 	case slices.ContainsFunc(steps, func(s Step) bool { return s.End == at.End && s.table == at.table && slices.Equal(s.labels, at.labels) }):
 		f.end(append(steps, at), Looped)
 		return
-	case len(f.ways) >= maxWays || len(steps) == maxSteps || len(at.labels) > maxLabels:
+	case len(f.ways) >= maxWays || len(steps) == maxSteps || len(at.labels) > maxLabels,
+		len(at.labels) == 0 && !f.packet.Dst.IsValid() && f.packet.EthType == "": // What was under the label is not known.
 		f.end(append(steps, at), Unknown)
 		return
 	}
-	found, sure := f.Table(at.Switch).matching(at.table, at.Port, top(at.labels), f.dst), false
+	table := f.Table(at.Switch)
+	found, sure := table.matching(at.table, at.Port, top(at.labels), &f.packet), false
 	var followed []*entry
 	for i, e := range found {
 		if sure && e.priority < found[i-1].priority {
@@ -153,11 +177,12 @@ func (f *follower) look(steps []Step, at Step) {
 	if sure {
 		return
 	}
-	fate := Unmatched
-	if at.entry = nil; at.table == rule.LocalTable && steps[len(steps)-1].entry.isRule() {
-		fate = Delivered
+	at.entry = nil
+	way := Way{append(steps, at), Unmatched}
+	if way.handedOver() && !table.trapped {
+		way.Fate = Delivered
 	}
-	f.end(append(steps, at), fate)
+	f.end(way.Steps, way.Fate)
 }
 
 func top(labels []uint64) uint64 {

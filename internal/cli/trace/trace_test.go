@@ -80,7 +80,7 @@ func parseFlow(words []string) *pb.Flow {
 			f.Match.Other, f.Cookie = "eth_type=0x88b5", rule.TrapCookie
 		case "mpls":
 			f.Match.Other, f.Cookie = "eth_type=0x8847", rule.FenceCookie
-		case "tcp":
+		case "tcp", "eth_type":
 			f.Match.Other = part
 		}
 	}

@@ -79,7 +79,7 @@ func (d *Dispatcher) Run(ctx context.Context) error {
 // prefer the round whose tick is divisible by the highest power of two.
 func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok bool) {
 	latest := d.config.Ring.Latest()
-	if latest == nil || !latest.View.Plan().HadServices() {
+	if latest == nil {
 		return best, done, false
 	}
 	for v, found := latest.View, 0; v.Version() > done && found < backlog; {

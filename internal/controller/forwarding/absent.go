@@ -15,11 +15,11 @@ func (w *work) deaf(s *service, sw ident.Switch) bool {
 	return sw != s.From && sw != s.To && (w.View.Absent(sw) || w.switches[sw].reportsOnly() || w.crowded(sw))
 }
 
-// routeFor returns the route that a service should take. A deaf switch installs nothing, so a path
+// routeFor returns the route that a service should take, without some switches. A deaf switch installs nothing, so a path
 // that has to move goes round such switches where it can, or else it would wait for them for ever.
-func (w *work) routeFor(s *service) (route.Route, bool) {
-	best, ok := w.openRoute(s, nil)
-	var shunned []uint32
+func (w *work) routeFor(s *service, without []uint32) (route.Route, bool) {
+	best, ok := w.openRoute(s, without)
+	shunned := slices.Clone(without)
 	for r, tries := best, 0; ok && tries <= maxShunnings; tries++ {
 		known := len(shunned)
 		for _, sw := range r.Switches {

@@ -33,13 +33,20 @@ type Round struct {
 	since, Tick uint64
 }
 
-// RoundAt returns the round of a version, if it is one, given the time of the version before.
+// RoundAt returns the round of a version, if it is one, given the time of the version before. A plan that
+// has never had a service has one a cycle, for the rules that an earlier cluster may have left.
 func RoundAt(v *view.View, before int64) (Round, bool) {
 	tick, since := uint64(v.Time()/Tick.Microseconds()), uint64(before/Tick.Microseconds())
-	if tick > since+maxTicks {
-		since = tick - maxTicks
+	r := Round{v, max(since, tick-min(tick, maxTicks)), tick}
+	if !v.Plan().HadServices() {
+		return r, tick/minCycle > since/minCycle
 	}
-	return Round{v, since, tick}, v.Plan().HadServices() && (tick > since || v.Version()%everyVersions == 0)
+	return r, tick > since || v.Version()%everyVersions == 0
+}
+
+// sweeps reports whether it is time to remove the labels of a service that the plan lacks.
+func (r Round) sweeps(service uint32) bool {
+	return !r.View.Plan().HadServices() || r.choresOf(service).sweep
 }
 
 // chores is what a round asks of a service whose path works.

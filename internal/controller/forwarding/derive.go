@@ -14,6 +14,9 @@ import (
 // adding thousands delays no repair. The rest wait for a later one. No withdrawal waits.
 const maxMends, maxStarts = 2048, 256
 
+// maxRivals bounds the routes that are laid beside a repair.
+const maxRivals = 2
+
 // Deriver decides rounds, in any order. Its zero value is ready for use, by one goroutine.
 type Deriver struct{ index index }
 
@@ -55,6 +58,11 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 		w.sweepIfDue(s)
 	}
 	w.clearStrays()
+	for id := range ident.Switch(x.plan.NumSwitches()) {
+		if !x.switches[id].heeded && !x.plan.Switch(id).Revoked {
+			w.thin(id)
+		}
+	}
 	return w.out.decide(r)
 }
 
@@ -126,44 +134,65 @@ func (w *work) mend(s *service) {
 	}
 }
 
-// repair takes the next step in getting a path to work, and reports whether there is a way to. The view
-// cannot show every switch that takes no rules, so a patch that is not ready by the review has the
-// route for a rival.
+// repair takes the next step in getting a path to work, and reports whether there is a way to.
 func (w *work) repair(s *service) bool {
-	patch, patched := w.patched(s)
-	patched = patched && !slices.ContainsFunc(patch, func(at stop) bool { return w.deaf(s, at.sw) })
-	if patched && (w.steerRoundGaps(s, patch) || !w.mayMove(s)) {
-		return true
-	}
-	r, routed := w.routeFor(s)
-	if routed {
-		if stops := stopsOf(w.plan, r, s.stage); !patched || !slices.Equal(stops, patch) {
-			w.steerRoundGaps(s, stops)
+	stops, ok := w.patched(s)
+	if !ok || slices.ContainsFunc(stops, func(at stop) bool { return w.deaf(s, at.sw) }) {
+		r, routed := w.routeFor(s, nil)
+		if !routed {
+			return false
 		}
+		stops = stopsOf(w.plan, r, s.stage)
 	}
-	return routed || patched
+	awaited := w.steerRoundGaps(s, stops)
+	if w.mayMove(s) {
+		w.layRivals(s, awaited)
+	}
+	return true
+}
+
+// layRivals lays routes that do without the switches that a repair waits for. The view does not show every
+// switch that takes no rules, as one whose table is full. Whichever way is ready first carries the packets.
+func (w *work) layRivals(s *service, awaited []ident.Switch) {
+	var shunned []uint32
+	for range maxRivals {
+		known := len(shunned)
+		for _, sw := range awaited {
+			if sw != s.From && sw != s.To {
+				shunned = append(shunned, uint32(sw))
+			}
+		}
+		if len(shunned) == known {
+			return
+		}
+		r, ok := w.routeFor(s, shunned)
+		if !ok {
+			return
+		}
+		awaited = w.steerRoundGaps(s, stopsOf(w.plan, r, s.stage))
+	}
 }
 
 // review takes the next step in moving a working path onto its route.
 func (w *work) review(s *service) {
-	if r, ok := w.routeFor(s); ok && !slices.Equal(r.Links, s.links) {
+	if r, ok := w.routeFor(s, nil); ok && !slices.Equal(r.Links, s.links) {
 		stops := stopsOf(w.plan, r, s.stage)
 		w.steer(s, stops, s.detours(stops))
 	}
 }
 
-func (w *work) steerRoundGaps(s *service, stops []stop) (turned bool) {
+func (w *work) steerRoundGaps(s *service, stops []stop) (awaited []ident.Switch) {
 	return w.steer(s, stops, slices.DeleteFunc(s.detours(stops), func(d detour) bool { return w.works(s, d.fork, d.join) }))
 }
 
-// steer builds detours, and reports whether it turns the path into any.
-func (w *work) steer(s *service, stops []stop, detours []detour) (turned bool) {
+// steer builds detours, and returns the switches that it has work for.
+func (w *work) steer(s *service, stops []stop, detours []detour) (awaited []ident.Switch) {
 	if slices.ContainsFunc(detours, func(d detour) bool { return s.fall(d) == 0 }) {
 		// Detours within detours have used up the ranks, so the whole path is laid again.
 		detours = []detour{{stops, 0, len(s.path)}}
 	}
 	for _, d := range detours {
-		turned = s.build(d, w.colourOf(s.ID), &w.out) || turned
+		awaited = append(awaited, s.build(d, w.colourOf(s.ID), &w.out)...)
 	}
-	return turned
+	return awaited
 }

@@ -78,21 +78,22 @@ func (s *service) fall(d detour) uint32 {
 	return min(rankGap, (top-min(top, s.floor(d)))/uint32(len(d.stops)))
 }
 
-// build adds the rules that a detour lacks, or if it lacks none, turns the fork into it and reports so.
-func (s *service) build(d detour, colour uint32, out *changes) (turned bool) {
-	next, rank, fall, ready := s.end(d), s.floor(d), s.fall(d), true
+// build adds the rules that a detour lacks, or if it lacks none, turns the fork into it. It returns the
+// switches that it has work for.
+func (s *service) build(d detour, colour uint32, out *changes) (awaited []ident.Switch) {
+	next, rank, fall := s.end(d), s.floor(d), s.fall(d)
 	for i, stop := range slices.Backward(d.stops) {
 		action, at := rule.Action{Port: stop.port, Next: next, Deliver: stop.port == ""}, s.path[d.fork]
 		if rank += fall; i > 0 {
 			at = s.newPlace(stop, rank, colour, action)
 		}
-		if have, ok := s.rules[at]; (!ok || have != action) && (i > 0 || ready) {
+		if have, ok := s.rules[at]; (!ok || have != action) && (i > 0 || len(awaited) == 0) {
 			out.set(routine, s.ID, at, action)
-			ready, turned = false, i == 0
+			awaited = append(awaited, at.sw)
 		}
 		next = at.Label
 	}
-	return turned
+	return awaited
 }
 
 // newPlace names a rule after what it does, so that the next round gives a detour the same labels.

@@ -14,6 +14,8 @@
 // pointed at them. So a cut touches a few switches, not the whole path. Package rule says why every
 // mixture of old and new rules is safe.
 //
+// A repair that still waits at the start of the cycle is given rivals, which avoid the switches that it waits for.
+//
 // A link carries a service only if its far end has no fence, or reports a gate for it.
 //
 // # Withdrawals

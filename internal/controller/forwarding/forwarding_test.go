@@ -163,10 +163,17 @@ func TestAPathIsLaidAgainWhenRanksRunOut(t *testing.T) {
 	}
 }
 
-func TestANetworkWithNoServicesHasNoRounds(t *testing.T) {
-	n := viewtest.New(t, viewtest.Ring(3, 1))
-	if _, is := forwarding.RoundAt(n.View, 0); is {
-		t.Error("there is a round")
+func TestANetworkWithNoServicesHasOneRoundACycle(t *testing.T) {
+	n, rounds := viewtest.New(t, viewtest.Ring(3, 1)), 0
+	for v := n.View; v.Version() < n.View.Version()+3*64; {
+		before := v.Time()
+		v = v.Edit().Finish(v.Version()+1, before+forwarding.Tick.Microseconds())
+		if _, is := forwarding.RoundAt(v, before); is {
+			rounds++
+		}
+	}
+	if rounds != 3 {
+		t.Errorf("there were %d rounds", rounds)
 	}
 }
 

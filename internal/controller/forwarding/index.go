@@ -49,15 +49,26 @@ type holder struct {
 
 // advance moves to another version, at a cost that follows what differs.
 func (x *index) advance(v *view.View) {
-	if p := v.Plan(); x.plan == nil || x.plan.Hash() != p.Hash() {
+	first := x.plan == nil
+	if p := v.Plan(); first || x.plan.Hash() != p.Hash() {
 		x.replan(p)
 		x.agenda.reset(x.planned, v.Costs(), cycleOf(p))
 	}
 	x.agenda.followCosts(v.Costs())
-	for change := range merkle.Diff(x.tree, v.Tree(), merkle.Range{}) {
-		if sw, part, _ := fact.Owner(change.Key); part == fact.PartFlow {
-			x.count(sw, ours(change.Key, change.Old), -1)
-			x.count(sw, ours(change.Key, change.New), +1)
+	spans := []merkle.Range{{}}
+	if first {
+		// Most of a tree is other flows, which would all differ.
+		spans = spans[:0]
+		for sw := range ident.Switch(len(x.switches)) {
+			spans = append(spans, ownKeys(sw))
+		}
+	}
+	for _, span := range spans {
+		for change := range merkle.Diff(x.tree, v.Tree(), span) {
+			if sw, part, _ := fact.Owner(change.Key); part == fact.PartFlow {
+				x.count(sw, ours(change.Key, change.Old), -1)
+				x.count(sw, ours(change.Key, change.New), +1)
+			}
 		}
 	}
 	x.tree = v.Tree()
@@ -66,6 +77,11 @@ func (x *index) advance(v *view.View) {
 			x.reread(sw)
 		}
 	}
+}
+
+// ownKeys returns the keys of a switch's flows in the table and at the priorities that are Cairn's.
+func ownKeys(sw ident.Switch) merkle.Range {
+	return merkle.Range{From: fact.AppendFlowKey(nil, sw, &pb.Flow{Priority: rule.IngressPriority}), To: fact.AppendFlowKey(nil, sw, &pb.Flow{Table: 1})}
 }
 
 // ours returns the flow in a record, if it is among Cairn's own.
@@ -83,7 +99,7 @@ func ours(key, value []byte) *pb.Flow {
 func (x *index) limit() int { return flowsPerSwitch + flowsPerService*x.plan.ServicesEver() }
 
 // matters reports whether a switch's flows do. A revoked one can carry nothing, and be told nothing. One
-// that is over its limit lies, and would fill every controller's memory.
+// that is over its limit could fill every controller's memory.
 func (x *index) matters(sw ident.Switch) bool {
 	planned := x.plan.Switch(sw)
 	return planned != nil && !planned.Revoked && x.switches[sw].flows <= x.limit()
@@ -113,7 +129,7 @@ func (x *index) reread(sw ident.Switch) {
 		return
 	}
 	x.switches[sw].heeded = true
-	for key, value := range x.tree.Scan(merkle.Prefix(fact.AppendFlowPrefix(nil, sw))) {
+	for key, value := range x.tree.Scan(ownKeys(sw)) {
 		if f := ours(key, value); f != nil {
 			x.note(sw, f, +1)
 		}

@@ -1,16 +1,12 @@
 package forwarding_test
 
 import (
-	"errors"
-	"fmt"
-	"slices"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
-	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // diamond joins w to e directly, by way of x, and at a higher cost by way of y.
@@ -25,37 +21,26 @@ func diamond(services ...netfile.Service) *netfile.Network {
 	return network
 }
 
-func TestRulesFromAnotherClusterBringARound(t *testing.T) {
-	w := newWorld(t, diamond())
-	left := rule.Rule{Service: 1, Match: rule.Match{Prefix: prefix}, Action: rule.Action{Port: "e", Next: rule.NewLabel(1, false, rule.Cleared, 1, 0)}}
-	w.Commit(w.S[w.id("w")].Report(viewtest.Set(left.Flow())))
-	var symptom error
-	if _, is := forwarding.RoundAt(w.View, w.View.Time()-forwarding.Tick.Microseconds()); !is {
-		symptom = errors.New("a switch holds a rule that the plan does not ask for, and no round will remove it")
+func TestRulesFromAnotherClusterAreRemoved(t *testing.T) {
+	for _, labels := range []uint32{1, 20_000} {
+		w, left := newWorld(t, diamond()), new(pb.RuleChange)
+		for rank := range labels {
+			left.Set = append(left.Set, rule.Rule{Service: 1, Match: rule.Match{Label: rule.NewLabel(1, false, rule.Cleared, rank, 0)}}.Flow())
+		}
+		door := rule.Rule{Service: 1, Match: rule.Match{Prefix: prefix}, Action: rule.Action{Port: "e", Next: rule.NewLabel(1, false, rule.Cleared, 1, 0)}}
+		left.Set = append(left.Set, door.Flow())
+		w.write("w", left)
+		w.settle()
+		w.checkSettled()
 	}
-	known.Bug(t, "rules-outlive-their-cluster", symptom)
 }
 
 func TestAMendGoesRoundASwitchThatInstallsNothing(t *testing.T) {
 	w := newWorld(t, diamond(netfile.Service{Name: "v", Prefix: prefix, From: "w", To: "e"}))
 	w.settle()
 	w.checkSettled()
+	w.devices[w.id("x")].full = true
 	w.cut(w.linkAt("w", "e"))
-	for range 4 * 64 {
-		w.decide()
-		for sw, d := range w.devices {
-			if sw != int(w.id("x")) {
-				for _, change := range d.inbox {
-					d.install(change)
-				}
-			}
-			d.inbox = nil
-			w.report(sw)
-		}
-	}
-	var symptom error
-	if way, _ := w.send(w.View.Plan().Services()[0]); !slices.Equal(way.Switches(), []string{"w", "y", "e"}) {
-		symptom = fmt.Errorf("ten seconds after the cut, packets are sent by %v", way.Switches())
-	}
-	known.Bug(t, "mend-waits-for-deaf-switch", symptom)
+	w.run(64 + 7)
+	w.want("w y e", trace.Delivered)
 }

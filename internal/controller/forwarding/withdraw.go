@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
@@ -69,7 +70,7 @@ func (w *work) sweepIfDue(s *service) {
 func (w *work) clearStrays() {
 	var due []place
 	for at, r := range w.strays {
-		if at.Label == 0 || w.choresOf(r.service).sweep {
+		if at.Label == 0 || w.sweeps(r.service) {
 			due = append(due, at)
 		}
 	}
@@ -79,6 +80,26 @@ func (w *work) clearStrays() {
 			w.shutDoor(r.service, at, r.action)
 		} else {
 			w.out.remove(routine, r.service, at)
+		}
+	}
+}
+
+// thin removes some of the rules of a switch that is over its limit, once a cycle. An honest one may hold
+// those of an earlier cluster. The doors come first.
+func (w *work) thin(sw ident.Switch) {
+	if !w.sweeps(uint32(sw)) {
+		return
+	}
+	read, removed := 0, 0
+	for key, value := range w.tree.Scan(ownKeys(sw)) {
+		if read++; read > w.limit() || removed == maxFlows {
+			return
+		}
+		if f := ours(key, value); f.GetCookie()&rule.CookieMask == rule.Cookie {
+			if match, ok := rule.MatchOf(f); ok && w.doors[place{sw, match}] == nil {
+				w.out.remove(routine, uint32(f.Cookie), place{sw, match})
+				removed++
+			}
 		}
 	}
 }

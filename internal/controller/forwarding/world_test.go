@@ -88,7 +88,10 @@ func (w *world) decide() map[ident.Switch]*pb.RuleChange {
 		before = w.View
 	}
 	w.View = w.View.Edit().Finish(w.View.Version()+1, max(w.View.Time(), before.Time()+forwarding.Tick.Microseconds()))
-	w.round, _ = forwarding.RoundAt(w.View, before.Time())
+	var is bool
+	if w.round, is = forwarding.RoundAt(w.View, before.Time()); !is {
+		return nil
+	}
 	changes := w.deriver.Derive(w.round, w.routers.At(w.View))
 	for sw, change := range changes {
 		w.devices[sw].inbox = append(w.devices[sw].inbox, change)
