@@ -24,12 +24,9 @@ const (
 	headRenewal, headKept = 150 * time.Millisecond, 300 * time.Millisecond
 	// headTimeout bounds a poll, first connections included.
 	headTimeout = 3 * time.Second
-	// Once f+1 controllers have replied, the rest get a few times as long again and
+	// Once one controller has replied, and again at f+1, the rest get a few times as long again and
 	// this much more before the cluster is called stale; less if f+1 say that it is.
 	headGrace, staleGrace = 150 * time.Millisecond, 20 * time.Millisecond
-	// A stale poll waits for each controller until that has been silent for so long, which allows for a first
-	// connection. The nearest may have been cut off, or removed, while the rest are fresh.
-	reachWithin = time.Second
 	// Replies that come this long after a poll is decided still show who is alive.
 	headLinger = 250 * time.Millisecond
 )
@@ -198,13 +195,19 @@ func (c *Client) poll(using uint64) poller {
 		h := head{members: m, need: f + 1, stale: true, began: time.Now()}
 		incoming, owing := make(chan headReply, len(m.peers)), map[*peer]time.Time{}
 		for _, p := range m.peers {
-			owing[p] = p.polled(h.began)
+			since, probe := p.polled(h.began)
+			owing[p] = since
 			go func() {
+				ctx, done := ctx, func() {}
+				if probe {
+					ctx, done = c.probe(p)
+				}
 				r := c.askHead(ctx, m, p, &pb.HeadRequest{Using: using})
 				// After a partition it is often the old connection that has failed, and a new one works at once.
 				if r.err != nil && connect.CodeOf(r.err) == connect.CodeUnavailable {
 					r = c.askHead(ctx, m, p, &pb.HeadRequest{Using: using})
 				}
+				done()
 				incoming <- r
 			}()
 		}
@@ -235,13 +238,16 @@ func (h *head) collect(incoming <-chan headReply, owing map[*peer]time.Time, f, 
 			h.judge(replies, f, quorum)
 			if r.Stale && count(replies, (*pb.HeadResponse).GetStale) == f+1 {
 				patience = staleGrace + 2*h.took
-			} else if len(replies) == f+1 {
+			} else if len(replies) == 1 || len(replies) == f+1 {
 				patience = headGrace + 5*h.took
 			}
 		}
-		wait := patience - time.Since(h.began)
+		wait, reach := patience-time.Since(h.began), reachWithin
+		if len(replies) <= f { // They may all be liars'.
+			reach = headTimeout
+		}
 		for _, since := range owing {
-			wait = max(wait, reachWithin-time.Since(since))
+			wait = max(wait, reach-time.Since(since))
 		}
 		giveUp.Reset(wait)
 	}
@@ -278,7 +284,7 @@ func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadR
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.heard, p.head, p.silentSince = time.Now(), reply, time.Time{}
+	p.heard, p.head, p.silence.since = time.Now(), reply, time.Time{}
 	if !req.Barrier {
 		p.roundTrip = remote.Estimate(p.roundTrip, time.Since(began))
 	}

@@ -100,7 +100,11 @@ func (c *Client) keep(h head) (done func()) {
 
 // tell sends a request about a hold. Close does not cut it short, as a release may then be lost.
 func (c *Client) tell(h head, p *peer, request *pb.HeadRequest) error {
-	ctx, cancel := context.WithTimeout(context.Background(), headTimeout)
+	timeout := headTimeout
+	if p == c.mirror {
+		timeout = mirrorTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	request.Epoch = h.lineage.Roster().Epoch
 	_, err := p.api.Head(ctx, request)

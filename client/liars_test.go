@@ -183,6 +183,7 @@ func TestAStaleAnswerIsQuickOnceTheRestHaveBeenSilent(t *testing.T) {
 			if wantRoute(t, c, 8, 1, true); time.Since(start) > longest {
 				t.Errorf("it took %v", time.Since(start))
 			}
+			time.Sleep(100 * time.Millisecond)
 		}
 	})
 }

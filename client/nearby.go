@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -96,6 +97,14 @@ func (w *word) version() uint64 {
 // That proves no lie, as it may have been cut off since.
 func (c *Client) doubt(ctx context.Context, p *peer, version uint64) {
 	if h, err := c.currentHead(ctx); err == nil && h.version < version {
-		p.boast()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.boastedTil = time.Now().Add(shunLiar)
 	}
+}
+
+func (p *peer) boasted() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Now().Before(p.boastedTil)
 }

@@ -53,11 +53,12 @@ type peer struct {
 	heard      time.Time
 	head       *pb.HeadResponse
 	shunnedTil time.Time
-	// asked is when it was last polled, and silentSince the first poll of a row that it has not answered.
-	asked, silentSince time.Time
-	// boastedTil is until when it is remembered to have named a version that could not be read.
+	silence    silence
+	// boastedTil is until when it may not choose the version of a read.
 	boastedTil time.Time
-	roundTrip  time.Duration
+	// unbackedTil is until when it gets little time to prove a version that only it claims.
+	unbackedTil time.Time
+	roundTrip   time.Duration
 	// queuedTil is when each of its queues is expected to be free.
 	queuedTil [bulkQueue + 1]time.Time
 }
@@ -66,30 +67,6 @@ func (p *peer) distance() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.roundTrip
-}
-
-// polled notes a poll, and returns since when the controller has owed an answer. A silence that has not
-// been tested lately counts for nothing.
-func (p *peer) polled(now time.Time) time.Time {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.silentSince.IsZero() || now.Sub(p.asked) > reachWithin {
-		p.silentSince = now
-	}
-	p.asked = now
-	return p.silentSince
-}
-
-func (p *peer) boast() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.boastedTil = time.Now().Add(shunLiar)
-}
-
-func (p *peer) boasted() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return time.Now().Before(p.boastedTil)
 }
 
 // connect makes the peers of a lineage, keeping those of old that have not changed.

@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// claimTimeout is how long a controller has to prove a version that too few others have.
-const claimTimeout = time.Second
+// claimTimeout is how long a controller has to prove a version that too few others have. One that fails
+// to gets less for the next unbackedFor.
+const claimTimeout, unbackedFor = time.Second, 10 * time.Second
 
 // fetchBest runs fetch at h's version. But if h is stale, it first tries each newer version that a controller
 // claims to have. A certificate needs no second witness, so liars cannot hold the read back.
@@ -21,7 +22,7 @@ func (c *Client) fetchBest(ctx context.Context, h head, fetch fetcher) (stamp, e
 			return of, err
 		}
 		for _, p := range claimed.holders() {
-			p.boast()
+			p.failedClaim()
 		}
 		if ctx.Err() != nil {
 			return of, err
@@ -46,13 +47,27 @@ func (h head) newerClaims() (versions []uint64) {
 func (c *Client) fetchClaimed(ctx context.Context, h head, fetch fetcher) (stamp, error) {
 	claimants := h
 	claimants.members, claimants.proofTimeout = h.only(h.holders()...), claimTimeout
-	if count(claimants.peers, (*peer).boasted) == len(claimants.peers) {
+	if count(claimants.peers, (*peer).unbacked) == len(claimants.peers) {
 		claimants.proofTimeout, h.proofTimeout = h.roundTrips()+timePerProof, claimTimeout
 	}
 	if _, _, err := c.scan(ctx, claimants, nil); err != nil {
 		return stamp{}, err
 	}
 	return fetch(ctx, h)
+}
+
+func (p *peer) failedClaim() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now := time.Now(); now.After(p.unbackedTil) {
+		p.unbackedTil = now.Add(unbackedFor)
+	}
+}
+
+func (p *peer) unbacked() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Now().Before(p.unbackedTil)
 }
 
 // holders returns those that told a stale poll that they have reached h's version.

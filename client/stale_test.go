@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"reflect"
 	"sync/atomic"
 	"testing"
@@ -91,6 +92,52 @@ func TestAFirstReadWaitsForFarControllersThoughTheNearestAreStale(t *testing.T) 
 		}
 		cluster.PortDown("w", "1")
 		wantRoute(t, open(t, cluster), 9, 2, false)
+	})
+}
+
+func TestASiteThatIsCutOffReadsQuicklyAndNoticesSlowControllersReturn(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for i, s := range cluster.Servers {
+			if s.Frozen = i < 2; !s.Frozen {
+				s.Behave(standin.Hang(""))
+			}
+		}
+		c := open(t, cluster)
+		wantRoute(t, c, 8, 1, true)
+		for range 30 {
+			time.Sleep(200 * time.Millisecond)
+			began := time.Now()
+			if wantRoute(t, c, 8, 1, true); time.Since(began) > 200*time.Millisecond {
+				t.Fatalf("it took %v", time.Since(began))
+			}
+		}
+		cluster.PortDown("w", "1")
+		for _, s := range cluster.Servers[2:] {
+			s.Behave(slowPolls(700*time.Millisecond, new(atomic.Int64)))
+		}
+		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+			must.Get(c.Version(t.Context()))
+		}
+		wantRoute(t, c, 9, 2, false)
+	})
+}
+
+func TestLiarsWhoClaimVersionsAndHangDelayOnlyTheFirstRead(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for i, s := range cluster.Servers[:2] {
+			s.Behave(func(honest http.Handler) http.Handler {
+				boast := standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) { h.Version += uint64(100 + i) })
+				return standin.Hang(pbconnect.ViewServiceProveProcedure)(boast(honest))
+			})
+		}
+		leaveInReach(cluster, 4)
+		c := open(t, cluster)
+		for _, longest := range []time.Duration{2 * time.Second, 300 * time.Millisecond} {
+			began := time.Now()
+			if wantRoute(t, c, 8, 1, true); time.Since(began) > longest {
+				t.Errorf("it took %v", time.Since(began))
+			}
+		}
 	})
 }
 
