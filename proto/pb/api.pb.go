@@ -2396,7 +2396,8 @@ type HeadRequest struct {
 	// Answer only once the server's newest version holds everything that was saved
 	// before this request, and fail with ABORTED if no quorum confirms that.
 	Barrier bool `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	// Any number, which tells this hold from others that are made with the same key.
+	// Any number, which tells this hold from others that are made with the same key. Where there is no
+	// room, a hold with none takes the place of the key's oldest such hold.
 	Holder uint64 `protobuf:"varint,5,opt,name=holder,proto3" json:"holder,omitempty"`
 	// End the holder's hold of this version.
 	Release uint64 `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`

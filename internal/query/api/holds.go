@@ -37,21 +37,20 @@ type hold struct {
 	expiry  *time.Timer
 }
 
-// add holds v, or says why it cannot. It displaces nothing.
+// add holds v, or says why it cannot. It displaces nothing, except that a hold with no number takes the place of
+// the same reader's oldest such one.
 func (hs *holds) add(reader string, holder uint64, v *versions.Version) error {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	h, own := hs.find(v.Header.Version()), 0
-	for _, other := range hs.list {
-		if other != h && len(other.holders[reader]) > 0 {
-			own++
+	h := hs.find(v.Header.Version())
+	if holder == 0 && hs.room(reader, h) != nil {
+		if i := slices.IndexFunc(hs.list, func(old *hold) bool { return slices.Contains(old.holders[reader], 0) }); i >= 0 {
+			hs.leave(hs.list[i], reader, 0)
 		}
 	}
-	switch {
-	case own == maxHoldsPerReader:
-		return noRoom("this reader holds %d versions already", own)
-	case h == nil && len(hs.list) == maxHolds:
-		return noRoom("readers hold %d versions already", maxHolds)
+	switch err := hs.room(reader, h); {
+	case err != nil:
+		return err
 	case h == nil:
 		h = &hold{Version: v, holders: map[string][]uint64{}, until: time.Now().Add(holdAtMost)}
 		h.expiry = time.AfterFunc(holdIdle, func() {
@@ -73,6 +72,23 @@ func (hs *holds) add(reader string, holder uint64, v *versions.Version) error {
 	return nil
 }
 
+// room returns nil if a reader may join a hold, or start one for nil.
+func (hs *holds) room(reader string, h *hold) error {
+	own := 0
+	for _, other := range hs.list {
+		if other != h && len(other.holders[reader]) > 0 {
+			own++
+		}
+	}
+	switch {
+	case own == maxHoldsPerReader:
+		return noRoom("this reader holds %d versions already", own)
+	case h == nil && len(hs.list) == maxHolds:
+		return noRoom("readers hold %d versions already", maxHolds)
+	}
+	return nil
+}
+
 func noRoom(format string, limit int) error {
 	return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(format, limit))
 }
@@ -81,10 +97,12 @@ func noRoom(format string, limit int) error {
 func (hs *holds) release(reader string, holder, number uint64) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	h := hs.find(number)
-	if h == nil {
-		return
+	if h := hs.find(number); h != nil {
+		hs.leave(h, reader, holder)
 	}
+}
+
+func (hs *holds) leave(h *hold, reader string, holder uint64) {
 	if h.holders[reader] = slices.DeleteFunc(h.holders[reader], func(n uint64) bool { return n == holder }); len(h.holders[reader]) == 0 {
 		delete(h.holders, reader)
 	}
