@@ -32,7 +32,8 @@ import (
 var (
 	// ErrUnavailable means that too few controllers gave an answer that could be verified.
 	ErrUnavailable = errors.New("no verified answer")
-	// ErrNotFound means that the view verifiably lacks the switch or port that was named.
+	// ErrNotFound means that the view verifiably lacks the switch or port that was named. Its text says
+	// of which version that is, and whether it is stale.
 	ErrNotFound = lookup.ErrNotFound
 )
 

@@ -131,7 +131,7 @@ func (c *Copy) Link(sw, port string) (*Link, AsOf, error) {
 func lookInCopy[T any](c *Copy, query lookup.Lookup[lookup.Result[T]]) (T, AsOf, error) {
 	v, asOf := c.newest()
 	result := fact.Read(v.View.Tree(), query(v.Header.Time))
-	return result.Value, asOf, result.Err
+	return result.Value, asOf, asOf.lacks(result.Err)
 }
 
 // Sync waits until the copy holds everything that was saved before the call, and returns its version, which is

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
@@ -31,7 +30,7 @@ func eachFlow[T any](ctx context.Context, c *Client, only string, describe func(
 		case only == "":
 			ranges = rangesOf(p, lookup.FlowRange)
 		default:
-			return finalError{fmt.Errorf("there is no switch %q", only)}
+			return lookup.UnknownSwitch(only)
 		}
 		err := scanMany(ctx, c, h, ranges, func(e merkle.Entry) (held, error) {
 			flow, err := fact.DecodeFlow(e.Key, e.Value)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 )
 
 const (
@@ -45,6 +47,9 @@ func (s stamp) tag(stale bool, leastAge time.Duration) AsOf {
 }
 
 func (h head) asOf(of stamp) AsOf { return of.tag(h.stale, h.leastAge(of.version)) }
+
+// lacks adds the tag to an ErrNotFound.
+func (a AsOf) lacks(err error) error { return lookup.Tagged(err, a.Version, a.Stale, a.Age) }
 
 // finalError ends a read that must not start again: the caller has seen a part of it, or it would fail alike.
 type finalError struct{ error }
@@ -105,7 +110,8 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 			if o.from == "" {
 				c.gave(h.lineage.Roster().Epoch, of.version)
 			}
-			return h.asOf(of), err
+			asOf := h.asOf(of)
+			return asOf, asOf.lacks(err)
 		}
 		if ctx.Err() != nil {
 			return AsOf{}, ctx.Err()

@@ -77,7 +77,7 @@ func (c *Client) Routes(ctx context.Context, pairs []Pair, options ...ReadOption
 	routes := make([]Route, len(answers))
 	for i, answer := range answers {
 		if err := lookup.UnknownIn(answer); err != nil {
-			return nil, err
+			return nil, asOf.lacks(err)
 		}
 		routes[i] = newRoute(asOf, answer.Route)
 	}
@@ -117,7 +117,7 @@ func (c *Client) answer(ctx context.Context, q *pb.RouteQuestion, options []Read
 	if lookup.NeedsHeeding(q) && !answer.Heeded {
 		return nil, asOf, errors.New("the controllers do not know this kind of question: they need a later release")
 	}
-	return answer, asOf, lookup.UnknownIn(answer)
+	return answer, asOf, asOf.lacks(lookup.UnknownIn(answer))
 }
 
 // checkNames keeps one caller's impossible name from spoiling a request that others share.

@@ -25,7 +25,7 @@ func (s *service) RouteHistory(ctx context.Context, req *pb.RouteHistoryRequest,
 	if req.Since == nil || !until.After(since) || until.Sub(since) > maxSpan {
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("name a span of time, of at most %v", maxSpan))
 	}
-	if err := s.enterArchive(req.Src, req.Dst); err != nil {
+	if _, err := s.enterArchive(ctx, req.Src, req.Dst); err != nil {
 		return err
 	}
 	defer s.searches.leave()

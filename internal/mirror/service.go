@@ -128,17 +128,22 @@ func (s *service) Diff(ctx context.Context, req *pb.DiffRequest, stream *connect
 	return nil
 }
 
-// enterArchive admits a search of the archive about some switches. The caller must leave s.searches.
-func (s *service) enterArchive(switches ...string) error {
+// enterArchive admits a search of the archive about some switches, and returns the newest version's tag.
+// The caller must leave s.searches.
+func (s *service) enterArchive(ctx context.Context, switches ...string) (*pb.AsOf, error) {
 	if s.archive == nil {
-		return connect.NewError(connect.CodeFailedPrecondition, errNoArchive)
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errNoArchive)
+	}
+	v, asOf, err := s.tagged(ctx, 0)
+	if err != nil {
+		return nil, err
 	}
 	for _, name := range switches {
-		if _, known := s.ring.Plan().Named(name); !known {
-			return connect.NewError(connect.CodeNotFound, lookup.UnknownSwitch(name))
+		if _, known := v.View.Plan().Named(name); !known {
+			return nil, api.NotFound(lookup.UnknownSwitch(name), asOf)
 		}
 	}
-	return s.searches.enter()
+	return asOf, s.searches.enter()
 }
 
 func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.HistoryResponse, error) {
@@ -148,14 +153,11 @@ func (s *service) History(ctx context.Context, req *pb.HistoryRequest) (*pb.Hist
 	} else if req.Switch+req.Port != "" {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("ask for the history of a link or of the plan, not both"))
 	}
-	if err := s.enterArchive(about...); err != nil {
-		return nil, err
-	}
-	defer s.searches.leave()
-	_, asOf, err := s.tagged(ctx, 0)
+	asOf, err := s.enterArchive(ctx, about...)
 	if err != nil {
 		return nil, err
 	}
+	defer s.searches.leave()
 	ctx, cancel := context.WithTimeout(ctx, searchTime)
 	defer cancel()
 	page, err := s.archive.History(ctx, s.ring.Plan(), s.ring.Lineage(), asOf.Version, req)

@@ -105,6 +105,21 @@ func TestAWatchTurnsStaleBeforeItGivesUpOnASilentMirror(t *testing.T) {
 	}
 }
 
+func TestAWatchJoinsTheLargestVersion(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, false)
+	const flows = 40_000
+	cluster.AddFlows("w", flows)
+	for u, err := range m.Watch(t.Context(), client.AsOf{Version: 1}, true) {
+		if must.Pass(t, err); len(u.Differences) > 0 {
+			if whole := (&pb.WatchResponse{Differences: u.Differences}); u.Version != 2 || len(u.Differences) != flows || whole.SizeVT() < 1100<<10 {
+				t.Errorf("version %d came with %d differences, of %d bytes", u.Version, len(u.Differences), whole.SizeVT())
+			}
+			return
+		}
+	}
+}
+
 func TestThePastSaysWhereItEnds(t *testing.T) {
 	cluster := sample(t)
 	m := follow(t, cluster, true)

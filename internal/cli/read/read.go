@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 )
 
 // Commands returns the reading commands. They call configPath for the path of client.toml, and open it with the options.
@@ -158,9 +159,5 @@ func tagOf(asOf client.AsOf) tag {
 }
 
 func (t tag) print(p *printer) {
-	if t.Stale {
-		p.line("version %d, STALE: %v old, and not known to be the newest", t.Version, time.Duration(t.AgeMS)*time.Millisecond)
-	} else {
-		p.line("version %d, fresh", t.Version)
-	}
+	p.line("%s", lookup.Tag(t.Version, t.Stale, time.Duration(t.AgeMS)*time.Millisecond))
 }

@@ -58,6 +58,8 @@ func TestJSONCalls(t *testing.T) {
 		{"Flows", `{"switch":"w","limit":2}`, 200, `"prefix":"10.0.0.1/32","outPort":"1","actions":["output:1"]}],"nextPage"`},
 		{"Accusations", `{}`, 200, `"asOf"`},
 		{"Route", `{"src":"w","dst":"nowhere"}`, 404, `noswitchnamed\"nowhere\"`},
+		{"Route", `{"src":"w","dst":"x","version":1}`, 404, `(version1,STALE`},
+		{"Link", `{"switch":"w","port":"9"}`, 404, `(version3,fresh)`},
 		{"Route", `{}`, 404, `noswitchnamed\"\"`},
 		{"Policies", `{}`, 200, `"policies":[{"fromRegion":"west","toRegion":"east","viaRole":"firewall"}]`},
 		{"Route", `{"src":"w","dst":"e","vresion":1}`, 400, `\"vresion\"`},

@@ -35,7 +35,7 @@ func plain[T any, R proto.Message](ctx context.Context, s *service, version uint
 		return none, err
 	}
 	if result.Err != nil {
-		return none, connect.NewError(connect.CodeNotFound, result.Err)
+		return none, NotFound(result.Err, asOf)
 	}
 	response := respond(asOf, result.Value)
 	return response, readerOf(ctx).charge(ctx, proto.Size(response)/bytesPerRequest)

@@ -121,7 +121,7 @@ func (s *service) answerPlainly(ctx context.Context, version uint64, q *pb.Route
 		return nil, nil, err
 	}
 	if err := lookup.UnknownIn(answer); err != nil {
-		return nil, nil, connect.NewError(connect.CodeNotFound, err)
+		return nil, nil, NotFound(err, asOf)
 	}
 	return answer, asOf, nil
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -52,6 +53,11 @@ func (s *service) version(ctx context.Context, number uint64) (*versions.Version
 		}
 	}
 	return s.Version(ctx, number, awaitVersion)
+}
+
+// NotFound returns the error for what a version lacks.
+func NotFound(err error, asOf *pb.AsOf) error {
+	return connect.NewError(connect.CodeNotFound, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age.AsDuration()))
 }
 
 // tagged is version, with the tag that a plain answer carries.
