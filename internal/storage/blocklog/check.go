@@ -34,7 +34,8 @@ func Check(disk vfs.FS, dir string, cluster ident.Cluster) error {
 		sound := 0
 		if p := preface(cluster); bytes.HasPrefix(content, p) {
 			sound = len(p)
-			for _, sound = range frames(content, p) {
+			for _, end := range frames(content, p) {
+				sound = end
 			}
 		}
 		whole := sound >= segmentSize && blank(content[sound:])

@@ -64,6 +64,8 @@ type replay struct {
 	index   map[string]int
 	truth   *workload.State
 	rules   []map[rule.Match]rule.Action
+	// powerCut holds the switches that have lost power since their agents last booted.
+	powerCut map[int]bool
 	// These find the services that a step touches.
 	byPlace map[place][]*service
 	byLink  map[int][]*service
@@ -74,7 +76,7 @@ type replay struct {
 func Measure(n *netfile.Network, events []workload.Event, reports []Report) Record {
 	r := &replay{
 		network: n, index: n.Index(), truth: workload.NewState(n), rules: make([]map[rule.Match]rule.Action, len(n.Switches)),
-		byPlace: map[place][]*service{}, byLink: map[int][]*service{}, byEnd: map[int][]*service{},
+		byPlace: map[place][]*service{}, byLink: map[int][]*service{}, byEnd: map[int][]*service{}, powerCut: map[int]bool{},
 	}
 	services := make([]*service, len(n.Services))
 	for i, planned := range n.Services {
@@ -116,6 +118,7 @@ func (r *replay) play(e workload.Event) {
 		r.review(slices.Clone(r.byLink[link]), e.At, true)
 		return
 	}
+	r.powerCut[sw] = true
 	touched := r.wipe(sw)
 	for _, link := range r.truth.LinksOf(sw) {
 		touched = append(touched, r.byLink[link]...)
@@ -138,8 +141,9 @@ func (r *replay) wipe(sw int) (touched []*service) {
 func (r *replay) hear(report Report) {
 	var touched []*service
 	sw := report.Switch
-	if report.Boot {
-		touched = r.wipe(sw) // A simulated switch's agent boots only with the switch.
+	// An agent may sign a little after its switch has lost power. It also boots after a recovery, with its table whole.
+	if report.Boot && r.powerCut[sw] {
+		touched, r.powerCut[sw] = r.wipe(sw), false
 	}
 	for _, o := range report.Observations {
 		set, isRule := rule.Parse(o.GetFlowSet())

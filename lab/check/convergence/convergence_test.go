@@ -39,6 +39,7 @@ func TestOutagesAreTimedByCause(t *testing.T) {
 		exit(-3), set(-2, 1, rule.Match{Label: first}, rule.Action{Port: "e0", Next: last}), door(-1, "e0", first),
 		door(17, "e1", first), exit(35),
 		door(40, "", 0), door(41, "e1", first),
+		{At: 45, Switch: 1, Boot: true}, // It has kept its power, and so its table.
 		door(50, "w0", last),
 	})
 	want := convergence.Record{
