@@ -122,7 +122,7 @@ func (c *Client) history(ctx context.Context, request *pb.HistoryRequest, limit 
 			if err := c.checkEvents(page.Events); err != nil {
 				return err
 			}
-			if tag := mirrorsTag(page.AsOf); first {
+			if tag := c.relay(page.AsOf, [32]byte{}, false); first {
 				h.Version, h.Stale, h.Age = tag.Version, tag.Stale, tag.Age
 			}
 			h.Events, h.Missing, h.Next = append(h.Events, page.Events...), append(h.Missing, page.Missing...), page.Next

@@ -77,7 +77,7 @@ func (c *Client) Diff(ctx context.Context, from, to uint64, flows bool) (diff Di
 		defer stream.Close()
 		for stream.Receive() {
 			page := stream.Msg()
-			tag := mirrorsTag(page.AsOf)
+			tag := c.relay(page.AsOf, [32]byte{}, false)
 			diff = Diff{page.From, page.To, append(diff.Differences, page.Differences...), tag.Stale, tag.Age}
 		}
 		return c.mirror.failed(stream.Err())
@@ -88,6 +88,8 @@ func (c *Client) Diff(ctx context.Context, from, to uint64, flows bool) (diff Di
 	return diff, nil
 }
 
-func mirrorsTag(a *pb.AsOf) AsOf {
-	return stamp{version: a.GetVersion(), time: a.GetTime().AsTime().UnixMicro()}.tag(a.GetStale(), a.GetAge().AsDuration())
+// relay passes on the tag that a mirror or a copy gave, which the caller is about to see.
+func (c *Client) relay(a *pb.AsOf, root [32]byte, late bool) AsOf {
+	c.gave(a.GetEpoch(), a.GetVersion())
+	return stamp{a.GetVersion(), root, a.GetTime().AsTime().UnixMicro()}.tag(a.GetStale() || late, a.GetAge().AsDuration())
 }

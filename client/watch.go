@@ -102,10 +102,8 @@ func (w *watch) take(r *pb.WatchResponse, late bool) error {
 	if w.parts = append(w.parts, r.Differences...); r.More {
 		return nil
 	}
-	of := stamp{r.AsOf.GetVersion(), root, r.AsOf.GetTime().AsTime().UnixMicro()}
-	u := Update{of.tag(r.AsOf.GetStale() || late, r.AsOf.GetAge().AsDuration()), w.parts}
+	u := Update{w.client.relay(r.AsOf, root, late), w.parts}
 	w.parts = nil
-	w.client.gave(r.Epoch, u.Version)
 	return w.give(u)
 }
 

@@ -41,21 +41,31 @@ func (m *running) command(cluster *standin.Cluster, line string) string {
 
 func TestAReadIsNoOlderThanTheWatchBeforeIt(t *testing.T) {
 	cluster := sample(t)
-	// Every poll is as old as one that was shared from before the change.
-	c := follow(t, cluster, false).through(cluster, func(mirror http.Handler) http.Handler {
-		mux := http.NewServeMux()
-		mux.Handle("/", mirror)
-		mux.Handle(pbconnect.ViewServiceHeadProcedure, standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) { h.Version = 1 })(mirror))
-		return mux
-	})
+	m := follow(t, cluster, true)
 	cluster.PortDown("w", "1")
-	for u, err := range c.Watch(t.Context(), client.AsOf{Version: 1}, false) {
-		if must.Pass(t, err); u.Version == 2 {
-			break
+	m.await(2, false)
+	for name, learn := range map[string]func(*client.Client){
+		"a watch": func(c *client.Client) {
+			for u, err := range c.Watch(t.Context(), client.AsOf{Version: 1}, false) {
+				if must.Pass(t, err); u.Version == 2 {
+					return
+				}
+			}
+		},
+		"a diff":    func(c *client.Client) { must.Get(c.Diff(t.Context(), 1, 0, false)) },
+		"a history": func(c *client.Client) { must.Get(c.History(t.Context(), "w", "1", 0, 1)) },
+	} {
+		// Every poll is as old as one that was shared from before the change.
+		c := m.through(cluster, func(mirror http.Handler) http.Handler {
+			mux := http.NewServeMux()
+			mux.Handle("/", mirror)
+			mux.Handle(pbconnect.ViewServiceHeadProcedure, standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) { h.Version = 1 })(mirror))
+			return mux
+		})
+		learn(c)
+		if link, asOf, err := c.Link(t.Context(), "w", "1"); err != nil || link.Up {
+			t.Errorf("after %s gave the cut, a read gave %v at %+v, %v", name, link, asOf, err)
 		}
-	}
-	if link, asOf, err := c.Link(t.Context(), "w", "1"); err != nil || link.Up {
-		t.Errorf("after the watch gave the cut, a read gave %v at %+v, %v", link, asOf, err)
 	}
 }
 

@@ -7,7 +7,7 @@ sometimes over the link that had just been cut.
 
 **Cause.** Only reads raised the client's lowest allowed version. A poll is shared for 15 ms, so a read could use one from before the update.
 
-**Fix.** client/floor.go has the one record of what the caller has seen. Reads, both kinds of watch, and every answer of a local copy raise it before
+**Fix.** client/floor.go has the one record of what the caller has seen. Reads, both kinds of watch, diffs, histories and every answer of a local copy raise it before
 they return. The two watches now make their updates in the same code. A watch's response names its epoch for this: see
 mirror-client-stuck-after-recovery.
 

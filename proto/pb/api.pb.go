@@ -32,7 +32,9 @@ type AsOf struct {
 	// How old the version is.
 	Age *durationpb.Duration `protobuf:"bytes,3,opt,name=age,proto3" json:"age,omitempty"`
 	// When the version's block was proposed, by its proposer's clock.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	// The version's epoch. After a recovery with a loss, a later epoch uses the lost numbers again.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,13 @@ func (x *AsOf) GetTime() *timestamppb.Timestamp {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *AsOf) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type StatusRequest struct {
@@ -2397,7 +2406,7 @@ type HeadRequest struct {
 	// before this request, and fail with ABORTED if no quorum confirms that.
 	Barrier bool `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// Any number, which tells this hold from others that are made with the same key. Where there is no
-	// room, a hold with none takes the place of the key's oldest such hold.
+	// room, the key's oldest hold with no number makes way for its next.
 	Holder uint64 `protobuf:"varint,5,opt,name=holder,proto3" json:"holder,omitempty"`
 	// End the holder's hold of this version.
 	Release uint64 `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
@@ -2498,7 +2507,7 @@ type HeadResponse struct {
 	Certificate *Certificate         `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The barrier that was asked for has been passed.
 	Barrier bool `protobuf:"varint,7,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	// The version's epoch. After a recovery with a loss, a later epoch uses the lost numbers again.
+	// As in AsOf.
 	Epoch         uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3595,12 +3604,13 @@ var File_cairn_v1_api_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12cairn/v1/api.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x93\x01\n" +
+	"\x12cairn/v1/api.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa9\x01\n" +
 	"\x04AsOf\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12.\n" +
-	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x0f\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x0f\n" +
 	"\rStatusRequest\"\xb4\x05\n" +
 	"\fServerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -648,11 +648,9 @@ type WatchResponse struct {
 	// The differences are a part of those of the next version, which is too large for one response.
 	// Keep them until its last part. All else here still describes the version before, tagged stale.
 	More bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
-	// The version's epoch.
-	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Until how long after the call arrived the version may pass for fresh. A response that
 	// is read later than this, counted from when the call was sent, is stale whatever its tag.
-	FreshUntil    *durationpb.Duration `protobuf:"bytes,7,opt,name=fresh_until,json=freshUntil,proto3" json:"fresh_until,omitempty"`
+	FreshUntil    *durationpb.Duration `protobuf:"bytes,6,opt,name=fresh_until,json=freshUntil,proto3" json:"fresh_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,13 +718,6 @@ func (x *WatchResponse) GetMore() bool {
 		return x.More
 	}
 	return false
-}
-
-func (x *WatchResponse) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
 }
 
 func (x *WatchResponse) GetFreshUntil() *durationpb.Duration {
@@ -1616,15 +1607,14 @@ const file_cairn_v1_mirror_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
-	"\x05flows\x18\x03 \x01(\bR\x05flows\"\xfc\x01\n" +
+	"\x05flows\x18\x03 \x01(\bR\x05flows\"\xe6\x01\n" +
 	"\rWatchResponse\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12#\n" +
 	"\x05as_of\x18\x02 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x126\n" +
 	"\vdifferences\x18\x04 \x03(\v2\x14.cairn.v1.DifferenceR\vdifferences\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12:\n" +
-	"\vfresh_until\x18\a \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12:\n" +
+	"\vfresh_until\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"freshUntil\"G\n" +
 	"\vDiffRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +

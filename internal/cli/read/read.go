@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -49,9 +50,12 @@ type call struct {
 }
 
 // Hold holds a version until the command ends, so that commands in a row do not use up their key's holds.
+// Where others have taken all the room, the command may still end before its version goes.
 func (c call) Hold(ctx context.Context, options ...client.ReadOption) (client.AsOf, error) {
 	asOf, err := c.Client.Hold(ctx, options...)
-	if err == nil {
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		return c.Version(ctx, options...)
+	} else if err == nil {
 		*c.held = append(*c.held, asOf.Version)
 	}
 	return asOf, err

@@ -37,13 +37,12 @@ type hold struct {
 	expiry  *time.Timer
 }
 
-// add holds v, or says why it cannot. It displaces nothing, except that a hold with no number takes the place of
-// the same reader's oldest such one.
+// add holds v, or says why it cannot. It displaces nothing but the same reader's oldest hold with no number.
 func (hs *holds) add(reader string, holder uint64, v *versions.Version) error {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	h := hs.find(v.Header.Version())
-	if holder == 0 && hs.room(reader, h) != nil {
+	if hs.room(reader, h) != nil {
 		if i := slices.IndexFunc(hs.list, func(old *hold) bool { return slices.Contains(old.holders[reader], 0) }); i >= 0 {
 			hs.leave(hs.list[i], reader, 0)
 		}

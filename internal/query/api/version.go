@@ -74,6 +74,7 @@ func Tagged(ring *versions.Ring, find func() (*versions.Version, error)) (*versi
 		return nil, nil, err
 	}
 	return v, &pb.AsOf{
+		Epoch:   v.Header.Epoch,
 		Version: v.View.Version(),
 		Stale:   !fresh || newest == nil || v.View.Version() < newest.View.Version(),
 		Age:     durationpb.New(ring.Age(v.Header.Version(), v.Header.Time)),

@@ -100,8 +100,8 @@ func (w *watcher) response(u update, part []*pb.Difference, more bool) *pb.Watch
 	if more {
 		u = w.told
 	}
-	r := &pb.WatchResponse{After: w.told.version, Epoch: u.epoch, Root: u.root[:], Differences: part, More: more, AsOf: &pb.AsOf{
-		Version: u.version, Stale: true, Age: durationpb.New(w.ring.Age(u.version, u.time)), Time: timestamppb.New(time.UnixMicro(u.time)),
+	r := &pb.WatchResponse{After: w.told.version, Root: u.root[:], Differences: part, More: more, AsOf: &pb.AsOf{
+		Epoch: u.epoch, Version: u.version, Stale: true, Age: durationpb.New(w.ring.Age(u.version, u.time)), Time: timestamppb.New(time.UnixMicro(u.time)),
 	}}
 	if fresh, _ := w.ring.Fresh(); fresh && !more && elapsed.Between(u.until, time.Now()) < 0 {
 		r.AsOf.Stale, r.FreshUntil = false, durationpb.New(u.until.Sub(w.began))
