@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -29,6 +30,8 @@ type ring struct {
 	boxes    []*box
 	cache    agent.CertificateCache
 	schedule func(turn func())
+	// keepAlive is LightOnly at first, so that a busy machine is not taken for a broken link.
+	keepAlive time.Duration
 }
 
 // box is a switch, its driver and its observer.
@@ -47,6 +50,10 @@ type box struct {
 	dialed sync.Map
 	// uplink, unless nil, takes the place of TCP.
 	uplink transport.DialFunc
+	// frames counts those that it has sent, and mute loses them. While slow is locked, its listings and its disk hang.
+	frames, hung atomic.Int32
+	mute         atomic.Bool
+	slow         sync.RWMutex
 }
 
 type wire struct {
@@ -55,7 +62,7 @@ type wire struct {
 }
 
 func newRing(t testing.TB, switches, reach, flows int) *ring {
-	r, network := &ring{t: t}, new(netfile.Network)
+	r, network := &ring{t: t, keepAlive: agent.LightOnly}, new(netfile.Network)
 	for i := range switches {
 		network.Switches = append(network.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: "r", Role: netfile.Core})
 		r.boxes = append(r.boxes, &box{ring: r, wires: map[string]wire{}, flows: flows, saved: make(chan agent.Tag, 64)})
@@ -105,7 +112,7 @@ func (b *box) start() {
 	t := b.ring.t
 	a, err := agent.New(agent.Config{
 		Key: b.key, Trust: b.trust.Load(), Driver: b, Observer: b, Certificates: &b.ring.cache, Dial: b.dial, Schedule: b.ring.schedule,
-		SaveTrust: func(trust *agent.Trust) error { b.trust.Store(trust); return nil },
+		SaveTrust: func(trust *agent.Trust) error { b.hang(); b.trust.Store(trust); return nil }, KeepAlive: b.ring.keepAlive,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -142,14 +149,23 @@ func (b *box) Ports() (ports []agent.Port) {
 
 func (b *box) Flows() iter.Seq[*pb.Flow] {
 	return func(yield func(*pb.Flow) bool) {
+		b.hang()
 		for i := 0; i < b.flows && yield(flow(i, "+1")); i++ {
 			continue
 		}
 	}
 }
 
+func (b *box) hang() {
+	b.hung.Add(1)
+	b.slow.RLock()
+	defer b.slow.RUnlock()
+	b.hung.Add(-1)
+}
+
 func (b *box) Send(port string, frame []byte) {
-	if peer := b.wires[port].peer.agent.Load(); peer != nil {
+	b.frames.Add(1)
+	if peer := b.wires[port].peer.agent.Load(); peer != nil && !b.mute.Load() {
 		peer.Deliver(b.wires[port].port, frame)
 	}
 }

@@ -84,7 +84,7 @@ func (d *device) restart(installer agent.Installer, wipe bool) {
 	if d.stop != nil {
 		d.must(d.stop())
 	}
-	a, err := agent.New(agent.Config{Key: d.Switches[d.id], Trust: d.Lineage(), Driver: d, Installer: installer})
+	a, err := agent.New(agent.Config{Key: d.Switches[d.id], Trust: d.Lineage(), Driver: d, Installer: installer, KeepAlive: agent.LightOnly})
 	d.must(err)
 	d.mu.Lock()
 	if d.agent = a; wipe {

@@ -96,7 +96,7 @@ func (r *Rig) StartSwitches() {
 	}
 	for i, w := range r.writers {
 		var err error
-		w.agent, err = agent.New(agent.Config{Key: r.Switches[i], Trust: r.Lineage(), Driver: w, Observer: w})
+		w.agent, err = agent.New(agent.Config{Key: r.Switches[i], Trust: r.Lineage(), Driver: w, Observer: w, KeepAlive: agent.LightOnly})
 		must.Pass(r.t, err)
 	}
 	for _, w := range r.writers {
