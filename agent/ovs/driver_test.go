@@ -2,10 +2,12 @@ package ovs_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -13,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/agent"
@@ -191,6 +194,35 @@ func TestFlowsThatDifferOnlyInATagsPriorityAreToldApart(t *testing.T) {
 	a.await(t, 1, rest...)
 }
 
+// Each flow's cookie is its own, so the bridge's listing in its own form says which must be in the copy.
+func TestTheCopyAgreesWithTheBridgeWhateverTheTags(t *testing.T) {
+	b, random, file := newBridge(t), rand.New(rand.NewPCG(1, 2)), filepath.Join(t.TempDir(), "changes")
+	tags := []string{"0/0", "0", "0/0x1fff", "0x1000/0x1000", "0x2000/0x2000", "0x3000/0x3000", "0x7000/0xf000", "0x7005", "0x1005/0x1fff", "0x3005/0x3fff"}
+	cookie := 0
+	for _, size := range []int{1, 5, 20, 1, 400, 3, 3000, 10} {
+		var changes strings.Builder
+		for range size {
+			match := fmt.Sprintf("priority=%d,vlan_tci=%s", random.IntN(1+size/10), tags[random.IntN(len(tags))])
+			if cookie++; random.IntN(3) == 0 {
+				fmt.Fprintf(&changes, "delete_strict %s\n", match)
+			} else {
+				fmt.Fprintf(&changes, "add cookie=%d,%s,actions=drop\n", cookie, match)
+			}
+		}
+		must.Pass(t, os.WriteFile(file, []byte(changes.String()), 0o600))
+		must.Pass(t, b.Exec(t.Context(), "ovs-ofctl add-flows br0 %s", file))
+		listing := must.Get(b.Output(t.Context(), "ovs-ofctl --no-stats dump-flows br0"))
+		must.Pass(t, testbed.Until(t.Context(), func() error {
+			flows := b.monitor.Flows()
+			stray := slices.ContainsFunc(flows, func(f openflow.Flow) bool { return !strings.Contains(listing, fmt.Sprintf("cookie=%#x,", f.Cookie)) })
+			if want := strings.Count(listing, "cookie="); stray || len(flows) != want {
+				return fmt.Errorf("after %d changes the copy has %d flows and the bridge %d; some differ: %v", size, len(flows), want, stray)
+			}
+			return nil
+		}))
+	}
+}
+
 // heldUp is a connection that reads nothing while a lock is held.
 type heldUp struct {
 	net.Conn
@@ -227,6 +259,42 @@ func TestAFlowThatIsDeletedWhileTheMonitorIsPausedGoes(t *testing.T) {
 		flows := b.monitor.Flows()
 		if len(flows) != len(changes) || slices.ContainsFunc(flows, func(f openflow.Flow) bool { return f.Priority == 5 }) {
 			return fmt.Errorf("the monitor has %d flows, and the bridge %d", len(flows), len(changes))
+		}
+		return nil
+	}))
+}
+
+// holdingFlows relays a connection to a bridge. Once that has asked for the flow monitor, the bridge's side
+// waits for the lock.
+func holdingFlows(client net.Conn, socket string, hold *sync.RWMutex) {
+	var monitors atomic.Bool
+	relay(client, socket, func(message []byte) {
+		monitors.CompareAndSwap(false, asksForMonitor(message))
+	}, func() {
+		if monitors.Load() {
+			hold.RLock()
+			defer hold.RUnlock()
+		}
+	})
+}
+
+func TestPortsDoNotWaitBehindFlows(t *testing.T) {
+	b, socket := newBridge(t), filepath.Join(t.TempDir(), "br0.mgmt")
+	l := must.Get(net.Listen("unix", socket))
+	defer l.Close()
+	var hold sync.RWMutex
+	go func() {
+		for client, err := l.Accept(); err == nil; client, err = l.Accept() {
+			go holdingFlows(client, b.Socket(), &hold)
+		}
+	}()
+	a := attach(t, ovs.Config{Socket: socket, ReportOnly: true})
+	hold.Lock()
+	defer hold.Unlock()
+	b.addPort(t, "east", 5)
+	must.Pass(t, testbed.Until(t.Context(), func() error {
+		if len(a.Ports()) == 0 {
+			return errors.New("the port is not known")
 		}
 		return nil
 	}))

@@ -1,7 +1,6 @@
 package ovs_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -26,9 +24,7 @@ func TestATableThatEvictsKeepsItsGates(t *testing.T) {
 		must.Pass(t, b.AddFlow(t.Context(), fmt.Sprintf("priority=%d,idle_timeout=600,actions=drop", i)))
 	}
 	must.Pass(t, b.monitor.Sync())
-	var symptom error
 	if !slices.ContainsFunc(b.monitor.Flows(), func(f openflow.Flow) bool { return f.Cookie == rule.FenceCookie && len(f.Actions) > 0 }) {
-		symptom = errors.New("the gate was evicted to make room for other flows")
+		t.Error("the gate was evicted to make room for other flows")
 	}
-	known.Bug(t, "gates-evicted", symptom)
 }

@@ -53,29 +53,51 @@ func TestAgentRefusesAnUnfitBridgeWithTheCause(t *testing.T) {
 	}
 }
 
-// withoutFlowMonitor stands for an early bridge. It relays a connection to a real one, and gives each
-// request for the flow monitor a kind that the bridge does not know either.
-func withoutFlowMonitor(client net.Conn, socket string) {
+// header is the size of an OpenFlow message's.
+const header = 8
+
+// relay joins a client to a real bridge. It calls asked with each of the client's messages, which that may
+// change, and answered before each of the bridge's is passed on.
+func relay(client net.Conn, socket string, asked func(message []byte), answered func()) {
 	defer client.Close()
 	bridge, err := net.Dial("unix", socket)
 	if err != nil {
 		return
 	}
 	defer bridge.Close()
-	go func() { _, _ = io.Copy(client, bridge) }()
-	for message := make([]byte, 1<<16); err == nil; {
-		const header, multipart, monitor, unknown = 8, 18, 16, 99
-		if _, err = io.ReadFull(client, message[:header]); err != nil {
+	go pass(client, bridge, func([]byte) { answered() })
+	pass(bridge, client, asked)
+}
+
+func pass(to io.Writer, from io.Reader, each func(message []byte)) {
+	for message := make([]byte, 1<<16); ; {
+		if _, err := io.ReadFull(from, message[:header]); err != nil {
 			return
 		}
 		size := binary.BigEndian.Uint16(message[2:])
-		if _, err = io.ReadFull(client, message[header:size]); message[1] == multipart && message[header+1] == monitor {
-			message[header+1] = unknown
+		if _, err := io.ReadFull(from, message[header:size]); err != nil {
+			return
 		}
-		if err == nil {
-			_, err = bridge.Write(message[:size])
+		each(message[:size])
+		if _, err := to.Write(message[:size]); err != nil {
+			return
 		}
 	}
+}
+
+func asksForMonitor(message []byte) bool {
+	const multipart, monitor = 18, 16
+	return message[1] == multipart && message[header+1] == monitor
+}
+
+// withoutFlowMonitor stands for an early bridge. It gives each request for the flow monitor a kind that a
+// real one does not know either.
+func withoutFlowMonitor(client net.Conn, socket string) {
+	relay(client, socket, func(message []byte) {
+		if asksForMonitor(message) {
+			message[header+1] = 99
+		}
+	}, func() {})
 }
 
 func TestAgentRefusesABridgeThatHasNoFlowMonitor(t *testing.T) {

@@ -55,7 +55,7 @@ func (a app) trace() *cobra.Command {
 			return nil, err
 		}
 		if packet.Switch, packet.Dst, err = packetOf(p, c.args); err != nil {
-			return nil, err
+			return nil, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age)
 		}
 		network, judge := &lazyNetwork{Snapshot: trace.NewSnapshot(), call: c, read: map[string]bool{}}, trace.NewJudge(p)
 		service, _ := judge.Service(packet.Switch, packet.Dst)

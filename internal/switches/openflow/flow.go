@@ -3,6 +3,7 @@ package openflow
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -46,7 +47,8 @@ func (c Change) encode() []byte {
 		command, instructions = deleteStrict, nil
 	}
 	var cookieMask uint64
-	var flagsAndImportance [2]uint16
+	// A table that evicts takes the least important of the flows that have a timeout.
+	flagsAndImportance := [2]uint16{0, math.MaxUint16}
 	timeouts := [2]uint16{0, c.HardTimeout}
 	head := pack(c.Cookie, cookieMask, c.Table, command, timeouts, c.Priority, [3]uint32{none, none, none}, flagsAndImportance)
 	return slices.Concat(head, c.Match.encode(), instructions)

@@ -13,26 +13,28 @@ import (
 //
 // It makes up for two faults of Open vSwitch's flow monitor. One that has been paused may never tell of
 // a deletion, so the copy's sizes are then held against the switch's. And OpenFlow cannot describe every
-// condition on a VLAN tag's priority, so a second connection watches for flows that have one. A table
-// that is in doubt for either reason is read again.
+// condition on a VLAN tag's priority, so a second connection watches for flows that have one. What is
+// in doubt for either reason is read again.
 type Monitor struct {
 	all, tagged *Conn
 	handle      func(Change)
 	wake, done  chan struct{}
 
-	// inbox guards what the connections have said: all's events, and the tables that tagged has named.
+	// inbox guards what the connections have said: all's events, the flows that tagged has named, and
+	// whether it may have left some out.
 	inbox   sync.Mutex
 	events  []Event
-	doubted tableSet
-	// listing gathers the answer to a request for flows. If that is for a whole table, wholeTable is its number.
-	listing    []Flow
-	wholeTable int
+	doubted *doubts
+	lost    bool
+	// listing gathers the answer to a request for flows, which may be replacing the changes of a scope.
+	listing   []Flow
+	replacing *scope
 
 	// turn is held while the copy is brought up to date.
 	turn   sync.Mutex
 	paused bool
-	// hasTagged has the tables that held a condition on a tag's priority when they were last read.
-	hasTagged tableSet
+	// taggedStems has the keys of the stems of the flows that have a condition on a tag's priority.
+	taggedStems [numTables]map[string]bool
 
 	// mu guards changes of tables, which are made only in a turn.
 	mu     sync.Mutex
@@ -41,12 +43,10 @@ type Monitor struct {
 
 const numTables = 256
 
-type tableSet [numTables]bool
-
 // NewMonitor returns once every present flow has been handled, or ctx has ended. It opens two connections with dial.
 // Handle gets one change at a time, after [Monitor.Flows] shows it, and must not wait for the Monitor.
 func NewMonitor(ctx context.Context, dial func(handle func(Event)) (*Conn, error), handle func(Change)) (*Monitor, error) {
-	m := &Monitor{handle: handle, wake: make(chan struct{}, 1), done: make(chan struct{})}
+	m := &Monitor{handle: handle, doubted: new(doubts), wake: make(chan struct{}, 1), done: make(chan struct{})}
 	var err error
 	if m.tagged, err = dial(m.doubt); err != nil {
 		return nil, err
@@ -92,8 +92,12 @@ func (m *Monitor) receive(event Event) {
 	defer m.inbox.Unlock()
 	if l, ok := event.(listed); ok {
 		m.listing = append(m.listing, l...)
-		if m.wholeTable >= 0 {
-			m.events = slices.DeleteFunc(m.events, m.outdated)
+		if s := m.replacing; s != nil {
+			m.replacing = nil
+			m.events = slices.DeleteFunc(m.events, func(e Event) bool {
+				c, ok := e.(Change)
+				return ok && s.covers(c.Flow)
+			})
 		}
 		return
 	}
@@ -101,24 +105,14 @@ func (m *Monitor) receive(event Event) {
 	m.signal()
 }
 
-// outdated reports whether the listing that has just come takes the place of an earlier event.
-func (m *Monitor) outdated(event Event) bool {
-	c, ok := event.(Change)
-	return ok && int(c.Table) == m.wholeTable
-}
-
 func (m *Monitor) doubt(event Event) {
 	m.inbox.Lock()
 	defer m.inbox.Unlock()
 	switch e := event.(type) {
 	case Change:
-		m.doubted[e.Table] = true
+		m.doubted.add(e.Flow)
 	case pause:
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		for table, flows := range m.tables {
-			m.doubted[table] = m.doubted[table] || flows != nil
-		}
+		m.lost = true
 	}
 	m.signal()
 }
@@ -136,35 +130,41 @@ func (m *Monitor) catchUp() error {
 		return err
 	}
 	m.inbox.Lock()
-	doubted := m.doubted
-	m.doubted = tableSet{}
+	doubted, recount := m.doubted, m.lost
+	m.doubted, m.lost = new(doubts), false
 	m.inbox.Unlock()
+	for table, stems := range m.taggedStems {
+		doubted.whole[table] = doubted.whole[table] || recount && len(stems)+len(doubted.stems[table]) > 0
+	}
 
-	resumed := false
 	for _, event := range events {
 		switch e := event.(type) {
 		case pause:
-			m.paused, resumed = e.starts, !e.starts
+			m.paused, recount = e.starts, recount || !e.starts
 		case sizes:
 			for table, size := range e {
-				doubted[table] = doubted[table] || !m.paused && size != len(m.tables[table])
+				if len(doubted.stems[table]) > 0 {
+					recount = true // The copy lacks the changes that are in doubt.
+				} else if !m.paused && size != len(m.tables[table]) {
+					doubted.whole[table] = true
+				}
 			}
 		case Change:
 			// What is told at the end of a pause is told to this connection alone.
-			if doubted[e.Table] = doubted[e.Table] || m.paused && m.hasTagged[e.Table]; !doubted[e.Table] {
+			if m.paused && m.taggedStems[e.Table][stemOf(e.Flow).Key()] {
+				doubted.add(e.Flow)
+			}
+			if !doubted.covers(e.Flow) {
 				m.apply(e.Key(), e)
 			}
 		}
 	}
-	for table, is := range doubted {
-		if !is {
-			continue
-		}
-		if err := m.reread(uint8(table)); err != nil {
+	for _, s := range doubted.scopes() {
+		if err := m.reread(s); err != nil {
 			return err
 		}
 	}
-	if resumed {
+	if recount {
 		return m.all.request(multipart(multipartTables, nil))
 	}
 	return nil
@@ -182,43 +182,6 @@ func (m *Monitor) apply(key string, c Change) {
 	}
 	m.mu.Unlock()
 	m.handle(c)
-}
-
-// reread lists a table, and tells of what differs from the copy.
-func (m *Monitor) reread(table uint8) error {
-	flows, tagged, err := readExactly(func(within Match) ([]Flow, error) { return m.list(table, within) })
-	if err != nil {
-		return err
-	}
-	m.hasTagged[table] = tagged
-	for key, f := range m.tables[table] {
-		if _, stays := flows[key]; !stays {
-			m.apply(key, Change{f, true})
-		}
-	}
-	for key, f := range flows {
-		if had, ok := m.tables[table][key]; !ok || !had.doesAs(f) {
-			m.apply(key, Change{Flow: f})
-		}
-	}
-	return nil
-}
-
-// list returns the flows of a table that have at least the given conditions.
-func (m *Monitor) list(table uint8, within Match) ([]Flow, error) {
-	m.inbox.Lock()
-	if m.wholeTable = -1; len(within) == 0 {
-		m.wholeTable = int(table)
-	}
-	m.inbox.Unlock()
-	if err := m.all.request(listRequest(table, within)); err != nil {
-		return nil, err
-	}
-	m.inbox.Lock()
-	defer m.inbox.Unlock()
-	flows := m.listing
-	m.listing = nil
-	return flows, nil
 }
 
 // Sync returns once every change that the switch has told of so far has been handled.

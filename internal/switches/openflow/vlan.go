@@ -9,6 +9,7 @@ import (
 // none, and only with a VLAN number, so flows that differ may be described alike. But a request may name
 // those bits in Open vSwitch's own field, and is answered with the flows that fix them so.
 const (
+	vlanVID         = basic | 6
 	vlanPCP         = basic | 7
 	vlanTCI FieldID = 4
 
@@ -19,11 +20,42 @@ const (
 // tagPriority is a condition on some bits of a tag's priority.
 type tagPriority struct{ value, mask uint16 }
 
-func (p tagPriority) match() Match {
+// narrow returns a match with the condition added. A request may name a tag only once, so its number goes
+// into the same field.
+func (p tagPriority) narrow(m Match) Match {
 	if p.mask == 0 {
-		return Match{}
+		return m
 	}
-	return Match{{ID: vlanTCI, Masked: true, Data: pack(p.value<<priorityShift, p.mask<<priorityShift)}}
+	const wholeNumber = 1<<priorityShift - 1
+	value, mask := p.value<<priorityShift, p.mask<<priorityShift
+	switch vid, _ := m.Find(vlanVID); len(vid.Data) {
+	case 2:
+		value, mask = value|be.Uint16(vid.Data), mask|wholeNumber
+	case 4:
+		value, mask = value|be.Uint16(vid.Data), mask|be.Uint16(vid.Data[2:])
+	}
+	return append(m.without(vlanVID), Field{ID: vlanTCI, Masked: true, Data: pack(value, mask)})
+}
+
+func (m Match) without(ids ...FieldID) Match {
+	return slices.DeleteFunc(slices.Clone(m), func(f Field) bool { return slices.Contains(ids, f.ID) })
+}
+
+// stemOf returns a flow less its condition on a tag's priority. Only flows of one stem are ever described alike.
+func stemOf(f Flow) Flow {
+	return Flow{Table: f.Table, Priority: f.Priority, Match: f.Match.without(vlanPCP, vlanTCI)}
+}
+
+// variantKeys returns the keys that the flows of a stem can have.
+func variantKeys(stem Flow) (keys []string) {
+	for _, p := range tagPriorities() {
+		if keys = append(keys, p.restore(stem).Key()); p.mask == wholePriority {
+			said := stem
+			said.Match = append(slices.Clip(stem.Match), Exactly(vlanPCP, uint8(p.value)))
+			keys = append(keys, said.Key())
+		}
+	}
+	return keys
 }
 
 func (p tagPriority) implies(q tagPriority) bool {
@@ -47,7 +79,7 @@ func tagPriorities() (all []tagPriority) {
 func anyPriorityBit() (matches []Match) {
 	for _, p := range tagPriorities() {
 		if bits.OnesCount16(p.mask) == 1 {
-			matches = append(matches, p.match())
+			matches = append(matches, p.narrow(nil))
 		}
 	}
 	return matches
@@ -56,23 +88,22 @@ func anyPriorityBit() (matches []Match) {
 // restore puts the condition into a flow as it was described, unless that says it exactly.
 func (p tagPriority) restore(f Flow) Flow {
 	if _, said := f.Match.Find(vlanPCP); p.mask != 0 && (!said || p.mask != wholePriority) {
-		f.Match = append(slices.DeleteFunc(slices.Clone(f.Match), func(field Field) bool { return field.ID == vlanPCP }), p.match()...)
+		f.Match = append(f.Match.without(vlanPCP), p.narrow(nil)...)
 	}
 	return f
 }
 
-// readExactly returns a table's flows by key, and whether any has a condition on a tag's priority. A flow
-// has the narrowest condition under which it is listed.
-func readExactly(list func(within Match) ([]Flow, error)) (flows map[string]Flow, tagged bool, _ error) {
+// readExactly returns flows by key, each with the narrowest condition under which it is listed.
+func readExactly(list func(tagPriority) ([]Flow, error)) (map[string]Flow, error) {
 	type sighting struct {
 		Flow
 		tagPriority
 	}
 	flows, narrower := map[string]Flow{}, map[string][]sighting{}
 	for _, p := range tagPriorities() {
-		listed, err := list(p.match())
+		listed, err := list(p)
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		// Each flow of a narrower condition accounts for one in this listing.
 		unaccounted := map[string][]sighting{}
@@ -93,5 +124,5 @@ func readExactly(list func(within Match) ([]Flow, error)) (flows map[string]Flow
 			flows[key] = f
 		}
 	}
-	return flows, len(narrower) > 0, nil
+	return flows, nil
 }
