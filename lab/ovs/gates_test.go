@@ -19,7 +19,7 @@ func TestNoLabelIsTakenFromANeighbourThatOnlyReports(t *testing.T) {
 	w := newWorksite(t, 100, "c-b")
 	w.awaitFence("c", false)
 	w.losslessStep("let c only report", direct, func() {
-		w.Testbed.ReportOnly = true
+		w.ReportOnly = true
 		must.Pass(t, errors.Join(w.StopAgent("c"), w.StartAgent("c")))
 		w.forge("c")
 		awaitUsable(t, w.Testbed, "b", "c", true)

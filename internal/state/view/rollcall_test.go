@@ -61,10 +61,10 @@ func TestTheRollIsCalledWithNoPacemakerAlive(t *testing.T) {
 func TestPlainHeartbeatsKeepTheFormerRollCall(t *testing.T) {
 	n := ring(t)
 	for _, step := range []struct {
-		seconds time.Duration
+		seconds int
 		absent  bool
 	}{{0, false}, {55, false}, {55, false}, {35, false}, {10, true}} {
-		n.Pass(step.seconds*time.Second + time.Millisecond)
+		n.Pass(time.Duration(step.seconds)*time.Second + time.Millisecond)
 		if n.Commit(n.S[0].Report(vt.Heartbeat())); n.View.Absent(1) != step.absent {
 			t.Fatalf("%+v: it is not so", step)
 		}

@@ -49,10 +49,10 @@ func (w *world) wantGates(n *node, ports ...string) {
 	}
 }
 
-func (w *world) wantUsable(link uint32, usable bool) {
+func (w *world) wantUnusable(link uint32) {
 	w.Helper()
-	if got := w.View().Costs().At(link) != 0; got != usable {
-		w.Fatalf("link %d is usable: %v", link, got)
+	if w.View().Costs().At(link) != 0 {
+		w.Fatalf("link %d is usable", link)
 	}
 }
 
@@ -80,8 +80,8 @@ func TestCircuitsThatAreSwappedUnderLightAreSeen(t *testing.T) {
 	w := fencedRow(t, 4, 1).start()
 	exchange(w.fibres[0], 1, w.fibres[2], 1)
 	w.run(lapse)
-	w.wantUsable(0, false)
-	w.wantUsable(2, false)
+	w.wantUnusable(0)
+	w.wantUnusable(2)
 	w.wantGates(w.nodes[0])
 	w.wantGates(w.nodes[1], "east")
 	if w.run(time.Second); w.View().NumQuarantined() != 2 {
@@ -103,7 +103,7 @@ func TestALinkDownOutlastsAnOfferThatNobodyAnswers(t *testing.T) {
 	n.offline = false
 	n.connect()
 	w.run(time.Second)
-	w.wantUsable(0, false)
+	w.wantUnusable(0)
 }
 
 func TestAnOldLinkEndsIfAStrangerAnswersAfterARestart(t *testing.T) {
@@ -120,7 +120,7 @@ func TestAnOldLinkEndsIfAStrangerAnswersAfterARestart(t *testing.T) {
 		}
 		n.start()
 		w.run(grace + lapse)
-		w.wantUsable(0, false)
+		w.wantUnusable(0)
 		w.wantGates(n, "east")
 	}
 }
@@ -131,7 +131,7 @@ func TestWithLightAloneAnUnansweredOfferEndsAnOldLink(t *testing.T) {
 	w.nodes[1].stop()
 	w.nodes[1].start()
 	w.run(grace + lapse)
-	w.wantUsable(0, false)
+	w.wantUnusable(0)
 	w.nodes[0].start()
 	w.settle()
 }

@@ -34,13 +34,17 @@
 //
 // With no cost at either end the statement has none, and the view gives the link the plan's.
 //
-// # The plan
+// # Bonds and gates
 //
-// Homes prove each change of the switch's links or neighbours unasked. From that and from the handshakes
+// A handshake makes a bond, which ends when light or keep-alives fail. A restart at either end puts it in doubt,
+// and it then needs signed greetings until the next handshake. A port with no bond takes back its "up".
+//
+// Homes prove each change of the switch's links or neighbours unasked. From that and from the bonds
 // the machine tells a driver that fences which ports to trust.
 //
 // # Surveys
 //
 // After a boot, after the queue of flow changes overflows, and every few minutes, the machine reads
-// its certified ports and flows, and reports what differs.
+// its certified ports and flows, and reports what differs. It goes through a flow table a part at a time, so no
+// Flush holds up the keep-alives.
 package reporter

@@ -101,10 +101,11 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 		return fmt.Errorf("the offer has cost %d", offer.Cost)
 	}
 	from, theirs := fact.EndOf(offer.From), price{offer.Cost, offer.CostSet}
-	order := theirs.compare(p.price)
+	order, withdrawn := theirs.compare(p.price), p.pricedByAnother(from)
 	switch {
 	case from.Switch == m.stream.id, p.outdates(from), offer.Nonce != 0 && (offer.Nonce != p.pulse.partner || offer.Heard != p.pulse.nonce):
 		return nil
+	case withdrawn:
 	case !m.stream.booted && order <= 0:
 		// This end's offer stands. The repeat is paced, since a neighbour may answer it with a repeat of its own.
 		if m.atMostEvery(offerAgain/2, &p.provokedAt) {
@@ -123,11 +124,19 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	if !key.Verify(keys.LinkFrame, m.lineage.Cluster(), ident.Sum(signed.Offer), signed.Signature) {
 		return errFrameSignature
 	}
-	if order < 0 {
+	if withdrawn {
+		p.forgetPrice()
+		order = theirs.compare(p.price)
+	}
+	switch {
+	case withdrawn && p.phase == offering: // Its own offer has the old cost.
+		m.offer(p)
+		return nil
+	case order < 0:
 		m.offerOnRequest(p)
 		return nil
 	}
-	if p.price = theirs; !m.stream.booted {
+	if p.adoptPrice(theirs, from); !m.stream.booted {
 		m.offer(p) // It may not countersign yet, so it offers the other end's cost.
 	} else if cost, ok := m.costOf(p, &offer, data); ok {
 		if m.bind(p, from, key.Public(), offer.Unfenced) && p.mayBeUp {

@@ -100,6 +100,7 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) error {
 	newPartner := echo && alive.Nonce != k.partner
 	if newPartner {
 		k.partner = alive.Nonce
+		p.forgetPrice()
 		m.doubt(p, k.goodUntil)
 	}
 	answer := newPartner && p.bond.holds || alive.Nonce != k.heard || alive.Doubts && !k.asked

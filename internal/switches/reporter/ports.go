@@ -55,7 +55,9 @@ type port struct {
 	light bool
 	// price is the later of own and the neighbour's, as of the newest offer. told is own as the driver gave it.
 	price, own, told price
-	phase            phase
+	// pricedBy is the neighbour whose offer gave price, with no counter but its boot.
+	pricedBy fact.End
+	phase    phase
 	// n is the counter of the newest offer or statement.
 	n uint64
 	// peer is the other end in the newest "up" that this end signed; up says that no offer or
@@ -97,6 +99,8 @@ type waitingStatement struct {
 type waiter struct {
 	tag Tag
 	n   uint64
+	// lit says that the change was to bring the link up, which no "down" covers while the light lasts.
+	lit bool
 }
 
 // unnumbered is the counter of a waiter whose cost is in no offer yet.
@@ -118,16 +122,16 @@ func (m *Machine) SetPort(now time.Time, state Port, tag Tag) {
 	switch {
 	case tag == 0:
 	case p.light && p.repriced():
-		p.waiting = append(p.waiting, waiter{tag, unnumbered})
+		p.waiting = append(p.waiting, waiter{tag, unnumbered, p.light})
 	case p.light && m.health(p) != working:
-		p.waiting = append(p.waiting, waiter{tag, p.n + 1})
+		p.waiting = append(p.waiting, waiter{tag, p.n + 1, p.light})
 	case p.phase == settled && !p.hearsay:
 		m.certify(tag)
 	case p.hearsay:
-		p.waiting = append(p.waiting, waiter{tag, p.n})
+		p.waiting = append(p.waiting, waiter{tag, p.n, p.light})
 		m.demandProof(p, 0)
 	default:
-		p.waiting = append(p.waiting, waiter{tag, p.n})
+		p.waiting = append(p.waiting, waiter{tag, p.n, p.light})
 		m.demandProof(p, checkAfter)
 	}
 }
@@ -220,6 +224,13 @@ func (m *Machine) sayDown(p *port) {
 		far = farEnd{}
 	}
 	m.raise(p)
+	for i, w := range p.waiting {
+		if w.lit && p.light {
+			p.waiting[i].n = max(w.n, p.n+1)
+		} else {
+			p.waiting[i].n, p.waiting[i].lit = min(w.n, p.n), false
+		}
+	}
 	p.up, p.frame, p.mayBeUp, p.saidDown, p.unsigned = false, nil, false, true, nil
 	m.enqueue(p, far, &pb.Observation{Kind: &pb.Observation_PortDown{PortDown: &pb.PortDown{Port: p.name, N: p.n}}})
 }

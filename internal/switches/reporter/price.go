@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/cairn-sdn/cairn/internal/state/fact"
 )
 
 // price is a link's cost, and when it was chosen. Either end may be told of one, so the two ends
@@ -31,6 +33,19 @@ func (p *port) takePrice(n uint64) {
 			p.waiting[i].n = n
 		}
 	}
+}
+
+// pricedByAnother reports whether the link's cost came from another switch or boot than this end's. A
+// driver lists its cost anew at each start, and may then have a lower one or none.
+func (p *port) pricedByAnother(e fact.End) bool {
+	e.N = 0
+	return p.price.compare(p.own) > 0 && e != p.pricedBy
+}
+
+// adoptPrice takes the cost in a neighbour's offer.
+func (p *port) adoptPrice(theirs price, from fact.End) {
+	from.N = 0
+	p.price, p.pricedBy = theirs, from
 }
 
 // forgetPrice drops a cost that came from the neighbour.

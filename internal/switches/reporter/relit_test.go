@@ -1,16 +1,12 @@
 package reporter_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 // A link is cut while one end's agent is stopped, and repaired at some moment of that agent's next boot.
 func TestARepairDuringABootIsCertifiedOnlyOnceTheLinkIsUp(t *testing.T) {
-	var symptom error
 	for wait := time.Duration(0); wait < 100*time.Millisecond; wait += hop {
 		w := started(t, 2, 1)
 		f := w.fibres[0]
@@ -24,10 +20,9 @@ func TestARepairDuringABootIsCertifiedOnlyOnceTheLinkIsUp(t *testing.T) {
 		tag := f.tell(0, 50)
 		w.run(time.Second)
 		if cost := f.costIn(w.View()); !w.certified[tag].IsZero() && cost != 50 {
-			symptom = fmt.Errorf("a repair at cost 50, %v after the start, is certified while the view has cost %d", wait, cost)
+			t.Errorf("a repair at cost 50, %v after the start, is certified while the view has cost %d", wait, cost)
 		}
 		w.nodes[1].start()
 		w.timeTo(tag)
 	}
-	known.Bug(t, "retraction-certifies-repair", symptom)
 }

@@ -1,30 +1,31 @@
 package reporter_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
 func TestACostGoesWithTheDriverThatGaveIt(t *testing.T) {
-	w := newWorld(t, 2, 1)
-	for _, n := range w.nodes {
-		clear(n.costs)
+	for _, keepAlive := range []time.Duration{0, 100 * time.Millisecond} {
+		for end := range 2 {
+			w := newWorld(t, 2, 1)
+			w.keepAlive = keepAlive
+			for _, n := range w.nodes {
+				clear(n.costs)
+			}
+			w.start().keepUp()
+			f := w.fibres[0]
+			w.timeTo(f.tell(end, 50))
+			for _, listed := range []uint32{20, 0} {
+				giver := f.ends[end]
+				giver.leave()
+				giver.costs[f.port[end]], f.cost = reporter.Port{Cost: listed}, max(listed, floor)
+				giver.start()
+				w.run(time.Second)
+				w.settle()
+			}
+		}
 	}
-	w.start()
-	f := w.fibres[0]
-	w.timeTo(f.tell(0, 50))
-	w.settle()
-	giver := f.ends[0]
-	giver.stop()
-	clear(giver.costs)
-	giver.start()
-	w.run(time.Minute)
-	var symptom error
-	if cost := f.costIn(w.View()); cost == 50 {
-		symptom = fmt.Errorf("neither end has a cost, and the link still costs %d", cost)
-	}
-	known.Bug(t, "neighbour-keeps-withdrawn-cost", symptom)
 }
