@@ -1,13 +1,11 @@
 package ovs_test
 
 import (
-	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -44,9 +42,7 @@ func TestAFlowWithATagsPriorityCostsNoListingOfItsTable(t *testing.T) {
 	read.Store(0)
 	must.Pass(t, b.AddFlow(t.Context(), "priority=9,dl_vlan=7,dl_vlan_pcp=5,actions=drop"))
 	b.holds(t, len(changes)+1)
-	var symptom error
 	if n := read.Load(); n >= labels*leastBytesAFlow {
-		symptom = fmt.Errorf("the bridge sent %d bytes for one new flow", n)
+		t.Errorf("the bridge sent %d bytes for one new flow", n)
 	}
-	known.Bug(t, "priority-flow-drops-links", symptom)
 }
