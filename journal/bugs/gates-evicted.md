@@ -8,6 +8,8 @@ none of 200 packets arrived. The release before lost none.
 **Cause.** Open vSwitch evicts only flows that have a timeout: the least important first, and of those the one that expires soonest. The lease made
 each gate that flow. A trial that gave the agent's flows the highest importance lost no packet.
 
-**Test.** `TestATableThatEvictsKeepsItsGates` in agent/ovs.
+**Fix.** The agent writes its flows with the highest importance.
 
-**Open.**
+**Test.** `TestATableThatEvictsKeepsItsGates` in agent/ovs, which fails with an importance of 0.
+
+**Cost.** A gate can still be evicted from a full table in which no other flow has a timeout. It then shuts, and paths leave its link.

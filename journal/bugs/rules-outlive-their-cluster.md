@@ -8,6 +8,9 @@ service in the new plan, the old rules were removed. A recovery from a backup ol
 
 **Cause.** The controllers decide nothing unless their plan has ever had a service, whatever rules the switches report.
 
-**Test.** `TestRulesFromAnotherClusterBringARound` in internal/controller/forwarding.
+**Fix.** A plan that has never had a service has one round in each cycle of 2.56 s, which removes every rule. A bridge with more of them than the
+controllers will index is thinned by 4,096 a cycle, doors first.
 
-**Open.**
+**Test.** `TestRulesFromAnotherClusterAreRemoved` in internal/controller/forwarding.
+
+**Cost.** Every cluster now compares two versions' trees once a cycle. The first round reads only each switch's flows at Cairn's priorities, not the whole tree.
