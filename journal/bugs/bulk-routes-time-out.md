@@ -11,8 +11,8 @@ trace a failing run, and do not know how much of it each part explains.
 **Fix.** A request is not sent until the one eight before it is answered, which bounds how many can overtake. One that fails is sent again for as long
 as others are being answered, and the call fails only after 10 s with no answer.
 
-**Test.** `TestManyRoutesOutlastASlowAndUnfairController` in client. The first sighting's script failed with the released programs and passed with the
-fix, in one run each.
+**Test.** `TestManyRoutesOutlastASlowAndUnfairController` in client. The first sighting's script failed in one run of the released programs, and
+passed in two with the fix.
 
 **Cost.** A slow request now holds up the window, which was not measured. A call of over 256 routes to controllers that hang fails after 30 s where it
 took 9.
