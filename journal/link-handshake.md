@@ -50,7 +50,8 @@ the far end too would take about 1.3 KB a link, and the far end answers for its 
 A switch that is still booting may offer but not countersign: see [boot.md](boot.md).
 
 Keep-alives are not signed. Whoever can forge them on the wire can as well relay true ones and drop
-the traffic. Unsigned, they also run before the boot commits, which a restart without loss needs.
+the traffic. Unsigned, they also run before the boot commits, which a restart without loss needs. They do not say who
+answers: see [bonds.md](bonds.md).
 
 ## Checks
 

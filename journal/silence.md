@@ -48,3 +48,16 @@ The price: if all but a few switches are absent, routes among the absent ones ta
 Following the route was not enough. The route round a link between `a` and `b` may still cross `a`, whose other links are vouched for by
 their far ends. The turn has to be made at `a`, which hears nothing, so the service stayed on the dead link. A path that has to move now goes round absent
 switches where it can (`TestAServiceLeavesAnUnvouchedLinkWithoutTheHelpOfItsEnds`).
+
+## Pacemakers
+
+With one report a minute from each switch, a small network cannot tell an outage of 55 s from a quiet spell, and calls the roll up to a minute late. That kept the limit at 150 s, and made it 210 s at worst.
+
+| Option | Outcome |
+|---|---|
+| Every switch reports every 20 s | 400 more reports a second at 12,000 switches, and agents of earlier releases would still need the long limit. |
+| A gap in block time is a break | Misses an outage of the management network. |
+| **The first 64 switches report every 10 s** | Chosen. It costs six reports a second. The record holds the gap that counts as a break: 20 s if one of them was heard lately, else 65 s, so the roll is still called when all 64 are dead. |
+
+The limit is then 90 s: a minute between reports, an outage too short to be seen, and 10 s to reconnect. Less would mark live switches. It begins with a new kind of
+observation, for the reasons under "When it begins".

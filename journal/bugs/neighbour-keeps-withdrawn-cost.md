@@ -9,4 +9,6 @@ each time, and both agents were settled. Rising costs were taken up.
 
 **Test.** `TestACostGoesWithTheDriverThatGaveIt` in internal/switches/reporter.
 
-**Open.**
+**Fix.** A port forgets its neighbour's cost at a new keep-alive nonce, and at a signed offer from another boot than the one that gave it. The second covers links with light alone. The test tries both, from either end, and no link drops.
+
+**Cost.** A driver that does not list its cost again after a restart now loses it. The manual had already asked for that.

@@ -1,6 +1,6 @@
 # retraction-certifies-repair
 
-Open. The last release does not have it: it came with the rule that a link is up only while its handshake holds.
+The last release does not have it: it came with the rule that a link is up only while its handshake holds.
 
 **Found by** the tester of the controllers (a model), with seven real controllers and 120 agents that were restarted under load.
 
@@ -12,4 +12,8 @@ and the driver's tag waits for that offer's counter. The page then shows the old
 The receipt of a "down" releases every waiter with a lower counter, as if the driver had cut the link. So the tag is certified in a version that shows the link down, and stays so for as long as the
 neighbour does not answer. The other callers of `retract`, for a cable that has moved and for a bond that runs out, look open to the same; that was only read.
 
-**Test.** `TestARepairDuringABootIsCertifiedOnlyOnceTheLinkIsUp` in `internal/switches/reporter`, expected to fail.
+**Test.** `TestARepairDuringABootIsCertifiedOnlyOnceTheLinkIsUp` in `internal/switches/reporter`.
+
+**Fix.** A "down" that is made while the port has light covers no change that was to bring the link up: those tags wait for the next statement. The rule is in `sayDown`, so it holds for every caller.
+
+**Cost.** The tag of a repair that never succeeds waits until the light goes.

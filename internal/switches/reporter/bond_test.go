@@ -152,11 +152,23 @@ func TestNoGateOpensForANeighbourWithNoFence(t *testing.T) {
 	w := fenced(t)
 	w.keepUp()
 	w.nodes[0].leave()
+	firstOfRun := len(w.nodes[0].frames)
 	w.nodes[0].reportOnly = true
 	w.nodes[0].start()
-	w.run(2 * hop)
+	w.run(3 * hop)
 	w.wantGates(w.nodes[1], "east")
 	w.trusts("east")
+
+	// Once it fences again, a late frame of the run before counts for nothing.
+	late := w.nodes[0].frames
+	w.nodes[0].leave()
+	w.nodes[0].reportOnly = false
+	w.nodes[0].start()
+	w.trusts("east", "west")
+	for _, frame := range late[firstOfRun:] {
+		w.fibres[0].carry(1, frame)
+		w.trusts("east", "west")
+	}
 }
 
 func TestAGateShutsWithTheKeepAlives(t *testing.T) {

@@ -91,9 +91,6 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) error {
 	if m.config.KeepAlive == 0 || alive.Nonce == k.nonce {
 		return nil
 	}
-	if alive.Unfenced {
-		m.distrust(p)
-	}
 	until := m.now.Add(max(m.holdTime(), min(time.Duration(alive.HoldMs)*time.Millisecond, restartGrace)))
 	echo := alive.Heard == k.nonce
 	// A new partner is the same agent after a restart, or another switch after a change of cables.
@@ -109,6 +106,9 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) error {
 	}
 	if !echo {
 		return nil
+	}
+	if alive.Unfenced {
+		m.distrust(p)
 	}
 	k.goodUntil, m.ports.wake = until, earliest(m.ports.wake, until)
 	switch {

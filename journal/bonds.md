@@ -1,0 +1,35 @@
+# Bonds: what a link and a gate rest on
+
+A dozen bugs had one cause. A port's "up" and its gate each rested on something remembered: an old record, or the last handshake since the light came. Keep-alives showed
+only that something answered. Now a port has one *bond*, and both end with it.
+
+| The bond | Begins | Ends |
+|---|---|---|
+| Shaken | at a handshake, whose offer signs both keep-alive nonces | when light or keep-alives fail, or a handshake shows another far end |
+| In doubt | at a new nonce, or at the agent's own start or reboot | also at a deadline, unless a handshake comes first |
+
+## The hard part: a restart with no quorum
+
+A restart must lose no packet, and rules must stay without a quorum. But a handshake needs boot numbers, and a boot needs a quorum.
+
+| Option | Outcome |
+|---|---|
+| A new nonce has 10 s to shake hands | Shuts every gate of an agent that restarts in an outage, or in a boot of the whole network that takes longer. |
+| Keep the gate while keep-alives go on | That was the bug: any agent answers them. |
+| Keep the neighbours' keys on disk | The agent would need a write for each change of cables, and each driver a place for it. |
+| **A greeting: each end signs the two nonces, if it has held the link since before the other's** | Chosen. It needs no counter and no controller. It only puts off the deadline, so it can keep a gate and never open one. |
+
+The end that did not restart knows the key, and takes no other. The end that did takes the greeter's word until it has booted, and then checks the key against its record.
+That is safe against miscabling: a switch that has lost the light gives no greeting, and one that was bonded elsewhere stops giving them within four keep-alives.
+
+What is left: if two switches' agents are both stopped while their cables are crossed, and neither can boot, each keeps its gate for the other until one can. Both
+fence, so no host's label gets in. Somebody who plugs in during a restart and forges the protocol can do the same. `TestRandomCabling` names the first case as its one exception.
+
+## Checks
+
+`TestRandomCabling` moves cables with and without loss of light among four switches, a spare and a host. It restarts agents and bridges, turns agents to report-only, and takes the
+quorum away. It watches every gate every 5 ms, and at the end compares the view with the cables. 3,000 seeds passed. Its only failures on the way were its own: it
+emptied a restarting bridge's gates before the agent had seen the ports go dark.
+
+Each rule was then taken out in turn, and some test failed each time. On three real bridges, agents of the last release were replaced one by one, and then all three were
+restarted with every controller down; 46 bursts of 20 packets all arrived.
