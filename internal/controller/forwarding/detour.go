@@ -14,6 +14,9 @@ import (
 // rankGap is the fall in rank at each hop of a new path, which leaves room for detours.
 const rankGap = 1 << 12
 
+// maxSalts bounds the labels that are tried for a new rule before it takes a spare one's.
+const maxSalts = 4
+
 // stop is a switch on a route. A route may stop at a switch twice, but in different stages.
 type stop struct {
 	sw ident.Switch
@@ -99,10 +102,12 @@ func (s *service) build(d detour, colour uint32, out *changes) (awaited []ident.
 // newPlace names a rule after what it does, so that the next round gives a detour the same labels.
 func (s *service) newPlace(stop stop, rank, colour uint32, action rule.Action) place {
 	salt := crc32.ChecksumIEEE(append(binary.BigEndian.AppendUint64(make([]byte, 0, 32), uint64(action.Next)), action.Port...))
-	for salt = salt<<1 | colour; ; salt += 2 {
-		at := place{stop.sw, rule.Match{Label: rule.NewLabel(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt)}}
-		// Ranks fall along the path, so at most one of its rules can be in the way.
-		if !slices.Contains(s.path, at) || s.rules[at] == action {
+	salt = salt<<1 | colour
+	for tries := uint32(0); ; tries++ {
+		at := place{stop.sw, rule.Match{Label: rule.NewLabel(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt+2*tries)}}
+		// A turn into a spare rule may be on its way, so that is left alone too, unless a switch claims to have
+		// every label. Ranks fall along the path, so at most one of its rules can be in the way.
+		if have, taken := s.rules[at]; !taken || have == action || tries >= maxSalts && !slices.Contains(s.path, at) {
 			return at
 		}
 	}

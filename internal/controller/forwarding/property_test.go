@@ -3,9 +3,11 @@ package forwarding_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func eachSeed(t *testing.T, seeds uint64, test func(*world, *rand.Rand)) {
@@ -84,4 +86,40 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 			w.t.Error("no path moved")
 		}
 	})
+}
+
+// The policies come while paths are moving, and some switches never hear of them.
+func TestNewPoliciesHoldWhileAnySwitchOfAPathListens(t *testing.T) {
+	for seed := range uint64(40) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		network := randomNetwork(rng)
+		edit := new(pb.PlanEdit)
+		for _, p := range network.Policies {
+			edit.Policies = append(edit.Policies, &pb.PlanPolicy{FromRegion: p.FromRegion, ToRegion: p.ToRegion, ViaRole: "firewall"})
+		}
+		network.Policies = nil
+		w := newWorld(t, network)
+		for range rng.IntN(100) {
+			w.raise(rng.Uint32N(uint32(w.View.Plan().NumLinks())), rng.Uint32N(8))
+			w.step()
+		}
+		for _, d := range w.devices {
+			d.deaf = rng.IntN(2) == 0
+		}
+		w.Commit(w.Change(edit))
+		listens := func(sw string) bool { return !w.devices[w.id(sw)].deaf }
+		for range 3 * 64 {
+			w.step()
+			for _, s := range w.View.Plan().Services() {
+				if way, fault := w.send(s); fault == trace.Loop || fault == trace.Bypass && slices.ContainsFunc(way.Switches(), listens) {
+					t.Fatalf("seed %d: %s: %s by %v", seed, s.Name, fault, way.Switches())
+				}
+			}
+		}
+		for _, d := range w.devices {
+			d.deaf = false
+		}
+		w.settle()
+		w.checkSettled()
+	}
 }
