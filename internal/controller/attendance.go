@@ -53,7 +53,7 @@ func (c *controller) attend(now time.Time, e *replica.Effects) replica.Status {
 	switch {
 	case s.Phase != replica.Voting:
 		c.attendance.Excuse(self)
-	case c.writer.busyFor(now) > health.Patience(promise):
+	case c.disk.BusyFor(now) > health.Patience(promise):
 		s.Phase, s.Why = health.Stalled, "its disk does not finish a write"
 	case c.attendance.Absent(self):
 		s.Phase, s.Why = health.Stalled, cmp.Or(s.Why, "its disk or its processor is too slow to vote in time")

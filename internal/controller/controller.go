@@ -94,6 +94,7 @@ type controller struct {
 	loop      *loop
 	events    mailbox[replica.Event]
 	submitted chan replica.Submitted
+	disk      vfs.Timed
 	writer    *writer
 	pool      *pool
 	mesh      *mesh.Mesh
@@ -128,12 +129,12 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	// The peers and the switches connect while the folder is read. A failure here is met again below, after the folder's own.
 	_ = c.meetPeers(parts.Network, sockets, conf.Lineage, self)
 	_ = sockets.listenForSwitches(parts.Network, conf, self)
-	disk, state, err := open(parts.Disk, conf, self.ID)
+	disk, state, err := open(&c.disk, conf, self.ID)
 	if err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(err, disk.Close()) }()
-	if c.blocks, err = blocklog.Open(parts.Disk, conf.DataDir, conf.Lineage.Cluster(), conf.KeptBlocks); err != nil {
+	if c.blocks, err = blocklog.Open(&c.disk, conf.DataDir, conf.Lineage.Cluster(), conf.KeptBlocks); err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(err, c.blocks.Close()) }()
@@ -163,6 +164,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 	c := &controller{
 		config: conf, log: log, identity: transport.NewIdentity(conf.Key), metrics: newMetrics(),
 		signer:    cert.Signer{Cluster: conf.Lineage.Cluster(), ID: self, Key: conf.Key},
+		disk:      vfs.Timed{FS: parts.Disk},
 		submitted: make(chan replica.Submitted, maxSubmitted),
 	}
 	c.loop = newLoop(c.turn)
@@ -178,8 +180,8 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 
 func (c *controller) assemble(parts Parts, disk *store.Store, state durable.State, files fileBudget) {
 	c.ring = versions.NewRing(state.Head.View.Plan(), state.Lineage)
-	c.feed = api.NewFeed(c.blocks.After)
-	c.writer = newWriter(disk, c.blocks.Flush, c.post, c.bring, c.metrics, c.log)
+	c.feed = api.NewFeed(c.blocks.Answer)
+	c.writer = newWriter(disk, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
 	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
 	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.ring, Submit: c.submit, Hedged: c.hedged, Offence: c.tally.record, Connections: files.switches})

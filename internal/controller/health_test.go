@@ -24,6 +24,8 @@ import (
 type freezer struct {
 	vfs.OS
 	frozen sync.RWMutex
+	// made ends the names of the new files that are affected, in place of the edited ones.
+	made string
 }
 
 type freezerFile struct {
@@ -33,6 +35,17 @@ type freezerFile struct {
 
 func (d *freezer) Edit(path string) (vfs.File, error) {
 	f, err := d.OS.Edit(path)
+	if d.made != "" {
+		return f, err
+	}
+	return freezerFile{f, d}, err
+}
+
+func (d *freezer) Create(path string) (vfs.File, error) {
+	f, err := d.OS.Create(path)
+	if filepath.Ext(path) != d.made || d.made == "" {
+		return f, err
+	}
 	return freezerFile{f, d}, err
 }
 
@@ -86,6 +99,19 @@ func TestAControllerWhoseDiskHangsIsNotCountedWell(t *testing.T) {
 
 	thaw()
 	c.awaitStatusText("2 more may fail", "is lost: dc1\n")
+	c.awaitPage("/readyz", " 200 ")
+}
+
+func TestAStuckWriteOfTheKeptBlocksIsNoticed(t *testing.T) {
+	c, disk := newCluster(t, 4), &freezer{made: ".blocks"}
+	c.monitored = "c4"
+	c.startWith("c4", func(p *controller.Parts) { p.Disk = disk })
+	c.start(c.without("c4")...)
+	c.awaitPage("/readyz", " 200 ")
+	thaw := disk.freeze()
+	defer thaw()
+	c.awaitPage("/readyz", " 503 stalled: its disk does not finish a write")
+	thaw()
 	c.awaitPage("/readyz", " 200 ")
 }
 

@@ -30,8 +30,7 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections i
 		}
 		return nil
 	})
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	return web.UnlessClosed(server.ServeTLS(l, "", ""))
+	return web.Serve(ctx, server, l)
 }
 
 // serveMonitoring serves metrics, health checks and profiles, in plain HTTP.
@@ -40,9 +39,7 @@ func (c *controller) serveMonitoring(ctx context.Context, l net.Listener) error 
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := web.NewServer(mux, web.MonitoringConnections, c.log)
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	return web.UnlessClosed(server.Serve(l))
+	return web.Serve(ctx, web.NewServer(mux, web.MonitoringConnections, c.log), l)
 }
 
 func (c *controller) healthy() error {

@@ -46,8 +46,6 @@ type writer struct {
 	// unwritten is the size of the writes that wait, and asked is set if any of them cannot be put off.
 	unwritten atomic.Int64
 	asked     atomic.Bool
-	// began is when the writes under way began, if there are any.
-	began atomic.Pointer[time.Time]
 
 	unsynced int64
 	reminded time.Time
@@ -76,14 +74,6 @@ func (w *writer) add(e *replica.Effects) {
 // behind reports whether the loop must wait for the disk.
 func (w *writer) behind() bool { return w.unwritten.Load() >= maxUnwritten }
 
-// busyFor returns how long the disk has been at the writes under way.
-func (w *writer) busyFor(now time.Time) time.Duration {
-	if began := w.began.Load(); began != nil {
-		return now.Sub(*began)
-	}
-	return 0
-}
-
 // run returns when ctx ends, or with the disk's first error. Slow work goes to background.
 func (w *writer) run(ctx context.Context, background *errgroup.Group) error {
 	defer context.AfterFunc(ctx, w.alarm.Ring)()
@@ -105,8 +95,6 @@ func (w *writer) run(ctx context.Context, background *errgroup.Group) error {
 }
 
 func (w *writer) commit(group []write, background *errgroup.Group) error {
-	w.began.Store(new(time.Now()))
-	defer w.began.Store(nil)
 	var wanted uint64
 	for _, next := range group {
 		if err := w.store.Append(next.records); err != nil {

@@ -93,7 +93,7 @@ func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
 	if err != nil || len(h.Events) != 1 || h.Events[0].Version != 1 {
 		t.Fatalf("the history is %v, %v", h, err)
 	}
-	if len(h.Missing) != 1 || h.Missing[0].First != 2 || h.Missing[0].Last != 6 {
-		t.Errorf("it leapt over versions 2 to 6 of the new epoch, and says that it lacks %v", h.Missing)
+	if len(h.Missing) > 0 {
+		t.Errorf("the controllers hold every block of the new epoch, and it lacks %v", h.Missing)
 	}
 }

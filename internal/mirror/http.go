@@ -25,8 +25,6 @@ const (
 	// Readers get maxConnections, or half of the open files if that is less.
 	maxConnections = 1024
 	maxRequest     = 4 << 10
-	// writeLimit is how long a reader may leave one write untaken.
-	writeLimit = 30 * time.Second
 	// stuckAfter is how long the loop may go without a turn before the process counts as unhealthy.
 	stuckAfter    = 30 * time.Second
 	statusTimeout = 400 * time.Millisecond
@@ -37,8 +35,7 @@ func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, han
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	return web.UnlessClosed(server.Serve(l))
+	return web.Serve(ctx, server, l)
 }
 
 func (m *Mirror) handler() http.Handler {
@@ -46,7 +43,7 @@ func (m *Mirror) handler() http.Handler {
 	mux.Handle("/"+pbconnect.ViewServiceName+"/", api.New(api.Config{Ring: m.ring, Routers: &m.routers, Anonymous: true, Past: m.past, Barrier: m.follower.Barrier, Status: m.status}))
 	path, calls := pbconnect.NewMirrorServiceHandler(&service{Mirror: m, watchers: make(limit, maxWatchers), searches: make(limit, maxSearches), listings: make(limit, maxListings)},
 		web.CallOptions(maxRequest))
-	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) { calls.ServeHTTP(impatient{w}, r) })
+	mux.Handle(path, impatiently(calls))
 	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers}))
 	return guard(m.config.Hosts, mux)
 }
@@ -122,13 +119,3 @@ func foreign(r *http.Request) bool {
 	origin := r.Header.Get("Origin")
 	return origin != "" && origin != "http://"+r.Host && origin != "https://"+r.Host
 }
-
-// impatient gives each write of a long stream a deadline of its own.
-type impatient struct{ http.ResponseWriter }
-
-func (w impatient) Write(p []byte) (int, error) {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeLimit))
-	return w.ResponseWriter.Write(p)
-}
-
-func (w impatient) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }

@@ -16,7 +16,10 @@ func (m *Mirror) advanced(step follow.Step) error {
 	if step.Run == nil {
 		m.metrics.leaps.Inc()
 		m.log.Info("fetched the view without the blocks that led to it", "from", step.From.Header.Version(), "to", step.To.Header.Version())
-		return nil
+		if m.archive == nil {
+			return nil
+		}
+		return m.archive.KeepChanges(step.Changes)
 	}
 	for _, b := range step.Run.Blocks {
 		m.metrics.blocks.Inc()

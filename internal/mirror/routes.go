@@ -46,6 +46,9 @@ func (s *service) RouteHistory(ctx context.Context, req *pb.RouteHistoryRequest,
 			}
 			explain(event, previous, v, old)
 		} else if previous != nil {
+			if s.ring.Lineage().IsAnchor(v.Header) && v.Header.Version() == previous.Header.Version()+1 && proto.Equal(old, route) {
+				return nil // A recovery's version has no block, and none is missing before it.
+			}
 			if err := stream.Send(routeEvent(previous, pb.RouteEvent_KIND_LAST, old)); err != nil {
 				return err
 			}

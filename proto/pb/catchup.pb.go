@@ -85,6 +85,7 @@ type CatchupRequest struct {
 	//
 	//	*CatchupRequest_Run
 	//	*CatchupRequest_Piece
+	//	*CatchupRequest_Change
 	Kind          isCatchupRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -166,6 +167,15 @@ func (x *CatchupRequest) GetPiece() *PieceRequest {
 	return nil
 }
 
+func (x *CatchupRequest) GetChange() *ChangeRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*CatchupRequest_Change); ok {
+			return x.Change
+		}
+	}
+	return nil
+}
+
 type isCatchupRequest_Kind interface {
 	isCatchupRequest_Kind()
 }
@@ -178,16 +188,25 @@ type CatchupRequest_Piece struct {
 	Piece *PieceRequest `protobuf:"bytes,5,opt,name=piece,proto3,oneof"`
 }
 
+type CatchupRequest_Change struct {
+	Change *ChangeRequest `protobuf:"bytes,6,opt,name=change,proto3,oneof"`
+}
+
 func (*CatchupRequest_Run) isCatchupRequest_Kind() {}
 
 func (*CatchupRequest_Piece) isCatchupRequest_Kind() {}
+
+func (*CatchupRequest_Change) isCatchupRequest_Kind() {}
 
 // RunRequest asks for the final blocks after the one named.
 type RunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the peer has more bytes of them than this, the asker would rather have
 	// pieces. 0 means no limit.
-	Limit         uint64 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint64 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The asker takes a run without a certificate, if the next one is too far on
+	// to fit. It then asks the same peer for the blocks after those.
+	InParts       bool `protobuf:"varint,2,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +248,52 @@ func (x *RunRequest) GetLimit() uint64 {
 	return 0
 }
 
+func (x *RunRequest) GetInParts() bool {
+	if x != nil {
+		return x.InParts
+	}
+	return false
+}
+
+// ChangeRequest asks for the first block after the one named that changed the
+// plan. Controllers keep those for longer. The answer is a run that starts with
+// it, and has only the headers of the others.
+type ChangeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeRequest) Reset() {
+	*x = ChangeRequest{}
+	mi := &file_cairn_v1_catchup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeRequest) ProtoMessage() {}
+
+func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_catchup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
+func (*ChangeRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{2}
+}
+
 // PieceRequest asks for a part of the view with this root.
 type PieceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -241,7 +306,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_cairn_v1_catchup_proto_msgTypes[2]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +318,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_catchup_proto_msgTypes[2]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +331,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PieceRequest) GetRoot() []byte {
@@ -299,7 +364,7 @@ type CatchupReply struct {
 
 func (x *CatchupReply) Reset() {
 	*x = CatchupReply{}
-	mi := &file_cairn_v1_catchup_proto_msgTypes[3]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +376,7 @@ func (x *CatchupReply) String() string {
 func (*CatchupReply) ProtoMessage() {}
 
 func (x *CatchupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_catchup_proto_msgTypes[3]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +389,7 @@ func (x *CatchupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchupReply.ProtoReflect.Descriptor instead.
 func (*CatchupReply) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatchupReply) GetId() uint64 {
@@ -401,7 +466,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +478,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_catchup_proto_msgTypes[4]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +491,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FollowRequest) GetEpoch() uint64 {
@@ -454,7 +519,7 @@ type CertifiedRun struct {
 
 func (x *CertifiedRun) Reset() {
 	*x = CertifiedRun{}
-	mi := &file_cairn_v1_catchup_proto_msgTypes[5]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +531,7 @@ func (x *CertifiedRun) String() string {
 func (*CertifiedRun) ProtoMessage() {}
 
 func (x *CertifiedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_catchup_proto_msgTypes[5]
+	mi := &file_cairn_v1_catchup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +544,7 @@ func (x *CertifiedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedRun.ProtoReflect.Descriptor instead.
 func (*CertifiedRun) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_catchup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CertifiedRun) GetBlocks() []*Block {
@@ -500,17 +565,20 @@ var File_cairn_v1_catchup_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_catchup_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/catchup.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\"\xb0\x01\n" +
+	"\x16cairn/v1/catchup.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\"\xe3\x01\n" +
 	"\x0eCatchupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12(\n" +
 	"\x03run\x18\x04 \x01(\v2\x14.cairn.v1.RunRequestH\x00R\x03run\x12.\n" +
-	"\x05piece\x18\x05 \x01(\v2\x16.cairn.v1.PieceRequestH\x00R\x05pieceB\x06\n" +
-	"\x04kind\"\"\n" +
+	"\x05piece\x18\x05 \x01(\v2\x16.cairn.v1.PieceRequestH\x00R\x05piece\x121\n" +
+	"\x06change\x18\x06 \x01(\v2\x17.cairn.v1.ChangeRequestH\x00R\x06changeB\x06\n" +
+	"\x04kind\"=\n" +
 	"\n" +
 	"RunRequest\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\x04R\x05limit\"6\n" +
+	"\x05limit\x18\x01 \x01(\x04R\x05limit\x12\x19\n" +
+	"\bin_parts\x18\x02 \x01(\bR\ainParts\"\x0f\n" +
+	"\rChangeRequest\"6\n" +
 	"\fPieceRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\fR\x04part\"\x97\x01\n" +
@@ -544,30 +612,32 @@ func file_cairn_v1_catchup_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_catchup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cairn_v1_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cairn_v1_catchup_proto_goTypes = []any{
 	(CatchupLack)(0),       // 0: cairn.v1.CatchupLack
 	(*CatchupRequest)(nil), // 1: cairn.v1.CatchupRequest
 	(*RunRequest)(nil),     // 2: cairn.v1.RunRequest
-	(*PieceRequest)(nil),   // 3: cairn.v1.PieceRequest
-	(*CatchupReply)(nil),   // 4: cairn.v1.CatchupReply
-	(*FollowRequest)(nil),  // 5: cairn.v1.FollowRequest
-	(*CertifiedRun)(nil),   // 6: cairn.v1.CertifiedRun
-	(*Block)(nil),          // 7: cairn.v1.Block
-	(*Certificate)(nil),    // 8: cairn.v1.Certificate
+	(*ChangeRequest)(nil),  // 3: cairn.v1.ChangeRequest
+	(*PieceRequest)(nil),   // 4: cairn.v1.PieceRequest
+	(*CatchupReply)(nil),   // 5: cairn.v1.CatchupReply
+	(*FollowRequest)(nil),  // 6: cairn.v1.FollowRequest
+	(*CertifiedRun)(nil),   // 7: cairn.v1.CertifiedRun
+	(*Block)(nil),          // 8: cairn.v1.Block
+	(*Certificate)(nil),    // 9: cairn.v1.Certificate
 }
 var file_cairn_v1_catchup_proto_depIdxs = []int32{
 	2, // 0: cairn.v1.CatchupRequest.run:type_name -> cairn.v1.RunRequest
-	3, // 1: cairn.v1.CatchupRequest.piece:type_name -> cairn.v1.PieceRequest
-	6, // 2: cairn.v1.CatchupReply.run:type_name -> cairn.v1.CertifiedRun
-	0, // 3: cairn.v1.CatchupReply.lack:type_name -> cairn.v1.CatchupLack
-	7, // 4: cairn.v1.CertifiedRun.blocks:type_name -> cairn.v1.Block
-	8, // 5: cairn.v1.CertifiedRun.certificate:type_name -> cairn.v1.Certificate
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 1: cairn.v1.CatchupRequest.piece:type_name -> cairn.v1.PieceRequest
+	3, // 2: cairn.v1.CatchupRequest.change:type_name -> cairn.v1.ChangeRequest
+	7, // 3: cairn.v1.CatchupReply.run:type_name -> cairn.v1.CertifiedRun
+	0, // 4: cairn.v1.CatchupReply.lack:type_name -> cairn.v1.CatchupLack
+	8, // 5: cairn.v1.CertifiedRun.blocks:type_name -> cairn.v1.Block
+	9, // 6: cairn.v1.CertifiedRun.certificate:type_name -> cairn.v1.Certificate
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_catchup_proto_init() }
@@ -579,8 +649,9 @@ func file_cairn_v1_catchup_proto_init() {
 	file_cairn_v1_catchup_proto_msgTypes[0].OneofWrappers = []any{
 		(*CatchupRequest_Run)(nil),
 		(*CatchupRequest_Piece)(nil),
+		(*CatchupRequest_Change)(nil),
 	}
-	file_cairn_v1_catchup_proto_msgTypes[3].OneofWrappers = []any{
+	file_cairn_v1_catchup_proto_msgTypes[4].OneofWrappers = []any{
 		(*CatchupReply_Run)(nil),
 		(*CatchupReply_Piece)(nil),
 		(*CatchupReply_Lack)(nil),
@@ -591,7 +662,7 @@ func file_cairn_v1_catchup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_catchup_proto_rawDesc), len(file_cairn_v1_catchup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -90,7 +90,10 @@ type Roster struct {
 	// How many operators must sign a plan change or a recovery.
 	Threshold uint32 `protobuf:"varint,4,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	// The epoch that the newest recovery began, or 0. Every switch's stream starts afresh there.
-	LastRecovery  uint64 `protobuf:"varint,5,opt,name=last_recovery,json=lastRecovery,proto3" json:"last_recovery,omitempty"`
+	LastRecovery uint64 `protobuf:"varint,5,opt,name=last_recovery,json=lastRecovery,proto3" json:"last_recovery,omitempty"`
+	// The header of the block whose view that recovery started from, if it is known.
+	// The block may have been only locked, and then this is its only proof.
+	RecoveredFrom []byte `protobuf:"bytes,6,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +161,13 @@ func (x *Roster) GetLastRecovery() uint64 {
 		return x.LastRecovery
 	}
 	return 0
+}
+
+func (x *Roster) GetRecoveredFrom() []byte {
+	if x != nil {
+		return x.RecoveredFrom
+	}
+	return nil
 }
 
 // Member is one controller. Ids start at 1 and are never used again.
@@ -1187,13 +1197,14 @@ var File_cairn_v1_cert_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/cert.proto\x12\bcairn.v1\"\xab\x01\n" +
+	"\x13cairn/v1/cert.proto\x12\bcairn.v1\"\xd2\x01\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\amembers\x18\x02 \x03(\v2\x10.cairn.v1.MemberR\amembers\x12\x1c\n" +
 	"\toperators\x18\x03 \x03(\fR\toperators\x12\x1c\n" +
 	"\tthreshold\x18\x04 \x01(\rR\tthreshold\x12#\n" +
-	"\rlast_recovery\x18\x05 \x01(\x04R\flastRecovery\"\xea\x01\n" +
+	"\rlast_recovery\x18\x05 \x01(\x04R\flastRecovery\x12%\n" +
+	"\x0erecovered_from\x18\x06 \x01(\fR\rrecoveredFrom\"\xea\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +

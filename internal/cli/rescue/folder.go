@@ -56,11 +56,12 @@ func extend(trusted, other *cert.Lineage) (_ *cert.Lineage, err error) {
 		return nil, fmt.Errorf("it is of cluster %.12s, not %.12s", other.Cluster(), trusted.Cluster())
 	}
 	common := min(trusted.Roster().Epoch, other.Roster().Epoch)
-	if a, b := trusted.At(common), other.At(common); a == nil || b == nil || a.Hash != b.Hash {
-		return nil, fmt.Errorf("it has another roster for epoch %d", common)
-	}
-	if recoveryOf(trusted, common) != recoveryOf(other, common) {
+	a, b := trusted.At(common), other.At(common)
+	if a != nil && b != nil && recoveryOf(trusted, common) != recoveryOf(other, common) && a.LastRecovery == b.LastRecovery {
 		return nil, fmt.Errorf("another recovery order started its epoch %d", common)
+	}
+	if a == nil || b == nil || a.Hash != b.Hash {
+		return nil, fmt.Errorf("it has another roster for epoch %d", common)
 	}
 	for _, change := range other.Since(common) {
 		if trusted, err = trusted.Follow(change); err != nil {

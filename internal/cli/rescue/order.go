@@ -35,7 +35,7 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool) (*Order, snapshot.Sn
 	if len(s.Doubts) > 0 && !acceptLoss {
 		return nil, snapshot.Snapshot{}, fmt.Errorf("%w: %s", ErrLoss, strings.Join(s.Doubts, "; "))
 	}
-	roster.LastRecovery = roster.Epoch
+	roster.LastRecovery, roster.RecoveredFrom = roster.Epoch, s.last
 	raw, err := roster.MarshalVT()
 	if err != nil {
 		return nil, snapshot.Snapshot{}, err

@@ -71,6 +71,9 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 		if survivor && seal != relied && !acceptLoss {
 			return fmt.Errorf("%w: this folder's seal was lifted after it gave its evidence, so it may have voted since", ErrLoss)
 		}
+		if err := f.keepBlocks(s.Replayed(), state, lineage); err != nil {
+			return err
+		}
 		state = durable.State{Lineage: lineage, Memory: state.Memory}
 	case state.Head.Header.Epoch < anchor.Epoch: // It knows of the order, and lacks the view.
 	case seal == relied: // An earlier call may have been cut short.

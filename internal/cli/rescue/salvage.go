@@ -21,6 +21,8 @@ var ErrLoss = errors.New("saved updates may be lost")
 type Salvage struct {
 	Lineage *cert.Lineage
 	View    *view.View
+	// last is the encoded header of the block that made the view, if that is of the newest epoch.
+	last []byte
 	// Survivors are the members that were sealed for this recovery with their own
 	// memory, and their seals' tokens. Only they can show that no higher lock exists.
 	Survivors map[ident.Member]string
@@ -80,7 +82,7 @@ func (s *Salvage) rebuild(sources []snapshot.Snapshot, locks []lock) (int, error
 		if !l.NextRoster.IsZero() {
 			why = "it changes the membership, and no backup shows that change final"
 		} else if s.View = build(s.Lineage, sources, records, l.Header); s.View != nil {
-			s.Doubts = doubts
+			s.Doubts, s.last = doubts, l.Bytes()
 			return i, nil
 		}
 		if doubts == nil {

@@ -30,8 +30,10 @@ const (
 	// fullFrame bounds what a search must decode to see one version.
 	fullFrame = 1 << 20
 
-	viewKind, logKind = ".view", ".log"
+	viewKind, logKind, planKind = ".view", ".log", ".plan"
 )
+
+var kinds = []string{viewKind, logKind, planKind}
 
 // ErrMissing means that the archive does not hold a version.
 var ErrMissing = errors.New("the archive does not hold the version")
@@ -84,7 +86,7 @@ type queued struct {
 }
 
 // Open opens or creates the archive of a cluster in dir. It returns the newest version that it holds,
-// whose View is nil if there is none, or if a recovery gave that version up.
+// whose View is nil if there is none. A recovery may have given that version up.
 func Open(disk vfs.FS, dir string, lineage *cert.Lineage, stretch int64) (*Archive, durable.Head, error) {
 	if err := disk.MkdirAll(dir); err != nil {
 		return nil, durable.Head{}, err
@@ -107,7 +109,7 @@ func (a *Archive) reopen(lineage *cert.Lineage) (durable.Head, error) {
 		return durable.Head{}, err
 	}
 	for _, name := range names {
-		if strings.HasSuffix(name, viewKind+vfs.TempSuffix) || strings.HasSuffix(name, logKind+vfs.TempSuffix) {
+		if final, temporary := strings.CutSuffix(name, vfs.TempSuffix); temporary && slices.Contains(kinds, filepath.Ext(final)) {
 			if err := a.disk.Remove(filepath.Join(a.dir, name)); err != nil {
 				return durable.Head{}, err
 			}
@@ -131,10 +133,7 @@ func (a *Archive) reopen(lineage *cert.Lineage) (durable.Head, error) {
 		return head, err
 	}
 	a.tip = markOf(head)
-	if lineage.GivenUp(head.Header) {
-		return durable.Head{}, nil
-	}
-	if head.Certificate != nil {
+	if head.Certificate != nil && !lineage.GivenUp(head.Header) {
 		if certified, err := lineage.VerifyCommit(head.Certificate); err != nil || certified != head.Header {
 			return head, fmt.Errorf("the trust file does not vouch for its version %d: %w", head.Header.Version(), cmp.Or(err, errDamaged))
 		}
@@ -157,6 +156,25 @@ func (a *Archive) Append(s Step) error {
 	a.queueing.Unlock()
 	if full {
 		return a.Flush()
+	}
+	return nil
+}
+
+// KeepChanges saves changes of the plan that the mirror is about to leap over. Each is a checked run, oldest
+// first, of the block that made the change and the headers that prove it.
+func (a *Archive) KeepChanges(changes []*pb.CertifiedRun) error {
+	if err := a.Flush(); err != nil {
+		return err
+	}
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	for _, run := range changes {
+		h, _ := cert.ParseHeader(run.Blocks[0].Header) // It has been checked.
+		frame := encodeFrame(h.Version(), h.Version(), &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{run}})
+		a.number++
+		if err := vfs.WriteBytes(a.disk, a.path(file{a.number, h.Version() - 1, planKind}), append(preface(), frame...)); err != nil {
+			return fmt.Errorf("cannot write the archive in %s: %w", a.dir, err)
+		}
 	}
 	return nil
 }
@@ -238,7 +256,7 @@ func (a *Archive) Close() error {
 	return errors.Join(err, a.closeLog(), a.lock.Close())
 }
 
-// file is a view of a version, or a log of the blocks after it.
+// file is a view of a version, a log of the blocks after it, or the next block alone.
 type file struct {
 	number, version uint64
 	kind            string
@@ -253,7 +271,7 @@ func (a *Archive) files() (files []file, err error) {
 	names, err := a.disk.List(a.dir)
 	for _, name := range names {
 		var f file
-		if _, err := fmt.Sscanf(name, "%d-%d%s", &f.number, &f.version, &f.kind); err == nil && (f.kind == viewKind || f.kind == logKind) && f.name() == name {
+		if _, err := fmt.Sscanf(name, "%d-%d%s", &f.number, &f.version, &f.kind); err == nil && slices.Contains(kinds, f.kind) && f.name() == name {
 			files = append(files, f)
 		}
 	}

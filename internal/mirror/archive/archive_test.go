@@ -185,7 +185,7 @@ func TestWhatIsRefused(t *testing.T) {
 	if _, _, err := Open(disk, dir, chain.New(4, 2).Lineage, stretch); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("another cluster's mirror: %v", err)
 	}
-	must.Pass(t, vfs.WriteBytes(disk, a.path(file{99, last, logKind}), le.AppendUint32([]byte(magic), format+1)))
+	must.Pass(t, vfs.WriteBytes(disk, a.path(file{99, last, logKind}), append(le.AppendUint32([]byte(magic), format+1), "frames of another kind"...)))
 	if _, _, err := Open(disk, dir, s.Lineage, stretch); err == nil || !strings.Contains(err.Error(), "newer release") {
 		t.Errorf("a newer format: %v", err)
 	}
@@ -340,5 +340,21 @@ func TestAskingAgainGoesOnFromWhereTheLastAskerLeft(t *testing.T) {
 	}
 	if v, err := a.Version(t.Context(), last); err != nil || v.View.Root() != s.heads[last].Header.Root || views != 1 {
 		t.Errorf("%d views were read: %v", views, err)
+	}
+}
+
+func TestAFlippedBitInALogsFormatLosesNothing(t *testing.T) {
+	s, disk := newStory(), memfs.New()
+	a, _, _, err := s.resume(disk, dir)
+	must.Pass(t, errors.Join(err, a.Close()))
+	for _, f := range must.Get(a.files()) {
+		if f.kind == logKind {
+			disk.Flip(a.path(f), len(magic))
+		}
+	}
+	a, head, err := Open(disk, dir, s.Lineage, stretch)
+	must.Pass(t, err)
+	if missing := s.lacking(t, a); head.Header.Version() != last || len(missing) > 0 {
+		t.Errorf("it opens at version %d, and lacks %v", head.Header.Version(), missing)
 	}
 }

@@ -15,6 +15,9 @@
 // whose link the frame changes, so that a search reads few bodies. Four zero bytes may follow, which
 // say that the frame holds no change of the plan.
 //
+// A NUMBER-VERSION.plan file is a log of one frame, for a change of the plan that the mirror leapt over.
+// Its run has that block, and only the headers of those that lead on to the certificate.
+//
 // A frame is synced before the next is written, and each start opens a new log. So a crash can tear
 // only a log's last frame, and nothing that is on disk is ever written over. Whatever cannot be read,
 // because it is torn, damaged or deleted, is a range of versions that the archive says it lacks.

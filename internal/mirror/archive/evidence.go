@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -22,12 +21,6 @@ const editsPerLink = 20
 
 func (b block) version() *versions.Version {
 	return &versions.Version{Header: b.header, Block: b.Block, Proof: versions.Proofs(b.run)[b.place]}
-}
-
-func changesPlan(b *pb.Block) bool { return slices.ContainsFunc(b.Entries, isChange) }
-
-func isChange(entry []byte) bool {
-	return len(entry) > 0 && evidence.Kind(entry[0]) == evidence.KindChange
 }
 
 // Event returns what a version's block says of a link, or with no link of the plan, and the proof that

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -27,11 +28,11 @@ func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, re
 	if err != nil {
 		return nil, err
 	}
-	s := search{plan: p, req: req, below: min(cmp.Or(req.Before, end), end), page: new(pb.HistoryResponse)}
+	s := search{plan: p, lineage: l, req: req, below: min(cmp.Or(req.Before, end), end), page: new(pb.HistoryResponse)}
 	limit := int(min(cmp.Or(req.Limit, maxEvents), maxEvents))
 	start := s.below
 	for _, f := range slices.Backward(files) {
-		if f.kind != logKind || f.version+1 >= s.below {
+		if searched := f.kind == logKind || f.kind == planKind && req.Plan; !searched || f.version+1 >= s.below {
 			continue
 		}
 		err := readLog(a.disk, a.path(f), func(r logReader) error {
@@ -62,15 +63,19 @@ func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, re
 
 // search goes back through the archive. It has dealt with every version from below on.
 type search struct {
-	plan  *plan.Plan
-	req   *pb.HistoryRequest
-	below uint64
-	page  *pb.HistoryResponse
-	size  int
+	plan    *plan.Plan
+	lineage *cert.Lineage
+	req     *pb.HistoryRequest
+	below   uint64
+	page    *pb.HistoryResponse
+	size    int
 }
 
 // skipTo notes that the versions after last are missing.
 func (s *search) skipTo(last uint64) {
+	if last+2 == s.below && onlyRecovers(s.lineage, last+1) {
+		s.below--
+	}
 	if last+1 < s.below {
 		s.page.Missing = append(s.page.Missing, &pb.VersionRange{First: last + 1, Last: s.below - 1})
 		s.below = last + 1
@@ -121,7 +126,7 @@ func (s *search) changesIn(r logReader, f frame) (changes []*pb.ArchivedLink, c 
 		}), c, err
 	}
 	for _, b := range c.blocks {
-		if changesPlan(b.Block) {
+		if catchup.ChangesPlan(b.Block) {
 			changes = append(changes, &pb.ArchivedLink{Version: b.header.Version()})
 		}
 	}

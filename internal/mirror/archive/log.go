@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -50,7 +51,7 @@ func encodeFrame(first, last uint64, content *pb.ArchiveFrame) []byte {
 	for _, l := range content.Links {
 		index = le.AppendUint32(le.AppendUint32(index, portTag(l.Link.A, l.Link.APort)), portTag(l.Link.B, l.Link.BPort))
 	}
-	if !slices.ContainsFunc(content.Runs, func(run *pb.CertifiedRun) bool { return slices.ContainsFunc(run.Blocks, changesPlan) }) {
+	if !slices.ContainsFunc(content.Runs, func(run *pb.CertifiedRun) bool { return slices.ContainsFunc(run.Blocks, catchup.ChangesPlan) }) {
 		index = le.AppendUint32(index, 0)
 	}
 	body, _ := content.MarshalVT() // It never fails.
@@ -92,9 +93,7 @@ func newLogReader(file io.ReaderAt, size int64) (logReader, error) {
 	if _, err := file.ReadAt(raw[:prefaceSize], 0); err != nil {
 		return r, err
 	}
-	if got := le.Uint32(raw[len(magic):]); bytes.HasPrefix(raw, []byte(magic)) && got != format {
-		return r, fmt.Errorf("archive format %d needs a newer release; this one reads format %d", got, format)
-	}
+	ours, claimed := bytes.HasPrefix(raw, []byte(magic)), le.Uint32(raw[len(magic):])
 	for offset := int64(prefaceSize); offset+headerSize <= size; {
 		if _, err := file.ReadAt(raw, offset); err != nil {
 			return r, err
@@ -105,6 +104,10 @@ func newLogReader(file io.ReaderAt, size int64) (logReader, error) {
 			break
 		}
 		r.frames = append(r.frames, f)
+	}
+	// No checksum covers the number. So it is believed only if frames follow, and they are not of this format.
+	if ours && claimed != format && len(r.frames) == 0 && size > int64(prefaceSize) {
+		return r, fmt.Errorf("archive format %d needs a newer release; this one reads format %d", claimed, format)
 	}
 	return r, nil
 }

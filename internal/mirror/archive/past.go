@@ -81,11 +81,13 @@ func (p *past) renew() {
 	if p.expiry != nil {
 		p.expiry.Stop()
 	}
-	p.expiry = time.AfterFunc(keptFor, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.kept, p.furthest, p.base = nil, durable.Head{}, file{}
-	})
+	p.expiry = time.AfterFunc(keptFor, p.forget)
+}
+
+func (p *past) forget() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.kept, p.furthest, p.base = nil, durable.Head{}, file{}
 }
 
 // Version returns a past version, with the proof that it is final. Unless it was asked for lately,

@@ -125,6 +125,9 @@ func (w *walk) show(v *versions.Version) error {
 }
 
 func (a *Archive) walkFile(ctx context.Context, w *walk, f file) error {
+	if f.kind == planKind {
+		return nil
+	}
 	if f.kind == viewKind {
 		if w.head.View != nil && f.version == w.head.Header.Version() && !w.lineage.GivenUp(w.head.Header) {
 			return nil

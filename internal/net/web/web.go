@@ -2,9 +2,11 @@
 package web
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"math"
+	"net"
 	"net/http"
 	"syscall"
 	"time"
@@ -30,13 +32,36 @@ func NewServer(handler http.Handler, connections int, log *slog.Logger) *http.Se
 	}
 }
 
-// UnlessClosed returns the error of Serve, or nil if the server was closed on purpose.
-func UnlessClosed(err error) error {
+// Serve serves until ctx ends or the listener is closed, over TLS if the server has a TLSConfig. It outlasts
+// every other error of accept, such as a shortage of memory.
+func Serve(ctx context.Context, server *http.Server, l net.Listener) (err error) {
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if server.TLSConfig != nil {
+		err = server.ServeTLS(persistent{l}, "", "")
+	} else {
+		err = server.Serve(persistent{l})
+	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
 	return err
 }
+
+// persistent calls its errors temporary, which makes an http.Server pause and accept again.
+type persistent struct{ net.Listener }
+
+func (l persistent) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		return nil, passingError{err}
+	}
+	return conn, err
+}
+
+type passingError struct{ error }
+
+func (passingError) Temporary() bool { return true }
+func (passingError) Timeout() bool   { return false }
 
 // OpenFileLimit returns how many files and connections the process may have open.
 func OpenFileLimit() (int, error) {

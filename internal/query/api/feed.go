@@ -60,8 +60,8 @@ type arrival struct {
 	head   durable.Head
 }
 
-// Older returns the run that follows a place, or nil, for a mirror that is further back than a feed's memory.
-type Older func(durable.Place) (catchup.Run, error)
+// Older answers a mirror that is further back than a feed's memory. The reply is nil if it has nothing.
+type Older func(*pb.CatchupRequest) (*pb.CatchupReply, error)
 
 // NewFeed returns an empty feed. Older may be nil.
 func NewFeed(older Older) *Feed {
@@ -115,14 +115,12 @@ func (f *Feed) answer(who caller, req *pb.CatchupRequest) (*pb.CatchupReply, err
 		return nil, connect.NewError(connect.CodeResourceExhausted, errFeedBusy)
 	}
 	reply := makeReply()
-	if f.older == nil || reply.GetLack() != pb.CatchupLack_CATCHUP_LACK_GONE || req.GetRun() == nil || req.GetRun().Limit > 0 {
+	gone := reply.GetLack() == pb.CatchupLack_CATCHUP_LACK_GONE
+	if f.older == nil || !gone || req.GetPiece() != nil || req.GetRun().GetLimit() > 0 {
 		return reply, nil
 	}
-	run, err := f.older(durable.Place{Epoch: req.Epoch, Height: req.Height})
-	if run == nil {
-		return reply, err
-	}
-	return run.Reply(req.Id), nil
+	older, err := f.older(req)
+	return cmp.Or(older, reply), err
 }
 
 // caller is one mirror. Several may share a key.

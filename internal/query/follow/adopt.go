@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -17,18 +18,26 @@ type Step struct {
 	From, To durable.Head
 	// Run is nil after a leap.
 	Run *pb.CertifiedRun
+	// Changes has the changes of the plan that a leap passed over, if the follower wants every block. Each run has
+	// one such block, and then headers alone.
+	Changes []*pb.CertifiedRun
 	// Differences has those of each version after From.
 	Differences [][]*pb.Difference
 }
 
 // adopt gives what has been checked to the follower's owner, the watchers and the readers.
-func (f *Follower) adopt(a *catchup.Advance) error {
+func (f *Follower) adopt(ctx context.Context, a *catchup.Advance) error {
 	step := Step{From: f.have, To: a.Head}
 	// From now on there may be watchers, who need every block.
 	f.have, f.catchup.PreferBlocks, f.catchup.Patience = a.Head, true, f.config.Patience
 	f.aimAtLeast(a.Head)
 	if a.Blocks == nil {
 		f.dropTail(f.tail, 0)
+		if f.config.Patience > 0 {
+			if step.Changes = f.fetchChanges(ctx, step.From.Header, step.To.Header); ctx.Err() != nil {
+				return nil // The next start leaps again, and fetches them all.
+			}
+		}
 		f.leap(a.Head)
 		return f.config.Advanced(step)
 	}
@@ -46,8 +55,8 @@ func (f *Follower) adopt(a *catchup.Advance) error {
 		}
 		before = after
 	}
-	if err := f.config.Advanced(step); err != nil {
-		return err
+	if err := f.config.Advanced(step); err != nil || f.Ring.Lineage().GivenUp(a.Head.Header) {
+		return err // Blocks that a recovery gave up are fetched only for the view that it made of them.
 	}
 	f.Ring.Add(time.Now(), made...) // A watcher may read the version that it is told of.
 	for _, feed := range f.feeds {
@@ -59,7 +68,7 @@ func (f *Follower) adopt(a *catchup.Advance) error {
 // leap moves to a version without passing through those before it.
 func (f *Follower) leap(head durable.Head) {
 	f.series = lookup.Series{}
-	if head.Certificate != nil {
+	if head.Certificate != nil && !f.Ring.Lineage().GivenUp(head.Header) {
 		f.Ring.Add(time.Now(), &versions.Version{View: head.View, Header: head.Header, Proof: &pb.VersionProof{Certificate: head.Certificate}})
 	}
 	for _, feed := range f.feeds {

@@ -42,6 +42,9 @@ type Config struct {
 	// Patience, unless 0, makes it want every block after Head, and wait so long for the controllers that may
 	// hold what the others lack.
 	Patience time.Duration
+	// Rewind, unless nil, returns an earlier version that it has passed through, or one with no View. It is
+	// asked for the version that a recovery went back to.
+	Rewind func(cert.Header) (durable.Head, error)
 	// Routes makes it keep the link costs that routes are found from.
 	Routes bool
 	// Flows makes it list the flows among each version's differences.
@@ -78,6 +81,8 @@ type Follower struct {
 	target  durable.Head // the highest certificate seen, without its view
 	series  lookup.Series
 	fresh   bool
+	// crossing is the newest epoch that it has tried to enter by a recovery.
+	crossing uint64
 
 	// These are also read by others.
 	sources  atomic.Pointer[[]*source]
@@ -134,7 +139,7 @@ func (f *Follower) Run(ctx context.Context) error {
 			}
 		}
 		sleep, err := f.turn(ctx)
-		if err != nil {
+		if err != nil || ctx.Err() != nil {
 			return err
 		}
 		wake.Reset(sleep)
@@ -222,7 +227,9 @@ func (f *Follower) turn(ctx context.Context) (sleep time.Duration, err error) {
 	now := time.Now()
 	if sleep = f.tailDue(now); sleep <= 0 {
 		sleep = maxSleep
-		f.aim(now)
+		if err := f.aim(now); err != nil {
+			return 0, err
+		}
 	}
 	out := f.catchup.Poll(now, f.have)
 	for _, r := range out.Requests {
@@ -243,7 +250,7 @@ func (f *Follower) turn(ctx context.Context) (sleep time.Duration, err error) {
 		f.config.Caught(f.nameOf(o.Member), o.Err)
 	}
 	if out.Advance != nil {
-		if err := f.adopt(out.Advance); err != nil {
+		if err := f.adopt(ctx, out.Advance); err != nil {
 			return 0, err
 		}
 	}
@@ -255,28 +262,6 @@ func (f *Follower) turn(ctx context.Context) (sleep time.Duration, err error) {
 	}
 	f.judge()
 	return sleep, nil
-}
-
-// aim sets the catch-up's target. Blocks cannot cross from one epoch to the next, so it goes to the
-// end of each epoch in turn, unless those blocks are gone.
-func (f *Follower) aim(now time.Time) {
-	lineage, target := f.Ring.Lineage(), f.target
-	for _, change := range lineage.Since(f.have.Header.Epoch) {
-		last, err := cert.ParseHeader(change.GetCertificate().GetHeader())
-		if err != nil || f.have.View.Plan() == nil { // A recovery has no certificate.
-			break
-		}
-		if f.have.Header.Version() != last.Version() {
-			if !f.catchup.Leaping() {
-				target = durable.Head{Header: last, Certificate: change.GetCertificate()}
-			}
-			break
-		}
-		f.have = durable.Head{View: f.have.View, Header: cert.Anchor(last.Epoch+1, last.Version(), last.Time, last.Root)}
-	}
-	if target.Certificate != nil && durable.Compare(&target.Header, &f.have.Header) > 0 {
-		f.catchup.WantFrom(now, lineage.Roster(), lineage.At(target.Header.Epoch), target.Header, target.Certificate)
-	}
 }
 
 // fetch sends a request, or drops it, which the catch-up allows for.

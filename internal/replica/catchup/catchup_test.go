@@ -85,7 +85,9 @@ func TestMisplacedOrAlteredPieceIsRejected(t *testing.T) {
 
 func TestEachAlteredFieldOfARunIsRejected(t *testing.T) {
 	alterations := map[string]func(*pb.CertifiedRun){
-		"no certificate":    func(r *pb.CertifiedRun) { r.Certificate = nil },
+		"empty certificate": func(r *pb.CertifiedRun) { r.Certificate = new(pb.Certificate) },
+		"no votes":          func(r *pb.CertifiedRun) { r.Certificate.Votes = nil },
+		"nothing":           func(r *pb.CertifiedRun) { r.Blocks, r.Certificate = nil, nil },
 		"a lock":            func(r *pb.CertifiedRun) { r.Certificate = shared().steps[loaded+99].Lock },
 		"later certificate": func(r *pb.CertifiedRun) { r.Certificate = shared().steps[loaded+200].Head.Certificate },
 		"four votes":        func(r *pb.CertifiedRun) { r.Certificate.Votes = r.Certificate.Votes[1:] },
@@ -134,6 +136,10 @@ func TestCatchUpEndsWhateverTwoPeersDo(t *testing.T) {
 		"overclaim": func(r *pb.CatchupRequest, _ *pb.CatchupReply) (*pb.CatchupReply, time.Duration) {
 			far := cert.Header{Epoch: r.Epoch, Height: 1 << 60}
 			run := &pb.CertifiedRun{Certificate: &pb.Certificate{Kind: cert.Commit, Header: far.Bytes()}}
+			return &pb.CatchupReply{Id: r.Id, Kind: &pb.CatchupReply_Run{Run: run}}, 0
+		},
+		"never certify": func(r *pb.CatchupRequest, _ *pb.CatchupReply) (*pb.CatchupReply, time.Duration) {
+			run := &pb.CertifiedRun{Blocks: []*pb.Block{shared().steps[r.Height%100].Block}}
 			return &pb.CatchupReply{Id: r.Id, Kind: &pb.CatchupReply_Run{Run: run}}, 0
 		},
 		"pad": func(_ *pb.CatchupRequest, truth *pb.CatchupReply) (*pb.CatchupReply, time.Duration) {

@@ -6,7 +6,8 @@
 // overclaim its height. It gets there in one of two ways.
 //
 //   - Runs. If it is not far behind it asks the quickest peer for the blocks after
-//     its own. A run must end in a commit certificate, and replay to its root.
+//     its own. A run must end in a commit certificate, and replay to its root. It
+//     comes in parts if one certificate made more blocks final than a reply holds.
 //   - Pieces. Otherwise it fetches, from all peers at once, the parts of the
 //     target's view that differ from its own. Each is checked against the root
 //     before it is kept. Runs then cover what was committed meanwhile.

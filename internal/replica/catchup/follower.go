@@ -39,6 +39,7 @@ type Follower struct {
 	servers *cert.Roster
 	peers   []*peer
 	target  durable.Head // without its view
+	final   bool         // the target is the last block that a recovery kept of its epoch
 	have    cert.Header
 	active  bool
 
@@ -115,7 +116,15 @@ func (f *Follower) WantFrom(now time.Time, servers, roster *cert.Roster, target 
 		f.active, f.stall = true, minStall
 		f.restart(now)
 	}
-	f.target = durable.Head{Header: target, Certificate: c}
+	f.target, f.final = durable.Head{Header: target, Certificate: c}, false
+}
+
+// WantRecovered sets the target to the block that a recovery's order names as its epoch's last, even if a later
+// one is set. No block after it is taken.
+func (f *Follower) WantRecovered(now time.Time, servers, roster *cert.Roster, last cert.Header) {
+	f.target = durable.Head{}
+	f.WantFrom(now, servers, roster, last, cert.Ordered(last))
+	f.final = true
 }
 
 // meet takes on an epoch's peers, and drops all that was under way in the last.
@@ -133,7 +142,7 @@ func (f *Follower) meet(roster *cert.Roster) {
 func (f *Follower) restart(now time.Time) {
 	f.transfer, f.runs, f.gained = nil, runs{}, now
 	for _, p := range f.peers {
-		p.open, p.rest, p.saysGone = nil, time.Time{}, false
+		p.open, p.rest, p.saysGone, p.lacked, p.stretch = nil, time.Time{}, false, false, stretch{}
 	}
 }
 
@@ -152,11 +161,7 @@ func (f *Follower) Receive(now time.Time, from ident.Member, reply *pb.CatchupRe
 	switch {
 	case r == nil:
 	case reply.GetLack() == gone, reply.GetLack() == notYet:
-		p.close(r)
-		p.rest, p.delay = now.Add(notYetRest), p.delay+hedgeAfter
-		if p.saysGone = reply.GetLack() == gone; p.saysGone {
-			p.rest = now.Add(goneRest)
-		}
+		p.lacks(now, r, reply.GetLack())
 	case r.part != nil && reply.GetPiece() != nil:
 		f.receivePiece(p, r, reply.GetPiece())
 	case r.part == nil && reply.GetRun() != nil:
@@ -228,16 +233,10 @@ func (f *Follower) chooseWay(now time.Time, have durable.Head) {
 		f.gained = now
 		return
 	}
-	left := 0
-	for _, p := range f.peers {
-		if !p.saysGone {
-			left++
-		}
-	}
 	stalled := now.Sub(f.gained) >= f.stall
-	stuck := stalled || left <= f.servers.F()
+	stuck := stalled || f.left(func(p *peer) bool { return p.lacked }) <= f.servers.F()
 	if t == nil && f.PreferBlocks {
-		stuck = f.blocksAreGone(now, left)
+		stuck = f.blocksAreGone(now)
 	}
 	if t == nil && (stuck || f.have.Epoch != f.target.Header.Epoch || f.runs.failed) ||
 		t != nil && stuck && t.head.Header.Root != f.target.Header.Root {
@@ -249,18 +248,29 @@ func (f *Follower) chooseWay(now time.Time, have durable.Head) {
 	}
 }
 
+// left counts the peers that are not ruled out.
+func (f *Follower) left(ruledOut func(*peer) bool) (n int) {
+	for _, p := range f.peers {
+		if !ruledOut(p) {
+			n++
+		}
+	}
+	return n
+}
+
 func (f *Follower) wakeAt(now, t time.Time) {
 	if t.After(now) && (f.out.Wake.IsZero() || t.Before(f.out.Wake)) {
 		f.out.Wake = t
 	}
 }
 
-// ask sends a request about the block at, and holds a place for its answer.
-func (f *Follower) ask(now time.Time, p *peer, at *cert.Header, wanted *part, message *pb.CatchupRequest) {
+// ask sends a request about the block at a place, and holds a place for its answer.
+func (f *Follower) ask(now time.Time, p *peer, at durable.Place, r *request, message *pb.CatchupRequest) {
 	f.lastID++
 	message.Id, message.Epoch, message.Height = f.lastID, at.Epoch, at.Height
+	r.id, r.sent = f.lastID, now
 	p.pace.AllowN(now, 1)
-	p.open = append(p.open, &request{id: f.lastID, sent: now, part: wanted})
+	p.open = append(p.open, r)
 	f.out.Requests = append(f.out.Requests, Request{p.id, message})
 }
 

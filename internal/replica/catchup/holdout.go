@@ -15,10 +15,10 @@ type holdout struct {
 
 // blocksAreGone reports whether to leap. Silence alone is no reason, since it would not bring pieces
 // either. A peer that has not said that it lacks the blocks may be a liar, or honest and restarting, so
-// it gets the follower's Patience.
-func (f *Follower) blocksAreGone(now time.Time, left int) bool {
+// it gets the follower's Patience. Runs that make no headway do not renew that.
+func (f *Follower) blocksAreGone(now time.Time) bool {
 	h, faulty := &f.runs.holdout, f.servers.F()
-	if len(f.peers)-left <= faulty {
+	if len(f.peers)-f.left(func(p *peer) bool { return p.lacked }) <= faulty {
 		*h = holdout{}
 		return false
 	}
@@ -26,6 +26,7 @@ func (f *Follower) blocksAreGone(now time.Time, left int) bool {
 		h.waited += min(now.Sub(h.polled), maxGap)
 	}
 	h.polled = now
+	left := f.left(func(p *peer) bool { return p.saysGone })
 	return left == 0 || left <= faulty && h.waited >= f.Patience || h.waited >= f.Patience+minStall
 }
 

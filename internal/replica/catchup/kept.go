@@ -1,9 +1,12 @@
 package catchup
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -13,6 +16,8 @@ type Kept struct {
 	durable.Place
 	// Certificate is empty if the block became final through a descendant.
 	Block, Certificate []byte
+	// ChangesPlan is set only by Keep.
+	ChangesPlan bool
 }
 
 // Keep encodes final blocks. All who keep them share the result.
@@ -21,18 +26,25 @@ func Keep(finals []durable.Final) []Kept {
 	for i, f := range finals {
 		block, _ := f.Block.MarshalVT() // Neither ever fails.
 		certificate, _ := f.Certificate.MarshalVT()
-		kept[i] = Kept{f.Place, block, certificate}
+		kept[i] = Kept{f.Place, block, certificate, ChangesPlan(f.Block)}
 	}
 	return kept
 }
 
+// ChangesPlan reports whether a block holds a change of the plan.
+func ChangesPlan(b *pb.Block) bool {
+	return slices.ContainsFunc(b.GetEntries(), func(entry []byte) bool {
+		return len(entry) > 0 && evidence.Kind(entry[0]) == evidence.KindChange
+	})
+}
+
 func (k *Kept) size() int64 { return int64(len(k.Block) + blockOverhead) }
 
-// Run is consecutive kept blocks that end in a certificate, and fit one reply.
+// Run is consecutive kept blocks that fit one reply.
 type Run []Kept
 
-// RunAfter returns the run that follows a place, or nil if there is none. The blocks must be those
-// after the place, in order.
+// RunAfter returns the run that follows a place, or nil if there is none. It ends in a certificate if any
+// is in reach. The blocks must be those after the place, in order.
 func RunAfter(at durable.Place, blocks iter.Seq[Kept]) Run {
 	var run Run
 	certified, size := 0, int64(0)
@@ -47,10 +59,12 @@ func RunAfter(at durable.Place, blocks iter.Seq[Kept]) Run {
 			}
 		}
 	}
-	if certified == 0 {
-		return nil
-	}
-	return run[:certified]
+	return run[:cmp.Or(certified, len(run))]
+}
+
+// Answers reports whether the run may be sent for a request.
+func (r Run) Answers(request *pb.RunRequest) bool {
+	return len(r) > 0 && (request.GetInParts() || len(r[len(r)-1].Certificate) > 0)
 }
 
 func (r Run) size() (size int64) {
@@ -62,11 +76,14 @@ func (r Run) size() (size int64) {
 
 // Reply returns the run as the answer to the request with that id.
 func (r Run) Reply(id uint64) *pb.CatchupReply {
-	run := &pb.CertifiedRun{Blocks: make([]*pb.Block, len(r)), Certificate: new(pb.Certificate)}
+	run := &pb.CertifiedRun{Blocks: make([]*pb.Block, len(r))}
 	for i, b := range r {
 		run.Blocks[i] = new(pb.Block)
 		_ = run.Blocks[i].UnmarshalVTUnsafe(b.Block) // Keep encoded both.
 	}
-	_ = run.Certificate.UnmarshalVTUnsafe(r[len(r)-1].Certificate)
+	if raw := r[len(r)-1].Certificate; len(raw) > 0 {
+		run.Certificate = new(pb.Certificate)
+		_ = run.Certificate.UnmarshalVTUnsafe(raw)
+	}
 	return &pb.CatchupReply{Id: id, Kind: &pb.CatchupReply_Run{Run: run}}
 }

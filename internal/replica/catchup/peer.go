@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
@@ -36,12 +37,16 @@ type peer struct {
 	rest     time.Time     // it is not asked until then
 	shunned  time.Time     // likewise, for a lie
 	saysGone bool          // about what is being fetched now
+	lacked   bool          // it has said so since the last headway, and has sent no run since
+	stretch  stretch       // what it has sent towards the next certificate
 }
 
 type request struct {
 	id       uint64
 	sent     time.Time
-	part     *part // nil for a run
+	part     *part   // nil for a run
+	earlier  stretch // what a run goes on from
+	room     int     // the most that the two may come to, without a certificate
 	answered bool
 }
 
@@ -58,6 +63,9 @@ func (p *peer) readyAt(now time.Time) time.Time {
 	return slices.MaxFunc([]time.Time{at, p.rest, p.shunned}, time.Time.Compare)
 }
 
+// idle reports whether the peer owes no answer, and may be asked now.
+func (p *peer) idle(now time.Time) bool { return len(p.open) == 0 && !p.readyAt(now).After(now) }
+
 // close frees a request's place, if it still has one.
 func (p *peer) close(r *request) {
 	i := slices.Index(p.open, r)
@@ -67,6 +75,15 @@ func (p *peer) close(r *request) {
 	p.open = slices.Delete(p.open, i, i+1)
 	if r.part != nil {
 		r.part.open--
+	}
+}
+
+// lacks notes that a peer has nothing for a request.
+func (p *peer) lacks(now time.Time, r *request, why pb.CatchupLack) {
+	p.close(r)
+	p.rest, p.delay, p.stretch = now.Add(notYetRest), p.delay+hedgeAfter, stretch{}
+	if p.saysGone, p.lacked = why == gone, why == gone; p.saysGone {
+		p.rest = now.Add(goneRest)
 	}
 }
 

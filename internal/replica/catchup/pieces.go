@@ -97,7 +97,7 @@ func (f *Follower) askPiece(now time.Time, p *peer, w *part) {
 	h := &f.transfer.head.Header
 	w.open++
 	piece := &pb.PieceRequest{Root: h.Root[:], Part: w.request}
-	f.ask(now, p, h, w, &pb.CatchupRequest{Kind: &pb.CatchupRequest_Piece{Piece: piece}})
+	f.ask(now, p, durable.Place{Epoch: h.Epoch, Height: h.Height}, &request{part: w}, &pb.CatchupRequest{Kind: &pb.CatchupRequest_Piece{Piece: piece}})
 }
 
 func (f *Follower) receivePiece(p *peer, r *request, piece []byte) {
@@ -117,7 +117,7 @@ func (f *Follower) receivePiece(p *peer, r *request, piece []byte) {
 			w.held = true
 			t.parts = slices.DeleteFunc(t.parts, func(w *part) bool { return w.held })
 			if f.transfer == t {
-				f.gained, p.saysGone = now, false
+				f.gained, p.lacked = now, false
 			}
 		}}
 	})

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,6 +29,7 @@ func backlogLimit(t merkle.Tree) int64 { return max(minBacklog, t.Size()/backlog
 type runs struct {
 	asked    time.Time // when the newest request went out, or zero after an answer
 	wanted   uint64    // the target's height at that time
+	since    time.Time // when the first request for the next run went out
 	offers   []*offer  // answers that wait to be checked, at most one from each peer
 	applying *offer
 	holdout  holdout
@@ -39,6 +42,7 @@ type offer struct {
 	run     *pb.CertifiedRun
 	end     cert.Header // as claimed
 	took    time.Duration
+	waited  time.Duration // since the first peer was asked
 }
 
 // above returns those of the blocks that are above a height, given the last one's.
@@ -46,10 +50,19 @@ func above(blocks []*pb.Block, last, height uint64) []*pb.Block {
 	return blocks[len(blocks)-int(min(last-height, uint64(len(blocks)))):]
 }
 
+var (
+	errTooLarge = errors.New("the run is too large")
+	errAstray   = errors.New("it does not follow the one before it")
+)
+
+func tooLarge(run *pb.CertifiedRun) bool {
+	return run.SizeVT() > MaxReply || len(run.Blocks) > MaxRunBlocks
+}
+
 // EndOf returns the header that a run claims to end in, unless the run is malformed or too large.
 func EndOf(run *pb.CertifiedRun) (cert.Header, error) {
-	if run.SizeVT() > MaxReply || len(run.Blocks) > MaxRunBlocks {
-		return cert.Header{}, errors.New("the run is too large")
+	if tooLarge(run) {
+		return cert.Header{}, errTooLarge
 	}
 	return cert.ParseHeader(run.Certificate.GetHeader())
 }
@@ -57,30 +70,65 @@ func EndOf(run *pb.CertifiedRun) (cert.Header, error) {
 // Replay checks a run that ends above have, and applies those of its blocks that do. Each makes it give
 // the view after each block. A failure is one that the sender cannot be blamed for.
 func Replay(roster *cert.Roster, have durable.Head, run *pb.CertifiedRun, each bool) (_ *Advance, lie, failure error) {
-	end, lie := EndOf(run)
-	if lie == nil {
-		run, lie = checkRun(roster, &have.Header, above(run.Blocks, end.Height, have.Header.Height), run.Certificate)
-	}
+	end, lie := roster.VerifyCommit(run.Certificate)
 	if lie != nil {
 		return nil, lie, nil
 	}
-	a := &Advance{Blocks: run.Blocks, Head: durable.Head{Header: end, Certificate: run.Certificate}}
+	return replayTo(end, have, run, each)
+}
+
+// replayTo is Replay, for a run whose end is known to be final.
+func replayTo(end cert.Header, have durable.Head, run *pb.CertifiedRun, each bool) (_ *Advance, lie, failure error) {
+	blocks, lie := checkBlocks(&have.Header, above(run.Blocks, end.Height, have.Header.Height), &end)
+	if lie != nil {
+		return nil, lie, nil
+	}
+	a := &Advance{Blocks: blocks, Head: durable.Head{Header: end, Certificate: cert.Bare(run.Certificate)}}
 	if each {
-		a.Head.View, a.Views, failure = replayEach(have.View, run.Blocks)
+		a.Head.View, a.Views, failure = replayEach(have.View, blocks)
 	} else {
-		a.Head.View, failure = view.Replay(have.View, run.Blocks)
+		a.Head.View, failure = view.Replay(have.View, blocks)
 	}
 	return a, nil, failure
 }
 
-func (f *Follower) receiveRun(now time.Time, p *peer, r *request, run *pb.CertifiedRun) {
-	end, err := EndOf(run)
+func (f *Follower) receiveRun(now time.Time, p *peer, r *request, part *pb.CertifiedRun) {
+	p.stretch = stretch{}
+	if tooLarge(part) {
+		p.close(r)
+		f.blame(now, p, errTooLarge)
+		return
+	}
+	run := &pb.CertifiedRun{Blocks: slices.Concat(r.earlier.blocks, part.Blocks), Certificate: part.Certificate}
+	if f.final && !cutAt(run, r.earlier.after, &f.target.Header) || len(run.Blocks) > MaxRunBlocks {
+		p.lacks(now, r, gone)
+		return
+	}
+	if run.Certificate == nil && len(part.Blocks) > 0 {
+		p.extend(now, r, part.Blocks)
+		return
+	}
+	end, err := cert.ParseHeader(run.Certificate.GetHeader())
 	if err != nil {
 		p.close(r)
 		f.blame(now, p, err)
 		return
 	}
-	f.runs.offers = append(f.runs.offers, &offer{p, r, run, end, now.Sub(r.sent)})
+	f.runs.offers = append(f.runs.offers, &offer{p, r, run, end, now.Sub(r.sent), now.Sub(f.runs.since)})
+}
+
+// cutAt ends a run, which starts after a height, at the last block that a recovery kept. It reports false if
+// the run has another block in that place, as an honest peer's may if the recovery gave those up.
+func cutAt(run *pb.CertifiedRun, after uint64, last *cert.Header) bool {
+	n := last.Height - after
+	if n == 0 || n > uint64(len(run.Blocks)) {
+		return true
+	}
+	header := last.Bytes()
+	if run.Blocks = run.Blocks[:n]; !bytes.Equal(run.Certificate.GetHeader(), header) {
+		run.Certificate = cert.Ordered(*last)
+	}
+	return bytes.Equal(run.Blocks[n-1].GetHeader(), header)
 }
 
 func (f *Follower) fetchRuns(now time.Time, have durable.Head) {
@@ -97,36 +145,62 @@ func (f *Follower) fetchRuns(now time.Time, have durable.Head) {
 	if s.applying != nil {
 		return
 	}
-	waiting := slices.ContainsFunc(f.peers, func(p *peer) bool { return len(p.open) > 0 && p.open[0].sent.Equal(s.asked) })
+	waiting := false
+	for _, p := range f.peers {
+		if p.stretch.after != f.have.Height {
+			p.stretch = stretch{}
+		}
+		begun := p.stretch.blocks != nil
+		if begun && p.idle(now) {
+			f.askRun(now, p, have)
+		}
+		waiting = waiting || begun || len(p.open) > 0 && p.open[0].sent.Equal(s.asked)
+	}
 	if hedge := s.asked.Add(hedgeAfter); waiting && now.Before(hedge) {
 		f.wakeAt(now, hedge)
 		return
 	}
 	var best *peer
 	for _, p := range f.peers {
-		if len(p.open) == 0 && !p.readyAt(now).After(now) && (best == nil || p.delay < best.delay) {
+		if p.idle(now) && (best == nil || p.delay < best.delay) {
 			best = p
 		}
 	}
 	if best == nil {
 		return
 	}
-	run := new(pb.RunRequest)
+	f.askRun(now, best, have)
+	s.asked, s.since, s.wanted = now, cmp.Or(s.since, now), f.target.Header.Height
+	f.wakeAt(now, now.Add(hedgeAfter))
+}
+
+// askRun asks a peer for the blocks after those that the follower has, and those that the peer has sent since.
+func (f *Follower) askRun(now time.Time, p *peer, have durable.Head) {
+	run, room := &pb.RunRequest{InParts: true}, maxStretch
 	if !f.PreferBlocks {
 		run.Limit = uint64(backlogLimit(have.View.Tree()))
+		room = min(room, int(run.Limit))
 	}
-	f.ask(now, best, &f.have, nil, &pb.CatchupRequest{Kind: &pb.CatchupRequest_Run{Run: run}})
-	s.asked, s.wanted = now, f.target.Header.Height
-	f.wakeAt(now, now.Add(hedgeAfter))
+	p.stretch.after = f.have.Height
+	at := durable.Place{Epoch: f.have.Epoch, Height: f.have.Height + uint64(len(p.stretch.blocks))}
+	f.ask(now, p, at, &request{earlier: p.stretch, room: room}, &pb.CatchupRequest{Kind: &pb.CatchupRequest_Run{Run: run}})
 }
 
 func (f *Follower) applyRun(o *offer, have durable.Head) {
 	f.runs.applying = o
-	roster, each := f.roster, f.EachView
+	roster, each, final := f.roster, f.EachView, f.final
+	ordered := final && o.end == f.target.Header && len(o.run.Certificate.Votes) == 0
 	f.out.Jobs = append(f.out.Jobs, func() Result {
-		advance, lie, failure := Replay(roster, have, o.run, each)
+		var advance *Advance
+		var lie, failure error
+		if ordered {
+			advance, lie, failure = replayTo(o.end, have, &pb.CertifiedRun{Blocks: o.run.Blocks, Certificate: cert.Ordered(o.end)}, each)
+		} else {
+			advance, lie, failure = Replay(roster, have, o.run, each)
+		}
+		astray := final && errors.Is(lie, errAstray) // The follower may be on a branch that the recovery gave up.
 		return Result{func(f *Follower, now time.Time) {
-			if lie != nil {
+			if lie != nil && !astray {
 				f.blame(now, o.from, lie)
 			}
 			if f.runs.applying != o {
@@ -134,9 +208,12 @@ func (f *Follower) applyRun(o *offer, have durable.Head) {
 			}
 			o.from.close(o.request)
 			f.runs.applying, f.runs.asked = nil, time.Time{}
-			if failure != nil {
+			switch {
+			case astray:
+				o.from.lacks(now, o.request, gone)
+			case failure != nil:
 				f.refuseRun(now, failure)
-			} else if lie == nil {
+			case lie == nil:
 				f.acceptRun(now, o, advance)
 			}
 		}}
@@ -162,25 +239,27 @@ func replayEach(v *view.View, blocks []*pb.Block) (last *view.View, views []*vie
 	return v, views, nil
 }
 
+// acceptRun takes a run that has replayed. One peer's runs outweigh the others' word that the blocks are gone only
+// if they make headway: a trickle, which is slower than the log grows, would otherwise hold the follower for ever.
 func (f *Follower) acceptRun(now time.Time, o *offer, advance *Advance) {
-	f.reached = advance
-	f.gained, f.runs.holdout = now, holdout{}
+	level := o.end.Height >= f.runs.wanted
+	full := len(advance.Blocks) == MaxRunBlocks || (&pb.CertifiedRun{Blocks: advance.Blocks}).SizeVT() >= fullRun/2
+	covered := time.Duration(o.end.Time-f.have.Time) * time.Microsecond
+	headway := level || f.PreferBlocks && full && covered >= o.waited*5/4
+	f.reached, f.gained, f.runs.since = advance, now, time.Time{}
 	for _, p := range f.peers {
-		p.saysGone = false
+		p.saysGone, p.lacked = false, p.lacked && !headway && p != o.from
 	}
-	if o.end.Height >= f.runs.wanted || (&pb.CertifiedRun{Blocks: advance.Blocks}).SizeVT() >= fullRun/2 {
+	if level || full {
 		o.from.delay = o.took
 	} else { // It lags, or it trickles.
 		o.from.delay += o.took + hedgeAfter
 	}
 }
 
-// checkRun checks that blocks lead from a header to the block that c makes final.
-// It returns them without whatever else the sender attached.
-func checkRun(roster *cert.Roster, from *cert.Header, blocks []*pb.Block, c *pb.Certificate) (*pb.CertifiedRun, error) {
-	if _, err := roster.VerifyCommit(c); err != nil {
-		return nil, err
-	}
+// checkBlocks checks that blocks lead from one header to another. It returns them without whatever else the
+// sender attached.
+func checkBlocks(from *cert.Header, blocks []*pb.Block, to *cert.Header) ([]*pb.Block, error) {
 	checked := make([]*pb.Block, len(blocks))
 	parent := from.Hash()
 	for i, b := range blocks {
@@ -189,7 +268,7 @@ func checkRun(roster *cert.Roster, from *cert.Header, blocks []*pb.Block, c *pb.
 			return nil, err
 		}
 		if h.Parent != parent {
-			return nil, fmt.Errorf("block %d does not follow the one before it", h.Height)
+			return nil, fmt.Errorf("block %d: %w", h.Height, errAstray)
 		}
 		if err := durable.CheckBody(b, &h); err != nil {
 			return nil, err
@@ -197,8 +276,8 @@ func checkRun(roster *cert.Roster, from *cert.Header, blocks []*pb.Block, c *pb.
 		parent = ident.Sum(b.Header)
 		checked[i] = &pb.Block{Header: b.Header, Entries: b.Entries, Opening: b.Opening}
 	}
-	if parent != ident.Sum(c.Header) {
+	if parent != to.Hash() {
 		return nil, errors.New("the certificate is not for the last block")
 	}
-	return &pb.CertifiedRun{Blocks: checked, Certificate: cert.Bare(c)}, nil
+	return checked, nil
 }

@@ -166,30 +166,36 @@ func RecoveryDigest(roster ident.Hash, rec *pb.Recovery) ident.Hash {
 }
 
 // VerifyCommit checks a commit certificate of any known epoch, and returns its block's header.
-// A roster that has been replaced can vouch for nothing past the end of its epoch.
 func (l *Lineage) VerifyCommit(c *pb.Certificate) (Header, error) {
-	h, err := ParseHeader(c.GetHeader())
+	return l.VerifyVersion(&pb.VersionProof{Certificate: c})
+}
+
+// VerifyVersion checks that a version is final, and returns its header. A roster that has been replaced can
+// vouch for nothing past the end of its epoch. It can for an earlier version, even through a block past that end.
+func (l *Lineage) VerifyVersion(p *pb.VersionProof) (Header, error) {
+	top, err := ParseHeader(p.GetCertificate().GetHeader())
 	if err != nil {
 		return Header{}, err
 	}
-	i := l.index(h.Epoch)
+	i := l.index(top.Epoch)
 	if i < 0 {
-		return Header{}, fmt.Errorf("%w (%d)", ErrNewerEpoch, h.Epoch)
+		return Header{}, fmt.Errorf("%w (%d)", ErrNewerEpoch, top.Epoch)
+	}
+	h, err := Descend(top, p.Ancestors)
+	if err != nil {
+		return Header{}, err
 	}
 	// A recovery with a loss may go back past the start of the epoch that it fences off.
 	if slices.ContainsFunc(l.epochs[i+1:], func(later epoch) bool { return h.Version() > later.inherited() }) {
 		return Header{}, fmt.Errorf("epoch %d had ended before version %d", h.Epoch, h.Version())
 	}
-	return l.epochs[i].roster.VerifyCommit(c)
-}
-
-// VerifyVersion checks that a version is final, and returns its header.
-func (l *Lineage) VerifyVersion(p *pb.VersionProof) (Header, error) {
-	h, err := l.VerifyCommit(p.GetCertificate())
-	if err != nil {
+	if last, named := l.RecoveredFrom(top.Epoch); named && last == top && len(p.Certificate.Votes) == 0 {
+		return h, nil
+	}
+	if _, err := l.epochs[i].roster.VerifyCommit(p.Certificate); err != nil {
 		return Header{}, err
 	}
-	return Descend(h, p.Ancestors)
+	return h, nil
 }
 
 // Descend follows encoded headers from h's parent back, and returns the last.

@@ -37,6 +37,8 @@ type Roster struct {
 	Threshold int
 	// LastRecovery is the epoch that the newest recovery began, or 0. What earlier epochs certified may be lost.
 	LastRecovery uint64
+	// recoveredFrom is for Lineage.RecoveredFrom.
+	recoveredFrom []byte
 	// Raw is the encoded roster, and Hash its hash.
 	Raw  []byte
 	Hash ident.Hash
@@ -60,7 +62,7 @@ func ParseRoster(cluster ident.Cluster, raw []byte) (*Roster, error) {
 	if wire.LastRecovery > wire.Epoch {
 		return nil, fmt.Errorf("the roster of epoch %d names a recovery in epoch %d", wire.Epoch, wire.LastRecovery)
 	}
-	r := &Roster{Cluster: cluster, Epoch: wire.Epoch, Threshold: int(wire.Threshold), LastRecovery: wire.LastRecovery, Raw: raw, Hash: ident.Sum(raw)}
+	r := &Roster{Cluster: cluster, Epoch: wire.Epoch, Threshold: int(wire.Threshold), LastRecovery: wire.LastRecovery, recoveredFrom: wire.RecoveredFrom, Raw: raw, Hash: ident.Sum(raw)}
 	for _, m := range wire.Members {
 		if err := r.addMember(m); err != nil {
 			return nil, fmt.Errorf("controller %q: %w", m.Name, err)

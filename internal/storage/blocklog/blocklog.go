@@ -12,138 +12,96 @@
 //
 // Frames are in the order of the log, with a gap wherever the controller fetched a view without its
 // blocks. Whatever is torn, damaged or deleted is one more gap, which another controller may fill.
+//
+// The blocks that changed the plan are also kept in segments named EPOCH-HEIGHT.changes, which last far longer.
+// There a frame's block is a pb.CertifiedRun: that block, and the headers that lead on to a certificate.
 package blocklog
 
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
-	"path/filepath"
-	"slices"
+	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
-	// A segment is small enough to be read whole for one request, and to be deleted without holding up
-	// the syncs that votes wait for.
-	segmentSize = 4 << 20
-	// Those syncs also wait for whatever the disk was given before them, so it gets syncEvery bytes at a time.
-	syncEvery  = 256 << 10
 	flushEvery = 250 * time.Millisecond
-	// maxQueued is how many bytes may wait for the disk. Blocks past that are left out.
-	maxQueued = 128 << 20
+	// changesBudget holds tens of thousands of small changes of the plan.
+	changesBudget = 64 << 20
+	// patience is how long a checkpoint or a mirror waits for the log's files.
+	patience = 5 * time.Second
 )
+
+var errStuck = errors.New("the disk does not finish with the blocks kept for mirrors")
 
 // Log is an open log. It is safe for concurrent use.
 type Log struct {
-	disk    vfs.FS
-	dir     string
-	preface []byte
-	budget  int64
+	blocks, changes *series
+	// abandoned counts the work on the disk that has outlasted its caller's patience.
+	abandoned atomic.Int32
 
-	// mu is never held while the disk works.
-	mu       sync.Mutex
-	queue    []catchup.Kept
-	queued   int
-	last     durable.Place
-	segments []segment // oldest first
-
-	writing sync.Mutex
-	file    vfs.File // of the newest segment, unless nil
-	offset  int64
-	buffer  []byte
-	failure error
+	adding sync.Mutex
+	// unproven are the changes whose certificate is yet to be added.
+	unproven []change
 }
 
-type segment struct {
-	first durable.Place
-	size  int64
+type change struct {
+	place durable.Place
+	run   *pb.CertifiedRun
 }
 
-// Open opens a cluster's log in a folder that the caller has locked. The log takes up to budget bytes, and
-// one segment more.
-func Open(disk vfs.FS, dir string, cluster ident.Cluster, budget int64) (*Log, error) {
-	l := &Log{disk: disk, dir: dir, preface: preface(cluster), budget: budget}
-	return l, l.explain(l.reopen())
-}
-
-func (l *Log) reopen() error {
-	names, err := l.disk.List(l.dir)
-	if err != nil {
-		return err
+// Open opens a cluster's log in a folder that the caller has locked. The newest blocks take up to budget bytes,
+// and one segment more. With no budget, the changes of the plan are not kept either.
+func Open(disk vfs.FS, dir string, cluster ident.Cluster, budget int64) (_ *Log, err error) {
+	l := new(Log)
+	if l.blocks, err = openSeries(disk, dir, allBlocks, cluster, budget); err != nil {
+		return nil, err
 	}
-	for _, name := range slices.Backward(names) {
-		first, ok := parseName(name)
-		if !ok {
-			continue
-		}
-		size, err := l.measure(first)
-		if err != nil {
-			return err
-		}
-		if size > 0 {
-			l.segments = append(l.segments, segment{first, size})
-		} else if err := l.disk.Remove(l.path(first)); err != nil {
-			return err
-		}
+	if l.changes, err = openSeries(disk, dir, planChanges, cluster, min(budget, 1)*changesBudget); err != nil {
+		return nil, errors.Join(err, l.blocks.close())
 	}
-	slices.Reverse(l.segments)
-	if len(l.segments) == 0 {
-		return nil
-	}
-	if l.file, err = l.disk.Edit(l.path(l.segments[len(l.segments)-1].first)); err != nil {
-		return err
-	}
-	// What a crash left, once partly written over, would look like damage.
-	size, err := l.file.Size()
-	if err == nil && size > l.offset {
-		_, err = l.file.WriteAt(make([]byte, size-l.offset), l.offset)
-	}
-	return err
-}
-
-// measure returns a segment's size. Until it has found the newest block, it counts only what is sound.
-func (l *Log) measure(first durable.Place) (int64, error) {
-	if len(l.segments) > 0 {
-		file, err := l.disk.Open(l.path(first))
-		if err != nil {
-			return 0, err
-		}
-		defer file.Close()
-		return file.Size()
-	}
-	content, err := vfs.ReadFile(l.disk, l.path(first))
-	for k, end := range frames(content, l.preface) {
-		l.last, l.offset = k.Place, int64(end)
-	}
-	return l.offset, err
-}
-
-func (l *Log) path(first durable.Place) string { return filepath.Join(l.dir, segmentName(first)) }
-
-func (l *Log) explain(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("the blocks kept for mirrors in %s: %w", l.dir, err)
+	return l, nil
 }
 
 // Add queues those of the blocks that are newer than all before them. It never waits for the disk.
 func (l *Log) Add(blocks []catchup.Kept) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, f := range blocks {
-		if f.Compare(l.last) > 0 && l.queued < maxQueued && l.budget > 0 {
-			l.queue, l.queued, l.last = append(l.queue, f), l.queued+len(f.Block), f.Place
+	l.blocks.add(blocks)
+	l.adding.Lock()
+	defer l.adding.Unlock()
+	for _, k := range blocks {
+		if k.ChangesPlan || len(l.unproven) > 0 {
+			l.prove(k)
 		}
 	}
+}
+
+// prove takes a block that changes the plan, or follows one that has no certificate yet.
+func (l *Log) prove(k catchup.Kept) {
+	block, certificate := new(pb.Block), new(pb.Certificate)
+	_, _ = block.UnmarshalVTUnsafe(k.Block), certificate.UnmarshalVTUnsafe(k.Certificate) // Keep encoded both.
+	for _, c := range l.unproven {
+		c.run.Blocks = append(c.run.Blocks, &pb.Block{Header: block.Header})
+	}
+	if k.ChangesPlan {
+		l.unproven = append(l.unproven, change{k.Place, &pb.CertifiedRun{Blocks: []*pb.Block{block}}})
+	}
+	if len(k.Certificate) == 0 {
+		return
+	}
+	for _, c := range l.unproven {
+		c.run.Certificate = certificate
+		raw, _ := c.run.MarshalVT() // It never fails.
+		l.changes.add([]catchup.Kept{{Place: c.place, Block: raw}})
+	}
+	l.unproven = nil
 }
 
 // Run flushes the log now and then, until ctx ends or the disk fails.
@@ -161,131 +119,70 @@ func (l *Log) Run(ctx context.Context) error {
 }
 
 // Flush makes all that was added durable, and deletes what is past the budget. After one failure it always fails.
-func (l *Log) Flush() error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	l.mu.Lock()
-	queue := l.queue
-	l.queue, l.queued = nil, 0
-	l.mu.Unlock()
-	if l.failure == nil {
-		l.failure = l.explain(l.write(queue))
-	}
-	return l.failure
-}
+func (l *Log) Flush() error { return errors.Join(l.changes.flush(), l.blocks.flush()) }
 
-func (l *Log) write(queue []catchup.Kept) error {
-	for i, f := range queue {
-		if l.file == nil || l.offset >= segmentSize {
-			if err := l.startSegment(f.Place); err != nil {
-				return err
-			}
-		}
-		l.buffer = appendFrame(l.buffer, f)
-		if len(l.buffer) < syncEvery && i < len(queue)-1 {
-			continue
-		}
-		if _, err := l.file.WriteAt(l.buffer, l.offset); err != nil {
-			return err
-		}
-		l.offset, l.buffer = l.offset+int64(len(l.buffer)), l.buffer[:0]
-		l.mu.Lock()
-		l.segments[len(l.segments)-1].size = l.offset
-		l.mu.Unlock()
-		if err := l.file.Sync(); err != nil {
-			return err
-		}
-	}
-	return l.trim()
-}
-
-func (l *Log) startSegment(first durable.Place) (err error) {
-	if err := errors.Join(l.closeFile(), l.trim()); err != nil {
-		return err
-	}
-	if l.file, err = l.disk.Create(l.path(first)); err != nil {
-		return err
-	}
-	l.offset, l.buffer = 0, append(l.buffer, l.preface...)
-	l.mu.Lock()
-	l.segments = append(l.segments, segment{first: first})
-	l.mu.Unlock()
-	return l.disk.SyncDir(l.dir)
-}
-
-// trim deletes the oldest segments that the newer ones can do without, and still fill the budget.
-func (l *Log) trim() error {
-	l.mu.Lock()
-	keep := len(l.segments)
-	for size := int64(0); keep > 0 && size < l.budget; size += l.segments[keep].size {
-		keep--
-	}
-	old := l.segments[:keep]
-	l.segments = l.segments[keep:]
-	l.mu.Unlock()
-	for _, s := range old {
-		if err := l.disk.Remove(l.path(s.first)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
-}
-
-func (l *Log) closeFile() error {
-	file := l.file
-	if l.file = nil; file == nil {
+// Settle is Flush, but does without a disk that is stuck on these files. Other controllers keep the blocks too.
+func (l *Log) Settle() error {
+	_, err := patiently(l, func() (struct{}, error) { return struct{}{}, l.Flush() })
+	if errors.Is(err, errStuck) {
 		return nil
 	}
-	return file.Close()
+	return err
 }
 
 // Close flushes and closes the log.
-func (l *Log) Close() error {
-	err := l.Flush()
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	l.failure = fs.ErrClosed
-	return errors.Join(err, l.explain(l.closeFile()))
-}
+func (l *Log) Close() error { return errors.Join(l.changes.close(), l.blocks.close()) }
 
 // After returns the run of blocks that follows a place, or nil if the log lacks it.
 func (l *Log) After(at durable.Place) (run catchup.Run, err error) {
-	next := durable.Place{Epoch: at.Epoch, Height: at.Height + 1}
-	if _, newest := l.from(next); newest {
-		if err := l.Flush(); err != nil {
-			return nil, err
-		}
-	}
-	segments, _ := l.from(next)
-	run = catchup.RunAfter(at, func(yield func(catchup.Kept) bool) {
-		for _, s := range segments {
-			var content []byte
-			if content, err = vfs.ReadFile(l.disk, l.path(s.first)); err != nil {
-				return
+	err = l.blocks.after(at, func(blocks iter.Seq[catchup.Kept]) { run = catchup.RunAfter(at, blocks) })
+	return run, err
+}
+
+// Answer returns the reply to a request for a run or a change, or nil if the log has nothing for it.
+func (l *Log) Answer(request *pb.CatchupRequest) (*pb.CatchupReply, error) {
+	at := durable.Place{Epoch: request.Epoch, Height: request.Height}
+	return patiently(l, func() (reply *pb.CatchupReply, err error) {
+		if request.GetChange() == nil {
+			run, err := l.After(at)
+			if !run.Answers(request.GetRun()) {
+				return nil, err
 			}
-			for k := range frames(content, l.preface) {
-				if k.Compare(at) > 0 && !yield(k) {
+			return run.Reply(request.Id), nil
+		}
+		err = l.changes.after(at, func(changes iter.Seq[catchup.Kept]) {
+			for k := range changes {
+				if run := new(pb.CertifiedRun); run.UnmarshalVTUnsafe(k.Block) == nil {
+					reply = &pb.CatchupReply{Id: request.Id, Kind: &pb.CatchupReply_Run{Run: run}}
 					return
 				}
 			}
-		}
+		})
+		return reply, err
 	})
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return run, l.explain(err)
 }
 
-// from returns the segments from the one that would hold a place, and whether the queue may hold it instead.
-func (l *Log) from(place durable.Place) (_ []segment, newest bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	after, found := slices.BinarySearchFunc(l.segments, place, func(s segment, p durable.Place) int { return s.first.Compare(p) })
-	if found {
-		after++
+// patiently does work on the disk, but fails with errStuck if it takes too long, or while earlier work still does.
+func patiently[T any](l *Log, work func() (T, error)) (none T, _ error) {
+	if l.abandoned.Load() > 0 {
+		return none, errStuck
 	}
-	if newest = after == len(l.segments); after == 0 {
-		return nil, newest
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = work()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-time.After(patience):
 	}
-	return slices.Clone(l.segments[after-1:]), newest
+	l.abandoned.Add(1)
+	go func() {
+		<-done // A failure to write is met again by Run.
+		l.abandoned.Add(-1)
+	}()
+	return none, errStuck
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -23,6 +24,7 @@ func at(height uint64) durable.Place { return durable.Place{Epoch: 1, Height: he
 // block has a certificate if its height is even.
 func block(height uint64) durable.Final {
 	f := durable.Final{Place: at(height), Block: &pb.Block{Entries: [][]byte{bytes.Repeat([]byte{byte(height)}, blockSize)}}}
+	f.Block.Entries[0][0] = byte(evidence.KindReport)
 	if height%2 == 0 {
 		f.Certificate = &pb.Certificate{Header: []byte{byte(height)}}
 	}
@@ -40,7 +42,7 @@ func reach(t *testing.T, l *Log, height uint64) uint64 {
 	t.Helper()
 	for {
 		run := must.Get(l.After(at(height)))
-		if run == nil {
+		if !run.Answers(nil) {
 			return height
 		}
 		for _, k := range run {
@@ -95,7 +97,7 @@ func TestGapsAndDamageCostOnlyTheBlocksThatTheyHit(t *testing.T) {
 	damaged := must.Get(os.ReadFile(paths[1]))
 	damaged[len(damaged)/2]++
 	must.Pass(t, os.WriteFile(paths[1], damaged, 0o600))
-	third, _ := parseName(filepath.Base(paths[2]))
+	third, _ := allBlocks.parse(filepath.Base(paths[2]))
 	got := []uint64{reach(t, l, 0), reach(t, l, 2), reach(t, l, 15), reach(t, l, third.Height-1)}
 	if short := reach(t, l, 20); !slices.Equal(got, []uint64{0, 10, 15, 150}) || short < 60 || short >= third.Height-1 {
 		t.Errorf("runs lead to %v, and across the damage to %d", got, short)

@@ -17,11 +17,15 @@ const sectorSize = 512
 
 // Check reads a cluster's log without changing it, and names each segment that is damaged. The log may be open.
 func Check(disk vfs.FS, dir string, cluster ident.Cluster) error {
+	return errors.Join(check(disk, dir, cluster, allBlocks), check(disk, dir, cluster, planChanges))
+}
+
+func check(disk vfs.FS, dir string, cluster ident.Cluster, k kind) error {
 	names, err := disk.List(dir)
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { _, ok := parseName(name); return !ok })
+	names = slices.DeleteFunc(names, func(name string) bool { _, ok := k.parse(name); return !ok })
 	var damage []error
 	for i, name := range names {
 		path := filepath.Join(dir, name)

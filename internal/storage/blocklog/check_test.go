@@ -78,7 +78,7 @@ func TestAStartErasesWhatItCannotRead(t *testing.T) {
 	l := openOn(t, disk)
 	add(l, 1, 4)
 	must.Pass(t, l.Close())
-	disk.Flip(l.path(at(1)), blockSize+blockSize/2)
+	disk.Flip(l.blocks.path(at(1)), blockSize+blockSize/2)
 	l = openOn(t, disk)
 	l.Add([]catchup.Kept{{Place: at(8), Block: []byte("short")}})
 	must.Pass(t, l.Close())

@@ -17,7 +17,6 @@ const (
 	magic      = "CAIRNBLK"
 	format     = 1
 	headerSize = 2*8 + 2*4
-	nameFormat = "%06d-%012d.blocks"
 )
 
 var (
@@ -25,13 +24,18 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-func segmentName(first durable.Place) string {
-	return fmt.Sprintf(nameFormat, first.Epoch, first.Height)
+// kind is how the names of a log's segments end.
+type kind string
+
+const allBlocks, planChanges kind = ".blocks", ".changes"
+
+func (k kind) name(first durable.Place) string {
+	return fmt.Sprintf("%06d-%012d%s", first.Epoch, first.Height, k)
 }
 
-func parseName(name string) (first durable.Place, ok bool) {
+func (k kind) parse(name string) (first durable.Place, ok bool) {
 	_, err := fmt.Sscanf(name, "%d-%d", &first.Epoch, &first.Height)
-	return first, err == nil && segmentName(first) == name
+	return first, err == nil && k.name(first) == name
 }
 
 func preface(cluster ident.Cluster) []byte {

@@ -55,6 +55,8 @@ type Server struct {
 	Signer cert.Signer
 	// Frozen keeps Publish from giving it newer versions.
 	Frozen bool
+	// Older, if set, answers for the blocks that Feed lacks.
+	Older atomic.Pointer[api.Older]
 	// Requests counts the requests that have reached it, and Changes the plan changes that it took.
 	Requests, Changes atomic.Int64
 
@@ -82,7 +84,12 @@ func start(tb testing.TB, network *netfile.Network, dial transport.DialFunc, new
 	c.net = viewtest.Of(tb, c.Cluster)
 	for i, s := range c.Servers {
 		s.Ring, s.Signer = versions.NewRing(c.Plan, c.Lineage), c.Signer(ident.Member(i+1))
-		s.Feed = api.NewFeed(nil)
+		s.Feed = api.NewFeed(func(r *pb.CatchupRequest) (*pb.CatchupReply, error) {
+			if older := s.Older.Load(); older != nil {
+				return (*older)(r)
+			}
+			return nil, nil
+		})
 		s.start(controllers[i].Name)
 		tb.Cleanup(s.Stop)
 	}

@@ -1,0 +1,41 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// maxStretch bounds the memory that one peer's unproven blocks take. The blocks that one certificate makes
+	// final were all in a controller's tree at once, which holds 64 MiB.
+	maxStretch = 80 << 20
+	// entryOverhead is the memory that a decoded entry takes besides its bytes.
+	entryOverhead = 48
+)
+
+// stretch is blocks that a peer has sent without a certificate, as the next one did not fit the reply.
+// Nothing is known of them until that comes, so they are never joined to another peer's.
+type stretch struct {
+	after  uint64 // the height that they follow
+	blocks []*pb.Block
+	size   int
+}
+
+// extend adds the answer to a request to the peer's stretch.
+func (p *peer) extend(now time.Time, r *request, blocks []*pb.Block) {
+	added := 0
+	for _, b := range blocks {
+		added += b.SizeVT() + entryOverhead*len(b.GetEntries())
+	}
+	s := r.earlier
+	if s.size += added; s.size > r.room {
+		p.lacks(now, r, gone)
+		return
+	}
+	s.blocks = slices.Concat(s.blocks, blocks)
+	p.close(r)
+	p.stretch, p.delay = s, p.delay+hedgeAfter
+	p.rest = now.Add(time.Duration(added/requestBytes) * time.Second / askedRate)
+}
