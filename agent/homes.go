@@ -110,7 +110,7 @@ func (hs *homes) send(envelopes []reporter.Envelope) {
 // awaitsHome reports whether the switch waits for a receipt or a record.
 func (a *Agent) awaitsHome() bool {
 	s := a.Status()
-	return !s.Booted || s.Unconfirmed > 0
+	return !s.Booted || s.Unconfirmed > 0 || s.Late
 }
 
 // wait returns when every connection is closed. The context of choose must have ended.

@@ -4,7 +4,6 @@ package agent_test
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -82,9 +80,7 @@ func TestAWaitingSwitchLooksAfterAHomeThatRefusedIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	must.Await(t, "the report has waited for seconds", func() bool { return b.busy.Load() >= 2*7 })
-	var symptom error
 	if home.idle() && home.writes.Load() == writes {
-		symptom = errors.New("a report has waited for seconds, and the home that refused an earlier one is neither probed nor asked")
+		t.Error("a report has waited for seconds, and the home that refused an earlier one is neither probed nor asked")
 	}
-	known.Bug(t, "refusing-home-not-probed", symptom)
 }

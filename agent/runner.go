@@ -71,6 +71,9 @@ func (r *runner) turn(own event) bool {
 		a.publish(status)
 		r.homes.calls.follow(status)
 		r.homes.redials.follow(status)
+		if status.Late {
+			r.expectHomes()
+		}
 		if wake := effects.Wake; !wake.IsZero() && (!wake.Equal(r.alarm) || !now.Before(wake)) {
 			r.alarm = wake
 			r.timer.Reset(time.Until(wake))
@@ -91,6 +94,15 @@ func (r *runner) carryOut(effects reporter.Effects) {
 	}
 	if effects.Homes != nil {
 		homes.choose(r.ctx, effects.Homes)
+	}
+}
+
+// expectHomes has every connection probed. Nothing is written to a home that has refused, so only that would show its death.
+func (r *runner) expectHomes() {
+	for _, h := range r.homes.all {
+		if h.current != nil {
+			h.current.watchdog.Expect()
+		}
 	}
 }
 

@@ -123,6 +123,16 @@ func (w *Watchdog) Answered() {
 	}
 }
 
+// Expect says that the user has begun to wait for the other end, though it may have written nothing. A look
+// follows, and with it the brisk probes.
+func (w *Watchdog) Expect() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil && w.wait == 0 {
+		w.lookIn(lookEvery)
+	}
+}
+
 func (w *Watchdog) sending() {
 	w.mu.Lock()
 	defer w.mu.Unlock()

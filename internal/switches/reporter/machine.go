@@ -122,6 +122,7 @@ func (m *Machine) Status() Status {
 	return Status{
 		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.homes.connected(),
 		Starved: m.due(m.starvedAt()),
+		Late:    m.late() || (len(m.ports.queue) > 0 || !m.flows.idle()) && m.homes.room(m.now) == 0,
 		Settled: s.booted && !slices.ContainsFunc(s.window, (*report).holdsChange) && m.ports.unsettled == 0 &&
 			m.flows.idle() && !m.flows.listing.busy() && !m.survey.active() && !m.survey.finishing && !m.survey.doubtful,
 	}

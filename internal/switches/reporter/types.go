@@ -39,6 +39,8 @@ type Status struct {
 	Settled bool
 	// Connected counts the homes in reach.
 	Connected int
+	// Late is whether a receipt is overdue, or a change waits that no home would take.
+	Late bool
 	// Starved is whether a report has waited long while some homes are out of reach.
 	Starved bool
 }
