@@ -19,6 +19,8 @@ func TestUpgradeLeavesAnEarlierAgentAndReaderWorking(t *testing.T) {
 	if earlier == "" {
 		t.Skip("skipped: CAIRN_EARLIER names no folder with an earlier release's programs")
 	}
+	// The first release's agent has costs of its own, and a drop at each untrusted port in place of gates.
+	first := os.Getenv("CAIRN_EARLIER_COMMIT") != "8d4d74e"
 	w, ctx := newWorksite(t, 100, "c-b"), t.Context()
 	reads := func(command, text string) {
 		t.Helper()
@@ -53,15 +55,27 @@ func TestUpgradeLeavesAnEarlierAgentAndReaderWorking(t *testing.T) {
 		}))
 	}
 	w.losslessStep("run the earlier agent", direct, func() {
-		awaitPlanCost(false)
-		awaitFlows(t, w.Bridges["b"], "in_port=host", has("actions=drop"))
+		awaitPlanCost(!first)
+		if first {
+			awaitFlows(t, w.Bridges["b"], "in_port=host", has("actions=drop"))
+		}
 	})
+	if !first {
+		// An agent that was never ahead has gates with no lease. This one writes its own when those lapse, which may lose a packet.
+		w.step("let the later agent's gates lapse", direct, func() {
+			awaitFlows(t, w.Bridges["b"], "table=0", func(listing string) bool {
+				return strings.Contains(listing, "resubmit") && !strings.Contains(listing, "hard_timeout")
+			})
+		})
+	}
 	// It is told of the change too. The preview knows that its links have costs of their own.
 	w.replan("--unwire", "b,c")
 	w.forge("c")
 	w.replan("--wire", "b,fw,fw,b,9", "--wire", "b,c,c,b,101")
 	w.replan("--wire", "b,fw,fw,b,10")
-	w.awaitAudit(false, "(a port yet to come)")
+	if first {
+		w.awaitAudit(false, "(a port yet to come)")
+	}
 
 	w.losslessStep("upgrade it", direct, func() {
 		must.Pass(t, old.Process.Signal(os.Interrupt))
