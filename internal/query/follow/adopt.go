@@ -35,7 +35,7 @@ func (f *Follower) adopt(ctx context.Context, a *catchup.Advance) error {
 		f.dropTail(f.tail, 0)
 		if f.config.Patience > 0 {
 			if step.Changes = f.fetchChanges(ctx, step.From.Header, step.To.Header); ctx.Err() != nil {
-				return nil // The next start leaps again, and fetches them all.
+				return ctx.Err() // The next start leaps again, and fetches them all.
 			}
 		}
 		f.leap(a.Head)

@@ -8,6 +8,7 @@ package follow
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -139,7 +140,9 @@ func (f *Follower) Run(ctx context.Context) error {
 			}
 		}
 		sleep, err := f.turn(ctx)
-		if err != nil || ctx.Err() != nil {
+		if err != nil && errors.Is(err, ctx.Err()) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		wake.Reset(sleep)

@@ -13,9 +13,15 @@ type holdout struct {
 	polled time.Time
 }
 
+// credit takes a run that covers so much of the log's time. Runs keep the follower patient only while they come
+// somewhat faster than the log grows. The time that it took to replay them is not counted.
+func (h *holdout) credit(now time.Time, covered time.Duration) {
+	h.waited, h.polled = max(0, h.waited-max(0, covered)*4/5), now
+}
+
 // blocksAreGone reports whether to leap. Silence alone is no reason, since it would not bring pieces
 // either. A peer that has not said that it lacks the blocks may be a liar, or honest and restarting, so
-// it gets the follower's Patience. Runs that make no headway do not renew that.
+// it gets the follower's Patience.
 func (f *Follower) blocksAreGone(now time.Time) bool {
 	h, faulty := &f.runs.holdout, f.servers.F()
 	if len(f.peers)-f.left(func(p *peer) bool { return p.lacked }) <= faulty {

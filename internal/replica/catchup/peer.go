@@ -37,7 +37,7 @@ type peer struct {
 	rest     time.Time     // it is not asked until then
 	shunned  time.Time     // likewise, for a lie
 	saysGone bool          // about what is being fetched now
-	lacked   bool          // it has said so since the last headway, and has sent no run since
+	lacked   bool          // it has said so since the follower was last level, and has sent nothing since
 	stretch  stretch       // what it has sent towards the next certificate
 }
 

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,7 +28,6 @@ func backlogLimit(t merkle.Tree) int64 { return max(minBacklog, t.Size()/backlog
 type runs struct {
 	asked    time.Time // when the newest request went out, or zero after an answer
 	wanted   uint64    // the target's height at that time
-	since    time.Time // when the first request for the next run went out
 	offers   []*offer  // answers that wait to be checked, at most one from each peer
 	applying *offer
 	holdout  holdout
@@ -42,7 +40,6 @@ type offer struct {
 	run     *pb.CertifiedRun
 	end     cert.Header // as claimed
 	took    time.Duration
-	waited  time.Duration // since the first peer was asked
 }
 
 // above returns those of the blocks that are above a height, given the last one's.
@@ -93,7 +90,7 @@ func replayTo(end cert.Header, have durable.Head, run *pb.CertifiedRun, each boo
 }
 
 func (f *Follower) receiveRun(now time.Time, p *peer, r *request, part *pb.CertifiedRun) {
-	p.stretch = stretch{}
+	p.stretch, p.lacked = stretch{}, false
 	if tooLarge(part) {
 		p.close(r)
 		f.blame(now, p, errTooLarge)
@@ -114,7 +111,7 @@ func (f *Follower) receiveRun(now time.Time, p *peer, r *request, part *pb.Certi
 		f.blame(now, p, err)
 		return
 	}
-	f.runs.offers = append(f.runs.offers, &offer{p, r, run, end, now.Sub(r.sent), now.Sub(f.runs.since)})
+	f.runs.offers = append(f.runs.offers, &offer{p, r, run, end, now.Sub(r.sent)})
 }
 
 // cutAt ends a run, which starts after a height, at the last block that a recovery kept. It reports false if
@@ -170,7 +167,7 @@ func (f *Follower) fetchRuns(now time.Time, have durable.Head) {
 		return
 	}
 	f.askRun(now, best, have)
-	s.asked, s.since, s.wanted = now, cmp.Or(s.since, now), f.target.Header.Height
+	s.asked, s.wanted = now, f.target.Header.Height
 	f.wakeAt(now, now.Add(hedgeAfter))
 }
 
@@ -239,18 +236,16 @@ func replayEach(v *view.View, blocks []*pb.Block) (last *view.View, views []*vie
 	return v, views, nil
 }
 
-// acceptRun takes a run that has replayed. One peer's runs outweigh the others' word that the blocks are gone only
-// if they make headway: a trickle, which is slower than the log grows, would otherwise hold the follower for ever.
+// acceptRun takes a run that has replayed. One peer's runs do not undo the others' word that they lacked the
+// blocks: a trickle, which is slower than the log grows, would then hold the follower for ever.
 func (f *Follower) acceptRun(now time.Time, o *offer, advance *Advance) {
 	level := o.end.Height >= f.runs.wanted
-	full := len(advance.Blocks) == MaxRunBlocks || (&pb.CertifiedRun{Blocks: advance.Blocks}).SizeVT() >= fullRun/2
-	covered := time.Duration(o.end.Time-f.have.Time) * time.Microsecond
-	headway := level || f.PreferBlocks && full && covered >= o.waited*5/4
-	f.reached, f.gained, f.runs.since = advance, now, time.Time{}
+	f.reached, f.gained = advance, now
+	f.runs.holdout.credit(now, time.Duration(o.end.Time-f.have.Time)*time.Microsecond)
 	for _, p := range f.peers {
-		p.saysGone, p.lacked = false, p.lacked && !headway && p != o.from
+		p.saysGone, p.lacked = false, p.lacked && !level
 	}
-	if level || full {
+	if level || (&pb.CertifiedRun{Blocks: advance.Blocks}).SizeVT() >= fullRun/2 {
 		o.from.delay = o.took
 	} else { // It lags, or it trickles.
 		o.from.delay += o.took + hedgeAfter

@@ -92,3 +92,23 @@ func TestATrickleDoesNotOutweighThePeersThatLackTheBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuickRunNowAndThenBuysATrickleLittleTime(t *testing.T) {
+	w := newWorld(t, loaded+100, loaded+100)
+	w.storm, w.follower.PreferBlocks, w.follower.Patience = true, true, 2*time.Second
+	quiet, sizes := w.now.Add(1400*time.Millisecond), []int{1, loaded - 1} // The second is a full run.
+	w.lies[2] = func(r *pb.CatchupRequest, truth *pb.CatchupReply) (*pb.CatchupReply, time.Duration) {
+		if r.GetRun() == nil || w.now.Before(quiet) || len(sizes) == 0 {
+			return lack(r, notYet), 0
+		}
+		var blocks []*pb.Block
+		for _, s := range w.steps[r.Height:][:sizes[0]] {
+			blocks = append(blocks, s.Block)
+		}
+		sizes = sizes[1:]
+		return Run(Keep(w.head(int(r.Height) + len(blocks)).Finals(blocks))).Reply(r.Id), -oneWay
+	}
+	if w.catchUp(3 * time.Second); w.transfers != 1 || len(sizes) > 0 {
+		t.Errorf("it leapt %d times, with %d of the liar's runs left", w.transfers, len(sizes))
+	}
+}

@@ -168,14 +168,14 @@ func patiently[T any](l *Log, work func() (T, error)) (none T, _ error) {
 		return none, errStuck
 	}
 	var result T
-	done := make(chan error, 1)
+	var err error
+	done := make(chan struct{})
 	go func() {
-		var err error
+		defer close(done)
 		result, err = work()
-		done <- err
 	}()
 	select {
-	case err := <-done:
+	case <-done:
 		return result, err
 	case <-time.After(patience):
 	}
