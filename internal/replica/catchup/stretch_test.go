@@ -97,7 +97,7 @@ func TestAQuickRunNowAndThenBuysATrickleLittleTime(t *testing.T) {
 	w := newWorld(t, loaded+100, loaded+100)
 	w.storm, w.follower.PreferBlocks, w.follower.Patience = true, true, 2*time.Second
 	quiet, sizes := w.now.Add(1400*time.Millisecond), []int{1, loaded - 1} // The second is a full run.
-	w.lies[2] = func(r *pb.CatchupRequest, truth *pb.CatchupReply) (*pb.CatchupReply, time.Duration) {
+	w.lies[2] = func(r *pb.CatchupRequest, _ *pb.CatchupReply) (*pb.CatchupReply, time.Duration) {
 		if r.GetRun() == nil || w.now.Before(quiet) || len(sizes) == 0 {
 			return lack(r, notYet), 0
 		}
