@@ -1,0 +1,16 @@
+# call-waits-on-starting-home
+
+**Found by** the model that measured ten times the network ([tenfold.md](../tenfold.md)).
+
+**How it showed.** With two controllers killed every 10 s, the p99 was 2.9 s at that size.
+
+**Cause.** A homeless switch made one pressing call, to whichever home accepted its dial first. A controller that is starting or paused accepts at once and answers late, while the switch's other calls wait as spares.
+
+**Fix.** That of [only-silent-homes](only-silent-homes.md): one more call turns pressing every 100 ms, or every second while the switch boots. When one is answered the other pressing ones are withdrawn, so that after an outage a home
+does not spend its rush on switches that are already served.
+
+**Test.** `TestAPressingCallThatIsNotAnsweredHoldsUpNoOther` in `agent`.
+
+**Cost.** Up to two more dials for each home after an outage.
+
+**Not measured.** The run at ten times the network needs several machines, and has not been repeated. [cost-of-fixes.md](../cost-of-fixes.md) has two kills in every burst at the brief's size.

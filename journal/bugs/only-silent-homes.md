@@ -1,0 +1,16 @@
+# only-silent-homes
+
+**Found by** the model that ran the storm of 30 minutes, as waits of 5 s with two liars. The tester of load (a model) showed that it needs no liar.
+
+**How it showed.** c4 and c5 restarted, and a second later c1 and c6 were paused in a burst. A sixth of the switches waited up to 4.5 s, and the run's p99 was 2,198 ms.
+
+**Cause.** A switch with any open connection called its other homes as a spare. A paused home keeps its connections open, and a busy one lets spares in at a sixteenth of its rate.
+
+**Fix.** `calls` has one rule now: while a switch has something to report that no home saves, it makes one more of its handshakes again as a pressing one every 100 ms. That covers having no connection, and being starved.
+
+A starved switch calls as *booting*, and not as homeless. In an overload nearly every switch is starved, and a home lets the booting in more slowly as its backlog grows, so this cannot crowd out the homeless or feed the overload much.
+It also needs no new errand, which a controller would have to learn. Such a call is not withdrawn when the receipt comes, or each late report would cost two dials for each home.
+
+**Test.** `TestASwitchWhoseHomesAreAllSilentIsPressing` in `agent`. The tester's drill then had a p99 of 326 ms, 409 in its worst 5 s, and a longest wait of 586 ms.
+
+**Cost.** A whole network boots more slowly, probably because its second and third handshakes no longer wait for the end. [cost-of-fixes.md](../cost-of-fixes.md) has the figures.

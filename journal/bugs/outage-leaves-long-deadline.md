@@ -1,0 +1,17 @@
+# outage-leaves-long-deadline
+
+**Found by** the tester of load (a model).
+
+**How it showed.** A site failed for 20 s, and one of its controllers came back first, with an empty disk. Six seconds after all seven voted again, one paused leader stopped commits for 2.4 or 4.8 s.
+
+**Cause.** Four survivors and a controller without its memory are five complainers but four voters. About 30 terms ended with no certificate, which doubled the deadline to its cap. It then halved once in ten seconds.
+
+**Fix.** A term counts against the deadline only if a quorum was answering pings as voters when it ended (`quorumVotes`). Liars cannot hide that quorum, and if they fake one in an outage the rule of
+[deadline-doubles](deadline-doubles.md) undoes it 500 ms after commits resume.
+
+**Test.** `TestAnOutageLeavesTheDeadlineAsItWas` in `lab/sim`. On 8d4d74e it finds a deadline of 2.4 s. In the tester's drill the pause then cost 149 ms.
+
+**Cost.** In such an outage terms now go by at about ten a second, each with a line in the log and a record on disk, where they used to slow down.
+
+**Wrong guesses.** I first let a peer count as a voter for 500 ms after its last answer. Three terms fit in that, so the deadline still doubled once. It now uses the test that the monitor already had for a deaf peer.
+The drill also failed once after the fix, with 1,198 ms, on cores that had a load of ten times their number. The leader had been replaced in 0.4 s there, and the figure above is from quiet cores.
