@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,20 +28,20 @@ const membersWord = "members"
 // NoteMembers notes that the key signs a change of the plan that would start the roster's epoch.
 // Several may be signed for one epoch, since the cluster commits only one.
 func NoteMembers(keyPath string, next *cert.Roster, digest ident.Hash) error {
-	lines, err := read(keyPath)
-	if err != nil {
-		return err
-	}
-	return add(keyPath, lines, fmt.Sprintln(next.Cluster, next.Epoch, digest, membersWord))
+	return add(keyPath, fmt.Sprintln(next.Cluster, next.Epoch, digest, membersWord))
 }
 
 // NoteOrder notes that the key signs a recovery order. Unless forced, it refuses if the key has signed
 // anything else that may have started the order's epoch, or a later one.
 func NoteOrder(keyPath string, order *rescue.Order, force bool) error {
 	next := order.Roster
-	lines, err := read(keyPath)
-	if err != nil {
-		return err
+	var lines []string
+	for _, path := range places(keyPath) {
+		more, err := read(path)
+		if err != nil {
+			return err
+		}
+		lines = append(lines, more...)
 	}
 	entry := fmt.Sprintln(next.Cluster, next.Epoch, order.Digest())
 	for _, line := range slices.Backward(lines) {
@@ -50,7 +52,7 @@ func NoteOrder(keyPath string, order *rescue.Order, force bool) error {
 		members := slices.Contains(words, membersWord)
 		switch epoch, err := strconv.ParseUint(words[1], 10, 64); {
 		case err != nil:
-			return fmt.Errorf("%s is damaged: %w", keyPath+Suffix, err)
+			return fmt.Errorf("%s is damaged: %w", strings.Join(places(keyPath), " or "), err)
 		case epoch < next.Epoch:
 		case members && epoch == next.Epoch && order.Lossless: // The survivors show that it was never saved.
 		case members:
@@ -61,23 +63,42 @@ func NoteOrder(keyPath string, order *rescue.Order, force bool) error {
 				"--trust and a newer trust file, and pass --force only if every copy of it is destroyed, and it was never applied", words[2], epoch)
 		}
 	}
-	return add(keyPath, lines, entry)
+	return add(keyPath, entry)
 }
 
-func read(keyPath string) ([]string, error) {
-	text, err := config.ReadFile(keyPath+Suffix, 1<<20)
+// places lists the files that may hold a key's entries. The user's own is for keys beside which nothing can be
+// written, such as one on a read-only disk or from a pipe.
+func places(keyPath string) []string {
+	paths := []string{keyPath + Suffix}
+	if dir, err := os.UserConfigDir(); err == nil {
+		paths = append(paths, filepath.Join(dir, "cairn"+Suffix))
+	}
+	return paths
+}
+
+func read(path string) ([]string, error) {
+	text, err := config.ReadFile(path, 1<<20)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	return slices.Collect(strings.Lines(string(text))), err
 }
 
-func add(keyPath string, lines []string, entry string) error {
-	if slices.Contains(lines, entry) {
-		return nil
+// add notes an entry in the first place that takes it.
+func add(keyPath, entry string) error {
+	var failures []error
+	for _, path := range places(keyPath) {
+		lines, err := read(path)
+		if err != nil || slices.Contains(lines, entry) {
+			return err
+		}
+		if err = os.MkdirAll(filepath.Dir(path), 0o700); err == nil {
+			err = config.ReplaceFile(path, []byte(strings.Join(lines, "")+entry))
+		}
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, err)
 	}
-	if err := config.ReplaceFile(keyPath+Suffix, []byte(strings.Join(lines, "")+entry)); err != nil {
-		return fmt.Errorf("cannot note the signature beside the key: %w", err)
-	}
-	return nil
+	return fmt.Errorf("cannot note the signature: %w", errors.Join(failures...))
 }

@@ -40,3 +40,14 @@ func TestNoOrderStartsAnEpochThatAChangeOfMembersMayHaveStarted(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyBesideWhichNothingCanBeWrittenSignsAndIsRemembered(t *testing.T) {
+	t.Setenv("XDG_CONFIG_HOME", filepath.Join(t.TempDir(), "config"))
+	const piped = "/dev/fd/63" // Even root can make no file there.
+	roster := &cert.Roster{Epoch: 3}
+	must.Pass(t, NoteMembers(piped, roster, ident.Hash{1}))
+	order := &rescue.Order{Roster: roster, Change: &pb.EpochChange{Proof: &pb.EpochChange_Recovery{Recovery: new(pb.Recovery)}}}
+	if err := NoteOrder(piped, order, false); err == nil || !strings.Contains(err.Error(), "newer trust file") {
+		t.Errorf("a rival order: %v", err)
+	}
+}
