@@ -156,6 +156,18 @@ func LoadAgent(path string) (*Agent, error) {
 
 // LoadController reads a controller's configuration.
 func LoadController(path string) (*Controller, error) {
+	c, err := LoadNewController(path)
+	if err != nil {
+		return nil, err
+	}
+	if c.Lineage, err = ReadTrust(c.Trust); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// LoadNewController reads the configuration of a controller that has no trust file yet. Its Lineage is nil.
+func LoadNewController(path string) (*Controller, error) {
 	var f struct {
 		serverFile
 		Name          string `toml:"name"`
@@ -163,7 +175,7 @@ func LoadController(path string) (*Controller, error) {
 		KeptBlocksMiB uint32 `toml:"kept_blocks_mib"`
 	}
 	f.KeptBlocksMiB = defaultKeptBlocksMiB
-	party, err := load[keys.Controller](path, &f, &f.partyFile)
+	party, err := loadKey[keys.Controller](path, &f, &f.partyFile)
 	if err != nil {
 		return nil, err
 	}
@@ -191,6 +203,14 @@ func LoadMirror(path string) (*Mirror, error) {
 
 // load decodes the file at path into whole, and then reads the files that part of it names.
 func load[R keys.Role](path string, whole any, part *partyFile) (p Party[R], err error) {
+	if p, err = loadKey[R](path, whole, part); err == nil {
+		p.Lineage, err = ReadTrust(p.Trust)
+	}
+	return p, err
+}
+
+// loadKey is load without the reading of the trust file.
+func loadKey[R keys.Role](path string, whole any, part *partyFile) (p Party[R], err error) {
 	text, err := readText(path)
 	if err != nil {
 		return p, err
@@ -209,8 +229,7 @@ func load[R keys.Role](path string, whole any, part *partyFile) (p Party[R], err
 		return p, err
 	}
 	p.Trust = beside(path, part.Trust, TrustFile)
-	p.Lineage, err = ReadTrust(p.Trust)
-	return p, err
+	return p, nil
 }
 
 // explain quotes no line of the file, which may be a secret key given in the wrong place.

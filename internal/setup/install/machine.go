@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/card"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -97,13 +98,13 @@ func Founding(dir string, g *plan.Genesis) error {
 }
 
 // Join completes a folder that NewController made. It copies in the signed founding plan and a
-// trust file that lists the controller, and makes the first data folder. It works only once.
+// trust file that lists the controller, and makes the first data folder, each where its configuration says. It works only once.
 func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) {
-	if err := CheckUser(dir); err != nil {
+	conf, err := config.LoadNewController(filepath.Join(dir, config.ControllerFile))
+	if err != nil {
 		return nil, err
 	}
-	key, err := config.ReadKey[keys.Controller](filepath.Join(dir, config.KeyFile))
-	if err != nil {
+	if err := cmp.Or(CheckUser(dir), CheckUser(conf.DataDir)); err != nil {
 		return nil, err
 	}
 	ticket, err := config.ReadFile(filepath.Join(dir, ticketFile), 64)
@@ -115,7 +116,7 @@ func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) 
 	if _, err := config.ReadGenesis(genesisPath, lineage); err != nil {
 		return nil, err
 	}
-	m := lineage.Roster().WithKey(key.Public().Array())
+	m := lineage.Roster().WithKey(conf.Key.Public().Array())
 	if m == nil {
 		return nil, fmt.Errorf("epoch %d, the newest in the trust file, does not list the key in %s; "+
 			"apply the change that adds it, and copy the trust file after that", lineage.Roster().Epoch, dir)
@@ -125,16 +126,22 @@ func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) 
 	}
 	genesis, err := config.ReadFile(genesisPath, config.MaxGenesis)
 	w := writer{err}
-	w.do(func() error { return vfs.WriteBytes(vfs.OS{}, filepath.Join(dir, config.GenesisFile), genesis) })
-	w.do(func() error { return config.SaveTrust(filepath.Join(dir, config.TrustFile), lineage) })
-	w.do(func() error {
-		// With the ticket still here, a folder that exists is from a Join that was cut short.
-		if err := createData(dir, lineage.Cluster(), m); !errors.Is(err, store.ErrExists) {
-			return err
-		}
-		return nil
-	})
+	w.do(func() error { return firstData(conf.DataDir, lineage.Cluster(), m) })
+	w.do(func() error { return vfs.WriteBytes(vfs.OS{}, conf.Genesis, genesis) })
+	w.do(func() error { return config.SaveTrust(conf.Trust, lineage) })
 	w.do(func() error { return os.Remove(filepath.Join(dir, ticketFile)) })
 	w.do(func() error { return vfs.OS{}.SyncDir(dir) })
 	return m, w.err
+}
+
+// firstData makes a controller's first data folder. One that is its own already is from a Join that was cut short.
+func firstData(dir string, cluster ident.Cluster, m *cert.Member) error {
+	err := createData(dir, cluster, m)
+	if !errors.Is(err, store.ErrExists) {
+		return err
+	}
+	if owner, unread := store.ReadOwner(vfs.OS{}, dir); unread != nil || owner != (store.Owner{Cluster: cluster, Member: m.ID}) {
+		return fmt.Errorf("%w, which is not %s's; move that away, and join again", err, m.Name)
+	}
+	return nil
 }

@@ -60,7 +60,7 @@ func Trial(dir string, c *bootstrap.Cluster) error {
 		w.create(filepath.Join(home, config.KeyFile), config.KeyText(c.Controllers[i]), secret)
 		w.create(filepath.Join(home, config.ControllerFile), config.ControllerText(m.Name), public)
 		w.founding(home, c.Genesis, c.Lineage())
-		w.do(func() error { return createData(home, roster.Cluster, m) })
+		w.do(func() error { return createData(filepath.Join(home, config.DataFolder), roster.Cluster, m) })
 	}
 	for i, key := range c.Operators {
 		w.create(OperatorKeyPath(dir, i+1), config.KeyText(key), secret)
@@ -94,9 +94,9 @@ func ReadOperators(dir string) ([]keys.Private[keys.Operator], error) {
 	}
 }
 
-func createData(home string, cluster ident.Cluster, m *cert.Member) error {
+func createData(dir string, cluster ident.Cluster, m *cert.Member) error {
 	owner := store.Owner{Cluster: cluster, Member: m.ID}
-	return store.Create(vfs.OS{}, filepath.Join(home, config.DataFolder), owner, m.FirstIncarnation)
+	return store.Create(vfs.OS{}, dir, owner, m.FirstIncarnation)
 }
 
 // claim checks, before anything is written, that the names are distinct and free in dir.
