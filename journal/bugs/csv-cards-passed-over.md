@@ -7,4 +7,6 @@ three, and `init` founded a cluster of five controllers where seven cards were g
 
 **Cause.** `card.Read` takes `.pub` and `.csv` files by name, but lists only `.pub` files in a folder.
 
-**Open.** `TestAFolderOfCardsLosesNoTable` shows it.
+**Fix.** One function says what a card's name is, for both. A `.csv` file in the folder that is no table of keys is now an error that names it.
+
+**Test.** `TestAFolderOfCardsLosesNoTable`.

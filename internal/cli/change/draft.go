@@ -71,14 +71,15 @@ func (d *Draft) Finish(note string) (*Proposal, error) {
 }
 
 // Add lists public keys: it adds controllers, operators, readers and on-call keys, and gives new
-// switches their first keys and others their next. Keys that the plan already lists are passed over.
+// switches their first keys and others their next. Keys that the plan already lists are passed over,
+// even if this change removes them. A removed controller's is refused.
 func (d *Draft) Add(set bootstrap.Keys) {
 	maps.Copy(d.switchKeys, set.Switches)
 	for _, m := range set.Members {
 		d.addController(m)
 	}
 	for _, key := range set.Operators {
-		if d.operatorIndex(key.String()) < 0 {
+		if !slices.Contains(d.base.Roster().Operators, key) && d.operatorIndex(key.String()) < 0 {
 			d.roster.Operators = append(d.roster.Operators, key.Bytes())
 		}
 	}

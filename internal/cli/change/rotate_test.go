@@ -1,14 +1,12 @@
 package change_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -18,9 +16,7 @@ func TestARemovedOperatorStaysRemovedBesideItsOldCard(t *testing.T) {
 	d := change.NewDraft(base)
 	d.RemoveKey(old.String())
 	d.Add(bootstrap.Keys{Operators: append(slices.Clone(base.Roster().Operators), successor)})
-	var symptom error
-	if p, err := d.Finish(""); err == nil && slices.Contains(p.Next.Roster().Operators, old) {
-		symptom = errors.New("the change keeps the operator that it was asked to remove")
+	if got := must.Get(d.Finish("")).Next.Roster().Operators; slices.Contains(got, old) || !slices.Contains(got, successor) {
+		t.Errorf("the operators are %v", got)
 	}
-	known.Bug(t, "removed-operator-kept", symptom)
 }

@@ -108,7 +108,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	latency := flags.Duration("latency", 0, "the promised commit latency")
 	rate := flags.Int("rate", 0, "the updates a second up to which the promise holds")
 	note := flags.String("note", "", "a line of `TEXT` for the signers and the log")
-	overrule := forcing(cmd, "draft it even if the folder may undo newer changes, the new wiring ends a drain, or a region looks mistyped")
+	overrule := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, or a region looks mistyped")
 	values := make([]*[]string, len(wishes))
 	for i, w := range wishes {
 		values[i] = flags.StringArray(w.flag, nil, w.usage+": `"+w.columns+"`")
@@ -136,6 +136,12 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 				if err := w.grant(d, value); err != nil {
 					return err
 				}
+			}
+		}
+		for _, path := range *cards {
+			set, err := card.Read(path)
+			if err = overrule(cmp.Or(err, change.CheckCards(base, path, set))); err != nil {
+				return err
 			}
 		}
 		d.Add(added)

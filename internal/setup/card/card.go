@@ -58,7 +58,7 @@ func table(cells ...string) []byte {
 	return b.Bytes()
 }
 
-// Read reads cards. A folder stands for the .pub files in it. Controllers come out in the order of
+// Read reads cards. A folder stands for the .pub and .csv files in it. Controllers come out in the order of
 // their names, c9 before c10.
 func Read(paths ...string) (bootstrap.Keys, error) {
 	set := bootstrap.Keys{
@@ -66,17 +66,18 @@ func Read(paths ...string) (bootstrap.Keys, error) {
 		Readers:  map[string]keys.Public[keys.Reader]{},
 		OnCall:   map[string]keys.Public[keys.OnCall]{},
 	}
+	operators := map[string]keys.Public[keys.Operator]{}
 	for _, path := range paths {
 		files, err := expand(path)
 		if err != nil {
 			return set, err
 		}
 		for _, file := range files {
-			if !strings.EqualFold(filepath.Ext(file), Extension) && !strings.EqualFold(filepath.Ext(file), ".csv") {
+			if !isCard(file) {
 				// It may well be a private key, which an error about its content would quote.
 				return set, fmt.Errorf("%s is not a card of public keys: its name must end in %s or .csv", file, Extension)
 			}
-			if err := netfile.ReadTable(file, schema, func(r *netfile.Row) { r.Check(keyColumn, readRow(&set, r)) }); err != nil {
+			if err := netfile.ReadTable(file, schema, func(r *netfile.Row) { r.Check(keyColumn, readRow(&set, operators, r)) }); err != nil {
 				return set, err
 			}
 		}
@@ -85,6 +86,10 @@ func Read(paths ...string) (bootstrap.Keys, error) {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	return set, nil
+}
+
+func isCard(path string) bool {
+	return slices.Contains([]string{Extension, ".csv"}, strings.ToLower(filepath.Ext(path)))
 }
 
 func expand(path string) ([]string, error) {
@@ -97,17 +102,18 @@ func expand(path string) ([]string, error) {
 	}
 	var files []string
 	for _, e := range entries {
-		if strings.EqualFold(filepath.Ext(e.Name()), Extension) {
+		if isCard(e.Name()) {
 			files = append(files, filepath.Join(path, e.Name()))
 		}
 	}
 	if len(files) == 0 {
-		return nil, fmt.Errorf("%s holds no %s file", path, Extension)
+		return nil, fmt.Errorf("%s holds no %s or .csv file", path, Extension)
 	}
 	return files, nil
 }
 
-func readRow(set *bootstrap.Keys, r *netfile.Row) error {
+// readRow keeps the operators' names, which the plan does not, so that nobody gets two signatures.
+func readRow(set *bootstrap.Keys, operators map[string]keys.Public[keys.Operator], r *netfile.Row) error {
 	role, _, _ := strings.Cut(r.Text(keyColumn), ":")
 	switch role {
 	case "key": // The header of another card, joined to this one.
@@ -121,8 +127,8 @@ func readRow(set *bootstrap.Keys, r *netfile.Row) error {
 	case "controller":
 		return readMember(set, r)
 	case "operator":
-		key, err := keys.ParsePublic[keys.Operator](r.Text(keyColumn))
-		if !slices.Contains(set.Operators, key) {
+		err := readNamed(operators, r)
+		if key := operators[r.Label(nameColumn)]; !slices.Contains(set.Operators, key) {
 			set.Operators = append(set.Operators, key)
 		}
 		return err

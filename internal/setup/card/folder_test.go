@@ -1,13 +1,14 @@
 package card_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/setup/card"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
 func TestAFolderOfCardsLosesNoTable(t *testing.T) {
@@ -17,9 +18,17 @@ func TestAFolderOfCardsLosesNoTable(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	var symptom error
-	if set, err := card.Read(dir); err == nil && len(set.Members) != 2 {
-		symptom = fmt.Errorf("%d of 2 controllers were read, with no error", len(set.Members))
+	if set, err := card.Read(dir); err != nil || len(set.Members) != 2 {
+		t.Errorf("%d of 2 controllers were read: %v", len(set.Members), err)
 	}
-	known.Bug(t, "csv-cards-passed-over", symptom)
+}
+
+func TestOneOperatorHasOneKey(t *testing.T) {
+	dir := t.TempDir()
+	for _, name := range []string{"ana.pub", "ana-old.pub"} {
+		must.Pass(t, os.WriteFile(filepath.Join(dir, name), card.Of("ana", keys.Generate[keys.Operator]().Public()), 0o600))
+	}
+	if _, err := card.Read(dir); err == nil || !strings.Contains(err.Error(), "gives ana another key") {
+		t.Errorf("got %v", err)
+	}
 }
