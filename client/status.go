@@ -21,6 +21,8 @@ type Controller struct {
 	// It is nil if Err says why there is none.
 	Status *pb.ServerStatus
 	Err    error
+	// Member is its number, as in an Accusation. Unlike a name, it never passes to another controller.
+	Member uint32
 }
 
 // Membership describes the newest epoch that the client knows.
@@ -73,7 +75,7 @@ func describe(ctx context.Context, p *peer) Controller {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := p.api.Status(ctx, &pb.StatusRequest{})
-	return Controller{p.Name, p.Site, p.APIAddress, status, err}
+	return Controller{p.Name, p.Site, p.APIAddress, status, err, uint32(p.ID)}
 }
 
 // Version returns the version that a read would be of, with its certificate checked.

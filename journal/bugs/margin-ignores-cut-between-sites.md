@@ -9,4 +9,16 @@ that ended writes, and the median of `cairn_spare_controllers` was too high as w
 **Cause.** `health.Sum` counts a member as well unless more than f others miss its votes, and here each is missed by exactly f. The members
 of a quorum must all hear each other, so the margin depends on who hears whom.
 
-**Open.** `TestTheMarginAllowsForACutBetweenSites` shows it.
+**Fix.** The margin starts from the largest group of well controllers that all get each other's votes, and a site is fatal if no quorum of that
+kind is left without it. `status` names the pairs that are out of touch. One failure takes at most one from that group, so the margin is never too
+high. It can be too low, where several largest groups share no member. The exact margin needs a search over sets of failures too, which liars
+could make slow with 31 members.
+
+**Cost.** One controller's word can now lower the margin by one. It could always do that by saying that it does not vote. The test that it takes
+f+1 witnesses to discount a controller now asserts that of the phase `stalled`, and that the witnesses together cost one.
+
+**What the page cannot do.** `CairnNoSpareController` still takes the median of each controller's own count, which is right for the cut between
+sites and too high for one cut pair. Two liars can claim such a cut, so a page on their word would break the promise that liars raise none.
+The ticket `CairnControllerCutOff` names each controller that hears fewer peers than most do.
+
+**Tests.** `TestTheMarginAllowsForACutBetweenSites`, and `TestTheLargestSetInTouchIsFoundWhateverIsCut` against a search of all subsets.

@@ -73,7 +73,7 @@ func voters(ctx context.Context, cluster Cluster) (names []string, err error) {
 	}
 	var members []health.Member
 	for _, c := range cluster.Controllers(ctx) {
-		members = append(members, health.Member{Name: c.Name, Site: c.Site, Status: c.Status})
+		members = append(members, health.Member{ID: ident.Member(c.Member), Name: c.Name, Site: c.Site, Status: c.Status})
 	}
 	membership := cluster.Membership()
 	sum := health.Sum(members, accusations, membership.F, membership.Quorum)

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/process/sealed"
 	"github.com/cairn-sdn/cairn/internal/query/health"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
 
@@ -32,6 +33,8 @@ type statusReport struct {
 	Silent      uint32   `json:"silent_switches"`
 	// SilentNames may be only some of them.
 	SilentNames []string `json:"silent_switch_names"`
+	// Cuts are the pairs of voting controllers that are out of touch. Spare counts at most one of each.
+	Cuts [][2]string `json:"cuts"`
 	// Drains are those in force, the first to end first. They are null if they could not be read.
 	Drains      []drainReport      `json:"drains"`
 	Controllers []controllerReport `json:"controllers"`
@@ -89,14 +92,14 @@ others say that its votes do not reach them.`,
 		r.Stale = r.Stale || err != nil
 		var members []health.Member
 		for _, c := range controllers {
-			members = append(members, health.Member{Name: c.Name, Site: c.Site, Status: c.Status})
+			members = append(members, health.Member{ID: ident.Member(c.Member), Name: c.Name, Site: c.Site, Status: c.Status})
 		}
 		sum := health.Sum(members, accusations, m.F, m.Quorum)
 		for i, c := range controllers {
 			phase, why := sum.State(members[i])
 			r.Controllers = append(r.Controllers, describeController(c, phase, why))
 		}
-		r.FatalSites, r.Silent, r.SilentNames = sum.FatalSites, sum.Silent, sum.SilentNames
+		r.FatalSites, r.Cuts, r.Silent, r.SilentNames = sum.FatalSites, sum.Cuts, sum.Silent, sum.SilentNames
 		r.Leader, r.Term, r.Spare, r.Convicted, r.Quarantined = sum.Leader, sum.Term, sum.Well-m.Quorum, sum.Convicted, sum.Quarantined
 		return r, cmp.Or(err, drainsErr)
 	})
@@ -145,6 +148,13 @@ func (r statusReport) print(p *printer) {
 	p.line("%d of %d controllers are fresh, voting and unconvicted; writes need %d: %s", r.Spare+r.Quorum, len(r.Controllers), r.Quorum, margin)
 	if len(r.FatalSites) > 0 && r.Spare >= 0 {
 		p.line("writes stop if this site is lost: %s", strings.Join(r.FatalSites, " or "))
+	}
+	if len(r.Cuts) > 0 {
+		var pairs []string
+		for _, pair := range r.Cuts {
+			pairs = append(pairs, pair[0]+" and "+pair[1])
+		}
+		p.line("OUT OF TOUCH, so at most one of each pair is counted: %s", strings.Join(pairs, "; "))
 	}
 	if len(r.Convicted) > 0 {
 		p.line("CONVICTED: %s (see cairnctl accusations)", strings.Join(r.Convicted, ", "))

@@ -81,7 +81,7 @@ func (c *console) state(ctx context.Context) state {
 	}
 	var members []health.Member
 	for _, m := range roster.Members {
-		members = append(members, health.Member{Name: m.Name, Site: m.Site, Status: said.statuses[m.Name]})
+		members = append(members, health.Member{ID: m.ID, Name: m.Name, Site: m.Site, Status: said.statuses[m.Name]})
 	}
 	if s.Stale {
 		s.Why = whyStale(members, roster.F())

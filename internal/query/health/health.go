@@ -1,13 +1,13 @@
 // Package health works out how many controllers really vote. Each controller keeps the Attendance of
 // its peers, and Sum combines what all of them say, so that f of them cannot sway the leader, the term
-// or the counts that it gives.
+// or the counts that it gives. They can lower the margin, but by no more than their own failure would.
 package health
 
 import (
 	"slices"
 	"strings"
 
-	"github.com/cairn-sdn/cairn/internal/setup/placement"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -19,6 +19,7 @@ const Stalled = "stalled"
 
 // Member is a controller and its account of itself, which is nil if it gave none.
 type Member struct {
+	ID         ident.Member
 	Name, Site string
 	Status     *pb.ServerStatus
 }
@@ -28,8 +29,10 @@ type Summary struct {
 	// Leader and Term are what f+1 controllers agree on, if they do.
 	Leader string
 	Term   uint64
-	// Well counts the controllers that are fresh and unconvicted, and whose votes arrive.
+	// Well is the most fresh and unconvicted controllers that all get each other's votes.
 	Well int
+	// Cuts lists the pairs of such controllers of which one misses the other's votes.
+	Cuts [][2]string
 	// FatalSites lists the sites whose loss would leave fewer well controllers than a quorum.
 	FatalSites []string
 	// Unheard has the controllers that claim to vote, each with the more than f that miss its votes.
@@ -45,15 +48,15 @@ type Summary struct {
 func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summary {
 	sum := Summary{Convicted: []string{}, Unheard: map[string][]string{}}
 	for _, a := range accusations {
-		if !a.Pardoned && slices.ContainsFunc(members, func(m Member) bool { return m.Name == a.Controller }) {
-			sum.Convicted = append(sum.Convicted, a.Controller)
+		if i := slices.IndexFunc(members, func(m Member) bool { return m.ID == ident.Member(a.Member) }); i >= 0 && !a.Pardoned {
+			sum.Convicted = append(sum.Convicted, members[i].Name)
 		}
 	}
 	type office struct {
 		term   uint64
 		leader string
 	}
-	backers, well := map[office]int{}, placement.Placement{}
+	backers, well := map[office]int{}, []Member{}
 	var quarantined, silent []uint32
 	for _, m := range members {
 		s := m.Status
@@ -65,8 +68,7 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 			if missing := missedBy(members, m.Name); len(missing) > f {
 				sum.Unheard[m.Name] = missing
 			} else if !slices.Contains(sum.Convicted, m.Name) {
-				sum.Well++
-				well[m.Site]++
+				well = append(well, m)
 			}
 		}
 		if o := (office{s.Term, s.Leader}); o.term >= sum.Term {
@@ -77,7 +79,8 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 	}
 	sum.Quarantined, sum.Silent = median(quarantined), median(silent)
 	sum.SilentNames = namedSilent(members, f)
-	sum.FatalSites = append([]string{}, well.FatalTo(quorum)...)
+	touch := touchOf(well)
+	sum.Well, sum.Cuts, sum.FatalSites = touch.largest(1<<len(well)-1), touch.cuts(), touch.fatalSites(quorum)
 	return sum
 }
 
@@ -97,11 +100,15 @@ func namedSilent(members []Member, f int) []string {
 // missedBy lists the controllers that are in touch with a quorum, and yet do not get name's votes.
 func missedBy(members []Member, name string) (missing []string) {
 	for _, m := range members {
-		if !m.Status.GetStale() && slices.ContainsFunc(m.Status.GetPeers(), func(p *pb.PeerStatus) bool { return p.Name == name && !p.Voting }) {
+		if !m.Status.GetStale() && m.misses(name) {
 			missing = append(missing, m.Name)
 		}
 	}
 	return missing
+}
+
+func (m Member) misses(name string) bool {
+	return slices.ContainsFunc(m.Status.GetPeers(), func(p *pb.PeerStatus) bool { return p.Name == name && !p.Voting })
 }
 
 // State returns a member's phase and the reason for it: its own word, unless its peers contradict it.

@@ -6,21 +6,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func seven() (members []Member) {
 	for i, site := range []string{"dc1", "dc1", "dc1", "dc2", "dc2", "dc3", "dc3"} {
-		members = append(members, Member{fmt.Sprint("c", i+1), site, &pb.ServerStatus{Phase: Voting}})
+		members = append(members, Member{ident.Member(i + 1), fmt.Sprint("c", i+1), site, &pb.ServerStatus{Phase: Voting}})
 	}
 	return members
 }
 
 func TestItTakesAnHonestWitnessToDiscountAController(t *testing.T) {
 	members := seven()
-	for witnesses, well := range []int{7, 7, 7, 6} {
-		if got := Sum(members, nil, 2, 5).Well; got != well {
-			t.Errorf("%d miss its votes, and %d are well; want %d", witnesses, got, well)
+	for witnesses, want := range []string{Voting, Voting, Voting, Stalled} {
+		sum := Sum(members, nil, 2, 5)
+		if got, _ := sum.State(members[6]); got != want || sum.Well != 7-min(witnesses, 1) {
+			t.Errorf("%d miss its votes: it is %s, and %d are well", witnesses, got, sum.Well)
 		}
 		members[witnesses].Status.Peers = []*pb.PeerStatus{{Name: "c7"}, {Name: "c7"}}
 	}

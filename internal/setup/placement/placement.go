@@ -37,11 +37,8 @@ func spare(n int) int { return n - sized(n).Quorum() }
 func sized(n int) *cert.Roster { return &cert.Roster{Members: make([]cert.Member, n)} }
 
 // Fatal returns, in order, the sites whose loss would stop writes.
-func (p Placement) Fatal() []string { return p.FatalTo(sized(p.size()).Quorum()) }
-
-// FatalTo returns, in order, the sites whose loss would leave fewer controllers than a quorum.
-func (p Placement) FatalTo(quorum int) []string {
-	most := p.size() - quorum
+func (p Placement) Fatal() []string {
+	most := spare(p.size())
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(p)), func(site string) bool { return p[site] <= most })
 }
 

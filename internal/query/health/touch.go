@@ -1,0 +1,66 @@
+package health
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// touch says who is in touch with whom. A quorum must all hear each other, so a cut between two controllers can cost
+// as much as the loss of one. A set of members has a bit for each.
+type touch struct {
+	members []Member
+	// apart has for each member those that it misses, or that miss it.
+	apart []uint64
+}
+
+func touchOf(members []Member) touch {
+	t := touch{members, make([]uint64, len(members))}
+	for i, a := range members {
+		for j, b := range members {
+			if i != j && (a.misses(b.Name) || b.misses(a.Name)) {
+				t.apart[i] |= 1 << j
+			}
+		}
+	}
+	return t
+}
+
+// largest returns the most members of a set that are all in touch. Each failure takes at most one from that.
+func (t touch) largest(set uint64) int {
+	if set == 0 {
+		return 0
+	}
+	first, rest := bits.TrailingZeros64(set), set&(set-1)
+	with := 1 + t.largest(rest&^t.apart[first])
+	if bits.OnesCount64(rest&t.apart[first]) <= 1 { // Leaving it out could gain at most one in its place.
+		return with
+	}
+	return max(with, t.largest(rest))
+}
+
+func (t touch) cuts() [][2]string {
+	pairs := [][2]string{}
+	for i, a := range t.members {
+		for j, b := range t.members {
+			if i < j && t.apart[i]&(1<<j) != 0 {
+				pairs = append(pairs, [2]string{a.Name, b.Name})
+			}
+		}
+	}
+	return pairs
+}
+
+// fatalSites lists, in order, the sites without which no quorum is in touch.
+func (t touch) fatalSites(quorum int) []string {
+	sites, inSite := []string{}, map[string]uint64{}
+	for i, m := range t.members {
+		inSite[m.Site] |= 1 << i
+	}
+	for site, lost := range inSite {
+		if t.largest((1<<len(t.members)-1)&^lost) < quorum {
+			sites = append(sites, site)
+		}
+	}
+	slices.Sort(sites)
+	return sites
+}
