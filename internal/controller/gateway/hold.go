@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -25,6 +27,8 @@ type heldSession struct {
 	ticket uint32
 }
 
+func (p heldSession) void() bool { return p.ticket != p.holdTicket || p.ctx.Err() != nil }
+
 // stands reports whether a switch that gets a receipt now has to join the line.
 func (l *holdLine) stands(spare evidence.Work) bool { return spare == 0 || len(l.places) > 0 }
 
@@ -32,6 +36,10 @@ func (l *holdLine) stands(spare evidence.Work) bool { return spare == 0 || len(l
 func (l *holdLine) join(s *session) {
 	s.holdTicket++
 	s.hold.Store(true)
+	if len(l.places) == cap(l.places) { // Void places leave by the front only while the gate has room.
+		l.places = slices.DeleteFunc(l.places, heldSession.void)
+		l.places = slices.Grow(l.places, len(l.places))
+	}
 	l.places = append(l.places, heldSession{s, s.holdTicket})
 }
 
@@ -39,7 +47,7 @@ func (l *holdLine) join(s *session) {
 func (l *holdLine) call(spare evidence.Work) {
 	for ; len(l.places) > 0; l.places[0], l.places = (heldSession{}), l.places[1:] {
 		p := l.places[0]
-		if p.ticket != p.holdTicket || p.ctx.Err() != nil {
+		if p.void() {
 			continue
 		}
 		if spare -= turnWork; spare < 0 {

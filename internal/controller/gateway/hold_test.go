@@ -41,3 +41,16 @@ func TestASessionThatHasEndedLeavesTheLineEvenIfThereIsNeverRoom(t *testing.T) {
 		t.Error("it keeps its place")
 	}
 }
+
+func TestTheLineStaysShortBehindASwitchThatIsNeverCalled(t *testing.T) {
+	var line holdLine
+	first, busy := &session{ctx: t.Context()}, &session{ctx: t.Context()}
+	line.join(first)
+	for range 10_000 {
+		line.join(busy)
+		line.call(0)
+	}
+	if len(line.places) > 8 || line.places[0].session != first {
+		t.Errorf("two switches have %d places", len(line.places))
+	}
+}
