@@ -1,12 +1,12 @@
 # Prometheus alert rules for controllers that are scraped under the job name "cairn".
 # A controller may lie in its own metrics, so the alerts about the whole cluster take the median, or
-# count the controllers. It may also invent series, so each is first cut down to one value for each instance.
+# count the controllers. It may also invent series, even of "up", so every rule first cuts them down to one value for each instance.
 # A counter with labels appears at its first count, which increase() does not see; "unless ... offset" does.
 groups:
   - name: cairn
     rules:
       - alert: CairnNoQuorum
-        expr: (count(group by (instance) (cairn_fresh{job="cairn"} == 1)) or vector(0)) < count(up{job="cairn"}) / 2 or absent(up{job="cairn"})
+        expr: (count(group by (instance) (cairn_fresh{job="cairn"} == 1)) or vector(0)) < count(group by (instance) (up{job="cairn"})) / 2 or absent(up{job="cairn"})
         for: 10s
         labels: {severity: page}
         annotations:
@@ -21,33 +21,42 @@ groups:
       - alert: CairnControllerConvicted
         expr: >
           count by (controller) (group by (controller, instance) (cairn_convicted{job="cairn"} == 1))
-          > scalar(count(up{job="cairn"}) - 1) / 3
+          > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
         labels: {severity: page}
         annotations:
           summary: The log holds a proof that {{ $labels.controller }} lied.
           description: Read the proof with `cairnctl accusations`, and evict the controller.
       - alert: CairnSlowCommits
         expr: >
-          quantile(0.5, max by (instance) (histogram_quantile(0.99, rate(cairn_commit_seconds_bucket{job="cairn"}[2m])) >= 0))
-          > quantile(0.5, max by (instance) (cairn_promise_seconds{job="cairn"}))
+          count(group by (instance) (rate(cairn_late_commits_total{job="cairn"}[2m]) > 0.01 * rate(cairn_commit_seconds_count{job="cairn"}[2m])))
+          > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
         for: 1m
         labels: {severity: page}
         annotations:
           summary: The 99th percentile of commits is over the plan's promise.
       - alert: CairnControllerDown
-        expr: up{job="cairn"} == 0
+        expr: min by (job, instance) (up{job="cairn"}) == 0
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           description: A controller stops on a disk error. The last line of its log gives the cause.
       - alert: CairnControllerNotReady
-        expr: cairn_voting{job="cairn"} == 0 or cairn_fresh{job="cairn"} == 0
+        expr: min by (job, instance) (cairn_voting{job="cairn"} == 0 or cairn_fresh{job="cairn"} == 0)
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not vote, or is stale."
           description: Its /readyz says why.
+      - alert: CairnControllerCutOff
+        expr: >
+          min by (job, instance) (cairn_spare_controllers{job="cairn"})
+          < scalar(quantile(0.5, max by (instance) (cairn_spare_controllers{job="cairn"})))
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} misses votes that other controllers get."
+          description: Run `cairnctl status` to see which pairs are out of touch, and the margin that is left.
       - alert: CairnLeaderChurn
         expr: quantile(0.5, max by (instance) (increase(cairn_term_changes_total{job="cairn"}[10m]))) > 10
         labels: {severity: ticket}
@@ -59,7 +68,7 @@ groups:
           count by (from) (group by (from, instance) (
             increase(cairn_offences_total{job="cairn", from!="other"}[5m]) > 0
             or cairn_offences_total{job="cairn", from!="other"} unless cairn_offences_total{job="cairn"} offset 5m
-          )) > scalar(count(up{job="cairn"}) - 1) / 3
+          )) > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
         labels: {severity: ticket}
         annotations:
           summary: More controllers than may lie have refused bad input from {{ $labels.from }}.
@@ -79,37 +88,47 @@ groups:
       - alert: CairnDrainEndsSoon
         expr: >
           count by (switch, port) (group by (switch, port, instance) (cairn_drain_remaining_seconds{job="cairn"} < 15 * 60))
-          > scalar(count(up{job="cairn"}) - 1) / 3
+          > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
         labels: {severity: page}
         annotations:
           summary: "The drain of {{ $labels.switch }}{{ with $labels.port }} port {{ . }}{{ end }} ends within 15 minutes, and routes will then return to it."
           description: If the work is not done, extend it with `cairnctl drain`. `cairnctl status` gives its end and its reason.
       - alert: CairnSlowDisk
-        expr: histogram_quantile(0.99, rate(cairn_log_sync_seconds_bucket{job="cairn"}[5m])) > 0.025
+        expr: max by (job, instance) (histogram_quantile(0.99, rate(cairn_log_sync_seconds_bucket{job="cairn"}[5m]))) > 0.025
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: Syncs on {{ $labels.instance }} are slow, and each commit waits for two.
       - alert: CairnOverloaded
-        expr: rate(cairn_refusals_total{job="cairn", reason="busy"}[2m]) > 0
+        expr: max by (job, instance) (rate(cairn_refusals_total{job="cairn", reason="busy"}[2m])) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps pushing reports back to their switches."
       - alert: CairnFewFilesLeft
-        expr: process_open_fds{job="cairn"} / process_max_fds{job="cairn"} > 0.7
+        expr: max by (job, instance) (process_open_fds{job="cairn"} / process_max_fds{job="cairn"}) > 0.7
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is close to turning switches away. Raise its open-file limit."
+      - alert: CairnMirrorDown
+        expr: min by (job, instance) (up) == 0 and on (job, instance) last_over_time(cairn_mirror_fresh[7d])
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: The mirror {{ $labels.instance }} does not answer.
+          description: A mirror stops on a disk error. The last line of its log gives the cause.
       - alert: CairnMirrorStale
-        expr: cairn_mirror_fresh == 0
+        expr: min by (job, instance) (cairn_mirror_fresh) == 0
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: The mirror {{ $labels.instance }} tags its answers stale. Its /readyz says why.
       - alert: CairnLiedToMirror
-        expr: increase(cairn_mirror_offences_total[10m]) > 0 or cairn_mirror_offences_total unless cairn_mirror_offences_total offset 10m
+        expr: >
+          max by (job, instance, from) (
+            increase(cairn_mirror_offences_total[10m]) > 0 or cairn_mirror_offences_total unless cairn_mirror_offences_total offset 10m
+          )
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.from }} gave the mirror {{ $labels.instance }} a false answer."

@@ -111,3 +111,62 @@ tests:
               description: *extend
       - {eval_time: 12m, alertname: CairnDrainEndsSoon, exp_alerts: [*fw]}
       - {eval_time: 21m, alertname: CairnDrainEndsSoon}
+
+  - name: invented members raise no page, and hide no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 0x20}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c4", severity="a"}', values: 0x20}
+      - {series: 'up{job="cairn", instance="c4", severity="b"}', values: 0x20}
+      - {series: 'up{job="cairn", instance="c4", severity="c"}', values: 0x20}
+      - {series: 'up{job="cairn", instance="c4", severity="d"}', values: 0x20}
+      - {series: 'cairn_fresh{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'cairn_fresh{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'cairn_convicted{job="cairn", instance="c2", controller="c4"}', values: 1x20}
+      - {series: 'cairn_convicted{job="cairn", instance="c3", controller="c4"}', values: 1x20}
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertname=~".+", alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="CairnControllerConvicted"}', value: 1}
+          - {labels: '{alertname="CairnControllerDown", instance="c1"}', value: 1}
+          - {labels: '{alertname="CairnControllerDown", instance="c4"}', value: 1}
+
+  - name: slow commits page on the word of more than f, however few controllers have commits
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x20}
+      - {series: 'cairn_commit_seconds_count{job="cairn", instance="c4"}', values: 0+100x20}
+      - {series: 'cairn_late_commits_total{job="cairn", instance="c4"}', values: 0+100x20}
+      - {series: 'cairn_commit_seconds_count{job="cairn", instance="c1"}', values: 0+1000x20}
+      - {series: 'cairn_late_commits_total{job="cairn", instance="c1"}', values: 0+9x9 101+20x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="CairnSlowCommits"}', eval_time: 8m}
+      - expr: group by (alertname, instance) (ALERTS{alertname="CairnSlowCommits", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="CairnSlowCommits"}', value: 1}
+
+  - name: a mirror that has stopped, and a pair that is cut, raise tickets
+    interval: 1m
+    input_series:
+      - {series: 'up{job="m", instance="m"}', values: 1x4 0x15}
+      - {series: 'cairn_mirror_fresh{job="m", instance="m"}', values: 1x4 stale}
+      - {series: 'up{job="other", instance="x"}', values: 0x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c1"}', values: 0x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c4"}', values: 0x20}
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertname=~"CairnMirror.+|.+CutOff", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="CairnMirrorDown", instance="m"}', value: 1}
+          - {labels: '{alertname="CairnControllerCutOff", instance="c1"}', value: 1}
+          - {labels: '{alertname="CairnControllerCutOff", instance="c4"}', value: 1}

@@ -99,6 +99,7 @@ type controller struct {
 	pool      *pool
 	mesh      *mesh.Mesh
 	lineage   atomic.Pointer[cert.Lineage] // The mesh needs it before there is a ring.
+	newRoster chan struct{}
 	gateway   Gateway
 	ring      *versions.Ring
 	routers   routers.Cache
@@ -110,9 +111,8 @@ type controller struct {
 	metrics   *metrics
 }
 
-// Run runs a controller until ctx ends, when it returns nil, or until it cannot go on. After a disk
-// error it has sent nothing that depended on the failed write.
-func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Logger) (err error) {
+// run runs a controller at one set of addresses.
+func run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Logger) (err error) {
 	began := time.Now()
 	self, err := Identify(conf)
 	if err != nil {
@@ -142,10 +142,10 @@ func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	go state.Head.View.DeriveLinks()            // Meanwhile the peers answer the probe.
 	self = cmp.Or(state.Lineage.Roster().Member(self.ID), self)
 	if err := c.meetPeers(parts.Network, sockets, state.Lineage, self); err != nil {
-		return err
+		return c.unlessMoved(ctx, parts.Network, state.Lineage, err)
 	}
 	if err := sockets.listen(parts.Network, conf, self); err != nil {
-		return err
+		return c.unlessMoved(ctx, parts.Network, state.Lineage, err)
 	}
 	files := shareFiles(limit)
 	files.check(state.Head.View.Plan(), log)
@@ -166,6 +166,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 		signer:    cert.Signer{Cluster: conf.Lineage.Cluster(), ID: self, Key: conf.Key},
 		disk:      vfs.Timed{FS: parts.Disk},
 		submitted: make(chan replica.Submitted, maxSubmitted),
+		newRoster: make(chan struct{}, 1),
 	}
 	c.loop = newLoop(c.turn)
 	c.tally = newTally(func(who string) bool {
@@ -183,7 +184,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, state durable.Stat
 	c.feed = api.NewFeed(c.blocks.Answer)
 	c.writer = newWriter(disk, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
 	c.status.Store(&status{at: time.Now()})
-	c.latency = latency{c.metrics.commit, map[ident.Switch]timed{}}
+	c.latency = latency{c.metrics.commit, c.metrics.late, map[ident.Switch]timed{}}
 	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.ring, Submit: c.submit, Hedged: c.hedged, Offence: c.tally.record, Connections: files.switches})
 
 	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers)}
@@ -205,6 +206,8 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.loop.run(running) })
 	group.Go(func() error { return c.writer.run(running, group) })
 	group.Go(func() error { return c.blocks.Run(running) })
+	group.Go(func() error { return c.keepTrust(running) })
+	group.Go(func() error { return c.seekNews(running, parts.Network) })
 	group.Go(func() error { return c.rules.Run(running) })
 	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
 	group.Go(func() error { return c.serveAPI(running, sockets.api, files.readers, handler) })

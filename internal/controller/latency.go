@@ -14,6 +14,8 @@ import (
 // each switch at once, the oldest, which bounds its memory and hides no stall.
 type latency struct {
 	seconds prometheus.Observer
+	// late counts those over the promise, which no fixed bucket can.
+	late    prometheus.Counter
 	waiting map[ident.Switch]timed
 }
 
@@ -37,9 +39,13 @@ func (l *latency) cancel(r *evidence.Report) {
 }
 
 func (l *latency) stop(now time.Time, v *view.View, switches []ident.Switch) {
+	promise, _ := v.Plan().Promise()
 	for _, sw := range switches {
 		if t, found := l.waiting[sw]; found && v.Position(sw).Compare(t.position) >= 0 {
 			l.seconds.Observe(now.Sub(t.since).Seconds())
+			if now.Sub(t.since) > promise {
+				l.late.Inc()
+			}
 			delete(l.waiting, sw)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"net/netip"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -15,15 +16,38 @@ type listeners struct {
 	peerAddress, switchAddress       string
 }
 
+// addresses returns where a controller listens.
+func addresses(conf *config.Controller, self *cert.Member) config.Listen {
+	return config.Listen{
+		Peer: cmp.Or(conf.Listen.Peer, self.PeerAddress), Switch: cmp.Or(conf.Listen.Switch, self.SwitchAddress), API: cmp.Or(conf.Listen.API, self.APIAddress),
+	}
+}
+
+// listenAt listens on all of the machine's addresses for a name that means a loopback address here. Debian gives a
+// machine's own name one, and others know the name by another.
+func listenAt(network transport.Network, address string) (net.Listener, error) {
+	l, err := network.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	host, port, _ := net.SplitHostPort(address) // Listen has parsed it.
+	_, notIP := netip.ParseAddr(host)
+	if at, ok := l.Addr().(*net.TCPAddr); !ok || !at.IP.IsLoopback() || notIP == nil || host == "localhost" {
+		return l, nil
+	}
+	_ = l.Close()
+	return network.Listen(":" + port)
+}
+
 // meetPeers has the mesh serve and dial a roster. It dials only once it holds the controller's address, so
 // that a second process does not take the place of the first at the peers.
 func (c *controller) meetPeers(network transport.Network, l *listeners, lineage *cert.Lineage, self *cert.Member) error {
-	address := cmp.Or(c.config.Listen.Peer, self.PeerAddress)
+	address := addresses(c.config, self).Peer
 	if l.peers == nil || address != l.peerAddress {
 		if l.peers != nil {
 			_ = l.peers.Close()
 		}
-		peers, err := network.Listen(address)
+		peers, err := listenAt(network, address)
 		if err != nil {
 			return fmt.Errorf("cannot listen for peers: %w", err)
 		}
@@ -41,14 +65,14 @@ func (c *controller) setPeers(lineage *cert.Lineage) {
 
 // listenForSwitches may come before anything accepts. Their calls then wait in the kernel, and need not be repeated.
 func (l *listeners) listenForSwitches(network transport.Network, conf *config.Controller, self *cert.Member) (err error) {
-	address := cmp.Or(conf.Listen.Switch, self.SwitchAddress)
+	address := addresses(conf, self).Switch
 	if l.switches != nil {
 		if address == l.switchAddress {
 			return nil
 		}
 		_ = l.switches.Close()
 	}
-	if l.switches, err = network.Listen(address); err != nil {
+	if l.switches, err = listenAt(network, address); err != nil {
 		return fmt.Errorf("cannot listen for switches: %w", err)
 	}
 	l.switchAddress = address
@@ -60,7 +84,7 @@ func (l *listeners) listen(network transport.Network, conf *config.Controller, s
 	if err := l.listenForSwitches(network, conf, self); err != nil {
 		return err
 	}
-	if l.api, err = network.Listen(cmp.Or(conf.Listen.API, self.APIAddress)); err != nil {
+	if l.api, err = listenAt(network, addresses(conf, self).API); err != nil {
 		return fmt.Errorf("cannot listen for readers: %w", err)
 	}
 	if conf.Metrics == "" {

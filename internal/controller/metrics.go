@@ -19,7 +19,7 @@ import (
 type metrics struct {
 	registry                              *prometheus.Registry
 	commit, sync, checkpoint, turn, round prometheus.Histogram
-	blocks, entries, terms, pauses        prometheus.Counter
+	blocks, entries, late, terms, pauses  prometheus.Counter
 	refusals, offences                    *prometheus.CounterVec
 }
 
@@ -46,6 +46,7 @@ func newMetrics() *metrics {
 		round:      histogram("cairn_rule_round_seconds", "Deriving the services' rules at one version.", prometheus.ExponentialBuckets(.00025, 2, 13)...),
 		blocks:     counter("cairn_blocks_total", "Blocks that became final."),
 		entries:    counter("cairn_entries_total", "Reports and other entries that became final."),
+		late:       counter("cairn_late_commits_total", "Those of cairn_commit_seconds that took longer than the promise."),
 		terms:      counter("cairn_term_changes_total", "Changes of term."),
 		pauses:     counter("cairn_pauses_total", "Times that the process was stopped or starved for 50 ms or more."),
 		refusals:   counters("cairn_refusals_total", "Submitted entries that were not taken.", "reason"),

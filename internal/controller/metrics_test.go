@@ -43,7 +43,7 @@ func TestTheManualAndTheAlertsNameTheMetricsThatAreServed(t *testing.T) {
 		t.Errorf("served:\n%v\ndocumented:\n%v", served, documented)
 	}
 	for _, name := range matches(`(cairn_\w+){job="cairn"`, string(must.Get(os.ReadFile("../../deploy/alerts.yml")))) {
-		if !slices.Contains(served, strings.TrimSuffix(name, "_bucket")) {
+		if !slices.Contains(served, strings.TrimSuffix(strings.TrimSuffix(name, "_bucket"), "_count")) {
 			t.Errorf("an alert needs %s, which is not served", name)
 		}
 	}

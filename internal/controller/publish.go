@@ -2,13 +2,11 @@ package controller
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -16,18 +14,22 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// follow takes up a newer roster. The trust file keeps it beside the data folder, so that a
-// controller that loses its disk still knows who its peers are.
+// follow takes up a newer roster.
 func (c *controller) follow(lineage *cert.Lineage) error {
 	if lineage == nil || lineage.Roster().Epoch <= c.ring.Lineage().Roster().Epoch {
 		return nil
 	}
 	roster := lineage.Roster()
 	c.log.Info("entered a new epoch", "epoch", roster.Epoch, "controllers", roster.N())
+	known := c.ring.Lineage()
 	c.ring.SetLineage(lineage)
 	c.setPeers(lineage)
-	if err := config.SaveTrust(c.config.Trust, lineage); err != nil {
-		return fmt.Errorf("cannot save the new roster: %w", err)
+	if c.moves(known, lineage) {
+		return moved{lineage}
+	}
+	select {
+	case c.newRoster <- struct{}{}:
+	default:
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ const maxHandshakes = 512
 // Serve takes the peers' connections until the mesh is closed, and closes the listener.
 func (m *Mesh) Serve(l net.Listener) {
 	config := m.config.Identity.Server(func(transport.Key) error { return nil }) // admit judges the key.
-	config.NextProtos = protocols[:]
+	config.NextProtos = append(protocols[:], newsProtocol)
 	m.tasks.Go(func() {
 		var recent [maxHandshakes]context.CancelFunc
 		i := 0
@@ -45,6 +45,10 @@ func (m *Mesh) admit(handshake context.Context, conn *tls.Conn) {
 	p := m.withKey(key)
 	if p == nil {
 		m.hearStranger(handshake, conn)
+		return
+	}
+	if state.NegotiatedProtocol == newsProtocol {
+		m.tellNews(handshake, conn)
 		return
 	}
 	channel := Channel(slices.Index(protocols[:], state.NegotiatedProtocol))

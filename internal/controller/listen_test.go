@@ -1,0 +1,29 @@
+package controller
+
+import (
+	"net"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+// allLoopback takes every host for 127.0.0.1, and notes the last address that it was given.
+type allLoopback struct {
+	transport.TCP
+	asked string
+}
+
+func (n *allLoopback) Listen(address string) (net.Listener, error) {
+	n.asked = address
+	return n.TCP.Listen("127.0.0.1:0")
+}
+
+func TestAMachinesOwnNameDoesNotConfineItToLoopback(t *testing.T) {
+	for address, want := range map[string]string{"c1.example.net:7400": ":7400", "localhost:7400": "localhost:7400", "127.0.0.1:7400": "127.0.0.1:7400"} {
+		network := new(allLoopback)
+		if must.Pass(t, must.Get(listenAt(network, address)).Close()); network.asked != want {
+			t.Errorf("for %s it listens at %s", address, network.asked)
+		}
+	}
+}

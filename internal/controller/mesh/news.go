@@ -1,0 +1,40 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+)
+
+// newsProtocol names a connection on which a member gives its epoch, and gets the changes since. It needs no
+// listener of the caller's, and displaces none of the peers' connections.
+const newsProtocol = "cairn-news/1"
+
+// News returns a lineage with the changes that a peer can prove to follow it, if the peer answers in time.
+func News(ctx context.Context, self *transport.Identity, dial transport.DialFunc, peer cert.Member, lineage *cert.Lineage) *cert.Lineage {
+	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
+	defer cancel()
+	raw, err := dial(ctx, peer.PeerAddress)
+	if err != nil {
+		return lineage
+	}
+	defer closeWith(ctx, raw)()
+	config := self.Client(peer.Key.Public().Array())
+	config.NextProtos = []string{newsProtocol}
+	conn := tls.Client(raw, config)
+	for err = binary.Write(conn, binary.BigEndian, lineage.Roster().Epoch); err == nil; {
+		var next *cert.Lineage
+		if next, err = follow(conn, lineage); err == nil {
+			lineage = next
+		}
+	}
+	return lineage
+}
+
+func (m *Mesh) tellNews(ctx context.Context, conn *tls.Conn) {
+	defer closeWith(ctx, conn.NetConn())()
+	_ = m.introduce(conn) // The caller asks again if need be.
+}

@@ -1,0 +1,88 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/controller/mesh"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+)
+
+// The peers call a controller at its address in their newest roster. One that has moved, and has not heard of it,
+// is therefore told nothing, and may not even have its old address to listen at. It has to ask.
+
+// askEvery spaces the questions of a controller that few peers are connected to.
+const askEvery = time.Second
+
+// moved ends a run whose sockets are no longer at the controller's addresses.
+type moved struct{ lineage *cert.Lineage }
+
+func (moved) Error() string { return "the controller has moved" }
+
+// Run runs a controller until ctx ends, when it returns nil, or until it cannot go on. After a disk
+// error it has sent nothing that depended on the failed write. It starts afresh when it is moved.
+func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Logger) error {
+	for {
+		err := run(ctx, conf, parts, log)
+		move, ok := errors.AsType[moved](err)
+		if !ok {
+			return err
+		}
+		log.Info("moved to other addresses", "epoch", move.lineage.Roster().Epoch)
+		next := *conf
+		next.Lineage, conf = move.lineage, &next
+	}
+}
+
+// moves reports whether a later lineage has the controller listen elsewhere.
+func (c *controller) moves(from, to *cert.Lineage) bool {
+	before, after := from.Roster().Member(c.signer.ID), to.Roster().Member(c.signer.ID)
+	return before != nil && after != nil && addresses(c.config, before) != addresses(c.config, after)
+}
+
+// askPeers returns the newest lineage that any peer proves.
+func (c *controller) askPeers(ctx context.Context, network transport.Network, known *cert.Lineage) *cert.Lineage {
+	members := known.Roster().Members
+	answers := slices.Repeat([]*cert.Lineage{known}, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		if m.ID != c.signer.ID {
+			asking.Go(func() { answers[i] = mesh.News(ctx, c.identity, network.Dial, m, known) })
+		}
+	}
+	asking.Wait()
+	return slices.MaxFunc(answers, func(a, b *cert.Lineage) int { return cmp.Compare(a.Roster().Epoch, b.Roster().Epoch) })
+}
+
+// unlessMoved returns a failure to listen, unless the peers show that the controller belongs elsewhere now.
+func (c *controller) unlessMoved(ctx context.Context, network transport.Network, known *cert.Lineage, failure error) error {
+	if newest := c.askPeers(ctx, network, known); c.moves(known, newest) {
+		return moved{newest}
+	}
+	return failure
+}
+
+// seekNews asks for later rosters whenever more than f peers are not connected, until ctx ends.
+func (c *controller) seekNews(ctx context.Context, network transport.Network) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(askEvery):
+		}
+		known := c.lineage.Load()
+		if missing := slices.DeleteFunc(c.mesh.Links(), func(l mesh.Link) bool { return l.Connected }); len(missing) > known.Roster().F() {
+			for _, change := range c.askPeers(ctx, network, known).Since(known.Roster().Epoch) {
+				c.post(replica.Introduced{Change: change})
+			}
+		}
+	}
+}
