@@ -51,7 +51,7 @@ func playApart(t *testing.T, load time.Duration, runs int) {
 	}
 	var r result.Result
 	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile(filepath.Join(outcomes[0].Dir, "result.json"))), &r))
-	if !r.Passed() || r.Updates.Certified < 100 || len(r.Controllers) != 4 {
+	if !r.Safe() || r.Updates.Certified < 100 || len(r.Controllers) != 4 {
 		t.Errorf("the result is\n%s", r.Headline())
 	}
 }

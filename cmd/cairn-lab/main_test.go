@@ -125,7 +125,7 @@ func (b bench) passed(exported ...string) *result.Result {
 	if err := json.Unmarshal(b.read("out/result.json"), r); err != nil {
 		b.Fatal(err)
 	}
-	if u := r.Updates; !r.Passed() || u.Offered < 100 || u.Certified+u.Excused != u.Offered || r.Reads.Fresh == 0 || len(r.Checked) == 0 {
+	if u := r.Updates; !r.Safe() || u.Offered < 100 || u.Certified+u.Excused != u.Offered || r.Reads.Fresh == 0 || len(r.Checked) == 0 {
 		b.Fatalf("the result is\n%s\n%v", r.Headline(), r.Violations)
 	}
 	for _, name := range exported {

@@ -40,6 +40,9 @@ type records struct {
 	// that a recovery kept was first held as final.
 	locks      map[height]cert.Header
 	recoveries map[height]int64
+	// rosters holds the roster of each later epoch, and epochs when a controller first entered it.
+	rosters map[uint64]*cert.Roster
+	epochs  map[uint64]int64
 }
 
 type height struct{ epoch, number uint64 }
@@ -74,6 +77,7 @@ func newRecords() *records {
 	return &records{
 		blocks: map[ident.Hash]*history.Block{}, commits: map[ident.Hash]int64{}, names: map[ident.Member]string{},
 		locks: map[height]cert.Header{}, recoveries: map[height]int64{}, thefts: map[ident.Hash]ledger.Boot{},
+		rosters: map[uint64]*cert.Roster{}, epochs: map[uint64]int64{},
 	}
 }
 
@@ -221,6 +225,8 @@ func (rec *records) addToLog(r *history.Record) error {
 			return err
 		}
 		rec.name(roster)
+		rec.rosters[roster.Epoch] = roster
+		keepFirst(rec.epochs, roster.Epoch, r.Time)
 		if recovery := kind.Epoch.GetRecovery(); recovery != nil {
 			keepFirst(rec.recoveries, height{roster.Epoch - 1, recovery.Version - 1}, r.Time)
 		}

@@ -40,6 +40,7 @@ type Result struct {
 	// Seconds and Minutes follow the schedule from time 0. A last part that is much shorter is left out.
 	Seconds []Period `json:"seconds"`
 	Minutes []Period `json:"minutes"`
+	Promise Promise  `json:"promise_4"`
 
 	// Series and Marks are what the report draws.
 	Series []Slice `json:"-"`
@@ -54,7 +55,7 @@ type Updates struct {
 	Lost      int     `json:"lost"`
 	PerReport float64 `json:"per_report"`
 	PerS      float64 `json:"per_s"`
-	// Untimed updates are certified, but their switch died before it had the receipt, or its key was stolen.
+	// Untimed updates are certified, but their switch died before it had the receipt.
 	Untimed int `json:"untimed"`
 	// FirstLost describes a few of the lost updates.
 	FirstLost []string `json:"first_lost,omitempty"`
@@ -135,7 +136,7 @@ type Mark struct {
 }
 
 // Measure computes the figures of the drill that played w and left the history folder dir. The only
-// violations that it finds are crashes, and services' paths that loop or miss their waypoint. It does not need w's flows.
+// violations that it finds are crashes, faults that missed their aim, and services' paths that loop or miss their waypoint. It does not need w's flows.
 func Measure(dir string, w *workload.Workload) (*Result, error) {
 	rec := newRecords()
 	defer rec.close()
@@ -149,7 +150,6 @@ func Measure(dir string, w *workload.Workload) (*Result, error) {
 	}
 	span := w.Span()
 	r := &Result{Format: 1, DurationS: seconds(span), LoadS: seconds(rec.loadTime()), Violations: []string{}}
-	leaveRobbedUntimed(books.Updates, w)
 	r.countUpdates(books, w.Events, span)
 	r.timeUpdates(books.Updates)
 	r.measureLog(log, rec)
@@ -159,11 +159,16 @@ func Measure(dir string, w *workload.Workload) (*Result, error) {
 	r.measureUsage(rec, log, span)
 	r.measureTimeline(rec, log, books.Updates, span)
 	r.measureServices(rec, w)
+	r.checkAim(rec, w.Faults)
+	r.judgePromise(rec, books.Updates, robbed(w), span)
 	return r, nil
 }
 
-// Passed reports whether no safety promise broke, and every update was certified or excused.
-func (r *Result) Passed() bool { return len(r.Violations) == 0 && r.Updates.Lost == 0 }
+// Safe reports whether no safety promise broke, and every update was certified or excused. That holds on any machine.
+func (r *Result) Safe() bool { return len(r.Violations) == 0 && r.Updates.Lost == 0 }
+
+// Passed reports whether the fourth promise held too, which takes a machine with CPU to spare.
+func (r *Result) Passed() bool { return r.Safe() && len(r.Promise.Broken) == 0 }
 
 // Headline gives the main figures in a few lines.
 func (r *Result) Headline() string {
@@ -196,7 +201,7 @@ func (r *Result) Headline() string {
 	if len(r.Liars)+len(r.Convicted) > 0 {
 		lines = append(lines, fmt.Sprintf("liars        %v; convicted %v", r.Liars, r.Convicted))
 	}
-	return strings.Join(append(lines, fmt.Sprintf("violations   %d", len(r.Violations))), "\n")
+	return strings.Join(append(lines, r.Promise.headline(), fmt.Sprintf("violations   %d", len(r.Violations))), "\n")
 }
 
 func orNever(x *float64, unit string) string {

@@ -43,18 +43,19 @@ func (r *Result) countUpdates(books *ledger.Books, events []workload.Event, span
 	u.PerReport, u.PerS = ratio(float64(u.Certified), float64(books.Reports)), ratio(float64(u.Offered), span.Seconds())
 }
 
-func (r *Result) timeUpdates(updates []ledger.Update) {
+// latencyOf summarises the updates' waits, and says when the worst window began.
+func latencyOf(updates []ledger.Update) (l Latency, worstAt time.Duration) {
 	if len(updates) == 0 {
-		return
+		return l, 0
 	}
-	r.Latency.Spread = spread(waits(updates))
+	l.Spread = spread(waits(updates))
 	var downs []time.Duration
 	for _, u := range updates {
 		if u.LinkDown && u.Done != ledger.Never {
 			downs = append(downs, u.Done-u.At)
 		}
 	}
-	r.Latency.LinkDownP99 = spread(downs).P99
+	l.LinkDownP99 = spread(downs).P99
 	last := updates[len(updates)-1].At
 	windows := make([]float64, 1+max(0, last-window+windowStep)/windowStep)
 	var group errgroup.Group
@@ -67,7 +68,16 @@ func (r *Result) timeUpdates(updates []ledger.Update) {
 		})
 	}
 	_ = group.Wait() // None fails.
-	r.Latency.WorstWindowP99 = slices.Max(windows)
+	l.WorstWindowP99 = slices.Max(windows)
+	return l, time.Duration(slices.Index(windows, l.WorstWindowP99)) * windowStep
+}
+
+func (r *Result) timeUpdates(updates []ledger.Update) {
+	if len(updates) == 0 {
+		return
+	}
+	r.Latency, _ = latencyOf(updates)
+	last := updates[len(updates)-1].At
 	width := max(minSlice, (last / maxSlices).Round(minSlice))
 	for from := time.Duration(0); from <= last; from += width {
 		within := between(updates, from, from+width)
@@ -94,17 +104,14 @@ func waits(updates []ledger.Update) []time.Duration {
 	return waits
 }
 
-// leaveRobbedUntimed takes the times off the updates that need a switch whose key has been stolen. A
-// thief can delay those for as long as it likes. They must still be certified once it has stopped.
-func leaveRobbedUntimed(updates []ledger.Update, w *workload.Workload) {
+// robbed returns a test of whether an update needed a switch whose key had been stolen.
+func robbed(w *workload.Workload) func(ledger.Update) bool {
 	theft := slices.IndexFunc(w.Faults, func(f workload.Fault) bool { return f.Lie.Stolen != "" })
 	if theft < 0 {
-		return
+		return func(ledger.Update) bool { return false }
 	}
-	robbed := w.Network.Index()[w.Faults[theft].Lie.Stolen]
-	for i, u := range updates {
-		if u.Done >= w.Faults[theft].At && slices.Contains(u.Switches[:], robbed) {
-			updates[i].Done = ledger.Never
-		}
+	place := w.Network.Index()[w.Faults[theft].Lie.Stolen]
+	return func(u ledger.Update) bool {
+		return u.Done >= w.Faults[theft].At && slices.Contains(u.Switches[:], place)
 	}
 }
