@@ -4,6 +4,7 @@ package child
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -69,10 +70,17 @@ func Start(spec Spec) (*Process, error) {
 			spec.Hear(lines.Bytes())
 		}
 		if err := cmd.Wait(); err != nil {
-			p.err = fmt.Errorf("%w; see %s", err, spec.Log)
+			p.err = fmt.Errorf("%w; %s ends with: %s", err, spec.Log, lastLine(spec.Log))
 		}
 	}()
 	return p, nil
+}
+
+// lastLine returns the end of a log, where a process says why it stopped.
+func lastLine(path string) []byte {
+	log, _ := os.ReadFile(path) // If it is gone, there is nothing to quote.
+	log = bytes.TrimSpace(log)
+	return log[bytes.LastIndexByte(log, '\n')+1:]
 }
 
 // Tell writes a line to the child. If the child is gone, Done says so.

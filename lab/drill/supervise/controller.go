@@ -156,8 +156,13 @@ func (c *controller) profile(from, to time.Time) {
 
 func (c *controller) hear(line []byte) {
 	event := new(wire.Event)
-	if json.Unmarshal(line, event) == nil {
-		c.last.Store(event)
+	if json.Unmarshal(line, event) != nil {
+		return
+	}
+	if last := c.last.Swap(event); last.Epoch != event.Epoch || last.Term != event.Term {
+		c.s.mu.Lock()
+		defer c.s.mu.Unlock()
+		c.s.terms = append(c.s.terms, *event)
 	}
 }
 

@@ -13,7 +13,8 @@ import (
 
 const (
 	// askAhead is how long before a fault on the leader others' controllers are asked for their terms.
-	askAhead = 80 * time.Millisecond
+	// Answers count until skewAllowed before it, as another machine's clock may be ahead.
+	askAhead, skewAllowed = 90 * time.Millisecond, 10 * time.Millisecond
 	// copyAhead is how long before its moment the copy of a disk is begun.
 	copyAhead = time.Second
 )
@@ -81,26 +82,40 @@ func (s *Supervisor) endTheft(ctx context.Context, zero time.Time) {
 	}
 }
 
-// leaderAt waits for a moment, and names the leader of the highest term that any controller is in.
+// leaderAt names the leader for the faults of a moment. Where there are several supervisors, all judge by what was
+// so before that moment: a fault that another has just played may well depose the leader.
 func (s *Supervisor) leaderAt(ctx context.Context, at time.Time) string {
-	var others []wire.Event
-	if len(s.Names) < len(s.folder.Controllers) && clock.Until(ctx, at.Add(-askAhead)) {
-		asking, cancel := context.WithTimeout(ctx, askAhead)
-		defer cancel()
-		for _, c := range s.client.Controllers(asking) {
-			others = append(others, wire.Event{Epoch: c.Status.GetEpoch(), Term: c.Status.GetTerm(), Leader: c.Status.GetLeader()})
-		}
+	if len(s.Names) == len(s.folder.Controllers) {
+		clock.Until(ctx, at)
+		return s.Leader().Leader
 	}
-	clock.Until(ctx, at)
-	return s.Leader(others...).Leader
+	clock.Until(ctx, at.Add(-askAhead))
+	events := s.termsBefore(at.Add(-askAhead))
+	asking, cancel := context.WithDeadline(ctx, at.Add(-skewAllowed))
+	defer cancel()
+	for _, c := range s.client.Controllers(asking) {
+		events = append(events, wire.Event{Epoch: c.Status.GetEpoch(), Term: c.Status.GetTerm(), Leader: c.Status.GetLeader()})
+	}
+	return highestTerm(events).Leader
 }
 
-// Leader returns the event with the highest term, among those given and the latest of the
-// supervisor's own controllers.
-func (s *Supervisor) Leader(events ...wire.Event) (newest wire.Event) {
+// termsBefore returns the terms that the supervisor's own controllers had entered before a moment.
+func (s *Supervisor) termsBefore(at time.Time) []wire.Event {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.terms), func(e wire.Event) bool { return !e.At.Before(at) })
+}
+
+// Leader returns the event with the highest term, among the latest of the supervisor's own controllers.
+func (s *Supervisor) Leader() wire.Event {
+	var events []wire.Event
 	for _, state := range s.States() {
 		events = append(events, state.Event)
 	}
+	return highestTerm(events)
+}
+
+func highestTerm(events []wire.Event) (newest wire.Event) {
 	for _, e := range events {
 		if e.Leader != "" && cmp.Or(cmp.Compare(e.Epoch, newest.Epoch), cmp.Compare(e.Term, newest.Term)) > 0 {
 			newest = e

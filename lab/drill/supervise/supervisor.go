@@ -45,8 +45,10 @@ type Supervisor struct {
 	signing sync.Mutex
 	errands sync.WaitGroup
 
-	mu      sync.Mutex // guards the slice, which only grows
+	mu      sync.Mutex // guards the slices, which only grow
 	members []*member
+	// terms holds each change of term that its own controllers have told of.
+	terms []wire.Event
 }
 
 // member is what the schedule has done to one controller.
