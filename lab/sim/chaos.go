@@ -41,14 +41,22 @@ type chaos struct {
 // Chaos plays the schedule that a seed determines. It then connects only a quorum of honest
 // controllers and demands that they save every report, and at last that every honest one votes.
 func Chaos(seed uint64, transcript io.Writer) (Tally, ident.Hash, error) {
-	sizes := []int{4, 5, 7, 10, 4, 7, 4}
-	w, err := New(Config{Seed: seed, Controllers: sizes[seed%uint64(len(sizes))], Transcript: transcript})
+	w, err := New(Config{Seed: seed, Controllers: sizeOf(seed), Transcript: transcript})
 	if err != nil {
 		return Tally{}, ident.Hash{}, err
 	}
 	c := &chaos{World: w, tolerated: w.Oracle.Roster().F(), backups: map[*Node]*memfs.FS{}, tally: newTally()}
 	c.play()
 	return c.count(), w.Digest(), w.err
+}
+
+// sizeOf gives four seeds in five a usual number of controllers, and the fifth any other up to 13.
+func sizeOf(seed uint64) int {
+	usual, other := []int{4, 5, 7, 10, 4, 7, 4}, []int{6, 8, 9, 6, 11, 12, 13}
+	if seed%5 == 0 {
+		return other[seed/5%uint64(len(other))]
+	}
+	return usual[seed%uint64(len(usual))]
 }
 
 func (c *chaos) play() {
@@ -85,6 +93,9 @@ func (c *chaos) play() {
 	}
 	if c.err == nil && c.tally.Faults["recovery refused"] == 0 && c.oneIn(12) {
 		c.loseVersions()
+	}
+	if c.err == nil && c.tally.Faults["recovery refused"] == 0 && c.oneIn(12) {
+		c.relay()
 	}
 }
 

@@ -18,10 +18,12 @@ func TestChaos(t *testing.T) {
 			t.Errorf("no schedule played %q", s.name)
 		}
 	}
-	if result.Faults["recovery with a loss"] == 0 {
-		t.Error("no schedule recovered from an old backup")
+	for _, name := range []string{"recovery with a loss", "moving pause", "long pause"} {
+		if result.Faults[name] == 0 {
+			t.Errorf("no schedule played %q", name)
+		}
 	}
-	if result.LeaderChanges == 0 || result.Epochs == 0 || result.Convictions == 0 || result.Rejoins == 0 || len(result.Sizes) != 4 {
+	if result.LeaderChanges == 0 || result.Epochs == 0 || result.Convictions == 0 || result.Rejoins == 0 || len(result.Sizes) != 10 {
 		t.Errorf("the sample reaches too little: %+v", result.Tally)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 )
 
@@ -13,6 +14,9 @@ type process struct {
 	store   *store.Store
 	paused  bool
 	inbox   []func()
+	// buffer, unless 0, is how many bytes from each peer wait out a pause, and buffered how many do.
+	buffer   int
+	buffered map[ident.Member]int
 	// wake is the time of the soonest scheduled flush, and flushing is set while one is due now.
 	wake     time.Duration
 	flushing bool
@@ -23,6 +27,16 @@ type process struct {
 	unsynced int
 	// spins counts the flushes in a row that asked for another at once.
 	spins int
+}
+
+// overflows reports whether an event is a message for which a paused process's socket has no room left.
+func (p *process) overflows(event replica.Event) bool {
+	r, received := event.(replica.Received)
+	if !received || p.buffer == 0 {
+		return false
+	}
+	p.buffered[r.From] += r.Message.SizeVT()
+	return p.buffered[r.From] > p.buffer
 }
 
 func (n *Node) run(p *process, f func()) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/lab/kit/memfs"
 )
@@ -148,12 +149,19 @@ func (n *Node) Pause() {
 	}
 }
 
+// PauseWithBuffers is Pause, but only the first so many bytes from each peer wait. The peers drop the rest.
+func (n *Node) PauseWithBuffers(size int) {
+	if n.Pause(); n.Running() {
+		n.process.buffer, n.process.buffered = size, map[ident.Member]int{}
+	}
+}
+
 // Resume undoes Pause.
 func (n *Node) Resume() {
 	if p := n.process; p != nil && p.paused {
 		n.world.log("%v resumes", n)
 		inbox := p.inbox
-		p.paused, p.inbox = false, nil
+		p.paused, p.inbox, p.buffer = false, nil, 0
 		for _, f := range inbox {
 			n.run(p, f)
 		}
@@ -162,7 +170,7 @@ func (n *Node) Resume() {
 
 // Deliver gives the process an event, if there is a process.
 func (n *Node) Deliver(event replica.Event) {
-	if p := n.process; p != nil {
+	if p := n.process; p != nil && !p.overflows(event) {
 		n.run(p, func() { n.step(p, event) })
 	}
 }

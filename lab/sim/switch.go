@@ -14,7 +14,11 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-const resendEvery = 200 * time.Millisecond
+const (
+	resendEvery = 200 * time.Millisecond
+	// scoutAfter is how long an agent waits for its homes before it tries another controller.
+	scoutAfter = 10 * time.Second
+)
 
 // Switch signs reports, and sends each to f+1 homes until one of them has committed it.
 type Switch struct {
@@ -179,7 +183,7 @@ func (s *Switch) send(r *pb.Report) {
 }
 
 func (s *Switch) submit(e *evidence.Entry) {
-	for _, home := range s.Homes() {
+	for _, home := range s.inTouch() {
 		s.world.After(time.Millisecond, func() { home.Deliver(replica.Submitted{Entry: e}) })
 	}
 }
@@ -208,9 +212,20 @@ func (s *Switch) Homes() []*Node {
 	return homes
 }
 
+// inTouch returns the switch's homes. Among 3f+3 members a quorum can leave them all out, so there a switch that
+// has waited long turns to the others too. In any other cluster its homes must do.
+func (s *Switch) inTouch() []*Node {
+	w := s.world
+	roster := w.Oracle.Roster()
+	if roster.N()-quorumOf(roster) > roster.F() && len(s.pending) > 0 && w.now-s.pending[0].since >= scoutAfter {
+		return w.Members()
+	}
+	return s.Homes()
+}
+
 // receipt takes a home's word, which the oracle has checked, of the switch's certified position.
 func (s *Switch) receipt(from *Node, at evidence.Position) {
-	if at.Compare(s.Saved) < 0 || !slices.Contains(s.Homes(), from) {
+	if at.Compare(s.Saved) < 0 || !slices.Contains(s.inTouch(), from) {
 		return
 	}
 	for s.Saved = at; len(s.pending) > 0 && s.pending[0].Report.Compare(at) <= 0; s.pending = s.pending[1:] {
