@@ -98,7 +98,7 @@ func (c *Copy) newest() (*versions.Version, AsOf) {
 	fresh, _ := ring.Fresh()
 	v := ring.Latest()
 	of := stamp{v.View.Version(), v.Header.Root, v.Header.Time}
-	c.client.gave(v.Header.Epoch, of.version)
+	c.client.gave(v.Header.Epoch, of.version, of.time)
 	return v, of.tag(!fresh, ring.Age(of.version, of.time))
 }
 

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -145,6 +146,25 @@ func TestASyncThatEndsAnOutageIsFresh(t *testing.T) {
 			if asOf, err := local.Sync(t.Context()); err != nil || asOf.Stale || local.Version().Stale {
 				t.Errorf("got %+v, %v, and then %+v", asOf, err, local.Version())
 			}
+		}
+	})
+}
+
+func TestNoReaderIsLedOffByAnAbandonedOrder(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		sealed := cluster.Head.View
+		cluster.PortDown("w", "1")
+		c := open(t, cluster)
+		wantRoute(t, c, 9, 2, false)
+		trust, local := c.Trust(), must.Get(c.Copy(t.Context()))
+		defer local.Close()
+		cluster.Servers[0].Ring.SetLineage(cluster.Abandoned(sealed))
+		time.Sleep(time.Second)
+		cluster.Certify()
+		time.Sleep(100 * time.Millisecond)
+		wantRoute(t, c, 9, 3, false)
+		if !bytes.Equal(c.Trust(), trust) {
+			t.Error("the client, or its copy, has followed the order")
 		}
 	})
 }

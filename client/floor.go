@@ -1,12 +1,25 @@
 package client
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+)
 
 // floor is the newest version that the client has given its caller, by a read, a watch or a copy.
 // It keeps the epoch too, since a recovery may give up the version, and use its number again.
 type floor struct {
 	mu             sync.Mutex
 	epoch, version uint64
+	time           int64
+}
+
+// seen returns the floor, as far as a recovery order is judged by it.
+func (c *Client) seen() cert.Header {
+	f := &c.floor
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return cert.Header{Epoch: f.epoch, Height: f.version, Time: f.time}
 }
 
 // oldestAllowed returns the lowest version that a read may be of.
@@ -17,12 +30,12 @@ func (c *Client) oldestAllowed() uint64 {
 }
 
 // gave notes a version that the caller is about to see. A watch may bring an epoch before a poll does.
-func (c *Client) gave(epoch, version uint64) {
+func (c *Client) gave(epoch, version uint64, time int64) {
 	f := &c.floor
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	l := c.members.Load().lineage
 	if epoch > max(f.epoch, l.Roster().Epoch) || min(version, l.LastKept(epoch)) > min(f.version, l.LastKept(f.epoch)) {
-		f.epoch, f.version = epoch, version
+		f.epoch, f.version, f.time = epoch, version, time
 	}
 }

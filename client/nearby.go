@@ -45,7 +45,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 		}
 		return nil, AsOf{}, false
 	}
-	c.gave(h.lineage.Roster().Epoch, h.version)
+	c.gave(h.lineage.Roster().Epoch, h.version, stampOf(agreed).time)
 	return agreed.Answers, h.asOf(stampOf(agreed)), true
 }
 

@@ -89,7 +89,7 @@ func (c *Client) connect(lineage *cert.Lineage, old []*peer) *members {
 func (c *Client) follow(known *members, from *peer, changes []*pb.EpochChange) {
 	lineage := known.lineage
 	for _, change := range changes {
-		next, err := lineage.Follow(change)
+		next, err := lineage.FollowFrom(c.seen(), change)
 		if err != nil {
 			_ = c.caught(from, fmt.Errorf("change of membership: %w", err))
 			break

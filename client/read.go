@@ -108,7 +108,7 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 		}
 		if err == nil || errors.Is(err, ErrNotFound) {
 			if o.from == "" {
-				c.gave(h.lineage.Roster().Epoch, of.version)
+				c.gave(h.lineage.Roster().Epoch, of.version, of.time)
 			}
 			asOf := h.asOf(of)
 			return asOf, asOf.lacks(err)

@@ -37,13 +37,13 @@ func open(disk vfs.FS, conf *config.Controller, self ident.Member) (*store.Store
 	if err != nil {
 		return nil, state, err
 	}
-	if state, err = reconcile(s, state, conf); err != nil {
+	if state, err = reconcile(s, state, conf, self); err != nil {
 		return nil, state, errors.Join(err, s.Close())
 	}
 	return s, state, nil
 }
 
-func reconcile(s *store.Store, state durable.State, conf *config.Controller) (durable.State, error) {
+func reconcile(s *store.Store, state durable.State, conf *config.Controller, self ident.Member) (durable.State, error) {
 	stored, trusted := state.Lineage.Roster().Epoch, conf.Lineage.Roster().Epoch
 	shared := min(stored, trusted)
 	if a, b := state.Lineage.At(shared), conf.Lineage.At(shared); a == nil || b == nil || a.Hash != b.Hash {
@@ -56,7 +56,12 @@ func reconcile(s *store.Store, state durable.State, conf *config.Controller) (du
 		return state, nil
 	}
 	var records []*pb.Record
+	lineage := state.Lineage
 	for _, change := range conf.Lineage.Since(stored) {
+		var err error
+		if lineage, err = lineage.FollowAs(self, state.Memory, state.Head.Header, change); err != nil {
+			return state, fmt.Errorf("%s: %w; put back the trust file of the running cluster, or run 'cairnctl recover apply' with --accept-loss", conf.Trust, err)
+		}
 		records = append(records, &pb.Record{Kind: &pb.Record_Epoch{Epoch: change}})
 	}
 	state, err := durable.Fold(state, records)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,6 +29,9 @@ func (c *controller) setStatus(now time.Time, s replica.Status) {
 	old := c.status.Swap(next)
 	if s.Phase != old.Phase {
 		c.log.Info("changed phase", "phase", s.Phase, "why", s.Why)
+	}
+	if !errors.Is(old.VoidOrder, s.VoidOrder) && s.VoidOrder != nil {
+		c.log.Warn("refused a recovery order; stop the controllers that have applied it", "why", s.VoidOrder)
 	}
 	if !slices.Equal(s.Silent, old.Silent) {
 		c.gateway.Silent(s.Silent)

@@ -21,6 +21,9 @@ type recovery struct {
 	// next is the verified lineage of an epoch that has begun elsewhere, to be entered at the latest at nextBy.
 	next   *cert.Lineage
 	nextBy time.Duration
+	// void says why the order with voidRoster was refused. Those who follow it offer it again and again.
+	void       error
+	voidRoster []byte
 }
 
 // behind reports whether the controller is too far back to follow the log block by block.

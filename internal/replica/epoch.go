@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -91,7 +94,13 @@ func (r *Replica) onEpochChange(change *pb.EpochChange) error {
 	if err := claimed.UnmarshalVT(change.GetRoster()); err != nil || claimed.Epoch != known.Roster().Epoch+1 {
 		return err
 	}
-	next, err := known.Follow(change)
+	if c.void != nil && bytes.Equal(change.Roster, c.voidRoster) {
+		return c.void
+	}
+	next, err := known.FollowAs(r.self.ID, r.memory(), r.head.Header, change)
+	if errors.Is(err, cert.ErrVoid) {
+		c.void, c.voidRoster = err, change.Roster
+	}
 	if err != nil {
 		return err
 	}

@@ -188,6 +188,8 @@ type Status struct {
 	Lineage *cert.Lineage
 	Term    uint64
 	Leader  ident.Member
+	// VoidOrder says why the controller has refused a signed recovery order, if it has.
+	VoidOrder error
 	// Complaint says why the controller is complaining about the term, if it is.
 	Complaint pace.ComplaintReason
 	// Silent lists the peers that have said nothing for too long, are not listened to, or drop reports, unless they are more than f.

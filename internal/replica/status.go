@@ -12,7 +12,7 @@ import (
 func (r *Replica) describe() Status {
 	s := &r.status
 	s.Phase, s.Why = r.phase()
-	s.Lineage, s.Term, s.Leader = r.lineage, r.core.Term(), r.core.Leader()
+	s.Lineage, s.VoidOrder, s.Term, s.Leader = r.lineage, r.recovery.void, r.core.Term(), r.core.Leader()
 	s.Deadline, s.Pending = r.deadline(), r.home.Len()
 	if r.core.Voting() {
 		s.Confirmed = r.peers.freshness.Confirmed(r.head.Header.Mark(), r.chain.committed, r.roster().Quorum())

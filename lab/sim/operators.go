@@ -111,7 +111,7 @@ func (op *Operators) order(files map[string]snapshot.Snapshot, kept []*Node, acc
 	}
 	gone := where(w.Members(), func(n *Node) bool { return !slices.Contains(kept, n) })
 	roster, joiners := op.draftRoster(salvage.View.Plan(), gone, len(gone))
-	order, start, err := salvage.Draft(roster, acceptLoss)
+	order, start, err := salvage.Draft(roster, acceptLoss, w.start.Add(w.now+max(0, w.blockTimeError())))
 	if err != nil {
 		return nil, start, nil, err
 	}

@@ -94,6 +94,8 @@ type Roster struct {
 	// The header of the block whose view that recovery started from, if it is known.
 	// The block may have been only locked, and then this is its only proof.
 	RecoveredFrom []byte `protobuf:"bytes,6,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
+	// What the operators agreed to in that recovery. Orders of older releases have none.
+	Terms         *RecoveryTerms `protobuf:"bytes,7,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,137 @@ func (x *Roster) GetRecoveredFrom() []byte {
 	return nil
 }
 
+func (x *Roster) GetTerms() *RecoveryTerms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// RecoveryTerms are the conditions of a recovery order. Whoever knows that one is broken does not follow it.
+type RecoveryTerms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the founding roster in the trust file that the signers were shown.
+	Founders []byte `protobuf:"bytes,1,opt,name=founders,proto3" json:"founders,omitempty"`
+	// Saved versions up to this time, in microseconds since 1970, may be lost. With 0, none may.
+	LossUntil     int64       `protobuf:"varint,2,opt,name=loss_until,json=lossUntil,proto3" json:"loss_until,omitempty"`
+	Survivors     []*Survivor `protobuf:"bytes,3,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryTerms) Reset() {
+	*x = RecoveryTerms{}
+	mi := &file_cairn_v1_cert_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryTerms) ProtoMessage() {}
+
+func (x *RecoveryTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_cert_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryTerms.ProtoReflect.Descriptor instead.
+func (*RecoveryTerms) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RecoveryTerms) GetFounders() []byte {
+	if x != nil {
+		return x.Founders
+	}
+	return nil
+}
+
+func (x *RecoveryTerms) GetLossUntil() int64 {
+	if x != nil {
+		return x.LossUntil
+	}
+	return 0
+}
+
+func (x *RecoveryTerms) GetSurvivors() []*Survivor {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
+// Survivor is a controller's memory when it was sealed for a recovery.
+type Survivor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Counter       uint64                 `protobuf:"varint,3,opt,name=counter,proto3" json:"counter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survivor) Reset() {
+	*x = Survivor{}
+	mi := &file_cairn_v1_cert_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survivor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survivor) ProtoMessage() {}
+
+func (x *Survivor) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_cert_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survivor.ProtoReflect.Descriptor instead.
+func (*Survivor) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Survivor) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Survivor) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Survivor) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
 // Member is one controller. Ids start at 1 and are never used again.
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +321,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[1]
+	mi := &file_cairn_v1_cert_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +333,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[1]
+	mi := &file_cairn_v1_cert_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +346,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetId() uint32 {
@@ -286,7 +419,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[2]
+	mi := &file_cairn_v1_cert_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +431,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[2]
+	mi := &file_cairn_v1_cert_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +444,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stamp) GetIncarnation() uint64 {
@@ -354,7 +487,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[3]
+	mi := &file_cairn_v1_cert_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +499,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[3]
+	mi := &file_cairn_v1_cert_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +512,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Vote) GetKind() VoteKind {
@@ -457,7 +590,7 @@ type Endorsement struct {
 
 func (x *Endorsement) Reset() {
 	*x = Endorsement{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[4]
+	mi := &file_cairn_v1_cert_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +602,7 @@ func (x *Endorsement) String() string {
 func (*Endorsement) ProtoMessage() {}
 
 func (x *Endorsement) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[4]
+	mi := &file_cairn_v1_cert_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +615,7 @@ func (x *Endorsement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endorsement.ProtoReflect.Descriptor instead.
 func (*Endorsement) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Endorsement) GetMember() uint32 {
@@ -520,7 +653,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[5]
+	mi := &file_cairn_v1_cert_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +665,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[5]
+	mi := &file_cairn_v1_cert_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +678,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Certificate) GetKind() VoteKind {
@@ -582,7 +715,7 @@ type VersionProof struct {
 
 func (x *VersionProof) Reset() {
 	*x = VersionProof{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[6]
+	mi := &file_cairn_v1_cert_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +727,7 @@ func (x *VersionProof) String() string {
 func (*VersionProof) ProtoMessage() {}
 
 func (x *VersionProof) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[6]
+	mi := &file_cairn_v1_cert_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +740,7 @@ func (x *VersionProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionProof.ProtoReflect.Descriptor instead.
 func (*VersionProof) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VersionProof) GetCertificate() *Certificate {
@@ -637,7 +770,7 @@ type TermEnd struct {
 
 func (x *TermEnd) Reset() {
 	*x = TermEnd{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[7]
+	mi := &file_cairn_v1_cert_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +782,7 @@ func (x *TermEnd) String() string {
 func (*TermEnd) ProtoMessage() {}
 
 func (x *TermEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[7]
+	mi := &file_cairn_v1_cert_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +795,7 @@ func (x *TermEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermEnd.ProtoReflect.Descriptor instead.
 func (*TermEnd) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TermEnd) GetEpoch() uint64 {
@@ -703,7 +836,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[8]
+	mi := &file_cairn_v1_cert_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +848,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[8]
+	mi := &file_cairn_v1_cert_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +861,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Block) GetHeader() []byte {
@@ -771,7 +904,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[9]
+	mi := &file_cairn_v1_cert_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +916,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[9]
+	mi := &file_cairn_v1_cert_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +929,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Opening) GetHandovers() []*Vote {
@@ -831,7 +964,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[10]
+	mi := &file_cairn_v1_cert_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +976,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[10]
+	mi := &file_cairn_v1_cert_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +989,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Batch) GetMember() uint32 {
@@ -924,7 +1057,7 @@ type EpochChange struct {
 
 func (x *EpochChange) Reset() {
 	*x = EpochChange{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[11]
+	mi := &file_cairn_v1_cert_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1069,7 @@ func (x *EpochChange) String() string {
 func (*EpochChange) ProtoMessage() {}
 
 func (x *EpochChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[11]
+	mi := &file_cairn_v1_cert_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1082,7 @@ func (x *EpochChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
 func (*EpochChange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EpochChange) GetRoster() []byte {
@@ -1014,7 +1147,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[12]
+	mi := &file_cairn_v1_cert_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1159,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[12]
+	mi := &file_cairn_v1_cert_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1172,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Recovery) GetVersion() uint64 {
@@ -1081,7 +1214,7 @@ type OperatorSignature struct {
 
 func (x *OperatorSignature) Reset() {
 	*x = OperatorSignature{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[13]
+	mi := &file_cairn_v1_cert_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1226,7 @@ func (x *OperatorSignature) String() string {
 func (*OperatorSignature) ProtoMessage() {}
 
 func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[13]
+	mi := &file_cairn_v1_cert_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1239,7 @@ func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSignature.ProtoReflect.Descriptor instead.
 func (*OperatorSignature) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OperatorSignature) GetKey() []byte {
@@ -1137,7 +1270,7 @@ type Trust struct {
 
 func (x *Trust) Reset() {
 	*x = Trust{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[14]
+	mi := &file_cairn_v1_cert_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1282,7 @@ func (x *Trust) String() string {
 func (*Trust) ProtoMessage() {}
 
 func (x *Trust) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[14]
+	mi := &file_cairn_v1_cert_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1295,7 @@ func (x *Trust) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trust.ProtoReflect.Descriptor instead.
 func (*Trust) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Trust) GetFormat() uint32 {
@@ -1197,14 +1330,24 @@ var File_cairn_v1_cert_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/cert.proto\x12\bcairn.v1\"\xd2\x01\n" +
+	"\x13cairn/v1/cert.proto\x12\bcairn.v1\"\x81\x02\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\amembers\x18\x02 \x03(\v2\x10.cairn.v1.MemberR\amembers\x12\x1c\n" +
 	"\toperators\x18\x03 \x03(\fR\toperators\x12\x1c\n" +
 	"\tthreshold\x18\x04 \x01(\rR\tthreshold\x12#\n" +
 	"\rlast_recovery\x18\x05 \x01(\x04R\flastRecovery\x12%\n" +
-	"\x0erecovered_from\x18\x06 \x01(\fR\rrecoveredFrom\"\xea\x01\n" +
+	"\x0erecovered_from\x18\x06 \x01(\fR\rrecoveredFrom\x12-\n" +
+	"\x05terms\x18\a \x01(\v2\x17.cairn.v1.RecoveryTermsR\x05terms\"|\n" +
+	"\rRecoveryTerms\x12\x1a\n" +
+	"\bfounders\x18\x01 \x01(\fR\bfounders\x12\x1d\n" +
+	"\n" +
+	"loss_until\x18\x02 \x01(\x03R\tlossUntil\x120\n" +
+	"\tsurvivors\x18\x03 \x03(\v2\x12.cairn.v1.SurvivorR\tsurvivors\"^\n" +
+	"\bSurvivor\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xea\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -1300,46 +1443,50 @@ func file_cairn_v1_cert_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_cert_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_cert_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cairn_v1_cert_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cairn_v1_cert_proto_goTypes = []any{
 	(VoteKind)(0),             // 0: cairn.v1.VoteKind
 	(*Roster)(nil),            // 1: cairn.v1.Roster
-	(*Member)(nil),            // 2: cairn.v1.Member
-	(*Stamp)(nil),             // 3: cairn.v1.Stamp
-	(*Vote)(nil),              // 4: cairn.v1.Vote
-	(*Endorsement)(nil),       // 5: cairn.v1.Endorsement
-	(*Certificate)(nil),       // 6: cairn.v1.Certificate
-	(*VersionProof)(nil),      // 7: cairn.v1.VersionProof
-	(*TermEnd)(nil),           // 8: cairn.v1.TermEnd
-	(*Block)(nil),             // 9: cairn.v1.Block
-	(*Opening)(nil),           // 10: cairn.v1.Opening
-	(*Batch)(nil),             // 11: cairn.v1.Batch
-	(*EpochChange)(nil),       // 12: cairn.v1.EpochChange
-	(*Recovery)(nil),          // 13: cairn.v1.Recovery
-	(*OperatorSignature)(nil), // 14: cairn.v1.OperatorSignature
-	(*Trust)(nil),             // 15: cairn.v1.Trust
+	(*RecoveryTerms)(nil),     // 2: cairn.v1.RecoveryTerms
+	(*Survivor)(nil),          // 3: cairn.v1.Survivor
+	(*Member)(nil),            // 4: cairn.v1.Member
+	(*Stamp)(nil),             // 5: cairn.v1.Stamp
+	(*Vote)(nil),              // 6: cairn.v1.Vote
+	(*Endorsement)(nil),       // 7: cairn.v1.Endorsement
+	(*Certificate)(nil),       // 8: cairn.v1.Certificate
+	(*VersionProof)(nil),      // 9: cairn.v1.VersionProof
+	(*TermEnd)(nil),           // 10: cairn.v1.TermEnd
+	(*Block)(nil),             // 11: cairn.v1.Block
+	(*Opening)(nil),           // 12: cairn.v1.Opening
+	(*Batch)(nil),             // 13: cairn.v1.Batch
+	(*EpochChange)(nil),       // 14: cairn.v1.EpochChange
+	(*Recovery)(nil),          // 15: cairn.v1.Recovery
+	(*OperatorSignature)(nil), // 16: cairn.v1.OperatorSignature
+	(*Trust)(nil),             // 17: cairn.v1.Trust
 }
 var file_cairn_v1_cert_proto_depIdxs = []int32{
-	2,  // 0: cairn.v1.Roster.members:type_name -> cairn.v1.Member
-	0,  // 1: cairn.v1.Vote.kind:type_name -> cairn.v1.VoteKind
-	3,  // 2: cairn.v1.Vote.stamp:type_name -> cairn.v1.Stamp
-	3,  // 3: cairn.v1.Endorsement.stamp:type_name -> cairn.v1.Stamp
-	0,  // 4: cairn.v1.Certificate.kind:type_name -> cairn.v1.VoteKind
-	5,  // 5: cairn.v1.Certificate.votes:type_name -> cairn.v1.Endorsement
-	6,  // 6: cairn.v1.VersionProof.certificate:type_name -> cairn.v1.Certificate
-	5,  // 7: cairn.v1.TermEnd.votes:type_name -> cairn.v1.Endorsement
-	4,  // 8: cairn.v1.Opening.handovers:type_name -> cairn.v1.Vote
-	6,  // 9: cairn.v1.Opening.lock:type_name -> cairn.v1.Certificate
-	3,  // 10: cairn.v1.Batch.stamp:type_name -> cairn.v1.Stamp
-	6,  // 11: cairn.v1.EpochChange.certificate:type_name -> cairn.v1.Certificate
-	13, // 12: cairn.v1.EpochChange.recovery:type_name -> cairn.v1.Recovery
-	14, // 13: cairn.v1.Recovery.signatures:type_name -> cairn.v1.OperatorSignature
-	12, // 14: cairn.v1.Trust.changes:type_name -> cairn.v1.EpochChange
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 0: cairn.v1.Roster.members:type_name -> cairn.v1.Member
+	2,  // 1: cairn.v1.Roster.terms:type_name -> cairn.v1.RecoveryTerms
+	3,  // 2: cairn.v1.RecoveryTerms.survivors:type_name -> cairn.v1.Survivor
+	0,  // 3: cairn.v1.Vote.kind:type_name -> cairn.v1.VoteKind
+	5,  // 4: cairn.v1.Vote.stamp:type_name -> cairn.v1.Stamp
+	5,  // 5: cairn.v1.Endorsement.stamp:type_name -> cairn.v1.Stamp
+	0,  // 6: cairn.v1.Certificate.kind:type_name -> cairn.v1.VoteKind
+	7,  // 7: cairn.v1.Certificate.votes:type_name -> cairn.v1.Endorsement
+	8,  // 8: cairn.v1.VersionProof.certificate:type_name -> cairn.v1.Certificate
+	7,  // 9: cairn.v1.TermEnd.votes:type_name -> cairn.v1.Endorsement
+	6,  // 10: cairn.v1.Opening.handovers:type_name -> cairn.v1.Vote
+	8,  // 11: cairn.v1.Opening.lock:type_name -> cairn.v1.Certificate
+	5,  // 12: cairn.v1.Batch.stamp:type_name -> cairn.v1.Stamp
+	8,  // 13: cairn.v1.EpochChange.certificate:type_name -> cairn.v1.Certificate
+	15, // 14: cairn.v1.EpochChange.recovery:type_name -> cairn.v1.Recovery
+	16, // 15: cairn.v1.Recovery.signatures:type_name -> cairn.v1.OperatorSignature
+	14, // 16: cairn.v1.Trust.changes:type_name -> cairn.v1.EpochChange
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_cert_proto_init() }
@@ -1347,7 +1494,7 @@ func file_cairn_v1_cert_proto_init() {
 	if File_cairn_v1_cert_proto != nil {
 		return
 	}
-	file_cairn_v1_cert_proto_msgTypes[11].OneofWrappers = []any{
+	file_cairn_v1_cert_proto_msgTypes[13].OneofWrappers = []any{
 		(*EpochChange_Certificate)(nil),
 		(*EpochChange_Recovery)(nil),
 	}
@@ -1357,7 +1504,7 @@ func file_cairn_v1_cert_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_cert_proto_rawDesc), len(file_cairn_v1_cert_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -147,9 +147,7 @@ type RecoveryOrder struct {
 	Change *EpochChange `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	// By member, the tokens of the seals that the order relies on. They guard against
 	// mistakes, not against liars, and are not signed.
-	Seals map[uint32]string `protobuf:"bytes,4,rep,name=seals,proto3" json:"seals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Whether the survivors showed that nothing saved is lost. It is not signed either.
-	Lossless      bool `protobuf:"varint,5,opt,name=lossless,proto3" json:"lossless,omitempty"`
+	Seals         map[uint32]string `protobuf:"bytes,4,rep,name=seals,proto3" json:"seals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,13 +210,6 @@ func (x *RecoveryOrder) GetSeals() map[uint32]string {
 	return nil
 }
 
-func (x *RecoveryOrder) GetLossless() bool {
-	if x != nil {
-		return x.Lossless
-	}
-	return false
-}
-
 var File_cairn_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_snapshot_proto_rawDesc = "" +
@@ -233,13 +224,12 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\x06member\x18\x06 \x01(\rR\x06member\x12\x1a\n" +
 	"\brecovery\x18\a \x01(\tR\brecovery\x12\x12\n" +
 	"\x04seal\x18\b \x01(\tR\x04seal\x12\x14\n" +
-	"\x05links\x18\t \x01(\fR\x05links\"\xfc\x01\n" +
+	"\x05links\x18\t \x01(\fR\x05links\"\xe0\x01\n" +
 	"\rRecoveryOrder\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05trust\x18\x02 \x01(\fR\x05trust\x12-\n" +
 	"\x06change\x18\x03 \x01(\v2\x15.cairn.v1.EpochChangeR\x06change\x128\n" +
-	"\x05seals\x18\x04 \x03(\v2\".cairn.v1.RecoveryOrder.SealsEntryR\x05seals\x12\x1a\n" +
-	"\blossless\x18\x05 \x01(\bR\blossless\x1a8\n" +
+	"\x05seals\x18\x04 \x03(\v2\".cairn.v1.RecoveryOrder.SealsEntryR\x05seals\x1a8\n" +
 	"\n" +
 	"SealsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

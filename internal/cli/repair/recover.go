@@ -97,11 +97,11 @@ func draftCommand(configPath func() string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		order, view, err := salvage.Draft(roster, *acceptLoss)
+		order, _, err := salvage.Draft(roster, *acceptLoss, time.Now())
 		if err != nil {
 			return hintAtLoss(err)
 		}
-		if err := view.Save(disk, filepath.Join(dir, viewFile)); err != nil {
+		if err := salvage.Source.Save(disk, filepath.Join(dir, viewFile)); err != nil {
 			return err
 		}
 		if err := saveOrder(dir, order); err != nil {
@@ -135,7 +135,7 @@ func showCommand() *cobra.Command {
 		Short: "Show what a recovery order says, and who has signed it",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			order, err := readOrder(args[0])
+			order, _, err := readOrder(args[0])
 			if err == nil {
 				describe(cmd.OutOrStdout(), order)
 			}
@@ -148,14 +148,14 @@ func signCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sign DIR --key KEY",
 		Short: "Add an operator's signature to a recovery order",
-		Long:  "Add an operator's signature to DIR/" + orderFile + ", which is the only file needed. The last signature\nalso writes DIR/" + config.TrustFile + ", for new controllers to join with. A key signs no order for an epoch\nthat it has helped to start before, and lists those epochs in KEY" + signlog.Suffix + ".",
+		Long:  "Add an operator's signature to DIR/" + orderFile + ", once it is checked against DIR/" + viewFile + ". The last signature\nalso writes DIR/" + config.TrustFile + ", for new controllers to join with. A key signs no order for an epoch\nthat it has helped to start before, and lists those epochs in KEY" + signlog.Suffix + ".",
 		Args:  cobra.ExactArgs(1),
 	}
 	keyPath := cmd.Flags().String("key", "", "the operator's private `KEY` file")
 	force := cmd.Flags().Bool("force", false, "sign although this key has signed an order or a change of controllers for the epoch, which never took effect")
 	_ = cmd.MarkFlagRequired("key") // The flag exists.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		order, err := readOrder(args[0])
+		order, _, err := readOrder(args[0])
 		if err != nil {
 			return err
 		}
@@ -187,15 +187,11 @@ func applyCommand() *cobra.Command {
 	}
 	acceptLoss := acceptLossFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		order, err := readOrder(args[0])
+		order, view, err := readOrder(args[0])
 		if err != nil {
 			return err
 		}
 		c, err := locateToChange(args[1])
-		if err != nil {
-			return err
-		}
-		view, err := snapshot.Load(disk, filepath.Join(args[0], viewFile))
 		if err != nil {
 			return err
 		}
@@ -208,17 +204,24 @@ func applyCommand() *cobra.Command {
 	return cmd
 }
 
-func readOrder(dir string) (*rescue.Order, error) {
+// readOrder returns an order that has been checked against its view, and the state that it starts from.
+func readOrder(dir string) (order *rescue.Order, start snapshot.Snapshot, err error) {
 	path := filepath.Join(dir, orderFile)
 	raw, err := config.ReadFile(path, maxOrder)
 	if err != nil {
-		return nil, err
+		return nil, start, err
 	}
-	order, err := rescue.ParseOrder(raw)
+	if order, err = rescue.ParseOrder(raw); err != nil {
+		return nil, start, fmt.Errorf("%s: %w", path, err)
+	}
+	source, err := snapshot.Load(disk, filepath.Join(dir, viewFile))
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, start, fmt.Errorf("the order cannot be checked without its view: %w", err)
 	}
-	return order, nil
+	if start, err = order.Start(source); err != nil {
+		return nil, start, fmt.Errorf("%s: %w", path, err)
+	}
+	return order, start, nil
 }
 
 func saveOrder(dir string, order *rescue.Order) error {
@@ -235,6 +238,16 @@ func describe(w io.Writer, o *rescue.Order) {
 	fmt.Fprintf(w, "Recovery %.12s of cluster %.12s\n", o.Digest(), next.Cluster)
 	fmt.Fprintf(w, "Epoch %d keeps everything up to version %d, of %s, and starts from root %.6x.\n",
 		next.Epoch, recovery.Version-1, time.UnixMicro(recovery.Time).UTC().Format(time.RFC3339), recovery.Root)
+	if o.Lossless() {
+		fmt.Fprintln(w, "It gives up nothing. Whoever has seen a later version saved will not follow it.")
+	} else {
+		fmt.Fprintf(w, "It GIVES UP whatever was saved from then until %s.\n", time.UnixMicro(next.Terms.LossUntil).UTC().Format(time.RFC3339))
+	}
+	fmt.Fprintf(w, "The operators stay as they are: any %d of these %d.\n", next.Threshold, len(next.Operators))
+	for _, key := range next.Operators {
+		fmt.Fprintf(w, "  %s\n", key)
+	}
+	fmt.Fprintln(w, "The controllers:")
 	for _, m := range old.Members {
 		if next.Member(m.ID) == nil {
 			fmt.Fprintf(w, "  remove %q\n", m.Name)

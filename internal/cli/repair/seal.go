@@ -94,11 +94,11 @@ func unsealCommand() *cobra.Command {
 			return errors.New("an order drafted from this controller's evidence would lose what is saved after the seal is lifted; " +
 				"pass --abandon if the recovery is abandoned, and nobody has signed its order")
 		}
-		c, err := locate(args[0])
+		c, err := locateToChange(args[0])
 		if err != nil {
 			return err
 		}
-		if err := c.folder.Unseal(); err != nil {
+		if err := c.folder.Abandon(); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s may vote again. Delete the recovery's folder: its evidence is void.\n", c.Name)

@@ -56,6 +56,9 @@ func checkReplaceable(disk vfs.FS, path string, backup snapshot.Snapshot) error 
 	case backup.Memory.GetLost() != "":
 		return fmt.Errorf("%s is kept, since this controller has lost its memory and may be far behind; back up another controller", path)
 	}
+	if err := spares(backup.Lineage, old); err != nil {
+		return fmt.Errorf("%s is kept, since %w; back up another controller", path, err)
+	}
 	// After a recovery that lost versions, a later epoch may be at a lower version.
 	was, is := old.Head.Header, backup.Head.Header
 	if was.Epoch > is.Epoch || was.Epoch == is.Epoch && was.Version() > is.Version() {

@@ -96,3 +96,14 @@ func checkHead(l *cert.Lineage, head durable.Head) error {
 	}
 	return nil
 }
+
+// spares returns cert.ErrVoid if a backup proves a version that the lineage takes back with nobody's consent.
+func spares(l *cert.Lineage, backup snapshot.Snapshot) error {
+	h := backup.Head.Header
+	if roster := l.At(h.Epoch); roster != nil && !backup.Lineage.GivenUp(h) {
+		if final, err := roster.VerifyCommit(backup.Head.Certificate); err == nil {
+			return l.Spares(final)
+		}
+	}
+	return nil
+}

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -25,17 +27,23 @@ type Order struct {
 	Change  *pb.EpochChange
 	// Seals are the survivors' tokens, by member.
 	Seals map[uint32]string
-	// Lossless says that it was drafted with no doubts. Like Seals, it is not signed, and only guards against mistakes.
-	Lossless bool
 }
 
 // Draft returns an unsigned order to carry on from the salvage with another
-// roster, and the view that the new epoch starts with.
-func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool) (*Order, snapshot.Snapshot, error) {
+// roster, and the view that the new epoch starts with. An accepted loss covers nothing that is saved after now.
+func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, now time.Time) (*Order, snapshot.Snapshot, error) {
 	if len(s.Doubts) > 0 && !acceptLoss {
 		return nil, snapshot.Snapshot{}, fmt.Errorf("%w: %s", ErrLoss, strings.Join(s.Doubts, "; "))
 	}
+	founders := s.Lineage.Founders()
 	roster.LastRecovery, roster.RecoveredFrom = roster.Epoch, s.last
+	roster.Terms = &pb.RecoveryTerms{Founders: founders[:], Survivors: s.sealed}
+	if acceptLoss {
+		if now.UnixMicro() < s.View.Time() {
+			return nil, snapshot.Snapshot{}, fmt.Errorf("this machine's clock is %v behind version %d; set it, and draft again", time.UnixMicro(s.View.Time()).Sub(now), s.View.Version())
+		}
+		roster.Terms.LossUntil = now.UnixMicro()
+	}
 	raw, err := roster.MarshalVT()
 	if err != nil {
 		return nil, snapshot.Snapshot{}, err
@@ -50,12 +58,17 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool) (*Order, snapshot.Sn
 	root := v.Root()
 	order := &Order{s.Lineage, v.Plan().Roster(), &pb.EpochChange{
 		Roster: raw, Proof: &pb.EpochChange_Recovery{Recovery: &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}},
-	}, map[uint32]string{}, len(s.Doubts) == 0}
+	}, map[uint32]string{}}
 	for id, token := range s.Survivors {
 		order.Seals[uint32(id)] = token
 	}
-	head := durable.Head{View: v, Header: cert.Anchor(roster.Epoch, v.Version(), v.Time(), root)}
-	return order, snapshot.Snapshot{State: durable.State{Head: head, Lineage: s.Lineage}}, nil
+	return order, s.start(v), nil
+}
+
+// start returns the state of an epoch that starts with a recovered view.
+func (s *Salvage) start(v *view.View) snapshot.Snapshot {
+	head := durable.Head{View: v, Header: cert.Anchor(v.Plan().Roster().Epoch, v.Version(), v.Time(), v.Root())}
+	return snapshot.Snapshot{State: durable.State{Head: head, Lineage: s.Lineage}}
 }
 
 // checkVoters refuses a roster that would have no quorum either.
@@ -83,7 +96,7 @@ func ParseOrder(raw []byte) (*Order, error) {
 	if err != nil || wire.Format != orderFormat || len(wire.Change.GetRecovery().GetRoot()) != len(ident.Hash{}) {
 		return nil, errors.New("not a recovery order, or damaged")
 	}
-	o := &Order{Change: wire.Change, Seals: wire.Seals, Lossless: wire.Lossless}
+	o := &Order{Change: wire.Change, Seals: wire.Seals}
 	if o.Lineage, err = cert.ParseLineage(wire.Trust); err != nil {
 		return nil, err
 	}
@@ -94,17 +107,24 @@ func ParseOrder(raw []byte) (*Order, error) {
 	if old := o.Lineage.Roster(); o.Roster.Threshold != old.Threshold || !slices.Equal(o.Roster.Operators, old.Operators) {
 		return nil, errors.New("a recovery order may not change the operators")
 	}
-	if o.Roster.LastRecovery != o.Roster.Epoch {
-		return nil, errors.New("the order would let lost reports be replayed; draft it again with this release")
+	if o.Roster.LastRecovery != o.Roster.Epoch || o.Roster.Terms == nil {
+		return nil, errors.New("the order is of an earlier release; draft it again with this one")
+	}
+	// What they are shown rests on the order's own trust file. If that is false, nobody follows the order.
+	if founders := o.Lineage.Founders(); !slices.Equal(o.Roster.Terms.Founders, founders[:]) {
+		return nil, errors.New("the order does not name the trust file that it carries")
 	}
 	return o, nil
 }
 
 // Bytes encodes the order.
 func (o *Order) Bytes() []byte {
-	b, _ := (&pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals, Lossless: o.Lossless}).MarshalVT() // It never fails.
+	b, _ := (&pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals}).MarshalVT() // It never fails.
 	return b
 }
+
+// Lossless reports whether the signers agree to lose nothing.
+func (o *Order) Lossless() bool { return o.Roster.Terms.GetLossUntil() == 0 }
 
 // Digest returns what the operators sign.
 func (o *Order) Digest() ident.Hash {

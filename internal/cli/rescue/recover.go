@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Seal returns a stopped controller's evidence for the named recovery. The folder
@@ -20,7 +21,24 @@ func (f Folder) Seal(recovery string) (snapshot.Snapshot, error) {
 	return snapshot.Snapshot{State: state, Member: f.Owner.Member, Recovery: recovery, Seal: token}, err
 }
 
-// Unseal lets the controller vote again in its epoch, which voids its evidence.
+// Abandon lets a sealed controller vote again in its epoch. That counts as a vote, so the controller
+// follows no order that rests on its evidence, even if it never casts another.
+func (f Folder) Abandon() error {
+	if seal, err := store.SealOf(f.Disk, f.Dir); seal == "" && err == nil {
+		return nil
+	}
+	s, state, err := store.OpenSealed(f.Disk, f.Dir, f.Owner, f.Genesis)
+	if err != nil {
+		return err
+	}
+	memory := &pb.Memory{Incarnation: state.Memory.GetIncarnation(), Counter: state.Memory.GetCounter() + 1, Lost: state.Memory.GetLost()}
+	if err := errors.Join(s.Append([]*pb.Record{{Kind: &pb.Record_Memory{Memory: memory}}}), s.Sync(), s.Close()); err != nil {
+		return err
+	}
+	return f.Unseal()
+}
+
+// Unseal only removes the seal, which leaves the folder like a copy from before it.
 func (f Folder) Unseal() error { return store.Unseal(f.Disk, f.Dir) }
 
 func (f Folder) mustExist() error {

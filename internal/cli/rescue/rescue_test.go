@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -27,6 +28,9 @@ const (
 )
 
 const recovery = "this one"
+
+// now is later than any block of a test.
+var now = time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // site is what is left of a cluster: members 4 to 7, which have all committed one block.
 type site struct {
@@ -93,7 +97,7 @@ func withoutDC1(s *Salvage) *pb.Roster {
 }
 
 func (s *site) signed(salvage *Salvage) (*Order, snapshot.Snapshot) {
-	order, view, err := salvage.Draft(withoutDC1(salvage), false)
+	order, view, err := salvage.Draft(withoutDC1(salvage), false, now)
 	must.Pass(s.t, err)
 	for _, key := range s.Operators[:2] {
 		order = must.Get(ParseOrder(order.Bytes()))
@@ -183,10 +187,10 @@ func TestPossibleLossMustBeAccepted(t *testing.T) {
 		},
 	} {
 		salvage := harm(newSite(t))
-		if _, _, err := salvage.Draft(withoutDC1(salvage), false); !errors.Is(err, ErrLoss) || !strings.Contains(err.Error(), want) {
+		if _, _, err := salvage.Draft(withoutDC1(salvage), false, now); !errors.Is(err, ErrLoss) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", want, err)
 		}
-		if _, view, err := salvage.Draft(withoutDC1(salvage), true); err != nil || view.Head.Header.Height != 2 {
+		if _, view, err := salvage.Draft(withoutDC1(salvage), true, now); err != nil || view.Head.Header.Height != 2 {
 			t.Errorf("%s, accepted: %v", want, err)
 		}
 	}
@@ -214,10 +218,10 @@ func TestRecoveryFromBeforeTheNewestEpoch(t *testing.T) {
 	s.store(4, &pb.Record{Kind: &pb.Record_Epoch{Epoch: change}})
 
 	salvage := s.gather(survivors...)
-	if _, _, err := salvage.Draft(withoutDC1(salvage), false); !errors.Is(err, ErrLoss) || !strings.Contains(err.Error(), "reach only version 1") {
+	if _, _, err := salvage.Draft(withoutDC1(salvage), false, now); !errors.Is(err, ErrLoss) || !strings.Contains(err.Error(), "reach only version 1") {
 		t.Fatalf("got %v", err)
 	}
-	order, view, err := salvage.Draft(withoutDC1(salvage), true)
+	order, view, err := salvage.Draft(withoutDC1(salvage), true, now)
 	must.Pass(t, err)
 	must.Pass(t, errors.Join(order.Sign(s.Operators[0]), order.Sign(s.Operators[1])))
 	for id, f := range s.folders {
@@ -243,7 +247,7 @@ func TestBadOrdersAreRefused(t *testing.T) {
 	s := newSite(t)
 	salvage := s.gather(survivors...)
 	order, view := s.signed(salvage)
-	short, _, err := salvage.Draft(withoutDC1(salvage), false)
+	short, _, err := salvage.Draft(withoutDC1(salvage), false, now)
 	must.Pass(t, errors.Join(err, short.Sign(s.Operators[0]), short.Sign(s.Operators[0])))
 	must.Pass(t, errors.Join(s.folders[4].Unseal(), s.folders[5].Unseal()))
 	later := s.Next(1, 1)
@@ -274,7 +278,7 @@ func TestBackupsAreNotSurvivors(t *testing.T) {
 	saved := s.Next(2, 2)
 	s.reach(saved, committed, survivors...)
 	salvage := must.Get(Gather(recovery, s.Cluster.Lineage(), old))
-	if _, _, err := salvage.Draft(withoutDC1(salvage), false); !errors.Is(err, ErrLoss) || len(salvage.Survivors) > 0 {
+	if _, _, err := salvage.Draft(withoutDC1(salvage), false, now); !errors.Is(err, ErrLoss) || len(salvage.Survivors) > 0 {
 		t.Fatalf("%d survivors: %v", len(salvage.Survivors), err)
 	}
 	old["newest"] = must.Get(s.folders[4].Backup())

@@ -21,11 +21,14 @@ var ErrLoss = errors.New("saved updates may be lost")
 type Salvage struct {
 	Lineage *cert.Lineage
 	View    *view.View
+	// Source is the version that View was taken from, with the votes for it. Order.Start checks it.
+	Source snapshot.Snapshot
 	// last is the encoded header of the block that made the view, if that is of the newest epoch.
 	last []byte
 	// Survivors are the members that were sealed for this recovery with their own
 	// memory, and their seals' tokens. Only they can show that no higher lock exists.
 	Survivors map[ident.Member]string
+	sealed    []*pb.Survivor
 	// Liars is how many of them may lie with no saved update lost.
 	Liars int
 	// Doubts are the reasons to fear that saved updates are missing all the same.
@@ -51,6 +54,11 @@ func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.
 		proof := &pb.EpochChange_Certificate{Certificate: source.Head.Certificate}
 		if next, err := s.Lineage.Follow(&pb.EpochChange{Roster: source.Head.View.Plan().Roster().Raw, Proof: proof}); err == nil {
 			s.Lineage = next
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(backups)) {
+		if err := spares(s.Lineage, backups[name]); err != nil {
+			return nil, fmt.Errorf("%s: %w; leave out the files and the trust file that have followed that order", name, err)
 		}
 	}
 	found := locks(s.Lineage, sources)
@@ -83,6 +91,7 @@ func (s *Salvage) rebuild(sources []snapshot.Snapshot, locks []lock) (int, error
 			why = "it changes the membership, and no backup shows that change final"
 		} else if s.View = build(s.Lineage, sources, records, l.Header); s.View != nil {
 			s.Doubts, s.last = doubts, l.Bytes()
+			s.Source.State = durable.State{Head: durable.Head{View: s.View, Header: l.Header}, Lineage: s.Lineage, Lock: l.certificate}
 			return i, nil
 		}
 		if doubts == nil {
@@ -99,7 +108,8 @@ func (s *Salvage) fallBack(sources []snapshot.Snapshot) error {
 	if len(sources) == 0 {
 		return fmt.Errorf("%w: no backup holds a certified version", ErrLoss)
 	}
-	s.View = slices.MaxFunc(sources, func(a, b snapshot.Snapshot) int { return durable.Compare(&a.Head.Header, &b.Head.Header) }).Head.View
+	head := slices.MaxFunc(sources, func(a, b snapshot.Snapshot) int { return durable.Compare(&a.Head.Header, &b.Head.Header) }).Head
+	s.View, s.Source.State = head.View, durable.State{Head: head, Lineage: s.Lineage}
 	anchor, _ := s.Lineage.Anchor()
 	s.Doubts = append(s.Doubts, fmt.Sprintf(
 		"epoch %d started from version %d, but the backups reach only version %d; a removed controller's may hold the rest", anchor.Epoch, anchor.Height, s.View.Version()))

@@ -15,7 +15,7 @@ import (
 
 // accepted returns the lineage after an order that the operators have signed whatever it loses.
 func (s *site) accepted(salvage *Salvage) *cert.Lineage {
-	order, _, err := salvage.Draft(withoutDC1(salvage), true)
+	order, _, err := salvage.Draft(withoutDC1(salvage), true, now)
 	must.Pass(s.t, err)
 	must.Pass(s.t, errors.Join(order.Sign(s.Operators[0]), order.Sign(s.Operators[1])))
 	return must.Get(order.Signed())

@@ -21,7 +21,8 @@ func (s *Salvage) count(recovery string, sources []snapshot.Snapshot, locks []lo
 		case m == nil || b.Memory.GetLost() != "" || b.Seal == "" || b.Recovery != recovery:
 		case s.isOldCopy(b, votes):
 			old = append(old, m.Name)
-		default:
+		case s.Survivors[b.Member] == "":
+			s.sealed = append(s.sealed, &pb.Survivor{Member: uint32(b.Member), Incarnation: b.Memory.GetIncarnation(), Counter: b.Memory.GetCounter()})
 			s.Survivors[b.Member] = b.Seal
 		}
 	}

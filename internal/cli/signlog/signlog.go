@@ -54,7 +54,7 @@ func NoteOrder(keyPath string, order *rescue.Order, force bool) error {
 		case err != nil:
 			return fmt.Errorf("%s is damaged: %w", strings.Join(places(keyPath), " or "), err)
 		case epoch < next.Epoch:
-		case members && epoch == next.Epoch && order.Lossless: // The survivors show that it was never saved.
+		case members && epoch == next.Epoch && order.Lossless(): // The survivors show that it was never saved.
 		case members:
 			return fmt.Errorf("this key has signed the change of controllers %.12s for epoch %d, which the order knows nothing of, so those who followed it "+
 				"could not follow the order; draft again with --trust and a newer trust file, such as a switch's, or pass --force only if that change was never saved", words[2], epoch)

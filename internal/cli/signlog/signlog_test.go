@@ -32,8 +32,11 @@ func TestNoOrderStartsAnEpochThatAChangeOfMembersMayHaveStarted(t *testing.T) {
 			must.Pass(t, NoteMembers(key, &cert.Roster{Cluster: ours, Epoch: 3}, ident.Hash{draft}))
 		}
 		order := &rescue.Order{
-			Roster: &cert.Roster{Cluster: c.cluster, Epoch: c.epoch}, Lossless: c.lossless,
+			Roster: &cert.Roster{Cluster: c.cluster, Epoch: c.epoch},
 			Change: &pb.EpochChange{Proof: &pb.EpochChange_Recovery{Recovery: new(pb.Recovery)}},
+		}
+		if !c.lossless {
+			order.Roster.Terms = &pb.RecoveryTerms{LossUntil: 1}
 		}
 		if err := NoteOrder(key, order, c.force); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "newer trust file") {
 			t.Errorf("%+v: %v", c, err)

@@ -74,7 +74,7 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 	}
 	o.took = time.Since(sent)
 	for _, change := range reply.Changes {
-		next, err := o.lineage.Follow(change)
+		next, err := o.lineage.FollowFrom(*known(), change)
 		if err != nil {
 			o.lie = fmt.Errorf("a change of membership: %w", err)
 			return o

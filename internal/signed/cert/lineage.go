@@ -138,7 +138,11 @@ func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the change to epoch %d: %w", next.Epoch, err)
 	}
-	return &Lineage{append(slices.Clip(l.epochs), epoch{next, Bare(change), anchor})}, nil
+	e := epoch{next, Bare(change), anchor}
+	if terms, founders := e.terms(), l.Founders(); terms != nil && !slices.Equal(terms.Founders, founders[:]) {
+		return nil, fmt.Errorf("the order for epoch %d was drafted with a false trust file", next.Epoch)
+	}
+	return &Lineage{append(slices.Clip(l.epochs), e)}, nil
 }
 
 func anchorOf(old, next *Roster, change *pb.EpochChange) (Header, error) {

@@ -39,6 +39,8 @@ type Roster struct {
 	LastRecovery uint64
 	// recoveredFrom is for Lineage.RecoveredFrom.
 	recoveredFrom []byte
+	// Terms are those of that recovery, or nil. They must not be changed.
+	Terms *pb.RecoveryTerms
 	// Raw is the encoded roster, and Hash its hash.
 	Raw  []byte
 	Hash ident.Hash
@@ -62,7 +64,10 @@ func ParseRoster(cluster ident.Cluster, raw []byte) (*Roster, error) {
 	if wire.LastRecovery > wire.Epoch {
 		return nil, fmt.Errorf("the roster of epoch %d names a recovery in epoch %d", wire.Epoch, wire.LastRecovery)
 	}
-	r := &Roster{Cluster: cluster, Epoch: wire.Epoch, Threshold: int(wire.Threshold), LastRecovery: wire.LastRecovery, recoveredFrom: wire.RecoveredFrom, Raw: raw, Hash: ident.Sum(raw)}
+	r := &Roster{
+		Cluster: cluster, Epoch: wire.Epoch, Threshold: int(wire.Threshold), Raw: raw, Hash: ident.Sum(raw),
+		LastRecovery: wire.LastRecovery, recoveredFrom: wire.RecoveredFrom, Terms: wire.Terms,
+	}
 	for _, m := range wire.Members {
 		if err := r.addMember(m); err != nil {
 			return nil, fmt.Errorf("controller %q: %w", m.Name, err)

@@ -43,7 +43,7 @@ func (m *Machine) follow(change *pb.EpochChange) error {
 	if err != nil || next.Epoch <= m.lineage.Roster().Epoch {
 		return err
 	}
-	lineage, err := m.lineage.Follow(change)
+	lineage, err := m.lineage.FollowFrom(m.stream.header, change)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 		}
 	}
 	if s.newest.before(at) {
-		s.newest, m.homes.heardAt = at, m.now
+		s.newest, s.header, m.homes.heardAt = at, c.Header, m.now
 		m.streamSeen(facts.Stream, Receipt{
 			Home: h.id, Epoch: at.epoch, Version: at.version, Root: c.Header.Root,
 			Position: facts.Stream.Position, Hash: facts.Stream.Hash, Certificate: c.Raw, Scope: scope, Proof: record.Proof,

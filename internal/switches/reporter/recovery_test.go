@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -108,5 +109,20 @@ func TestSwitchLeavesHomesThatProveNothingNew(t *testing.T) {
 				t.Errorf("the switch stays with %d %s homes", running, name)
 			}
 		}
+	}
+}
+
+func TestASwitchFollowsNoOrderThatLosesWhatItSawSaved(t *testing.T) {
+	w := started(t, 2, 1)
+	sealed, n := w.View(), w.nodes[0]
+	w.timeTo(n.setFlow(1, "east"))
+	for _, m := range w.Plan.Roster().Members {
+		w.lies[m.ID] = func(_ *conn, message *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{message} }
+	}
+	w.Mislead(sealed)
+	n.setFlow(2, "west")
+	w.run(time.Second)
+	if epoch := n.machine.Roster().Epoch; epoch != 1 || count(n.problems, cert.ErrVoid) == 0 {
+		t.Errorf("it is in epoch %d, with the problems %v", epoch, n.problems)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
@@ -50,6 +51,7 @@ type stream struct {
 	// saved is the stream at the newest version seen.
 	saved  fact.Stream
 	newest stamp
+	header cert.Header
 	// window holds the signed reports without a receipt, oldest first.
 	window []*report
 	last   link

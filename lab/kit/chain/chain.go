@@ -213,8 +213,22 @@ func (c *Chain) NextEpoch() *pb.EpochChange {
 
 // Recover starts the next epoch, with the same members, on the operators' order to go on from a view of this one.
 func (c *Chain) Recover(kept *view.View) *pb.EpochChange {
+	change, v := c.order(kept, nil)
+	c.Lineage = must.Get(c.Lineage.Follow(change))
+	c.Head, c.Term = durable.Head{View: v, Header: cert.Anchor(v.Plan().Roster().Epoch, v.Version(), v.Time(), v.Root())}, 1
+	return change
+}
+
+// Abandoned returns the lineage after an order to go on from a view and lose nothing. The chain does not follow it.
+func (c *Chain) Abandoned(kept *view.View) *cert.Lineage {
+	founders := c.Lineage.Founders()
+	change, _ := c.order(kept, &pb.RecoveryTerms{Founders: founders[:]})
+	return must.Get(c.Lineage.Follow(change))
+}
+
+func (c *Chain) order(kept *view.View, terms *pb.RecoveryTerms) (*pb.EpochChange, *view.View) {
 	next := kept.Plan().NextRoster()
-	next.LastRecovery = next.Epoch
+	next.LastRecovery, next.Terms = next.Epoch, terms
 	v := must.Get(kept.Recover(must.Get(next.MarshalVT())))
 	roster, root := v.Plan().Roster(), v.Root()
 	order := &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}
@@ -222,8 +236,5 @@ func (c *Chain) Recover(kept *view.View) *pb.EpochChange {
 		signature := key.Sign(keys.Recovery, roster.Cluster, cert.RecoveryDigest(roster.Hash, order))
 		order.Signatures = append(order.Signatures, &pb.OperatorSignature{Key: key.Public().Bytes(), Signature: signature})
 	}
-	change := &pb.EpochChange{Roster: roster.Raw, Proof: &pb.EpochChange_Recovery{Recovery: order}}
-	c.Lineage = must.Get(c.Lineage.Follow(change))
-	c.Head, c.Term = durable.Head{View: v, Header: cert.Anchor(roster.Epoch, v.Version(), v.Time(), root)}, 1
-	return change
+	return &pb.EpochChange{Roster: roster.Raw, Proof: &pb.EpochChange_Recovery{Recovery: order}}, v
 }

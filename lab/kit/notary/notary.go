@@ -123,3 +123,10 @@ func (n *Notary) Recover(now time.Time, kept *view.View) {
 	n.pending = nil
 	n.certify(now, anchor.Edit().Finish(anchor.Version()+1, now.UnixMicro()))
 }
+
+// Mislead has the homes offer an order that was abandoned at an earlier view.
+func (n *Notary) Mislead(kept *view.View) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.Ring.SetLineage(n.chain.Abandoned(kept))
+}

@@ -1,0 +1,67 @@
+package cert
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// ErrVoid reports a signed recovery order that events have overtaken: the cluster that it replaces has gone on.
+var ErrVoid = errors.New("the recovery order is void")
+
+// Founders returns the hash of the founding roster, from which all else in the lineage is proved.
+func (l *Lineage) Founders() ident.Hash { return l.epochs[0].roster.Hash }
+
+// terms returns what the operators agreed to if they began the epoch. Older orders have no terms.
+func (e *epoch) terms() *pb.RecoveryTerms {
+	if e.change.GetRecovery() == nil {
+		return nil
+	}
+	return e.roster.Terms
+}
+
+// Spares returns ErrVoid if a recovery takes back a final version that its signers did not agree to lose.
+func (l *Lineage) Spares(final Header) error {
+	i := slices.IndexFunc(l.epochs, func(e epoch) bool { return e.takesBack(final) })
+	if i < 0 {
+		return nil
+	}
+	if terms := l.epochs[i].terms(); terms == nil || final.Time <= terms.LossUntil {
+		return nil
+	}
+	return fmt.Errorf("%w: epoch %d keeps only up to version %d, and its signers did not agree to lose version %d, which is saved",
+		ErrVoid, l.epochs[i].roster.Epoch, l.epochs[i].inherited(), final.Version())
+}
+
+func (e *epoch) takesBack(h Header) bool {
+	return e.roster.Epoch > h.Epoch && e.change.GetRecovery() != nil && h.Version() > e.inherited()
+}
+
+// FollowFrom is Follow for a party that has seen a final version, and hears of the change from another.
+func (l *Lineage) FollowFrom(seen Header, change *pb.EpochChange) (*Lineage, error) {
+	next, err := l.Follow(change)
+	if err == nil && !l.GivenUp(seen) {
+		err = next.Spares(seen)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// FollowAs is FollowFrom for a controller. One whose seal was lifted may have helped to save a version that it has not seen final.
+func (l *Lineage) FollowAs(self ident.Member, memory *pb.Memory, head Header, change *pb.EpochChange) (*Lineage, error) {
+	next, err := l.FollowFrom(head, change)
+	if err != nil {
+		return nil, err
+	}
+	for _, sealed := range next.epochs[len(next.epochs)-1].terms().GetSurvivors() {
+		if ident.Member(sealed.Member) == self && sealed.Incarnation == memory.GetIncarnation() && sealed.Counter < memory.GetCounter() {
+			return nil, fmt.Errorf("%w: epoch %d rests on this controller's seal, which has been lifted", ErrVoid, next.Roster().Epoch)
+		}
+	}
+	return next, nil
+}
