@@ -16,7 +16,7 @@ const (
 	comeBack = time.Millisecond
 )
 
-// gatherer collects concurrent questions into batches.
+// gatherer collects concurrent questions into batches. None grows into bulk work, which pressed controllers all but stop doing.
 type gatherer struct {
 	slots slots
 
@@ -36,14 +36,14 @@ func (g *gatherer) allBack(b *batch) bool {
 
 type batch struct {
 	questions []*pb.RouteQuestion
-	// limit is how many questions it may take, and waiting how many callers have not given up.
-	limit, waiting int
-	abandon        context.CancelFunc
-	due            chan struct{}
-	done           chan struct{}
-	answers        []*pb.RouteAnswer
-	asOf           AsOf
-	err            error
+	// waiting is how many callers have not given up.
+	waiting int
+	abandon context.CancelFunc
+	due     chan struct{}
+	done    chan struct{}
+	answers []*pb.RouteAnswer
+	asOf    AsOf
+	err     error
 }
 
 // askTogether answers q at the newest version, in a request shared with other callers.
@@ -52,12 +52,12 @@ func (c *Client) askTogether(ctx context.Context, q *pb.RouteQuestion) (*pb.Rout
 	g.mu.Lock()
 	if g.open == nil {
 		wanted, abandon := context.WithCancel(c.ctx)
-		g.open = &batch{limit: maxQuestions, abandon: abandon, due: make(chan struct{}), done: make(chan struct{})}
+		g.open = &batch{abandon: abandon, due: make(chan struct{}), done: make(chan struct{})}
 		go c.send(wanted, g.open, g.sent)
 	}
 	b, i := g.open, len(g.open.questions)
 	b.questions, b.waiting = append(b.questions, q), b.waiting+1
-	if len(b.questions) >= b.limit || g.allBack(b) {
+	if len(b.questions) >= nearbyQuestions || g.allBack(b) {
 		g.open = nil
 		close(b.due)
 	}
@@ -92,16 +92,6 @@ func (g *gatherer) shut(b *batch) {
 	}
 }
 
-// keepSmall stops a batch that is due from growing into bulk work while it waits for a slot. Reads
-// back up when the controllers are pressed, and those then all but stop doing bulk work.
-func (g *gatherer) keepSmall(b *batch) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if b.limit = nearbyQuestions; len(b.questions) >= b.limit {
-		g.shut(b)
-	}
-}
-
 func (c *Client) send(ctx context.Context, b *batch, previous time.Time) {
 	defer close(b.done)
 	defer b.abandon()
@@ -110,7 +100,6 @@ func (c *Client) send(ctx context.Context, b *batch, previous time.Time) {
 	case <-b.due:
 	case <-time.After(time.Until(previous.Add(batchGap))):
 	}
-	g.keepSmall(b)
 	if g.slots.take(ctx) == nil {
 		defer g.slots.release()
 	}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
@@ -61,6 +63,34 @@ func TestAbandonedReadsKeepNobodyWaiting(t *testing.T) {
 		start := time.Now()
 		if wantRoute(t, c, 8, 1, false); time.Since(start) > 50*time.Millisecond {
 			t.Errorf("the next read took %v", time.Since(start))
+		}
+	})
+}
+
+func TestABurstOfReadsDoesNotBecomeBulkWork(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		var largest atomic.Int64
+		for _, s := range cluster.Servers {
+			s.Behave(standin.Tamper(pbconnect.ViewServiceAskProcedure, func(signed *pb.SignedAnswers) {
+				var all pb.RouteAnswers
+				if must.Pass(t, all.UnmarshalVT(signed.Answers)); len(all.Answers) > 64 {
+					largest.Store(int64(len(all.Answers)))
+				}
+			}))
+		}
+		c := open(t, cluster)
+		wantRoute(t, c, 8, 1, false)
+		time.Sleep(2 * time.Millisecond)
+		var asking sync.WaitGroup
+		for range 500 {
+			asking.Go(func() {
+				if r, err := c.Route(t.Context(), "w", "e"); err != nil || r.Cost != 8 {
+					t.Errorf("got %+v, %v", r, err)
+				}
+			})
+		}
+		if asking.Wait(); largest.Load() > 0 {
+			t.Errorf("a request had %d questions", largest.Load())
 		}
 	})
 }
