@@ -171,7 +171,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 	c.loop = newLoop(c.turn)
 	c.tally = newTally(func(who string) bool {
 		return slices.ContainsFunc(c.mesh.Links(), func(l mesh.Link) bool { return l.Name == who })
-	}, c.metrics.offences, log)
+	}, c.metrics, log)
 	c.mesh = mesh.New(mesh.Config{
 		Self: self, Identity: c.identity, Dial: parts.Network.Dial, Offence: c.offence, Arrived: c.loop.help, Log: log,
 		Lineage: c.lineage.Load, Introduced: func(change *pb.EpochChange) { c.post(replica.Introduced{Change: change}) },

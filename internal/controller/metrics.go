@@ -20,7 +20,7 @@ type metrics struct {
 	registry                              *prometheus.Registry
 	commit, sync, checkpoint, turn, round prometheus.Histogram
 	blocks, entries, late, terms, pauses  prometheus.Counter
-	refusals, offences                    *prometheus.CounterVec
+	refusals, offences, doubts            *prometheus.CounterVec
 }
 
 func newMetrics() *metrics {
@@ -51,6 +51,7 @@ func newMetrics() *metrics {
 		pauses:     counter("cairn_pauses_total", "Times that the process was stopped or starved for 50 ms or more."),
 		refusals:   counters("cairn_refusals_total", "Submitted entries that were not taken.", "reason"),
 		offences:   counters("cairn_offences_total", "Bad input, by the controller that sent it, or other.", "from"),
+		doubts:     counters("cairn_doubts_total", "Refused input that may only be late, by the controller that sent it.", "from"),
 	}
 }
 

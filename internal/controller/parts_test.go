@@ -102,7 +102,7 @@ func TestEveryVersionsProofLeadsToIt(t *testing.T) {
 func TestTheTallyIsBoundedAndKeepsControllers(t *testing.T) {
 	var log bytes.Buffer
 	synctest.Test(t, func(t *testing.T) {
-		tally := newTally(func(who string) bool { return who == "c2" }, newMetrics().offences, slog.New(slog.NewTextHandler(&log, nil)))
+		tally := newTally(func(who string) bool { return who == "c2" }, newMetrics(), slog.New(slog.NewTextHandler(&log, nil)))
 		long := errors.New("\xff" + strings.Repeat("x", 10_000))
 		tally.record("c2", long)
 		tally.record("c2", long)

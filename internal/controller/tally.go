@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -26,14 +25,14 @@ const (
 	logRate  = 2
 )
 
-// errDoubtful marks an offence that is listed, but must raise no alarm against its sender.
+// errDoubtful marks an offence that is counted apart, as it must raise no alarm against its sender.
 var errDoubtful = errors.New("perhaps only late")
 
 // tally counts bad input by the identity that sent it. When it is full it forgets the offender that
 // has been quiet longest, but never a controller, so nobody can wash a controller's record away.
 type tally struct {
 	isController func(who string) bool
-	total        *prometheus.CounterVec
+	metrics      *metrics
 	log          *slog.Logger
 	lines        *rate.Limiter
 
@@ -49,8 +48,8 @@ type offender struct {
 	seen, logged time.Time
 }
 
-func newTally(isController func(string) bool, total *prometheus.CounterVec, log *slog.Logger) *tally {
-	return &tally{isController: isController, total: total, log: log, lines: rate.NewLimiter(logRate, 10*logRate), offenders: map[string]*offender{}}
+func newTally(isController func(string) bool, m *metrics, log *slog.Logger) *tally {
+	return &tally{isController: isController, metrics: m, log: log, lines: rate.NewLimiter(logRate, 10*logRate), offenders: map[string]*offender{}}
 }
 
 func (t *tally) record(who string, err error) {
@@ -69,11 +68,14 @@ func (t *tally) record(who string, err error) {
 	}
 	t.mu.Unlock()
 
-	label := "other"
-	if o.controller && !errors.Is(err, errDoubtful) {
+	label, total := "other", t.metrics.offences
+	if o.controller {
 		label = who
 	}
-	t.total.WithLabelValues(label).Inc()
+	if errors.Is(err, errDoubtful) {
+		total = t.metrics.doubts
+	}
+	total.WithLabelValues(label).Inc()
 	if show {
 		t.log.Warn("refused bad input", "from", who, "count", count, "error", describe(err))
 	}

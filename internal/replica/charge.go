@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
+	"github.com/cairn-sdn/cairn/internal/replica/police"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -56,20 +57,48 @@ func (v views) Head() *view.View { return v.head.View }
 
 func (v views) Named(b *pb.Batch) *view.View { return v.charges.named(b) }
 
-// named returns the view that a batch names, or nil.
-func (c *charges) named(b *pb.Batch) *view.View {
-	i, found := slices.BinarySearchFunc(c.views, b.Version, func(v datedView, version uint64) int { return cmp.Compare(v.Version(), version) })
-	if root, err := ident.HashOf(b.Root); !found || err != nil || c.views[i].Root() != root {
+// at returns the view of a version, or nil.
+func (c *charges) at(version uint64) *view.View {
+	i, found := slices.BinarySearchFunc(c.views, version, func(v datedView, version uint64) int { return cmp.Compare(v.Version(), version) })
+	if !found {
 		return nil
 	}
 	return c.views[i].View
 }
 
+// named returns the view that a batch names, or nil.
+func (c *charges) named(b *pb.Batch) *view.View {
+	v := c.at(b.Version)
+	if root, err := ident.HashOf(b.Root); v == nil || err != nil || v.Root() != root {
+		return nil
+	}
+	return v
+}
+
+// invented reports whether a batch names a root that was never final, which an honest owner does not, however late it is.
+// Only within an epoch, as a recovery gives versions new roots.
+func (r *Replica) invented(s suspicion) bool {
+	epoch, version := r.roster().Epoch, s.Batch.Version
+	if s.Era.Epoch != epoch || r.head.Header.Epoch != epoch {
+		return false
+	}
+	if version > r.head.View.Version() {
+		return r.status.Confirmed.After(s.since)
+	}
+	v := r.charges.at(version)
+	return v != nil && v.Plan().Roster().Epoch == epoch && r.charges.named(s.Batch) == nil
+}
+
 // chargeFlaws deals with the entries of peers' batches that were refused.
 func (r *Replica) chargeFlaws(flaws []derive.Flaw) {
 	for _, f := range flaws {
-		if owner := ident.Member(f.Batch.Member); f.Certain && owner != r.self.ID {
+		switch owner := ident.Member(f.Batch.Member); {
+		case owner == r.self.ID:
+			continue
+		case f.Certain:
 			r.invalidEntry(owner, f)
+		case f.Wasted > 0 && f.Era == r.era(owner):
+			r.account(owner).Charge(r.awake, police.Doubting(f.Wasted))
 		}
 		r.charge(suspicion{f, r.now})
 	}
@@ -80,13 +109,16 @@ func (r *Replica) charge(s suspicion) {
 	c, owner := &r.charges, ident.Member(s.Batch.Member)
 	named := c.named(s.Batch)
 	switch {
-	case owner == r.self.ID || slices.Contains(c.proving, owner):
+	case !s.Certain && r.invented(s):
+		s.Err = fmt.Errorf("its batch names a false root for version %d: %w", s.Batch.Version, s.Err)
+		r.invalidEntry(owner, s.Flaw)
+	case slices.Contains(c.proving, owner):
 	case named == nil && s.Batch.Version > r.head.View.Version() && r.now.Sub(s.since) < viewLife:
 		if !slices.ContainsFunc(c.waiting, func(o suspicion) bool { return o.Batch.Member == s.Batch.Member }) {
 			c.waiting = append(c.waiting, s)
 		}
 	case named == nil && !s.Certain:
-		r.doubt(owner, fmt.Errorf("it sent an entry under an old or unknown root: %w", s.Err))
+		r.doubt(owner, fmt.Errorf("it sent an entry under an old root: %w", s.Err))
 	case !r.convicted(owner):
 		at := cmp.Or(named, r.head.View) // A malformed entry is a lie under any root.
 		c.proving = append(c.proving, owner)

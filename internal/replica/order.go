@@ -97,8 +97,8 @@ func (r *Replica) wall() time.Time {
 // laneHost implements lanes.Host.
 type laneHost struct{ *Replica }
 
-func (laneHost) Unpack(b *pb.Batch, length evidence.Work) *derive.Parcel {
-	return derive.NewParcel(b, length)
+func (h laneHost) Unpack(b *pb.Batch, length evidence.Work) *derive.Parcel {
+	return h.arrived(derive.NewParcel(b, length))
 }
 
 func (h laneHost) CheckOpening(c *lanes.Cut) (int64, error) {

@@ -69,31 +69,47 @@ func (r *Replica) search(p *peer, b *pb.Batch) {
 	if ident.Member(b.GetMember()) == p.id && !r.convicted(p.id) && r.charges.named(b) != nil {
 		length := min(evidence.Work(len(b.Entries))*2*evidence.ReportWork, sampleLength)
 		p.budget.Charge(r.awake, police.Checking(length))
-		r.chain.checker.Add(derive.Sample(b, length))
+		r.chain.checker.Add(r.arrived(derive.Sample(b, length)))
 	}
+}
+
+func (r *Replica) era(member ident.Member) derive.Era {
+	return derive.Era{Epoch: r.roster().Epoch, Pardon: r.conduct(member).pardon}
+}
+
+// arrived dates a peer's batch.
+func (r *Replica) arrived(p *derive.Parcel) *derive.Parcel {
+	p.Era = r.era(ident.Member(p.Batch.Member))
+	return p
+}
+
+// account returns a peer's budget, for a charge that may put it in debt. A debt from before a pardon is not added to.
+func (r *Replica) account(member ident.Member) *police.Budget {
+	p := r.peer(member)
+	r.standing(p)
+	p.finedUnder = r.conduct(member)
+	return p.budget
 }
 
 // offence records something that no honest peer does, and fines that peer.
 func (r *Replica) offence(member ident.Member, err error) {
-	p := r.peer(member)
-	r.standing(p) // A debt from before a pardon is not added to.
-	p.budget.Punish(r.awake)
-	p.finedUnder = r.conduct(member)
+	r.account(member).Punish(r.awake)
 	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err})
 }
 
-// invalidEntry is the offence of a batch with a flaw, whose owner also pays for the check.
+// invalidEntry is the offence of a batch with a flaw, whose owner also pays for the check. A batch may wait in its lane
+// for any time, so a pardon covers all that had arrived.
 func (r *Replica) invalidEntry(owner ident.Member, f derive.Flaw) {
 	err := fmt.Errorf("it sent an invalid entry: %w", f.Err)
-	if r.convicted(owner) {
+	if r.convicted(owner) || f.Era != r.era(owner) {
 		r.out.Offences = append(r.out.Offences, Offence{Member: owner, Err: err})
 		return
 	}
 	r.offence(owner, err)
-	r.peer(owner).budget.Charge(r.awake, police.Refusing(f.Length))
+	r.account(owner).Charge(r.awake, police.Refusing(f.Length))
 }
 
-// doubt records what may be a lie. It costs nothing: its sender may just be late, and nothing tells which.
+// doubt records what may be a lie. There is no fine: its sender may just be late, and nothing tells which.
 func (r *Replica) doubt(member ident.Member, err error) {
 	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err, Doubtful: true})
 }

@@ -34,10 +34,14 @@ const (
 	checked
 )
 
+// Era is what a controller knew of a batch's owner when the batch arrived. Its check may come much later.
+type Era struct{ Epoch, Pardon uint64 }
+
 // Parcel is a run of entries that are checked together: a batch, or a part of a block that came whole.
 type Parcel struct {
 	// Batch is nil for a part of a block.
 	Batch  *pb.Batch
+	Era    Era
 	raw    [][]byte
 	length evidence.Work
 	stage  stage
@@ -106,6 +110,7 @@ func Retire(parcels []*Parcel) {
 // Flaw is what a peer should not have sent in a batch.
 type Flaw struct {
 	Batch *pb.Batch
+	Era   Era
 	// Suspects lists all the entries at fault. Not every fault can be proved, and its sender chose their order.
 	Suspects []int
 	// Err is the first fault that is certain, or else the first.
@@ -113,8 +118,8 @@ type Flaw struct {
 	// Certain is set if no honest peer could have sent it. Otherwise that depends on the view that the
 	// batch names, which was not at hand.
 	Certain bool
-	// Length is how much of the batch was checked.
-	Length evidence.Work
+	// Length is how much of the batch was checked, and Wasted that of the entries which were in turn, and failed their check.
+	Length, Wasted evidence.Work
 }
 
 // inspection is the check of one parcel.
@@ -130,7 +135,7 @@ func (in *inspection) note(index int, err error, certain bool) {
 		return
 	}
 	if in.flaw.Err == nil || certain && !in.flaw.Certain {
-		in.flaw = Flaw{in.Batch, in.flaw.Suspects, err, certain, in.length}
+		in.flaw.Batch, in.flaw.Era, in.flaw.Length, in.flaw.Err, in.flaw.Certain = in.Batch, in.Era, in.length, err, certain
 	}
 	in.flaw.Suspects = append(in.flaw.Suspects, index)
 }
@@ -199,8 +204,11 @@ func (in *inspection) refute(head *view.View, i int, err error) {
 	e := in.entries[i]
 	in.refuted = append(in.refuted, e)
 	samePlan := in.named != nil && in.named.Plan().Hash() == head.Plan().Hash()
-	forged := e.Report != nil && errors.Is(err, view.ErrForged) || errors.Is(err, accuse.ErrMalformed)
-	if certain := samePlan || forged || e.Kind != evidence.KindChange && head.Screen(e) == nil; certain || in.named == nil {
+	forged := errors.Is(err, view.ErrForged) || e.Kind == evidence.KindProof && !errors.Is(err, accuse.ErrStranger)
+	if !forged && head.Screen(e) == nil { // Whatever else Screen refuses costs no verifying.
+		in.flaw.Wasted += lanes.Length(e)
+	}
+	if certain := samePlan || forged; certain || in.named == nil {
 		in.note(slices.IndexFunc(in.raw, func(raw []byte) bool { return len(raw) == len(e.Raw) && &raw[0] == &e.Raw[0] }), err, certain)
 	}
 }

@@ -55,5 +55,9 @@ func Serving(size int) time.Duration { return time.Duration(size) * time.Nanosec
 // Checking returns the work of verifying true entries of that length.
 func Checking(length evidence.Work) time.Duration { return time.Duration(length) * time.Microsecond }
 
+// Doubting returns the price of entries of that length that failed their check, but may have been valid when they were sent.
+// A new plan can overtake two of an honest peer's plan changes, the operators' and an on-call one. Those leave its reserve whole.
+func Doubting(length evidence.Work) time.Duration { return Checking(length) / 2 }
+
 // Refusing returns the work of refusing forged entries of that length.
 func Refusing(length evidence.Work) time.Duration { return forgeryFactor * Checking(length) }

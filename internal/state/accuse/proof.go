@@ -98,6 +98,9 @@ type proof interface {
 // ErrMalformed is for a proof that no view can take.
 var ErrMalformed = errors.New("malformed proof")
 
+// ErrStranger is for a proof against a controller whose key is not known. Any other verdict of Verify holds for every plan.
+var ErrStranger = errors.New("the accused is unknown")
+
 func parse(e *evidence.Entry) (proof, error) {
 	p, err := decode(e)
 	if err != nil {
@@ -166,7 +169,7 @@ func Verify(k Keys, e *evidence.Entry) (Verdict, error) {
 	c := p.claim()
 	key := k.ControllerKey(c.Member)
 	if key == nil {
-		return Verdict{}, fmt.Errorf("the proof accuses controller %d, which is unknown", c.Member)
+		return Verdict{}, fmt.Errorf("proof against controller %d: %w", c.Member, ErrStranger)
 	}
 	lie, detail, err := p.verify(k.Cluster(), key.LibraryOnly())
 	if err != nil {

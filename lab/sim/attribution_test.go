@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/accuse"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// dock is a cluster in which the test fills the last controller's lane, and the second is the witness.
+type dock struct {
+	scene
+	sender, witness *Node
+	tip             lanes.Position
+	// replay is a report that committed after the version before, which is some seconds old.
+	replay []byte
+	before cert.Header
+	// blamed and doubted count what the witness has recorded against the sender.
+	blamed, doubted int
+}
+
+func newDock(t *testing.T) *dock {
+	t.Helper()
+	d := &dock{scene: stage(t, Config{Seed: 1})}
+	d.sender, d.witness = d.Nodes[6], d.Nodes[1]
+	d.sender.Faulty = true
+	// Its own batches reach nobody, so its lane is empty.
+	d.Network.Filter = func(from, _ *Node, m *pb.PeerMessage) *pb.PeerMessage {
+		if from == d.sender && m.GetLane() != nil {
+			return nil
+		}
+		return m
+	}
+	d.boot()
+	d.before = d.Oracle.Top.Header
+	d.Switches[0].Report()
+	d.replay = d.Switches[0].pending[0].Raw
+	d.run(3 * time.Second)
+	d.witness.Watch = func(e *replica.Effects) {
+		for _, o := range e.Offences {
+			if o.Doubtful {
+				d.doubted++
+			} else {
+				d.blamed++
+			}
+		}
+	}
+	return d
+}
+
+// next returns a signed batch that follows the last, and names the version and root of a header.
+func (d *dock) next(under cert.Header, length evidence.Work, entries ...[]byte) *pb.PeerMessage {
+	b := d.sender.Signer.SignBatch(&pb.Batch{Version: under.Height, Root: under.Root[:], Stamp: &pb.Stamp{}, Entries: entries}, cert.EntryIDs(entries))
+	id := lanes.ID{Owner: d.sender.Signer.ID, From: d.tip, Length: length, Digest: lanes.Digest(b, length)}
+	d.tip = id.To()
+	return lanes.BatchMessage(1, 1, id, b)
+}
+
+func (d *dock) deliver(m *pb.PeerMessage) {
+	for _, n := range d.Nodes[:6] {
+		n.Deliver(replica.Received{From: d.sender.Signer.ID, Message: m})
+	}
+}
+
+func (d *dock) send(under cert.Header, length evidence.Work, entries ...[]byte) {
+	d.deliver(d.next(under, length, entries...))
+}
+
+func (d *dock) shunned() bool { return slices.Contains(d.witness.Status.Silent, d.sender.Signer.ID) }
+
+// falseChange returns a change that follows the plan in force, with a false signature.
+func (d *dock) falseChange() []byte {
+	c := must.Get(d.Cluster.Sign(d.Oracle.Top.View.Plan(), &pb.PlanEdit{Pardons: []uint32{1}}))
+	c.Signatures[0].Signature = c.Signatures[1].Signature
+	return c.Entry()
+}
+
+func TestAReplayUnderAnInventedRootIsAnOffence(t *testing.T) {
+	t.Parallel()
+	for name, invent := range map[string]func(*cert.Header){
+		"another root":    func(h *cert.Header) { h.Root = ident.Sum(nil) },
+		"a later version": func(h *cert.Header) { h.Height += 1000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDock(t)
+			under := d.Oracle.Top.Header
+			invent(&under)
+			d.send(under, lanes.BatchLength, d.replay)
+			if d.run(promise); d.blamed != 1 || !d.shunned() {
+				t.Errorf("it is blamed %d times, and doubted %d times", d.blamed, d.doubted)
+			}
+		})
+	}
+}
+
+func TestAFalseProofIsAnOffenceUnderAnOldRoot(t *testing.T) {
+	t.Parallel()
+	d := newDock(t)
+	d.Operators.Pardon(d.Nodes[2]) // So the proof could not commit even if it were true.
+	d.run(promise)
+	vote := func(block byte) *pb.Vote {
+		hash := ident.Hash{block}
+		v := d.sender.Signer.SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: 1, Term: 1, Height: 1, Block: hash[:], Stamp: &pb.Stamp{}})
+		v.Member = 3
+		return v
+	}
+	d.send(d.before, lanes.BatchLength, accuse.DoubleVote(vote(1), vote(2)).Raw)
+	if d.run(promise); d.blamed != 1 {
+		t.Errorf("it is blamed %d times, and doubted %d times", d.blamed, d.doubted)
+	}
+}
+
+func TestALieTooLongForAProofIsStillAnOffence(t *testing.T) {
+	t.Parallel()
+	d := newDock(t)
+	d.send(d.before, lanes.BatchLength, make([]byte, accuse.MaxProofSize))
+	if d.run(promise); d.blamed != 1 || !d.shunned() {
+		t.Errorf("it is blamed %d times, and doubted %d times", d.blamed, d.doubted)
+	}
+}
+
+func TestFalsePlanChangesUnderAnOldRootArePaidFor(t *testing.T) {
+	t.Parallel()
+	d := newDock(t)
+	d.send(d.before, lanes.BlockLength, d.falseChange())
+	d.send(d.before, lanes.BlockLength, d.falseChange())
+	if d.run(100 * time.Millisecond); d.doubted != 2 || d.shunned() {
+		t.Fatalf("two, which an honest home can send, are doubted %d times, or cost it its hearing", d.doubted)
+	}
+	for range 20 {
+		d.send(d.before, lanes.BlockLength, d.falseChange())
+		if d.run(100 * time.Millisecond); d.shunned() {
+			return
+		}
+	}
+	t.Errorf("%d were checked for nothing, and their sender is still heard", d.doubted)
+}
+
+// An honest home that was paused as it sent the batch sends these same bytes, at this same time.
+func TestAReplayUnderATrueOldRootIsAnOffence(t *testing.T) {
+	t.Parallel()
+	d := newDock(t)
+	top := d.Oracle.Reports
+	d.send(d.before, lanes.BatchLength, d.replay)
+	if d.run(promise); d.blamed+d.doubted != 1 || d.Oracle.Reports != top {
+		t.Fatalf("it is blamed %d times and doubted %d times, and %d reports commit", d.blamed, d.doubted, d.Oracle.Reports-top)
+	}
+	var symptom error
+	if d.blamed == 0 {
+		symptom = errors.New("the replay is refused and counted under its sender's name, but only as doubtful")
+	}
+	known.Bug(t, "forgery-not-attributed", symptom)
+}
+
+func TestAPardonCoversABatchThatWaitsInItsLane(t *testing.T) {
+	t.Parallel()
+	d := newDock(t)
+	// The batch of junk waits for the one before it.
+	first := d.next(d.before, lanes.MinLength)
+	d.send(d.before, lanes.BlockLength, []byte{9})
+	d.Operators.Pardon(d.sender)
+	d.await("it is pardoned", promise, func() bool { return d.witness.Head.View.Plan().Pardon(d.sender.Signer.ID) != 0 })
+	d.deliver(first)
+	d.await("the junk is found", promise, func() bool { return d.blamed > 0 })
+	if d.run(100 * time.Millisecond); d.shunned() {
+		t.Error("it is shut out for what it sent before its pardon")
+	}
+}
