@@ -124,7 +124,7 @@ func (o *Order) Bytes() []byte {
 }
 
 // Lossless reports whether the signers agree to lose nothing.
-func (o *Order) Lossless() bool { return o.Roster.Terms.GetLossUntil() == 0 }
+func (o *Order) Lossless() bool { return o.Roster.Terms != nil && o.Roster.Terms.LossUntil == 0 }
 
 // Digest returns what the operators sign.
 func (o *Order) Digest() ident.Hash {

@@ -35,8 +35,8 @@ func TestNoOrderStartsAnEpochThatAChangeOfMembersMayHaveStarted(t *testing.T) {
 			Roster: &cert.Roster{Cluster: c.cluster, Epoch: c.epoch},
 			Change: &pb.EpochChange{Proof: &pb.EpochChange_Recovery{Recovery: new(pb.Recovery)}},
 		}
-		if !c.lossless {
-			order.Roster.Terms = &pb.RecoveryTerms{LossUntil: 1}
+		if c.lossless {
+			order.Roster.Terms = new(pb.RecoveryTerms)
 		}
 		if err := NoteOrder(key, order, c.force); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "newer trust file") {
 			t.Errorf("%+v: %v", c, err)

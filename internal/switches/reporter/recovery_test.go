@@ -116,13 +116,14 @@ func TestASwitchFollowsNoOrderThatLosesWhatItSawSaved(t *testing.T) {
 	w := started(t, 2, 1)
 	sealed, n := w.View(), w.nodes[0]
 	w.timeTo(n.setFlow(1, "east"))
-	for _, m := range w.Plan.Roster().Members {
-		w.lies[m.ID] = func(_ *conn, message *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{message} }
+	order := &pb.HomeMessage{Kind: &pb.HomeMessage_EpochChange{EpochChange: w.Abandoned(sealed).Since(0)[0]}}
+	refusals := 0
+	for _, home := range w.Plan.Roster().Members {
+		if errors.Is(n.machine.Receive(w.now, home.ID, order), cert.ErrVoid) {
+			refusals++
+		}
 	}
-	w.Mislead(sealed)
-	n.setFlow(2, "west")
-	w.run(time.Second)
-	if epoch := n.machine.Roster().Epoch; epoch != 1 || count(n.problems, cert.ErrVoid) == 0 {
-		t.Errorf("it is in epoch %d, with the problems %v", epoch, n.problems)
+	if epoch := n.machine.Roster().Epoch; epoch != 1 || refusals == 0 {
+		t.Errorf("it is in epoch %d, after %d refusals", epoch, refusals)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -124,9 +125,9 @@ func (n *Notary) Recover(now time.Time, kept *view.View) {
 	n.certify(now, anchor.Edit().Finish(anchor.Version()+1, now.UnixMicro()))
 }
 
-// Mislead has the homes offer an order that was abandoned at an earlier view.
-func (n *Notary) Mislead(kept *view.View) {
+// Abandoned returns the lineage after an order that was abandoned at an earlier view.
+func (n *Notary) Abandoned(kept *view.View) *cert.Lineage {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.Ring.SetLineage(n.chain.Abandoned(kept))
+	return n.chain.Abandoned(kept)
 }
