@@ -24,6 +24,8 @@ type auditReport struct {
 	Findings      []findingReport `json:"findings"`
 	// Full names the switches whose flows the view may not hold in full. Each counts as unfollowed.
 	Full []string `json:"full_switches,omitempty"`
+	// Each of the unheard switches counts as unfollowed too.
+	unheard
 }
 
 type findingReport struct {
@@ -75,7 +77,8 @@ func (a app) audit() *cobra.Command {
 				r.Full, r.Unfollowed = append(r.Full, sw.Name), r.Unfollowed+1
 			}
 		}
-		if len(tally.counts) > 0 {
+		r.note(network.Switches, network.Links)
+		if r.Unfollowed += len(r.Unheard); len(tally.counts) > 0 {
 			return r, errAudit
 		}
 		return r, nil
@@ -117,7 +120,7 @@ func (r auditReport) print(p *printer) {
 	for _, name := range r.Full {
 		p.line("%s has reached the view's limit on flows, so it may have others that were not audited", name)
 	}
-	if len(r.Findings) > 0 {
+	if r.unheard.print(p); len(r.Findings) > 0 {
 		p.row("FAULT", "SERVICE", "PACKET", "IN", "END", "PATH")
 	}
 	for _, f := range r.Findings {

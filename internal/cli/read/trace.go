@@ -21,6 +21,7 @@ type traceReport struct {
 	tag
 	Service string      `json:"service"`
 	Ways    []wayReport `json:"ways"`
+	unheard
 }
 
 type wayReport struct {
@@ -66,6 +67,7 @@ func (a app) trace() *cobra.Command {
 		if network.err != nil {
 			return nil, network.err
 		}
+		r.note(network.switches, network.links)
 		return r, nil
 	})
 }
@@ -104,6 +106,9 @@ type lazyNetwork struct {
 	call call
 	read map[string]bool
 	err  error
+	// These are the switches that were read, and their links.
+	switches []*client.Switch
+	links    []*pb.LinkInfo
 }
 
 func (n *lazyNetwork) Table(sw string) *trace.Table {
@@ -113,6 +118,7 @@ func (n *lazyNetwork) Table(sw string) *trace.Table {
 		for _, l := range info.GetLinks() {
 			n.AddLink(l)
 		}
+		n.switches, n.links = append(n.switches, info), append(n.links, info.GetLinks()...)
 		n.err = cmp.Or(err, c.readFlows(sw, n.Snapshot))
 	}
 	return n.Snapshot.Table(sw)
@@ -143,6 +149,7 @@ func (r traceReport) print(p *printer) {
 	if r.tag.print(p); r.Service != "" {
 		p.line("service %s", r.Service)
 	}
+	r.unheard.print(p)
 	for _, w := range r.Ways {
 		p.line("")
 		p.row("SWITCH", "IN", "TABLE", "PRIORITY", "MATCH", "ACTIONS")

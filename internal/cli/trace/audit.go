@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"net/netip"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -9,13 +8,10 @@ import (
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
-// maxProbes bounds the addresses that are tried from one switch for one prefix.
+// maxProbes bounds the packets of one kind that are tried from one port.
 const maxProbes = 4096
-
-var everywhere = []kind{{prefix: netip.MustParsePrefix("0.0.0.0/0")}, {prefix: netip.MustParsePrefix("::/0")}}
 
 // Finding is a packet, and a way that it may go wrong.
 type Finding struct {
@@ -29,13 +25,13 @@ type Finding struct {
 // Coverage says how much an audit saw.
 type Coverage struct {
 	Packets int
-	// Unfollowed counts the ways that ended as Unknown, the prefixes with too many parts to try all, and
+	// Unfollowed counts the ways that ended as Unknown, the kinds with too many parts to try all, and
 	// the bypasses and gates that are faults only if a link that is down in the view carries packets.
 	Unfollowed int
 }
 
 // Audit sends packets from every switch, for each service that starts there and each entry that it has.
-// Wherever a table on the way tells parts of a prefix apart, it tries each part. It calls found once for
+// Wherever a table on the way tells packets of one kind apart, it tries each part. It calls found once for
 // each fault, prefix and last switch, and for each port that lacks its fence, in the order of the switches.
 func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
 	var sorting errgroup.Group
@@ -90,41 +86,10 @@ type auditor struct {
 	seen     map[sighting]bool
 }
 
-// kind is the packets for a prefix, or under a label, or the frames of another Ethernet type.
-type kind struct {
-	label   uint64
-	prefix  netip.Prefix
-	ethType string
-}
-
-// origin is a kind of packets at a port.
-type origin struct {
-	End
-	kind
-}
-
 type sighting struct {
 	fault Fault
 	kind
 	last string
-}
-
-// kinds returns what is sent to try an entry. ARP stands for all that is not IP.
-func (e *entry) kinds() []kind {
-	switch ethType := e.ethType(); {
-	case e.table != 0, e.cookie == rule.TrapCookie, e.cookie == rule.FenceCookie:
-		return nil
-	case e.label != 0 && e.isRule(): // Only its service's packets bear that label.
-		return nil
-	case e.label != 0 || e.prefix.IsValid():
-		return []kind{{label: e.label, prefix: e.prefix}}
-	case ethType == "":
-		return append(slices.Clip(everywhere), kind{ethType: typeARP})
-	case ethType == typeIPv4 || ethType == typeIPv6:
-		return everywhere
-	default:
-		return []kind{{ethType: ethType}}
-	}
 }
 
 func (a *auditor) origins(id ident.Switch) []origin {
@@ -158,30 +123,26 @@ func (a *auditor) origins(id ident.Switch) []origin {
 	return all
 }
 
-// explore tries the first address of a prefix, and each one at which a table that is met starts or
-// stops treating packets alike.
+// explore tries the first packet of a kind, and each one at which a table that is met starts or stops
+// treating packets alike.
 func (a *auditor) explore(o origin) {
-	probes, split := []netip.Addr{o.prefix.Addr()}, map[string]bool{}
-	known, complete := map[netip.Addr]bool{probes[0]: true}, true
-	add := func(dst netip.Addr) {
-		if o.prefix.Contains(dst) && !known[dst] {
-			known[dst], probes = true, append(probes, dst)
-		}
-	}
+	probes, split := []Packet{o.first()}, map[string]bool{}
+	known, complete := map[Packet]bool{probes[0]: true}, true
 	for i := 0; i < len(probes); i++ {
 		for _, w := range a.try(o, probes[i]) {
 			for _, s := range w.Steps {
-				if split[s.Switch] || !o.prefix.IsValid() {
+				if split[s.Switch] {
 					continue
 				}
 				split[s.Switch] = true
-				for part := range a.Network.Table(s.Switch).within(o.prefix) {
+				for p := range o.parts(a.Table(s.Switch)) {
 					if len(probes) >= maxProbes {
 						complete = false
 						break
 					}
-					add(part.Addr())
-					add(after(part))
+					if !known[p] {
+						known[p], probes = true, append(probes, p)
+					}
 				}
 			}
 		}
@@ -191,19 +152,8 @@ func (a *auditor) explore(o origin) {
 	}
 }
 
-// after returns the address that follows a prefix, or none.
-func after(p netip.Prefix) netip.Addr {
-	b := p.Addr().AsSlice()
-	for bit := p.Bits(); bit < 8*len(b); bit++ {
-		b[bit/8] |= 0x80 >> (bit % 8)
-	}
-	last, _ := netip.AddrFromSlice(b)
-	return last.Next()
-}
-
-func (a *auditor) try(o origin, dst netip.Addr) []Way {
+func (a *auditor) try(o origin, p Packet) []Way {
 	a.Packets++
-	p := Packet{o.End, o.label, dst, o.ethType}
 	ways := a.follow(p)
 	for _, w := range ways {
 		fault := a.Fault(p, w)
@@ -216,7 +166,7 @@ func (a *auditor) try(o origin, dst netip.Addr) []Way {
 		if fault == "" || w.doubtful() {
 			continue
 		}
-		service, served := a.Service(p.Switch, dst)
+		service, served := a.Service(p.Switch, p.Dst)
 		s := sighting{fault, o.kind, w.Last()}
 		if served {
 			s.prefix = service.Prefix

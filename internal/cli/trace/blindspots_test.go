@@ -21,6 +21,18 @@ func TestAuditSeesWhatABridgeDoes(t *testing.T) {
 			[]string{toTheHosts, "w 5 label=100,in=host hub", "hub 5 label=100,in=w e", "e 5 label=100,in=hub host"},
 			[]string{"bypass invalid IP [w hub e]"},
 		},
+		"any frame but ARP": {
+			[]string{toTheHosts, "w 9 eth_type=0x0806", "w 9 dst=0.0.0.0/0", "w 9 dst=::/0", "w 5 in=host hub", "hub 5 in=w e", "e 5 in=hub host"},
+			[]string{"bypass invalid IP [w hub e]"},
+		},
+		"a type that only a later switch names": {
+			[]string{toTheHosts, "w 5 in=host hub", "hub 1 any", "hub 5 eth_type=0x8864,in=w e", "e 5 in=hub host"},
+			[]string{"bypass invalid IP [w hub e]"},
+		},
+		"a label that only a later switch names": {
+			[]string{toTheHosts, "w 5 eth_type=0x8847,in=host hub", "hub 1 any", "hub 5 label=100,in=w e", "e 5 in=hub host"},
+			[]string{"bypass invalid IP [w hub e]"},
+		},
 		"a loop of ARP": {
 			[]string{toTheHosts, "w 5 eth_type=0x0806,in=hub output:in_port", "hub 5 eth_type=0x0806,in=w output:in_port"},
 			[]string{"loop invalid IP [hub w hub]", "loop invalid IP [w hub w]"},

@@ -151,7 +151,7 @@ func (f *follower) look(steps []Step, at Step) {
 		f.end(append(steps, at), Looped)
 		return
 	case len(f.ways) >= maxWays || len(steps) == maxSteps || len(at.labels) > maxLabels,
-		len(at.labels) == 0 && !f.packet.Dst.IsValid() && f.packet.EthType == "": // What was under the label is not known.
+		len(at.labels) == 0 && f.packet.Label != 0 && !f.packet.Dst.IsValid(): // What was under the label is not known.
 		f.end(append(steps, at), Unknown)
 		return
 	}

@@ -1,0 +1,38 @@
+package read
+
+import (
+	"strings"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// unheard names the switches that may forward by flows which they have not reported.
+type unheard struct {
+	Unheard []string `json:"unheard_switches,omitempty"`
+}
+
+// note takes the silent switches, and the revoked ones that are still cabled to the network. A revoked
+// switch never leaves the plan, so it stops counting once its neighbours have reported its links down.
+func (u *unheard) note(switches []*client.Switch, links []*pb.LinkInfo) {
+	revoked, cabled := map[string]bool{}, map[string]bool{}
+	for _, sw := range switches {
+		revoked[sw.Name] = sw.Revoked
+	}
+	for _, l := range links {
+		if l.Up && revoked[l.A] != revoked[l.B] {
+			cabled[l.A], cabled[l.B] = true, true
+		}
+	}
+	for _, sw := range switches {
+		if sw.Silent || sw.Revoked && cabled[sw.Name] {
+			u.Unheard = append(u.Unheard, sw.Name)
+		}
+	}
+}
+
+func (u unheard) print(p *printer) {
+	if len(u.Unheard) > 0 {
+		p.line("silent or revoked, so their flows may not be as reported: %s", strings.Join(u.Unheard, " "))
+	}
+}

@@ -1,0 +1,43 @@
+package read
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestARevokedSwitchIsUnfollowedUntilItsLinksAreDown(t *testing.T) {
+	cluster := standin.New(t, standin.Sample())
+	cluster.AddFlows("w", 1)
+	cluster.AddFlows("hub", 1)
+	cluster.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "hub", Region: "west", Role: "core", Revoke: true}}})
+	audit := func(texts ...string) {
+		t.Helper()
+		out, _ := run(t, cluster, "audit", "--json") // The flows have black holes.
+		for _, text := range texts {
+			if !strings.Contains(strings.Join(strings.Fields(out), " "), text) {
+				t.Errorf("no %q in:\n%s", text, out)
+			}
+		}
+	}
+	audit(`"unfollowed": 1,`, `"unheard_switches": [ "hub" ]`)
+	want(t, cluster, "trace w 10.0.0.0", "may not be as reported: hub")
+	for _, end := range [][2]string{{"w", "1"}, {"w", "2"}, {"fw", "1"}, {"e", "1"}} {
+		cluster.PortDown(end[0], end[1])
+	}
+	audit(`"unfollowed": 0,`)
+	if out := must.Get(run(t, cluster, "trace", "w", "10.0.0.0")); strings.Contains(out, "as reported") {
+		t.Errorf("a packet that stops at w gives:\n%s", out)
+	}
+}
+
+func TestASilentSwitchIsUnheard(t *testing.T) {
+	var u unheard
+	if u.note([]*client.Switch{{Name: "a"}, {Name: "b", Silent: true}}, nil); strings.Join(u.Unheard, " ") != "b" {
+		t.Errorf("the unheard are %q", u.Unheard)
+	}
+}
