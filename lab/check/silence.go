@@ -9,7 +9,7 @@ import (
 )
 
 // Times of the roll call, in microseconds, as docs/routes.md gives them.
-const callEvery, shortBreak, longBreak, silentAfter, timeToReturn = 5e6, 20e6, 65e6, 90e6, 150e6
+const callEvery, shortBreak, longBreak, silentAfter, timeToReturn, lostAfter = 5e6, 20e6, 65e6, 90e6, 150e6, 280e6
 
 // pacemakers is how many switches report every 10 s.
 const pacemakers = 64
@@ -19,7 +19,8 @@ const unvouchedWeight = 1 << 44
 
 // rollCall is nil until a report has held a heartbeat.
 type rollCall struct {
-	since, last int64
+	// steady is the end of the last long break.
+	since, last, steady int64
 	// breakAfter is 0 until a report has held a paced heartbeat.
 	breakAfter int64
 	absent     map[uint32]bool
@@ -42,7 +43,9 @@ func (m *model) hear(sw uint32, observations []*pb.Observation) {
 	}
 	delete(roll.absent, sw)
 	beyond := func(then, limit int64) bool { return m.time > then+limit || m.time < then-limit }
-	if begins || paced && roll.breakAfter == 0 || beyond(roll.last, cmp.Or(roll.breakAfter, longBreak)) {
+	if begins || paced && roll.breakAfter == 0 || beyond(roll.last, longBreak) {
+		roll.since, roll.steady = m.time, m.time
+	} else if beyond(roll.last, cmp.Or(roll.breakAfter, longBreak)) {
 		roll.since = m.time
 	} else if m.time < roll.last+callEvery {
 		return
@@ -59,7 +62,7 @@ func (m *model) hear(sw uint32, observations []*pb.Observation) {
 		}
 		lapsed := roll.breakAfter != 0 && s.time >= roll.since && m.time > s.time+silentAfter
 		lost := m.time > roll.since+timeToReturn && beyond(s.time, timeToReturn)
-		if lapsed || lost {
+		if lapsed || lost || roll.breakAfter != 0 && m.time > roll.steady+lostAfter && beyond(s.time, lostAfter) {
 			roll.absent[id] = true
 		}
 	}
@@ -95,7 +98,7 @@ func (r *rollCall) entries() []entry {
 	}
 	entries := []entry{{key: []byte{rollCallArea}, value: numbers(uint64(r.since), uint64(r.last))}}
 	if r.breakAfter != 0 {
-		entries[0].value = numbers(uint64(r.since), uint64(r.last), uint64(r.breakAfter))
+		entries[0].value = numbers(uint64(r.since), uint64(r.last), uint64(r.breakAfter), uint64(r.steady))
 	}
 	for sw := range r.absent {
 		entries = append(entries, entry{key: numberedKey(absentArea, sw), value: []byte{1}})

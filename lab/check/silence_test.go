@@ -58,3 +58,14 @@ func TestCheckerAgreesOnThePacedRollCall(t *testing.T) {
 	}
 	d.expectClean(d.checkIn(d.write()))
 }
+
+func TestCheckerAgreesOnARollCallThatKeepsBreaking(t *testing.T) {
+	d := smallDrill(t, 1, 1)
+	d.hush()
+	for _, seconds := range slices.Concat([]int{1, 40, 70}, slices.Repeat([]int{40}, 9)) {
+		d.wait(time.Duration(seconds) * time.Second)
+		d.commit(d.report(0, viewtest.PacedHeartbeat()))
+		d.ask(d.w.Queries[:5]...)
+	}
+	d.expectClean(d.checkIn(d.write()))
+}

@@ -35,6 +35,8 @@ type RollCall struct {
 	Since, Last int64
 	// Gap is the longest time to the next call that is no break. It is 0 until a report has held a paced heartbeat.
 	Gap int64
+	// Steady is when the last long break ended. It is 0 while Gap is.
+	Steady int64
 }
 
 // RollCallKey returns the key of the RollCall. A view has none until an agent has sent a pb.Heartbeat.
@@ -43,7 +45,7 @@ func RollCallKey() []byte { return []byte{areaRollCall} }
 // Append appends the roll call's record.
 func (c RollCall) Append(dst []byte) []byte {
 	if dst = appendNumbers(dst, uint64(c.Since), uint64(c.Last)); c.Gap != 0 {
-		dst = appendNumbers(dst, uint64(c.Gap))
+		dst = appendNumbers(dst, uint64(c.Gap), uint64(c.Steady))
 	}
 	return dst
 }
@@ -54,7 +56,7 @@ func (r *Reader) RollCall() (RollCall, bool) {
 		d := decoder{rest: value}
 		c := RollCall{Since: int64(d.number()), Last: int64(d.number())}
 		if len(d.rest) > 0 {
-			c.Gap = int64(d.number())
+			c.Gap, c.Steady = int64(d.number()), int64(d.number())
 		}
 		return c, d.end()
 	})

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -13,7 +12,8 @@ import (
 
 // The roll call marks the switches that have stayed silent while others were heard. Only reports drive
 // it, so it stands still while no switch reaches the controllers, and after such a break every switch
-// has returnWithin to come back. A mark lasts until the switch's next report.
+// has returnWithin to come back. Short breaks, however many, put a mark off only until lostAfter. A mark
+// lasts until the switch's next report.
 //
 // It begins with the first report that holds a pb.Heartbeat. Until one holds a paced heartbeat, it sees
 // only long breaks, and allows every switch returnWithin. Older blocks hold no such observations, and so
@@ -27,6 +27,8 @@ const (
 	shortGap     = int64(20 * time.Second / time.Microsecond)
 	longGap      = int64(65 * time.Second / time.Microsecond)
 	returnWithin = int64(150 * time.Second / time.Microsecond)
+	// lostAfter leaves room for the time between two reports, one short break, and the return.
+	lostAfter = 2*longGap + returnWithin
 )
 
 // Absent reports whether a roll call has found a switch silent since its newest report.
@@ -39,16 +41,19 @@ func (ed *Editor) hear(r *evidence.Report, now int64) {
 	}
 	call := &ed.rollCall
 	paced := call.Gap != 0 || r.Paced
-	switch since := now - call.Last; {
+	switch gap := apart(now, call.Last); {
 	case !ed.callsRoll && !r.Heartbeat:
 		return
-	case !ed.callsRoll || apart(now, call.Last) > cmp.Or(call.Gap, longGap) || paced && call.Gap == 0:
-		ed.callsRoll, call.Since = true, now
-	case since < callEvery:
+	case !ed.callsRoll || gap > longGap || paced && call.Gap == 0:
+		if ed.callsRoll, call.Since = true, now; paced {
+			call.Steady = now
+		}
+	case paced && gap > call.Gap:
+		call.Since = now
+	case now-call.Last < callEvery:
 		return
-	default:
-		ed.callRoll(now)
 	}
+	ed.callRoll(now)
 	if call.Last = now; paced {
 		call.Gap = ed.expectedGap(now)
 	}
@@ -80,7 +85,8 @@ func overdue(call fact.RollCall, heard, now int64) bool {
 	if call.Gap != 0 && call.Since <= heard && heard <= now {
 		return fact.Silent(heard, now)
 	}
-	return now-call.Since > returnWithin && apart(now, heard) > returnWithin
+	lasted := func(limit, from int64) bool { return now-from > limit && apart(now, heard) > limit }
+	return lasted(returnWithin, call.Since) || call.Gap != 0 && lasted(lostAfter, call.Steady)
 }
 
 func (ed *Editor) mark(sw ident.Switch, absent bool) {

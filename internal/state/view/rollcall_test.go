@@ -57,6 +57,19 @@ func TestTheRollIsCalledWithNoPacemakerAlive(t *testing.T) {
 	}
 }
 
+// Reports come so when the controllers keep failing, or when the only live pacemakers run an earlier agent.
+func TestShortBreaksDoNotPutOffAMarkForEver(t *testing.T) {
+	const gap = 40 * time.Second
+	n := ring(t)
+	hear(n, 0, 1)
+	for took := gap; took <= 8*gap; took += gap {
+		n.Pass(gap - time.Second)
+		if hear(n, 0); n.View.Absent(1) != (took > 7*gap) || n.View.Absent(0) {
+			t.Fatalf("after %v, that the silent switch is absent is %v", took, n.View.Absent(1))
+		}
+	}
+}
+
 // Stored blocks hold only the plain heartbeat, and must replay to their roots.
 func TestPlainHeartbeatsKeepTheFormerRollCall(t *testing.T) {
 	n := ring(t)
