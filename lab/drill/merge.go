@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/check/report"
 	"github.com/cairn-sdn/cairn/lab/check/result"
+	"github.com/cairn-sdn/cairn/lab/drill/export"
 	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
@@ -57,6 +58,7 @@ func merge(o out, run runfolder.Dir, read reading, trouble []string) (*result.Re
 	}
 	r.Violations = append(r.Violations, slices.Concat(verdict.Violations, trouble)...)
 	r.Checked = verdict.Checked
+	r.Promise.Broken = append(r.Promise.Broken, export.Failures(o.export())...)
 
 	text, err := json.MarshalIndent(r, "", "  ")
 	var page bytes.Buffer

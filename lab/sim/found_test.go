@@ -1,6 +1,12 @@
 package sim
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
 
 // Each of these seeds found a bug, about once in 20,000 to 200,000 schedules.
 func TestSeedsThatFoundBugs(t *testing.T) {
@@ -29,5 +35,31 @@ func TestSeedsWithEqualBatchesReplayExactly(t *testing.T) {
 				t.Fatalf("seed %d hashes to %v, and then to %v", seed, first, again)
 			}
 		}
+	}
+}
+
+// A late answer to an earlier process would pass for a wrong answer to this one, and an honest peer be blamed.
+func TestARestartedControllerNumbersItsRequestsAfresh(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	n := s.Nodes[6]
+	n.Kill()
+	s.Load(100)
+	s.run(3 * time.Second)
+	var lives [2][]uint64
+	for i := range lives {
+		s.Network.Filter = func(from, _ *Node, m *pb.PeerMessage) *pb.PeerMessage {
+			if r := m.GetCatchupRequest(); from == n && r != nil {
+				lives[i] = append(lives[i], r.Id)
+				return nil
+			}
+			return m
+		}
+		n.Start()
+		s.await("it asks for what it has missed", time.Second, func() bool { return len(lives[i]) > 0 })
+		n.Kill()
+	}
+	if slices.Contains(lives[0], lives[1][0]) {
+		t.Errorf("both processes made a request number %d", lives[1][0])
 	}
 }

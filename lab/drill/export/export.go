@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -23,7 +24,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
-const routesFile, versionFile = "routes.csv", "version"
+const routesFile, versionFile, failureFile = "routes.csv", "version", "first-try"
 
 var (
 	linkColumns  = []string{"a", "a_port", "b", "b_port", "cost", "state"}
@@ -57,7 +58,8 @@ func Write(ctx context.Context, c *client.Client, names []string, w *workload.Wo
 			err := s.write(ctx, w, version)
 			if errors.Is(err, client.ErrUnavailable) {
 				// A large export keeps this machine so busy that a connection may be given up, and a source has no other to turn to.
-				err = s.write(ctx, w, version)
+				// The export is still to be checked, and the failure is kept for the verdict on reads.
+				err = errors.Join(os.WriteFile(filepath.Join(s.dir, failureFile), []byte(err.Error()), 0o644), s.write(ctx, w, version))
 			}
 			if err != nil {
 				errs[i] = errors.Join(fmt.Errorf("%s could not be exported: %w", name, err), os.RemoveAll(s.dir))
@@ -66,6 +68,16 @@ func Write(ctx context.Context, c *client.Client, names []string, w *workload.Wo
 	}
 	reading.Wait()
 	return version, errors.Join(errs...)
+}
+
+// Failures describes the reads that failed in the exports in dir, and were tried again.
+func Failures(dir string) (failures []string) {
+	paths, _ := fs.Glob(os.DirFS(dir), "*/"+failureFile) // The pattern is well formed.
+	for _, p := range paths {
+		why, _ := os.ReadFile(filepath.Join(dir, p)) // It has failed, whatever the reason.
+		failures = append(failures, fmt.Sprintf("the export of %s took a second try: %s", filepath.Dir(p), why))
+	}
+	return failures
 }
 
 // sharedVersion has all the controllers hold one new version. One that is catching up leaps over
