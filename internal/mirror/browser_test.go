@@ -65,11 +65,16 @@ func (b browser) sees(id string, parts ...string) {
 	b.await(fmt.Sprintf("(e => e.checkVisibility() ? `[${e.innerText}]` : 'hidden')(document.getElementById(%q))", id), parts...)
 }
 
-// awaitPixels waits until the map has over 100 pixels whose r, g and b pass a test.
+// pixels is an expression that counts the map's pixels whose r, g and b pass a test.
+func pixels(test string) string {
+	return `(c => c.getContext("2d").getImageData(0, 0, c.width, c.height).data)(document.getElementById("canvas"))
+		.filter((_, i, d) => i % 4 == 0 && d[i+3] > 100 && ((r, g, b) => ` + test + `)(d[i], d[i+1], d[i+2])).length`
+}
+
+// awaitPixels waits until the map has over 100 such pixels.
 func (b browser) awaitPixels(test string) {
 	b.t.Helper()
-	b.await(`(c => c.getContext("2d").getImageData(0, 0, c.width, c.height).data)(document.getElementById("canvas"))
-		.filter((_, i, d) => i % 4 == 0 && d[i+3] > 100 && ((r, g, b) => `+test+`)(d[i], d[i+1], d[i+2])).length > 100`, "true")
+	b.await(pixels(test)+" > 100", "true")
 }
 
 func TestConsoleInABrowser(t *testing.T) {

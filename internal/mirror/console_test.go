@@ -2,6 +2,8 @@ package mirror_test
 
 import (
 	"fmt"
+	"io"
+	"log"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -48,19 +50,50 @@ func (b browser) slowClick(list, text string, meanwhile func()) {
 	mouse(input.DispatchMouseEventTypeMouseReleased, chromedp.ButtonLeft, chromedp.ClickCount(1))
 }
 
-// proxy stands between the page and a mirror. While failing is set, it fails the requests whose paths start with it.
-func proxy(t *testing.T, m *running) (address string, failing *atomic.Pointer[string]) {
-	failing = new(atomic.Pointer[string])
-	mirror := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: m.address})
+// proxy stands between the page and a mirror.
+type proxy struct {
+	address string
+	mirror  atomic.Pointer[running]
+	current atomic.Pointer[standin.Behaviour]
+}
+
+func newProxy(t *testing.T, m *running) *proxy {
+	p := new(proxy)
+	p.mirror.Store(m)
+	p.behave(nil)
+	honest := &httputil.ReverseProxy{
+		Rewrite:  func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "http", Host: p.mirror.Load().address}) },
+		ErrorLog: log.New(io.Discard, "", 0),
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if prefix := failing.Load(); prefix != nil && strings.HasPrefix(r.URL.Path, *prefix) {
-			http.Error(w, "<h1>502 Bad Gateway</h1>", http.StatusBadGateway)
-			return
+		if b := *p.current.Load(); b != nil {
+			b(honest).ServeHTTP(w, r)
+		} else {
+			honest.ServeHTTP(w, r)
 		}
-		mirror.ServeHTTP(w, r)
 	}))
-	t.Cleanup(server.Close)
-	return server.Listener.Addr().String(), failing
+	t.Cleanup(func() {
+		server.CloseClientConnections()
+		server.Close()
+	})
+	p.address = server.Listener.Addr().String()
+	return p
+}
+
+// behave replaces what the proxy does. With nil it passes all on.
+func (p *proxy) behave(b standin.Behaviour) { p.current.Store(&b) }
+
+// failing fails the requests whose paths start with a prefix.
+func failing(prefix string) standin.Behaviour {
+	return func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, prefix) {
+				http.Error(w, "<h1>502 Bad Gateway</h1>", http.StatusBadGateway)
+				return
+			}
+			honest.ServeHTTP(w, r)
+		})
+	}
 }
 
 func TestTheConsoleListsDownLinksAndDeadAndSilentSwitches(t *testing.T) {
@@ -209,26 +242,26 @@ func TestTheConsolesBannerNeitherFlickersNorMovesThePage(t *testing.T) {
 
 func TestTheConsoleShowsNoRawErrorAndNothingGreenWithoutItsMirror(t *testing.T) {
 	cluster := sample(t)
-	address, failing := proxy(t, follow(t, cluster, false))
+	p := newProxy(t, follow(t, cluster, false))
 	b := newBrowser(t)
-	b.open(address, "#from=w&to=nowhere&switch=nobody")
+	b.open(p.address, "#from=w&to=nowhere&switch=nobody")
 	b.sees("route", "[No switch is named nowhere.]")
 	b.sees("switch-facts", "[No switch is named nobody.]")
 
-	failing.Store(new("/cairn.v1."))
+	p.behave(failing("/cairn.v1."))
 	b.await(`location.hash = "from=w&to=e&switch=hub"`)
 	b.sees("route", "[Waiting for the mirror.]")
 	b.sees("switch-facts", "[Waiting for the mirror.]")
-	failing.Store(nil)
+	p.behave(nil)
 	b.sees("route", "Cost 8")
 	const anyGreen = `[...document.querySelectorAll("body *")].some(e => getComputedStyle(e).color == "rgb(69, 224, 160)")`
 	b.await(anyGreen, "true")
 
-	failing.Store(new("/"))
+	p.behave(failing("/"))
 	b.sees("banner", "[Stale. This page cannot reach its mirror, so all that it shows may be out of date. It keeps trying.]")
 	b.sees("margin", "Margin not known")
 	b.await(anyGreen, "false")
 	b.await(`/502|JSON|token|fetch|error/i.test(document.body.innerText)`, "false")
-	failing.Store(nil)
+	p.behave(nil)
 	b.sees("margin", "Can take 2 more failures")
 }

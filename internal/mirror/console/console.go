@@ -40,7 +40,7 @@ type console struct {
 
 	mu      sync.Mutex
 	samples []sample // oldest first
-	latency []latencyPoint
+	latency latency
 }
 
 // New returns the console's handler, for the root path.

@@ -5,7 +5,9 @@ import (
 	"math/cmplx"
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -84,6 +86,52 @@ func TestLatencyIsTheMedianControllers(t *testing.T) {
 	}
 	if got, ok := latencyBetween(before, before); ok {
 		t.Errorf("with no commit, got %+v", got)
+	}
+}
+
+func TestLatencyIsKnownOnlyBetweenTwoSamplesOfEnoughControllers(t *testing.T) {
+	var samples []sample
+	var l latency
+	for i, step := range []struct {
+		controllers string
+		commits     uint64
+		window      int64
+		points      int
+	}{{"abc", 5, 0, 0}, {"abc", 5, 1000, 0}, {"abc", 6, 2000, 1}, {"a", 7, 0, 1}, {"def", 7, 0, 1}, {"def", 7, 1000, 1}} {
+		s := sample{time.Unix(int64(i), 0), map[string]*pb.ServerStatus{}}
+		for _, name := range step.controllers {
+			s.statuses[string(name)] = &pb.ServerStatus{CommitLatency: []*pb.LatencyBucket{{Seconds: 10}, {Seconds: math.Inf(1), Count: step.commits}}}
+		}
+		samples = append(samples, s)
+		if l.add(samples, 2); l.Window != step.window || len(l.Points) != step.points {
+			t.Fatalf("sample %d gives %+v, want %+v", i, l, step)
+		}
+	}
+	if p := l.Points[0]; p.Top != 10_000 || p.P99 != p.Top {
+		t.Errorf("a commit beyond the last bound gives %+v", p)
+	}
+}
+
+func TestTheMirrorIsBlamedOnlyIfTheControllersAreAhead(t *testing.T) {
+	level, ahead, stale := &pb.ServerStatus{Version: 9}, &pb.ServerStatus{Version: 10}, &pb.ServerStatus{Version: 9, Stale: true}
+	for _, c := range []struct {
+		statuses [7]*pb.ServerStatus
+		want     string
+	}{
+		{[7]*pb.ServerStatus{level, level, level, level}, "too few controllers are in touch with a quorum"},
+		{[7]*pb.ServerStatus{ahead, ahead, level, level}, "too few controllers are in touch with a quorum"},
+		{[7]*pb.ServerStatus{stale, stale, stale, stale, stale}, "too few controllers are in touch with a quorum"},
+		{[7]*pb.ServerStatus{level, level, level, level, level}, "the controllers have not confirmed it in time"},
+		{[7]*pb.ServerStatus{ahead, ahead, ahead}, "this mirror is behind the controllers"},
+		{[7]*pb.ServerStatus{ahead, ahead}, "5 of 7 controllers do not answer this mirror"},
+	} {
+		var members []health.Member
+		for _, s := range c.statuses {
+			members = append(members, health.Member{Status: s})
+		}
+		if got := whyStale(members, 9, 2, 5); got != c.want {
+			t.Errorf("%v: got %q, want %q", c.statuses, got, c.want)
+		}
 	}
 }
 

@@ -23,15 +23,17 @@ type state struct {
 	Age     int64  `json:"age"`
 	Now     int64  `json:"now"`
 
-	Quorum      int            `json:"quorum"`
-	Well        int            `json:"well"`
-	Leader      string         `json:"leader"`
-	Term        uint64         `json:"term"`
-	FatalSites  []string       `json:"fatalSites"`
-	Controllers []controller   `json:"controllers"`
-	Promise     int64          `json:"promise"`
-	Latency     []latencyPoint `json:"latency"`
-	Accusations []accusation   `json:"accusations"`
+	// Known says that enough controllers answer the mirror for Well, Leader and FatalSites to mean something.
+	Known       bool         `json:"known"`
+	Quorum      int          `json:"quorum"`
+	Well        int          `json:"well"`
+	Leader      string       `json:"leader"`
+	Term        uint64       `json:"term"`
+	FatalSites  []string     `json:"fatalSites"`
+	Controllers []controller `json:"controllers"`
+	Promise     int64        `json:"promise"`
+	Latency     latency      `json:"latency"`
+	Accusations []accusation `json:"accusations"`
 
 	// Chart is the id of the chart that Links goes with.
 	Chart string `json:"chart"`
@@ -61,7 +63,7 @@ type accusation struct {
 
 func (c *console) state(ctx context.Context) state {
 	c.charts.of(c.Ring.Plan()) // It may take a while, so it comes before freshness is judged.
-	said, latency := c.sample(ctx)
+	said, latency := c.sample(ctx, c.Ring.Lineage().Roster().F())
 	fresh, age := c.Ring.Fresh()
 	latest, roster, p := c.Ring.Latest(), c.Ring.Lineage().Roster(), c.Ring.Plan()
 	s := state{
@@ -84,10 +86,13 @@ func (c *console) state(ctx context.Context) state {
 		members = append(members, health.Member{ID: m.ID, Name: m.Name, Site: m.Site, Status: said.statuses[m.Name]})
 	}
 	if s.Stale {
-		s.Why = whyStale(members, roster.F())
+		s.Why = whyStale(members, s.Version, roster.F(), roster.Quorum())
 	}
 	sum := health.Sum(members, proven, roster.F(), roster.Quorum())
 	s.Well, s.Leader, s.Term, s.FatalSites = sum.Well, sum.Leader, sum.Term, sum.FatalSites
+	// While the view is fresh a quorum is at work, so those that the mirror misses may be well.
+	answering := count(members, answers)
+	s.Known = answering > roster.F() && (s.Stale || answering >= s.Quorum)
 	for _, m := range members {
 		phase, why := sum.State(m)
 		s.Controllers = append(s.Controllers, controller{
@@ -106,20 +111,29 @@ func accusations(v *versions.Version) []*pb.AccusationInfo {
 }
 
 // whyStale gives the reason in plain words. The mirror's log and /readyz have the errors behind it.
-func whyStale(members []health.Member, f int) string {
-	var answering, fresh int
-	for _, m := range members {
-		if m.Status != nil {
-			if answering++; !m.Status.Stale {
-				fresh++
-			}
-		}
-	}
-	switch {
-	case fresh > f:
+//
+// The statuses are older than the mirror's verdict, and controllers call themselves fresh for a moment after they
+// have lost their quorum. So only a newer version shows that the mirror is behind.
+func whyStale(members []health.Member, version uint64, f, quorum int) string {
+	fresh := func(s *pb.ServerStatus) bool { return answers(s) && !s.Stale }
+	switch answering := count(members, answers); {
+	case answering <= f:
+		return fmt.Sprintf("%d of %d controllers do not answer this mirror", len(members)-answering, len(members))
+	case count(members, func(s *pb.ServerStatus) bool { return fresh(s) && s.Version > version }) > f:
 		return "this mirror is behind the controllers"
-	case answering > f:
+	case count(members, fresh) < quorum:
 		return "too few controllers are in touch with a quorum"
 	}
-	return fmt.Sprintf("%d of %d controllers do not answer this mirror", len(members)-answering, len(members))
+	return "the controllers have not confirmed it in time"
+}
+
+func answers(s *pb.ServerStatus) bool { return s != nil }
+
+func count(members []health.Member, counts func(*pb.ServerStatus) bool) (n int) {
+	for _, m := range members {
+		if counts(m.Status) {
+			n++
+		}
+	}
+	return n
 }

@@ -23,7 +23,7 @@ export function showFreshness({ stale, why, version, age }) {
     last = { at: performance.now(), why };
     const shown = version
       ? `This is version ${count(version)}, from ${several(Math.round(age / 1000), "second")} ago, and the network may have changed`
-      : "This mirror has no certified version yet, so the map is only the plan";
+      : "This mirror has no certified version yet, so the map is only the plan, and shows no link's state";
     announce("stale", `Stale. ${shown}: ${why}.`);
   } else if (performance.now() - last.at < calm) {
     announce("unsteady", `Unsteady. The view is fresh now, but was stale a moment ago: ${last.why}.`);
@@ -32,7 +32,15 @@ export function showFreshness({ stale, why, version, age }) {
   }
 }
 
-export function showUnreachable() {
-  last = { at: performance.now(), why: "this page could not reach its mirror" };
-  announce("stale", "Stale. This page cannot reach its mirror, so all that it shows may be out of date. It keeps trying.");
+/** What the page may be without: the banner meanwhile, and the reason that it gives afterwards. */
+const losses = {
+  mirror: ["This page cannot reach its mirror, so all that it shows may be out of date. It keeps trying.", "this page could not reach its mirror"],
+  chart: ["This page has yet to load the network's current wiring, so all that it shows may be out of date. It keeps trying.", "this page was loading the wiring"],
+};
+
+/** @param {keyof typeof losses} loss */
+export function showLoss(loss) {
+  const [text, why] = losses[loss];
+  last = { at: performance.now(), why };
+  announce("stale", `Stale. ${text}`);
 }

@@ -42,7 +42,7 @@ export function fill(parent, children) {
 /** @param {string} id @param {Child[]} children */
 export const show = (id, ...children) => fill(byId(id), children);
 
-/** A list that is pointed at grows to this many rows at most. */
+/** In a list that is pointed at, this many rows keep their places. The newest come after them all the same. */
 const maxHeld = 1000;
 
 /**
@@ -54,8 +54,8 @@ const maxHeld = 1000;
 export function showRows(id, rows, holds = () => false) {
   const list = byId(id), wanted = new Map(rows);
   const old = new Map([...list.querySelectorAll("li")].map((row) => [row.dataset.key ?? "", row]));
-  const held = list.matches(":hover, :has(:focus-visible)") ? [...old.keys()] : [];
-  const keys = new Set([...new Set([...held, ...wanted.keys()])].slice(0, Math.max(wanted.size, maxHeld)));
+  const held = list.matches(":hover, :has(:focus-visible)") ? [...old.keys()].slice(0, maxHeld) : [];
+  const keys = new Set([...held, ...wanted.keys()]);
   old.forEach((row, key) => keys.has(key) || row.remove());
   [...keys].forEach((key, i) => {
     const row = old.get(key) ?? element("li", ""), cells = wanted.get(key);

@@ -5,6 +5,19 @@ import { matching } from "./search.js";
 
 const maxSuggestions = 20;
 
+/** As on the map, a switch is dead if it has planned links, and all of those are down. @param {SwitchInfo} info */
+function isDead({ links = [] }) {
+  const planned = links.filter((l) => l.floor);
+  return planned.length > 0 && !planned.some((l) => l.up);
+}
+
+/** Says what keeps all routes from a switch, if anything does. @param {SwitchInfo} info */
+function whyCutOff(info) {
+  const { name, revoked, drained, links = [] } = info, dead = isDead(info);
+  if (revoked || drained) return `${name} is ${revoked ? "revoked" : "drained"}${dead ? " and dead" : ""}`;
+  return !links.some((l) => l.usable) && `${name} has no usable link${dead ? ", as it is dead" : ""}`;
+}
+
 /**
  * Finds the cause at the version that had no route. A packet that is past its waypoint is free of the
  * policies, so they are to blame only if such a packet has a next hop.
@@ -15,8 +28,7 @@ async function whyNoRoute(src, dst, version) {
     call("NextHop", { version, src, dst, pastWaypoint: true }), ...[src, dst].map((name) => call("Switch", { version, name })),
   ]);
   if (free.hop) return "There is no route that the plan's policies allow: no switch that they require is in reach.";
-  const causes = ends.map((/** @type {{switch: SwitchInfo}} */ { switch: { name, revoked, drained, links = [] } }) =>
-    revoked ? `${name} is revoked` : drained ? `${name} is drained` : !links.some((l) => l.usable) && `${name} has no usable link`);
+  const causes = ends.map((end) => whyCutOff(end.switch));
   return `There is no route: ${causes.filter(Boolean).join(", and ") || `no path of usable links joins ${src} and ${dst}`}.`;
 }
 
@@ -25,13 +37,16 @@ export class Inspector {
   #asked = 0;
   /** Where the camera goes once the cards have their size: to some switches, or if true to what they show. @type {number[] | boolean} */
   #travel = true;
-  /** What the cards are about. @type {{route?: string, switch?: string}} */
-  #shown = {};
+  /** The question that each card has an answer to, if it has one. @type {{route?: string, switch?: string}} */
+  #answered = {};
+  #boxes = ["src", "dst"].map((id) => /** @type {HTMLInputElement} */ (byId(id)));
+  /** The newest state that goes with the map's chart. @type {State | undefined} */
+  state;
 
   /** @param {import("./map.js").NetworkMap} map */
   constructor(map) {
     this.map = map;
-    const [src, dst] = ["src", "dst"].map((id) => /** @type {HTMLInputElement} */ (byId(id)));
+    const [src, dst] = this.#boxes;
     // What someone has half typed stays, unless the address names another switch for that box.
     const read = () => {
       for (const [box, part] of /** @type {const} */ ([[src, "from"], [dst, "to"]])) {
@@ -45,13 +60,19 @@ export class Inspector {
       this.refresh();
     });
     byId("switch-close").onclick = () => this.want({ switch: "" });
-    byId("route-from").onclick = () => this.want({ from: this.#shown.switch ?? "" });
-    byId("route-to").onclick = () => this.want({ to: this.#shown.switch ?? "" });
-    src.oninput = () => this.#suggest(src.value);
-    dst.oninput = () => this.#suggest(dst.value);
+    for (const [id, box] of /** @type {const} */ ([["route-from", src], ["route-to", dst]])) {
+      byId(id).onclick = () => {
+        box.value = this.#wanted.get("switch") ?? "";
+        this.want(this.#typed);
+      };
+      box.oninput = () => {
+        this.#suggest(box.value);
+        this.refresh();
+      };
+    }
     byId("route-form").onsubmit = (event) => {
       event.preventDefault();
-      const from = src.value.trim(), to = dst.value.trim();
+      const { from, to } = this.#typed;
       this.#travel = true;
       this.want({ from, to, switch: from && to ? "" : from || to });
     };
@@ -59,6 +80,11 @@ export class Inspector {
 
   get #wanted() {
     return new URLSearchParams(location.hash.slice(1));
+  }
+
+  get #typed() {
+    const [from, to] = this.#boxes.map((box) => box.value.trim());
+    return { from, to };
   }
 
   /** Changes what is shown. An empty name shows nothing. @param {Record<string, string>} changes */
@@ -80,24 +106,31 @@ export class Inspector {
     if (chart) show("names", ...matching(chart, typed).slice(0, maxSuggestions).map((id) => element("option", "", chart.names[id])));
   }
 
-  /** Asks again, at the newest version. If the mirror fails to answer, a card keeps what it has. */
+  /** Asks again, at the newest version. A card shows an answer only to its present question, and marks one that it could not renew. */
   async refresh() {
-    const { map } = this, { from, to, switch: name } = Object.fromEntries(this.#wanted), asked = ++this.#asked;
-    if (!map.chart) return;
-    const wanted = { route: from && to ? [from, to] : [], switch: name ? [name] : [] };
+    const { map } = this, { from = "", to = "", switch: name } = Object.fromEntries(this.#wanted), asked = ++this.#asked;
+    const { chart } = map, typed = this.#typed, edited = typed.from !== from.trim() || typed.to !== to.trim();
+    if (!chart) return;
+    const wanted = { route: from && to && !edited ? [from, to] : [], switch: name ? [name] : [] };
+    /** @param {string[]} names */
+    const question = (names) => JSON.stringify([this.state?.cluster, chart.id, names]);
+    const questions = { route: question(wanted.route), switch: question(wanted.switch) };
     /** @param {string[]} names */
     const askable = (names) => names.length > 0 && names.every((name) => map.ids.has(name));
     /** @param {string[]} names */
     const trouble = (names) => {
       const unknown = names.find((name) => !map.ids.has(name));
-      return unknown ? `No switch is named ${unknown}.` : "Waiting for the mirror.";
+      return unknown ? `No switch is named ${unknown}.` : this.state?.version === 0 ? "The mirror has no certified version yet." : "Waiting for the mirror.";
     };
-    if (this.#shown.route !== JSON.stringify(wanted.route)) {
+    if (this.#answered.route !== questions.route) {
       map.route = undefined;
+      this.#date("route", undefined);
       show("route", wanted.route.length > 0 && element("p", "toned warn", trouble(wanted.route)));
     }
-    if (this.#shown.switch !== name) this.#open(name, trouble(wanted.switch));
-    this.#shown = { route: JSON.stringify(wanted.route), switch: name };
+    if (this.#answered.switch !== questions.switch) {
+      this.#date("switch", undefined);
+      this.#open(name, trouble(wanted.switch));
+    }
     map.selected = map.ids.get(name);
     map.redraw();
 
@@ -106,18 +139,28 @@ export class Inspector {
       askable(wanted.switch) && call("Switch", { name }).catch(() => false),
     ]);
     const why = routed && !routed.route && await whyNoRoute(from, to, routed.asOf.version).catch(() => "There is no route.");
-    if (asked !== this.#asked) return;
-    if (routed) {
-      const path = routed.route?.path.map((/** @type {string} */ hop) => map.ids.get(hop));
-      map.route = path && !path.includes(undefined) ? { path, waypoint: routed.route.waypoint } : undefined;
-      show("route", ...routed.route ? this.#route(routed.route) : [element("p", "toned warn", why)]);
-    }
+    if (asked !== this.#asked || chart !== map.chart) return;
+    const path = routed?.route?.path.map((/** @type {string} */ hop) => map.ids.get(hop));
+    map.route = path && !path.includes(undefined) ? { path, waypoint: routed.route.waypoint } : undefined;
+    if (routed) show("route", ...routed.route ? this.#route(routed.route) : [element("p", "toned warn", why)]);
     if (found) this.#switch(found.switch);
+    for (const [card, answer] of /** @type {const} */ ([["route", routed], ["switch", found]])) {
+      this.#date(card, answer ? questions[card] : this.#answered[card], !answer);
+    }
     const shown = map.route?.path ?? (map.selected === undefined ? undefined : [map.selected]);
     if (Array.isArray(this.#travel)) map.fit(this.#travel);
     else if (this.#travel && shown) map.fit(shown);
     this.#travel = false;
     map.redraw();
+  }
+
+  /**
+   * Notes which question a card answers, and shows whether that answer is out of date.
+   * @param {"route" | "switch"} card @param {string | undefined} question
+   */
+  #date(card, question, failed = false) {
+    this.#answered[card] = question;
+    byId(`${card}-old`).hidden = !byId(card).classList.toggle("old", failed && !!question);
   }
 
   /** @param {string} name @param {string} className */
@@ -126,11 +169,14 @@ export class Inspector {
   }
 
   /** @param {RouteInfo} route */
-  #route({ cost = "0", path, waypoint }) {
+  #route({ cost = "0", path, waypoint, unvouched = [] }) {
+    if (path.length === 1) return [element("p", "", `${path[0]} is both ends, so no link is crossed.`)];
     const role = waypoint === undefined ? undefined : this.map.chart?.roles[this.map.ids.get(path[waypoint]) ?? -1];
     return [
       element("p", "", element("b", "", `Cost ${count(Number(cost))}`), `, ${several(path.length - 1, "hop")}`,
         waypoint !== undefined && element("span", "toned good", `, through ${role} ${path[waypoint]}`)),
+      unvouched.length > 0 && element("p", "toned warn",
+        `Unvouched: ${unvouched.map((i) => `${path[i]} to ${path[i + 1]}`).join(", ")}. Both ends are silent, so it may be cut, but there is no other way.`),
       element("ol", "path dim", ...path.map((name, i) => element("li", "", this.#link(name, i === waypoint ? "toned good" : "")))),
     ];
   }
@@ -144,14 +190,16 @@ export class Inspector {
   }
 
   /** Its links are one line each, in the order of their ports, so that none moves when another fails. @param {SwitchInfo} info */
-  #switch({ role, region, flowCount = 0, links = [], silent, revoked, drained }) {
-    const dead = links.length > 0 && !links.some((l) => l.up);
+  #switch(info) {
+    const { name, role, region, flowCount = 0, links = [], silent, revoked, drained } = info, dead = isDead(info), id = this.map.ids.get(name);
+    const drainedPorts = this.state?.links.drainedDown.flatMap((l) => l.a === id ? [l.aPort] : l.b === id ? [l.bPort] : []) ?? [];
     const byPort = links.toSorted((a, b) => a.aPort.localeCompare(b.aPort, "en", { numeric: true }));
     const unusable = byPort.filter((l) => !l.usable);
     /** @param {LinkInfo} l */
-    const tone = (l) => l.usable ? "dim" : `toned ${l.up ? "warn" : "bad"}`;
+    const tone = (l) => l.usable && !l.unvouched ? "dim" : `toned ${l.up ? "warn" : "bad"}`;
     /** @param {LinkInfo} l */
-    const state = (l) => l.usable ? `cost ${count(l.cost ?? 0)}` : l.quarantined ? "quarantined" : l.up ? "not in use" : "down";
+    const state = (l) => l.usable ? `${l.unvouched ? "unvouched, " : ""}cost ${count(l.cost ?? 0)}`
+      : l.quarantined ? "quarantined" : l.up ? "not in use" : drainedPorts.includes(l.aPort) ? "drained, down" : "down";
     show("switch-facts", `${role} in ${region} · ${count(links.length - unusable.length)}/${several(links.length, "link")} usable · ${several(flowCount, "flow")}`);
     show("switch-troubles", element("b", "toned warn", Object.entries({ dead, silent, revoked, drained }).filter(([, is]) => is).map(([word]) => word).join(", ")));
     showRows("switch-links", byPort.map((l) => [JSON.stringify([l.aPort, l.b, l.bPort]),

@@ -1,6 +1,6 @@
 // Asks the mirror for its state twice a second, and shows it.
 
-import { showFreshness, showUnreachable } from "./banner.js";
+import { showFreshness, showLoss } from "./banner.js";
 import { byId, get, show } from "./dom.js";
 import { Inspector } from "./inspect.js";
 import { NetworkMap } from "./map.js";
@@ -11,6 +11,9 @@ import { showTroubles } from "./troubles.js";
 const pollEvery = 500;
 const chartPatience = 60_000;
 
+/** @param {number} ms */
+const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
+
 const map = new NetworkMap(/** @type {HTMLCanvasElement} */ (byId("canvas")),
   (id) => inspector.want({ switch: map.chart?.names[id ?? -1] ?? "" }));
 const inspector = new Inspector(map);
@@ -19,34 +22,50 @@ byId("zoom-in").onclick = () => map.zoom(2);
 byId("zoom-out").onclick = () => map.zoom(0.5);
 byId("zoom-all").onclick = () => map.fit();
 
+/** The request for a chart that is under way. @type {Promise<void> | undefined} */
+let loading;
+
 async function loadChart() {
   /** @type {Chart} */
   const chart = await get("console/chart", chartPatience);
   map.setChart(chart);
   show("map-note", chart.geographic ? "Placed by the plan's coordinates" : "Placed by the wiring, since most switches have no coordinates");
-  return chart;
 }
 
+/** @param {"mirror" | "chart"} loss */
+function lose(loss) {
+  showLoss(loss);
+  showLost();
+}
+
+/** Once there is a map, this ends by showing either a state or that there is none. A chart may take long, so polls go on while it loads. */
 async function poll() {
-  const chart = map.chart ?? await loadChart();
   /** @type {State} */
   const state = await get("console/state");
-  if (state.chart !== chart.id) {
-    await loadChart();
-    return;
+  if (state.chart !== map.chart?.id) {
+    loading ??= loadChart().catch(console.warn).finally(() => loading = undefined);
+    await Promise.race([loading, pause(pollEvery)]);
   }
+  const { chart } = map;
+  if (!chart) return;
+  if (state.chart !== chart.id) return lose("chart");
   map.setLinks(state.links);
   showFreshness(state);
   showState(state, chart);
   showTroubles(state, chart, (...ids) => inspector.visit(...ids));
-  await inspector.refresh();
+  inspector.state = state;
 }
 
-for (;;) {
-  await poll().catch((error) => {
-    console.warn(error);
-    showUnreachable();
-    showLost();
-  });
-  await new Promise((resume) => setTimeout(resume, pollEvery));
+/** @param {() => Promise<void>} step @param {() => void} failed */
+async function repeat(step, failed = () => {}) {
+  for (;; await pause(pollEvery)) {
+    await step().catch((error) => {
+      console.warn(error);
+      failed();
+    });
+  }
 }
+
+// Neither waits for the other, so slow cards cannot put off the banner.
+repeat(poll, () => lose("mirror"));
+repeat(() => inspector.refresh());

@@ -1,6 +1,6 @@
 // The map: a camera, the painter's newest image, and the few things that are drawn over it.
 
-import { blank, byId } from "./dom.js";
+import { blank, byId, show } from "./dom.js";
 import { drawOverlay } from "./overlay.js";
 
 const minScale = 50, maxScale = 2e6;
@@ -41,8 +41,16 @@ export class NetworkMap {
       this.#painting = data;
       this.#painterBusy = false;
       this.canvas.dataset.painted = "true";
+      byId("no-map").hidden = true;
       this.redraw();
       if (this.#news) this.#repaint();
+    };
+    // It has failed to load, or to paint. It gets no more orders, so its last image would stay for good.
+    this.#painter.onerror = () => {
+      this.#painting = undefined;
+      this.redraw();
+      show("no-map", "The map cannot be drawn, as a part of the page has failed. Reload the page.");
+      byId("no-map").hidden = false;
     };
     new ResizeObserver(() => this.#repaint()).observe(canvas);
     this.#listen(onPick);
@@ -53,6 +61,7 @@ export class NetworkMap {
     const first = !this.chart;
     this.chart = chart;
     this.ids = new Map(chart.names.map((name, id) => [name, id]));
+    this.route = this.selected = this.hovered = undefined;
     this.#news = { chart };
     if (first) this.fit();
   }

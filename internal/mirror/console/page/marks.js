@@ -1,4 +1,4 @@
-// What the painter adds for trouble. A link that is not in use is an arc with a ring at each end. A straight line
+// What the painter adds for trouble. A link that is unvouched or not in use is an arc with a ring at each end. A straight line
 // would run through every switch that happens to lie between the ends, which would then look cut too.
 
 /** These are the style sheet's colours, which a worker cannot read. Each kind bends by its own amount, to hide no other. */
@@ -7,6 +7,7 @@ const looks = {
   held: { colour: "#b79cff", dashes: [], bend: 0.7, ring: 9.5 },
   cut: { colour: "#ff5a5f", dashes: [], bend: 1, ring: 7 },
   quarantined: { colour: "#ffb53d", dashes: [7, 4], bend: 1.3, ring: 9.5 },
+  unvouched: { colour: "#ff8fe0", dashes: [3, 3], bend: 0.45, ring: 5 },
 };
 /** How far an arc's middle may stand off the straight line, as a share of its length, best first. */
 const bends = [0.08, -0.08, 0.13, -0.13, 0.19, -0.19, 0.26, -0.26];

@@ -9,8 +9,10 @@ import { Marks } from "./marks.js";
 let chart;
 /** The pairs of switches that links join, each pair's number of links, and each link's pair. */
 let pairs = { a: new Uint32Array(), b: new Uint32Array(), links: new Uint32Array(), of: new Uint32Array() };
-/** How many links of each pair are down, and held. */
-let cut = new Uint32Array(), held = new Uint32Array();
+/** The sets of planned links that are drawn as arcs, and not as lines. */
+const sets = /** @type {const} */ (["cut", "held", "belowFloor", "unvouched"]);
+/** For each set, how many links of each pair are in it. @type {Uint32Array[]} */
+let tallies = [];
 /** @type {Links | undefined} */
 let troubles;
 /** The densities of the planned network, which change only with the camera. */
@@ -19,7 +21,7 @@ let base = { key: "", density: new Float32Array() };
 onmessage = (/** @type {MessageEvent<Order>} */ { data }) => {
   const { chart: newChart, links, ...view } = data;
   if (newChart) adopt(newChart);
-  if (links) [troubles, cut, held] = [links, tally(links.cut), tally(links.held)];
+  if (links) [troubles, tallies] = [links, sets.map((set) => tally(links[set]))];
   const image = paint(view);
   postMessage({ ...view, image }, { transfer: [image] });
 };
@@ -41,7 +43,7 @@ function adopt(next) {
     of[link] = pair;
   }
   pairs = { a, b, links: links.subarray(0, numbers.size), of };
-  cut = held = new Uint32Array(numbers.size);
+  tallies = sets.map(() => new Uint32Array(numbers.size));
 }
 
 /** Counts the links of each pair whose bits are set. @param {string} base64 */
@@ -92,7 +94,8 @@ function paint({ camera, width: cssWidth, height: cssHeight, ratio }) {
   };
   const key = JSON.stringify([chart.id, camera, width, height]);
   if (base.key !== key) base = { key, density: densityOf((pair) => Math.sqrt(pairs.links[pair])) };
-  const unused = densityOf((pair) => Math.sqrt(pairs.links[pair]) - Math.sqrt(pairs.links[pair] - cut[pair] - held[pair]));
+  const [cut, held, belowFloor, unvouched] = tallies;
+  const unused = densityOf((pair) => Math.sqrt(pairs.links[pair]) - Math.sqrt(pairs.links[pair] - cut[pair] - held[pair] - belowFloor[pair] - unvouched[pair]));
 
   const canvas = new OffscreenCanvas(width, height);
   const context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext("2d", { willReadFrequently: true }));
@@ -101,7 +104,8 @@ function paint({ camera, width: cssWidth, height: cssHeight, ratio }) {
   const marks = new Marks(context, x, y, visible, ratio);
   /** @param {Uint32Array} counts */
   const endsOf = (counts) => [...counts.keys()].filter((pair) => counts[pair]).map((pair) => ({ a: pairs.a[pair], b: pairs.b[pair] }));
-  const kinds = { held: endsOf(held), cut: endsOf(cut), quarantined: troubles?.quarantined ?? [] };
+  const unplanned = troubles?.quarantined.filter((l) => !l.planned) ?? [];
+  const kinds = { held: endsOf(held), cut: endsOf(cut), unvouched: endsOf(unvouched), quarantined: [...endsOf(belowFloor), ...unplanned] };
   marks.links(kinds);
   paintSwitches(context, x, y, visible, ratio);
   marks.ends(kinds);

@@ -3,18 +3,19 @@
 import { blank, byId, count, element, several, show, style, utc } from "./dom.js";
 
 const minPlotSpan = 20_000;
-/** A point of latency is current for this long, and the plot's line breaks at a longer gap. */
-const pointLife = 5000;
+/** The plot's line breaks at a gap of this length. */
+const plotGap = 5000;
 
 /** @param {State} state @param {Chart} chart */
 export function showState(state, chart) {
   const { links } = state;
   show("cluster", `cluster ${state.cluster.slice(0, 12)} · epoch ${state.epoch}`);
   const counts = {
-    switches: chart.names.length, version: state.version, dead: links.dead.length, silent: links.silent.length,
-    usable: links.numUsable, cut: links.numCut, held: links.numHeld, quarantined: links.numQuarantined,
+    version: state.version, dead: links.dead.length, silent: links.silent.length,
+    usable: links.numUsable, unvouched: links.numUnvouched, cut: links.numCut, held: links.numHeld, quarantined: links.numQuarantined,
   };
-  for (const [id, n] of Object.entries(counts)) show(id, count(n));
+  show("switches", count(chart.names.length));
+  for (const [id, n] of Object.entries(counts)) show(id, state.version ? count(n) : "–");
   showControllers(state);
   showLatency(state);
   show("accusations", ...state.accusations.map(accusation),
@@ -22,23 +23,28 @@ export function showState(state, chart) {
   document.body.classList.remove("lost");
 }
 
+/** @param {string} why */
+const marginNotKnown = (why) => [element("p", "figure toned", "Margin not known"), element("p", "dim", why)];
+
 /** Takes back all that says that things are well, since nobody knows. */
 export function showLost() {
   document.body.classList.add("lost");
-  show("margin", element("p", "figure toned", "Margin not known"), element("p", "dim", "This is what the mirror last said."));
+  show("margin", ...marginNotKnown("This is what the mirror last said."));
   show("fatal");
   show("latency", element("span", "dim", "Not known."));
   blank(/** @type {HTMLCanvasElement} */ (byId("plot")));
 }
 
 /** @param {State} state */
-function showControllers({ controllers, well, quorum, leader, term, fatalSites }) {
+function showControllers({ controllers, known, well, quorum, leader, term, fatalSites }) {
   const spare = well - quorum;
   const [tone, margin] = spare < 0 ? ["bad", "Too few controllers are well"]
     : spare === 0 ? ["warn", "Can take no more failures"] : ["good", `Can take ${several(spare, "more failure")}`];
-  show("margin", element("p", `figure toned ${tone}`, margin),
-    element("p", "dim", `${well} of ${controllers.length} are well, and writes need ${quorum}.`));
-  show("term", leader ? `term ${count(term)}` : "no agreed leader");
+  const unheard = controllers.filter((c) => !c.phase).length;
+  show("margin", ...known
+    ? [element("p", `figure toned ${tone}`, margin), element("p", "dim", `${well} of ${controllers.length} are well, and writes need ${quorum}.`)]
+    : marginNotKnown(`${unheard} of ${controllers.length} do not answer this mirror.`));
+  show("term", leader ? `term ${count(term)}` : known ? "no agreed leader" : "leader not known");
   show("fatal", fatalSites.length && spare >= 0 ? `Writes stop if site ${fatalSites.join(" or ")} is lost.` : "");
   show("controllers", ...controllers.map((c) => {
     const tone = !c.phase || c.convicted ? "bad" : c.phase !== "voting" || c.stale ? "warn" : "good";
@@ -62,13 +68,14 @@ function accusation(a) {
 }
 
 /** @param {State} state */
-function showLatency({ latency, promise, now }) {
-  const last = latency.findLast((point) => now - point.at < pointLife);
+function showLatency({ latency: { points: latency, window }, promise, now }) {
+  const last = latency.find((point) => point.at === now);
   /** @param {string} name @param {number} ms @param {string} tone */
-  const figure = (name, ms, tone) => element("span", "dim", element("span", `figure toned ${tone}`, `${ms.toFixed(ms < 10 ? 1 : 0)} ms`), ` ${name}`);
+  const figure = (name, ms, tone) => element("span", "dim",
+    element("span", `figure toned ${tone}`, `${last && ms >= last.top ? "over " : ""}${ms.toFixed(ms < 10 ? 1 : 0)} ms`), ` ${name}`);
   show("latency", ...last
     ? [figure("p99", last.p99, last.p99 > promise ? "bad" : "good"), figure("median", last.p50, "")]
-    : [element("span", "dim", "No report has committed in the last seconds.")]);
+    : [element("span", "dim", window ? `No report has committed in the last ${(window / 1000).toFixed(1)} s.` : "Not known.")]);
 
   const canvas = /** @type {HTMLCanvasElement} */ (byId("plot"));
   const context = blank(canvas), { clientWidth: width, clientHeight: height } = canvas;
@@ -83,7 +90,7 @@ function showLatency({ latency, promise, now }) {
   for (const [series, colour] of /** @type {const} */ ([["p50", "dim"], ["p99", "good"]])) {
     context.beginPath();
     latency.forEach((point, i) => {
-      const joined = i > 0 && point.at - latency[i - 1].at < pointLife;
+      const joined = i > 0 && point.at - latency[i - 1].at < plotGap;
       context[joined ? "lineTo" : "moveTo"](width * (1 - (now - point.at) / plotSpan), y(point[series]));
     });
     Object.assign(context, { strokeStyle: style(colour), lineWidth: 1.5, lineJoin: "round" }).stroke();

@@ -8,8 +8,13 @@ const day = 24 * 3600_000;
 
 /** @typedef {[key: string, cells: Node[]]} Row */
 
+/** The chart whose ids the rows go by. */
+let listed = "";
+
 /** @param {State} state @param {Chart} chart @param {(...ids: number[]) => void} visit */
-export function showTroubles({ links, version, now }, { names }, visit) {
+export function showTroubles({ links, version, now }, { id: chart, names }, visit) {
+  if (listed !== chart) ["down", "quarantine", "ailing"].forEach((id) => show(id));
+  listed = chart;
   /** @param {string} label @param {number[]} ids @param {string} tone @param {string} note */
   const cells = (label, ids, tone, note) => [
     Object.assign(button("link line", label, () => visit(...ids)), { title: label }),
@@ -26,7 +31,7 @@ export function showTroubles({ links, version, now }, { names }, visit) {
   /** @param {number} ms */
   const since = (ms) => !ms ? "never up" : now - ms < day ? utc(ms).slice(11) : utc(ms).slice(0, 10);
   const cut = atob(links.cut);
-  list("down", links.down.map((l) => [`${l.id}`, cells(nameOf(l), [l.a, l.b], "bad", since(l.since))]),
+  list("down", links.down.map((l) => [`${l.id}`, cells(nameOf(l), [l.a, l.b], "bad", `${l.drained ? "drained, " : ""}${since(l.since)}`)]),
     links.numCut, "No link is down.", (id) => bit(cut, Number(id)) === 1);
   show("down-more", links.numCut > 1 && "newest first");
 

@@ -9,23 +9,27 @@ interface Chart {
 interface Controller { name: string; site: string; release: string; phase: string; why: string; stale: boolean; version: number; convicted: boolean }
 interface Accusation { id: string; controller: string; what: string; time: number; pardoned: boolean; size: number }
 interface Ends { a: number; b: number; aPort: string; bPort: string }
-interface Quarantined extends Ends { why: string }
-interface Down extends Ends { id: number; since: number }
+interface Quarantined extends Ends { why: string; planned: boolean }
+interface Down extends Ends { id: number; since: number; drained: boolean }
 
 interface Links {
-  cut: string; held: string; quarantined: Quarantined[]; down: Down[]; dead: number[]; silent: number[];
-  numUsable: number; numCut: number; numHeld: number; numQuarantined: number;
+  cut: string; held: string; belowFloor: string; unvouched: string;
+  quarantined: Quarantined[]; down: Down[]; drainedDown: Ends[]; dead: number[]; silent: number[];
+  numUsable: number; numUnvouched: number; numCut: number; numHeld: number; numQuarantined: number;
 }
 
 interface State {
   cluster: string; epoch: number; version: number; stale: boolean; why: string; age: number; now: number;
-  quorum: number; well: number; leader: string; term: number; fatalSites: string[]; controllers: Controller[];
-  promise: number; latency: { at: number; p50: number; p99: number }[];
+  known: boolean; quorum: number; well: number; leader: string; term: number; fatalSites: string[]; controllers: Controller[];
+  promise: number; latency: { points: { at: number; p50: number; p99: number; top: number }[]; window: number };
   accusations: Accusation[]; chart: string; links: Links;
 }
 
-interface RouteInfo { cost?: string; path: string[]; waypoint?: number }
-interface LinkInfo { aPort: string; b: string; bPort: string; cost?: number; up?: boolean; usable?: boolean; quarantined?: boolean; why?: string }
+interface RouteInfo { cost?: string; path: string[]; waypoint?: number; unvouched?: number[] }
+interface LinkInfo {
+  aPort: string; b: string; bPort: string; cost?: number; floor?: number;
+  up?: boolean; usable?: boolean; unvouched?: boolean; quarantined?: boolean; why?: string;
+}
 interface SwitchInfo {
   name: string; region: string; role: string; flowCount?: number; links?: LinkInfo[];
   silent?: boolean; revoked?: boolean; drained?: boolean;
