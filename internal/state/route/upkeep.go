@@ -44,11 +44,11 @@ func hubsPrice(g *Graph) int64 {
 func (m *metric) chargeLandmarks(work int64) {
 	price, u := landmarksPrice(m.graph), &m.upkeep
 	if l := m.landmarks; l == nil && u.unguided.Add(work) > price/eagerness || l != nil && l.wear.add(work, price, m.admitted) {
-		inBackground(&u.buildingLandmarks, m.renewLandmarks)
+		m.rebuild(&u.buildingLandmarks, m.renewLandmarks)
 	}
 	// A network on which landmarks are weak has no hierarchy for labels either.
 	if m.hubs == nil && m.landmarks != nil && !m.landmarks.weak && u.unlabelled.Add(work) > hubsPrice(m.graph)/eagerness {
-		inBackground(&u.buildingHubs, m.renewHubs)
+		m.rebuild(&u.buildingHubs, m.renewHubs)
 	}
 }
 
@@ -61,21 +61,26 @@ func (m *metric) awaitsLandmarks() bool {
 // chargeSplit notes the work of a search by landmarks that found no route. It needs the read lock.
 func (m *metric) chargeSplit(work int64) {
 	if m.landmarks.wear.waste(work, landmarksPrice(m.graph), m.admitted) {
-		inBackground(&m.upkeep.buildingLandmarks, func() {
-			// Until the era ends its arcs keep the weights from before the cut, and on a quiet network it may not end.
-			m.mu.Lock()
-			m.beginEra()
-			m.mu.Unlock()
-			m.renewLandmarks()
-		})
+		m.rebuild(&m.upkeep.buildingLandmarks, m.renewLandmarks)
 	}
 }
 
 // chargeHubs notes the work of a search that began with hub labels. It needs the read lock.
 func (m *metric) chargeHubs(work int64) {
 	if h := m.hubs; h.wear.add(work, h.built, m.admitted) {
-		inBackground(&m.upkeep.buildingHubs, m.renewHubs)
+		m.rebuild(&m.upkeep.buildingHubs, m.renewHubs)
 	}
+}
+
+// rebuild starts a build for the network as it is now. That takes a new era: until an era ends, its arcs keep
+// the weights from before a cut, which are what misled the searches, and on a quiet network it may not end.
+func (m *metric) rebuild(building *atomic.Bool, build func()) {
+	inBackground(building, func() {
+		m.mu.Lock()
+		m.beginEra()
+		m.mu.Unlock()
+		build()
+	})
 }
 
 func inBackground(building *atomic.Bool, build func()) {
