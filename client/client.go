@@ -14,7 +14,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -25,6 +24,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 )
 
@@ -39,6 +39,7 @@ var (
 
 // Client reads one cluster. It is safe for concurrent use.
 type Client struct {
+	cluster   ident.Cluster
 	identity  *transport.Identity
 	dial      transport.DialFunc
 	saveTrust func(*cert.Lineage) error
@@ -58,9 +59,8 @@ type Client struct {
 	leads     atomic.Uint64
 	lastPlan  atomic.Pointer[knownPlan]
 	own       ownRoutes
-	// holder tells its holds from those of other programs with the same key.
-	holder uint64
-	uses   uses
+	holds     holds
+	uses      uses
 }
 
 // Option changes how a Client is made.
@@ -124,11 +124,11 @@ func New(key string, trust []byte, options ...Option) (*Client, error) {
 
 func newClient(key keys.Private[keys.Reader], lineage *cert.Lineage, options []Option) *Client {
 	c := &Client{
+		cluster:   lineage.Cluster(),
 		identity:  transport.NewIdentity(key),
 		dial:      transport.TCP{}.Dial,
 		saveTrust: func(*cert.Lineage) error { return nil },
 		alarm:     func(error) {},
-		holder:    rand.Uint64(),
 		uses:      uses{told: map[uint64]time.Time{}},
 	}
 	for _, option := range options {

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,40 +19,60 @@ const (
 	keepAfter = 100 * time.Millisecond
 	// renewEvery is how often all controllers are told that a version is in use. They wait longer than a minute by more than this.
 	renewEvery = 5 * time.Second
+	// holdAtMost is how long controllers keep a version, however much it is used.
+	holdAtMost = 10 * time.Minute
 )
 
 // Hold returns the version that a read would be of, and has the controllers keep it, so that several reads can
 // name it. They keep it for a minute after its last use, and ten minutes at most. Hold fails if they have no room:
-// they keep 4 versions for one reader's key, and 8 in all. A single read needs no Hold, however long it is.
+// they keep 4 versions for one reader's key, and 8 in all. A Hold that fails holds nothing. A single read needs no Hold, however long it is.
 func (c *Client) Hold(ctx context.Context, options ...ReadOption) (AsOf, error) {
 	return c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
-		if err := c.hold(ctx, h); err != nil {
-			return stamp{}, err
+		held, again := c.holds.next(h)
+		var of stamp
+		err := c.hold(ctx, held)
+		if err == nil {
+			_, of, err = c.scan(ctx, h, nil)
 		}
-		_, of, err := c.scan(ctx, h, nil)
+		if err == nil {
+			c.holds.add(held)
+		} else if !again { // Its caller never learns the version, and so cannot release it.
+			c.release(held)
+		}
 		return of, err
 	})
 }
 
 // Release ends this client's hold of a version, which makes room for another at once.
 func (c *Client) Release(version uint64) {
-	h := head{members: c.members.Load(), version: version}
-	if c.mirror != nil {
-		h.members = h.only(c.mirror)
-	}
+	c.release(c.holds.remove(version)...)
+}
+
+// release tells each controller only once it has answered the hold, which could otherwise come second.
+func (c *Client) release(all ...*holding) {
 	var asking sync.WaitGroup
-	for _, p := range h.peers {
-		asking.Go(func() { _ = c.tell(h, p, &pb.HeadRequest{Release: version, Holder: c.holder}) })
+	for _, h := range all {
+		for p, answered := range h.answered {
+			asking.Go(func() {
+				<-answered
+				_ = c.tell(h.head, p, &pb.HeadRequest{Release: h.version, Holder: h.holder})
+			})
+		}
 	}
 	waitBriefly(&asking, headLinger)
 }
 
 // hold returns nil once as many hold h's version as must sign a route, or all in reach if those are fewer.
 // It gives the rest a moment, so that the version outlasts faults.
-func (c *Client) hold(ctx context.Context, h head) error {
+func (c *Client) hold(ctx context.Context, h *holding) error {
 	results := make(chan error, len(h.peers))
 	for _, p := range h.peers {
-		go func() { results <- c.tell(h, p, &pb.HeadRequest{Hold: h.version, Holder: c.holder}) }()
+		answered := make(chan struct{})
+		h.answered[p] = answered
+		go func() {
+			defer close(answered)
+			results <- c.tell(h.head, p, &pb.HeadRequest{Hold: h.version, Holder: h.holder})
+		}()
 	}
 	need, taken := max(1, min(h.need, h.inReach())), 0
 	var refusals []error
@@ -118,6 +140,60 @@ func waitBriefly(group *sync.WaitGroup, longest time.Duration) {
 		cancel()
 	}()
 	pause(ctx, longest)
+}
+
+// holding is one call of Hold.
+type holding struct {
+	head
+	// holder tells it from the holds of other programs with the same key, and from those that fail.
+	holder uint64
+	at     time.Time
+	// answered has, for each controller, a channel that is closed once that has answered.
+	answered map[*peer]chan struct{}
+}
+
+// holds remembers the calls of Hold that have succeeded, for as long as controllers may honour them.
+type holds struct {
+	mu   sync.Mutex
+	list []*holding
+}
+
+// next returns a holding for h, and whether it renews one that has succeeded.
+func (hs *holds) next(h head) (_ *holding, again bool) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	next := &holding{h, rand.Uint64(), time.Now(), map[*peer]chan struct{}{}}
+	i := slices.IndexFunc(hs.list, func(old *holding) bool { return old.version == h.version })
+	if i >= 0 {
+		next.holder = hs.list[i].holder
+	}
+	return next, i >= 0
+}
+
+func (hs *holds) add(h *holding) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	hs.list = append(slices.DeleteFunc(hs.list, func(old *holding) bool {
+		if old.holder != h.holder {
+			return time.Since(old.at) > holdAtMost
+		}
+		for p, answered := range old.answered {
+			h.answered[p] = cmp.Or(h.answered[p], answered)
+		}
+		return true
+	}), h)
+}
+
+func (hs *holds) remove(version uint64) (removed []*holding) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	hs.list = slices.DeleteFunc(hs.list, func(h *holding) bool {
+		if h.version == version {
+			removed = append(removed, h)
+		}
+		return h.version == version
+	})
+	return removed
 }
 
 // uses remembers which named versions all controllers have lately been told of. A read asks only some

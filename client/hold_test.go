@@ -165,3 +165,33 @@ func TestManyRoutesOutlastASlowAndUnfairController(t *testing.T) {
 		}
 	})
 }
+
+func TestAHoldThatFailsTakesNoRoomAndEndsNoOther(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		behave := func(b standin.Behaviour) {
+			for _, s := range cluster.Servers {
+				s.Behave(b)
+			}
+		}
+		first := must.Get(c.Hold(t.Context())).Version
+		behave(standin.Hang(pbconnect.ViewServiceProveProcedure))
+		for range 4 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			if _, err := c.Hold(ctx); !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("an interrupted hold gave %v", err)
+			}
+			cancel()
+			run(cluster, 1)
+		}
+		behave(nil)
+		for range 3 {
+			run(cluster, 1)
+			if _, err := c.Hold(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		run(cluster, 10)
+		must.Get(c.Version(t.Context(), client.At(first)))
+	})
+}

@@ -22,10 +22,10 @@ var (
 
 // WithMirror reads from a mirror, at a URL or a host and port, instead of the controllers. Facts are
 // still proved, and an archiving mirror has them for past versions too. Routes, freshness, watches
-// and differences are the mirror's word, so it should be one that you run.
+// and differences are the mirror's word, so it should be one that you run. Another cluster's refuses.
 func WithMirror(address string) Option {
 	return func(c *Client) {
-		c.mirror = &peer{Member: cert.Member{Name: "the mirror"}, api: remote.Mirror(address)}
+		c.mirror = &peer{Member: cert.Member{Name: "the mirror"}, api: remote.Mirror(address, c.cluster)}
 	}
 }
 

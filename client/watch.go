@@ -179,7 +179,7 @@ func (c *Client) receive(ctx context.Context, request *pb.WatchRequest, response
 	switch err := stream.Err(); {
 	case err == nil:
 		return errors.New("the mirror ended the watch")
-	case connect.CodeOf(err) == connect.CodeOutOfRange:
+	case connect.CodeOf(err) == connect.CodeOutOfRange || connect.CodeOf(err) == connect.CodeFailedPrecondition:
 		return fmt.Errorf("%w: %w", ErrStartAgain, c.mirror.failed(err))
 	default:
 		return c.mirror.failed(err)

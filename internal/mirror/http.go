@@ -14,7 +14,10 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/cairn-sdn/cairn/internal/mirror/console"
+	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/query/api"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -45,7 +48,19 @@ func (m *Mirror) handler() http.Handler {
 		web.CallOptions(maxRequest))
 	mux.Handle(path, impatiently(calls))
 	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers}))
-	return guard(m.config.Hosts, mux)
+	return guard(m.config.Hosts, only(m.config.Lineage.Cluster().String(), mux))
+}
+
+// only refuses the calls that name another cluster. Routes, watches and differences have no proof that would show the mistake.
+func only(cluster string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if named := r.Header.Get(remote.ClusterHeader); named != "" && named != cluster {
+			err := fmt.Errorf("it follows another cluster: %.12s, and not %.12q", cluster, named)
+			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeFailedPrecondition, err)) // It fails only if the caller has gone.
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (m *Mirror) monitor() *http.ServeMux {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
@@ -61,14 +62,30 @@ func Controller(self *transport.Identity, dial transport.DialFunc, m *cert.Membe
 // URL returns the base address of a controller's API.
 func URL(m *cert.Member) string { return (&url.URL{Scheme: "https", Host: m.APIAddress}).String() }
 
-// Mirror reaches a mirror at a URL, or over plain HTTP at a host and port.
-func Mirror(address string) *Server {
+// ClusterHeader names the cluster that a call to a mirror is about. The mirror of another refuses the call.
+const ClusterHeader = "Cairn-Cluster"
+
+// naming puts a ClusterHeader on each request.
+type naming struct {
+	http.RoundTripper
+	cluster string
+}
+
+func (n naming) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(ClusterHeader, n.cluster)
+	return n.RoundTripper.RoundTrip(r)
+}
+
+// Mirror reaches a cluster's mirror at a URL, or over plain HTTP at a host and port.
+func Mirror(address string, cluster ident.Cluster) *Server {
 	if !strings.Contains(address, "://") {
 		address = (&url.URL{Scheme: "http", Host: address}).String()
 	}
 	plain := &http.Transport{DialContext: dialer(transport.TCP{}.Dial), DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
-	view := pbconnect.NewViewServiceClient(web(plain), address, limits(maxResponse))
-	return &Server{view, pbconnect.NewMirrorServiceClient(web(plain), address, limits(maxMirrorResponse)), view, []*http.Transport{plain}}
+	calls := web(naming{plain, cluster.String()})
+	view := pbconnect.NewViewServiceClient(calls, address, limits(maxResponse))
+	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), view, []*http.Transport{plain}}
 }
 
 // Close closes the connections that are not in use.

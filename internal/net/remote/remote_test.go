@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -31,7 +32,7 @@ func TestACallIntoACutEndsWithItsCause(t *testing.T) {
 	server.Config.ConnState = func(c net.Conn, _ http.ConnState) { cut.Add(c) }
 	server.Start()
 	defer server.Close()
-	mirror := Mirror(server.URL)
+	mirror := Mirror(server.URL, ident.Cluster{})
 	defer mirror.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
