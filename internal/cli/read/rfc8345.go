@@ -11,7 +11,7 @@ import (
 )
 
 // These follow the modules ietf-network and ietf-network-topology of RFC 8345, as RFC 7951 encodes them.
-// A network with policies also follows deploy/cairn-policy.yang.
+// A network with policies or unvouched links also follows deploy/cairn-policy.yang.
 
 type ietfNode struct {
 	ID     string     `json:"node-id"`
@@ -40,23 +40,24 @@ type ietfLink struct {
 		Node string `json:"dest-node"`
 		Port string `json:"dest-tp"`
 	} `json:"destination"`
+	Unvouched bool `json:"cairn-policy:unvouched,omitempty"`
 }
 
-// writeRFC8345 writes each usable link once in each direction. The model has no place for costs or states.
+// writeRFC8345 writes each usable link once in each direction. The model has no place for costs.
 func writeRFC8345(to io.Writer, network client.Network, asOf client.AsOf) error {
 	links := make([]ietfLink, 0, 2*len(network.Links))
 	ports := map[string][]ietfPort{}
-	add := func(from, fromPort, far, farPort string) {
+	add := func(from, fromPort, far, farPort string, unvouched bool) {
 		// Identifiers are URIs, and a port's name is any text.
 		fromPort, farPort = (&url.URL{Path: fromPort}).EscapedPath(), (&url.URL{Path: farPort}).EscapedPath()
-		l := ietfLink{ID: from + "/" + fromPort}
+		l := ietfLink{ID: from + "/" + fromPort, Unvouched: unvouched}
 		l.Source.Node, l.Source.Port, l.Destination.Node, l.Destination.Port = from, fromPort, far, farPort
 		links, ports[from] = append(links, l), append(ports[from], ietfPort{fromPort})
 	}
 	for _, l := range network.Links {
 		if l.Usable {
-			add(l.A, l.APort, l.B, l.BPort)
-			add(l.B, l.BPort, l.A, l.APort)
+			add(l.A, l.APort, l.B, l.BPort, l.Unvouched)
+			add(l.B, l.BPort, l.A, l.APort, l.Unvouched)
 		}
 	}
 	nodes := make([]ietfNode, len(network.Switches))
