@@ -65,6 +65,8 @@ type Parts struct {
 	Machine func(time.Time, replica.Config, durable.State) replica.Machine
 	Gateway func(gateway.Config) Gateway
 	API     func(api.Config) http.Handler
+	// Change is a signed change of the plan to submit, or nil.
+	Change []byte
 }
 
 // Standard returns the parts of a real controller.
@@ -211,6 +213,9 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.rules.Run(running) })
 	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
 	group.Go(func() error { return c.serveAPI(running, sockets.api, files.readers, handler) })
+	if parts.Change != nil {
+		go c.offer(running, parts.Change) // It holds nothing that a stop must wait for.
+	}
 	if sockets.monitoring != nil {
 		group.Go(func() error { return c.serveMonitoring(running, sockets.monitoring) })
 	}

@@ -35,13 +35,17 @@ func (c *controller) follow(lineage *cert.Lineage) error {
 }
 
 // publish shows new versions to readers, and then to the switches that wait for them.
-func (c *controller) publish(now time.Time, commits []replica.Commit, freshUntil time.Time) {
+func (c *controller) publish(now time.Time, e *replica.Effects) {
+	commits := e.Commits
 	for _, commit := range commits {
 		c.feed.Add(now, commit.Kept, commit.Head)
 	}
 	proven := prove(commits)
 	c.ring.Add(now, proven...)
-	c.ring.SetFreshUntil(freshUntil)
+	if head, latest := e.Recovered, c.ring.Latest(); head != nil && (latest == nil || latest.Header.Epoch < head.Header.Epoch) {
+		c.ring.Add(now, &versions.Version{View: head.View, Header: head.Header, Proof: &pb.VersionProof{Certificate: cert.Ordered(head.Header)}})
+	}
+	c.ring.SetFreshUntil(e.Status.FreshUntil)
 	if len(proven) == 0 {
 		return
 	}

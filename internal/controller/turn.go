@@ -142,7 +142,7 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	if len(e.Send) > 0 {
 		c.mesh.Flush()
 	}
-	c.publish(now, e.Commits, e.Status.FreshUntil)
+	c.publish(now, e)
 	c.ring.Confirm(e.Status.Confirmed)
 	for _, r := range e.Refusals {
 		c.refuse(r)

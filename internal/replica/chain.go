@@ -178,6 +178,8 @@ func (r *Replica) publish(c Commit) {
 	}
 	if !c.CaughtUp || c.Head.Certificate != nil {
 		r.out.Commits = append(r.out.Commits, c)
+	} else if r.lineage.IsOrdered(c.Head.Header) {
+		r.out.Recovered = new(c.Head)
 	}
 }
 

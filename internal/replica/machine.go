@@ -95,6 +95,8 @@ type Effects struct {
 	Jobs       []Job
 	// Commits are the versions that became final, oldest first.
 	Commits  []Commit
+	// Recovered is the version that a recovery starts from, when the head has moved to that. No controller has voted for it.
+	Recovered *durable.Head
 	Refusals []Refusal
 	Offences []Offence
 	// Stalled gives, once, the seq of each switch's newest report in another lane that waits only for a leader.

@@ -3,6 +3,7 @@ package runbook
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -55,7 +56,16 @@ func TestTheLargestSiteIsLostForGoodUnderWrites(t *testing.T) {
 	s.run("cairnctl recover draft recovery c4.sealed c5.sealed c6.sealed c7.sealed" + roster)
 	s.checkReceiptsIn("recovery/view")
 	s.signAndApply(survivors, newcomers)
-	s.start(append(survivors, newcomers...)...)
+	s.start(survivors...) // Four of seven commit nothing, so this is the version that the order names.
+	s.Until(func() error {
+		_, asOf, err := s.Client.PlanHead(t.Context())
+		if err == nil && !asOf.Stale {
+			t.Fatalf("version %d is called fresh", asOf.Version)
+		}
+		return err
+	})
+	s.run("cairnctl route w1 e1")
+	s.start(newcomers...)
 
 	s.AwaitSaved()
 	s.AwaitRoute()
@@ -189,4 +199,18 @@ func TestEveryDiskIsLostAndABackupRemains(t *testing.T) {
 	s.AwaitSaved()
 	s.AwaitRoute()
 	s.CheckSaved("c4", "c5", "c6", "c7")
+}
+
+func TestTheOnlyReadersKeyIsLost(t *testing.T) {
+	s := startSite(t, 4)
+	s.run("cairnctl keygen reader desk desk")
+	s.run("cairnctl backup c1 nightly")
+	s.run("cairnctl plan draft readmit --backup nightly --add desk/desk.pub")
+	s.run("cairnctl plan sign readmit --key operators/operator1.key")
+	s.stop("c1")
+	s.refused("cairn controller --config c1/cairn.toml --submit readmit", "signed by 1 of the 2")
+	s.run("cairnctl plan sign readmit --key operators/operator2.key")
+	s.startWith("c1", "--submit readmit")
+	s.must(os.Link(filepath.Join(s.Dir, "trust"), filepath.Join(s.Dir, "desk/trust")))
+	s.Until(func() error { return s.command("cairnctl plan show --config desk/client.toml").Run() })
 }

@@ -97,11 +97,15 @@ func (s *site) refused(line, why string) {
 
 func (s *site) start(names ...string) {
 	for _, name := range names {
-		cmd := s.command("cairn controller --config " + name + "/cairn.toml")
-		cmd.Stderr = s.t.Output()
-		s.must(child.Bind(cmd))
-		s.running[name] = cmd
+		s.startWith(name, "")
 	}
+}
+
+func (s *site) startWith(name, flags string) {
+	cmd := s.command("cairn controller --config " + name + "/cairn.toml " + flags)
+	cmd.Stderr = s.t.Output()
+	s.must(child.Bind(cmd))
+	s.running[name] = cmd
 }
 
 func (s *site) kill(names ...string) { s.signal(os.Kill, names) }

@@ -17,6 +17,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
 type presentPlan struct {
@@ -55,10 +57,15 @@ type outset struct {
 	cabling func() (*change.Cabling, error)
 }
 
-// starting gives cmd an --after flag, and returns the function that finds what to start from.
+// starting gives cmd the flags --after and --backup, and returns the function that finds what to start from.
 func (connect Connect) starting(cmd *cobra.Command) func() (outset, error) {
 	after := cmd.Flags().String("after", "", "start from the plan that this change or founding plan `FILE` leads to, with no connection")
+	backup := cmd.Flags().String("backup", "", "start from the plan in this backup `FILE`, with no connection")
+	cmd.MarkFlagsMutuallyExclusive("after", "backup")
 	return func() (outset, error) {
+		if *backup != "" {
+			return outsetIn(*backup)
+		}
 		if *after == "" {
 			p, asOf, err := connect.current(cmd.Context())
 			if err == nil && asOf.Stale {
@@ -79,6 +86,15 @@ func (connect Connect) starting(cmd *cobra.Command) func() (outset, error) {
 		}
 		return outset{d.result(), time.Now(), func() (*change.Cabling, error) { return d.cabling(), nil }}, nil
 	}
+}
+
+// outsetIn needs no trust in the backup: the cluster takes a change only if it was drafted from the true plan.
+func outsetIn(path string) (outset, error) {
+	held, err := snapshot.Load(vfs.OS{}, path)
+	if err != nil {
+		return outset{}, err
+	}
+	return outset{held.Head.View.Plan(), time.Now(), func() (*change.Cabling, error) { return nil, nil }}, nil
 }
 
 func liveCabling(ctx context.Context, cluster Cluster, p *plan.Plan) (*change.Cabling, error) {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -26,6 +27,9 @@ import (
 )
 
 const controllerHelp = "CONTROLLER is a controller's " + config.ControllerFile + ", or the folder that holds it."
+
+// maxLinks is how many symbolic links Linux follows.
+const maxLinks = 40
 
 var disk vfs.OS
 
@@ -126,12 +130,36 @@ func backupCommand() *cobra.Command {
 
 // saveBackup waits for other backups into the same folder, which might be writing the same file.
 func saveBackup(path string, backup snapshot.Snapshot) error {
+	path, err := targetOf(path)
+	if err != nil {
+		return err
+	}
 	lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY))
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer lock.Close()
 	return rescue.SaveBackup(disk, path, backup)
+}
+
+// targetOf follows symbolic links to the file that a write would reach, which need not exist yet.
+func targetOf(path string) (string, error) {
+	for range maxLinks {
+		dir, name := filepath.Split(path)
+		dir, err := filepath.EvalSymlinks(dir)
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(dir, name)
+		target, err := os.Readlink(path)
+		if err != nil {
+			return path, nil //nolint:nilerr // It is no link, and the write meets any other error again.
+		}
+		if path = target; !filepath.IsAbs(target) {
+			path = dir + string(filepath.Separator) + target
+		}
+	}
+	return "", fmt.Errorf("%s: %w", path, syscall.ELOOP)
 }
 
 func restoreCommand() *cobra.Command {

@@ -219,3 +219,15 @@ func TestRecoverFromTheLossOfASite(t *testing.T) {
 		expect(t, "inspect --json "+name, `"epoch":2,"version":2`)
 	}
 }
+
+func TestABackupIsWrittenThroughALink(t *testing.T) {
+	trial(t)
+	must.Pass(t, os.Mkdir("elsewhere", 0o700))
+	must.Pass(t, os.Symlink("elsewhere/backup", "nightly"))
+	for _, member := range []string{"1", "2"} { // The link leads nowhere on the first night.
+		expect(t, "backup c"+member+" nightly", "version  1")
+		expect(t, "inspect elsewhere/backup", "member "+member)
+	}
+	must.Pass(t, os.Symlink("loop", "loop"))
+	expect(t, "backup c1 loop", "!symbolic links")
+}

@@ -43,7 +43,7 @@ func (n news) equal(o news) bool { return n.epoch == o.epoch && slices.Equal(n.c
 // latest returns the newest version, or nil before the first.
 func (g *Gateway) latest() *provedVersion {
 	v := g.config.Ring.Latest()
-	if v == nil {
+	if v == nil || !v.Voted() {
 		return nil
 	}
 	p := g.proved.Load()

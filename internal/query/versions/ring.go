@@ -47,6 +47,10 @@ type Version struct {
 	Proof *pb.VersionProof
 }
 
+// Voted reports whether controllers have certified the version. A recovery's first has only the operators' order,
+// which is enough for a read. Switches and followers wait for the next.
+func (v *Version) Voted() bool { return len(v.Proof.GetCertificate().GetVotes()) > 0 }
+
 type slot struct {
 	*Version
 	number uint64

@@ -37,3 +37,8 @@ func (l *Lineage) AnchorOf(epoch uint64) Header { return l.epochs[l.index(epoch)
 
 // Ordered returns the certificate of a block that a recovery's order names. It needs no votes.
 func Ordered(last Header) *pb.Certificate { return &pb.Certificate{Kind: Commit, Header: last.Bytes()} }
+
+// IsOrdered reports whether a header is the anchor of an epoch that a recovery began. The operators have signed it.
+func (l *Lineage) IsOrdered(h Header) bool {
+	return l.IsAnchor(h) && l.epochs[l.index(h.Epoch)].change.GetRecovery() != nil
+}

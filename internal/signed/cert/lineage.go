@@ -193,7 +193,7 @@ func (l *Lineage) VerifyVersion(p *pb.VersionProof) (Header, error) {
 	if slices.ContainsFunc(l.epochs[i+1:], func(later epoch) bool { return h.Version() > later.inherited() }) {
 		return Header{}, fmt.Errorf("epoch %d had ended before version %d", h.Epoch, h.Version())
 	}
-	if last, named := l.RecoveredFrom(top.Epoch); named && last == top && len(p.Certificate.Votes) == 0 {
+	if last, named := l.RecoveredFrom(top.Epoch); (named && last == top || l.IsOrdered(top)) && len(p.Certificate.Votes) == 0 {
 		return h, nil
 	}
 	if _, err := l.epochs[i].roster.VerifyCommit(p.Certificate); err != nil {

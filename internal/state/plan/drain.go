@@ -136,7 +136,7 @@ func (p *Plan) editDrains(edit *pb.PlanEdit) error {
 		if err = cmp.Or(err, checkNote(d.Reason)); err != nil {
 			return err
 		}
-		if d.Until <= p.Founded() {
+		if d.Until <= 0 {
 			return errors.New("a drain needs an expiry")
 		}
 		edits = append(edits, d)
