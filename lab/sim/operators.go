@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cli/rescue"
 	"github.com/cairn-sdn/cairn/internal/replica"
@@ -111,7 +112,9 @@ func (op *Operators) order(files map[string]snapshot.Snapshot, kept []*Node, acc
 	}
 	gone := where(w.Members(), func(n *Node) bool { return !slices.Contains(kept, n) })
 	roster, joiners := op.draftRoster(salvage.View.Plan(), gone, len(gone))
-	order, start, err := salvage.Draft(roster, acceptLoss, w.start.Add(w.now+max(0, w.blockTimeError())))
+	// The tool refuses a clock that is behind the version, so after wrong clocks the operators set theirs ahead.
+	now := max(w.start.Add(w.now).UnixMicro(), w.Oracle.Top.Header.Time, salvage.View.Time())
+	order, start, err := salvage.Draft(roster, acceptLoss, time.UnixMicro(now))
 	if err != nil {
 		return nil, start, nil, err
 	}
