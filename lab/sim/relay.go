@@ -9,19 +9,17 @@ const (
 	relayLegs = 5
 	// A short fault is over before or soon after a leader is deposed. A long one outlasts the deadlines and the buffers.
 	shortFault, longFault = 700 * time.Millisecond, 6 * time.Second
-	// legTime is how long a quorum gets to save a report, although one of its members has only just come back.
-	legTime = 2 * time.Second
 )
 
 // relay has faults move from one controller to the next in a cluster that has been healed. As many are out as a
-// quorum can spare, so each that comes back is needed at once.
+// quorum can spare, so each that comes back is needed at once. Without liars, the promise must hold all the same.
 func (c *chaos) relay() {
 	honest := where(c.Members(), sound)
 	spare := len(honest) - quorumOf(c.Oracle.Roster())
 	if spare < 1 {
 		return
 	}
-	limit := legTime
+	limit, _ := c.Cluster.Plan.Promise()
 	if len(honest) < len(c.Members()) {
 		limit = recoveryTime // Liars may lead in a row.
 	}
