@@ -94,7 +94,7 @@ func (c *chaos) play() {
 	if c.err == nil && c.tally.Faults["recovery refused"] == 0 && c.oneIn(12) {
 		c.loseVersions()
 	}
-	if c.err == nil && c.tally.Faults["recovery refused"] == 0 && c.oneIn(12) {
+	if c.err == nil && c.tally.Faults["recovery refused"] == 0 && c.config.Seed%relayEvery == 1 {
 		c.relay()
 	}
 }

@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	relayLegs = 5
+	// One seed in relayEvery has a relay, in which a fault moves relayLegs times.
+	relayEvery, relayLegs = 11, 5
 	// A short fault is over before or soon after a leader is deposed. A long one outlasts the deadlines and the buffers.
 	shortFault, longFault = 700 * time.Millisecond, 6 * time.Second
 )
@@ -25,6 +26,7 @@ func (c *chaos) relay() {
 	}
 	defer c.Load(5 + c.Rand.IntN(20))()
 	var out []*Node
+	longLeg := c.Rand.IntN(relayLegs)
 	for leg := 0; leg < spare+relayLegs && c.err == nil; leg++ {
 		victim := c.Leader()
 		if !slices.Contains(honest, victim) || slices.Contains(out, victim) || c.oneIn(3) {
@@ -35,7 +37,7 @@ func (c *chaos) relay() {
 			out = out[1:]
 		}
 		out = append(out, victim)
-		end := c.now + c.takeOut(victim)
+		end := c.now + c.takeOut(victim, leg == longLeg)
 		c.Network.Heal()
 		for _, n := range where(out, func(n *Node) bool { return n.Running() && !n.process.paused }) {
 			c.Network.Isolate(n)
@@ -47,26 +49,22 @@ func (c *chaos) relay() {
 }
 
 // takeOut strikes a node, and returns the least time for which it is to stay out.
-func (c *chaos) takeOut(n *Node) time.Duration {
-	length, kind := c.Within(shortFault), ""
-	switch c.Rand.IntN(6) {
-	case 0:
-		kind = "moving crash"
-		n.Crash()
-	case 1:
-		kind = "moving power cut"
-		n.CutPower()
-	case 2:
-		kind = "moving cut" // It runs on, and so is cut off.
-	case 3:
-		kind, length = "long pause", longFault/3+c.Within(longFault*2/3)
+func (c *chaos) takeOut(n *Node, long bool) time.Duration {
+	if long {
+		c.tally.Faults["long pause"]++
 		n.PauseWithBuffers(1 << (10 + c.Rand.IntN(7)))
-	default:
-		kind = "moving pause"
-		n.Pause()
+		return longFault/3 + c.Within(longFault*2/3)
 	}
-	c.tally.Faults[kind]++
-	return length
+	fault := pick(c.World, []struct {
+		name string
+		play func()
+	}{
+		{"moving crash", n.Crash}, {"moving power cut", n.CutPower}, {"moving pause", n.Pause}, {"moving pause", n.Pause},
+		{"moving cut", func() {}}, // Any that is out and runs on is cut off.
+	})
+	c.tally.Faults[fault.name]++
+	fault.play()
+	return c.Within(shortFault)
 }
 
 // demandSaved has a switch report that has an honest home left, and waits until all that it has signed is saved.
