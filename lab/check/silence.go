@@ -43,11 +43,12 @@ func (m *model) hear(sw uint32, observations []*pb.Observation) {
 	}
 	delete(roll.absent, sw)
 	beyond := func(then, limit int64) bool { return m.time > then+limit || m.time < then-limit }
-	if begins || paced && roll.breakAfter == 0 || beyond(roll.last, longBreak) {
+	switch {
+	case begins || paced && roll.breakAfter == 0 || beyond(roll.last, longBreak):
 		roll.since, roll.steady = m.time, m.time
-	} else if beyond(roll.last, cmp.Or(roll.breakAfter, longBreak)) {
+	case beyond(roll.last, cmp.Or(roll.breakAfter, longBreak)):
 		roll.since = m.time
-	} else if m.time < roll.last+callEvery {
+	case m.time < roll.last+callEvery:
 		return
 	}
 	if roll.last = m.time; paced || roll.breakAfter != 0 {
