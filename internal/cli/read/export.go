@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
 
@@ -50,14 +51,19 @@ For one file, a PATH of - is standard output.`,
 				return nil, fmt.Errorf("%s exists; name another path, or give --force to replace it", target)
 			}
 		}
-		network, asOf, err := c.Network(c.ctx, c.options...)
+		asOf, err := c.Hold(c.ctx, c.options...)
+		if err != nil {
+			return nil, err
+		}
+		c.options = append(c.options, client.At(asOf.Version))
+		network, _, err := c.Network(c.ctx, c.options...)
 		if err != nil {
 			return nil, err
 		}
 		r := writtenReport{tagOf(asOf), fmt.Sprintf("%d switches, %d links and %d policies", len(network.Switches), len(network.Links), len(network.Policies)), path}
 		switch {
 		case format == "csv":
-			err = writeCSV(c, path, network, asOf)
+			err = writeCSV(c, path, network)
 		case path == "-":
 			return nil, cmp.Or(fileFormats[format](c.out, network, asOf), show(c.progress, r, false))
 		default:
@@ -104,6 +110,19 @@ func replaceFile(path string, write func(io.Writer) error) error {
 // exportedCost is a link's cost or, while it is down, its floor.
 func exportedCost(l *client.Link) string { return netfile.FormatUint(cmp.Or(l.Cost, l.Floor)) }
 
+// exportedWhy keeps the mark of quarantine on a link whose two ends have since been revoked. That ends its
+// alarm, but whoever reads the export back must still not take it for a part of the plan.
+func exportedWhy(l *client.Link) string {
+	switch {
+	case !l.Up || l.Quarantined:
+	case l.Floor == 0:
+		return fmt.Sprintf("%v; %s", fact.Unplanned, l.Why)
+	case l.Cost < l.Floor:
+		return fmt.Sprintf("%v; %s", fact.BelowFloor, l.Why)
+	}
+	return l.Why
+}
+
 func exportedState(l *client.Link) string {
 	if l.Up {
 		return "up"
@@ -119,11 +138,11 @@ func degrees(value *float64) string {
 }
 
 // writeCSV writes the flows first, as only they can fail to be read.
-func writeCSV(c call, dir string, network client.Network, asOf client.AsOf) error {
+func writeCSV(c call, dir string, network client.Network) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	if err := replaceFile(filepath.Join(dir, netfile.FlowsFile), func(w io.Writer) error { return writeFlows(c, w, network, asOf) }); err != nil {
+	if err := replaceFile(filepath.Join(dir, netfile.FlowsFile), func(w io.Writer) error { return writeFlows(c, w, network) }); err != nil {
 		return err
 	}
 	if err := replaceFile(filepath.Join(dir, netfile.PoliciesFile), func(w io.Writer) error { return writePolicies(w, network) }); err != nil {
@@ -141,7 +160,7 @@ func writeCSV(c call, dir string, network client.Network, asOf client.AsOf) erro
 	columns = []string{"a", "a_port", "b", "b_port", "cost", "state", "floor", "usable", "why", "unvouched"}
 	return netfile.WriteTable(filepath.Join(dir, netfile.LinksFile), columns, func(t *netfile.TableWriter) {
 		for _, l := range network.Links {
-			t.Row(l.A, l.APort, l.B, l.BPort, exportedCost(l), exportedState(l), netfile.FormatUint(l.Floor), strconv.FormatBool(l.Usable), l.Why, strconv.FormatBool(l.Unvouched))
+			t.Row(l.A, l.APort, l.B, l.BPort, exportedCost(l), exportedState(l), netfile.FormatUint(l.Floor), strconv.FormatBool(l.Usable), exportedWhy(l), strconv.FormatBool(l.Unvouched))
 		}
 	})
 }
@@ -154,7 +173,7 @@ func writePolicies(w io.Writer, network client.Network) error {
 	return t.Flush()
 }
 
-func writeFlows(c call, w io.Writer, network client.Network, asOf client.AsOf) error {
+func writeFlows(c call, w io.Writer, network client.Network) error {
 	const progressEvery = 500_000
 	var done, total uint64
 	for _, sw := range network.Switches {
@@ -168,6 +187,6 @@ func writeFlows(c call, w io.Writer, network client.Network, asOf client.AsOf) e
 			_, _ = fmt.Fprintf(c.progress, "%d of %d flows\n", done, total)
 		}
 		return nil
-	}, append(c.options, client.At(asOf.Version))...)
+	}, c.options...)
 	return cmp.Or(err, t.Flush())
 }

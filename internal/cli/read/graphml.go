@@ -33,7 +33,7 @@ var edgeAttributes = []attribute[*client.Link]{
 	{"floor", "int", func(l *client.Link) string { return netfile.FormatUint(l.Floor) }},
 	{"state", "string", exportedState},
 	{"usable", "boolean", func(l *client.Link) string { return strconv.FormatBool(l.Usable) }},
-	{"why", "string", (*client.Link).GetWhy},
+	{"why", "string", exportedWhy},
 	{"unvouched", "boolean", func(l *client.Link) string { return strconv.FormatBool(l.Unvouched) }},
 }
 

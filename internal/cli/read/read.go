@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -50,15 +49,16 @@ type call struct {
 }
 
 // Hold holds a version until the command ends, so that commands in a row do not use up their key's holds.
-// Where others have taken all the room, the command may still end before its version goes.
+// If it cannot be held, as when others have taken all the room, the command may still end before its version goes.
 func (c call) Hold(ctx context.Context, options ...client.ReadOption) (client.AsOf, error) {
-	asOf, err := c.Client.Hold(ctx, options...)
-	if connect.CodeOf(err) == connect.CodeResourceExhausted {
-		return c.Version(ctx, options...)
-	} else if err == nil {
+	asOf, err := c.Version(ctx, options...)
+	if err != nil {
+		return asOf, err
+	}
+	if _, err := c.Client.Hold(ctx, append(slices.Clip(options), client.At(asOf.Version))...); err == nil {
 		*c.held = append(*c.held, asOf.Version)
 	}
-	return asOf, err
+	return asOf, nil
 }
 
 // report is what a command found. It is encoded as JSON, or prints itself.
