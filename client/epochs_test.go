@@ -159,6 +159,7 @@ func TestNoReaderIsLedOffByAnAbandonedOrder(t *testing.T) {
 		trust, local := c.Trust(), must.Get(c.Copy(t.Context()))
 		defer local.Close()
 		cluster.Servers[0].Ring.SetLineage(cluster.Abandoned(sealed))
+		_, _ = c.Version(t.Context(), client.From("c1")) // So it has surely heard from that one.
 		time.Sleep(time.Second)
 		cluster.Certify()
 		time.Sleep(100 * time.Millisecond)

@@ -94,11 +94,11 @@ type Effects struct {
 	Checkpoint *durable.State
 	Jobs       []Job
 	// Commits are the versions that became final, oldest first.
-	Commits  []Commit
+	Commits []Commit
 	// Recovered is the version that a recovery starts from, when the head has moved to that. No controller has voted for it.
 	Recovered *durable.Head
-	Refusals []Refusal
-	Offences []Offence
+	Refusals  []Refusal
+	Offences  []Offence
 	// Stalled gives, once, the seq of each switch's newest report in another lane that waits only for a leader.
 	Stalled map[ident.Switch]uint64
 	// Status is the replica's state after these commits.

@@ -8,6 +8,6 @@
 
 **Fix.** That anchor is the version that ended the epoch before, and the lineage holds its certificate. The replica shows it in that form (`Head.Certified`), after a start and after a catch-up alike. It costs nothing.
 
-**Not covered.** A recovery's anchor, like the founding one, has no certificate in any form. Reads need the first block after it.
+**Not covered.** A recovery's anchor has no certificate, and needed [a fix of its own](no-read-at-recovered-version.md). The founding one holds no saved version.
 
 **Test.** `TestAControllerThatRestartsAtAnAnchorShowsTheLastCertifiedVersion`.

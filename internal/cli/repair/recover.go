@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -72,6 +73,7 @@ func draftCommand(configPath func() string) *cobra.Command {
 	remove := cmd.Flags().StringSlice("remove", nil, "the `NAMES` of the controllers that are lost")
 	add := cmd.Flags().StringArray("add", nil, "a new controller's card, or a folder of cards (`PATH`; may be repeated)")
 	acceptLoss := acceptLossFlag(cmd)
+	until := cmd.Flags().Time("loss-until", time.Time{}, []string{time.RFC3339}, "with --accept-loss, give up versions dated up to this `TIME`, such as 2027-01-31T12:00:00Z (default now)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir, out := args[0], cmd.OutOrStdout()
 		name, err := readName(dir)
@@ -97,7 +99,7 @@ func draftCommand(configPath func() string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		order, _, err := salvage.Draft(roster, *acceptLoss, time.Now())
+		order, _, err := salvage.Draft(roster, *acceptLoss, cmp.Or(*until, time.Now()))
 		if err != nil {
 			return hintAtLoss(err)
 		}

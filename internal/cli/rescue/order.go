@@ -30,8 +30,8 @@ type Order struct {
 }
 
 // Draft returns an unsigned order to carry on from the salvage with another
-// roster, and the view that the new epoch starts with. An accepted loss covers nothing that is saved after now.
-func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, now time.Time) (*Order, snapshot.Snapshot, error) {
+// roster, and the view that the new epoch starts with. An accepted loss covers nothing that is dated after until.
+func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*Order, snapshot.Snapshot, error) {
 	if len(s.Doubts) > 0 && !acceptLoss {
 		return nil, snapshot.Snapshot{}, fmt.Errorf("%w: %s", ErrLoss, strings.Join(s.Doubts, "; "))
 	}
@@ -39,10 +39,11 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, now time.Time) (*Ord
 	roster.LastRecovery, roster.RecoveredFrom = roster.Epoch, s.last
 	roster.Terms = &pb.RecoveryTerms{Founders: founders[:], Survivors: s.sealed}
 	if acceptLoss {
-		if now.UnixMicro() < s.View.Time() {
-			return nil, snapshot.Snapshot{}, fmt.Errorf("this machine's clock is %v behind version %d; set it, and draft again", time.UnixMicro(s.View.Time()).Sub(now), s.View.Version())
+		if dated := time.UnixMicro(s.View.Time()); until.Before(dated) {
+			return nil, snapshot.Snapshot{}, fmt.Errorf("version %d is dated %s, so this machine's clock is behind or the controllers' were ahead; "+
+				"set this one, or pass --loss-until with what theirs show now", s.View.Version(), dated.UTC().Format(time.RFC3339))
 		}
-		roster.Terms.LossUntil = now.UnixMicro()
+		roster.Terms.LossUntil = until.UnixMicro()
 	}
 	raw, err := roster.MarshalVT()
 	if err != nil {
