@@ -12,6 +12,10 @@ import (
 // through it, with the boots, keys and numbers that they were given after the backup.
 func (c *chaos) loseVersions() {
 	honest := c.shuffled(where(c.Members(), sound))
+	// The operators have only the founding trust file, so the backup must tell them of the newest roster.
+	c.demand("a member does not enter the newest epoch", func() bool {
+		return honest[0].Head.Header.Epoch == c.Oracle.Top.View.Plan().Roster().Epoch
+	})
 	backup, err := honest[0].folder().Backup()
 	if !c.must(err) {
 		return
