@@ -18,7 +18,7 @@ import (
 // text, so that flows which differ in the bridge differ in the view.
 func (ports portTable) describe(f openflow.Flow) *pb.Flow {
 	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: ports.describeMatch(f.Match)}
-	if flow.Match.Label == rule.AnyLabel && sameEffect(f, openflow.Flow{Actions: admit}) {
+	if flow.Match.Label == rule.AnyLabel && admits(f) {
 		flow.Actions = []*pb.Action{otherAction(rule.Admit)}
 		return flow
 	}

@@ -89,8 +89,8 @@ func (d *driver) Send(port string, frame []byte) {
 	s := d.current.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// Its frames tell the neighbours that this bridge fences, so none leaves while that is not so.
-	if p, ok := s.ports.named[port]; ok && (!d.installs || s.fenced()) {
+	// Its frames tell the neighbours that this bridge fences, and that its gates work, so none leaves while that is not so.
+	if p, ok := s.ports.named[port]; ok && (!d.installs || s.has(fence) && s.has(lease)) {
 		select {
 		case s.frames <- openflow.Frame{In: p.Number, Data: wrap(p.Address, frame)}:
 		default:

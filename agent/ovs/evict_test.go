@@ -9,22 +9,54 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-func TestATableThatEvictsKeepsItsGates(t *testing.T) {
+// withOneGate counts the trap, the fence, the stray labels' drop, the lease, the drop below that, and a gate.
+const withOneGate = 6
+
+// gatedBridge returns a bridge with no agent, and a gate for the port east.
+func gatedBridge(t *testing.T) *bridge {
 	b := newBridge(t)
 	b.addPort(t, "east", 5)
 	a := attach(t, ovs.Config{Socket: b.Socket()})
 	a.Fence([]string{"east"})
-	const trapFenceStrayAndGate, room = 4, 8
-	b.holds(t, trapFenceStrayAndGate)
+	b.holds(t, withOneGate)
 	a.stop()
-	must.Pass(t, b.Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=%d overflow_policy=evict -- set Bridge br0 flow_tables=0=@t", room))
-	for i := range 2 * room {
-		must.Pass(t, b.AddFlow(t.Context(), fmt.Sprintf("priority=%d,idle_timeout=600,actions=drop", i)))
+	return b
+}
+
+func TestATableThatEvictsKeepsItsGates(t *testing.T) {
+	const room = 8
+	for name, c := range map[string]struct{ groups, timeout string }{
+		"flows with timeouts": {"[]", "idle_timeout=600,"},
+		"in groups":           {`"NXM_OF_IP_DST[]"`, "idle_timeout=600,"},
+		"permanent flows":     {"[]", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := gatedBridge(t)
+			must.Pass(t, b.Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=%d overflow_policy=evict groups=%s -- set Bridge br0 flow_tables=0=@t", room, c.groups))
+			for i := range 2 * room {
+				// Once the table is full of permanent flows, it refuses more.
+				if err := b.AddFlow(t.Context(), fmt.Sprintf("ip,nw_dst=192.0.2.%d,%sactions=drop", i, c.timeout)); c.timeout != "" || i == 0 {
+					must.Pass(t, err)
+				}
+			}
+			must.Pass(t, b.monitor.Sync())
+			if !slices.ContainsFunc(b.monitor.Flows(), func(f openflow.Flow) bool { return f.Table == 0 && f.Cookie == rule.FenceCookie && len(f.Actions) > 0 }) {
+				t.Error("the gate was evicted to make room for other flows")
+			}
+		})
 	}
-	must.Pass(t, b.monitor.Sync())
-	if !slices.ContainsFunc(b.monitor.Flows(), func(f openflow.Flow) bool { return f.Cookie == rule.FenceCookie && len(f.Actions) > 0 }) {
-		t.Error("the gate was evicted to make room for other flows")
+}
+
+func TestAGateWhoseLeaseHasLapsedIsNotInherited(t *testing.T) {
+	b := gatedBridge(t)
+	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl del-flows br0 table=253"))
+	d, stop, err := ovs.Attach(ovs.Config{Socket: b.Socket()}, &attached{flows: map[string]*pb.Flow{}})
+	must.Pass(t, err)
+	defer stop()
+	if ports := d.Ports(); len(ports) != 1 || ports[0].Gated {
+		t.Errorf("the ports are %+v", ports)
 	}
 }

@@ -10,15 +10,17 @@ import (
 )
 
 // The fence drops every labelled frame that no gate has admitted, since a host could claim with a label to
-// have passed the firewall. A gate marks the frames from one trusted port, and has table 0 look at them
-// again. So a port is fenced from the moment that it exists, with no help from the agent.
+// have passed the firewall. A gate sends the frames from one trusted port to the lease, which marks them and has
+// table 0 look at them again. So a port is fenced from the moment that it exists, with no help from the agent.
 
 const (
 	// admitted is the bit of the last register that a gate sets.
 	admitted = 31
-	// A gate lapses by itself after gateLease seconds, so that none outlasts the agent that watches its link.
+	// leaseTable is the last table. In table 0 a flow with a timeout could be evicted to make room for others.
+	leaseTable = 253
+	// The lease lapses after leaseSeconds, so that no gate works for longer than the agent that watches its link.
 	// The agent renews it every renewEvery, which leaves a restart more than the 10 s that neighbours allow.
-	gateLease, renewEvery = 15, 3 * time.Second
+	leaseSeconds, renewEvery = 15, 3 * time.Second
 )
 
 var (
@@ -29,15 +31,22 @@ var (
 	}
 	unadmitted = append(slices.Clone(labelled), openflow.BitClear(openflow.LastRegister, admitted))
 	admit      = []openflow.Action{openflow.SetBit(openflow.LastRegister, admitted), openflow.Resubmit(0)}
+	toLease    = []openflow.Action{openflow.Resubmit(leaseTable)}
 
 	fence = openflow.Flow{Priority: trap.Priority - 2, Cookie: rule.FenceCookie, Match: unadmitted}
 	// stray drops the admitted labels that have no rule.
 	stray = openflow.Flow{Priority: rule.LabelPriority - 1, Cookie: rule.FenceCookie, Match: labelled}
+
+	lease = openflow.Flow{
+		Table: leaseTable, Priority: fence.Priority + 1, Cookie: rule.LeaseCookie, Match: unadmitted, Actions: admit, HardTimeout: leaseSeconds,
+	}
+	// lapsed keeps labels from that table's other flows once the lease is gone.
+	lapsed = openflow.Flow{Table: leaseTable, Priority: fence.Priority, Cookie: rule.LeaseCookie, Match: unadmitted}
 )
 
 func gate(n openflow.PortNumber) openflow.Flow {
 	match := append(openflow.Match{openflow.Exactly(openflow.InPort, n)}, unadmitted...)
-	return openflow.Flow{Priority: trap.Priority - 1, Cookie: rule.FenceCookie, Match: match, Actions: admit, HardTimeout: gateLease}
+	return openflow.Flow{Priority: trap.Priority - 1, Cookie: rule.FenceCookie, Match: match, Actions: toLease}
 }
 
 // isUnadmitted reports whether a match is the fence's, or else that and a port.
@@ -53,18 +62,23 @@ func sameEffect(a, b openflow.Flow) bool {
 	return slices.EqualFunc(a.Actions, b.Actions, openflow.Action.Equal) && len(a.Others)+len(b.Others) == 0 && a.Goto == b.Goto
 }
 
-// fenced reports whether the bridge has the fence.
-func (s *session) fenced() bool {
-	f, ok := s.fences[fence.Key()]
-	return ok && sameEffect(f, fence)
+// admits reports whether a flow does as the lease does, or as a gate.
+func admits(f openflow.Flow) bool {
+	return sameEffect(f, lease) || f.Table == 0 && sameEffect(f, openflow.Flow{Actions: toLease})
+}
+
+// has reports whether the bridge has a part of the fence.
+func (s *session) has(part openflow.Flow) bool {
+	f, ok := s.fences[part.Key()]
+	return ok && sameEffect(f, part)
 }
 
 // gated reports whether the bridge's fence lets a port's labels in. The first release's fence was a drop at
-// each port that it did not trust, and had no gates.
+// each port that it did not trust, and had no gates. The gates of later releases needed no lease.
 func (s *session) gated(n openflow.PortNumber) bool {
 	g := gate(n)
-	if f, ok := s.fences[g.Key()]; ok || s.fenced() {
-		return ok && sameEffect(f, g)
+	if f, ok := s.fences[g.Key()]; ok || s.has(fence) {
+		return sameEffect(f, lease) || s.has(g) && s.has(lease)
 	}
 	_, dropped := s.fences[openflow.Flow{Priority: g.Priority, Match: slices.Concat(g.Match[:1], labelled)}.Key()]
 	return !dropped && slices.ContainsFunc(slices.Collect(maps.Values(s.fences)), func(f openflow.Flow) bool {
@@ -72,49 +86,41 @@ func (s *session) gated(n openflow.PortNumber) bool {
 	})
 }
 
-// gates returns, by key, the gates of the trusted ports.
-func (s *session) gates() map[string]openflow.Flow {
-	gates := map[string]openflow.Flow{}
+// wantedFence returns, by key, the fence, the lease and the gates of the trusted ports.
+func (s *session) wantedFence() map[string]openflow.Flow {
+	parts := map[string]openflow.Flow{fence.Key(): fence, stray.Key(): stray, lease.Key(): lease, lapsed.Key(): lapsed}
 	for _, name := range s.trusted {
 		if p, ok := s.ports.named[name]; ok {
 			g := gate(p.Number)
-			gates[g.Key()] = g
+			parts[g.Key()] = g
 		}
 	}
-	return gates
+	return parts
 }
 
-// renewGates writes again the right gates that the bridge has. That takes no room in a full table.
-func (s *session) renewGates() (changes []openflow.Change) {
-	for key, g := range s.gates() {
-		if _, ok := s.fences[key]; ok {
-			changes = append(changes, openflow.Change{Flow: g})
-		}
-	}
-	return changes
-}
-
-// mendFence returns the next changes towards the fence and the right gates. Wrong gates go first and by
-// themselves, since a full table refuses a whole bundle that adds a flow.
-func (s *session) mendFence() []openflow.Change {
-	wanted := s.gates()
-	wanted[fence.Key()], wanted[stray.Key()] = fence, stray
-	var shut, others []openflow.Change
+// mendFence returns the next step towards the wanted fence. Wrong gates go first and by themselves, before
+// a new lease can open them. If table 0 is full, the rest is written but for what needs room there.
+func (s *session) mendFence() (j job) {
+	wanted := s.wantedFence()
+	var shut []openflow.Change
 	for key, f := range s.fences {
 		switch want, right := wanted[key]; {
 		case !right && len(f.Actions) > 0:
 			shut = append(shut, openflow.Change{Flow: f, Remove: true})
 		case !right:
-			others = append(others, openflow.Change{Flow: f, Remove: true})
+			j.changes = append(j.changes, openflow.Change{Flow: f, Remove: true})
 		case sameEffect(f, want):
 			delete(wanted, key)
 		}
 	}
 	if len(shut) > 0 {
-		return shut // The monitor's word of them brings the next turn.
+		return job{changes: shut} // The monitor's word of them brings the next turn.
 	}
-	for f := range maps.Values(wanted) {
-		others = append(others, openflow.Change{Flow: f})
+	for key, f := range wanted {
+		j.changes = append(j.changes, openflow.Change{Flow: f})
+		if _, replaces := s.fences[key]; replaces || f.Table == leaseTable {
+			j.fallback = append(j.fallback, openflow.Change{Flow: f})
+		}
 	}
-	return others
+	return j
 }

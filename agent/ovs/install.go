@@ -19,6 +19,9 @@ const retryAfter = time.Second
 func (s *session) writeFlows(installs bool) {
 	renewal := time.NewTicker(renewEvery)
 	defer renewal.Stop()
+	// One timer serves all that was refused, however often.
+	var retry <-chan time.Time
+	owed := map[*bool]bool{}
 	for {
 		select {
 		case <-s.conn.Done():
@@ -27,6 +30,13 @@ func (s *session) writeFlows(installs bool) {
 			s.mu.Lock()
 			s.lapsing = true
 			s.mu.Unlock()
+		case <-retry:
+			s.mu.Lock()
+			for flag := range owed {
+				*flag = true
+			}
+			s.mu.Unlock()
+			retry, owed = nil, map[*bool]bool{}
 		case <-s.wake:
 		}
 		j, err := s.nextJob(installs)
@@ -34,13 +44,11 @@ func (s *session) writeFlows(installs bool) {
 			continue
 		}
 		s.log.Error("rules were not installed", "error", errors.Join(err, s.write(j.fallback)))
-		if j.owed != nil {
-			time.AfterFunc(retryAfter, func() {
-				s.mu.Lock()
-				defer s.mu.Unlock()
-				*j.owed = true
-				s.signal()
-			})
+		if j.owed == nil {
+			continue
+		}
+		if owed[j.owed] = true; retry == nil {
+			retry = time.After(retryAfter)
 		}
 	}
 }
@@ -78,10 +86,11 @@ func (s *session) nextJob(installs bool) (j job, err error) {
 		s.uncleared, j = false, job{changes: s.leftovers(), owed: &s.uncleared}
 	case s.trusted == nil:
 		return j, nil
-	case s.lapsing:
-		s.lapsing, j.changes = false, s.renewGates()
 	case s.unfenced:
-		s.unfenced, j = false, job{changes: s.mendFence(), owed: &s.unfenced}
+		j = s.mendFence()
+		s.unfenced, j.owed = false, &s.unfenced
+	case s.lapsing:
+		s.lapsing, j.changes = false, []openflow.Change{{Flow: lease}}
 	case len(s.decisions) > 0:
 		j, err = s.carryOut(s.decisions[0])
 		s.decisions = slices.Delete(s.decisions, 0, 1)
@@ -132,7 +141,7 @@ func (s *session) carryOut(d decided) (j job, _ error) {
 		j.changes = append(j.changes, openflow.Change{Flow: flow, Remove: true})
 	}
 	j.fallback = slices.Clone(j.changes)
-	fenced := s.fenced()
+	fenced := s.has(fence)
 	for _, f := range d.set {
 		flow, err := s.ports.encode(f)
 		if err != nil {

@@ -43,12 +43,12 @@ type session struct {
 	// sink is nil until the session is the bridge's current one.
 	sink  sink
 	ports portTable
-	// rules and fences have, by key, the flows of table 0 that bear a service's cookie and the fence's.
+	// rules and fences have, by key, the flows of Cairn's tables that bear a service's cookie, and the fence's or the lease's.
 	rules, fences map[string]openflow.Flow
 	// trusted is nil until the agent's first word, which never comes if it only reports.
 	trusted []string
 	// What is yet to be written to the bridge: decisions, rules to take off port numbers that have
-	// lost their ports, the trap, the fence with its gates, and the gates' renewal. Uncleared says that Cairn's
+	// lost their ports, the trap, the fence with its gates, and the lease's renewal. Uncleared says that Cairn's
 	// rules or fence have changed, which an agent that only reports is to remove.
 	decisions                                         []decided
 	vacated                                           []openflow.PortNumber
@@ -187,11 +187,11 @@ func (s *session) flowChanged(e openflow.Change) {
 		s.signal()
 	}
 	switch delete(s.rules, key); {
-	case e.Remove || e.Table != 0:
-	case e.Cookie == rule.FenceCookie:
+	case e.Remove:
+	case e.Table == 0 && e.Cookie == rule.FenceCookie, e.Table == leaseTable && e.Cookie == rule.LeaseCookie:
 		s.fences[key], s.unfenced, s.uncleared = e.Flow, true, true
 		s.signal()
-	case isRule(e.Flow):
+	case isRule(e.Flow) && e.Table == 0:
 		s.rules[key], s.uncleared = e.Flow, true
 		s.signal()
 	}

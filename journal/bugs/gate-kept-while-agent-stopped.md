@@ -6,7 +6,7 @@
 
 **Cause.** Gates were permanent flows, and only the agent removed them.
 
-**Fix.** A gate has a hard timeout of 15 s, and the agent writes it again every 3 s, in a bundle of its own that needs no room in a full table.
+**Fix.** Gates work only through a lease, a flow with a hard timeout of 15 s that the agent writes again every 3 s. At first each gate had the timeout itself.
 
 **Test.** `TestGatesLapseUnderAStoppedAgent` in lab/ovs, which fails without the timeout.
 

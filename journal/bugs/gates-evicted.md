@@ -12,4 +12,4 @@ each gate that flow. A trial that gave the agent's flows the highest importance 
 
 **Test.** `TestATableThatEvictsKeepsItsGates` in agent/ovs, which fails with an importance of 0.
 
-**Cost.** A gate can still be evicted from a full table in which no other flow has a timeout. It then shuts, and paths leave its link.
+**Cost.** None, but it was not enough: see gates-evicted-by-group.md.

@@ -61,10 +61,9 @@ func TestUpgradeLeavesAnEarlierAgentAndReaderWorking(t *testing.T) {
 		}
 	})
 	if !first {
-		// An agent that was never ahead has gates with no lease. This one writes its own when those lapse, which may lose a packet.
-		w.step("let the later agent's gates lapse", direct, func() {
+		w.losslessStep("let it put its own gates back", direct, func() {
 			awaitFlows(t, w.Bridges["b"], "table=0", func(listing string) bool {
-				return strings.Contains(listing, "resubmit") && !strings.Contains(listing, "hard_timeout")
+				return strings.Contains(listing, "resubmit(,0)") && !strings.Contains(listing, "resubmit(,253)")
 			})
 		})
 	}

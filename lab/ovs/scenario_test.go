@@ -83,12 +83,12 @@ func awaitFlows(t *testing.T, b *testbed.Bridge, filter string, wanted func(list
 	}))
 }
 
-// awaitFenced waits until a bridge's own account is that its fence drops a label from a port.
+// awaitFenced waits until a bridge's own account is that its fence, or a lapsed lease, drops a label from a port.
 func awaitFenced(t *testing.T, b *testbed.Bridge, port string) {
 	t.Helper()
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		way, err := b.Trace(t.Context(), "in_port="+port+",dl_dst=07:00:00:02:00:00,mpls,mpls_label=1024,mpls_bos=1")
-		if err == nil && !regexp.MustCompile(`priority 65533, cookie 0xca12000200000000\s+drop`).MatchString(way) {
+		if err == nil && !regexp.MustCompile(`priority 65533, cookie 0xca12000[23]00000000\s+drop`).MatchString(way) {
 			err = fmt.Errorf("a label from port %s goes this way:\n%s", port, way)
 		}
 		return err

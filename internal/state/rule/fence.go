@@ -10,6 +10,8 @@ const (
 	TrapCookie = Cookie | 1<<32
 	// FenceCookie marks the fence and its gates.
 	FenceCookie = Cookie | 2<<32
+	// LeaseCookie marks what a driver keeps outside table 0, to make its gates lapse.
+	LeaseCookie = Cookie | 3<<32
 	// AnyLabel is the label in the match of a fence or a gate, and stands for every label of a service.
 	// No packet bears it, as there is no such stage.
 	AnyLabel = math.MaxUint64
