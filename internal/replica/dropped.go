@@ -30,7 +30,7 @@ type drops struct {
 	called bool
 }
 
-// noteCarried takes verified entries that came in peers' lanes.
+// noteCarried takes verified entries that are in a lane.
 func (r *Replica) noteCarried(entries iter.Seq[*evidence.Entry]) {
 	carried := &r.peers.carried
 	for e := range entries {

@@ -20,7 +20,7 @@ type peers struct {
 	freshness pace.Freshness
 	// settled is a certificate that every peer in good touch has had time to apply, and settling the next.
 	settled, settling cert.Mark
-	// carried holds the position of each switch's newest report that came in a peer's lane.
+	// carried holds the position of each switch's newest report in any lane.
 	carried []evidence.Position
 }
 

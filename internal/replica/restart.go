@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -16,6 +17,8 @@ import (
 // a quorum answer, each with its own memory, and none holds a vote that the disk does not know, the
 // controller has the highest term and lock among them and may vote. Otherwise its promises are lost,
 // and it votes again only as a new incarnation, once the others have committed its rejoin.
+//
+// A lost vote may have reached only one peer, so the rest get two heartbeats more to answer.
 type restart struct {
 	incarnation uint64
 	// lost says why the promises cannot be relied on, or is empty.
@@ -24,6 +27,8 @@ type restart struct {
 	nonce    uint64
 	answered []ident.Member
 	open     bool
+	// quorate is when enough had answered.
+	quorate time.Duration
 	// shown is the highest certified block in their answers. Only a head that has reached it can show
 	// that the disk's incarnation has been replaced.
 	shown cert.Mark
@@ -82,7 +87,9 @@ func (r *Replica) onProbeReply(from ident.Member, reply *pb.ProbeReply) error {
 			r.roster().Member(from).Name, yours[i].Stamp.Counter, r.core.Counter()))
 	} else if reply.Remembers {
 		s.answered = append(s.answered, from)
-		s.open = len(s.answered) < r.roster().Quorum()-1
+		if len(s.answered) == r.roster().Quorum()-1 {
+			s.quorate = r.awake
+		}
 		_, s.shown = r.core.Target()
 	}
 	return nil
@@ -105,6 +112,12 @@ func (r *Replica) lose(why string) {
 // advanceRestart lets the controller vote as soon as it may.
 func (r *Replica) advanceRestart() {
 	s := &r.restart
+	if n := len(s.answered); s.probing() && n >= r.roster().Quorum()-1 {
+		until := s.quorate + 2*r.limits.Pulse
+		if s.open = n < r.roster().N()-1 && r.awake < until; s.open {
+			r.wakeWhen(until)
+		}
+	}
 	if !r.member() || !r.core.Base().Checked() || r.disk.unsaved && s.lost == "" {
 		r.core.Suspend()
 		return

@@ -40,6 +40,8 @@ func (r *Replica) phase() (Phase, string) {
 		return CatchingUp, because("saving the view that it fetched")
 	case s.lost != "":
 		return Rejoining, because("waiting for the others to commit its rejoin")
+	case s.open && len(s.answered) >= r.roster().Quorum()-1:
+		return Probing, "giving the last peers a moment to confirm that its disk is current"
 	case s.open:
 		return Probing, fmt.Sprintf("%d of the %d peers needed have confirmed that its disk is current", len(s.answered), r.roster().Quorum()-1)
 	case r.belowShown():

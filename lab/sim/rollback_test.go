@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+)
+
+// rollBackBeforeOneWitness restarts a controller on a disk that lacks votes which only one peer has had, with a rule
+// on that peer's answers. It reports whether the controller found out before it voted.
+func rollBackBeforeOneWitness(t *testing.T, answers Rule) (noticed bool) {
+	s := stage(t, Config{Seed: 3}).boot()
+	n, witness := s.Nodes[6], s.Nodes[5]
+	s.Network.Impose(Rule{Kinds: Prepares | Commits, From: []*Node{n}, To: s.Nodes[:5], For: time.Second})
+	s.Network.Impose(Rule{Kinds: Prepares | Commits, From: []*Node{witness}, For: time.Hour})
+	s.Network.Impose(Rule{Kinds: Certificates, From: []*Node{n, witness}, For: time.Hour})
+	s.run(promise / 5)
+	backup := n.Disk.Clone()
+	s.run(promise / 2)
+	n.RollBack(backup)
+	answers.Kinds, answers.From, answers.For = Probes, []*Node{witness}, time.Hour
+	s.Network.Impose(answers)
+	n.Start()
+	s.await("it decides", time.Second, func() bool { return n.Status.Phase == replica.Rejoining || n.Status.Phase == replica.Voting })
+	return n.Status.Phase == replica.Rejoining
+}
+
+func TestARollbackIsNoticedThoughItsOnlyWitnessAnswersLast(t *testing.T) {
+	t.Parallel()
+	if !rollBackBeforeOneWitness(t, Rule{By: promise / 10}) {
+		t.Error("it votes from the old disk")
+	}
+}
+
+func TestARollbackIsNoticedThoughItsOnlyWitnessIsCutOff(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	if !rollBackBeforeOneWitness(t, Rule{}) {
+		symptom = errors.New("it votes from the old disk")
+	}
+	known.Bug(t, "unnoticed-rollback", symptom)
+}
