@@ -16,7 +16,8 @@ The step comes last so that the other seeds keep their schedules.
 **Test.** `TestChaos` demands ten sizes, a moving pause and a long one.
 
 **Campaign.** 2,500 new seeds from 70001000, with the new step forced on in each and 2 s allowed, had no failure. Six took over 8 s to resume, which fits the wait for another controller.
-CAMPAIGN
+With the step as it is now, 1,500 more from 72000000 had one failure. That seed, and three that the search for planted bugs met, failed in the recovery with a loss. All were the simulated operators' mistakes, which the tools refused:
+a backup from just before a change of members, used with the founding trust file, and a clock behind a backup that was dated while the controllers' clocks ran ahead. The operators now avoid both.
 
 **Cost.** A schedule with the new step takes about twice as long, so it is played for one seed in eleven.
 
