@@ -99,7 +99,8 @@ func (s *service) build(d detour, colour uint32, out *changes) (awaited []ident.
 	return awaited
 }
 
-// newPlace names a rule after what it does, so that the next round gives a detour the same labels.
+// newPlace names a rule after what it does, so that the next round gives a detour the same labels. It
+// keeps off the label of an old door, which has to lead nowhere even if its switch never shuts it.
 func (s *service) newPlace(stop stop, rank, colour uint32, action rule.Action) place {
 	salt := crc32.ChecksumIEEE(append(binary.BigEndian.AppendUint64(make([]byte, 0, 32), uint64(action.Next)), action.Port...))
 	salt = salt<<1 | colour
@@ -107,7 +108,8 @@ func (s *service) newPlace(stop stop, rank, colour uint32, action rule.Action) p
 		at := place{stop.sw, rule.Match{Label: rule.NewLabel(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt+2*tries)}}
 		// A turn into a spare rule may be on its way, so that is left alone too, unless a switch claims to have
 		// every label. Ranks fall along the path, so at most one of its rules can be in the way.
-		if have, taken := s.rules[at]; !taken || have == action || tries >= maxSalts && !slices.Contains(s.path, at) {
+		have, taken := s.rules[at]
+		if free := !taken || have == action; tries < maxSalts && free && !s.oldDoorGives(at.Label) || tries >= maxSalts && (free || !slices.Contains(s.path, at)) {
 			return at
 		}
 	}

@@ -117,6 +117,18 @@ func (s *service) drops() bool {
 // oldDoors reports whether packets can enter by a rule that the plan no longer asks for.
 func (s *service) oldDoors() bool { return s.doors > min(len(s.path), 1) }
 
+func (s *service) oldDoorGives(label rule.Label) bool {
+	if !s.oldDoors() {
+		return false
+	}
+	for at, action := range s.rules {
+		if at.Label == 0 && at != s.door() && action.Next == label {
+			return true
+		}
+	}
+	return false
+}
+
 // spare returns the rules that are off the path, in order.
 func (s *service) spare() []place {
 	var spare []place
