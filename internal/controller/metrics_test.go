@@ -36,8 +36,8 @@ func TestTheManualAndTheAlertsNameTheMetricsThatAreServed(t *testing.T) {
 	if left := matches(`cairn_drain_remaining_seconds{.*} (\d{3,4})\b`, page); len(left) != 1 {
 		t.Errorf("a drain of 1,000 s has %v left", left)
 	}
-	// These two appear with their first count.
-	served := matches(`# TYPE (cairn_\w+)`, page+"# TYPE cairn_refusals_total # TYPE cairn_offences_total")
+	// These appear with their first count.
+	served := matches(`# TYPE (cairn_\w+)`, page+"# TYPE cairn_refusals_total # TYPE cairn_offences_total # TYPE cairn_doubts_total")
 	documented := matches("`(cairn_\\w+)", string(must.Get(os.ReadFile("../../docs/monitoring.md"))))
 	if !slices.Equal(served, documented) {
 		t.Errorf("served:\n%v\ndocumented:\n%v", served, documented)
