@@ -129,6 +129,7 @@ func newClient(key keys.Private[keys.Reader], lineage *cert.Lineage, options []O
 		dial:      transport.TCP{}.Dial,
 		saveTrust: func(*cert.Lineage) error { return nil },
 		alarm:     func(error) {},
+		holds:     holds{of: map[uint64]*holding{}},
 		uses:      uses{told: map[uint64]time.Time{}},
 	}
 	for _, option := range options {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -28,52 +27,42 @@ const (
 // they keep 4 versions for one reader's key, and 8 in all. A Hold that fails holds nothing. A single read needs no Hold, however long it is.
 func (c *Client) Hold(ctx context.Context, options ...ReadOption) (AsOf, error) {
 	return c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
-		held, again := c.holds.next(h)
 		var of stamp
-		err := c.hold(ctx, held)
+		err := c.hold(ctx, h)
 		if err == nil {
 			_, of, err = c.scan(ctx, h, nil)
 		}
-		if err == nil {
-			c.holds.add(held)
-		} else if !again { // Its caller never learns the version, and so cannot release it.
-			c.release(held)
+		if err != nil { // Its caller never learns the version, and so cannot release it.
+			c.Release(h.version)
 		}
 		return of, err
 	})
 }
 
-// Release ends this client's hold of a version, which makes room for another at once.
+// Release undoes one call of Hold that gave a version. Callers that share the Client may hold the same one, so
+// it goes with the last of their releases. That makes room for another at once.
 func (c *Client) Release(version uint64) {
-	c.release(c.holds.remove(version)...)
-}
-
-// release tells each controller only once it has answered the hold, which could otherwise come second.
-func (c *Client) release(all ...*holding) {
-	var asking sync.WaitGroup
-	for _, h := range all {
-		for p, answered := range h.answered {
-			asking.Go(func() {
-				<-answered
-				_ = c.tell(h.head, p, &pb.HeadRequest{Release: h.version, Holder: h.holder})
-			})
-		}
+	held := c.holds.end(version)
+	if held == nil {
+		return
 	}
-	waitBriefly(&asking, headLinger)
+	var telling sync.WaitGroup
+	for p, asking := range held.asking {
+		telling.Go(func() {
+			asking.Wait() // The hold could otherwise come second.
+			_ = c.tell(held.head, p, &pb.HeadRequest{Release: version, Holder: held.holder})
+		})
+	}
+	waitBriefly(&telling, headLinger)
 }
 
 // hold returns nil once as many hold h's version as must sign a route, or all in reach if those are fewer.
 // It gives the rest a moment, so that the version outlasts faults.
-func (c *Client) hold(ctx context.Context, h *holding) error {
+func (c *Client) hold(ctx context.Context, h head) error {
 	results := make(chan error, len(h.peers))
-	for _, p := range h.peers {
-		answered := make(chan struct{})
-		h.answered[p] = answered
-		go func() {
-			defer close(answered)
-			results <- c.tell(h.head, p, &pb.HeadRequest{Hold: h.version, Holder: h.holder})
-		}()
-	}
+	c.holds.begin(h, func(p *peer, holder uint64) {
+		results <- c.tell(h, p, &pb.HeadRequest{Hold: h.version, Holder: holder})
+	})
 	need, taken := max(1, min(h.need, h.inReach())), 0
 	var refusals []error
 	var enough <-chan time.Time
@@ -142,58 +131,54 @@ func waitBriefly(group *sync.WaitGroup, longest time.Duration) {
 	pause(ctx, longest)
 }
 
-// holding is one call of Hold.
+// holding is the client's hold of one version.
 type holding struct {
+	// head is that of the newest call of Hold.
 	head
-	// holder tells it from the holds of other programs with the same key, and from those that fail.
+	// holder tells it from the holds of other programs with the same key, and from the client's earlier ones.
 	holder uint64
-	at     time.Time
-	// answered has, for each controller, a channel that is closed once that has answered.
-	answered map[*peer]chan struct{}
+	// calls counts the calls of Hold that have neither failed nor been released.
+	calls int
+	// asking has each controller that has been asked, with the requests that it has yet to answer.
+	asking map[*peer]*sync.WaitGroup
 }
 
-// holds remembers the calls of Hold that have succeeded, for as long as controllers may honour them.
+// holds remembers the holdings, for as long as controllers may honour them.
 type holds struct {
-	mu   sync.Mutex
-	list []*holding
+	mu sync.Mutex
+	of map[uint64]*holding
 }
 
-// next returns a holding for h, and whether it renews one that has succeeded.
-func (hs *holds) next(h head) (_ *holding, again bool) {
+// begin counts a call of Hold, and starts its request to each of h's peers.
+func (hs *holds) begin(h head, ask func(p *peer, holder uint64)) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	next := &holding{h, rand.Uint64(), time.Now(), map[*peer]chan struct{}{}}
-	i := slices.IndexFunc(hs.list, func(old *holding) bool { return old.version == h.version })
-	if i >= 0 {
-		next.holder = hs.list[i].holder
+	maps.DeleteFunc(hs.of, func(_ uint64, old *holding) bool { return time.Since(old.began) > holdAtMost })
+	held := hs.of[h.version]
+	if held == nil {
+		held = &holding{holder: rand.Uint64(), asking: map[*peer]*sync.WaitGroup{}}
+		hs.of[h.version] = held
 	}
-	return next, i >= 0
+	held.head, held.calls = h, held.calls+1
+	for _, p := range h.peers {
+		held.asking[p] = cmp.Or(held.asking[p], new(sync.WaitGroup))
+		held.asking[p].Go(func() { ask(p, held.holder) })
+	}
 }
 
-func (hs *holds) add(h *holding) {
+// end counts one call less, and returns the holding if that was its last.
+func (hs *holds) end(version uint64) *holding {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	hs.list = append(slices.DeleteFunc(hs.list, func(old *holding) bool {
-		if old.holder != h.holder {
-			return time.Since(old.at) > holdAtMost
-		}
-		for p, answered := range old.answered {
-			h.answered[p] = cmp.Or(h.answered[p], answered)
-		}
-		return true
-	}), h)
-}
-
-func (hs *holds) remove(version uint64) (removed []*holding) {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	hs.list = slices.DeleteFunc(hs.list, func(h *holding) bool {
-		if h.version == version {
-			removed = append(removed, h)
-		}
-		return h.version == version
-	})
-	return removed
+	held := hs.of[version]
+	if held == nil {
+		return nil
+	}
+	if held.calls--; held.calls > 0 {
+		return nil
+	}
+	delete(hs.of, version)
+	return held
 }
 
 // uses remembers which named versions all controllers have lately been told of. A read asks only some

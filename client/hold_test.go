@@ -195,3 +195,29 @@ func TestAHoldThatFailsTakesNoRoomAndEndsNoOther(t *testing.T) {
 		must.Get(c.Version(t.Context(), client.At(first)))
 	})
 }
+
+func TestAVersionGoesWithTheLastOfAClientsHolds(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		short, long := must.Get(c.Hold(t.Context())), must.Get(c.Hold(t.Context()))
+		c.Release(short.Version)
+		run(cluster, 10)
+		wantRoute(t, c, 8, 1, true, client.At(long.Version))
+		c.Release(long.Version)
+		if _, err := c.Version(t.Context(), client.At(long.Version)); err == nil {
+			t.Error("the version outlasts its last hold")
+		}
+	})
+}
+
+func TestAReleaseDoesNotEndAHoldThatIsUnderWay(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c := open(t, cluster)
+		first := must.Get(c.Hold(t.Context()))
+		slowAt(cluster, pbconnect.ViewServiceProveProcedure, time.Second)
+		time.AfterFunc(500*time.Millisecond, func() { c.Release(first.Version) })
+		second := must.Get(c.Hold(t.Context()))
+		run(cluster, 10)
+		wantRoute(t, c, 8, 1, true, client.At(second.Version))
+	})
+}

@@ -88,6 +88,9 @@ func sharedVersion(ctx context.Context, c *client.Client, names []string) (uint6
 		held, err := c.Hold(ctx)
 		lacks := func(name string) bool {
 			_, err := c.Hold(ctx, client.At(held.Version), client.From(name))
+			if err == nil {
+				c.Release(held.Version) // The first hold keeps it there too.
+			}
 			return err != nil
 		}
 		if err != nil || try == tries || !slices.ContainsFunc(names, lacks) {
@@ -123,7 +126,7 @@ func (s source) awaitRoom(ctx context.Context) error {
 		case s.room <- struct{}{}:
 			return nil
 		case <-time.After(holdEvery):
-			if _, err := s.Hold(ctx, s.from...); err != nil {
+			if _, err := s.Version(ctx, s.from...); err != nil {
 				return err
 			}
 		}
