@@ -141,7 +141,7 @@ func TestIncrementalViewEqualsRebuildProofsAndReplay(t *testing.T) {
 			}
 			for id := range uint32(v.Plan().NumLinks()) {
 				l, planned := v.Link(id), v.Plan().Link(id)
-				if proved := fact.Read(v.Tree(), fact.LinkAt(planned.B, planned.BPort, v.Time())); proved.Floor != 0 {
+				if proved := fact.Read(v.Tree(), fact.LinkAt(planned.B, planned.BPort, v.Time())); proved.Floor != 0 || proved.Status() == fact.Down {
 					wantLink(t, v, planned.B, planned.BPort, l.Status(), l.Cost())
 				}
 				seen[l.Status()]++
