@@ -31,6 +31,10 @@ type Prover interface {
 func BadBatch(at Prover, b *pb.Batch, suspects ...int) (*evidence.Entry, error) {
 	bare := &pb.Batch{Member: b.Member, Version: b.Version, Root: b.Root, Stamp: bareStamp(b.Stamp), Signature: b.Signature, Overdue: b.Overdue}
 	p, owner, root := &pb.BadEntryProof{Carrier: &pb.BadEntryProof_Batch{Batch: bare}}, ident.Member(b.Member), at.Tree().Root()
+	// Otherwise each suspect of an unsigned batch would be made into a proof, and checked in vain.
+	if key := at.Plan().ControllerKey(owner); key == nil || cert.VerifyBatch(at.Plan().Cluster(), key, b, cert.EntryIDs(b.Entries)) != nil {
+		return nil, ErrNoLie
+	}
 	named := bytes.Equal(b.Root, root[:])
 	if pardon := at.Plan().Pardon(owner); named && pardon != 0 && pardon != b.Stamp.GetPardon() {
 		_, p.Pardon = fact.Prove(at.Tree(), pardonOf(owner))
