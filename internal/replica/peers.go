@@ -35,10 +35,10 @@ type peer struct {
 	// budget pays for all that it has the controller do in vain, and finedUnder is its conduct at its last offence.
 	budget     *police.Budget
 	finedUnder conduct
-	// pardon is its newest, and excusedUntil the end of the grace that follows one.
-	pardon       uint64
-	excusedUntil time.Duration
-	drops        drops
+	// pardon is its newest, and pardonedAt when that was seen. Renewed is the newest that has renewed its budget.
+	pardon, renewed uint64
+	pardonedAt      time.Duration
+	drops           drops
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 }

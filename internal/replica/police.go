@@ -30,6 +30,7 @@ type conduct struct {
 // admit is the one place that decides whether a peer's message is used. What the peer cannot pay for is dropped, and is no
 // offence: the network can hold back any amount of an honest peer's messages, and deliver them at once.
 func (r *Replica) admit(p *peer, m *pb.PeerMessage) bool {
+	r.renew(p, m.GetPong())
 	switch price, reserve := police.Price(m); {
 	case r.standing(p) == police.CutOff:
 	case r.standing(p) == police.Shunned:
@@ -42,6 +43,14 @@ func (r *Replica) admit(p *peer, m *pb.PeerMessage) bool {
 		r.doubt(p.id, errUseless)
 	}
 	return false
+}
+
+// renew gives a peer a full budget when it first answers a ping from after its pardon. All that it had sent before has then
+// arrived, and whatever that cost is forgiven too.
+func (r *Replica) renew(p *peer, pong *pb.Pong) {
+	if pong != nil && p.renewed != p.pardon && r.peers.freshness.AskedSince(pong.Nonce, p.pardonedAt) {
+		p.budget, p.renewed = police.NewBudget(r.roster().F()), p.pardon
+	}
 }
 
 // standing gives a peer a new budget once it is pardoned or convicted. A convicted one's lane is too slow to cost
@@ -74,7 +83,7 @@ func (r *Replica) search(p *peer, b *pb.Batch) {
 }
 
 func (r *Replica) era(member ident.Member) derive.Era {
-	return derive.Era{Epoch: r.roster().Epoch, Pardon: r.conduct(member).pardon}
+	return derive.Era{Epoch: r.roster().Epoch, Pardon: r.peer(member).renewed}
 }
 
 // arrived dates a peer's batch.
@@ -98,7 +107,7 @@ func (r *Replica) offence(member ident.Member, err error) {
 }
 
 // invalidEntry is the offence of a batch with a flaw, whose owner also pays for the check. A batch may wait in its lane
-// for any time, so a pardon covers all that had arrived.
+// for any time, so a pardon covers all that had arrived when it renewed the budget.
 func (r *Replica) invalidEntry(owner ident.Member, f derive.Flaw) {
 	err := fmt.Errorf("it sent an invalid entry: %w", f.Err)
 	if r.convicted(owner) || f.Era != r.era(owner) {
@@ -121,9 +130,9 @@ func (r *Replica) reviewBudgets() (cutOff []ident.Member) {
 	for _, id := range r.core.Others() {
 		p, limit := r.peer(id), police.MostDebt
 		if pardon := r.conduct(id).pardon; pardon != p.pardon {
-			p.pardon, p.excusedUntil = pardon, r.awake+pardonGrace
+			p.pardon, p.pardonedAt = pardon, r.awake
 		}
-		excused := r.awake < p.excusedUntil
+		excused := p.pardon != 0 && r.awake < p.pardonedAt+pardonGrace
 		if excused || !r.now.Before(r.status.FreshUntil) {
 			limit = police.Fine
 		}

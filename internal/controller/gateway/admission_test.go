@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"fmt"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 // crowdOf has that many callers of each errand wait at a 4-core home of 12,000 switches.
@@ -93,4 +95,20 @@ func TestSpareConnectionsWaitOutACrowdOfBootingSwitchesButNotAFew(t *testing.T) 
 			t.Errorf("with %d booting, let in %v", booting, in)
 		}
 	}
+}
+
+// After every controller was down, each home has a seventh of the switches to let in before they can report. Each also
+// calls its two other homes, which cannot tell that from its first call.
+func TestABacklogIsLetInWithinThePromise(t *testing.T) {
+	const switches, promise = 12_000 / 7, 500 * time.Millisecond
+	a, _ := crowdOf(10_000, 3*switches)
+	in := admitFor(a, promise, load{busy: true})[receipt.Homeless]
+	if in < switches/2 {
+		t.Fatalf("only %d are let in", in)
+	}
+	var symptom error
+	if left := 3*switches - in; left > 0 {
+		symptom = fmt.Errorf("after %v, %d of %d pressing calls still wait for their handshakes", promise, left, 3*switches)
+	}
+	known.Bug(t, "backlog-after-outage", symptom)
 }

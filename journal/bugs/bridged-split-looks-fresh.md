@@ -1,0 +1,15 @@
+# bridged-split-looks-fresh
+
+**Found by** the engineer of the runs on separate machines (a model), in `siege`.
+
+**How it showed.** The honest controllers were split three to two, and two liars reached both sides. Answers stayed fresh for 1.5 s. In the simulator they stay fresh for as long as the liars vote.
+
+**Cause.** The three and the liars are a quorum, and go on committing.
+
+**Open, and no fix is possible.** The three get the same messages as when the far two have crashed and the liars are honest. The brief then demands commits and fresh answers, so no rule can turn stale in one case alone.
+The tag is also true: whatever is saved has been certified by one of the three.
+
+**What I tried.** The harm would be a fresh tag with no commits, so I had the liars answer pings and withhold their commit votes and certificates. All five honest controllers were stale within 500 ms, since freshness needs a
+certificate that is newer than the ping. The smaller side is stale within 500 ms in any case. Asking for six answers would make two crashes an outage.
+
+**Tests.** In lab/sim, `TestASplitThatLiarsBridgeIsStale` is expected to fail, and `TestLiarsThatBridgeASplitKeepNobodyFreshWithoutCommitting` passes.

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// bridge splits the honest controllers three to two, and leaves two faulty ones in touch with both sides.
+func bridge(t *testing.T) (s scene, liars, larger, smaller []*Node) {
+	t.Helper()
+	s = stage(t, Config{Seed: 1}).boot()
+	larger, liars, smaller = s.Nodes[:3], s.Nodes[3:5], s.Nodes[5:]
+	for _, n := range liars {
+		n.Faulty = true
+	}
+	for _, a := range larger {
+		for _, b := range smaller {
+			s.Network.Cut(a, b)
+			s.Network.Cut(b, a)
+		}
+	}
+	return s, liars, larger, smaller
+}
+
+func TestLiarsThatBridgeASplitKeepNobodyFreshWithoutCommitting(t *testing.T) {
+	t.Parallel()
+	s, liars, larger, smaller := bridge(t)
+	s.run(time.Second)
+	s.Network.Impose(Rule{Kinds: Commits, From: liars, For: time.Hour})
+	s.Network.Impose(Rule{Kinds: Certificates, From: liars, For: time.Hour})
+	s.run(promise)
+	for range 100 {
+		if slices.ContainsFunc(slices.Concat(larger, smaller), (*Node).Fresh) {
+			t.Fatalf("their answers to pings keep a controller fresh:%s", s.Summary())
+		}
+		s.run(20 * time.Millisecond)
+	}
+}
+
+// The three get just the messages that they would if the two on the far side had crashed and the liars were honest.
+func TestASplitThatLiarsBridgeIsStale(t *testing.T) {
+	t.Parallel()
+	s, _, larger, smaller := bridge(t)
+	if s.run(promise); slices.ContainsFunc(smaller, (*Node).Fresh) {
+		t.Fatal("the smaller side is fresh")
+	}
+	var symptom error
+	if slices.ContainsFunc(larger, (*Node).Fresh) {
+		s.save(promise) // The tag is true.
+		symptom = errors.New("no five honest controllers are connected, and three of them are fresh and commit with the liars' votes")
+	}
+	known.Bug(t, "bridged-split-looks-fresh", symptom)
+}
+
+// rob has a thief of a switch's key begin a new boot whenever the view shows one that is not its own.
+func (s scene) rob(sw *Switch) {
+	thief, boot := *sw, uint64(0)
+	var watch func()
+	watch = func() {
+		if at := s.Oracle.Top.View.Position(sw.ID); at.Boot > boot {
+			boot = at.Boot + 1
+			e := thief.sign(&pb.Report{Nonce: slices.Repeat([]byte{1}, evidence.NonceSize)}, evidence.Position{Boot: boot})
+			s.Oracle.Signed(e)
+			for _, n := range s.Nodes {
+				n.Deliver(replica.Submitted{Entry: e})
+			}
+		}
+		s.After(time.Millisecond, watch)
+	}
+	watch()
+}
+
+func TestANewKeyEndsAThiefsHoldOnASwitch(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	sw := s.Switches[0]
+	s.rob(sw)
+	s.run(promise)
+	s.Operators.Rekey(sw)
+	s.await("it boots with its new key", promise, func() bool { return sw.generation == 2 && sw.Pending() == 0 })
+	s.run(promise)
+	sw.Report()
+	s.await("its report is saved", promise, func() bool { return s.Oracle.Top.View.Position(sw.ID) == sw.signed })
+}
+
+// The thief's boots are just those of an agent that has restarted, which must end the stream of the run before.
+func TestAThiefCannotSilenceASwitch(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	sw, saved := s.Switches[0], 0
+	s.rob(sw)
+	for range 5 {
+		s.run(promise)
+		sw.boot(s.Oracle.Top.View.Position(sw.ID).Boot + 1)
+		s.await("its boot is saved", promise, func() bool { return sw.Pending() == 0 })
+		s.run(50 * time.Millisecond) // Its next change.
+		reports := s.Oracle.Reports
+		sw.Report()
+		s.run(promise)
+		saved += s.Oracle.Reports - reports
+	}
+	var symptom error
+	if saved == 0 {
+		symptom = errors.New("the switch booted five times, and none of its later reports committed")
+	}
+	known.Bug(t, "stolen-key-silences-switch", symptom)
+}
+
+// Each liar leads in turn, and uses up its deadline.
+func TestLiarsThatLeadInTurnDelayNoReportPastThePromise(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1, Controllers: 19})
+	liars := s.Nodes[:6]
+	for _, n := range liars {
+		n.Faulty = true
+	}
+	s.boot().Network.Impose(Rule{Kinds: Cuts, From: liars, For: time.Hour})
+	s.save(4 * promise)
+	var symptom error
+	if s.slowest() > promise {
+		symptom = fmt.Errorf("a report waited for %v", s.slowest())
+	}
+	known.Bug(t, "worst-delay-over-promise", symptom)
+}
