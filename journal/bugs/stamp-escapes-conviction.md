@@ -9,7 +9,7 @@
 **Fix.** The stamp's one job in a proof is to keep a pardoned lie from convicting again. So a proof now convicts unless it may be older than the latest pardon (`Claim.Postdates`):
 
 - a controller that has had no pardon is convicted whatever the stamp;
-- it is enough that one of two cuts or votes bears the latest nonce;
+- after a pardon, both of two cuts or votes must bear the latest nonce ([one is not enough](pardoned-convicted-by-old-signature.md));
 - a batch is also dated by the root that it names. If its stamp is false, the proof carries the plan's head under that root, with the nonce in it.
 
 Two cuts convict whatever their incarnations. A leader that has opened a term can have a rejoin committed only in a later one, so no honest controller signs cuts of one term in two incarnations.
@@ -21,6 +21,6 @@ Stored proofs are all still valid, and are recorded under the same nonce, so sto
 
 **Cost.** A proof has one more field. An older `cairnctl verify` refuses a proof whose two messages differ in their stamps.
 
-**What cannot be fixed.** A controller that has been pardoned can stamp *both* of two cuts or votes with a false nonce. I tried dating them by term and height. But a thief can sign two cuts for any future
+**What cannot be fixed.** A controller that has been pardoned can stamp either of two cuts or votes with a false nonce. I tried dating them by term and height. But a thief can sign two cuts for any future
 height before the pardon, and each would convict the honest controller again when its time came. Only the nonce is unknown beforehand, and such messages need hold nothing that depends on it. They are still an offence, the leader is deposed,
 and votes with a false stamp do not count.

@@ -75,8 +75,17 @@ func parseDoubleVote(p *pb.DoubleVoteProof) (proof, error) {
 	return doubleVote{a, b}, nil
 }
 
+// shared returns the nonce that dates a pair of messages, if both bear it. Otherwise one may be from before
+// the pardon, and the other the honest controller's own.
+func shared(a, b uint64) (pardons [2]uint64) {
+	if a == b {
+		pardons[0] = a
+	}
+	return pardons
+}
+
 func (p doubleVote) claim() Claim {
-	return Claim{ident.Member(p.a.Member), [2]uint64{p.a.Stamp.GetPardon(), p.b.Stamp.GetPardon()}}
+	return Claim{ident.Member(p.a.Member), shared(p.a.Stamp.GetPardon(), p.b.Stamp.GetPardon())}
 }
 
 func (p doubleVote) verify(cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {
@@ -112,7 +121,7 @@ func parseDoubleProposal(p *pb.DoubleProposalProof) (proof, error) {
 }
 
 func (p doubleProposal) claim() Claim {
-	return Claim{p.header.Proposer, [2]uint64{p.header.Pardon, p.pardon}}
+	return Claim{p.header.Proposer, shared(p.header.Pardon, p.pardon)}
 }
 
 func (p doubleProposal) verify(cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {

@@ -42,13 +42,13 @@ func stampedVotes(n *vt.Net, first, second uint64) *evidence.Entry {
 
 func TestAFalseStampConvictsAllTheSameAndOnlyOnce(t *testing.T) {
 	for name, lie := range map[string]func(n *vt.Net) *evidence.Entry{
-		"a batch":                 func(n *vt.Net) *evidence.Entry { return stampedReplay(n, falsePardon) },
-		"a batch after a pardon":  func(n *vt.Net) *evidence.Entry { pardon(n); return stampedReplay(n, falsePardon) },
-		"an earlier pardon's":     func(n *vt.Net) *evidence.Entry { old := pardon(n); pardon(n); return stampedReplay(n, old) },
-		"two cuts":                func(n *vt.Net) *evidence.Entry { return stampedCuts(n, falsePardon, falsePardon+1) },
-		"one cut after a pardon":  func(n *vt.Net) *evidence.Entry { return stampedCuts(n, falsePardon, pardon(n)) },
-		"two votes":               func(n *vt.Net) *evidence.Entry { return stampedVotes(n, falsePardon, falsePardon+1) },
-		"one vote after a pardon": func(n *vt.Net) *evidence.Entry { return stampedVotes(n, falsePardon, pardon(n)) },
+		"a batch":                func(n *vt.Net) *evidence.Entry { return stampedReplay(n, falsePardon) },
+		"a batch after a pardon": func(n *vt.Net) *evidence.Entry { pardon(n); return stampedReplay(n, falsePardon) },
+		"an earlier pardon's":    func(n *vt.Net) *evidence.Entry { old := pardon(n); pardon(n); return stampedReplay(n, old) },
+		"two cuts":               func(n *vt.Net) *evidence.Entry { return stampedCuts(n, falsePardon, falsePardon+1) },
+		"cuts after a pardon":    func(n *vt.Net) *evidence.Entry { nonce := pardon(n); return stampedCuts(n, nonce, nonce) },
+		"two votes":              func(n *vt.Net) *evidence.Entry { return stampedVotes(n, falsePardon, falsePardon+1) },
+		"votes after a pardon":   func(n *vt.Net) *evidence.Entry { nonce := pardon(n); return stampedVotes(n, nonce, nonce) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := network(t)
@@ -60,6 +60,19 @@ func TestAFalseStampConvictsAllTheSameAndOnlyOnce(t *testing.T) {
 				t.Error("the pardoned lie convicts again")
 			}
 		})
+	}
+}
+
+// The other message of the pair is then the honest controller's own.
+func TestWhatWasSignedBeforeAPardonConvictsNobodyAfterIt(t *testing.T) {
+	for name, pair := range map[string]func(*vt.Net, uint64, uint64) *evidence.Entry{"cuts": stampedCuts, "votes": stampedVotes} {
+		n := network(t)
+		old, latest := pardon(n), pardon(n)
+		for _, stamps := range [][2]uint64{{0, latest}, {latest, 0}, {old, latest}, {latest, old}} {
+			if err := n.Try(pair(n, stamps[0], stamps[1])); !errors.Is(err, view.ErrReplayed) || n.View.Standing(liar).Convicted {
+				t.Fatalf("%s stamped %v: %v", name, stamps, err)
+			}
+		}
 	}
 }
 

@@ -48,7 +48,7 @@ const (
 // Claim is whom a proof accuses.
 type Claim struct {
 	Member ident.Member
-	// pardons are the nonces that the signed messages show their signer to have known.
+	// pardons are nonces that the signer is shown to have known before it signed any of the messages.
 	pardons [2]uint64
 }
 
