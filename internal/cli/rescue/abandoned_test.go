@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/lab/kit/memfs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -70,6 +72,35 @@ func TestALiftedSealVoidsTheOrderBeforeAnyVote(t *testing.T) {
 	}
 }
 
+// keeping returns a roster in which all but the given controllers are replaced.
+func keeping(s *Salvage, kept ...uint32) *pb.Roster {
+	next := s.View.Plan().NextRoster()
+	id := uint32(len(next.Members))
+	for _, m := range next.Members {
+		if !slices.Contains(kept, m.Id) {
+			id++
+			m.Id, m.Key = id, keys.Generate[keys.Controller]().Public().Bytes()
+		}
+	}
+	slices.SortFunc(next.Members, func(a, b *pb.Member) int { return cmp.Compare(a.Id, b.Id) })
+	return next
+}
+
+func TestLostSitesThatComeBackKeepNobodyFromTheRecovery(t *testing.T) {
+	s := newSite(t)
+	salvage := s.gather(6, 7)
+	order, _, err := salvage.Draft(keeping(salvage, 6, 7), true, time.UnixMicro(s.Head.Header.Time))
+	must.Pass(t, err)
+	must.Pass(t, errors.Join(order.Sign(s.Operators[0]), order.Sign(s.Operators[1])))
+	s.reach(s.Next(1, 1), committed, 4, 5)
+	if _, err := s.Lineage.FollowFrom(s.Head.Header, order.Change); err != nil {
+		t.Errorf("a switch or reader stays with the removed controllers: %v", err)
+	}
+	if !s.follows(5, order.Change) {
+		t.Error("a removed controller goes on beside the recovered cluster")
+	}
+}
+
 func TestAnAcceptedLossEndsWhenTheOrderIsDrafted(t *testing.T) {
 	s := newSite(t)
 	old := map[string]snapshot.Snapshot{"nightly": must.Get(s.folders[4].Backup())}
@@ -78,10 +109,7 @@ func TestAnAcceptedLossEndsWhenTheOrderIsDrafted(t *testing.T) {
 	s.reach(s.Next(1, 1), committed, 5)
 
 	salvage := must.Get(Gather(recovery, s.Lineage, old))
-	roster := withoutDC1(salvage)
-	for _, m := range roster.Members {
-		m.Id += 2 // None is sealed, so all are new.
-	}
+	roster := keeping(salvage, 4, 5)
 	if _, _, err := salvage.Draft(roster, true, time.Unix(1, 0)); err == nil || !strings.Contains(err.Error(), "clock") {
 		t.Errorf("with a clock that is behind the backup: %v", err)
 	}

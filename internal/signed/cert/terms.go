@@ -40,10 +40,16 @@ func (e *epoch) takesBack(h Header) bool {
 	return e.roster.Epoch > h.Epoch && e.change.GetRecovery() != nil && h.Version() > e.inherited()
 }
 
+// newestTerms returns the terms of the newest epoch, or nil.
+func (l *Lineage) newestTerms() *pb.RecoveryTerms { return l.epochs[len(l.epochs)-1].terms() }
+
 // FollowFrom is Follow for a party that has seen a final version, and hears of the change from another.
+//
+// It always follows an order that accepts a loss. The controllers that such an order gives up may be a quorum, and come
+// back by themselves. Whoever stayed with them would keep a second cluster alive.
 func (l *Lineage) FollowFrom(seen Header, change *pb.EpochChange) (*Lineage, error) {
 	next, err := l.Follow(change)
-	if err == nil && !l.GivenUp(seen) {
+	if err == nil && !l.GivenUp(seen) && next.newestTerms().GetLossUntil() == 0 {
 		err = next.Spares(seen)
 	}
 	if err != nil {
@@ -52,13 +58,21 @@ func (l *Lineage) FollowFrom(seen Header, change *pb.EpochChange) (*Lineage, err
 	return next, nil
 }
 
-// FollowAs is FollowFrom for a controller. One whose seal was lifted may have helped to save a version that it has not seen final.
+// FollowAs is FollowFrom for a controller. One that the order removes only stops. One that it keeps drops its later
+// versions, and so holds it to all its terms. If its seal was lifted, it may have helped to save a version that it has not seen final.
 func (l *Lineage) FollowAs(self ident.Member, memory *pb.Memory, head Header, change *pb.EpochChange) (*Lineage, error) {
 	next, err := l.FollowFrom(head, change)
 	if err != nil {
 		return nil, err
 	}
-	for _, sealed := range next.epochs[len(next.epochs)-1].terms().GetSurvivors() {
+	terms := next.newestTerms()
+	if terms.GetLossUntil() != 0 && next.Roster().Member(self) == nil {
+		return next, nil
+	}
+	if err := next.Spares(head); err != nil && !l.GivenUp(head) {
+		return nil, err
+	}
+	for _, sealed := range terms.GetSurvivors() {
 		if ident.Member(sealed.Member) == self && sealed.Incarnation == memory.GetIncarnation() && sealed.Counter < memory.GetCounter() {
 			return nil, fmt.Errorf("%w: epoch %d rests on this controller's seal, which has been lifted", ErrVoid, next.Roster().Epoch)
 		}
