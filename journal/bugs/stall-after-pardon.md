@@ -14,7 +14,8 @@ and one from before the renewal is recorded but not fined.
 
 **Wrong guesses.** I first dated batches by the pardon itself. Those that arrive between it and the answer are checked a millisecond after the renewal, and were fined. I also expected a real storm to show the stall:
 two flooders pardoned at 9.4 and 10.1 s, and two others mute from 13 s. Before this fix, but with volume no longer an offence, one run had a longest gap of 166 ms. So the four seconds were probably the connections' own charge
-for a backlog, and what was left lasted about a second. The fix has not been run at full size.
+for a backlog, and what was left lasted about a second.
+With the fix, and the two mute from 11 s, one storm had a longest gap of 143 ms and a p99 of 274 ms. I did not play that schedule without it.
 
 **Cost.** A pardoned controller that goes on lying has one more fine forgiven. Long batches come by another connection, and one that trails the answer is still fined a second. A controller that
 was shut out must still catch up before it votes, as after a restart.
