@@ -17,9 +17,10 @@ import (
 )
 
 // The peers call a controller at its address in their newest roster. One that has moved, and has not heard of it,
-// is therefore told nothing, and may not even have its old address to listen at. It has to ask.
+// is therefore told nothing, and may not even have its old address to listen at. It has to ask. So has one that was
+// removed while it was down: after a recovery such controllers may be a quorum, and keep their switches.
 
-// askEvery spaces the questions of a controller that few peers are connected to.
+// askEvery spaces the questions of a controller to the peers that are not connected.
 const askEvery = time.Second
 
 // moved ends a run whose sockets are no longer at the controller's addresses.
@@ -48,13 +49,14 @@ func (c *controller) moves(from, to *cert.Lineage) bool {
 	return before != nil && after != nil && addresses(c.config, before) != addresses(c.config, after)
 }
 
-// askPeers returns the newest lineage that any peer proves.
-func (c *controller) askPeers(ctx context.Context, network transport.Network, known *cert.Lineage) *cert.Lineage {
+// askPeers returns the newest lineage that any peer proves, but for those that are connected, which tell it unasked.
+func (c *controller) askPeers(ctx context.Context, network transport.Network, known *cert.Lineage, links []mesh.Link) *cert.Lineage {
 	members := known.Roster().Members
 	answers := slices.Repeat([]*cert.Lineage{known}, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
-		if m.ID != c.signer.ID {
+		connected := slices.ContainsFunc(links, func(l mesh.Link) bool { return l.Name == m.Name && l.Connected })
+		if m.ID != c.signer.ID && !connected {
 			asking.Go(func() { answers[i] = mesh.News(ctx, c.identity, network.Dial, m, known) })
 		}
 	}
@@ -64,13 +66,13 @@ func (c *controller) askPeers(ctx context.Context, network transport.Network, kn
 
 // unlessMoved returns a failure to listen, unless the peers show that the controller belongs elsewhere now.
 func (c *controller) unlessMoved(ctx context.Context, network transport.Network, known *cert.Lineage, failure error) error {
-	if newest := c.askPeers(ctx, network, known); c.moves(known, newest) {
+	if newest := c.askPeers(ctx, network, known, nil); c.moves(known, newest) {
 		return moved{newest}
 	}
 	return failure
 }
 
-// seekNews asks for later rosters whenever more than f peers are not connected, until ctx ends.
+// seekNews asks for later rosters for as long as the controller is a member, until ctx ends.
 func (c *controller) seekNews(ctx context.Context, network transport.Network) error {
 	for {
 		select {
@@ -78,9 +80,8 @@ func (c *controller) seekNews(ctx context.Context, network transport.Network) er
 			return nil
 		case <-time.After(askEvery):
 		}
-		known := c.lineage.Load()
-		if missing := slices.DeleteFunc(c.mesh.Links(), func(l mesh.Link) bool { return l.Connected }); len(missing) > known.Roster().F() {
-			for _, change := range c.askPeers(ctx, network, known).Since(known.Roster().Epoch) {
+		if known := c.lineage.Load(); known.Roster().Member(c.signer.ID) != nil {
+			for _, change := range c.askPeers(ctx, network, known, c.mesh.Links()).Since(known.Roster().Epoch) {
 				c.post(replica.Introduced{Change: change})
 			}
 		}

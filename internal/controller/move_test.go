@@ -69,6 +69,26 @@ func TestAControllerMovesWhileItIsDown(t *testing.T) {
 	}
 }
 
+// The peers do not call it, and those that it calls take it for a stranger. If it was given up with a quorum
+// of others, they would go on as a second cluster.
+func TestAControllerLearnsThatItWasRemovedWhileItWasDown(t *testing.T) {
+	c := newCluster(t, 5)
+	c.start(c.without("c5")...)
+	roster := c.Plan.NextRoster()
+	roster.Members = roster.Members[:4]
+	c.Change(&pb.PlanEdit{Roster: must.Get(roster.MarshalVT())})
+	for _, name := range c.without("c5") {
+		c.AwaitStatus(name, func(s *pb.ServerStatus) bool { return s.Epoch == 2 })
+	}
+	c.start("c5")
+	c.Until(func() error {
+		if got := c.config("c5").Lineage.Roster().Epoch; got != 2 {
+			return fmt.Errorf("its trust file is of epoch %d", got)
+		}
+		return nil
+	})
+}
+
 func TestAnUnwritableTrustFileEndsNoController(t *testing.T) {
 	c := newCluster(t, 5)
 	folder := filepath.Join(t.TempDir(), "missing")

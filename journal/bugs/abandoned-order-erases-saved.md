@@ -14,7 +14,7 @@ in a backup. On each of those ways the signatures alone decided.
 
 | Rule | Who applies it |
 |---|---|
-| It takes back no version that I have seen final, unless that is dated within the accepted loss. A loss is accepted up to the time of the draft. | controllers (peer, stranger, trust file), switches, clients, copies, mirrors, `recover draft`, and `backup` before it replaces a file |
+| It takes back no version that I have seen final, unless that is dated within the accepted loss. A loss is accepted up to the time of the draft. | controllers (peer, stranger, trust file), switches, clients, copies, mirrors, `recover draft`, and `backup` before it replaces a file. If a loss is accepted, [only kept controllers](returned-sites-split-cluster.md) and those two commands. |
 | If it counts me as a survivor, I have not voted since. `unseal --abandon` counts as a vote. | controllers |
 
 The terms are in the roster because its hash is in the digest already, so parties of older releases still verify the order. Stored orders have no terms, and open as before.

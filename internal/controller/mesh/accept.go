@@ -42,13 +42,13 @@ func (m *Mesh) admit(handshake context.Context, conn *tls.Conn) {
 	}
 	state := conn.ConnectionState()
 	key, _ := transport.PeerKey(state) // The handshake has checked it.
+	if state.NegotiatedProtocol == newsProtocol {
+		m.tellNews(handshake, conn, key)
+		return
+	}
 	p := m.withKey(key)
 	if p == nil {
 		m.hearStranger(handshake, conn)
-		return
-	}
-	if state.NegotiatedProtocol == newsProtocol {
-		m.tellNews(handshake, conn)
 		return
 	}
 	channel := Channel(slices.Index(protocols[:], state.NegotiatedProtocol))

@@ -62,13 +62,13 @@ func follow(r io.Reader, lineage *cert.Lineage) (*cert.Lineage, error) {
 }
 
 // introduce answers a peer that takes this controller for a stranger, and returns why the call has failed.
-func (m *Mesh) introduce(conn *tls.Conn) error {
+func introduce(conn *tls.Conn, lineage *cert.Lineage) error {
 	var epoch uint64
 	if err := binary.Read(conn, binary.BigEndian, &epoch); err != nil {
 		return err
 	}
 	var frames []byte
-	for _, change := range m.config.Lineage().Since(epoch) {
+	for _, change := range lineage.Since(epoch) {
 		frames = transport.AppendMessage(frames, change)
 	}
 	if _, err := conn.Write(frames); err != nil {

@@ -34,7 +34,12 @@ func News(ctx context.Context, self *transport.Identity, dial transport.DialFunc
 	return lineage
 }
 
-func (m *Mesh) tellNews(ctx context.Context, conn *tls.Conn) {
+// tellNews answers a member, or a former one. That is told of its removal, and of nothing later.
+func (m *Mesh) tellNews(ctx context.Context, conn *tls.Conn, caller transport.Key) {
 	defer closeWith(ctx, conn.NetConn())()
-	_ = m.introduce(conn) // The caller asks again if need be.
+	if known, wasMember := m.config.Lineage().KnownTo(caller); wasMember {
+		_ = introduce(conn, known) // The caller asks again if need be.
+	} else {
+		m.config.Offence(transport.Stranger(conn.RemoteAddr()), errStranger)
+	}
 }

@@ -121,6 +121,17 @@ func (l *Lineage) Since(epoch uint64) []*pb.EpochChange {
 	return changes
 }
 
+// KnownTo returns the lineage up to the change that removed a controller's key, or all of it. It reports
+// false if no roster has the key.
+func (l *Lineage) KnownTo(key [keys.PublicSize]byte) (*Lineage, bool) {
+	for i, e := range slices.Backward(l.epochs) {
+		if e.roster.WithKey(key) != nil {
+			return &Lineage{l.epochs[:min(i+2, len(l.epochs))]}, true
+		}
+	}
+	return nil, false
+}
+
 // Follow checks that a change leads from the newest roster to the next, and returns the longer lineage.
 func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
 	old := l.Roster()
