@@ -51,8 +51,8 @@ Removing spare rules a second after the last planned move looked enough. A test 
 drained ones do, passed its 30 seeds, and then lost packets in 5 of 1,500. Repairs are not planned: one can turn into a rule
 whose removal is already on its way, or be on its way when the sweep takes its detour. Now new labels change colour a second
 before the sweep, which takes only the other colour and spares whatever a kept rule leads to. That gave no loss in 4,000 seeds.
-It is not a proof: a late turn may still rejoin the path at a rule that another turn has just made spare. That would cost
-packets until the next round, never safety.
+A late turn could still rejoin the path at a rule that another turn had just made spare; that is
+[turn-into-swept-rule](bugs/turn-into-swept-rule.md).
 
 ## Rounds that look only at what changed
 

@@ -18,11 +18,11 @@ Reading for the same mistake gave four more:
 
 `audit` now looks beyond a link that is down, and counts a bypass there as unfollowed.
 
-**Test.** `TestAnyOneSwitchOfAPathEnforcesANewPolicy`, `TestATurnThatWasNeverReportedOutlivesNoPolicy` and `TestAnOldFirstSwitchThatIsDeafLosesItsPath` in internal/controller/forwarding,
-and `TestAuditSaysWhatALinkThatIsDownMayHide` in internal/cli/trace. Each fails on the code before. The former last switch has no test of its own.
+**Test.** `TestAnyOneSwitchOfAPathEnforcesANewPolicy` and `TestANewPolicyStopsAtOnceWhatNoPathShows` in internal/controller/forwarding,
+and `TestAuditSaysWhatALinkThatIsDownMayHide` in internal/cli/trace. Each fails on the code before.
 
-**Cost.** A new policy sends a change to every hop of each path that it stops. In the second and third tests' cases nothing is seen to evade, so the
-old path lasts until its sweep: up to two cycles, about 5 s. A detour's ranks are fractions of the gap, so there only the 9-bit salt keeps old and new labels apart.
+**Cost.** A new policy sends a change to every hop of each path that it stops. Where nothing was seen to evade, this fix still left the old path until its
+sweep; [policy-waits-for-sweep](policy-waits-for-sweep.md) ends that.
 
 **Tried, and wrong guesses.** Putting the policy into the label would make every stale rule known at a glance. It was not built: the upgrade would have
 torn down every path, and it would not cover a switch that loses its role.

@@ -11,6 +11,6 @@ old switch still arrived, and none passed the firewall. It showed in three runs 
 
 **Test.** `TestANewPathTakesUpNoLabelOfAnOldFirstSwitch` in internal/controller/forwarding.
 
-**Cost.** One pass over a service's rules for each new label, while it has an old first rule. The old switch's packets still pass until the sweep, which is two reviews at most.
+**Cost.** One pass over a service's rules for each new label, while it has an old first rule. The old switch's packets still passed until the sweep, which [policy-waits-for-sweep](policy-waits-for-sweep.md) ends.
 
 **Not chosen.** Mixing the first switch into each label's salt is shorter, but fails one time in a thousand.

@@ -4,7 +4,9 @@ import (
 	"iter"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
@@ -13,7 +15,7 @@ const (
 	Tick = 40 * time.Millisecond
 	// everyVersions makes a round of a version though a leader holds block time still.
 	everyVersions = 64
-	// maxTicks bounds the ticks that one round makes up for.
+	// maxTicks bounds the ticks that one round makes up for. They outlast the 250 ms between an idle cluster's versions.
 	maxTicks = 8
 
 	// A cycle has at least minCycle ticks, and more if over reviewsPerTick would start in one.
@@ -44,9 +46,9 @@ func RoundAt(v *view.View, before int64) (Round, bool) {
 	return r, tick > since || v.Version()%everyVersions == 0
 }
 
-// sweeps reports whether it is time to remove the labels of a service that the plan lacks.
-func (r Round) sweeps(service uint32) bool {
-	return !r.View.Plan().HadServices() || r.choresOf(service).sweep
+// thins reports whether it is time to remove rules from a switch that is over its limit.
+func (r Round) thins(sw ident.Switch) bool {
+	return !r.View.Plan().HadServices() || r.choresOf(uint32(sw)).sweep
 }
 
 // chores is what a round asks of a service whose path works.
@@ -59,6 +61,12 @@ func cycleOf(p *plan.Plan) uint64 { return uint64(max(minCycle, len(p.Services()
 // colourOf returns the lowest bit of the labels that a service is given in this round.
 func (r Round) colourOf(service uint32) uint32 {
 	return uint32((r.Tick + uint64(service) + r.cycle() - recolour) / r.cycle() % 2)
+}
+
+// doomed reports whether a sweep is under a second away that takes a label, should it find it off the path.
+func (r Round) doomed(service uint32, l rule.Label) bool {
+	phase := (r.Tick + uint64(service)) % r.cycle()
+	return recolour <= phase && phase < sweepAt && colourOf(l) != r.colourOf(service)
 }
 
 // at returns c and the chores of a tick at that phase of a service's cycle.

@@ -35,7 +35,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	var broken, pathless []*service
 	for _, s := range due {
 		works := w.works(s, 0, len(s.path))
-		if !works || s.oldDoors() {
+		if outlaws := w.removeOutlaws(s); outlaws || !works || s.oldDoors() {
 			x.agenda.flag(s)
 		}
 		if s.oldDoors() {
@@ -177,12 +177,12 @@ func (w *work) layRivals(s *service, awaited []ident.Switch) {
 func (w *work) review(s *service) {
 	if r, ok := w.routeFor(s, nil); ok && !slices.Equal(r.Links, s.links) {
 		stops := stopsOf(w.plan, r, s.stage)
-		w.steer(s, stops, s.detours(stops))
+		w.steer(s, stops, w.detours(s, stops))
 	}
 }
 
 func (w *work) steerRoundGaps(s *service, stops []stop) (awaited []ident.Switch) {
-	return w.steer(s, stops, slices.DeleteFunc(s.detours(stops), func(d detour) bool { return w.works(s, d.fork, d.join) }))
+	return w.steer(s, stops, slices.DeleteFunc(w.detours(s, stops), func(d detour) bool { return w.works(s, d.fork, d.join) }))
 }
 
 // steer builds detours, and returns the switches that it has work for.

@@ -14,6 +14,10 @@ import (
 // rankGap is the fall in rank at each hop of a new path, which leaves room for detours.
 const rankGap = 1 << 12
 
+// rankUnit divides every fall. The remainder of a rank is the stage in which packets left the first switch
+// when the rule was laid, so a rule that is older than the policy can be told without following it.
+const rankUnit = 8
+
 // maxSalts bounds the labels that are tried for a new rule before it takes a spare one's.
 const maxSalts = 4
 
@@ -45,14 +49,22 @@ type detour struct {
 }
 
 // detours cuts a route wherever it meets the path further on than it last did.
-func (s *service) detours(stops []stop) []detour {
+//
+// The sweep spares what a rule of the new colour leads to. A turn straight back into the path has no such rule, and
+// an earlier turn that the view has yet to show may leave its target to be swept. So until the sweep is past, such
+// a detour goes on for a stop.
+func (w *work) detours(s *service, stops []stop) []detour {
 	var all []detour
 	start, fork := 0, 0
 	for i := 1; i < len(stops); i++ {
 		ahead := slices.IndexFunc(s.path[fork+1:], func(at place) bool { return at.sw == stops[i].sw && at.Label.Stage() == stops[i].stage })
-		if ahead >= 0 {
-			all = append(all, detour{stops[start:i], fork, fork + 1 + ahead})
-			start, fork = i, fork+1+ahead
+		if ahead < 0 {
+			continue
+		}
+		d := detour{stops[start:i], fork, fork + 1 + ahead}
+		straight := len(d.stops) == 1 && s.rules[s.path[fork]] != rule.Action{Port: d.stops[0].port, Next: s.end(d)}
+		if !straight || !w.doomed(s.ID, s.end(d)) {
+			all, start, fork = append(all, d), i, d.join
 		}
 	}
 	return append(all, detour{stops[start:], fork, len(s.path)})
@@ -66,19 +78,16 @@ func (s *service) end(d detour) rule.Label {
 	return s.path[d.join].Label
 }
 
-// floor returns the rank above which a detour's labels start. It differs with the policy, so a path that
-// is laid under a new one takes up no label that a switch which is behind may still give.
+// floor returns the rank above which a detour's labels start, to within a rankUnit. It differs with the policy, so a
+// path that is laid under a new one takes up no label that a switch which is behind may still give.
 func (s *service) floor(d detour) uint32 {
-	if d.join == len(s.path) {
-		return uint32(s.stage)
-	}
-	return s.end(d).Rank()
+	return s.end(d).Rank()/rankUnit*rankUnit + uint32(s.leaves)
 }
 
 // fall returns how far rank falls at each hop of a detour, or 0 if there is no room for it.
 func (s *service) fall(d detour) uint32 {
 	top := s.path[d.fork].rank()
-	return min(rankGap, (top-min(top, s.floor(d)))/uint32(len(d.stops)))
+	return min(rankGap, (top-min(top, s.floor(d)))/uint32(len(d.stops))) / rankUnit * rankUnit
 }
 
 // build adds the rules that a detour lacks, or if it lacks none, turns the fork into it. It returns the
@@ -102,10 +111,9 @@ func (s *service) build(d detour, colour uint32, out *changes) (awaited []ident.
 // newPlace names a rule after what it does, so that the next round gives a detour the same labels. It
 // keeps off the label of an old door, which has to lead nowhere even if its switch never shuts it.
 func (s *service) newPlace(stop stop, rank, colour uint32, action rule.Action) place {
-	salt := crc32.ChecksumIEEE(append(binary.BigEndian.AppendUint64(make([]byte, 0, 32), uint64(action.Next)), action.Port...))
-	salt = salt<<1 | colour
+	salt := s.salt(action, colour)
 	for tries := uint32(0); ; tries++ {
-		at := place{stop.sw, rule.Match{Label: rule.NewLabel(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt+2*tries)}}
+		at := place{stop.sw, rule.Match{Label: s.label(stop.stage, rank, salt, tries)}}
 		// A turn into a spare rule may be on its way, so that is left alone too, unless a switch claims to have
 		// every label. Ranks fall along the path, so at most one of its rules can be in the way.
 		have, taken := s.rules[at]
@@ -114,3 +122,28 @@ func (s *service) newPlace(stop stop, rank, colour uint32, action rule.Action) p
 		}
 	}
 }
+
+// salt differs with the service's ends, so that paths between other ends seldom share a label.
+func (s *service) salt(action rule.Action, colour uint32) uint32 {
+	name := binary.BigEndian.AppendUint32(make([]byte, 0, 32), uint32(s.From))
+	name = binary.BigEndian.AppendUint32(name, uint32(s.To))
+	name = append(binary.BigEndian.AppendUint64(name, uint64(action.Next)), action.Port...)
+	return crc32.ChecksumIEEE(name)<<1 | colour
+}
+
+func (s *service) label(stage rule.Stage, rank, salt, tries uint32) rule.Label {
+	return rule.NewLabel(s.ID, s.Prefix.Addr().Is6(), stage, rank, salt+2*tries)
+}
+
+// named reports whether newPlace could have given a rule its label.
+func (s *service) named(l rule.Label, action rule.Action) bool {
+	salt := s.salt(action, colourOf(l))
+	for tries := range uint32(maxSalts + 2) {
+		if l == s.label(l.Stage(), l.Rank(), salt, tries) {
+			return true
+		}
+	}
+	return false
+}
+
+func colourOf(l rule.Label) uint32 { return uint32(l % 2) }

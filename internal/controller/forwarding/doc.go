@@ -21,7 +21,8 @@
 // # Withdrawals
 //
 // A path that evades its policy, as one that is older than the policy may, is taken away at every hop
-// at once. So is a first rule that the plan has dropped. A switch is sent such work by itself.
+// at once. So are a first rule that the plan has dropped, a removed service's rules, and spare rules that
+// were laid for another policy, role or end. A switch is sent such work by itself.
 //
 // # The cycle
 //

@@ -203,6 +203,7 @@ func (x *index) replan(p *plan.Plan) {
 		}
 		s.Service, s.stale, s.place, s.via = planned, true, len(x.planned), via
 		s.stage = via.between(p, s.From, s.To)
+		s.leaves = s.stage.After(p.Switch(s.From).Role)
 		x.planned, x.byID[s.ID], x.doors[s.door()] = append(x.planned, s), s, s
 	}
 	for id, s := range former {

@@ -1,12 +1,11 @@
 package forwarding_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Two links join w to x. When one is cut, w is turned straight to e, and a round later to x by the other.
@@ -20,23 +19,38 @@ func TestASecondTurnFindsTheRulesThatTheFirstLeft(t *testing.T) {
 	}{{"w", "x", "first", 1}, {"w", "x", "second", 2}, {"x", "e", "on", 1}, {"w", "e", "direct", 5}} {
 		network.Links = append(network.Links, netfile.Link{A: l.a, APort: l.port, B: l.b, BPort: l.port, Cost: l.cost})
 	}
-	var symptom error
 	for moment := range 2 * 64 {
 		w := newWorld(t, network)
 		w.raise(w.linkAt("w", "second"), 20)
 		w.run(3 + moment)
 		w.want("w x e", trace.Delivered)
+		var held []*pb.RuleChange
+		hold := func() {
+			for range 3 { // A turn may have to wait for a rule elsewhere.
+				changes := w.decide()
+				if turn := changes[w.id("w")]; turn != nil {
+					held = append(held, turn)
+					return
+				}
+				for sw, change := range changes {
+					w.write(w.View.Plan().Switch(sw).Name, change)
+				}
+			}
+		}
 		w.cut(w.linkAt("w", "first"))
-		first := w.decide()[w.id("w")]
+		hold()
 		w.raise(w.linkAt("w", "second"), 0)
-		second := w.decide()[w.id("w")]
+		hold()
+		if len(held) != 2 {
+			t.Fatalf("at moment %d, w is sent %d turns", moment, len(held))
+		}
 		w.devices[w.id("w")].deaf = true
-		w.write("w", first)
-		w.step()
-		w.write("w", second)
-		if way, fault := w.send(w.View.Plan().Services()[0]); fault != "" {
-			symptom = fmt.Errorf("at moment %d, %s after %v", moment, way.Fate, way.Switches())
+		for _, turn := range held {
+			w.write("w", turn)
+			if way, fault := w.send(w.View.Plan().Services()[0]); fault != "" {
+				t.Errorf("at moment %d, %s after %v", moment, way.Fate, way.Switches())
+			}
+			w.step()
 		}
 	}
-	known.Bug(t, "turn-into-swept-rule", symptom)
 }

@@ -18,7 +18,6 @@ func TestANewPathTakesUpNoLabelOfAnOldFirstSwitch(t *testing.T) {
 			Switches: []*pb.PlanSwitchEdit{{Name: "x", Region: "north", Role: "edge"}},
 			Policies: firewalled, Services: []*pb.PlanService{w.service("web", prefix, "x", "e")},
 		}))
-		w.run(2 * 64)
 		w.watch(3 * 64)
 		w.want("x m e", trace.Delivered)
 	}

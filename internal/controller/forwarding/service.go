@@ -42,9 +42,9 @@ type service struct {
 	// place is its index among the planned services, and flagged says that it is on the agenda.
 	place   int
 	flagged bool
-	// stage is that of a packet as it comes to the first switch.
-	stage rule.Stage
-	rules map[place]rule.Action
+	// stage is that of a packet as it comes to the first switch, and leaves that in which it goes on from there.
+	stage, leaves rule.Stage
+	rules         map[place]rule.Action
 	// doors counts the rules that take unlabelled packets.
 	doors int
 

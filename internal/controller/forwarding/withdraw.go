@@ -21,6 +21,39 @@ func (w *work) withdraw(s *service) {
 	}
 }
 
+// removeOutlaws takes away the spare rules that could carry a packet round a waypoint, and reports whether there
+// may be any. They cannot wait for the sweep: a switch that no longer listens may be sending packets into them.
+func (w *work) removeOutlaws(s *service) bool {
+	if s.evades || len(s.rules) == len(s.path) { // A path that evades is withdrawn with all its spare rules.
+		return false
+	}
+	// Rules that were laid for former ends are left to the sweep, unless something may be wrong with their way.
+	suspect := s.oldDoors()
+	for at, action := range s.rules {
+		suspect = suspect || at.Label != 0 && !w.lawful(s, at, action) && !slices.Contains(s.path, at)
+	}
+	if !suspect {
+		return false
+	}
+	for _, at := range s.spare() {
+		// Nothing is laid for a door until it is in, so until then every label is an old one.
+		if action := s.rules[at]; at.Label != 0 && (len(s.path) == 0 || !w.lawful(s, at, action) || !s.named(at.Label, action)) {
+			w.out.remove(urgent, s.ID, at)
+		}
+	}
+	return true
+}
+
+// lawful reports whether a label's rule fits its switch's role, and was laid under the policy that now holds.
+func (w *work) lawful(s *service, at place, action rule.Action) bool {
+	owed := s.leaves
+	if action.Deliver && at.sw != s.To {
+		owed = s.via.between(w.plan, s.From, at.sw).After(w.plan.Switch(s.From).Role)
+	}
+	return action.Next.Stage() == at.Label.Stage().After(w.plan.Switch(at.sw).Role) &&
+		(owed == rule.Cleared || at.Label.Rank()%rankUnit == uint32(owed))
+}
+
 // shutDoor takes away a way in that the plan has dropped. While a service lacks its own door for some of
 // the same addresses, the old one drops them, or they would fall to a flow that knows of no policy.
 func (w *work) shutDoor(service uint32, at place, action rule.Action) {
@@ -42,8 +75,7 @@ func (w *work) shutOldDoors(s *service) {
 	}
 }
 
-// sweepIfDue removes the labels that no packet should come to, nor will by a turn that is on its way. What
-// an old door leads to goes too, since its switch may never shut it.
+// sweepIfDue removes the labels that no packet should come to, nor will by a turn that is on its way.
 func (w *work) sweepIfDue(s *service) {
 	if len(s.rules) == len(s.path) || !w.choresOf(s.ID).sweep {
 		return
@@ -58,7 +90,7 @@ func (w *work) sweepIfDue(s *service) {
 	for _, at := range spare {
 		switch {
 		case at.Label == 0:
-		case kept[at.Label] || uint32(at.Label%2) == w.colourOf(s.ID):
+		case kept[at.Label] || colourOf(at.Label) == w.colourOf(s.ID):
 			kept[s.rules[at].Next] = true
 		default:
 			w.out.remove(routine, s.ID, at)
@@ -66,20 +98,13 @@ func (w *work) sweepIfDue(s *service) {
 	}
 }
 
-// clearStrays shuts the doors of services that the plan lacks, and removes their labels at their sweep.
+// clearStrays takes away the rules of services that the plan lacks, at every hop, since their doors may never shut.
 func (w *work) clearStrays() {
-	var due []place
-	for at, r := range w.strays {
-		if at.Label == 0 || w.sweeps(r.service) {
-			due = append(due, at)
-		}
-	}
-	slices.SortFunc(due, comparePlaces)
-	for _, at := range due {
+	for _, at := range slices.SortedFunc(maps.Keys(w.strays), comparePlaces) {
 		if r := w.strays[at]; at.Label == 0 {
 			w.shutDoor(r.service, at, r.action)
 		} else {
-			w.out.remove(routine, r.service, at)
+			w.out.remove(urgent, r.service, at)
 		}
 	}
 }
@@ -87,7 +112,7 @@ func (w *work) clearStrays() {
 // thin removes some of the rules of a switch that is over its limit, once a cycle. An honest one may hold
 // those of an earlier cluster. The doors come first.
 func (w *work) thin(sw ident.Switch) {
-	if !w.sweeps(uint32(sw)) {
+	if !w.thins(sw) {
 		return
 	}
 	read, removed := 0, 0

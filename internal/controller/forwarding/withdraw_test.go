@@ -82,35 +82,6 @@ func TestAnyOneSwitchOfAPathEnforcesANewPolicy(t *testing.T) {
 	}
 }
 
-// The view shows the first switch dropping, so nothing is seen to evade the policy.
-func TestATurnThatWasNeverReportedOutlivesNoPolicy(t *testing.T) {
-	w := wired(t, "w-m:1 m-e:1 m-fw:1")
-	w.run(2)
-	first := w.devices[w.id("w")]
-	first.install(w.decide()[w.id("w")])
-	first.deaf, first.unreported = true, nil
-	w.want("w m e", trace.Delivered)
-	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
-	w.run(2 * 64)
-	w.watch(3 * 64)
-}
-
-func TestAnOldFirstSwitchThatIsDeafLosesItsPath(t *testing.T) {
-	for name, service := range map[string]func(*world) *pb.PlanService{
-		"removed": func(*world) *pb.PlanService { return &pb.PlanService{Name: "web"} },
-		"moved":   func(w *world) *pb.PlanService { return w.service("web", prefix, "x", "e") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := wired(t, "w-m:1 m-e:1 m-fw:1 x-fw:1")
-			w.run(3)
-			w.devices[w.id("w")].deaf = true
-			w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled, Services: []*pb.PlanService{service(w)}}))
-			w.run(2 * 64)
-			w.watch(3 * 64)
-		})
-	}
-}
-
 func TestAFullTableKeepsNoDropOut(t *testing.T) {
 	w := wired(t, "w-e:1 w-fw:1 fw-e:1")
 	w.run(3)

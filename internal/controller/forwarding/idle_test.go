@@ -1,0 +1,33 @@
+package forwarding_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+)
+
+// Under a long promise, an idle cluster's versions are many ticks apart.
+func TestAnIdleClusterSkipsNoChore(t *testing.T) {
+	pulse := lanes.NewLimits(10*time.Second, 5000, 7).Pulse
+	for moment := range 64 {
+		w := wired(t, "w-e:1 w-m:1 m-e:1")
+		idle := func(ticks time.Duration) {
+			for range ticks*forwarding.Tick/pulse + 1 {
+				w.round.View = w.View
+				w.View = w.View.Edit().Finish(w.View.Version()+1, w.View.Time()+pulse.Microseconds())
+				w.step()
+			}
+		}
+		w.cut(w.linkAt("w", "e"))
+		w.run(3 + moment)
+		w.want("w m e", trace.Delivered)
+		w.raise(w.linkAt("w", "e"), 0)
+		idle(64 + 18) // A cycle, and the time that a move may take.
+		w.want("w e", trace.Delivered)
+		idle(2 * 64)
+		w.checkSettled()
+	}
+}
