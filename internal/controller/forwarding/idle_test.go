@@ -11,13 +11,13 @@ import (
 
 // Under a long promise, an idle cluster's versions are many ticks apart.
 func TestAnIdleClusterSkipsNoChore(t *testing.T) {
-	pulse := lanes.NewLimits(10*time.Second, 5000, 7).Pulse
+	pulse := lanes.NewLimits(10*time.Second, 5000, 7).Pulse.Microseconds()
 	for moment := range 64 {
 		w := wired(t, "w-e:1 w-m:1 m-e:1")
-		idle := func(ticks time.Duration) {
-			for range ticks*forwarding.Tick/pulse + 1 {
+		idle := func(ticks int64) {
+			for range ticks*forwarding.Tick.Microseconds()/pulse + 1 {
 				w.round.View = w.View
-				w.View = w.View.Edit().Finish(w.View.Version()+1, w.View.Time()+pulse.Microseconds())
+				w.View = w.View.Edit().Finish(w.View.Version()+1, w.View.Time()+pulse)
 				w.step()
 			}
 		}
