@@ -10,8 +10,15 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
-// A switch gives a handshake callGrace before it relies on another, or bootGrace while it boots, when thousands may wait.
-const callGrace, bootGrace = 100 * time.Millisecond, time.Second
+const (
+	// A switch gives a handshake callGrace before it relies on another, or bootGrace while it boots, when thousands may wait.
+	callGrace, bootGrace = 100 * time.Millisecond, time.Second
+	// One that had already waited for longer gives it that long again, up to longestGrace. After an outage every switch
+	// has waited, and pressing all their homes would triple the handshakes that the backlog waits for.
+	longestGrace = 4 * time.Second
+	// A wait is over once the switch has not been pressed for relief.
+	relief = time.Second
+)
 
 var (
 	errMorePressing = errors.New("the call became more pressing while it waited its turn")
@@ -31,7 +38,9 @@ type calls struct {
 	waiting []*call
 	// movedAt is when a call was last made pressing, or opened.
 	movedAt time.Time
-	timer   *time.Timer
+	// since is when the newest wait began, and easedAt when the switch last ceased to be pressed. That is zero while it is.
+	since, easedAt time.Time
+	timer          *time.Timer
 }
 
 // need is what a switch's errands depend on. Idle says that it has nothing to report.
@@ -115,14 +124,36 @@ func (cs *calls) misplaced() (*call, error) {
 	return nil, nil
 }
 
+// grace returns how long a handshake is left to wait, though it is misplaced for that reason.
+func (cs *calls) grace(why error) time.Duration {
+	if errors.Is(why, errLessPressing) {
+		return callGrace
+	}
+	least := callGrace
+	if !cs.need.booted && cs.open == 0 {
+		least = bootGrace
+	}
+	return min(max(cs.movedAt.Sub(cs.since), least), longestGrace)
+}
+
+// noteWait keeps track of how long the switch has been pressed.
+func (cs *calls) noteWait(now time.Time) {
+	switch was := cs.easedAt.IsZero() && !cs.since.IsZero(); {
+	case cs.pressed() && !was:
+		if now.Sub(cs.easedAt) >= relief {
+			cs.since = now
+		}
+		cs.easedAt = time.Time{}
+	case !cs.pressed() && was:
+		cs.easedAt = now
+	}
+}
+
 // review ends each misplaced handshake once it has had its grace, so that it is made again. It needs the lock.
 func (cs *calls) review() {
-	grace := callGrace
-	if !cs.need.booted && cs.open == 0 {
-		grace = bootGrace
-	}
+	cs.noteWait(time.Now())
 	for c, why := cs.misplaced(); c != nil; c, why = cs.misplaced() {
-		if wait := grace - min(time.Since(c.began), time.Since(cs.movedAt)); wait > 0 {
+		if wait := cs.grace(why) - min(time.Since(c.began), time.Since(cs.movedAt)); wait > 0 {
 			cs.reviewIn(wait)
 			return
 		}

@@ -120,3 +120,23 @@ func TestAPressingCallThatIsNotAnsweredHoldsUpNoOther(t *testing.T) {
 		})
 	}
 }
+
+func TestAfterAnOutageASwitchPressesOneHome(t *testing.T) {
+	calling(t, withChange, func(cs *caller) {
+		time.Sleep(10 * time.Second)
+		first, second := cs.dial(false, receipt.Homeless), cs.dial(false, receipt.Spare)
+		cs.after(time.Second, nil, first, second)
+		cs.finish(first.call, true)
+		time.Sleep(200 * time.Millisecond)
+		cs.follow(starved)
+		cs.after(3*time.Second, nil, second)
+		cs.after(time.Second, errMorePressing, second)
+
+		// Its next wait is a new one.
+		cs.follow(settled)
+		third := cs.dial(false, receipt.Spare)
+		time.Sleep(relief)
+		cs.follow(starved)
+		cs.after(0, errMorePressing, third)
+	})
+}
