@@ -16,8 +16,6 @@ import (
 const (
 	// admitted is the bit of the last register that a gate sets.
 	admitted = 31
-	// leaseTable is the last table. In table 0 a flow with a timeout could be evicted to make room for others.
-	leaseTable = 253
 	// The lease lapses after leaseSeconds, so that no gate works for longer than the agent that watches its link.
 	// The agent renews it every renewEvery, which leaves a restart more than the 10 s that neighbours allow.
 	leaseSeconds, renewEvery = 15, 3 * time.Second
@@ -31,17 +29,17 @@ var (
 	}
 	unadmitted = append(slices.Clone(labelled), openflow.BitClear(openflow.LastRegister, admitted))
 	admit      = []openflow.Action{openflow.SetBit(openflow.LastRegister, admitted), openflow.Resubmit(0)}
-	toLease    = []openflow.Action{openflow.Resubmit(leaseTable)}
+	toLease    = []openflow.Action{openflow.Resubmit(rule.LeaseTable)}
 
-	fence = openflow.Flow{Priority: trap.Priority - 2, Cookie: rule.FenceCookie, Match: unadmitted}
+	fence = openflow.Flow{Priority: rule.FencePriority, Cookie: rule.FenceCookie, Match: unadmitted}
 	// stray drops the admitted labels that have no rule.
 	stray = openflow.Flow{Priority: rule.LabelPriority - 1, Cookie: rule.FenceCookie, Match: labelled}
 
 	lease = openflow.Flow{
-		Table: leaseTable, Priority: fence.Priority + 1, Cookie: rule.LeaseCookie, Match: unadmitted, Actions: admit, HardTimeout: leaseSeconds,
+		Table: rule.LeaseTable, Priority: fence.Priority + 1, Cookie: rule.LeaseCookie, Match: unadmitted, Actions: admit, HardTimeout: leaseSeconds,
 	}
 	// lapsed keeps labels from that table's other flows once the lease is gone.
-	lapsed = openflow.Flow{Table: leaseTable, Priority: fence.Priority, Cookie: rule.LeaseCookie, Match: unadmitted}
+	lapsed = openflow.Flow{Table: rule.LeaseTable, Priority: fence.Priority, Cookie: rule.LeaseCookie, Match: unadmitted}
 )
 
 func gate(n openflow.PortNumber) openflow.Flow {
@@ -118,7 +116,7 @@ func (s *session) mendFence() (j job) {
 	}
 	for key, f := range wanted {
 		j.changes = append(j.changes, openflow.Change{Flow: f})
-		if _, replaces := s.fences[key]; replaces || f.Table == leaseTable {
+		if _, replaces := s.fences[key]; replaces || f.Table == rule.LeaseTable {
 			j.fallback = append(j.fallback, openflow.Change{Flow: f})
 		}
 	}

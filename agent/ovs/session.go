@@ -188,7 +188,7 @@ func (s *session) flowChanged(e openflow.Change) {
 	}
 	switch delete(s.rules, key); {
 	case e.Remove:
-	case e.Table == 0 && e.Cookie == rule.FenceCookie, e.Table == leaseTable && e.Cookie == rule.LeaseCookie:
+	case e.Table == 0 && e.Cookie == rule.FenceCookie, e.Table == rule.LeaseTable && e.Cookie == rule.LeaseCookie:
 		s.fences[key], s.unfenced, s.uncleared = e.Flow, true, true
 		s.signal()
 	case isRule(e.Flow) && e.Table == 0:

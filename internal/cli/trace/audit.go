@@ -25,8 +25,9 @@ type Finding struct {
 // Coverage says how much an audit saw.
 type Coverage struct {
 	Packets int
-	// Unfollowed counts the ways that ended as Unknown, the kinds with too many parts to try all, and
-	// the bypasses and gates that are faults only if a link that is down in the view carries packets.
+	// Unfollowed counts the ways that ended as Unknown, the kinds with too many parts to try all, the flows that
+	// outrank a fence, and the bypasses and gates that are faults only if a link that is down in the view
+	// carries packets, or a table passes its misses on.
 	Unfollowed int
 }
 

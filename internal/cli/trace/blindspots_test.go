@@ -43,3 +43,29 @@ func TestAuditSeesWhatABridgeDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestAuditCountsWhatMayGoRoundTheFlowsThatItFollows(t *testing.T) {
+	sound := append([]string{
+		"e 1 table=1,dst=10.1.0.0/16 host", "w 65535 frames", "w 65533 labels", "w 65534 labels,in=hub admit", "w 65534 lease admit", "w 65533 lease",
+	}, bridgeAtTheEnd...)
+	onward := []string{"hub 5 dst=10.9.0.0/16,in=w e", "hub 1 any", "e 5 dst=10.9.0.0/16,in=hub host"}
+	for name, c := range map[string]struct {
+		flows   []string
+		counted bool
+	}{
+		"a sound network":                   {},
+		"MPLS below the fence":              {flows: []string{"w 5 eth_type=0x8847,in=host hub", "hub 1 any"}},
+		"MPLS above the fence":              {[]string{"w 65535 eth_type=0x8847,in=host hub", "hub 1 any"}, true},
+		"MPLS level with the fence":         {[]string{"w 65533 eth_type=0x8847,in=host hub", "hub 1 any"}, true},
+		"a drop above the fence":            {flows: []string{"w 65535 eth_type=0x8847,in=host"}},
+		"another type above the fence":      {flows: []string{"w 65535 eth_type=0x88cc,in=host hub", "hub 1 any"}},
+		"a flow above the lease":            {[]string{"e 65535 table=253 host"}, true},
+		"a bypass in a table after a miss":  {append([]string{"w 5 table=2,dst=10.9.0.0/16,in=host hub"}, onward...), true},
+		"the same after a flow that drops":  {flows: append([]string{"w 5 table=2,dst=10.9.0.0/16,in=host hub", "w 0 any"}, onward...)},
+		"no bypass in a table after a miss": {flows: []string{"w 5 table=1,dst=10.9.0.0/16 host"}},
+	} {
+		if got, coverage := audit(t, slices.Concat(c.flows, sound)...); len(got) > 0 || (coverage.Unfollowed > 0) != c.counted {
+			t.Errorf("%s: found %q with %+v", name, got, coverage)
+		}
+	}
+}

@@ -34,6 +34,8 @@ func (a *auditor) checkFence(id ident.Switch) {
 	for i := range table.entries {
 		if e := &table.entries[i]; e.label != 0 && e.isRule() {
 			rules = append(rules, e)
+		} else if table.fenced && a.outranksFence(id, e) {
+			a.Unfollowed++ // It may hand any neighbour a label of the sender's choice.
 		}
 	}
 	if len(rules) == 0 {
@@ -46,6 +48,15 @@ func (a *auditor) checkFence(id ident.Switch) {
 			a.Unfollowed++ // Nobody knows what is at the far end.
 		}
 	}
+}
+
+// outranksFence reports whether another's entry may take services' labels before the fence has judged their
+// port, or from a gate before the lease has them.
+func (a *auditor) outranksFence(sw ident.Switch, e *entry) bool {
+	if e.priority < rule.FencePriority || e.isAgents() || e.prefix.IsValid() || !e.takesType(typeMPLS) {
+		return false
+	}
+	return e.table == rule.LeaseTable || e.table == 0 && len(e.actions) > 0 && !a.trusts(sw, e.inPort)
 }
 
 func (t *Table) hasGate(port string) bool {

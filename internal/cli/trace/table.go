@@ -114,6 +114,16 @@ func (t *Table) sort() {
 	}
 }
 
+// tableAfter returns the next table that has flows.
+func (t *Table) tableAfter(table uint32) (next uint32, ok bool) {
+	for _, other := range t.tables {
+		if other > table && (!ok || other < next) {
+			next, ok = other, true
+		}
+	}
+	return next, ok
+}
+
 // from returns the entries from a key on.
 func (t *Table) from(k key) []entry {
 	t.sort()

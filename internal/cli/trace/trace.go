@@ -75,7 +75,8 @@ type Step struct {
 	table  uint32
 	labels []uint64
 	entry  *entry
-	// doubtful says that the packet has crossed a link that is down in the view, which may yet carry it.
+	// doubtful says that the packet has crossed a link that is down in the view, which may yet carry it, or
+	// has gone on from a table in which no flow matched.
 	doubtful bool
 }
 
@@ -101,7 +102,11 @@ func (w Way) doubtful() bool { return w.Steps[len(w.Steps)-1].doubtful }
 // handedOver reports whether the packet is delivered, or would be if a service's last switch had a flow for its host.
 func (w Way) handedOver() bool {
 	last := len(w.Steps) - 1
-	return w.Fate == Delivered || w.Fate == Unmatched && w.Steps[last].table == rule.LocalTable && w.Steps[last-1].entry.isRule()
+	if w.Fate != Unmatched || w.Steps[last].table != rule.LocalTable {
+		return w.Fate == Delivered
+	}
+	before := w.Steps[last-1].entry
+	return before != nil && before.isRule()
 }
 
 // Switches returns the switches that the packet comes to, in order.
@@ -183,6 +188,10 @@ func (f *follower) look(steps []Step, at Step) {
 		way.Fate = Delivered
 	}
 	f.end(way.Steps, way.Fate)
+	// A bridge's table can be set to pass a miss on to the next, and OpenFlow 1.4 does not show that setting.
+	if next, ok := table.tableAfter(at.table); ok && f.auditing && table.trapped {
+		f.look(way.Steps, Step{End: at.End, table: next, labels: at.labels, doubtful: true})
+	}
 }
 
 func top(labels []uint64) uint64 {

@@ -76,6 +76,8 @@ func parseFlow(words []string) *pb.Flow {
 			f.Match.InPort = value
 		case "labels":
 			f.Match.Label, f.Match.Other, f.Cookie = rule.AnyLabel, "any service's label", rule.FenceCookie
+		case "lease":
+			f.Table, f.Match.Label, f.Match.Other, f.Cookie = rule.LeaseTable, rule.AnyLabel, "any service's label", rule.LeaseCookie
 		case "frames":
 			f.Match.Other, f.Cookie = "eth_type=0x88b5", rule.TrapCookie
 		case "mpls":

@@ -12,6 +12,10 @@ const (
 	FenceCookie = Cookie | 2<<32
 	// LeaseCookie marks what a driver keeps outside table 0, to make its gates lapse.
 	LeaseCookie = Cookie | 3<<32
+	// FencePriority is that of the fence, just below its gates and the trap.
+	FencePriority = math.MaxUint16 - 2
+	// LeaseTable is the last table. In table 0 a flow with a timeout could be evicted to make room for others.
+	LeaseTable = 253
 	// AnyLabel is the label in the match of a fence or a gate, and stands for every label of a service.
 	// No packet bears it, as there is no such stage.
 	AnyLabel = math.MaxUint64
