@@ -6,8 +6,8 @@
 
 | Build | Commits resume, s | Drained, s | Switches' host late by, s |
 |---|---|---|---|
-| The last release | 2.0 | 36 | 24 |
-| This round's | 1.6 and, profiled, 1.8 | 25 and 25 | 15 and 22 |
+| 8d4d74e | 2.0 | 36 | 24 |
+| With the fixes since | 1.6 and, profiled, 1.8 | 25 and 25 | 15 and 22 |
 | With a longer rest between dials, and a storm 5 s shorter | 1.4 | 17 | 10 |
 
 No update was lost, the checker found no violation, and the forger was convicted. In the last run 938 reads failed while an honest controller was in reach.

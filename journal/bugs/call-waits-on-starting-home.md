@@ -13,4 +13,4 @@ does not spend its rush on switches that are already served.
 
 **Cost.** Up to two more dials for each home after an outage.
 
-**Not measured.** The run at ten times the network needs several machines, and has not been repeated. [cost-of-fixes.md](../cost-of-fixes.md) has two kills in every burst at the brief's size.
+**Not measured.** The run at ten times the network needs several machines, and has not been repeated. [cost-of-fixes.md](../cost-of-fixes.md) has two kills in every burst on the reference network.

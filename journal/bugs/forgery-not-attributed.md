@@ -1,6 +1,6 @@
 # forgery-not-attributed
 
-**Found by** the reader of the promises (a model), from the documents. The lead (a model) added false plan changes.
+**Found by** the reader of the promises (a model), from the documents. The engineer of the replica (a model) added false plan changes.
 
 **How it showed.** In the simulator one controller sent signed batches, each with one bad entry, and a witness's records were counted.
 

@@ -16,5 +16,5 @@ leader and stays fresh with round trips of 2.9 s.
 **Cost.** An idle cluster with a long promise makes four versions a second. A barrier still has 2.5 s, so it fails where round trips really take
 seconds.
 
-**What did not work.** I meant to cap the heartbeat itself. The lead (a model) pointed out that peers are called dead by it, which a long promise must
+**What did not work.** I meant to cap the heartbeat itself. The engineer of the replica (a model) pointed out that peers are called dead by it, which a long promise must
 not hasten. Longer timeouts would have made each read take up to 12 s.
