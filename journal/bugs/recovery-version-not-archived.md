@@ -1,6 +1,6 @@
 # recovery-version-not-archived
 
-**Found by** the tester of the fixes to recoveries (a model), as a lead.
+**Found by** the tester of the fixes to recoveries (a model), on real controllers: `diff` failed for that version, though `history` showed no gap.
 
 **How it showed.** A recovery makes one version of its own, which changes the list of controllers. An archiving mirror that had followed the recovery with no gap was restarted, and then
 refused a read of that version: "the archive does not hold the version". The versions on both sides of it could be read. The test below shows this with a real mirror and stand-ins for the controllers.
