@@ -36,8 +36,10 @@ type calls struct {
 	// open counts the connections, and waiting has the handshakes that are under way, oldest first.
 	open    int
 	waiting []*call
-	// movedAt is when a call was last made pressing, or opened.
-	movedAt time.Time
+	// movedAt is when a call was last made again for another errand, or the present wait had its first pressing call or its
+	// first connection, which called and answered note. Later ones do not count, or one home could put the others off for ever.
+	movedAt          time.Time
+	called, answered bool
 	// since is when the newest wait began, and easedAt when the switch last ceased to be pressed. That is zero while it is.
 	since, easedAt time.Time
 	timer          *time.Timer
@@ -78,9 +80,10 @@ func (cs *calls) begin(hurried bool, cancel context.CancelCauseFunc) *call {
 	switch {
 	case cs.pressed() && (hurried || !slices.ContainsFunc(cs.waiting, (*call).pressing)):
 		// A home takes the booting more slowly as its backlog grows. That suits a starved switch, whose homes may only be overloaded.
-		if c.errand, cs.movedAt = receipt.Booting, c.began; c.first && cs.need.booted {
+		if c.errand = receipt.Booting; c.first && cs.need.booted {
 			c.errand = receipt.Homeless
 		}
+		cs.move(&cs.called)
 	case c.first && !slices.ContainsFunc(cs.waiting, func(o *call) bool { return o.errand != receipt.Spare }):
 		c.errand = receipt.Idle
 	}
@@ -94,7 +97,8 @@ func (cs *calls) finish(c *call, opened bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.drop(c); opened {
-		cs.open, cs.movedAt = cs.open+1, time.Now()
+		cs.open++
+		cs.move(&cs.answered)
 	}
 	cs.review()
 }
@@ -105,6 +109,13 @@ func (cs *calls) closed() {
 	defer cs.mu.Unlock()
 	cs.open--
 	cs.review()
+}
+
+// move notes progress of a kind that counts once in a wait.
+func (cs *calls) move(counted *bool) {
+	if !*counted {
+		*counted, cs.movedAt = true, time.Now()
+	}
 }
 
 func (cs *calls) drop(c *call) {
@@ -141,7 +152,7 @@ func (cs *calls) noteWait(now time.Time) {
 	switch was := cs.easedAt.IsZero() && !cs.since.IsZero(); {
 	case cs.pressed() && !was:
 		if now.Sub(cs.easedAt) >= relief {
-			cs.since = now
+			cs.since, cs.called, cs.answered = now, false, false
 		}
 		cs.easedAt = time.Time{}
 	case !cs.pressed() && was:

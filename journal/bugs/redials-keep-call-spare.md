@@ -1,6 +1,6 @@
 # redials-keep-call-spare
 
-**Found by** the last tester (a model), by reading the change that lets a call's grace grow with the switch's wait. It has been shown only in a unit test, and its cost on real programs is not measured.
+**Found by** the last tester (a model), by reading the change that lets a call's grace grow with the switch's wait. It was shown only in a unit test, and was in no release.
 
 **How it showed.** After a wait of 5 s, one home held each handshake for a second and hung up. The switch's call to another home was still a spare one 30 s later.
 With the fixed grace of 100 ms that came before, the test's spare call is made pressing. A home lets spare calls in at a sixteenth of its rate while it has a backlog, so this can lengthen
@@ -11,6 +11,6 @@ round of failing and being dialled again, it never ends. A connection that opens
 
 **Test.** `TestAHomeThatKeepsHangingUpHoldsUpNoOtherCall` in `agent`.
 
-**Considered, and not built.** Only the making of a call into a pressing one should start the grace again. That changes how many handshakes follow an outage, and there was no time to measure it at full size.
+**Fix.** In one wait, only the first pressing call and the first connection start the grace again, besides each call that is made pressing. The test now has both kinds of home, and fails without the fix.
 
-**Open.**
+**Cost.** None seen: [cost-of-fixes.md](../cost-of-fixes.md) has the backlog with this fix. No tester has tried to break it yet.
