@@ -6,7 +6,7 @@
 
 **Cause.** A homeless switch made one pressing call, to whichever home accepted its dial first. A controller that is starting or paused accepts at once and answers late, while the switch's other calls wait as spares.
 
-**Fix.** That of [only-silent-homes](only-silent-homes.md): one more call turns pressing every 100 ms, or every second while the switch boots. When one is answered the other pressing ones are withdrawn, so that after an outage a home
+**Fix.** That of [only-silent-homes](only-silent-homes.md): one more call turns pressing every 100 ms, or every second while the switch boots, or later if it has already waited long. When one is answered the other pressing ones are withdrawn, so that after an outage a home
 does not spend its rush on switches that are already served.
 
 **Test.** `TestAPressingCallThatIsNotAnsweredHoldsUpNoOther` in `agent`.

@@ -13,4 +13,5 @@ It also needs no new errand, which a controller would have to learn. Such a call
 
 **Test.** `TestASwitchWhoseHomesAreAllSilentIsPressing` in `agent`. The tester's drill then had a p99 of 326 ms, 409 in its worst 5 s, and a longest wait of 586 ms.
 
-**Cost.** A whole network boots more slowly, probably because its second and third handshakes no longer wait for the end. [cost-of-fixes.md](../cost-of-fixes.md) has the figures.
+**Cost.** As first written it nearly doubled the backlog after an outage, so the 100 ms now grows with the time that the switch has already waited, up to 4 s (`TestAfterAnOutageASwitchPressesOneHome`).
+With that the drill's p99 was 292 and 276 ms. It may also be why a whole network boots more slowly. [cost-of-fixes.md](../cost-of-fixes.md) has the figures.

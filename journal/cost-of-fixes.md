@@ -1,0 +1,65 @@
+# What the fixes since 8d4d74e cost
+
+Each table has three runs of each build, played in turn on an otherwise idle machine with 32 AMD EPYC cores, and gives every run. The network is the reference one.
+The fixes were timed together, so no cost here belongs to one of them for certain.
+
+## The storm, with no fault
+
+    cairn-lab gen meridian net --seconds 25      # and an empty faults.csv
+    cairn-lab drill net --out out --rtt 10,20,25
+
+| | 8d4d74e | 7dbc1a3, with most of the fixes |
+|---|---|---|
+| Median, ms | 32.2, 32.2, 32.4 | 32.7, 32.3, 32.0 |
+| p99, ms | 92.5, 89.4, 90.9 | 87.5, 73.9, 90.0 |
+| A controller's cores | 1.48, 1.49, 1.51 | 1.57, 1.51, 1.49 |
+| Its memory, MiB | 511, 514, 518 | 534, 539, 545 |
+
+## Two kills in a burst, twice, and then all seven down for 6 s
+
+The same with `--seconds 40`. The leader and its successor are killed at 5.01 and 15.01 s and restart 4 s later. All are killed at 24 s, and restart at 30.
+
+| | 8d4d74e | a92d725, with all of them |
+|---|---|---|
+| The boot before the storm, s | 10.6, 7.7, 7.3 | 10.2, 10.0, 9.2 |
+| The worst second's p99 with two killed, ms | 209, 239, 215 | 223, 213, 238 |
+| The backlog drains in, s | 4.1, 3.1, 2.8 | 3.8, 2.9, 2.9 |
+| The p99 of the second that has the next burst, ms | 252, 301, 246 | 679, 189, 255 |
+| Failed reads, nearly all while no controller ran | 9,099, 9,373, 8,896 | 12,510, 10,270, 11,293 |
+| A controller's memory, MiB | 519, 498, 511 | 546, 541, 540 |
+
+So a boot is about 2 s slower, and a controller takes 30 MiB more. I did not find out why more reads fail in the outage. In one run 455 of them failed with a controller in reach.
+Every run of the new build says that promise 4 broke in the backlog, which is [backlog-after-outage](bugs/backlog-after-outage.md). The old build has the same waits, and no such line.
+
+**A regression that only this drill showed.** The first fix of [call-waits-on-starting-home](bugs/call-waits-on-starting-home.md) pressed one more home every 100 ms, whatever the switch had waited. Every test and
+reproduction passed. But the backlog took 11.7, 7.8 and 7.3 s, against 4.4, 4.0 and 4.5 for 8d4d74e in the same turns: after an outage every switch pressed all three homes. With a grace that grows with the wait it took 3.5, 3.0 and 3.5 s,
+against 3.9, 3.1 and 3.1. That rule had a [bug of its own](bugs/redials-keep-call-spare.md), and the table is from after its fix.
+
+I had guessed that the same pressing slowed the boot. It took 10 to 11 s in those runs and 9 to 10 s with the grace, so that is at most a part of it.
+
+## Verified routes
+
+`cairn-lab time routes`, against `cairn-lab up net` with no storm.
+
+| | 8d4d74e | 3c0659b |
+|---|---|---|
+| 1,000 callers: routes a second | 44,485, 43,571, 45,645 | 63,500, 61,972, 60,490 |
+| Their p99, ms | 38.5, 39.3, 38.2 | 37.3, 39.4, 41.6 |
+| Their longest call, ms | 68, 82, 58 | 72, 116, 126 |
+| One caller's median, ms | 1.55, 1.72, 1.64 | 1.61, 1.69, 1.74 |
+
+The higher rate was not sought. It probably comes from the smaller requests of [reads-fail-in-overload](bugs/reads-fail-in-overload.md), and the whole run took a quarter more CPU.
+
+## Faults and lies at full size
+
+One run each of 462d839 with `lab/bench/figures`, on a machine that other tests shared, and with no run of 8d4d74e beside it. None had a violation, a lost update or a failed read.
+
+| Drill | Cores | p99, ms | Worst 5 s, ms | Longest gap, ms |
+|---|--:|--:|--:|--:|
+| `all-lies` | 14 | 194 | 466 | 129 |
+| `kill-bursts` | 26 | 195 | 237 | 128 |
+| `pause-bursts` | 26 | 174 | 193 | 110 |
+
+## Not measured
+
+A storm with services, a recovery at full size, a mirror's memory, ten times the network, and anything on separate machines.
