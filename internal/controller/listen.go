@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"net"
-	"net/netip"
+	"os"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -23,20 +24,34 @@ func addresses(conf *config.Controller, self *cert.Member) config.Listen {
 	}
 }
 
-// listenAt listens on all of the machine's addresses for a name that means a loopback address here. Debian gives a
-// machine's own name one, and others know the name by another.
 func listenAt(network transport.Network, address string) (net.Listener, error) {
+	machine, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	return listenOn(machine, network, address)
+}
+
+// listenOn listens on all of a machine's addresses if its own name means a loopback address here, as it does on Debian.
+// Others know that name by another address.
+func listenOn(machine string, network transport.Network, address string) (net.Listener, error) {
 	l, err := network.Listen(address)
 	if err != nil {
 		return nil, err
 	}
 	host, port, _ := net.SplitHostPort(address) // Listen has parsed it.
-	_, notIP := netip.ParseAddr(host)
-	if at, ok := l.Addr().(*net.TCPAddr); !ok || !at.IP.IsLoopback() || notIP == nil || host == "localhost" {
+	if at, ok := l.Addr().(*net.TCPAddr); !ok || !at.IP.IsLoopback() || !names(host, machine) {
 		return l, nil
 	}
 	_ = l.Close()
 	return network.Listen(":" + port)
+}
+
+// names reports whether host is a machine's name, with any domain or none.
+func names(host, machine string) bool {
+	host, _, _ = strings.Cut(host, ".")
+	machine, _, _ = strings.Cut(machine, ".")
+	return machine != "localhost" && strings.EqualFold(host, machine)
 }
 
 // meetPeers has the mesh serve and dial a roster. It dials only once it holds the controller's address, so

@@ -20,10 +20,18 @@ func (n *allLoopback) Listen(address string) (net.Listener, error) {
 }
 
 func TestAMachinesOwnNameDoesNotConfineItToLoopback(t *testing.T) {
-	for address, want := range map[string]string{"c1.example.net:7400": ":7400", "localhost:7400": "localhost:7400", "127.0.0.1:7400": "127.0.0.1:7400"} {
+	for _, c := range []struct{ machine, address, want string }{
+		{"c1", "c1.example.net:7400", ":7400"},
+		{"c1.example.net", "C1:7400", ":7400"},
+		{"c1", "127.0.0.1:7400", "127.0.0.1:7400"},
+		{"c1", "localhost:7400", "localhost:7400"},
+		{"c1", "ip6-localhost:7400", "ip6-localhost:7400"},
+		{"c1", "c2.localhost:7400", "c2.localhost:7400"},
+		{"localhost.localdomain", "localhost:7400", "localhost:7400"},
+	} {
 		network := new(allLoopback)
-		if must.Pass(t, must.Get(listenAt(network, address)).Close()); network.asked != want {
-			t.Errorf("for %s it listens at %s", address, network.asked)
+		if must.Pass(t, must.Get(listenOn(c.machine, network, c.address)).Close()); network.asked != c.want {
+			t.Errorf("on %s, for %s it listens at %s", c.machine, c.address, network.asked)
 		}
 	}
 }

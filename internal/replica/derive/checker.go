@@ -12,10 +12,6 @@ import (
 // minJob is the least work that is worth a core of its own. Less is left for whoever makes the block.
 const minJob = 48 * evidence.SignatureWork
 
-// mostQueued is the length of one owner's batches that may wait for a cut: all that its lane can hold. The lane forgets a
-// batch that loses its place, so an owner whose batches are slow to check could otherwise fill the queue without end.
-const mostQueued = 2 * lanes.Window
-
 // Views gives the views that parcels are checked under.
 type Views interface {
 	// Head returns the newest final view.
@@ -43,8 +39,9 @@ func NewChecker(views Views, memo *view.Memo, workers int) *Checker {
 }
 
 // Add queues a batch that a cut is likely to name. If its owner has no room, it is checked once a cut does.
+// A lane forgets a batch that loses its place, so an owner whose batches are slow to check could otherwise fill the queue without end.
 func (c *Checker) Add(p *Parcel) {
-	if owner := p.Batch.Member; p.stage == idle && !p.spent && c.resting[owner]+p.length <= mostQueued {
+	if owner := p.Batch.Member; p.stage == idle && !p.spent && c.resting[owner]+p.length <= lanes.MostHeld {
 		p.stage, c.rest, c.waiting = queued, append(c.rest, p), c.waiting+p.length
 		c.resting[owner] += p.length
 	}

@@ -101,7 +101,7 @@ func (l *lane[P]) next(at *Position) (first *batch[P]) {
 }
 
 func (l *lane[P]) hasRoom(id *ID) bool {
-	return l.heldCount < heldWindows*WindowBatches && l.heldLength+id.Length <= heldWindows*Window
+	return l.heldCount < heldWindows*WindowBatches && l.heldLength+id.Length <= MostHeld
 }
 
 // joint is a position without its End. Anyone can make up an id that leads from a false End into the true branch,

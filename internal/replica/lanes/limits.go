@@ -23,6 +23,8 @@ const (
 	WindowBatches = 128
 	// heldWindows leaves room for a restarted owner's second branch, or for a voter that hears late of a certificate.
 	heldWindows = 2
+	// MostHeld is the length of all that a voter holds of one lane.
+	MostHeld = heldWindows * Window
 	// freeLength is the shortest cut that costs no tokens. Each block costs votes, so a shorter one pays for the
 	// difference. A longer one earns it, which pays for the short cut that had to make way for it.
 	freeLength = BlockLength / 2
