@@ -1,6 +1,6 @@
 # Limits that stay, and why
 
-The docs state these limits of storage and recovery. For each, this says what was tried, or why nothing can be done. Three of them could be removed at a price, and say so.
+The docs state these limits of storage and recovery; [limits-of-the-promises.md](limits-of-the-promises.md) has the others. For each, this says what was tried, or why nothing can be done. Three of them could be removed at a price, and say so.
 
 ## No fix is possible
 
