@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,12 @@ import (
 
 // loadTimeout bounds the loading of a network, which outlives the read that began it.
 const loadTimeout = 2 * time.Minute
+
+var errSignersBack = errors.New("enough controllers are in reach again to sign routes")
+
+// signable reports whether 2f+1 controllers are in reach. Enough of those are honest to sign a route, so
+// a failure is theirs too, and loading the network would not help.
+func (h head) signable() bool { return h.need == 1 || h.inReach() >= 2*h.need-1 }
 
 // ownRoutes is what the client finds routes from when too few controllers are in reach to sign them.
 // One controller can prove all that a route depends on.
@@ -68,7 +75,7 @@ func (c *Client) provedNetwork(ctx context.Context, h head) (*provedNetwork, err
 			if last := c.own.last.Load(); last != nil {
 				n.routers = last.routers
 			}
-			err := c.load(h, n)
+			err := c.loadWhileNeeded(h, n)
 			if err == nil {
 				c.own.last.Store(n)
 			}
@@ -85,9 +92,29 @@ func (c *Client) provedNetwork(ctx context.Context, h head) (*provedNetwork, err
 	}
 }
 
+// loadWhileNeeded ends with errSignersBack if a poll shows h's version to be signable meanwhile. Controllers return
+// from an outage one by one, and then have a backlog, beside which a load would keep the reads waiting for seconds.
+func (c *Client) loadWhileNeeded(h head, n *provedNetwork) error {
+	ctx, end := context.WithCancelCause(c.ctx)
+	defer end(nil)
+	go func() {
+		for pause(ctx, headRenewal); ctx.Err() == nil; pause(ctx, headRenewal) {
+			now, err := c.currentHead(ctx)
+			if now.version = h.version; err == nil && now.signable() {
+				end(errSignersBack)
+			}
+		}
+	}()
+	err := c.load(ctx, h, n)
+	if err != nil && errors.Is(context.Cause(ctx), errSignersBack) {
+		return errSignersBack
+	}
+	return err
+}
+
 // load fills in n, from the plan and the proofs of all else but the flows.
-func (c *Client) load(h head, n *provedNetwork) error {
-	ctx, cancel := context.WithTimeout(c.ctx, loadTimeout)
+func (c *Client) load(ctx context.Context, h head, n *provedNetwork) error {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	defer c.keep(h)()
 	began := time.Now()

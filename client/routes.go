@@ -154,20 +154,22 @@ func (c *Client) askAll(ctx context.Context, questions []*pb.RouteQuestion, o re
 		}
 	}
 	answers := make([]*pb.RouteAnswer, len(questions))
-	asOf, err := c.read(ctx, o, func(ctx context.Context, h head) (stamp, error) {
-		inReach := h.inReach()
-		// Among 2f+1 there are enough honest signers, so a failure is theirs too, and more work would not help.
-		if h.need == 1 || inReach >= 2*h.need-1 {
+	fetch := func(ctx context.Context, h head) (stamp, error) {
+		if h.signable() {
 			return c.agreeOnAll(ctx, h, questions, answers)
 		}
-		if inReach >= h.need && !c.own.last.Load().serves(h) {
+		if h.inReach() >= h.need && !c.own.last.Load().serves(h) {
 			if of, err := c.agreeOnAll(ctx, h, questions, answers); err == nil || ctx.Err() != nil {
 				return of, err
 			}
 		}
 		return c.workOut(ctx, h, questions, answers)
-	})
-	return answers, asOf, err
+	}
+	for {
+		if asOf, err := c.read(ctx, o, fetch); !errors.Is(err, errSignersBack) {
+			return answers, asOf, err
+		}
+	}
 }
 
 // agreeOnAll has the controllers sign the answers, in as many requests as it takes.
