@@ -136,7 +136,7 @@ func (c *Client) history(ctx context.Context, request *pb.HistoryRequest, limit 
 }
 
 func checkEvent(lineage *cert.Lineage, event *LinkEvent) error {
-	header, err := lineage.VerifyVersion(event.Proof)
+	header, version, err := lineage.VerifyWork(event.Proof)
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func checkEvent(lineage *cert.Lineage, event *LinkEvent) error {
 			return err
 		}
 	}
-	if header.Version() != event.Version || header.Time != event.Time.AsTime().UnixMicro() || header.Entries != cert.ListHash(ids) {
+	if version != event.Version || header.Time != event.Time.AsTime().UnixMicro() || header.Entries != cert.ListHash(ids) {
 		return errors.New("its proof is of another block")
 	}
 	for _, e := range event.Evidence {

@@ -3,7 +3,6 @@ package mirror_test
 import (
 	"errors"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -86,8 +85,10 @@ func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
 	m.await(7, false)
 	m.stop()
 	m = start(t, m.dir, true) // The old client may not yet have seen its connections close.
-	if diff, err := m.Diff(t.Context(), 1, 2, false); err == nil || !strings.Contains(err.Error(), "gave up") {
-		t.Errorf("a lost version gave %v, %v", diff, err)
+	for version := uint64(2); version <= lost.Version; version++ {
+		if link, _, err := m.Link(t.Context(), "hub", "1", client.At(version)); err != nil || !link.Up {
+			t.Errorf("the port was down only in the lost versions, and version %d has %v, %v", version, link, err)
+		}
 	}
 	h, err := m.History(t.Context(), "hub", "1", 0, 10)
 	if err != nil || len(h.Events) != 1 || h.Events[0].Version != 1 {

@@ -116,7 +116,7 @@ func TestAnArchiveFollowsARecoveryThatKeptALockedViewUnderAnEarlierNumber(t *tes
 	cluster.Publish(unseen(cluster))
 	m.start()
 	m.await(3, false)
-	m.mustHavePlanHistory([]uint64{3}, 1) // The recovery's own version holds what the locked blocks did.
+	m.mustHavePlanHistory([]uint64{3, 2}, 0) // The recovery's own version holds what the locked blocks did.
 }
 
 func TestChangesOfThePlanOutliveALeap(t *testing.T) {

@@ -13,6 +13,9 @@ import (
 
 // advanced counts what the follower has checked, and gives it to the archive.
 func (m *Mirror) advanced(step follow.Step) error {
+	if lineage := m.ring.Lineage(); lineage.IsOrdered(step.To.Header) { // Only a follower that can rewind steps to one.
+		return m.archive.AppendRecovery(step.To, lineage)
+	}
 	if step.Run == nil {
 		m.metrics.leaps.Inc()
 		m.log.Info("fetched the view without the blocks that led to it", "from", step.From.Header.Version(), "to", step.To.Header.Version())

@@ -1,39 +1,54 @@
 package mirror_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+// recoverAfter recovers from the head, but numbers on from an earlier version, as a recovery with a loss does.
+func recoverAfter(cluster *standin.Cluster, final uint64) {
+	locked := cluster.Head
+	locked.View = locked.View.At(final, locked.View.Time())
+	cluster.RecoverFrom(locked)
+}
+
+// restartAt waits for a version, and has the mirror forget all that it holds in memory.
+func (m *running) restartAt(version uint64) {
+	m.t.Helper()
+	m.await(version, false)
+	m.stop()
+	m.start()
+	m.await(version, false)
+}
+
+func (m *running) mustRead(versions ...uint64) {
+	m.t.Helper()
+	for _, version := range versions {
+		if _, _, err := m.Link(m.t.Context(), "hub", "1", client.At(version)); err != nil {
+			m.t.Errorf("version %d: %v", version, err)
+		}
+	}
+}
 
 func TestHistoryShowsAChangeThatARecoveryKeptUnderAnEarlierNumber(t *testing.T) {
 	cluster := sample(t)
 	m := follow(t, cluster, true)
 	m.stop()
-	keepOnDisk(t, cluster, false, unseen(cluster), cluster.Commit(), cluster.Commit())
-	locked := cluster.Head
-	locked.View = locked.View.At(1, locked.View.Time())
-	cluster.RecoverFrom(locked)
+	keepOnDisk(t, cluster, false, cluster.Commit(), unseen(cluster), cluster.Commit())
+	recoverAfter(cluster, 1)
 	cluster.Certify()
 	m.start()
 	m.await(3, false)
 	if p, _, err := m.Plan(t.Context()); err != nil || len(p.Drains()) != 1 {
 		t.Fatalf("the recovery should have kept the drain: %v, %v", p, err)
 	}
-
-	h, err := m.PlanHistory(t.Context(), 0, 10)
-	must.Pass(t, err)
-	var symptom error
-	if len(h.Events) == 0 {
-		if len(h.Missing) == 0 {
-			t.Fatal("the history lacks the drain, and does not say that it is incomplete")
-		}
-		symptom = fmt.Errorf("the drain is in force and not in the history, which could not search %v", h.Missing)
-	}
-	known.Bug(t, "history-gap-at-recovery", symptom)
+	m.mustHavePlanHistory([]uint64{2}, 0)
 }
 
 func TestARecoverysOwnVersionCanBeReadFromTheArchive(t *testing.T) {
@@ -45,16 +60,87 @@ func TestARecoverysOwnVersionCanBeReadFromTheArchive(t *testing.T) {
 	cluster.Certify()
 	m.await(4, false)
 	cluster.Certify()
-	m.await(5, false)
-	m.stop() // It forgets the versions that it holds in memory.
+	m.restartAt(5)
+	m.mustRead(2, 3, 4)
+}
+
+func TestTwoRecoveriesInARowLeaveNoGap(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, true)
+	cluster.RecoverFrom(cluster.Head)
+	cluster.RecoverFrom(cluster.Head)
+	cluster.Publish(unseen(cluster))
+	cluster.Certify()
+	m.restartAt(5)
+	m.mustRead(1, 2, 3, 4)
+	m.mustHavePlanHistory([]uint64{4}, 0)
+}
+
+func TestAnArchiveStepsBackForAnOrderThatNamesNoBlock(t *testing.T) {
+	cluster := sample(t)
+	m, kept := follow(t, cluster, true), cluster.Head.View
+	cluster.Publish(unseen(cluster))
+	m.await(2, false)
+	cluster.Recover(kept)
+	cluster.Certify()
+	cluster.Certify()
+	m.restartAt(4)
+	m.mustRead(1, 2, 3)
+	m.mustHavePlanHistory(nil, 0)
+}
+
+func TestAnArchiveTakesTheLockedBlocksInPlaceOfThoseThatItSawCertified(t *testing.T) {
+	cluster := sample(t)
+	m, fork := follow(t, cluster, true), cluster.Head
+	cluster.Servers[6].Frozen = true // It alone survives with the locked blocks.
+	cluster.PortDown("hub", "1")
+	cluster.Certify()
+	m.await(3, false)
+	m.stop()
+	cluster.Head = fork
+	cluster.Servers[6].Frozen = false
+	keepOnDisk(t, cluster, false, cluster.Commit(), unseen(cluster))
+	recoverAfter(cluster, 1)
+	cluster.Certify()
+	cluster.Certify()
 	m.start()
+	m.await(4, false)
+	m.mustHavePlanHistory([]uint64{2}, 0)
+	if h, err := m.History(t.Context(), "hub", "1", 0, 10); err != nil || len(h.Events) > 0 && !h.Events[0].Link.Up {
+		t.Errorf("the port went down only in a block that was given up, and its history is %v, %v", h, err)
+	}
+}
+
+func TestARoutesHistoryExplainsWhatARecoveryKept(t *testing.T) {
+	cluster := sample(t)
+	m, since := follow(t, cluster, true), time.UnixMicro(cluster.Head.Header.Time+1)
+	cluster.Certify()
+	cluster.PortDown("w", "1")
+	locked := cluster.Head
+	cluster.LinkUp("w", "1", "hub", "1", 1) // This one is lost.
+	cluster.Certify()
 	m.await(5, false)
-	for _, version := range []uint64{2, 4} {
-		if _, _, err := m.Link(t.Context(), "hub", "1", client.At(version)); err != nil {
-			t.Fatalf("version %d, which is next to the recovery's: %v", version, err)
+	m.stop()
+	cluster.Head = locked
+	recoverAfter(cluster, 1)
+	for range 4 {
+		cluster.Certify()
+	}
+	m.start()
+	m.await(6, false)
+
+	var kinds []pb.RouteEvent_Kind
+	for e, err := range m.RouteHistory(t.Context(), "w", "e", since, time.UnixMicro(cluster.Head.Header.Time)) {
+		must.Pass(t, err)
+		if kinds = append(kinds, e.Kind); e.Kind == pb.RouteEvent_KIND_CHANGED && (e.Version != 2 || len(e.Evidence) != 1) {
+			t.Errorf("the change is %v", e)
 		}
 	}
-
-	_, _, symptom := m.Link(t.Context(), "hub", "1", client.At(3))
-	known.Bug(t, "recovery-version-not-archived", symptom)
+	if want := []pb.RouteEvent_Kind{pb.RouteEvent_KIND_FOUND, pb.RouteEvent_KIND_CHANGED, pb.RouteEvent_KIND_LAST}; !slices.Equal(kinds, want) {
+		t.Errorf("the route's history has %v, want %v", kinds, want)
+	}
+	h, err := m.History(t.Context(), "w", "1", 0, 10)
+	if err != nil || len(h.Missing) > 0 || len(h.Events) != 2 || h.Events[0].Version != 2 || h.Events[0].Link.Up {
+		t.Errorf("the link's history is %v, %v", h, err)
+	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
-	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -30,25 +29,22 @@ func (s *service) RouteHistory(ctx context.Context, req *pb.RouteHistoryRequest,
 	}
 	defer s.searches.leave()
 	var (
-		before *versions.Version
+		before archive.Stop
 		route  *pb.RouteInfo
 	)
-	complete, err := s.archive.Walk(ctx, s.ring.Lineage(), since, until, func(v *versions.Version) error {
+	complete, err := s.archive.Walk(ctx, s.ring.Lineage(), since, until, func(v archive.Stop) error {
 		previous, old := before, route
-		if before = v; v.Block != nil && v.Header.Root == previous.Header.Root && len(v.View.Plan().Drains()) == 0 {
+		if before = v; v.Follows && v.Header.Root == previous.Header.Root && len(v.View.Plan().Drains()) == 0 {
 			return nil
 		}
 		route = s.pastRouters.Answerer(v.View).Answer(&pb.RouteQuestion{Src: req.Src, Dst: req.Dst}).Route
 		event := routeEvent(v, pb.RouteEvent_KIND_FOUND, route)
-		if v.Block != nil {
+		if v.Follows {
 			if proto.Equal(old, route) {
 				return nil
 			}
 			explain(event, previous, v, old)
-		} else if previous != nil {
-			if s.ring.Lineage().IsAnchor(v.Header) && v.Header.Version() == previous.Header.Version()+1 && proto.Equal(old, route) {
-				return nil // A recovery's version has no block, and none is missing before it.
-			}
+		} else if previous.View != nil {
 			if err := stream.Send(routeEvent(previous, pb.RouteEvent_KIND_LAST, old)); err != nil {
 				return err
 			}
@@ -65,15 +61,15 @@ func (s *service) RouteHistory(ctx context.Context, req *pb.RouteHistoryRequest,
 	return stream.Send(last)
 }
 
-func routeEvent(v *versions.Version, kind pb.RouteEvent_Kind, route *pb.RouteInfo) *pb.RouteEvent {
+func routeEvent(v archive.Stop, kind pb.RouteEvent_Kind, route *pb.RouteInfo) *pb.RouteEvent {
 	return &pb.RouteEvent{Kind: kind, Version: v.Header.Version(), Time: timestamppb.New(time.UnixMicro(v.Header.Time)), Route: route}
 }
 
 // explain adds why a route differs from the old one. If the links and switches of both were as before, and
 // the policies too, the same one of them would have been chosen again. So those that differ are the causes.
-func explain(event *pb.RouteEvent, before, after *versions.Version, old *pb.RouteInfo) {
+func explain(event *pb.RouteEvent, before, after archive.Stop, old *pb.RouteInfo) {
 	event.Kind = pb.RouteEvent_KIND_CHANGED
-	routes, p := []*pb.RouteInfo{old, event.Route}, after.View.Plan()
+	routes := []*pb.RouteInfo{old, event.Route}
 	onRoute := func(sw string) bool {
 		return slices.ContainsFunc(routes, func(r *pb.RouteInfo) bool { return slices.Contains(r.GetPath(), sw) })
 	}
@@ -83,10 +79,9 @@ func explain(event *pb.RouteEvent, before, after *versions.Version, old *pb.Rout
 			taken[[2]string{r.Path[i], port}] = true
 		}
 	}
+	var links []*pb.LinkInfo
 	for d := range lookup.Differences(before.View, after.View, false) {
 		switch kind := d.Kind.(type) {
-		case *pb.Difference_Plan:
-			event.Evidence = append(event.Evidence, archive.Event(after, nil, p))
 		case *pb.Difference_Policy:
 			event.Causes = append(event.Causes, d)
 		case *pb.Difference_Switch:
@@ -95,11 +90,9 @@ func explain(event *pb.RouteEvent, before, after *versions.Version, old *pb.Rout
 			}
 		case *pb.Difference_Link:
 			if l := linkAfter(kind.Link); taken[[2]string{l.A, l.APort}] || taken[[2]string{l.B, l.BPort}] {
-				event.Causes = append(event.Causes, d)
-				if before.View.Plan() == p {
-					event.Evidence = append(event.Evidence, archive.Event(after, l, p))
-				}
+				event.Causes, links = append(event.Causes, d), append(links, l)
 			}
 		}
 	}
+	event.Evidence = after.Evidence(links)
 }

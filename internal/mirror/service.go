@@ -60,16 +60,11 @@ func (m *Mirror) past(ctx context.Context, number uint64) (*versions.Version, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, rebuildTime)
 	defer cancel()
-	v, err := m.archive.Version(ctx, number)
+	v, err := m.archive.Version(ctx, m.ring.Lineage(), number)
 	if errors.Is(err, archive.ErrMissing) {
 		return nil, connect.NewError(connect.CodeOutOfRange, err)
-	} else if err != nil {
-		return nil, err
 	}
-	if m.ring.Lineage().GivenUp(v.Header) {
-		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the archive's version %d is one that a recovery gave up", number))
-	}
-	return v, nil
+	return v, err
 }
 
 // version returns any version that the mirror has, or the newest for 0.

@@ -18,7 +18,7 @@ and `TestARecoveryKeepsItsLastBlocksForMirrors`. `TestARecoveryThatLosesVersions
 **Cost.** About 250 bytes in a roster, and one more view in the archive. The mirror follows nothing while it rebuilds a version. An older client refuses the proof of the last few versions before
 such a recovery, if they were only locked.
 
-**What is left.** An order from an earlier release names no block, and the mirror leaps as before. A recovery with a loss may keep a locked view under an earlier number: what the locked blocks did
-is then in the recovery's one version, which `history` lists as [not searched](history-gap-at-recovery.md). That version [cannot be read](recovery-version-not-archived.md) either.
+**What is left.** An order from an earlier release names no block, and the mirror leaps as before. The recovery's own version could at first be neither [searched](history-gap-at-recovery.md)
+nor [read](recovery-version-not-archived.md).
 
 **Wrong guess.** The locked blocks were first kept with their voteless certificate. A follower that had not yet heard of the recovery would have called the sender a liar, so they are kept with none, and sent as a part.

@@ -1069,7 +1069,7 @@ type LinkEvent struct {
 	Link *LinkInfo `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`
 	// The block's entries that speak of the link. There are none if a drain ran out.
 	Evidence []*LinkEvidence `protobuf:"bytes,4,rep,name=evidence,proto3" json:"evidence,omitempty"`
-	// The block is final, and these are the ids of all its entries.
+	// The block is final, or a recovery has folded it into this version, and these are the ids of all its entries.
 	Proof         *VersionProof `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
 	EntryIds      [][]byte      `protobuf:"bytes,6,rep,name=entry_ids,json=entryIds,proto3" json:"entry_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -30,10 +30,10 @@ const (
 	// fullFrame bounds what a search must decode to see one version.
 	fullFrame = 1 << 20
 
-	viewKind, logKind, planKind = ".view", ".log", ".plan"
+	viewKind, logKind, planKind, recoveryKind = ".view", ".log", ".plan", ".recovery"
 )
 
-var kinds = []string{viewKind, logKind, planKind}
+var kinds = []string{viewKind, logKind, planKind, recoveryKind}
 
 // ErrMissing means that the archive does not hold a version.
 var ErrMissing = errors.New("the archive does not hold the version")
@@ -83,6 +83,11 @@ type queued struct {
 	after, last uint64
 	run         *pb.CertifiedRun
 	links       []*pb.ArchivedLink
+}
+
+// snapshotOf leaves out the later epochs, since a snapshot that is loaded moves on to the newest if it can.
+func snapshotOf(head durable.Head, l *cert.Lineage) *snapshot.Snapshot {
+	return &snapshot.Snapshot{State: durable.State{Head: head, Lineage: l.Until(head.Header.Epoch)}}
 }
 
 // Open opens or creates the archive of a cluster in dir. It returns the newest version that it holds,
@@ -148,7 +153,7 @@ func (a *Archive) Append(s Step) error {
 	size := (&pb.ArchiveFrame{Runs: []*pb.CertifiedRun{s.Run}, Links: s.Links}).SizeVT()
 	a.queueing.Lock()
 	if a.tip != markOf(s.From) || a.sinceView >= max(a.stretch, s.From.View.Tree().Size()) {
-		q.view, a.sinceView = &snapshot.Snapshot{State: durable.State{Head: s.From, Lineage: s.Lineage}}, 0
+		q.view, a.sinceView = snapshotOf(s.From, s.Lineage), 0
 	}
 	a.queue, a.tip = append(a.queue, q), markOf(s.To)
 	a.queued, a.sinceView = a.queued+size, a.sinceView+int64(size)
@@ -170,13 +175,24 @@ func (a *Archive) KeepChanges(changes []*pb.CertifiedRun) error {
 	defer a.writing.Unlock()
 	for _, run := range changes {
 		h, _ := cert.ParseHeader(run.Blocks[0].Header) // It has been checked.
-		frame := encodeFrame(h.Version(), h.Version(), &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{run}})
-		a.number++
-		if err := vfs.WriteBytes(a.disk, a.path(file{a.number, h.Version() - 1, planKind}), append(preface(), frame...)); err != nil {
-			return fmt.Errorf("cannot write the archive in %s: %w", a.dir, err)
+		if err := a.writeAlone(planKind, h.Version(), &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{run}}); err != nil {
+			return a.explain(err)
 		}
 	}
 	return nil
+}
+
+// writeAlone writes a file that has only one version's frame.
+func (a *Archive) writeAlone(kind string, version uint64, body *pb.ArchiveFrame) error {
+	a.number++
+	return vfs.WriteBytes(a.disk, a.path(file{a.number, version - 1, kind}), append(preface(), encodeFrame(version, version, body)...))
+}
+
+func (a *Archive) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("cannot write the archive in %s: %w", a.dir, err)
 }
 
 // Flush makes all that was appended durable. After one failure it always fails.
@@ -192,10 +208,7 @@ func (a *Archive) Flush() error {
 		for ; n < len(queue) && queue[n].view == nil && size < fullFrame; n++ {
 			size += queue[n].run.SizeVT()
 		}
-		if err := a.write(queue[:n]); err != nil {
-			a.failure = fmt.Errorf("cannot write the archive in %s: %w", a.dir, err)
-		}
-		queue = queue[n:]
+		a.failure, queue = a.explain(a.write(queue[:n])), queue[n:]
 	}
 	return a.failure
 }
@@ -219,13 +232,18 @@ func (a *Archive) write(steps []queued) error {
 	return a.log.Sync()
 }
 
-func (a *Archive) startLog(first queued) (err error) {
+// writeView also ends the log, so that the blocks after the view come in a later file.
+func (a *Archive) writeView(view *snapshot.Snapshot) error {
 	if err := a.closeLog(); err != nil {
 		return err
 	}
+	a.number++
+	return view.Save(a.disk, a.path(file{a.number, view.Head.Header.Version(), viewKind}))
+}
+
+func (a *Archive) startLog(first queued) (err error) {
 	if first.view != nil {
-		a.number++
-		if err := first.view.Save(a.disk, a.path(file{a.number, first.after, viewKind})); err != nil {
+		if err := a.writeView(first.view); err != nil {
 			return err
 		}
 	}
@@ -256,7 +274,7 @@ func (a *Archive) Close() error {
 	return errors.Join(err, a.closeLog(), a.lock.Close())
 }
 
-// file is a view of a version, a log of the blocks after it, or the next block alone.
+// file is a view of a version, a log of the blocks after it, or what made the next version alone.
 type file struct {
 	number, version uint64
 	kind            string

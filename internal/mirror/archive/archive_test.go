@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
@@ -72,7 +71,7 @@ func (s story) resume(disk vfs.FS, dir string) (a *Archive, opened, flushed uint
 func (s story) lacking(t *testing.T, a *Archive) (missing []uint64) {
 	t.Helper()
 	for number := uint64(1); number <= last; number++ {
-		v, err := a.Version(t.Context(), number)
+		v, err := a.Version(t.Context(), s.Lineage, number)
 		if errors.Is(err, ErrMissing) {
 			missing = append(missing, number)
 			continue
@@ -245,22 +244,23 @@ func (d stalling) Open(path string) (vfs.File, error) {
 }
 
 func TestRebuildingEndsWhenItsAskerHasGone(t *testing.T) {
-	a, _, _, err := newStory().resume(vfs.OS{}, t.TempDir())
+	s := newStory()
+	a, _, _, err := s.resume(vfs.OS{}, t.TempDir())
 	must.Pass(t, err)
 	defer a.Close()
-	kept := must.Get(a.Version(t.Context(), 1))
+	kept := must.Get(a.Version(t.Context(), s.Lineage, 1))
 	disk := stalling{a.disk, make(chan struct{})}
 	a.disk = disk
 	ctx, leave := context.WithCancel(t.Context())
 	results := make(chan error)
 	for number := uint64(2); number <= last; number++ {
 		go func() {
-			_, err := a.Version(ctx, number)
+			_, err := a.Version(ctx, s.Lineage, number)
 			results <- err
 		}()
 	}
 	<-disk.opened
-	if v, err := a.Version(t.Context(), 1); v != kept {
+	if v, err := a.Version(t.Context(), s.Lineage, 1); v != kept {
 		t.Errorf("a version that is at hand gave %v", err)
 	}
 	leave()
@@ -298,9 +298,9 @@ func TestAWalkGoesByTimeAndShowsItsGaps(t *testing.T) {
 					want = append(want, fmt.Sprint(version))
 				}
 			}
-			must.Get(a.Walk(t.Context(), s.Lineage, at(first), at(end), func(v *versions.Version) error {
+			must.Get(a.Walk(t.Context(), s.Lineage, at(first), at(end), func(v Stop) error {
 				text := fmt.Sprint(v.View.Version())
-				if v.Block == nil {
+				if !v.Follows {
 					text = "found " + text
 				}
 				if got = append(got, text); v.View.Root() != s.heads[v.View.Version()].Header.Root {
@@ -338,7 +338,7 @@ func TestAskingAgainGoesOnFromWhereTheLastAskerLeft(t *testing.T) {
 	if _, err := a.headAt(gone, must.Get(a.flushed()), last); !errors.Is(err, context.Canceled) {
 		t.Fatalf("an abandoned replay gave %v", err)
 	}
-	if v, err := a.Version(t.Context(), last); err != nil || v.View.Root() != s.heads[last].Header.Root || views != 1 {
+	if v, err := a.Version(t.Context(), s.Lineage, last); err != nil || v.View.Root() != s.heads[last].Header.Root || views != 1 {
 		t.Errorf("%d views were read: %v", views, err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -19,18 +20,16 @@ import (
 // A link's event spells out so many of a plan change's edits. One change can wire 25,000 links.
 const editsPerLink = 20
 
-func (b block) version() *versions.Version {
-	return &versions.Version{Header: b.header, Block: b.Block, Proof: versions.Proofs(b.run)[b.place]}
-}
+func (b block) proof() *pb.VersionProof { return versions.Proofs(b.run)[b.place] }
 
-// Event returns what a version's block says of a link, or with no link of the plan, and the proof that
+// event returns what a block says of a link, or with no link of the plan, and the proof that
 // the block says so. The plan, which is that version's or a later one, gives the names.
-func Event(v *versions.Version, l *pb.LinkInfo, p *plan.Plan) *pb.LinkEvent {
-	event := &pb.LinkEvent{Version: v.Header.Version(), Time: timestamppb.New(time.UnixMicro(v.Header.Time)), Link: l, Proof: v.Proof}
-	for _, id := range cert.EntryIDs(v.Block.Entries) {
+func (b block) event(l *pb.LinkInfo, p *plan.Plan) *pb.LinkEvent {
+	event := &pb.LinkEvent{Version: b.made, Time: timestamppb.New(time.UnixMicro(b.header.Time)), Link: l, Proof: b.proof()}
+	for _, id := range cert.EntryIDs(b.Entries) {
 		event.EntryIds = append(event.EntryIds, id[:])
 	}
-	for _, raw := range v.Block.Entries {
+	for _, raw := range b.Entries {
 		e, err := evidence.Parse(raw)
 		switch {
 		case err != nil:
@@ -70,4 +69,21 @@ func says(r *evidence.Report, l *pb.LinkInfo, p *plan.Plan) (what string) {
 		return ""
 	}
 	return fmt.Sprintf("%s signed, in boot %d, report %d: %s", name(uint32(r.Switch)), r.Boot, r.Seq, what)
+}
+
+// Evidence returns the changes of the plan that made the version, and the reports on some links. A change of the plan
+// stands for the links that it changes too.
+func (s Stop) Evidence(links []*pb.LinkInfo) (events []*pb.LinkEvent) {
+	for _, b := range s.blocks {
+		about := links
+		if catchup.ChangesPlan(b.Block) {
+			about = []*pb.LinkInfo{nil}
+		}
+		for _, l := range about {
+			if event := b.event(l, s.View.Plan()); len(event.Evidence) > 0 {
+				events = append(events, event)
+			}
+		}
+	}
+	return events
 }

@@ -28,11 +28,11 @@ func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, re
 	if err != nil {
 		return nil, err
 	}
-	s := search{plan: p, lineage: l, req: req, below: min(cmp.Or(req.Before, end), end), page: new(pb.HistoryResponse)}
+	s := search{plan: p, req: req, below: min(cmp.Or(req.Before, end), end), page: new(pb.HistoryResponse)}
 	limit := int(min(cmp.Or(req.Limit, maxEvents), maxEvents))
 	start := s.below
 	for _, f := range slices.Backward(files) {
-		if searched := f.kind == logKind || f.kind == planKind && req.Plan; !searched || f.version+1 >= s.below {
+		if searched := f.kind == logKind || f.kind == recoveryKind || f.kind == planKind && req.Plan; !searched || f.version+1 >= s.below {
 			continue
 		}
 		err := readLog(a.disk, a.path(f), func(r logReader) error {
@@ -41,10 +41,9 @@ func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, re
 				return err
 			}
 			for _, f := range slices.Backward(r.frames) {
-				f.Last = min(f.Last, kept)
 				if s.below < start && ctx.Err() != nil {
 					s.page.Next = s.below
-				} else if err := unlessDamaged(s.visit(r, f, limit)); err != nil {
+				} else if err := unlessDamaged(s.visit(r, f, min(f.Last, kept), limit)); err != nil {
 					return err
 				}
 				if s.page.Next != 0 {
@@ -63,47 +62,43 @@ func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, re
 
 // search goes back through the archive. It has dealt with every version from below on.
 type search struct {
-	plan    *plan.Plan
-	lineage *cert.Lineage
-	req     *pb.HistoryRequest
-	below   uint64
-	page    *pb.HistoryResponse
-	size    int
+	plan  *plan.Plan
+	req   *pb.HistoryRequest
+	below uint64
+	page  *pb.HistoryResponse
+	size  int
 }
 
 // skipTo notes that the versions after last are missing.
 func (s *search) skipTo(last uint64) {
-	if last+2 == s.below && onlyRecovers(s.lineage, last+1) {
-		s.below--
-	}
 	if last+1 < s.below {
 		s.page.Missing = append(s.page.Missing, &pb.VersionRange{First: last + 1, Last: s.below - 1})
 		s.below = last + 1
 	}
 }
 
-func (s *search) visit(r logReader, f frame, limit int) error {
-	if f.First >= s.below || f.First > f.Last {
+// visit searches a frame, up to a version.
+func (s *search) visit(r logReader, f frame, last uint64, limit int) error {
+	if f.First >= s.below || f.First > last {
 		return nil
 	}
 	changes, c, err := s.changesIn(r, f)
 	if err != nil {
 		return err
 	}
-	s.skipTo(f.Last)
+	s.skipTo(last)
 	for _, change := range slices.Backward(changes) {
-		if change.Version >= s.below {
+		b, found := c.find(change.Version)
+		if !found || b.made >= s.below {
 			continue
 		}
 		// A page never ends between two changes of one version.
-		if n := len(s.page.Events); n > 0 && s.page.Events[n-1].Version > change.Version && (n >= limit || s.size > fullPage) {
-			s.page.Next = change.Version + 1
+		if n := len(s.page.Events); n > 0 && s.page.Events[n-1].Version > b.made && (n >= limit || s.size > fullPage) {
+			s.page.Next = b.made + 1
 			return nil
 		}
-		if b, ok := c.find(change.Version); ok {
-			event := Event(b.version(), change.Link, s.plan)
-			s.page.Events, s.size = append(s.page.Events, event), s.size+event.SizeVT()
-		}
+		event := b.event(change.Link, s.plan)
+		s.page.Events, s.size = append(s.page.Events, event), s.size+event.SizeVT()
 	}
 	s.below = f.First
 	return nil

@@ -142,8 +142,10 @@ type content struct {
 type block struct {
 	*pb.Block
 	header cert.Header
-	run    *pb.CertifiedRun
-	place  int
+	// made is the version that holds its work. That is its own, unless a recovery folded it into another.
+	made  uint64
+	run   *pb.CertifiedRun
+	place int
 }
 
 func (r logReader) content(f frame) (c content, err error) {
@@ -161,14 +163,14 @@ func (r logReader) content(f frame) (c content, err error) {
 			if err != nil {
 				return content{}, fmt.Errorf("%w: %w", errDamaged, err)
 			}
-			c.blocks = append(c.blocks, block{b, h, run, i})
+			c.blocks = append(c.blocks, block{b, h, min(h.Version(), f.Last), run, i})
 		}
 	}
 	c.links = body.Links
 	return c, nil
 }
 
-// find returns the block that made a version.
+// find returns the first block with that number.
 func (c content) find(version uint64) (block, bool) {
 	i := slices.IndexFunc(c.blocks, func(b block) bool { return b.header.Version() == version })
 	if i < 0 {

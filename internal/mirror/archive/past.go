@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -29,6 +30,8 @@ const (
 	replayLot = 32 << 20
 )
 
+var errGivenUp = fmt.Errorf("%w, but only one of that number that a recovery gave up", ErrMissing)
+
 // past holds the versions that were rebuilt last.
 type past struct {
 	// rebuilding lets one version be rebuilt at a time.
@@ -43,11 +46,11 @@ type past struct {
 	expiry   *time.Timer
 }
 
-func (p *past) find(number uint64) *versions.Version {
+func (p *past) find(l *cert.Lineage, number uint64) *versions.Version {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, v := range p.kept {
-		if v.View.Version() == number {
+		if v.View.Version() == number && !l.GivenUp(v.Header) {
 			p.expiry.Reset(keptFor)
 			return v
 		}
@@ -92,19 +95,19 @@ func (p *past) forget() {
 
 // Version returns a past version, with the proof that it is final. Unless it was asked for lately,
 // that takes a read of one view and a replay of up to one stretch of the log, which end with ctx.
-func (a *Archive) Version(ctx context.Context, number uint64) (*versions.Version, error) {
+func (a *Archive) Version(ctx context.Context, l *cert.Lineage, number uint64) (*versions.Version, error) {
 	p := &a.past
-	if v := p.find(number); v != nil {
+	if v := p.find(l, number); v != nil {
 		return v, nil
 	}
 	if err := p.rebuilding.Acquire(ctx, 1); err != nil {
 		return nil, fmt.Errorf("version %d waited for others to be rebuilt: %w", number, err)
 	}
 	defer p.rebuilding.Release(1)
-	if v := p.find(number); v != nil {
+	if v := p.find(l, number); v != nil {
 		return v, nil
 	}
-	v, err := a.rebuild(ctx, number)
+	v, err := a.rebuild(ctx, l, number)
 	if err != nil {
 		return nil, fmt.Errorf("version %d: %w", number, err)
 	}
@@ -112,16 +115,22 @@ func (a *Archive) Version(ctx context.Context, number uint64) (*versions.Version
 	return v, nil
 }
 
-func (a *Archive) rebuild(ctx context.Context, number uint64) (*versions.Version, error) {
+func (a *Archive) rebuild(ctx context.Context, l *cert.Lineage, number uint64) (*versions.Version, error) {
 	files, err := a.flushed()
 	if err != nil {
 		return nil, err
 	}
-	b, in, err := a.findBlock(files, number)
-	if errors.Is(err, ErrMissing) {
-		return a.savedView(files, number)
-	} else if err != nil {
+	c, in, err := a.findFrame(files, number)
+	if err != nil && !errors.Is(err, ErrMissing) {
 		return nil, err
+	}
+	b, found := c.find(number)
+	if !found || l.GivenUp(b.header) {
+		v, err := a.savedView(files, l, number)
+		if found && errors.Is(err, ErrMissing) {
+			err = errGivenUp
+		}
+		return v, err
 	}
 	head, err := a.headAt(ctx, files[:in+1], number)
 	if err != nil {
@@ -130,9 +139,7 @@ func (a *Archive) rebuild(ctx context.Context, number uint64) (*versions.Version
 	if markOf(head) != (mark{number, b.header.Root}) {
 		return nil, ErrMissing
 	}
-	v := b.version()
-	v.View = head.View
-	return v, nil
+	return &versions.Version{View: head.View, Header: b.header, Block: b.Block, Proof: b.proof()}, nil
 }
 
 // headAt returns a version, or the last before it that the files lead to.
@@ -155,40 +162,39 @@ func (a *Archive) headAt(ctx context.Context, files []file, number uint64) (dura
 	return durable.Head{}, ErrMissing
 }
 
-// savedView returns a version that the mirror leapt to, and so has no block of.
-func (a *Archive) savedView(files []file, number uint64) (*versions.Version, error) {
+// savedView returns a version that has no block here: one that the mirror leapt to, or that a recovery made.
+func (a *Archive) savedView(files []file, l *cert.Lineage, number uint64) (*versions.Version, error) {
 	head, _, err := a.newestView(slices.DeleteFunc(files, func(f file) bool { return f.version != number }), number)
 	if err != nil {
 		return nil, err
 	}
-	if head.Certificate == nil {
-		return nil, ErrMissing
+	if l.GivenUp(head.Header) {
+		return nil, errGivenUp
 	}
-	return &versions.Version{View: head.View, Header: head.Header, Proof: &pb.VersionProof{Certificate: head.Certificate}}, nil
+	if v := versions.Of(head, l); v != nil && v.Header.Version() == number {
+		return v, nil
+	}
+	return nil, ErrMissing
 }
 
-// findBlock returns the block that made a version, and the index of its file. After a recovery two
+// findFrame returns the frame with the block of that number, and the index of its file. After a recovery two
 // files may have one, and the later is right.
-func (a *Archive) findBlock(files []file, number uint64) (b block, in int, err error) {
+func (a *Archive) findFrame(files []file, number uint64) (c content, in int, err error) {
 	for in, f := range slices.Backward(files) {
 		if f.kind != logKind || f.version >= number {
 			continue
 		}
-		found := false
-		err := readLog(a.disk, a.path(f), func(r logReader) error {
-			i := slices.IndexFunc(r.frames, func(f frame) bool { return f.First <= number && number <= f.Last })
-			if i < 0 {
-				return nil
+		err := readLog(a.disk, a.path(f), func(r logReader) (err error) {
+			if i := slices.IndexFunc(r.frames, func(f frame) bool { return f.First <= number && number <= f.Last }); i >= 0 {
+				c, err = r.content(r.frames[i])
 			}
-			c, err := r.content(r.frames[i])
-			b, found = c.find(number)
 			return unlessDamaged(err)
 		})
-		if found || err != nil {
-			return b, in, err
+		if _, found := c.find(number); found || err != nil {
+			return c, in, err
 		}
 	}
-	return b, 0, ErrMissing
+	return content{}, 0, ErrMissing
 }
 
 // newestView loads the last undamaged view that is not past a version, and returns its index too.

@@ -8,7 +8,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
@@ -16,10 +15,19 @@ import (
 
 var errWalked = errors.New("the walk has reached its end")
 
+// Stop is a version on a walk.
+type Stop struct {
+	durable.Head
+	// Follows says that it comes right after the one before, and that the archive holds all that made it.
+	Follows bool
+	// blocks made it: its own, or those that a recovery folded into it.
+	blocks []block
+}
+
 // Walk calls visit with the versions from one time up to another, in order. It starts with the last one
-// before them, if the archive holds that. A version that does not follow on from the one before it, such
-// as the first, has no Block. The walk is complete if the archive holds the version right after the last one.
-func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(*versions.Version) error) (complete bool, _ error) {
+// before them, if the archive holds that. The walk is
+// complete if the archive holds the version right after the last one.
+func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.Time, visit func(Stop) error) (complete bool, _ error) {
 	files, err := a.flushed()
 	if err != nil {
 		return false, err
@@ -29,7 +37,10 @@ func (a *Archive) Walk(ctx context.Context, l *cert.Lineage, since, until time.T
 		return false, err
 	}
 	w := walk{lineage: l, until: until.UnixMicro(), visit: visit}
-	if w.head, err = a.headAt(ctx, files[:in+1], start); err != nil && !errors.Is(err, ErrMissing) {
+	if w.head, err = a.headAt(ctx, files[:in+1], start); err == nil && l.GivenUp(w.head.Header) {
+		w.head, err = a.headAt(ctx, files[:in+1], l.LastKept(w.head.Header.Epoch))
+	}
+	if err != nil && !errors.Is(err, ErrMissing) {
 		return false, err
 	}
 	err = w.arrive(w.head)
@@ -99,7 +110,10 @@ type walk struct {
 	replayer
 	lineage *cert.Lineage
 	until   int64
-	visit   func(*versions.Version) error
+	visit   func(Stop) error
+	// shown is the last version visited, and recovery what the last file of a recovery holds.
+	shown    uint64
+	recovery content
 
 	begun, complete bool
 }
@@ -109,24 +123,36 @@ func (w *walk) arrive(head durable.Head) error {
 	if w.replayer = (replayer{head: head, limit: newest}); head.View == nil {
 		return nil
 	}
-	return w.show(&versions.Version{Header: head.Header})
+	blocks := w.recovery.blocks
+	if n := len(blocks); n > 0 && blocks[n-1].header == head.Header && w.begun && w.shown+1 == head.Header.Version() {
+		return w.show(Stop{head, true, blocks})
+	}
+	return w.show(Stop{Head: head})
 }
 
-func (w *walk) show(v *versions.Version) error {
+func (w *walk) show(s Stop) error {
 	switch {
-	case w.lineage.GivenUp(v.Header):
+	case w.lineage.GivenUp(s.Header):
 		return nil
-	case v.Header.Time >= w.until:
-		w.complete = v.Block != nil
+	case s.Header.Time >= w.until:
+		w.complete = s.Follows
 		return errWalked
 	}
-	v.View, w.begun = w.head.View, true
-	return w.visit(v)
+	w.shown, w.begun = s.Header.Version(), true
+	return w.visit(s)
 }
 
 func (a *Archive) walkFile(ctx context.Context, w *walk, f file) error {
 	if f.kind == planKind {
 		return nil
+	}
+	if f.kind == recoveryKind {
+		return readLog(a.disk, a.path(f), func(r logReader) (err error) {
+			for _, f := range r.frames {
+				w.recovery, err = r.content(f)
+			}
+			return unlessDamaged(err)
+		})
 	}
 	if f.kind == viewKind {
 		if w.head.View != nil && f.version == w.head.Header.Version() && !w.lineage.GivenUp(w.head.Header) {
@@ -165,5 +191,5 @@ func (w *walk) pass(b block) error {
 	if err := errors.Join(w.add([]block{b}), w.apply()); err != nil || w.head.Header.Version() == before {
 		return err
 	}
-	return w.show(b.version())
+	return w.show(Stop{w.head, w.begun, []block{b}})
 }

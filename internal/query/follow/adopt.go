@@ -16,7 +16,7 @@ import (
 // Step leads from one final version to a later one.
 type Step struct {
 	From, To durable.Head
-	// Run is nil after a leap.
+	// Run is nil after a leap, and if To is the version that a recovery made.
 	Run *pb.CertifiedRun
 	// Changes has the changes of the plan that a leap passed over, if the follower wants every block. Each run has
 	// one such block, and then headers alone.
@@ -68,8 +68,8 @@ func (f *Follower) adopt(ctx context.Context, a *catchup.Advance) error {
 // leap moves to a version without passing through those before it.
 func (f *Follower) leap(head durable.Head) {
 	f.series = lookup.Series{}
-	if head.Certificate != nil && !f.Ring.Lineage().GivenUp(head.Header) {
-		f.Ring.Add(time.Now(), &versions.Version{View: head.View, Header: head.Header, Proof: &pb.VersionProof{Certificate: head.Certificate}})
+	if v := versions.Of(head, f.Ring.Lineage()); v != nil {
+		f.Ring.Add(time.Now(), v)
 	}
 	for _, feed := range f.feeds {
 		feed.restart(newUpdate(&head.Header, nil))

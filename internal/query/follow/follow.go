@@ -44,8 +44,8 @@ type Config struct {
 	// hold what the others lack.
 	Patience time.Duration
 	// Rewind, unless nil, returns an earlier version that it has passed through, or one with no View. It is
-	// asked for the version that a recovery went back to.
-	Rewind func(cert.Header) (durable.Head, error)
+	// asked for the version that a recovery went back to. Without it the follower leaps there, since its watches end anyway.
+	Rewind func(version uint64) (durable.Head, error)
 	// Routes makes it keep the link costs that routes are found from.
 	Routes bool
 	// Flows makes it list the flows among each version's differences.
@@ -82,8 +82,8 @@ type Follower struct {
 	target  durable.Head // the highest certificate seen, without its view
 	series  lookup.Series
 	fresh   bool
-	// crossing is the newest epoch that it has tried to enter by a recovery.
-	crossing uint64
+	// rewound is the newest recovery's epoch for which it has stepped back, and crossing the newest that it has tried to enter.
+	rewound, crossing uint64
 
 	// These are also read by others.
 	sources  atomic.Pointer[[]*source]

@@ -42,3 +42,21 @@ func Ordered(last Header) *pb.Certificate { return &pb.Certificate{Kind: Commit,
 func (l *Lineage) IsOrdered(h Header) bool {
 	return l.IsAnchor(h) && l.epochs[l.index(h.Epoch)].change.GetRecovery() != nil
 }
+
+// VerifyWork checks that what a block did is part of the cluster's history. It returns the block's header, and the first
+// version that holds its work. That is its own, unless a recovery has folded it into the recovery's version: the order names the last
+// such block, and only that block's ancestors count, whatever else was certified under their numbers.
+func (l *Lineage) VerifyWork(p *pb.VersionProof) (_ Header, version uint64, _ error) {
+	top, _ := ParseHeader(p.GetCertificate().GetHeader()) // VerifyVersion refuses a malformed one.
+	if last, named := l.RecoveredFrom(top.Epoch); named && last == top {
+		anchor := l.AnchorOf(top.Epoch + 1)
+		if h, err := Descend(top, p.Ancestors); err == nil && h.Version() >= anchor.Height && !l.GivenUp(anchor) {
+			return h, anchor.Height, nil
+		}
+	}
+	h, err := l.VerifyVersion(p)
+	return h, h.Version(), err
+}
+
+// Until returns the lineage as it was in a known epoch.
+func (l *Lineage) Until(epoch uint64) *Lineage { return &Lineage{l.epochs[:l.index(epoch)+1]} }

@@ -11,7 +11,7 @@ import (
 // RecoverFrom starts a new epoch from a head, and gives up the versions after it. The servers hear of
 // that with the next version.
 func (c *Cluster) RecoverFrom(kept durable.Head) {
-	next := c.Plan.NextRoster()
+	next := kept.View.Plan().NextRoster()
 	next.RecoveredFrom = kept.Header.Bytes()
 	roster := must.Get(next.MarshalVT())
 	v := must.Get(kept.View.Recover(roster))
