@@ -1,0 +1,34 @@
+package install
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+// A controller that is started before it joins makes itself a folder with no memory.
+func TestJoinKeepsItsTicketBesideAFolderThatAStartMade(t *testing.T) {
+	c := newcomer(t, "")
+	owner := store.Owner{Cluster: c.Plan.Cluster(), Member: c.Plan.Roster().Members[0].ID}
+	s, state, err := store.Open(vfs.OS{}, config.DataFolder, owner, Genesis("founding", c.Lineage()))
+	must.Pass(t, err)
+	must.Pass(t, s.Close())
+	if state.Memory.GetLost() == "" {
+		t.Fatal("an empty folder has a memory")
+	}
+
+	var symptom error
+	if _, err := Join(".", "founding", c.Lineage()); err == nil {
+		symptom = errors.New("join spent its ticket on a folder that cannot vote")
+	} else {
+		must.Pass(t, os.RemoveAll(config.DataFolder))
+		wantJoined(t, c)
+	}
+	known.Bug(t, "join-spends-ticket-after-start", symptom)
+}
