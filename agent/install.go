@@ -26,9 +26,18 @@ type Fencer interface {
 	// is not revoked. Labels from any other port are to be dropped. It is called before the first frame is
 	// sent, and again whenever a cable or the plan changes the list, and must not block.
 	//
-	// The first list has only those ports that the driver's listing shows as Gated, so a driver that sets
-	// that loses no packet in a restart.
+	// The first list is empty, so a restart shuts each port until its next handshake, unless this is a [Leaser].
 	Fence(trusted []string)
+}
+
+// Leaser is a Fencer whose gates run out by the switch's own clock, and so may outlast a restart. The agent
+// starts from the ports that its listing shows as Gated.
+type Leaser interface {
+	Fencer
+	// Lease is called in place of Fence. Unproved has those of the trusted ports whose neighbour this run has yet
+	// to hear. Such a port is never to be opened. If it is open, it is to stay so for 10 s, and then to run out,
+	// even if later runs name it as unproved again.
+	Lease(trusted, unproved []string)
 }
 
 type (

@@ -85,7 +85,12 @@ func (r *runner) turn(own event) bool {
 func (r *runner) carryOut(effects reporter.Effects) {
 	a, homes := r.agent, r.homes
 	if effects.Trusted != nil {
-		a.config.Installer.(Fencer).Fence(effects.Trusted)
+		switch driver := a.config.Installer.(type) {
+		case Leaser:
+			driver.Lease(effects.Trusted, effects.Unproved)
+		case Fencer:
+			driver.Fence(effects.Trusted)
+		}
 	}
 	r.sendFrames(effects.Frames)
 	homes.send(effects.Send)

@@ -11,13 +11,15 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// driver is the agent's Driver, Installer and Fencer. While the bridge is out of reach it keeps the last
+// driver is the agent's Driver, Installer and Leaser. While the bridge is out of reach it keeps the last
 // session, whose ports are dark and whose flows are the last that were known.
 type driver struct {
 	current atomic.Pointer[session]
 	// installs is false if the agent only reports.
 	installs bool
 }
+
+var _ agent.Leaser = (*driver)(nil)
 
 // adopt makes a session the one that the agent hears of.
 func (d *driver) adopt(s *session, a sink) {
@@ -27,23 +29,25 @@ func (d *driver) adopt(s *session, a sink) {
 	if d.current.Swap(s) != nil {
 		a.Reconcile(0)
 		if d.installs {
-			s.trust([]string{}) // Every port has been dark meanwhile.
+			s.trust([]string{}, nil) // Every port has been dark meanwhile.
 		}
 	}
 }
 
 // trust needs the session's lock.
-func (s *session) trust(ports []string) {
-	s.trusted, s.unfenced = ports, true
+func (s *session) trust(ports, unproved []string) {
+	s.trusted, s.unproved, s.unfenced = ports, unproved, true
 	s.signal()
 	poke(s.retrusted)
 }
 
-func (d *driver) Fence(trusted []string) {
+func (d *driver) Fence(trusted []string) { d.Lease(trusted, nil) }
+
+func (d *driver) Lease(trusted, unproved []string) {
 	s := d.current.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.trust(trusted)
+	s.trust(trusted, unproved)
 }
 
 // darken reports that no port of a session that has ended is known to work.
@@ -89,8 +93,8 @@ func (d *driver) Send(port string, frame []byte) {
 	s := d.current.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// Its frames tell the neighbours that this bridge fences, and that its gates work, so none leaves while that is not so.
-	if p, ok := s.ports.named[port]; ok && (!d.installs || s.has(fence) && s.has(lease)) {
+	// Its frames tell the neighbours that this bridge fences, and that the port's gate works if it has one, so none leaves while that is not so.
+	if p, ok := s.ports.named[port]; ok && (!d.installs || s.has(fence) && (s.leased(p.Number) || !s.has(gate(p.Number)))) {
 		select {
 		case s.frames <- openflow.Frame{In: p.Number, Data: wrap(p.Address, frame)}:
 		default:

@@ -12,7 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// withOneGate counts the trap, the fence, the stray labels' drop, the lease, the drop below that, and a gate.
+// withOneGate counts the trap, the fence, the stray labels' drop, a gate, its lease and the drop below that.
 const withOneGate = 6
 
 // gatedBridge returns a bridge with no agent, and a gate for the port east.

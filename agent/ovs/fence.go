@@ -10,15 +10,18 @@ import (
 )
 
 // The fence drops every labelled frame that no gate has admitted, since a host could claim with a label to
-// have passed the firewall. A gate sends the frames from one trusted port to the lease, which marks them and has
+// have passed the firewall. A gate sends the frames from one trusted port to its lease, which marks them and has
 // table 0 look at them again. So a port is fenced from the moment that it exists, with no help from the agent.
 
 const (
 	// admitted is the bit of the last register that a gate sets.
 	admitted = 31
-	// The lease lapses after leaseSeconds, so that no gate works for longer than the agent that watches its link.
+	// A lease lapses after leaseSeconds, so that no gate works for longer than the agent that watches its link.
 	// The agent renews it every renewEvery, which leaves a restart more than the 10 s that neighbours allow.
 	leaseSeconds, renewEvery = 15, 3 * time.Second
+	// An unproved gate gets one last lease, which covers the agent's 10 s of waiting for the neighbour. The
+	// timeout tells later runs that it was the last.
+	lastLeaseSeconds = 11
 )
 
 var (
@@ -35,16 +38,19 @@ var (
 	// stray drops the admitted labels that have no rule.
 	stray = openflow.Flow{Priority: rule.LabelPriority - 1, Cookie: rule.FenceCookie, Match: labelled}
 
-	lease = openflow.Flow{
-		Table: rule.LeaseTable, Priority: fence.Priority + 1, Cookie: rule.LeaseCookie, Match: unadmitted, Actions: admit, HardTimeout: leaseSeconds,
-	}
-	// lapsed keeps labels from that table's other flows once the lease is gone.
+	// lapsed keeps labels from the other flows of the leases' table once their lease is gone.
 	lapsed = openflow.Flow{Table: rule.LeaseTable, Priority: fence.Priority, Cookie: rule.LeaseCookie, Match: unadmitted}
 )
 
 func gate(n openflow.PortNumber) openflow.Flow {
 	match := append(openflow.Match{openflow.Exactly(openflow.InPort, n)}, unadmitted...)
 	return openflow.Flow{Priority: trap.Priority - 1, Cookie: rule.FenceCookie, Match: match, Actions: toLease}
+}
+
+func lease(n openflow.PortNumber, seconds uint16) openflow.Flow {
+	return openflow.Flow{
+		Table: rule.LeaseTable, Priority: trap.Priority, Cookie: rule.LeaseCookie, Match: gate(n).Match, Actions: admit, HardTimeout: seconds,
+	}
 }
 
 // isUnadmitted reports whether a match is the fence's, or else that and a port.
@@ -60,9 +66,9 @@ func sameEffect(a, b openflow.Flow) bool {
 	return slices.EqualFunc(a.Actions, b.Actions, openflow.Action.Equal) && len(a.Others)+len(b.Others) == 0 && a.Goto == b.Goto
 }
 
-// admits reports whether a flow does as the lease does, or as a gate.
+// admits reports whether a flow does as a lease does, or as a gate.
 func admits(f openflow.Flow) bool {
-	return sameEffect(f, lease) || f.Table == 0 && sameEffect(f, openflow.Flow{Actions: toLease})
+	return sameEffect(f, openflow.Flow{Actions: admit}) || f.Table == 0 && sameEffect(f, openflow.Flow{Actions: toLease})
 }
 
 // has reports whether the bridge has a part of the fence.
@@ -71,12 +77,14 @@ func (s *session) has(part openflow.Flow) bool {
 	return ok && sameEffect(f, part)
 }
 
+func (s *session) leased(n openflow.PortNumber) bool { return s.has(lease(n, 0)) }
+
 // gated reports whether the bridge's fence lets a port's labels in. The first release's fence was a drop at
 // each port that it did not trust, and had no gates. The gates of later releases needed no lease.
 func (s *session) gated(n openflow.PortNumber) bool {
 	g := gate(n)
 	if f, ok := s.fences[g.Key()]; ok || s.has(fence) {
-		return sameEffect(f, lease) || s.has(g) && s.has(lease)
+		return sameEffect(f, openflow.Flow{Actions: admit}) || s.has(g) && s.leased(n)
 	}
 	_, dropped := s.fences[openflow.Flow{Priority: g.Priority, Match: slices.Concat(g.Match[:1], labelled)}.Key()]
 	return !dropped && slices.ContainsFunc(slices.Collect(maps.Values(s.fences)), func(f openflow.Flow) bool {
@@ -84,16 +92,31 @@ func (s *session) gated(n openflow.PortNumber) bool {
 	})
 }
 
-// wantedFence returns, by key, the fence, the lease and the gates of the trusted ports.
+// wantedFence returns, by key, the fence, and the gates and leases of the trusted ports. An unproved port
+// only keeps what it has, so it loses its gate when its last lease lapses.
 func (s *session) wantedFence() map[string]openflow.Flow {
-	parts := map[string]openflow.Flow{fence.Key(): fence, stray.Key(): stray, lease.Key(): lease, lapsed.Key(): lapsed}
+	parts := map[string]openflow.Flow{fence.Key(): fence, stray.Key(): stray, lapsed.Key(): lapsed}
 	for _, name := range s.trusted {
-		if p, ok := s.ports.named[name]; ok {
-			g := gate(p.Number)
-			parts[g.Key()] = g
+		p, ok := s.ports.named[name]
+		g, l := gate(p.Number), lease(p.Number, leaseSeconds)
+		if slices.Contains(s.unproved, name) {
+			ok, l.HardTimeout = ok && s.gated(p.Number), lastLeaseSeconds
+		}
+		if ok {
+			parts[g.Key()], parts[l.Key()] = g, l
 		}
 	}
 	return parts
+}
+
+// renewals writes the leases of the proved ports again.
+func (s *session) renewals() (changes []openflow.Change) {
+	for _, f := range s.wantedFence() {
+		if f.HardTimeout == leaseSeconds {
+			changes = append(changes, openflow.Change{Flow: f})
+		}
+	}
+	return changes
 }
 
 // mendFence returns the next step towards the wanted fence. Wrong gates go first and by themselves, before
@@ -107,7 +130,7 @@ func (s *session) mendFence() (j job) {
 			shut = append(shut, openflow.Change{Flow: f, Remove: true})
 		case !right:
 			j.changes = append(j.changes, openflow.Change{Flow: f, Remove: true})
-		case sameEffect(f, want):
+		case sameEffect(f, want) && f.HardTimeout == want.HardTimeout:
 			delete(wanted, key)
 		}
 	}

@@ -90,7 +90,7 @@ func (s *session) nextJob(installs bool) (j job, err error) {
 		j = s.mendFence()
 		s.unfenced, j.owed = false, &s.unfenced
 	case s.lapsing:
-		s.lapsing, j.changes = false, []openflow.Change{{Flow: lease}}
+		s.lapsing, j.changes = false, s.renewals()
 	case len(s.decisions) > 0:
 		j, err = s.carryOut(s.decisions[0])
 		s.decisions = slices.Delete(s.decisions, 0, 1)

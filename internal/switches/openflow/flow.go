@@ -19,7 +19,7 @@ type Flow struct {
 	Others []Instruction
 	// Goto is the table that the packet goes on to, or 0 for none, since tables only go forward.
 	Goto uint8
-	// HardTimeout is the seconds after which the switch removes the flow, or 0. It is only written, never read.
+	// HardTimeout is the seconds after which the switch removes the flow, or 0.
 	HardTimeout uint16
 }
 
@@ -29,9 +29,9 @@ func (f Flow) Key() string {
 	return string(append(pack(f.Table, f.Priority), sorted.encode()...))
 }
 
-// doesAs reports whether two flows have the same cookie and instructions.
+// doesAs reports whether two flows have the same cookie, timeout and instructions.
 func (f Flow) doesAs(g Flow) bool {
-	return f.Cookie == g.Cookie && bytes.Equal(f.instructions(), g.instructions())
+	return f.Cookie == g.Cookie && f.HardTimeout == g.HardTimeout && bytes.Equal(f.instructions(), g.instructions())
 }
 
 // Change adds a flow in place of any with its table, priority and match, or removes that one.
@@ -122,7 +122,7 @@ func parseUpdates(b []byte) (events []Event, err error) {
 		case len(update) < fixedSize:
 			return errTruncated
 		default:
-			f := Flow{Table: update[4], Priority: be.Uint16(update[10:]), Cookie: be.Uint64(update[16:])}
+			f := Flow{Table: update[4], HardTimeout: be.Uint16(update[8:]), Priority: be.Uint16(update[10:]), Cookie: be.Uint64(update[16:])}
 			err := f.parse(update[fixedSize:])
 			events = append(events, Change{f, event == removed})
 			return err
@@ -136,7 +136,7 @@ func parseListing(b []byte) ([]Event, error) {
 	const fixedSize = 48
 	var flows listed
 	err := each(b, 0, fixedSize, func(entry []byte) error {
-		f := Flow{Table: entry[2], Priority: be.Uint16(entry[12:]), Cookie: be.Uint64(entry[24:])}
+		f := Flow{Table: entry[2], Priority: be.Uint16(entry[12:]), HardTimeout: be.Uint16(entry[16:]), Cookie: be.Uint64(entry[24:])}
 		err := f.parse(entry[fixedSize:])
 		flows = append(flows, f)
 		return err

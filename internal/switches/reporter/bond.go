@@ -21,8 +21,9 @@ type bond struct {
 	key keys.Public[keys.Switch]
 	// shaken says that this boot has shaken hands with the present partner.
 	shaken bool
-	// until is the deadline of a bond in doubt.
-	until time.Time
+	// until is the deadline of a bond in doubt, and greeter the greeting that first put it off for an inherited gate.
+	until   time.Time
+	greeter *greeting
 	// madeWith is the partner's nonce when the bond was made. To that partner it proves nothing earlier.
 	madeWith uint64
 	// unfenced says that the far end has said, since the handshake, that it has no fence.
@@ -76,6 +77,7 @@ func (m *Machine) doubt(p *port, until time.Time) {
 func (m *Machine) inherit(p *port) {
 	b := &p.bond
 	*b = bond{holds: true, unfenced: b.unfenced, gate: min(b.gate, inherited)}
+	m.wiring.review = true
 	if m.config.KeepAlive != 0 {
 		b.until = m.now.Add(restartGrace)
 	}
@@ -99,6 +101,7 @@ func (m *Machine) recall(p *port, peer fact.End) {
 }
 
 func (m *Machine) tickBond(p *port) {
+	m.checkGreeter(p)
 	switch b := &p.bond; {
 	case !b.doubted():
 		b.until = time.Time{}

@@ -7,7 +7,8 @@ type gate uint8
 
 const (
 	shut gate = iota
-	// inherited gates were open when this boot began, and nothing has yet spoken against them.
+	// inherited gates were open when this boot began, and nothing has yet spoken against them. They are unproved
+	// until a greeting comes, and the driver lets those run out however many runs inherit them.
 	inherited
 	// earned gates have had a handshake with the planned neighbour.
 	earned
@@ -36,14 +37,19 @@ func (m *Machine) reviewGates() {
 	if !m.ports.listed {
 		return
 	}
-	w, trusted := &m.wiring, []string{}
+	w, trusted, unproved := &m.wiring, []string{}, []string(nil)
 	for _, p := range m.ports.all {
 		if p.bond.gate = w.nextGate(p); p.bond.gate != shut {
 			trusted = append(trusted, p.name)
 		}
+		if p.bond.gate == inherited && p.bond.greeter == nil {
+			unproved = append(unproved, p.name)
+		}
 	}
 	slices.Sort(trusted)
-	if w.review = false; w.trusted == nil || !slices.Equal(trusted, w.trusted) {
-		w.trusted, m.out.Trusted = trusted, trusted
+	slices.Sort(unproved)
+	if w.review = false; w.trusted == nil || !slices.Equal(trusted, w.trusted) || !slices.Equal(unproved, w.unprovedGates) {
+		w.trusted, w.unprovedGates = trusted, unproved
+		m.out.Trusted, m.out.Unproved = trusted, unproved
 	}
 }

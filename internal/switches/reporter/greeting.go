@@ -60,10 +60,24 @@ func (m *Machine) greetingSeen(p *port, wire *pb.LinkGreeting, until time.Time) 
 		}
 		k.checked = g
 	}
-	if until.After(b.until) && m.mayBeNeighbour(p, &k.checked) {
+	if !m.mayBeNeighbour(p, &k.checked) {
+		return nil
+	}
+	if until.After(b.until) {
 		b.until = until
 	}
+	if b.gate == inherited && b.greeter == nil {
+		b.greeter, m.wiring.review = new(k.checked), true
+	}
 	return nil
+}
+
+// checkGreeter shuts a gate that was kept on a greeter's word, once that turns out false. Left to its deadline,
+// the gate could be proved again in each of a row of short runs.
+func (m *Machine) checkGreeter(p *port) {
+	if b := &p.bond; b.gate == inherited && b.greeter != nil && b.far != (farEnd{}) && !m.mayBeNeighbour(p, b.greeter) {
+		b.gate, m.wiring.review = shut, true
+	}
 }
 
 // mayBeNeighbour reports whether a greeting agrees with all that is known of the bond's far end. A run

@@ -42,6 +42,8 @@ type Effects struct {
 	Lineage *cert.Lineage
 	// Trusted, if not nil, names in order the ports that may bring labels.
 	Trusted []string
+	// Unproved comes with Trusted, and has those of its ports that are trusted only because they were before.
+	Unproved []string
 	// List asks for a call of Machine.ListPorts, and then for one of ListFlows, which may come much later.
 	// The first Flush does.
 	List bool

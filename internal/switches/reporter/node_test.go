@@ -40,6 +40,8 @@ type node struct {
 	trusted [][]string
 	// gates is the ports at which the switch admits labels. They outlast an agent.
 	gates []string
+	// unproved is those that the driver is to let run out.
+	unproved []string
 	// reportOnly keeps this switch from fencing in a world that does.
 	reportOnly bool
 	// offline switches reach no home.
@@ -145,6 +147,7 @@ func (n *node) do(call func(*reporter.Machine)) {
 			w.onGates(n, e.Trusted)
 		}
 		n.trusted, n.gates = append(n.trusted, e.Trusted), e.Trusted
+		n.unproved = e.Unproved
 	}
 	if e.Lineage != nil {
 		n.lineage = e.Lineage

@@ -26,9 +26,9 @@ type wiringWatch struct {
 	// wanted says that a handshake waits for the wires.
 	wanted bool
 	askAt  time.Time
-	// trusted is what the driver was last told, and review says that it may be out of date.
-	trusted []string
-	review  bool
+	// trusted and unprovedGates are what the driver was last told, and review says that they may be out of date.
+	trusted, unprovedGates []string
+	review                 bool
 }
 
 // neighbour is a switch's standing at a version. Until it is proved, at is the oldest version that will do.

@@ -100,7 +100,7 @@ func TestPortIsTrustedOnlyWhileItIsKnownToFaceItsNeighbour(t *testing.T) {
 	n.stop()
 	n.trusted = nil
 	n.start()
-	if w.trusts("east", "west"); len(n.trusted) != 1 {
+	if w.trusts("east", "west"); slices.ContainsFunc(n.trusted, func(ports []string) bool { return len(ports) != 2 }) {
 		t.Errorf("after a restart the driver was told to trust %q in turn", n.trusted)
 	}
 	// The cable may have been moved meanwhile, so that lasts only until the link fails.
