@@ -14,6 +14,9 @@ type Installer interface {
 	// removes those of remove. A flow may be there, or gone, already. It must not block, and must keep
 	// the order of its calls. It may keep the flows, and may lose a change: that is sent again.
 	//
+	// A change is best made whole or not at all. Any part is safe, but that a flow for a prefix must not go
+	// before those of set that overlap it are in: its packets would fall to flows that know of no policy.
+	//
 	// The driver tells of the result as of any other change, and only once the switch forwards by it,
 	// since the controllers take the report as leave to send traffic that way.
 	Install(set, remove []*pb.Flow)

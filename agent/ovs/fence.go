@@ -123,7 +123,7 @@ func (s *session) renewals() (changes []openflow.Change) {
 // a new lease can open them. If table 0 is full, the rest is written but for what needs room there.
 func (s *session) mendFence() (j job) {
 	wanted := s.wantedFence()
-	var shut []openflow.Change
+	var shut, roomless []openflow.Change
 	for key, f := range s.fences {
 		switch want, right := wanted[key]; {
 		case !right && len(f.Actions) > 0:
@@ -140,8 +140,9 @@ func (s *session) mendFence() (j job) {
 	for key, f := range wanted {
 		j.changes = append(j.changes, openflow.Change{Flow: f})
 		if _, replaces := s.fences[key]; replaces || f.Table == rule.LeaseTable {
-			j.fallback = append(j.fallback, openflow.Change{Flow: f})
+			roomless = append(roomless, openflow.Change{Flow: f})
 		}
 	}
+	j.fallbacks = [][]openflow.Change{roomless}
 	return j
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // retryAfter is how soon the trap or the fence is written again if the bridge refuses them, as it
@@ -43,7 +42,10 @@ func (s *session) writeFlows(installs bool) {
 		if err = cmp.Or(err, s.write(j.changes)); err == nil {
 			continue
 		}
-		s.log.Error("rules were not installed", "error", errors.Join(err, s.write(j.fallback)))
+		for _, part := range j.fallbacks {
+			err = errors.Join(err, s.write(part))
+		}
+		s.log.Error("rules were not installed", "error", err)
 		if j.owed == nil {
 			continue
 		}
@@ -63,10 +65,10 @@ func (s *session) write(changes []openflow.Change) error {
 // job is one bundle.
 type job struct {
 	changes []openflow.Change
-	// If the bridge refuses the changes, fallback is written in their place. For work that nobody else
+	// If the bridge refuses the changes, each of fallbacks is tried in their place. For work that nobody else
 	// would ask for again, owed is the flag that does.
-	fallback []openflow.Change
-	owed     *bool
+	fallbacks [][]openflow.Change
+	owed      *bool
 }
 
 // nextJob takes the most urgent work. Each kind has a bundle of its own, so that one which is
@@ -127,33 +129,4 @@ func (s *session) leftovers() (changes []openflow.Change) {
 		s.log.Warn("this agent only reports, so it removes Cairn's rules and fence from the bridge", "flows", len(changes))
 	}
 	return changes
-}
-
-// carryOut returns the job for a decision. Any part of one is safe by itself. So a full table still gets the
-// part that needs no room, and a bridge that has no fence the part that stops packets: any other rule would
-// take a host's own label.
-func (s *session) carryOut(d decided) (j job, _ error) {
-	for _, f := range d.remove {
-		flow, err := s.ports.encode(&pb.Flow{Table: f.Table, Priority: f.Priority, Match: f.Match})
-		if err != nil {
-			return job{}, err
-		}
-		j.changes = append(j.changes, openflow.Change{Flow: flow, Remove: true})
-	}
-	j.fallback = slices.Clone(j.changes)
-	fenced := s.has(fence)
-	for _, f := range d.set {
-		flow, err := s.ports.encode(f)
-		if err != nil {
-			return job{}, err
-		}
-		_, replaces := s.rules[flow.Key()]
-		if !fenced && (!replaces || len(f.Actions) > 0) {
-			continue
-		}
-		if j.changes = append(j.changes, openflow.Change{Flow: flow}); replaces {
-			j.fallback = append(j.fallback, openflow.Change{Flow: flow})
-		}
-	}
-	return j, nil
 }

@@ -57,8 +57,6 @@ type session struct {
 
 var trapKey = trap.Key()
 
-type decided struct{ set, remove []*pb.Flow }
-
 // connect returns once the session holds the bridge's whole state.
 func connect(ctx context.Context, path string, log *slog.Logger) (*session, error) {
 	s := &session{

@@ -15,7 +15,7 @@ which a full table can keep out; drops and removals no longer do.
 `TestABridgeWithNoRoomForItsFenceStillTakesADrop` in agent/ovs fail with the agent's part taken out.
 
 **Cost.** Routine work waits while a switch has urgent work, but for every eighth round, so that a removal which is never reported starves nothing.
-A service whose prefix changes to an overlapping one needs room for one more flow.
+A service whose prefix changed to an overlapping one needed room for one more flow, until [new-prefix-needs-room](new-prefix-needs-room.md) was fixed.
 
 **Tried, and wrong guesses.** Sending removals first would by itself have opened a new hole. When a service's prefix widens, the old door would go a round before the new one
 came, and packets would fall to the operator's flows. So an old door drops until the doors that overlap it are in (`TestAnOldDoorDropsUntilTheNewOneIsIn`, which passes on the old code too).

@@ -5,12 +5,17 @@
 **How it showed.** A service's prefix was widened from /24 to /23 while its first switch's table was exactly full. Eight seconds later none of 20 packets arrived. Three seconds after the
 limit was lifted, all did. With a prefix that did not overlap the old one, and then the old one again, all arrived though the table stayed full.
 
-**Cause.** An old first rule drops until the new ones that overlap it are in, so that no packet falls to a flow that knows of no policy. That takes room for one more flow.
+**Cause.** An old first rule drops until the new ones that overlap it are in, so that no packet falls to a flow that knows of no policy. That took room for one more flow.
 The release before swapped the two in one change.
 
-**Test.** `TestAServiceGetsAWiderPrefixInAFullTable` in internal/controller/forwarding. It also checks that the service recovers once there is room.
+**Fix.** The old rule is still made to drop first, as urgent work. Its removal then goes in the change that adds the last of the new rules that it waits for. The agent treats first rules that are
+added and removed under one prefix as a unit. When the bridge refuses a decision, it writes the other removals and the replacements, and then, as one more bundle, the units that need no room. A bridge with no fence gets no such unit.
+The agent of the release before writes a decision whole or not at all, which is safe too.
 
-**Considered, and not built.** Sending the swap as one change again is not safe by itself. If the bridge refuses it, as one that is over its limit does, the agent writes the removals alone, and
-the packets then pass with no policy. The agent would have to keep back the removal of a first rule that an added one overlaps. Until then, dropping is the safe side.
+**Test.** `TestAServiceGetsAWiderPrefixInAFullTable` and `TestAnOldDoorStaysUntilTheLastOfItsSuccessorsIsSent` in internal/controller/forwarding. `TestAFirstRuleGoesOnlyWithThoseThatTakeItsPlace` in agent/ovs.
 
-**Open.**
+**Cost.** One more bundle after a refusal. A third party's `Installer` must again make a swap whole or not at all, as with the release before, and its contract now says so. A table that is over its limit, or a prefix that is split among more
+services than it had, still needs room, and drops until then.
+
+**Not chosen.** The agent could have swapped by itself, taking any dropping rule that a refused one overlaps. But it cannot tell an old rule from that of a live service with no route, whose packets would then take the wider service's path.
+Sending the swap with no change to the agent is not safe either: after a refusal it wrote the removals alone.

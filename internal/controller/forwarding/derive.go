@@ -58,6 +58,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 		w.sweepIfDue(s)
 	}
 	w.clearStrays()
+	w.swapDoors()
 	for id := range ident.Switch(x.plan.NumSwitches()) {
 		if !x.switches[id].heeded && !x.plan.Switch(id).Revoked {
 			w.thin(id)
@@ -74,6 +75,7 @@ type work struct {
 	ways                map[gap]route.Route
 	// doorless has the prefixes of the services that lack their first rule, by first switch.
 	doorless map[ident.Switch][]netip.Prefix
+	waiting  []oldDoor
 	out      changes
 }
 

@@ -2,8 +2,6 @@ package forwarding_test
 
 import (
 	"fmt"
-	"maps"
-	"net/netip"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
@@ -45,32 +43,4 @@ func TestANewPolicyStopsAnOldPathWhateverTheNewEnds(t *testing.T) {
 		}
 	}
 	known.Bug(t, "old-label-passes-for-new", symptom)
-}
-
-// The service needs no more flows than it had.
-func TestAServiceGetsAWiderPrefixInAFullTable(t *testing.T) {
-	w := wired(t, "w-e:1")
-	w.run(3)
-	w.want("w e", trace.Delivered)
-	first := w.devices[w.id("w")]
-	room := len(first.flows)
-	w.Commit(w.Change(&pb.PlanEdit{Services: []*pb.PlanService{w.service("web", netip.PrefixFrom(prefix.Addr(), prefix.Bits()-1).Masked(), "w", "e")}}))
-	first.deaf = true
-	for range 3 * 64 {
-		w.step()
-		if change := w.decide()[w.id("w")]; change != nil {
-			trial := device{flows: maps.Clone(first.flows)}
-			if trial.install(change); len(trial.flows) <= room {
-				w.write("w", change)
-			}
-		}
-	}
-	var symptom error
-	if way := w.fromWest(); way.Fate != trace.Delivered {
-		symptom = fmt.Errorf("six reviews later a packet is %s", way.Fate)
-	}
-	first.deaf = false
-	w.settle()
-	w.checkSettled()
-	known.Bug(t, "new-prefix-needs-room", symptom)
 }

@@ -64,6 +64,8 @@ func (w *work) shutDoor(service uint32, at place, action rule.Action) {
 		w.out.remove(urgent, service, at)
 	case action != rule.Action{}:
 		w.out.set(urgent, service, at, rule.Action{})
+	default:
+		w.waiting = append(w.waiting, oldDoor{service, at})
 	}
 }
 

@@ -1,0 +1,104 @@
+package ovs
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+type decided struct{ set, remove []*pb.Flow }
+
+// step is one change of a decision.
+type step struct {
+	openflow.Change
+	// prefix is valid for a first rule.
+	prefix netip.Prefix
+	// growth is the number of flows that the step adds to the table: 1, 0 or -1.
+	growth int
+}
+
+// carryOut returns the job for a decision. Any part of one is safe by itself, but for a swap of first rules.
+// So a full table still gets what needs no room, and a bridge that has no fence what stops packets: any
+// other rule would take a host's own label.
+func (s *session) carryOut(d decided) (job, error) {
+	steps, err := s.stepsOf(d)
+	if err != nil {
+		return job{}, err
+	}
+	whole := changesOf(steps)
+	swaps, rest := splitSwaps(steps)
+	rest = slices.DeleteFunc(rest, func(c step) bool { return c.growth > 0 })
+	if !s.has(fence) {
+		return job{changes: changesOf(slices.DeleteFunc(rest, func(c step) bool { return len(c.Actions) > 0 || c.Goto != 0 }))}, nil
+	}
+	// A table that is over its limit refuses even the swaps, which must not keep the rest out.
+	return job{changes: whole, fallbacks: [][]openflow.Change{changesOf(rest), changesOf(swaps)}}, nil
+}
+
+func (s *session) stepsOf(d decided) (steps []step, _ error) {
+	for i, f := range slices.Concat(d.remove, d.set) {
+		remove := i < len(d.remove)
+		if remove {
+			f = &pb.Flow{Table: f.Table, Priority: f.Priority, Match: f.Match}
+		}
+		flow, err := s.ports.encode(f)
+		if err != nil {
+			return nil, err
+		}
+		c := step{Change: openflow.Change{Flow: flow, Remove: remove}}
+		c.prefix, _ = evidence.ParsePrefix(f.Match.Prefix) // It has just been encoded.
+		if _, present := s.rules[flow.Key()]; present && remove {
+			c.growth = -1
+		} else if !present && !remove {
+			c.growth = 1
+		}
+		steps = append(steps, c)
+	}
+	return steps, nil
+}
+
+// splitSwaps sets apart the first rules that are added and removed under one prefix. Such a removal alone
+// would let packets fall to a flow that knows of no policy. A swap that needs room is in neither result.
+func splitSwaps(steps []step) (swaps, rest []step) {
+	var doors []step
+	for _, c := range steps {
+		if c.prefix.IsValid() && c.growth != 0 {
+			doors = append(doors, c)
+		} else {
+			rest = append(rest, c)
+		}
+	}
+	slices.SortFunc(doors, func(a, b step) int {
+		return cmp.Or(a.prefix.Addr().Compare(b.prefix.Addr()), cmp.Compare(a.prefix.Bits(), b.prefix.Bits()))
+	})
+	for len(doors) > 0 {
+		size, growth := 0, 0
+		for ; size < len(doors) && doors[0].prefix.Overlaps(doors[size].prefix); size++ {
+			growth += doors[size].growth
+		}
+		if growth == -size {
+			rest = append(rest, doors[:size]...)
+		} else if growth <= 0 {
+			swaps = append(swaps, doors[:size]...)
+		}
+		doors = doors[size:]
+	}
+	return swaps, rest
+}
+
+// changesOf puts the removals first, since a bridge counts its flows at each addition.
+func changesOf(steps []step) []openflow.Change {
+	var removals, others []openflow.Change
+	for _, c := range steps {
+		if c.Remove {
+			removals = append(removals, c.Change)
+		} else {
+			others = append(others, c.Change)
+		}
+	}
+	return append(removals, others...)
+}

@@ -1,0 +1,58 @@
+package ovs_test
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func drop(service uint32, prefix string) *pb.Flow {
+	return rule.Rule{Service: service, Match: rule.Match{Prefix: netip.MustParsePrefix(prefix)}}.Flow()
+}
+
+// The decision also removes service 9's rule, which nothing may hold up. Service 8's goes in the next, which shows that the first is done.
+func TestAFirstRuleGoesOnlyWithThoseThatTakeItsPlace(t *testing.T) {
+	const fenceAndTrap, installed = 3, 3
+	limit := func(flows int) func(*testing.T, *bridge, *attached) {
+		return func(t *testing.T, b *bridge, _ *attached) {
+			must.Pass(t, b.Configure(t.Context(), "-- --id=@t create Flow_Table flow_limit=%d overflow_policy=refuse -- set Bridge br0 flow_tables=0=@t", flows))
+		}
+	}
+	unfence := func(t *testing.T, b *bridge, a *attached) {
+		b.fill(t)
+		must.Pass(t, b.Exec(t.Context(), "ovs-ofctl del-flows br0 cookie=%#x/-1", rule.FenceCookie))
+		a.await(t, rule.FenceCookie)
+	}
+	wider := []*pb.Flow{drop(2, "10.0.0.0/15")}
+	for name, c := range map[string]struct {
+		prepare func(*testing.T, *bridge, *attached)
+		set     []*pb.Flow
+		swapped bool
+	}{
+		"a full table":                     {limit(fenceAndTrap + installed), wider, true},
+		"beside rules that find no room":   {limit(fenceAndTrap + installed), append([]*pb.Flow{door(5, ""), door(6, "")}, wider...), true},
+		"too many take its place":          {limit(fenceAndTrap + installed), []*pb.Flow{drop(2, "10.1.0.0/24"), drop(2, "10.1.1.0/24"), drop(2, "10.1.2.0/24")}, false},
+		"a table that is over its limit":   {limit(1), wider, false},
+		"a bridge that has lost its fence": {unfence, wider, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, a := carrying(t)
+			a.Install([]*pb.Flow{door(1, ""), door(8, ""), door(9, "")}, nil)
+			a.await(t, rule.Cookie|9, ":0")
+			c.prepare(t, b, a)
+			a.Install(c.set, []*pb.Flow{door(1, ""), door(9, "")})
+			a.Install(nil, []*pb.Flow{door(8, "")})
+			a.await(t, rule.Cookie|8)
+			a.await(t, rule.Cookie|9)
+			there, gone := uint64(1), uint64(2)
+			if c.swapped {
+				there, gone = gone, there
+			}
+			a.await(t, rule.Cookie|there, ":0")
+			a.await(t, rule.Cookie|gone)
+		})
+	}
+}
