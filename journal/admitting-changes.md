@@ -3,13 +3,14 @@
 **Problem.** Every guard on a change lived in `cairnctl`, because the cluster must replay old blocks to their old roots
 ([operator-slips.md](operator-slips.md)). But a check in the client can be raced, and another program can skip it.
 
-**Decision.** What a change does is frozen: `Plan.Apply` is as it was released. New rules may only refuse, and only while a block is made.
+**Decision.** What a change does is frozen: `Plan.Apply` is as it was released. New rules may only refuse, and only while a block is made. The one exception is
+a new field of the edit, which no stored change has: see [old-label-passes-for-new](bugs/old-label-passes-for-new.md).
 
 | Where | What it checks | Who runs it |
 |---|---|---|
 | `Apply` | nothing new | replays, mirrors, local copies |
 | `VerifyChange` | unknown fields, unassigned characters | all who check signatures |
-| `Admit` | a drain's length, drains cut short, the plan that the sender judged on | `derive.Block` at the block's time; the API and the homes at their newest time |
+| `Admit` | a drain's length, drains cut short, a service moved under its old number, the plan that the sender judged on | `derive.Block` at the block's time; the API and the homes at their newest time |
 
 A block that comes whole with no certificate gets the same verdict as one derived from a cut. A certified one skips `Admit`, as it skips
 signatures: an earlier release may have locked it just before the upgrade.

@@ -24,7 +24,7 @@ They replace two tests that let two cycles pass before they looked.
 Paths of the earlier release stay as they are, but if their service has a policy, their rules go as soon as the view shows them off the path, with no second of grace.
 
 **What is left.** The salt is a hash, so about one rule in 85 that was laid for other ends passes for a new one. That matters only if no other switch of the old path listens and,
-where the first switch has changed, if this one also missed the rounds before the new first rule was in. That rule then waits for the sweep.
+where the first switch has changed, if this one also missed the rounds before the new first rule was in. That rule then waited for the sweep. A new number for each pair of ends has since replaced the salt: see [old-label-passes-for-new](old-label-passes-for-new.md).
 
 **Tried, and wrong guesses.** Following each old first rule and removing what it leads to would be exact, but misses an unreported turn. It would also let a stolen switch claim
 first rules, and so have any detour beside it removed for ever. Marking the policy in the label had been ruled out because an upgrade would tear down every path; that holds only if

@@ -78,7 +78,10 @@ func (f *planFacts) edit(e *pb.PlanEdit) {
 		f.set("a"+string(a.Key), a.Role != 0, encoded(a))
 	}
 	for _, s := range e.Services {
-		if f.records["s"+s.Name] == nil {
+		was := new(pb.PlanService)
+		_ = was.UnmarshalVT(f.records["s"+s.Name]) // It was encoded below.
+		moved := len(s.Prefix) > 0 && (s.From != was.From || s.To != was.To)
+		if was.Id == 0 || moved && e.Renumber {
 			f.head.LastService++
 			f.services[s.Name] = f.head.LastService
 		}

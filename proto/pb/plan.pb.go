@@ -567,9 +567,12 @@ type PlanEdit struct {
 	// A service with no prefix is removed.
 	Services []*PlanService `protobuf:"bytes,8,rep,name=services,proto3" json:"services,omitempty"`
 	// A key with no role is removed.
-	Access        []*PlanAccess `protobuf:"bytes,9,rep,name=access,proto3" json:"access,omitempty"`
-	Undrain       []*PlanPort   `protobuf:"bytes,10,rep,name=undrain,proto3" json:"undrain,omitempty"`
-	Drains        []*PlanDrain  `protobuf:"bytes,11,rep,name=drains,proto3" json:"drains,omitempty"`
+	Access  []*PlanAccess `protobuf:"bytes,9,rep,name=access,proto3" json:"access,omitempty"`
+	Undrain []*PlanPort   `protobuf:"bytes,10,rep,name=undrain,proto3" json:"undrain,omitempty"`
+	Drains  []*PlanDrain  `protobuf:"bytes,11,rep,name=drains,proto3" json:"drains,omitempty"`
+	// A service that is given another end takes the next number. Only stored
+	// changes move a service without this.
+	Renumber      bool `protobuf:"varint,12,opt,name=renumber,proto3" json:"renumber,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +682,13 @@ func (x *PlanEdit) GetDrains() []*PlanDrain {
 		return x.Drains
 	}
 	return nil
+}
+
+func (x *PlanEdit) GetRenumber() bool {
+	if x != nil {
+		return x.Renumber
+	}
+	return false
 }
 
 // PlanPromise is the latency that the cluster promises, and up to what rate.
@@ -1619,7 +1629,7 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"6\n" +
 	"\bPlanMark\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xe5\x03\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x81\x04\n" +
 	"\bPlanEdit\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x18\n" +
 	"\apardons\x18\x02 \x03(\rR\apardons\x12/\n" +
@@ -1632,7 +1642,8 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x06access\x18\t \x03(\v2\x14.cairn.v1.PlanAccessR\x06access\x12,\n" +
 	"\aundrain\x18\n" +
 	" \x03(\v2\x12.cairn.v1.PlanPortR\aundrain\x12+\n" +
-	"\x06drains\x18\v \x03(\v2\x13.cairn.v1.PlanDrainR\x06drains\"@\n" +
+	"\x06drains\x18\v \x03(\v2\x13.cairn.v1.PlanDrainR\x06drains\x12\x1a\n" +
+	"\brenumber\x18\f \x01(\bR\brenumber\"@\n" +
 	"\vPlanPromise\x12\x1d\n" +
 	"\n" +
 	"latency_ms\x18\x01 \x01(\rR\tlatencyMs\x12\x12\n" +

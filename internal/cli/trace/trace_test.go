@@ -112,7 +112,7 @@ func TestAuditFindsWhatOtherRulesDo(t *testing.T) {
 		"part of a service":    {append(onward, "w 65000 dst=10.1.7.0/24 hub"), []string{"web bypass 10.1.7.0 [w hub e]"}},
 		"one TCP port":         {append(onward, "w 65000 dst=10.1.0.0/16,tcp=22 hub"), []string{"web bypass 10.1.0.0 [w hub e]"}},
 		"one host":             {append(onward, "w 65000 dst=10.1.0.0/16,in=host hub"), []string{"web bypass 10.1.0.0 [w hub e]"}},
-		"a plain MPLS rule":    {[]string{"hub 65000 label=19456 dark"}, []string{"black hole invalid IP [hub]", "web black hole 10.1.0.0 [w hub]"}},
+		"a plain MPLS rule":    {[]string{"hub 65000 label=18944 dark"}, []string{"black hole invalid IP [hub]", "web black hole 10.1.0.0 [w hub]"}},
 		"a local drop":         {[]string{"e 1 table=1,dst=10.1.9.0/24"}, []string{"web black hole 10.1.9.0 [w hub fw hub e]"}},
 		"a copy":               {[]string{"w 5 dst=10.9.0.0/16 hub", "hub 5 dst=10.9.0.0/16 host e", "e 5 dst=10.9.0.0/16 host"}, []string{"bypass 10.9.0.0 [w hub e]"}},
 		"the rest of a prefix": {[]string{"e 5 dst=2001:db8::/32 hub", "hub 5 dst=2001:db8::/33 host"}, []string{"black hole 2001:db8:8000:: [e hub]"}},

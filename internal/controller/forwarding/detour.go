@@ -108,42 +108,26 @@ func (s *service) build(d detour, colour uint32, out *changes) (awaited []ident.
 	return awaited
 }
 
-// newPlace names a rule after what it does, so that the next round gives a detour the same labels. It
-// keeps off the label of an old door, which has to lead nowhere even if its switch never shuts it.
+// newPlace names a rule after what it does, so that the next round gives a detour the same labels.
 func (s *service) newPlace(stop stop, rank, colour uint32, action rule.Action) place {
 	salt := s.salt(action, colour)
 	for tries := uint32(0); ; tries++ {
-		at := place{stop.sw, rule.Match{Label: s.label(stop.stage, rank, salt, tries)}}
+		at := place{stop.sw, rule.Match{Label: rule.NewLabel(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt+2*tries)}}
 		// A turn into a spare rule may be on its way, so that is left alone too, unless a switch claims to have
 		// every label. Ranks fall along the path, so at most one of its rules can be in the way.
-		have, taken := s.rules[at]
-		if free := !taken || have == action; tries < maxSalts && free && !s.oldDoorGives(at.Label) || tries >= maxSalts && (free || !slices.Contains(s.path, at)) {
+		if have, taken := s.rules[at]; !taken || have == action || tries >= maxSalts && !slices.Contains(s.path, at) {
 			return at
 		}
 	}
 }
 
-// salt differs with the service's ends, so that paths between other ends seldom share a label.
+// salt only spreads labels, and no rule is judged by it. It takes in the ends for the sake of a number that
+// a lost stretch of history gave to another service, whose rules the view may never have shown.
 func (s *service) salt(action rule.Action, colour uint32) uint32 {
 	name := binary.BigEndian.AppendUint32(make([]byte, 0, 32), uint32(s.From))
 	name = binary.BigEndian.AppendUint32(name, uint32(s.To))
 	name = append(binary.BigEndian.AppendUint64(name, uint64(action.Next)), action.Port...)
 	return crc32.ChecksumIEEE(name)<<1 | colour
-}
-
-func (s *service) label(stage rule.Stage, rank, salt, tries uint32) rule.Label {
-	return rule.NewLabel(s.ID, s.Prefix.Addr().Is6(), stage, rank, salt+2*tries)
-}
-
-// named reports whether newPlace could have given a rule its label.
-func (s *service) named(l rule.Label, action rule.Action) bool {
-	salt := s.salt(action, colourOf(l))
-	for tries := range uint32(maxSalts + 2) {
-		if l == s.label(l.Stage(), l.Rank(), salt, tries) {
-			return true
-		}
-	}
-	return false
 }
 
 func colourOf(l rule.Label) uint32 { return uint32(l % 2) }

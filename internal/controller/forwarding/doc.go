@@ -22,7 +22,8 @@
 //
 // A path that evades its policy, as one that is older than the policy may, is taken away at every hop
 // at once. So are a first rule that the plan has dropped, a removed service's rules, and spare rules that
-// were laid for another policy, role or end. A switch is sent such work by itself.
+// were laid for another policy or role. A service that moves takes a new number, so its old rules are a
+// removed service's. A switch is sent such work by itself.
 //
 // # The cycle
 //

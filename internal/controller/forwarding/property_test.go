@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -55,9 +58,11 @@ func TestNoOrderOfChangesLoopsOrBypasses(t *testing.T) {
 // Links fail and change cost in the view but go on carrying packets, as drained ones do. Each switch
 // installs in order, up to some rounds late, and may skip a change.
 func TestMovingAPathLosesNoPacket(t *testing.T) {
-	eachSeed(t, 30, func(w *world, rng *rand.Rand) {
+	var steady atomic.Uint64
+	const seeds = 30
+	eachSeed(t, seeds, func(w *world, rng *rand.Rand) {
 		w.run(3)
-		changes, down := 0, uint32(0)
+		changes, down, first, rerouted := 0, uint32(0), w.routes(), false
 		for round := range 400 {
 			// A ring with one link out stays whole.
 			if link := rng.Uint32N(uint32(w.View.Plan().NumLinks())); round%32 == 0 {
@@ -68,6 +73,7 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 				w.raise(link, rng.Uint32N(12))
 			}
 			w.decide()
+			rerouted = rerouted || w.routes() != first
 			for _, sw := range rng.Perm(len(w.S)) {
 				if d := w.devices[sw]; len(d.inbox) > 0 && (rng.IntN(2) == 0 || (round+sw)%4 == 0) {
 					for _, change := range d.inbox[rng.IntN(len(d.inbox)):] {
@@ -82,10 +88,23 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 				}
 			}
 		}
-		if changes == 0 {
-			w.t.Error("no path moved")
+		if moved := changes > 0; moved != rerouted {
+			w.t.Errorf("a route changed: %t; a path moved: %t", rerouted, moved)
+		}
+		// Now and then a network's services are all so short that no cut or cost touches them.
+		if !rerouted && steady.Add(1) > seeds/1000 {
+			w.t.Error("too many seeds change no route")
 		}
 	})
+}
+
+// routes describes the links of every service's route.
+func (w *world) routes() (text string) {
+	for _, s := range w.View.Plan().Services() {
+		r, _ := w.routers.At(w.View).Route(uint32(s.From), uint32(s.To))
+		text += fmt.Sprint(r.Links)
+	}
+	return text
 }
 
 // The policies come while paths are moving, and some switches never hear of them.
@@ -121,5 +140,64 @@ func TestNewPoliciesHoldWhileAnySwitchOfAPathListens(t *testing.T) {
 		}
 		w.settle()
 		w.checkSettled()
+	}
+}
+
+// Services move and policies come and go, while switches fall silent at any moment, even before they have
+// reported their last change. Packets are sent in at every switch, since an old first rule may still take them.
+func TestNoOldRuleEvadesAPolicyPastASwitchThatListens(t *testing.T) {
+	eachSeed(t, 40, func(w *world, rng *rand.Rand) {
+		for range 400 {
+			p := w.View.Plan()
+			switch draw := rng.IntN(16); draw {
+			case 0, 1:
+				s := p.Services()[rng.IntN(2)]
+				*[]*ident.Switch{&s.From, &s.To}[draw] = ident.Switch(rng.IntN(len(w.S)))
+				w.Commit(w.Change(&pb.PlanEdit{Services: []*pb.PlanService{w.service(s.Name, s.Prefix, p.Switch(s.From).Name, p.Switch(s.To).Name)}}))
+			case 2:
+				policy := &pb.PlanPolicy{FromRegion: fmt.Sprint("r", rng.IntN(2)), ToRegion: fmt.Sprint("r", rng.IntN(2)), ViaRole: "firewall"}
+				if slices.ContainsFunc(p.Policies(), func(x plan.Policy) bool { return x.FromRegion == policy.FromRegion && x.ToRegion == policy.ToRegion }) {
+					policy.ViaRole = ""
+				}
+				w.Commit(w.Change(&pb.PlanEdit{Policies: []*pb.PlanPolicy{policy}}))
+			case 3, 4:
+				w.raise(rng.Uint32N(uint32(p.NumLinks())), rng.Uint32N(8))
+			}
+			changes := w.decide()
+			for sw, d := range w.devices {
+				if change := changes[ident.Switch(sw)]; change != nil && !d.deaf {
+					d.install(change)
+				}
+				d.deaf = d.deaf != (rng.IntN(12) == 0)
+			}
+			w.forbidBypassesPast(func(d *device) bool { return !d.deaf && d.heard })
+			for sw, d := range w.devices {
+				if d.heard, d.inbox = !d.deaf, nil; d.heard {
+					w.report(sw)
+				}
+			}
+		}
+		for _, d := range w.devices {
+			d.deaf = false
+		}
+		w.step()
+		w.settle()
+		w.checkSettled()
+	})
+}
+
+// forbidBypassesPast fails the test if a packet for a service's prefix loops, or evades its policy by way of such a switch.
+func (w *world) forbidBypassesPast(such func(*device) bool) {
+	p := w.View.Plan()
+	judge := trace.NewJudge(p)
+	for _, s := range p.Services() {
+		for sw := range ident.Switch(len(w.S)) {
+			packet := trace.Packet{End: trace.End{Switch: p.Switch(sw).Name}, Dst: s.Prefix.Addr()}
+			way := trace.Follow(w, packet)[0]
+			past := slices.ContainsFunc(way.Switches(), func(name string) bool { return such(w.devices[w.id(name)]) })
+			if fault := judge.Fault(packet, way); fault == trace.Loop || fault == trace.Bypass && past {
+				w.t.Fatalf("%s: %s by %v", s.Name, fault, way.Switches())
+			}
+		}
 	}
 }

@@ -73,8 +73,15 @@ func (s *service) delete(at place) {
 	}
 }
 
-// follow finds the path. It goes on over links that are down, so that a detour can rejoin it.
+// follow finds the path, and judges it.
 func (s *service) follow(p *plan.Plan) {
+	if s.walk(p); s.shared() {
+		s.arrives, s.evades = false, true
+	}
+}
+
+// walk goes on over links that are down, so that a detour can rejoin the path.
+func (s *service) walk(p *plan.Plan) {
 	s.stale, s.path, s.links, s.arrives, s.evades = false, s.path[:0], s.links[:0], false, false
 	for at, stage := s.door(), s.stage; ; {
 		action, ok := s.rules[at]
@@ -117,16 +124,9 @@ func (s *service) drops() bool {
 // oldDoors reports whether packets can enter by a rule that the plan no longer asks for.
 func (s *service) oldDoors() bool { return s.doors > min(len(s.path), 1) }
 
-func (s *service) oldDoorGives(label rule.Label) bool {
-	if !s.oldDoors() {
-		return false
-	}
-	for at, action := range s.rules {
-		if at.Label == 0 && at != s.door() && action.Next == label {
-			return true
-		}
-	}
-	return false
+// shared reports whether an old door may be feeding the path, under a policy of its own.
+func (s *service) shared() bool {
+	return s.oldDoors() && slices.ContainsFunc(s.path, func(at place) bool { return at.Label != 0 && !at.Label.Bound() })
 }
 
 // spare returns the rules that are off the path, in order.

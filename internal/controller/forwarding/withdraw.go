@@ -27,7 +27,7 @@ func (w *work) removeOutlaws(s *service) bool {
 	if s.evades || len(s.rules) == len(s.path) { // A path that evades is withdrawn with all its spare rules.
 		return false
 	}
-	// Rules that were laid for former ends are left to the sweep, unless something may be wrong with their way.
+	// Labels that are not bound to their ends are left to the sweep, unless something may be wrong with their way.
 	suspect := s.oldDoors()
 	for at, action := range s.rules {
 		suspect = suspect || at.Label != 0 && !w.lawful(s, at, action) && !slices.Contains(s.path, at)
@@ -37,7 +37,7 @@ func (w *work) removeOutlaws(s *service) bool {
 	}
 	for _, at := range s.spare() {
 		// Nothing is laid for a door until it is in, so until then every label is an old one.
-		if action := s.rules[at]; at.Label != 0 && (len(s.path) == 0 || !w.lawful(s, at, action) || !s.named(at.Label, action)) {
+		if at.Label != 0 && (len(s.path) == 0 || !at.Label.Bound() || !w.lawful(s, at, s.rules[at])) {
 			w.out.remove(urgent, s.ID, at)
 		}
 	}
@@ -51,7 +51,7 @@ func (w *work) lawful(s *service, at place, action rule.Action) bool {
 		owed = s.via.between(w.plan, s.From, at.sw).After(w.plan.Switch(s.From).Role)
 	}
 	return action.Next.Stage() == at.Label.Stage().After(w.plan.Switch(at.sw).Role) &&
-		(owed == rule.Cleared || at.Label.Rank()%rankUnit == uint32(owed))
+		(owed == rule.Cleared || at.Label.Bound() && at.Label.Rank()%rankUnit == uint32(owed))
 }
 
 // shutDoor takes away a way in that the plan has dropped. While a service lacks its own door for some of

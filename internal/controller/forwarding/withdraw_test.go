@@ -51,13 +51,16 @@ func (w *world) write(sw string, change *pb.RuleChange) {
 	w.report(int(w.id(sw)))
 }
 
+func (w *world) fromWest() trace.Way {
+	return trace.Follow(w, trace.Packet{End: trace.End{Switch: "w"}, Dst: prefix.Addr()})[0]
+}
+
 // watch runs some rounds, and fails the test if after any a packet from w for the prefix skips the firewall.
 func (w *world) watch(rounds int) {
 	w.t.Helper()
 	for round := range rounds {
 		w.step()
-		way := trace.Follow(w, trace.Packet{End: trace.End{Switch: "w"}, Dst: prefix.Addr()})[0]
-		if way.Fate == trace.Delivered && !slices.Contains(way.Switches(), "fw") {
+		if way := w.fromWest(); way.Fate == trace.Delivered && !slices.Contains(way.Switches(), "fw") {
 			w.t.Fatalf("after round %d a packet is delivered by %v", round, way.Switches())
 		}
 	}

@@ -39,6 +39,8 @@ type device struct {
 	unreported []*pb.Observation
 	// In a step, a deaf device takes no change, and a full one none that adds a flow.
 	deaf, full bool
+	// heard says that the view had all of its flows when the newest round was decided.
+	heard bool
 }
 
 func (d *device) takes(change *pb.RuleChange) bool {

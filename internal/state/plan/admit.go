@@ -21,6 +21,7 @@ const clockSlack = time.Minute
 // Admit checks what depends on the time of the block that a verified change is to go into: no drain may last
 // over MaxDrain, and the operators may cut short only the drains that their change names. An on-call change
 // follows the very plan that its signer saw, so it need name none. See also Signed.Judged.
+// It also keeps out the one thing that an earlier release would certify and this one must not: a move under the old number.
 func (p *Plan) Admit(body []byte, now int64) error {
 	c, err := ParseChange(body)
 	if err != nil {
@@ -32,6 +33,11 @@ func (p *Plan) Admit(body []byte, now int64) error {
 	}
 	if !c.Judged.IsZero() && c.Judged != p.Hash() {
 		return errors.New("the drains have changed since the change was judged")
+	}
+	for _, s := range next.Services() {
+		if old, _ := p.Service(s.Name); old.ID == s.ID && (old.From != s.From || old.To != s.To) {
+			return fmt.Errorf("the service %s would keep its number, and so its old rules, with other ends; draft the change again with this release's cairnctl", s.Name)
+		}
 	}
 	for _, d := range next.Drains() {
 		// Only the operators' changes move a drain to another link.

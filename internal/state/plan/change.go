@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -39,6 +41,10 @@ type Change struct {
 // NewChange returns an unsigned change for the operators to sign, if the edit applies to p.
 // It may end the given drains of p early.
 func (p *Plan) NewChange(edit *pb.PlanEdit, note string, ends ...Drain) (*Change, error) {
+	if slices.ContainsFunc(edit.Services, p.moves) {
+		edit = proto.CloneOf(edit)
+		edit.Renumber = true
+	}
 	content := p.Content()
 	wire := &pb.PlanChange{Note: note, Content: content[:]}
 	for _, d := range ends {

@@ -15,7 +15,8 @@ import (
 
 // Service carries the traffic for a prefix from one switch to another.
 type Service struct {
-	// ID counts from 1. It stays with the name while the service exists, and is never used again.
+	// ID counts from 1, and is never used again. It stands for a name and two ends, so a service that moves takes
+	// another. Rules bear it, and so none that was laid for other ends can pass for one of this service.
 	ID       uint32
 	Name     string
 	Prefix   netip.Prefix
@@ -87,7 +88,7 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 		}
 		old, known := p.Service(s.Name)
 		switch {
-		case known:
+		case known && (!edit.Renumber || !p.moves(wire)):
 			s.ID = old.ID
 		case s.Prefix.IsValid():
 			p.head.lastService++
@@ -111,6 +112,12 @@ func (p *Plan) editServices(edit *pb.PlanEdit) error {
 		claimed[t] = s.Name
 	}
 	return nil
+}
+
+// moves reports whether an edit gives one of p's services another end.
+func (p *Plan) moves(edit *pb.PlanService) bool {
+	old, known := p.Service(edit.Name)
+	return known && len(edit.Prefix) > 0 && (old.From != ident.Switch(edit.From) || old.To != ident.Switch(edit.To))
 }
 
 func (p *Plan) parseService(wire *pb.PlanService) (Service, error) {

@@ -12,14 +12,18 @@ import (
 //	 1  whether the packet is IPv6
 //	 3  the stage
 //	22  the rank, which falls at every hop
-//	11  a salt, which gives each path labels of its own. Its top bit is set, so that the low 20 bits
-//	    are never one of MPLS's reserved labels, and its lowest is a colour that times its removal.
+//	 2  the form, which is never 0, so that the low 20 bits are never one of MPLS's reserved labels
+//	 9  a salt, which tells a service's detours apart. Its lowest bit is a colour that times its removal.
 type Label uint64
 
 const (
-	saltBits, rankBits, stageBits = 11, 22, 3
+	saltBits, formBits, rankBits, stageBits = 9, 2, 22, 3
 
-	stageShift   = saltBits + rankBits
+	// form is that of every new label. Switches may still hold labels of the forms 2 and 3.
+	form = 1
+
+	rankShift    = saltBits + formBits
+	stageShift   = rankShift + rankBits
 	familyShift  = stageShift + stageBits
 	serviceShift = familyShift + 1
 
@@ -48,7 +52,7 @@ func (s Stage) After(role netfile.Role) Stage {
 
 // NewLabel puts a label together. It keeps only the low bits of the salt.
 func NewLabel(service uint32, ipv6 bool, stage Stage, rank, salt uint32) Label {
-	l := Label(service)<<serviceShift | Label(stage)<<stageShift | Label(rank)<<saltBits | Label(salt%(1<<saltBits)) | 1<<(saltBits-1)
+	l := Label(service)<<serviceShift | Label(stage)<<stageShift | Label(rank)<<rankShift | form<<saltBits | Label(salt%(1<<saltBits))
 	if ipv6 {
 		l |= 1 << familyShift
 	}
@@ -65,4 +69,8 @@ func (l Label) IPv6() bool { return l>>familyShift&1 == 1 }
 func (l Label) Stage() Stage { return Stage(l >> stageShift % (1 << stageBits)) }
 
 // Rank returns a number that falls at every hop.
-func (l Label) Rank() uint32 { return uint32(l >> saltBits % TopRank) }
+func (l Label) Rank() uint32 { return uint32(l >> rankShift % TopRank) }
+
+// Bound reports whether the label is of the form that tells what its rule was laid for: the ends by the service's
+// number, and the policy by the rank. The other forms tell neither.
+func (l Label) Bound() bool { return l>>saltBits%(1<<formBits) == form }

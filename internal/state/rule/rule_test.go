@@ -32,7 +32,7 @@ func TestARuleSurvivesAsAFlow(t *testing.T) {
 
 // Switches keep their rules through an upgrade, so the layout cannot change.
 func TestLabelsKeepTheirLayout(t *testing.T) {
-	if l := rule.NewLabel(5, true, rule.Awaiting(netfile.Firewall), 3, 2); l != 5<<37|1<<36|4<<33|3<<11|1<<10|2 {
+	if l := rule.NewLabel(5, true, rule.Awaiting(netfile.Firewall), 3, 2); l != 5<<37|1<<36|4<<33|3<<11|1<<9|2 || !l.Bound() || (l | 1<<10).Bound() {
 		t.Errorf("the label is %#x", l)
 	}
 	l := rule.NewLabel(rule.MaxService, false, rule.Cleared, rule.TopRank-1, 1<<32-1)
