@@ -1,0 +1,35 @@
+package client_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
+)
+
+func TestManyRoutesOutlastAShortOutage(t *testing.T) {
+	var symptom error
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c, from := open(t, cluster), time.Now().Add(2500*time.Millisecond)
+		for _, s := range cluster.Servers {
+			s.Behave(func(honest http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if r.URL.Path == pbconnect.ViewServiceAskProcedure {
+						time.Sleep(time.Second)
+					}
+					if since := time.Since(from); since > 0 && since < 4*time.Second {
+						w.WriteHeader(http.StatusServiceUnavailable)
+						return
+					}
+					honest.ServeHTTP(w, r)
+				})
+			})
+		}
+		_, symptom = c.Routes(t.Context(), manyPairs(10_000))
+		time.Sleep(time.Minute)
+	})
+	known.Bug(t, "bulk-routes-quit-early", symptom)
+}

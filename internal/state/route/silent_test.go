@@ -1,0 +1,34 @@
+package route
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+)
+
+func TestASilentSiteLeavesSearchesGuided(t *testing.T) {
+	var heard, silent int64
+	synctest.Test(t, func(t *testing.T) {
+		const searches = 1000
+		g, table, _ := trunked(t)
+		g.At(table).Prepare()
+		workOf(g.At(table), searches)
+		heard = workOf(g.At(table), searches)
+
+		editor := table.Edit()
+		for id := range uint32(table.Len()) {
+			ends := g.ends(id)
+			editor.SetUnvouched(id, max(ends[0], ends[1]) < 2*g.size()/3)
+		}
+		r := g.At(editor.Table())
+		workOf(r, searches) // It sets off the new bounds.
+		silent = workOf(r, searches)
+	})
+	var symptom error
+	if silent > 2*heard {
+		symptom = fmt.Errorf("the searches did %d work, and %d while all switches were heard", silent, heard)
+	}
+	known.Bug(t, "silent-site-fails-reads", symptom)
+}
