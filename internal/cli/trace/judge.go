@@ -91,9 +91,6 @@ func (j *Judge) entrance(n Network, p Packet) bool {
 	if _, _, link := n.Link(p.Switch, p.Port); link || rule.Label(p.Label).Service() != 0 {
 		return false // A service's label is the fence's matter.
 	}
-	if p.Label != 0 && p.EthType == "" { // One with a type is among the frames that any host may send.
-		return p.Port != ""
-	}
 	_, served := j.Service(p.Switch, p.Dst)
 	return served || p.Port != "" || j.plan.Switch(j.id(p.Switch)).Role == netfile.Edge
 }

@@ -3,10 +3,17 @@ package trace
 import (
 	"slices"
 	"strings"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // The Ethernet types, as a flow's further conditions name them.
 const typeIPv4, typeARP, typeIPv6, typeMPLS = "0x0800", "0x0806", "0x86dd", "0x8847"
+
+// These are the types of a frame with two VLAN tags, whatever is under them: a bridge reads only one.
+const typeVLAN, typeOuterVLAN = "0x8100", "0x88a8"
+
+const pushVLAN, popVLAN = "push_vlan", "pop_vlan"
 
 // outputInPort is the text of the action that sends a packet back the way it came.
 const outputInPort = "output:in_port"
@@ -14,7 +21,7 @@ const outputInPort = "output:in_port"
 // harmless has the names of the actions that send a packet nowhere, and change nothing that a trace follows.
 var harmless = []string{
 	"dec_nw_ttl", "set_nw_ttl", "dec_mpls_ttl", "set_mpls_ttl", "copy_ttl_in", "copy_ttl_out",
-	"push_vlan", "pop_vlan", "set_queue", "meter", "write_metadata", "clear_actions",
+	"set_queue", "meter", "write_metadata", "clear_actions",
 }
 
 // unfollowedFields has the header fields of which the same holds when they are set. A flow that matches on
@@ -33,6 +40,10 @@ func isHarmless(action string, labelled bool) bool {
 	// The destination address holds part of a label.
 	field, _, _ := strings.Cut(argument, "=")
 	return slices.Contains(unfollowedFields, field) || field == "eth_dst" && !labelled
+}
+
+func (e *entry) popsVLAN() bool {
+	return slices.ContainsFunc(e.actions, func(a *pb.Action) bool { return a.GetOther() == popVLAN })
 }
 
 // ethType returns the Ethernet type that the entry's further conditions ask for, if any.

@@ -9,6 +9,7 @@ package trace
 import (
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -50,6 +51,8 @@ func (p *Packet) typeUnder(label uint64) string {
 	return typeIPv4
 }
 
+func (p *Packet) hasTwoTags() bool { return p.EthType == typeVLAN || p.EthType == typeOuterVLAN }
+
 // Fate is how a packet's way ends.
 type Fate string
 
@@ -72,12 +75,21 @@ const (
 // Step is one look-up in a table.
 type Step struct {
 	End
-	table  uint32
-	labels []uint64
-	entry  *entry
+	table uint32
+	wrapping
+	entry *entry
 	// doubtful says that the packet has crossed a link that is down in the view, which may yet carry it, or
 	// has gone on from a table in which no flow matched.
 	doubtful bool
+}
+
+// wrapping is what the way so far has put round a packet, or taken off it.
+type wrapping struct {
+	labels []uint64
+	// tagged says that this switch has pushed a VLAN tag, which may be the packet's second.
+	tagged bool
+	// unknown says that a label or a tag has come off a frame that may hold anything.
+	unknown bool
 }
 
 // Flow returns the entry that matched, or nil.
@@ -155,8 +167,7 @@ func (f *follower) look(steps []Step, at Step) {
 	case slices.ContainsFunc(steps, func(s Step) bool { return s.End == at.End && s.table == at.table && slices.Equal(s.labels, at.labels) }):
 		f.end(append(steps, at), Looped)
 		return
-	case len(f.ways) >= maxWays || len(steps) == maxSteps || len(at.labels) > maxLabels,
-		len(at.labels) == 0 && f.packet.Label != 0 && !f.packet.Dst.IsValid(): // What was under the label is not known.
+	case len(f.ways) >= maxWays || len(steps) == maxSteps || len(at.labels) > maxLabels, at.unknown && len(at.labels) == 0:
 		f.end(append(steps, at), Unknown)
 		return
 	}
@@ -190,7 +201,7 @@ func (f *follower) look(steps []Step, at Step) {
 	f.end(way.Steps, way.Fate)
 	// A bridge's table can be set to pass a miss on to the next, and OpenFlow 1.4 does not show that setting.
 	if next, ok := table.tableAfter(at.table); ok && f.auditing && table.trapped {
-		f.look(way.Steps, Step{End: at.End, table: next, labels: at.labels, doubtful: true})
+		f.look(way.Steps, Step{End: at.End, table: next, wrapping: at.wrapping, doubtful: true})
 	}
 }
 
@@ -204,21 +215,21 @@ func top(labels []uint64) uint64 {
 // act carries out the actions of the last step.
 func (f *follower) act(steps []Step) {
 	at := steps[len(steps)-1]
-	labels, ways, fate := at.labels, len(f.ways), Dropped
-	below := func() []uint64 { return slices.Clip(labels[:max(len(labels)-1, 0)]) }
+	w, ways, fate := at.wrapping, len(f.ways), Dropped
+	below := func() []uint64 { return slices.Clip(w.labels[:max(len(w.labels)-1, 0)]) }
 	for _, a := range at.entry.actions {
 		switch kind := a.Kind.(type) {
 		case *pb.Action_PushLabel:
-			labels = append(slices.Clip(labels), kind.PushLabel)
+			w.labels = append(slices.Clip(w.labels), kind.PushLabel)
 		case *pb.Action_SetLabel:
-			labels = append(below(), kind.SetLabel)
+			w.labels = append(below(), kind.SetLabel)
 		case *pb.Action_PopLabel:
-			labels = below()
+			w.labels, w.unknown = below(), !f.packet.Dst.IsValid()
 		case *pb.Action_GotoTable:
-			f.look(steps, Step{End: at.End, table: kind.GotoTable, labels: labels, doubtful: at.doubtful})
+			f.look(steps, Step{End: at.End, table: kind.GotoTable, wrapping: w, doubtful: at.doubtful})
 		case *pb.Action_Output:
 			if kind.Output != at.Port || at.entry.isRule() {
-				f.send(steps, kind.Output, labels)
+				f.send(steps, kind.Output, w)
 			} else if fate != Unknown {
 				fate = TurnedBack
 			}
@@ -227,8 +238,12 @@ func (f *follower) act(steps []Step) {
 			case text == rule.ClearInPort:
 				at.Port = ""
 			case text == outputInPort && at.Port != "":
-				f.send(steps, at.Port, labels)
-			case !isHarmless(text, len(labels) > 0):
+				f.send(steps, at.Port, w)
+			case text == popVLAN:
+				w.unknown = w.unknown || f.packet.hasTwoTags()
+			case strings.HasPrefix(text, pushVLAN):
+				w.tagged = true
+			case !isHarmless(text, len(w.labels) > 0):
 				fate = Unknown
 			}
 		}
@@ -238,7 +253,7 @@ func (f *follower) act(steps []Step) {
 	}
 }
 
-func (f *follower) send(steps []Step, port string, labels []uint64) {
+func (f *follower) send(steps []Step, port string, w wrapping) {
 	at := steps[len(steps)-1]
 	far, up, ok := f.Link(at.Switch, port)
 	switch {
@@ -248,6 +263,21 @@ func (f *follower) send(steps []Step, port string, labels []uint64) {
 		f.end(steps, LinkDown)
 	}
 	if up || ok && f.auditing {
-		f.look(steps, Step{End: far, labels: labels, doubtful: at.doubtful || !up})
+		if w.tagged && f.auditing && !f.packet.hasTwoTags() && f.carriesTwoTags(far) {
+			f.end(steps, Unknown)
+		}
+		w.tagged = false
+		f.look(steps, Step{End: far, wrapping: w, doubtful: at.doubtful || !up})
 	}
+}
+
+// carriesTwoTags reports whether a frame with two VLAN tags, which no flow for IP or labels takes, may get anywhere from a port.
+func (f *follower) carriesTwoTags(from End) bool {
+	for _, ethType := range []string{typeVLAN, typeOuterVLAN} {
+		ways := (&follower{Network: f.Network, auditing: true}).follow(Packet{End: from, EthType: ethType})
+		if slices.ContainsFunc(ways, func(w Way) bool { return w.Fate == Delivered || w.Fate == Looped || w.Fate == Unknown }) {
+			return true
+		}
+	}
+	return false
 }

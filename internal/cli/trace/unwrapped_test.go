@@ -8,7 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -42,9 +42,11 @@ func auditTriangle(t *testing.T, flows ...string) error {
 			switch word := a.GetOutput(); word {
 			case "pop":
 				a.Kind = &pb.Action_PopLabel{PopLabel: true}
+			case "push":
+				a.Kind = &pb.Action_PushLabel{PushLabel: 7}
 			case "local":
 				a.Kind = &pb.Action_GotoTable{GotoTable: 1}
-			case "pop_vlan":
+			case "pop_vlan", "push_vlan:0x8100":
 				a.Kind = &pb.Action_Other{Other: word}
 			}
 		}
@@ -66,7 +68,7 @@ func TestAuditDoubtsWhatIsUnderAnyLabel(t *testing.T) {
 	if err := auditTriangle(t, straight, "e 50 label=100 pop local"); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "audit-pop-keeps-type", auditTriangle(t, straight, "e 50 eth_type=0x8847 pop local"))
+	must.Pass(t, auditTriangle(t, straight, "e 50 eth_type=0x8847 pop local"))
 }
 
 // A bridge reads one VLAN tag, so IP under two is not IP to it until one has been popped.
@@ -75,7 +77,7 @@ func TestAuditDoubtsWhatIsUnderTwoVLANTags(t *testing.T) {
 	if err := auditTriangle(t, append(flows, "e 50 in=w host")...); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "audit-double-vlan", auditTriangle(t, flows...))
+	must.Pass(t, auditTriangle(t, flows...))
 }
 
 func TestAuditTakesALabelAtAnEdgeSwitchAsNew(t *testing.T) {
@@ -83,5 +85,25 @@ func TestAuditTakesALabelAtAnEdgeSwitchAsNew(t *testing.T) {
 	if err := auditTriangle(t, append(flows, "w 1 table=1,dst=10.1.0.0/24 host")...); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "audit-label-at-unnamed-port", auditTriangle(t, flows...))
+	must.Pass(t, auditTriangle(t, flows...))
+}
+
+// The pop says that the frame is IP, whatever it was before the push.
+func TestAuditDoubtsAnyFrameOnceItsLabelIsPopped(t *testing.T) {
+	must.Pass(t, auditTriangle(t, "w 50 eth_type=0x0806,in=host push e", "e 50 eth_type=0x8847,in=w pop local"))
+}
+
+// A second tag hides an IP packet from the next switch's flows for IP.
+func TestAuditDoubtsAPushOfASecondVLANTag(t *testing.T) {
+	flows := []string{"w 200 dst=10.3.0.0/24 push_vlan:0x8100 e", "e 200 dst=10.3.0.0/24"}
+	if auditTriangle(t, flows...) == nil {
+		t.Fatal("a push is doubted though nothing carries its frames")
+	}
+	must.Pass(t, auditTriangle(t, append(flows, "e 50 in=w pop_vlan host")...))
+}
+
+func TestAuditTrustsAPopOfAVLANTagFromAKnownType(t *testing.T) {
+	if auditTriangle(t, "w 200 dst=10.2.0.0/25 pop_vlan fw", "w 50 eth_type=0x0806,in=host pop_vlan fw") == nil {
+		t.Error("a sound network is doubted")
+	}
 }
