@@ -112,14 +112,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is close to turning switches away. Raise its open-file limit."
       - alert: CairnMirrorDown
-        expr: min by (job, instance) (up) == 0 and on (job, instance) last_over_time(cairn_mirror_fresh[7d])
+        expr: min by (job, instance) (up) == 0 and on (job, instance) last_over_time(cairn_mirror_fresh{job!="cairn"}[7d])
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: The mirror {{ $labels.instance }} does not answer.
           description: A mirror stops on a disk error. The last line of its log gives the cause.
       - alert: CairnMirrorStale
-        expr: min by (job, instance) (cairn_mirror_fresh) == 0
+        expr: min by (job, instance) (cairn_mirror_fresh{job!="cairn"}) == 0
         for: 1m
         labels: {severity: ticket}
         annotations:
@@ -127,7 +127,8 @@ groups:
       - alert: CairnLiedToMirror
         expr: >
           max by (job, instance, from) (
-            increase(cairn_mirror_offences_total[10m]) > 0 or cairn_mirror_offences_total unless cairn_mirror_offences_total offset 10m
+            increase(cairn_mirror_offences_total{job!="cairn"}[10m]) > 0
+            or cairn_mirror_offences_total{job!="cairn"} unless cairn_mirror_offences_total{job!="cairn"} offset 10m
           )
         labels: {severity: ticket}
         annotations:

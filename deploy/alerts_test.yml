@@ -170,3 +170,12 @@ tests:
           - {labels: '{alertname="CairnMirrorDown", instance="m"}', value: 1}
           - {labels: '{alertname="CairnControllerCutOff", instance="c1"}', value: 1}
           - {labels: '{alertname="CairnControllerCutOff", instance="c4"}', value: 1}
+  - name: a controller cannot speak for a mirror
+    interval: 1m
+    input_series:
+      - {series: 'cairn_mirror_offences_total{job="cairn", instance="c1", from="c3"}', values: 1x10}
+      - {series: 'cairn_mirror_fresh{job="cairn", instance="c1"}', values: 0x10}
+    promql_expr_test:
+      - expr: ALERTS{alertname=~".*Mirror.*"}
+        eval_time: 5m
+        exp_samples: []

@@ -1,11 +1,9 @@
 package controller_test
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -15,9 +13,7 @@ func TestTheMirrorsAlertsTakeNoControllersWord(t *testing.T) {
 	if len(matches(`(cairn_mirror_\w+)`, rules)) == 0 {
 		t.Fatal("no alert is about a mirror")
 	}
-	var symptom error
 	if bare := matches(`(cairn_mirror_\w+)[^\w{]`, rules); len(bare) > 0 {
-		symptom = fmt.Errorf("%v are taken from any job", bare)
+		t.Errorf("%v are taken from any job", bare)
 	}
-	known.Bug(t, "liar-blames-through-mirror-alert", symptom)
 }

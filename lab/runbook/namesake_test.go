@@ -2,12 +2,9 @@ package runbook
 
 import (
 	"errors"
-	"fmt"
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 func TestALiarsNamesakeIsNotListedAsConvicted(t *testing.T) {
@@ -26,9 +23,7 @@ func TestALiarsNamesakeIsNotListedAsConvicted(t *testing.T) {
 	s.change("--remove-controller c2 --add successor/c2.pub")
 
 	said := s.run("cairnctl accusations --export proofs") + s.run("cairnctl verify proofs/c2-1.json --trust trust")
-	var symptom error
-	if blame := regexp.MustCompile(`c2 +CONVICTED +\d|that c2 lied`).FindAllString(said, -1); blame != nil {
-		symptom = fmt.Errorf("nothing tells the evicted c2 from the new one in %q", blame)
+	if !regexp.MustCompile(`(?s)c2 \(since removed\) +CONVICTED .*that c2 \(since removed\) lied`).MatchString(said) {
+		t.Errorf("nothing tells the evicted c2 from the new one in %s", said)
 	}
-	known.Bug(t, "namesake-listed-convicted", symptom)
 }

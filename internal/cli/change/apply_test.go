@@ -3,6 +3,7 @@ package change_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -99,7 +100,7 @@ func TestGuardsAreAskedBeforeEachSending(t *testing.T) {
 			if c.submitted < 2 {
 				return nil
 			}
-			return change.CheckVoters(p, nil)
+			return change.CheckVoters(p, func([]string) []string { return nil })
 		})
 		if !errors.Is(err, change.ErrUnknown) || !strings.Contains(err.Error(), "writes would stop") || c.submitted != 2 {
 			t.Errorf("%v after %d sendings", err, c.submitted)
@@ -109,7 +110,9 @@ func TestGuardsAreAskedBeforeEachSending(t *testing.T) {
 
 func TestAChangeOfControllersMustLeaveAQuorumVoting(t *testing.T) {
 	f := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1}))
-	voting := []string{"c1", "c2", "c3", "c4", "c7"}
+	voting := func(staying []string) []string {
+		return slices.DeleteFunc(staying, func(name string) bool { return name == "c5" || name == "c6" })
+	}
 	move := func(name, host string) func(*change.Draft) {
 		return func(d *change.Draft) { d.MoveController(bootstrap.At(name, "dc9", host, 9000)) }
 	}

@@ -137,23 +137,23 @@ func CheckAdmission(p *Proposal, current *plan.Plan, now time.Time) error {
 	return nil
 }
 
-// CheckVoters objects to a change of controllers after which fewer than a quorum would be voting, given the names
-// of those that vote now. One that is new, or must move to other addresses, does not count.
-func CheckVoters(p *Proposal, voting []string) error {
-	var left, others []string
+// CheckVoters objects to a change of controllers after which fewer than a quorum would be voting. Of those that stay as they
+// are, voting picks the ones that can vote together now. One that is new, or must move to other addresses, does not count.
+func CheckVoters(p *Proposal, voting func(staying []string) []string) error {
+	var all, staying []string
 	next := p.Next.Roster()
 	for _, m := range next.Members {
-		was := p.Base.Roster().Member(m.ID)
-		if was != nil && plan.Addresses(was) == plan.Addresses(&m) && slices.Contains(voting, m.Name) {
-			left = append(left, m.Name)
-		} else {
-			others = append(others, m.Name)
+		all = append(all, m.Name)
+		if was := p.Base.Roster().Member(m.ID); was != nil && plan.Addresses(was) == plan.Addresses(&m) {
+			staying = append(staying, m.Name)
 		}
 	}
+	left := voting(staying)
 	if len(left) >= next.Quorum() {
 		return nil
 	}
-	return objectf("writes would stop, and the change could not be taken back: it needs %d controllers to vote, and leaves %d (%s); down, new or moved are %s",
+	others := slices.DeleteFunc(all, func(name string) bool { return slices.Contains(left, name) })
+	return objectf("writes would stop, and the change could not be taken back: it needs %d controllers to vote, and leaves %d (%s); down, cut off, new or moved are %s",
 		next.Quorum(), len(left), strings.Join(left, " "), strings.Join(others, " "))
 }
 

@@ -2,13 +2,11 @@ package operate
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -38,11 +36,7 @@ func TestAChangeThatWouldStopWritesDuringACutBetweenSitesIsRefused(t *testing.T)
 	p := must.Get(readProposal(s.signed("--move-controller c1,dc1=127.0.0.9:9000")))
 	var err error
 	synctest.Test(t, func(t *testing.T) { err = judge(t.Context(), cutCluster{&s.cluster}, p, false) })
-	var symptom error
-	if err == nil {
-		symptom = errors.New("the change passes, and leaves only four controllers that hear each other")
-	} else if !change.IsObjection(err) {
-		t.Fatal(err)
+	if !change.IsObjection(err) {
+		t.Errorf("a change that leaves only four controllers that hear each other gives %v", err)
 	}
-	known.Bug(t, "guard-ignores-cut-between-sites", symptom)
 }

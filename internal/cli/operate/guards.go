@@ -3,7 +3,6 @@ package operate
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
@@ -50,11 +49,11 @@ func judge(ctx context.Context, cluster Cluster, p *change.Proposal, forced bool
 func judgeVoters(ctx context.Context, cluster Cluster, p *change.Proposal) error {
 	const patience, pause = 5 * time.Second, 250 * time.Millisecond
 	for start := time.Now(); ; {
-		names, err := voters(ctx, cluster)
+		sum, err := healthOf(ctx, cluster)
 		if err != nil {
 			return err
 		}
-		if err = change.CheckVoters(p, names); err == nil || time.Since(start) > patience {
+		if err = change.CheckVoters(p, sum.InTouch); err == nil || time.Since(start) > patience {
 			return err
 		}
 		select {
@@ -65,24 +64,18 @@ func judgeVoters(ctx context.Context, cluster Cluster, p *change.Proposal) error
 	}
 }
 
-// voters names the controllers that 'cairnctl status' counts as fresh, voting and unconvicted.
-func voters(ctx context.Context, cluster Cluster) (names []string, err error) {
+// healthOf returns the controllers' health, as 'cairnctl status' has it.
+func healthOf(ctx context.Context, cluster Cluster) (health.Summary, error) {
 	accusations, _, err := cluster.Accusations(ctx)
 	if err != nil {
-		return nil, err
+		return health.Summary{}, err
 	}
 	var members []health.Member
 	for _, c := range cluster.Controllers(ctx) {
 		members = append(members, health.Member{ID: ident.Member(c.Member), Name: c.Name, Site: c.Site, Status: c.Status})
 	}
 	membership := cluster.Membership()
-	sum := health.Sum(members, accusations, membership.F, membership.Quorum)
-	for _, m := range members {
-		if phase, _ := sum.State(m); phase == health.Voting && !m.Status.Stale && !slices.Contains(sum.Convicted, m.Name) {
-			names = append(names, m.Name)
-		}
-	}
-	return names, nil
+	return health.Sum(members, accusations, membership.F, membership.Quorum), nil
 }
 
 // judgeDrain looks at a drain on the cluster's present links and clock.

@@ -5,10 +5,12 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -18,11 +20,24 @@ type accusationsReport struct {
 	Offences    []offenceReport    `json:"offences"`
 }
 
+// accused is a controller that lied. Once it has been removed, another may have its name.
+type accused struct {
+	Controller string `json:"controller"`
+	Removed    bool   `json:"removed,omitempty"`
+}
+
+func (a accused) String() string {
+	if a.Removed {
+		return a.Controller + " (since removed)"
+	}
+	return a.Controller
+}
+
 type accusationReport struct {
-	Controller string    `json:"controller"`
-	What       string    `json:"what"`
-	Time       time.Time `json:"time"`
-	Pardoned   bool      `json:"pardoned"`
+	accused
+	What     string    `json:"what"`
+	Time     time.Time `json:"time"`
+	Pardoned bool      `json:"pardoned"`
 	// File is where the proof was exported.
 	File string `json:"file,omitempty"`
 }
@@ -52,9 +67,10 @@ bad input that each controller says it has refused, which is no proof.`,
 			return nil, err
 		}
 		r := accusationsReport{tagOf(asOf), []accusationReport{}, []offenceReport{}}
-		seen := map[string]int{}
+		seen, members := map[string]int{}, c.Controllers(c.ctx)
 		for _, found := range accusations {
-			row := accusationReport{Controller: found.Controller, What: found.What, Time: found.Time.AsTime(), Pardoned: found.Pardoned}
+			removed := !slices.ContainsFunc(members, func(m client.Controller) bool { return m.Member == found.Member })
+			row := accusationReport{accused: accused{found.Controller, removed}, What: found.What, Time: found.Time.AsTime(), Pardoned: found.Pardoned}
 			if seen[row.Controller]++; *dir != "" {
 				row.File = filepath.Join(*dir, fmt.Sprintf("%s-%d.json", url.PathEscape(row.Controller), seen[row.Controller]))
 				if err := os.MkdirAll(*dir, 0o755); err != nil {
@@ -66,7 +82,7 @@ bad input that each controller says it has refused, which is no proof.`,
 			}
 			r.Accusations = append(r.Accusations, row)
 		}
-		for _, witness := range c.Controllers(c.ctx) {
+		for _, witness := range members {
 			for _, o := range witness.Status.GetOffences() {
 				// A liar may give a time that JSON cannot hold.
 				if o.Time.IsValid() {
@@ -88,7 +104,7 @@ func (r accusationsReport) print(p *printer) {
 		if a.Pardoned {
 			state = "pardoned"
 		}
-		p.row(a.Controller, state, a.Time.Format(time.RFC3339), a.What)
+		p.row(a.accused, state, a.Time.Format(time.RFC3339), a.What)
 		if a.File != "" {
 			p.row("", "", "", "proof written to "+a.File)
 		}

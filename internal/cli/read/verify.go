@@ -124,13 +124,13 @@ func checkExhibit(lineage *cert.Lineage, text []byte) (report, error) {
 }
 
 type lieVerdict struct {
-	Valid      bool   `json:"valid"`
-	Kind       string `json:"kind"`
-	Controller string `json:"controller"`
-	What       string `json:"what"`
+	Valid bool   `json:"valid"`
+	Kind  string `json:"kind"`
+	accused
+	What string `json:"what"`
 }
 
-func (v lieVerdict) print(p *printer) { p.line("valid proof that %s lied: %s", v.Controller, v.What) }
+func (v lieVerdict) print(p *printer) { p.line("valid proof that %s lied: %s", v.accused, v.What) }
 
 func checkAccusation(lineage *cert.Lineage, raw []byte) (report, error) {
 	entry, err := evidence.Parse(raw)
@@ -146,7 +146,7 @@ func checkAccusation(lineage *cert.Lineage, raw []byte) (report, error) {
 	for roster.Member(verdict.Member) == nil {
 		roster = lineage.At(roster.Epoch - 1)
 	}
-	return lieVerdict{true, "accusation", roster.Member(verdict.Member).Name, verdict.String()}, nil
+	return lieVerdict{true, "accusation", accused{roster.Member(verdict.Member).Name, roster.Epoch != lineage.Roster().Epoch}, verdict.String()}, nil
 }
 
 type receiptVerdict struct {

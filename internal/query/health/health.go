@@ -42,6 +42,8 @@ type Summary struct {
 	Quarantined, Silent uint32
 	// SilentNames lists the switches that more than f controllers name as silent, in order.
 	SilentNames []string
+
+	well []Member
 }
 
 // Sum describes a cluster in which f controllers may lie, and a quorum must vote.
@@ -56,7 +58,7 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 		term   uint64
 		leader string
 	}
-	backers, well := map[office]int{}, []Member{}
+	backers := map[office]int{}
 	var quarantined, silent []uint32
 	for _, m := range members {
 		s := m.Status
@@ -68,7 +70,7 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 			if missing := missedBy(members, m.Name); len(missing) > f {
 				sum.Unheard[m.Name] = missing
 			} else if !slices.Contains(sum.Convicted, m.Name) {
-				well = append(well, m)
+				sum.well = append(sum.well, m)
 			}
 		}
 		if o := (office{s.Term, s.Leader}); o.term >= sum.Term {
@@ -79,8 +81,8 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 	}
 	sum.Quarantined, sum.Silent = median(quarantined), median(silent)
 	sum.SilentNames = namedSilent(members, f)
-	touch := touchOf(well)
-	sum.Well, sum.Cuts, sum.FatalSites = touch.largest(1<<len(well)-1), touch.cuts(), touch.fatalSites(quorum)
+	touch := touchOf(sum.well)
+	sum.Well, sum.Cuts, sum.FatalSites = touch.largest(1<<len(sum.well)-1), touch.cuts(), touch.fatalSites(quorum)
 	return sum
 }
 

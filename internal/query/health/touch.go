@@ -26,16 +26,34 @@ func touchOf(members []Member) touch {
 }
 
 // largest returns the most members of a set that are all in touch. Each failure takes at most one from that.
-func (t touch) largest(set uint64) int {
+func (t touch) largest(set uint64) int { return bits.OnesCount64(t.group(set)) }
+
+// group returns a largest part of a set whose members are all in touch.
+func (t touch) group(set uint64) uint64 {
 	if set == 0 {
 		return 0
 	}
 	first, rest := bits.TrailingZeros64(set), set&(set-1)
-	with := 1 + t.largest(rest&^t.apart[first])
+	best := 1<<first | t.group(rest&^t.apart[first])
 	if bits.OnesCount64(rest&t.apart[first]) <= 1 { // Leaving it out could gain at most one in its place.
-		return with
+		return best
 	}
-	return max(with, t.largest(rest))
+	if without := t.group(rest); bits.OnesCount64(without) > bits.OnesCount64(best) {
+		return without
+	}
+	return best
+}
+
+// InTouch returns a largest group of the named controllers that are fresh, unconvicted, and all get each other's votes.
+func (s Summary) InTouch(names []string) (group []string) {
+	touch := touchOf(slices.DeleteFunc(slices.Clone(s.well), func(m Member) bool { return !slices.Contains(names, m.Name) }))
+	set := touch.group(1<<len(touch.members) - 1)
+	for i, m := range touch.members {
+		if set&(1<<i) != 0 {
+			group = append(group, m.Name)
+		}
+	}
+	return group
 }
 
 func (t touch) cuts() [][2]string {

@@ -126,7 +126,7 @@ func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) 
 	}
 	genesis, err := config.ReadFile(genesisPath, config.MaxGenesis)
 	w := writer{err}
-	w.do(func() error { return firstData(conf.DataDir, lineage.Cluster(), m) })
+	w.do(func() error { return firstData(conf.DataDir, lineage.Cluster(), m, Genesis(genesisPath, lineage)) })
 	w.do(func() error { return vfs.WriteBytes(vfs.OS{}, conf.Genesis, genesis) })
 	w.do(func() error { return config.SaveTrust(conf.Trust, lineage) })
 	w.do(func() error { return os.Remove(filepath.Join(dir, ticketFile)) })
@@ -134,14 +134,18 @@ func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) 
 	return m, w.err
 }
 
-// firstData makes a controller's first data folder. One that is its own already is from a Join that was cut short.
-func firstData(dir string, cluster ident.Cluster, m *cert.Member) error {
+// firstData makes a controller's first data folder. It keeps one with which the controller can vote already, as from a Join that was cut short.
+func firstData(dir string, cluster ident.Cluster, m *cert.Member, genesis store.Genesis) error {
 	err := createData(dir, cluster, m)
 	if !errors.Is(err, store.ErrExists) {
 		return err
 	}
-	if owner, unread := store.ReadOwner(vfs.OS{}, dir); unread != nil || owner != (store.Owner{Cluster: cluster, Member: m.ID}) {
+	state, unread := store.Inspect(vfs.OS{}, dir, store.Owner{Cluster: cluster, Member: m.ID}, genesis)
+	switch {
+	case unread != nil:
 		return fmt.Errorf("%w, which is not %s's; move that away, and join again", err, m.Name)
+	case state.Memory.GetLost() != "":
+		return fmt.Errorf("%w, from a start of %s before it had joined; stop it, move that away, and join again", err, m.Name)
 	}
 	return nil
 }

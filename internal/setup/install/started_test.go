@@ -1,14 +1,12 @@
 package install
 
 import (
-	"errors"
 	"os"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -23,12 +21,9 @@ func TestJoinKeepsItsTicketBesideAFolderThatAStartMade(t *testing.T) {
 		t.Fatal("an empty folder has a memory")
 	}
 
-	var symptom error
 	if _, err := Join(".", "founding", c.Lineage()); err == nil {
-		symptom = errors.New("join spent its ticket on a folder that cannot vote")
-	} else {
-		must.Pass(t, os.RemoveAll(config.DataFolder))
-		wantJoined(t, c)
+		t.Fatal("join spent its ticket on a folder that cannot vote")
 	}
-	known.Bug(t, "join-spends-ticket-after-start", symptom)
+	must.Pass(t, os.RemoveAll(config.DataFolder))
+	wantJoined(t, c)
 }
