@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -138,6 +139,21 @@ func (b *box) dial(ctx context.Context, address string) (net.Conn, error) {
 		b.dialed.Store(address, conn)
 	}
 	return conn, err
+}
+
+func (b *box) isHome(address string) bool {
+	homes := reporter.Homes(b.trust.Load().Roster(), b.key.Public(), nil)
+	return slices.ContainsFunc(homes, func(m *cert.Member) bool { return m.SwitchAddress == address })
+}
+
+// reachOnlyHomes sets the uplink of a test that watches the homes' connections. A busy machine would add a scout's.
+func (b *box) reachOnlyHomes(dial transport.DialFunc) {
+	b.uplink = func(ctx context.Context, address string) (net.Conn, error) {
+		if !b.isHome(address) {
+			return nil, net.ErrClosed
+		}
+		return dial(ctx, address)
+	}
 }
 
 func (b *box) Ports() (ports []agent.Port) {

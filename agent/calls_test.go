@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
@@ -27,29 +25,25 @@ type dialled struct {
 	ctx context.Context
 }
 
-func calling(t *testing.T, from Status, test func(cs *caller)) {
-	synctest.Test(t, func(t *testing.T) {
-		cs := &caller{t: t}
-		cs.follow(from)
-		test(cs)
-	})
+func calling(t *testing.T, from Status) *caller {
+	cs := &caller{t: t}
+	cs.follow(from)
+	return cs
 }
 
-func (cs *caller) dial(hurried bool, want receipt.Errand) dialled {
+func (cs *caller) dial(want receipt.Errand) dialled {
 	cs.t.Helper()
 	ctx, cancel := context.WithCancelCause(cs.t.Context())
-	c := cs.begin(hurried, cancel)
+	c := cs.begin(cancel)
 	if c.errand != want {
 		cs.t.Fatalf("the errand is %s, not %s", c.errand.Protocol(), want.Protocol())
 	}
 	return dialled{c, ctx}
 }
 
-// after checks why each handshake has been given up once some time has passed. Nil is for one that goes on.
-func (cs *caller) after(d time.Duration, want error, handshakes ...dialled) {
+// ended checks why each handshake has been given up. Nil is for one that goes on.
+func (cs *caller) ended(want error, handshakes ...dialled) {
 	cs.t.Helper()
-	time.Sleep(d)
-	synctest.Wait()
 	for _, h := range handshakes {
 		if got := context.Cause(h.ctx); !errors.Is(got, want) {
 			cs.t.Fatalf("a call as %s has ended with %v, not %v", h.errand.Protocol(), got, want)
@@ -57,86 +51,82 @@ func (cs *caller) after(d time.Duration, want error, handshakes ...dialled) {
 	}
 }
 
-func TestASwitchNeverDependsForLongOnASpareHandshake(t *testing.T) {
-	calling(t, withChange, func(cs *caller) {
-		first, second, third := cs.dial(false, receipt.Homeless), cs.dial(false, receipt.Spare), cs.dial(false, receipt.Spare)
-		cs.finish(first.call, false)
-		cs.finish(second.call, true)
-		cs.after(time.Second, nil, second, third)
-		cs.closed()
-		cs.after(0, errMorePressing, third)
-		cs.dial(true, receipt.Homeless)
-	})
+func TestASwitchNeverDependsOnASpareHandshake(t *testing.T) {
+	cs := calling(t, withChange)
+	cs.finish(cs.dial(receipt.Homeless).call, true)
+	spare := cs.dial(receipt.Spare)
+	cs.ended(nil, spare)
+	cs.closed()
+	cs.ended(errMorePressing, spare)
+	cs.dial(receipt.Homeless)
 }
 
 func TestAnIdleSwitchCallsAgainAsHomelessOnceItHasAChange(t *testing.T) {
-	calling(t, settled, func(cs *caller) {
-		c := cs.dial(false, receipt.Idle)
-		cs.after(time.Second, nil, c)
-		cs.follow(withChange)
-		cs.after(0, errMorePressing, c)
-		cs.dial(true, receipt.Homeless)
-	})
+	cs := calling(t, settled)
+	first, second := cs.dial(receipt.Idle), cs.dial(receipt.Spare)
+	cs.ended(nil, first, second)
+	cs.follow(withChange)
+	cs.ended(errMorePressing, first, second)
+	cs.dial(receipt.Homeless)
+	cs.dial(receipt.Backup)
 }
 
 func TestASwitchWithNothingToReportKeepsItsPlaceAmongTheSpares(t *testing.T) {
-	calling(t, settled, func(cs *caller) {
-		cs.finish(cs.dial(false, receipt.Idle).call, true)
-		spare := cs.dial(false, receipt.Spare)
-		cs.closed()
-		cs.after(time.Second, nil, spare)
-		cs.follow(withChange)
-		cs.after(0, errMorePressing, spare)
-	})
+	cs := calling(t, settled)
+	cs.finish(cs.dial(receipt.Idle).call, true)
+	spare := cs.dial(receipt.Spare)
+	cs.closed()
+	cs.ended(nil, spare)
+	cs.follow(withChange)
+	cs.ended(errMorePressing, spare)
 }
 
 func TestASwitchWhoseHomesAreAllSilentIsPressing(t *testing.T) {
-	calling(t, withChange, func(cs *caller) {
-		cs.finish(cs.dial(false, receipt.Homeless).call, true)
-		cs.finish(cs.dial(false, receipt.Spare).call, true)
-		third := cs.dial(false, receipt.Spare)
-		cs.after(time.Second, nil, third)
-		cs.follow(starved)
-		cs.after(0, errMorePressing, third)
-		// In an overload it is starved at every report, and must not dial again for each.
-		third = cs.dial(true, receipt.Booting)
-		cs.follow(withChange)
-		cs.after(time.Second, nil, third)
-	})
+	cs := calling(t, withChange)
+	cs.finish(cs.dial(receipt.Homeless).call, true)
+	cs.finish(cs.dial(receipt.Spare).call, true)
+	third := cs.dial(receipt.Spare)
+	cs.ended(nil, third)
+	cs.follow(starved)
+	cs.ended(errMorePressing, third)
+	// In an overload it is starved at every report, and must not dial again for each.
+	third = cs.dial(receipt.Backup)
+	cs.follow(withChange)
+	cs.follow(settled)
+	cs.ended(nil, third)
 }
 
 func TestAPressingCallThatIsNotAnsweredHoldsUpNoOther(t *testing.T) {
 	for errand, from := range map[receipt.Errand]Status{receipt.Homeless: withChange, receipt.Booting: {}} {
-		calling(t, from, func(cs *caller) {
-			grace := map[bool]time.Duration{true: callGrace, false: bootGrace}[from.Booted]
-			starting, second, third := cs.dial(false, errand), cs.dial(false, receipt.Spare), cs.dial(false, receipt.Spare)
-			cs.after(grace-1, nil, second)
-			cs.after(1, errMorePressing, second)
-			second = cs.dial(true, errand)
-			cs.after(grace-1, nil, starting, second, third)
-			cs.finish(second.call, true)
-			cs.after(callGrace, errLessPressing, starting)
-			cs.after(time.Minute, nil, third)
-		})
+		cs := calling(t, from)
+		starting, second, third := cs.dial(errand), cs.dial(receipt.Backup), cs.dial(receipt.Backup)
+		cs.finish(second.call, true)
+		cs.ended(nil, starting, third) // That home may be lying.
+		cs.follow(settled)
+		cs.ended(errLessPressing, starting, third)
+		cs.dial(receipt.Spare)
 	}
 }
 
-func TestAfterAnOutageASwitchPressesOneHome(t *testing.T) {
-	calling(t, withChange, func(cs *caller) {
-		time.Sleep(10 * time.Second)
-		first, second := cs.dial(false, receipt.Homeless), cs.dial(false, receipt.Spare)
-		cs.after(time.Second, nil, first, second)
-		cs.finish(first.call, true)
-		time.Sleep(200 * time.Millisecond)
-		cs.follow(starved)
-		cs.after(3*time.Second, nil, second)
-		cs.after(time.Second, errMorePressing, second)
+func TestAfterAnOutageASwitchHasOneFirstChoice(t *testing.T) {
+	cs := calling(t, withChange)
+	first, second := cs.dial(receipt.Homeless), cs.dial(receipt.Backup)
+	cs.finish(first.call, true)
+	cs.follow(starved)
+	cs.ended(nil, second, cs.dial(receipt.Backup))
+}
 
-		// Its next wait is a new one.
-		cs.follow(settled)
-		third := cs.dial(false, receipt.Spare)
-		time.Sleep(relief)
-		cs.follow(starved)
-		cs.after(0, errMorePressing, third)
-	})
+// One home holds each handshake and then hangs up, with or without answering first.
+func TestAHomeThatKeepsHangingUpHoldsUpNoOtherCall(t *testing.T) {
+	for _, answers := range []bool{false, true} {
+		cs := calling(t, withChange)
+		failing, honest := cs.dial(receipt.Homeless), cs.dial(receipt.Backup)
+		for range 4 {
+			if cs.finish(failing.call, answers); answers {
+				cs.closed()
+			}
+			failing = cs.dial(receipt.Homeless)
+		}
+		cs.ended(nil, honest)
+	}
 }

@@ -24,7 +24,7 @@ type connection struct {
 }
 
 // connect dials a home, and dials again after each pause for as long as no dial has ended.
-func (h *home) connect(ctx context.Context, hurried bool, pause func(context.Context)) (*connection, error) {
+func (h *home) connect(ctx context.Context, pause func(context.Context)) (*connection, error) {
 	hs, member := h.homes, h.member
 	c, dial := new(connection), hs.agent.config.Dial
 	if dial == nil {
@@ -38,7 +38,7 @@ func (h *home) connect(ctx context.Context, hurried bool, pause func(context.Con
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	call := hs.calls.begin(hurried, cancel)
+	call := hs.calls.begin(cancel)
 	errand := call.errand
 	ctx, stop = context.WithTimeout(ctx, errand.Wait()+handshakeTimeout)
 	defer stop()

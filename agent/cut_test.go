@@ -55,7 +55,7 @@ func withUplink(t *testing.T) (*ring, *box, *uplink) {
 	r, u := newRing(t, 3, 1, 1), new(uplink)
 	u.set(false)
 	b := r.boxes[0]
-	b.uplink = u.dial
+	b.reachOnlyHomes(u.dial)
 	r.start()
 	must.Await(t, "the switch has three homes", func() bool { return b.agent.Load().Status().Connected == 3 })
 	return r, b, u

@@ -46,16 +46,16 @@ func (h *home) is(m *cert.Member) bool {
 }
 
 func (h *home) run(ctx context.Context, spread time.Duration) {
-	for reported, rest, hurried := "", time.Duration(0), false; ; {
+	for reported, rest := "", time.Duration(0); ; {
 		if !h.homes.redials.wait(ctx, rest, spread) {
 			return
 		}
 		began, bound := time.Now(), spread
-		c, err := h.connect(ctx, hurried, func(ctx context.Context) {
+		c, err := h.connect(ctx, func(ctx context.Context) {
 			bound = min(max(2*bound, redialFirst), redialLimit)
 			h.homes.redials.wait(ctx, redialFirst, bound)
 		})
-		if hurried = errors.Is(err, errMorePressing); hurried {
+		if errors.Is(err, errMorePressing) {
 			rest, spread = 0, 0
 			continue
 		}

@@ -35,14 +35,18 @@ func (hs *homes) choose(ctx context.Context, members []*cert.Member) {
 	if hs.connected() {
 		spread = spreadOf(hs.agent.Status())
 	}
-	for _, h := range hs.all {
-		h.retired = !slices.ContainsFunc(members, h.is)
-		if h.retired {
+	hs.all = slices.DeleteFunc(hs.all, func(h *home) bool {
+		switch h.retired = !slices.ContainsFunc(members, h.is); {
+		case h.retired && h.current == nil:
+			h.cancel()
+			return true
+		case h.retired:
 			time.AfterFunc(max(spread, minSpread)+handOver, func() {
 				hs.agent.post(false, func(m *reporter.Machine, now time.Time) { hs.dropIfRetired(m, now, h) })
 			})
 		}
-	}
+		return false
+	})
 	for _, member := range members {
 		if !slices.ContainsFunc(hs.all, func(h *home) bool { return h.is(member) }) {
 			homeCtx, cancel := context.WithCancel(ctx)

@@ -51,7 +51,7 @@ func TestAWaitingSwitchLooksAfterAHomeThatRefusedIt(t *testing.T) {
 	r := newRing(t, 3, 1, 1)
 	b := r.boxes[0]
 	var last atomic.Pointer[muffled]
-	b.uplink = func(ctx context.Context, address string) (net.Conn, error) {
+	b.reachOnlyHomes(func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := transport.TCP{}.Dial(ctx, address)
 		if err != nil {
 			return nil, err
@@ -59,7 +59,7 @@ func TestAWaitingSwitchLooksAfterAHomeThatRefusedIt(t *testing.T) {
 		m := &muffled{Conn: conn, end: t.Context().Done()}
 		last.Store(m)
 		return m, nil
-	}
+	})
 	r.start()
 	must.Await(t, "the switch has three homes", func() bool { return b.agent.Load().Status().Connected == 3 })
 

@@ -6,8 +6,8 @@
 
 **Cause.** A homeless switch made one pressing call, to whichever home accepted its dial first. A controller that is starting or paused accepts at once and answers late, while the switch's other calls wait as spares.
 
-**Fix.** That of [only-silent-homes](only-silent-homes.md): one more call turns pressing every 100 ms, or every second while the switch boots, or later if it has already waited long. When one is answered the other pressing ones are withdrawn, so that after an outage a home
-does not spend its rush on switches that are already served.
+**Fix.** The switch's other calls are [backups](../backup-calls.md), which a home with nothing more pressing to do lets in at once. They are withdrawn when all is saved.
+The first fix, that of [only-silent-homes](only-silent-homes.md), made one more call pressing every 100 ms, or later after a long wait.
 
 **Test.** `TestAPressingCallThatIsNotAnsweredHoldsUpNoOther` in `agent`.
 

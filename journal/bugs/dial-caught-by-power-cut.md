@@ -1,6 +1,8 @@
 # dial-caught-by-power-cut
 
-**Found by** the model that checked the promises on separate machines ([checker.md](../checker.md)), and, for the proxy, a tester (a model). **Half of it is open.**
+**Found by** the model that checked the promises on separate machines ([checker.md](../checker.md)), and, for the proxy, a tester (a model). It is two bugs.
+
+## A handshake caught by a power cut
 
 **How it showed.** With two of a switch's homes down, it did not use its third for 3.3 s. That home had lost power while the switch stood in its queue of handshakes.
 
@@ -11,8 +13,21 @@
 
 **Test.** `TestASwitchWhoseHomesAreAllSilentIsPressing` in `agent`. The run with real power cuts has not been repeated.
 
-**Open: a proxy that acknowledges and holds.** If a switch's last connection goes through a proxy that takes its bytes and passes nothing on, the kernel sees nothing wrong. The switch tries another controller only after 10 s, and gives the connection up after 20.
-`TestASwitchWhoseLastConnectionIsHeldTriesAnother` in `reporter` is marked as expected to fail.
+## A proxy that acknowledges and holds
 
-Trying another controller sooner is one constant. But in a boot most switches have one home that says nothing for seconds, and each would add a fourth handshake. To tell the two apart, a home has to say that it has a report
-which it cannot save yet. That is a change of the switches' protocol, and has not been tried.
+**How it showed.** A switch's last connection went through a proxy that took its bytes and passed nothing on. The kernel saw nothing wrong, and the switch tried another controller only after 10 s.
+
+**Cause.** The 10 s kept a boot, in which every switch waits for seconds, from adding a fourth handshake for each. Worse, any newer version that a home proved started the wait again. So a liar that proved versions and dropped
+the report kept the switch for as long as it liked.
+
+**Fix.** Only a receipt counts (`reporter/scout.go`). After four times its wait for the favourite, usually 480 ms, the switch dials a scout, and a new one at doubling times. The same holds for a change that cannot be signed, and for handshakes that hang.
+The scout's call is a [backup](../backup-calls.md), which a controller lets in only if it could serve it at once. So the controller tells a boot from a held connection, and the switch need not.
+
+**Tests.** `TestASwitchWhoseLastConnectionIsHeldTriesAnother` and `TestASwitchGetsPastItsHomesWhateverTheyDo` in `reporter`. The second has each of three homes down, silent or chattering, in all 27 ways.
+`TestASwitchWhoseConnectionsAreAllHeldReportsThroughAScout` in `agent` has real connections, and `TestALongStallBringsFewScouts` bounds the cost.
+
+**Cost.** A dial and a TLS hello for each scout: up to seven in the first minute of a stall. Such a report still misses the 500 ms, as it takes up to a second with the dial's random pause. Its switch has lost f+1 homes by then.
+
+**A wrong guess.** The first fixer thought that a home would have to say that it holds a report which it cannot save yet. That would not have been enough, since a liar can say so too.
+
+**What failed.** At first a switch scouted while all three homes refused it as busy, and `TestBusyHomesGetFewerAndFullerReports` counted the extra sends. Refusals by f+1 homes now put the scout off.

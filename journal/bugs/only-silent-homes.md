@@ -6,12 +6,12 @@
 
 **Cause.** A switch with any open connection called its other homes as a spare. A paused home keeps its connections open, and a busy one lets spares in at a sixteenth of its rate.
 
-**Fix.** `calls` has one rule now: while a switch has something to report that no home saves, it makes one more of its handshakes again as a pressing one every 100 ms. That covers having no connection, and being starved.
+**Fix.** A starved switch makes its spare calls again as [backups](../backup-calls.md), which a home lets in at its usual rate while its own reports commit in time.
+Such a call is not withdrawn when the receipt comes, or each late report would cost two dials for each home.
 
-A starved switch calls as *booting*, and not as homeless. In an overload nearly every switch is starved, and a home lets the booting in more slowly as its backlog grows, so this cannot crowd out the homeless or feed the overload much.
-It also needs no new errand, which a controller would have to learn. Such a call is not withdrawn when the receipt comes, or each late report would cost two dials for each home.
+The first fix, which the figures below are of, made one more call pressing every 100 ms.
 
 **Test.** `TestASwitchWhoseHomesAreAllSilentIsPressing` in `agent`. The tester's drill then had a p99 of 326 ms, 409 in its worst 5 s, and a longest wait of 586 ms.
 
-**Cost.** As first written it nearly doubled the backlog after an outage, so the 100 ms now grows with the time that the switch has already waited, up to 4 s (`TestAfterAnOutageASwitchPressesOneHome`).
-With that the drill's p99 was 292 and 276 ms. It may also be why a whole network boots more slowly. [cost-of-fixes.md](../cost-of-fixes.md) has the figures.
+**Cost.** As first written it nearly doubled the backlog after an outage, so the 100 ms then grew with the time that the switch had already waited, up to 4 s.
+With that the drill's p99 was 292 and 276 ms. [cost-of-fixes.md](../cost-of-fixes.md) has the figures.

@@ -6,11 +6,9 @@
 With the fixed grace of 100 ms that came before, the test's spare call is made pressing. A home lets spare calls in at a sixteenth of its rate while it has a backlog, so this can lengthen
 [backlog-after-outage](backlog-after-outage.md) for the switches of a lying home. With no backlog a spare call is answered, and nothing is lost.
 
-**Cause.** In `agent/calls.go` the grace runs from `movedAt`, which each new pressing call sets, also one that only replaces a failed one. Once the grace is longer than a home's
-round of failing and being dialled again, it never ends. A connection that opens sets it too, so by the code a home that answers and then hangs up does the same.
+**Cause.** In `agent/calls.go` the grace ran from the last pressing call, also one that only replaced a failed one. Once the grace was longer than a home's
+round of failing and being dialled again, it never ended. A connection that opened started it again too, so by the code a home that answered and then hung up did the same.
 
 **Test.** `TestAHomeThatKeepsHangingUpHoldsUpNoOtherCall` in `agent`.
 
-**Fix.** In one wait, only the first pressing call and the first connection start the grace again, besides each call that is made pressing. The test now has both kinds of home, and fails without the fix.
-
-**Cost.** None seen: [cost-of-fixes.md](../cost-of-fixes.md) has the backlog with this fix. No tester has tried to break it yet.
+**Fix.** At first, only a wait's first pressing call and first connection started the grace again. That left one wait in five fields. There is now no grace, since [the homes put the backups off](../backup-calls.md).

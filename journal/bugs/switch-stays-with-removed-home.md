@@ -7,6 +7,7 @@
 **Cause.** The agent tried other controllers only while it had no connection at all.
 
 **Fix.** It also does so once it has waited 10 s for a receipt or its enrolment, and no home has proved a newer version. That covers a home that is silent as well as one that refuses. The wait doubles up to 40 s.
+[dial-caught-by-power-cut](dial-caught-by-power-cut.md) later shortened it, and made only a receipt count.
 
 **What failed.** At first the search ended when a second controller had proved something, and the switch went straight back to its useless homes. It now ends when the waiting report is saved. Next,
 a newly tried controller counted as one that had lately taken every report, so an overload looked like a stuck stream, and caused a boot. Counting every new connection as strained made a really

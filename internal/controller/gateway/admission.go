@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
@@ -20,6 +21,9 @@ const (
 	// A booting switch makes the wait at the gate longer, a few commits later. So their rate falls smoothly with
 	// that wait: to a half at backlogDelay, and to a tenth at three times that.
 	backlogDelay = time.Second
+	// A backup call is let in at the usual rate while reports commit in time, and wait at the gate for less than backupDelay. Otherwise
+	// its switch's first choice is probably only as busy as this home, and the call is treated like a spare one.
+	backupDelay = 250 * time.Millisecond
 	// Spare connections are let in at one in spareShare of the rate, until there has been no backlog for calmAfter,
 	// and no crowd of more pressing callers, which is over fewCallers a second. They would take the cores, and then bring copies.
 	spareShare, calmAfter, fewCallers = 16, 500 * time.Millisecond, 32
@@ -45,8 +49,10 @@ type admission struct {
 	queue [receipt.Errands][]caller
 	// pressedAt is when there was last more pressing work than spare connections.
 	pressedAt time.Time
-	// steady paces all handshakes but those that rush or trickle pays for, and peak every one.
-	steady, rush, peak, trickle *rate.Limiter
+	// steady paces all handshakes but those that rush or a trickle pays for, and peak every one.
+	steady, rush, peak *rate.Limiter
+	// Nothing stops the trickles, since a caller that is put off may have only a liar for a home.
+	trickles map[receipt.Errand]*rate.Limiter
 	// few runs dry in a crowd of pressing callers.
 	few *rate.Limiter
 }
@@ -57,8 +63,9 @@ func newAdmission(cores, switches, seats int, dismiss func(net.Conn)) *admission
 		return rate.NewLimiter(rate.Limit(perSecond), max(perSecond/100, 1))
 	}
 	return &admission{
-		seats: seats, dismiss: dismiss, steady: limiter(perSecond), peak: limiter(rushFactor * perSecond), trickle: limiter(perSecond / spareShare),
-		rush: rate.NewLimiter(rate.Limit(perSecond)/4, max(switches/4, 1)), few: rate.NewLimiter(fewCallers, fewCallers),
+		seats: seats, dismiss: dismiss, steady: limiter(perSecond), peak: limiter(rushFactor * perSecond),
+		trickles: map[receipt.Errand]*rate.Limiter{receipt.Backup: limiter(perSecond / spareShare), receipt.Spare: limiter(perSecond / spareShare)},
+		rush:     rate.NewLimiter(rate.Limit(perSecond)/4, max(switches/4, 1)), few: rate.NewLimiter(fewCallers, fewCallers),
 	}
 }
 
@@ -101,8 +108,9 @@ func (a *admission) expire(now time.Time) {
 type load struct {
 	// delay is the longest wait at the gate.
 	delay time.Duration
-	// busy says that the controller has a burst's worth of reports uncommitted, or no quorum yet.
-	busy bool
+	// busy says that the controller has a burst's worth of reports uncommitted, and slow that even the quickest
+	// are late. With no quorum it is both.
+	busy, slow bool
 	// spare is the room that is left for small reports.
 	spare evidence.Work
 }
@@ -117,34 +125,55 @@ func (a *admission) next(now time.Time, l load) (c caller, more bool) {
 	if l.busy || l.delay >= backlogDelay {
 		a.pressedAt = now
 	}
-	// Nothing stops the trickle, since a spare connection's switch may have only a liar for a home.
-	if len(a.queue[receipt.Spare]) > 0 && a.trickle.AllowN(now, 1) {
-		return a.take(now, receipt.Spare), true
+	for e, trickle := range a.trickles {
+		if trickle.TokensAt(now) >= 1 && a.calls(e) && trickle.AllowN(now, 1) {
+			return a.take(now, e), true
+		}
 	}
 	for e := range receipt.Errands {
-		if len(a.queue[e]) > 0 && a.pay(now, e, l) {
-			return a.take(now, e), true
+		if a.calls(e) {
+			if a.pay(now, e, l) {
+				c = a.take(now, e)
+			}
+			break
 		}
 	}
 	return c, true
 }
 
-func (a *admission) take(now time.Time, e receipt.Errand) (c caller) {
-	if a.peak.AllowN(now, 1); e != receipt.Spare && !a.few.AllowN(now, 1) {
-		a.pressedAt = now
+// calls reports whether anyone waits with an errand. It first sends away the newest for as long as they have hung up,
+// as a switch does to change its errand. Their handshakes would cost as much as any.
+func (a *admission) calls(e receipt.Errand) bool {
+	for q := &a.queue[e]; len(*q) > 0; a.dismiss(a.pop(e).conn) {
+		if !transport.HungUp((*q)[len(*q)-1].conn) {
+			return true
+		}
 	}
+	return false
+}
+
+func (a *admission) pop(e receipt.Errand) (c caller) {
 	q := a.queue[e]
 	c, q[len(q)-1], a.queue[e] = q[len(q)-1], caller{}, q[:len(q)-1]
 	return c
+}
+
+func (a *admission) take(now time.Time, e receipt.Errand) caller {
+	if a.peak.AllowN(now, 1); a.trickles[e] == nil && !a.few.AllowN(now, 1) {
+		a.pressedAt = now
+	}
+	return a.pop(e)
 }
 
 func (a *admission) pay(now time.Time, e receipt.Errand, l load) bool {
 	switch {
 	case e == receipt.Homeless:
 		return a.rush.AllowN(now, 1) || a.steady.AllowN(now, 1)
+	case e == receipt.Backup && !l.slow && l.delay < backupDelay:
+		return a.steady.AllowN(now, 1)
 	case e == receipt.Idle: // They leave the rush to those that are waited for.
 		return !l.busy && a.steady.AllowN(now, 1)
-	case e == receipt.Spare:
+	case e != receipt.Booting:
 		return now.Sub(a.pressedAt) >= calmAfter && a.steady.AllowN(now, 1)
 	case a.steady.TokensAt(now) < 1:
 		return false

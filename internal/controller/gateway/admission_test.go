@@ -10,11 +10,14 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
+// callers is a number for each errand.
+type callers = [receipt.Errands]int
+
 // crowdOf has that many callers of each errand wait at a 4-core home of 12,000 switches.
-func crowdOf(seats int, callers ...int) (a *admission, dismissed *int) {
+func crowdOf(seats int, waiting callers) (a *admission, dismissed *int) {
 	dismissed = new(int)
 	a = newAdmission(4, 12_000, seats, func(net.Conn) { *dismissed++ })
-	for e, n := range callers {
+	for e, n := range waiting {
 		for range n {
 			a.add(caller{new(net.TCPConn), []byte("\x16\x03" + receipt.Errand(e).Protocol()), start})
 		}
@@ -32,7 +35,7 @@ func admitFor(a *admission, d time.Duration, l load) (in [receipt.Errands]int) {
 }
 
 func TestAfterAnOutageEverySwitchGetsOneHomeBeforeMostGetASecond(t *testing.T) {
-	a, _ := crowdOf(6000, 2000, 0, 0, 4000)
+	a, _ := crowdOf(6000, callers{receipt.Homeless: 2000, receipt.Spare: 4000})
 	if in := admitFor(a, time.Second, load{busy: true}); in[receipt.Homeless] != 2000 || in[receipt.Spare] < 50 || in[receipt.Spare] > 150 {
 		t.Errorf("let in: %v", in)
 	}
@@ -40,7 +43,7 @@ func TestAfterAnOutageEverySwitchGetsOneHomeBeforeMostGetASecond(t *testing.T) {
 
 func TestHomelessSwitchesWithChangesGoAheadOfIdleOnes(t *testing.T) {
 	for busy, idle := range map[bool]int{true: 0, false: 1000} {
-		a, _ := crowdOf(50_000, 600, 0, 40_000)
+		a, _ := crowdOf(50_000, callers{receipt.Homeless: 600, receipt.Idle: 40_000})
 		if in := admitFor(a, time.Second, load{busy: busy}); in[receipt.Homeless] != 600 || !about(in[receipt.Idle], idle) {
 			t.Errorf("busy %v: let in %v", busy, in)
 		}
@@ -48,7 +51,7 @@ func TestHomelessSwitchesWithChangesGoAheadOfIdleOnes(t *testing.T) {
 }
 
 func TestCallersThatAllClaimToBeHomelessRushOnlyOnce(t *testing.T) {
-	a, _ := crowdOf(50_000, 50_000)
+	a, _ := crowdOf(50_000, callers{receipt.Homeless: 50_000})
 	if in := admitFor(a, 10*time.Second, load{}); in[receipt.Homeless] > 3000+10*1500+50 {
 		t.Errorf("let in: %v", in)
 	}
@@ -56,7 +59,7 @@ func TestCallersThatAllClaimToBeHomelessRushOnlyOnce(t *testing.T) {
 
 func TestBootingSwitchesWaitWhileReportsDo(t *testing.T) {
 	for delay, want := range map[time.Duration]int{0: 1200, backlogDelay: 600, 3 * backlogDelay: 120} {
-		a, _ := crowdOf(6000, 10, 2000, 0, 2000)
+		a, _ := crowdOf(6000, callers{receipt.Homeless: 10, receipt.Booting: 2000, receipt.Spare: 2000})
 		in := admitFor(a, time.Second, load{delay: delay, busy: true})
 		if in[receipt.Homeless] != 10 || !about(in[receipt.Booting], want) || !about(in[receipt.Spare], 75) {
 			t.Errorf("with a delay of %v, let in: %v", delay, in)
@@ -68,7 +71,7 @@ func about(got, want int) bool { return got >= want*9/10 && got <= want*11/10 }
 
 func TestSpareConnectionsTrickleInUntilABacklogHasGone(t *testing.T) {
 	for busy, want := range map[bool]int{true: 75, false: 1200} {
-		a, _ := crowdOf(6000, 0, 0, 0, 2000)
+		a, _ := crowdOf(6000, callers{receipt.Spare: 2000})
 		if in := admitFor(a, time.Second, load{busy: busy}); !about(in[receipt.Spare], want) {
 			t.Errorf("busy %v: let in %v", busy, in)
 		}
@@ -76,7 +79,7 @@ func TestSpareConnectionsTrickleInUntilABacklogHasGone(t *testing.T) {
 }
 
 func TestSpareCallersLoseTheirSeatsFirstAndNobodyWaitsForEver(t *testing.T) {
-	a, dismissed := crowdOf(100, 60, 30, 0, 50)
+	a, dismissed := crowdOf(100, callers{receipt.Homeless: 60, receipt.Booting: 30, receipt.Spare: 50})
 	if *dismissed != 40 || len(a.queue[receipt.Spare]) != 10 {
 		t.Errorf("%d were dismissed, and %d spare ones wait", *dismissed, len(a.queue[receipt.Spare]))
 	}
@@ -90,10 +93,29 @@ func TestSpareCallersLoseTheirSeatsFirstAndNobodyWaitsForEver(t *testing.T) {
 
 func TestSpareConnectionsWaitOutACrowdOfBootingSwitchesButNotAFew(t *testing.T) {
 	for booting, want := range map[int]int{10: 1250, 600: 90} {
-		a, _ := crowdOf(6000, 0, booting, 0, 2000)
+		a, _ := crowdOf(6000, callers{receipt.Booting: booting, receipt.Spare: 2000})
 		if in := admitFor(a, time.Second, load{}); in[receipt.Booting] != booting || !about(in[receipt.Spare], want) {
 			t.Errorf("with %d booting, let in %v", booting, in)
 		}
+	}
+}
+
+func TestABackupCallIsLetInWhenTheHomeCouldServeIt(t *testing.T) {
+	for l, want := range map[load]int{
+		{busy: true}: 1250, {busy: true, delay: backupDelay}: 75, {busy: true, slow: true}: 75,
+		{slow: true}: 1250, // The sites are far apart, and the home has little to do.
+	} {
+		a, _ := crowdOf(6000, callers{receipt.Backup: 2000})
+		if in := admitFor(a, time.Second, l); !about(in[receipt.Backup], want) {
+			t.Errorf("with %+v, let in %v", l, in)
+		}
+	}
+}
+
+func TestBackupCallsWaitForFirstChoicesAndStopNoSpareOne(t *testing.T) {
+	a, _ := crowdOf(10_000, callers{receipt.Booting: 2000, receipt.Backup: 4000, receipt.Spare: 1000})
+	if in := admitFor(a, time.Second, load{}); !about(in[receipt.Booting], 1200) || !about(in[receipt.Backup], 75) || !about(in[receipt.Spare], 75) {
+		t.Errorf("let in: %v", in)
 	}
 }
 
@@ -101,7 +123,7 @@ func TestSpareConnectionsWaitOutACrowdOfBootingSwitchesButNotAFew(t *testing.T) 
 // calls its two other homes, which cannot tell that from its first call.
 func TestABacklogIsLetInWithinThePromise(t *testing.T) {
 	const switches, promise = 12_000 / 7, 500 * time.Millisecond
-	a, _ := crowdOf(10_000, 3*switches)
+	a, _ := crowdOf(10_000, callers{receipt.Homeless: 3 * switches})
 	in := admitFor(a, promise, load{busy: true})[receipt.Homeless]
 	if in < switches/2 {
 		t.Fatalf("only %d are let in", in)

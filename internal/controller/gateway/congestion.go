@@ -25,6 +25,8 @@ type congestionWindow struct {
 	done  evidence.Work
 	rate  float64
 	surge bool
+	// slow says that the interval before had reports in, and that none committed within half of the promised time.
+	slow bool
 }
 
 func (w *congestionWindow) size() evidence.Work { return classRoom - w.closed }
@@ -53,5 +55,6 @@ func (w *congestionWindow) adjust(now time.Time, used evidence.Work, promise tim
 	case used > w.size()/2:
 		size = max(w.size()*3/4, leastRoom)
 	}
+	w.slow = used > 0 && (w.quickest == 0 || w.quickest > promise/2)
 	w.closed, w.quickest, w.since, w.done, w.rate = classRoom-size, 0, now, 0, rate
 }

@@ -343,7 +343,8 @@ func (g *gate) load(now time.Time) (l load) {
 		l.delay = max(l.delay, now.Sub(g.large[0].since))
 	}
 	l.spare = max(g.room.size()-g.inExpress(), 0)
-	l.busy = g.inExpress()+g.slow >= classRoom/4 || now.Sub(g.freshAt) > 2*sweepEvery
+	stale := now.Sub(g.freshAt) > 2*sweepEvery
+	l.busy, l.slow = stale || g.inExpress()+g.slow >= classRoom/4, stale || g.room.slow
 	return l
 }
 

@@ -38,6 +38,8 @@ type tcpState struct {
 	// unacknowledged says that data is under way, and timeouts is how often in a row TCP has given up waiting for it.
 	unacknowledged bool
 	timeouts       int
+	// hungUp says that the other end has closed or reset the connection.
+	hungUp bool
 }
 
 func stateOf(conn net.Conn) (s tcpState) {
@@ -54,6 +56,9 @@ func RoundTrip(conn net.Conn) time.Duration {
 	}
 	return stateOf(conn).roundTrip
 }
+
+// HungUp reports whether the other end is known to have ended a connection, though some of its bytes may be unread.
+func HungUp(conn net.Conn) bool { return stateOf(conn).hungUp }
 
 // probe has the kernel ask whether the other end is still there, after that much silence. It ends the
 // connection if three such questions, a second apart, get no answer.

@@ -11,6 +11,7 @@ func socketState(fd int) (s tcpState) {
 	if err != nil {
 		return s
 	}
+	s.hungUp = info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE
 	if info.Min_rtt != ^uint32(0) {
 		s.roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
 	}

@@ -13,17 +13,19 @@ type Errand uint8
 const (
 	// Homeless switches have booted, have changes to report, and have no connection.
 	Homeless Errand = iota
-	// Booting switches have none either, and will report their whole state; or have only homes that save nothing. A caller that names no errand counts as one.
+	// Booting switches have none either, and will report their whole state. A caller that names no errand counts as one.
 	Booting
+	// Backup calls are the others of a switch of those two kinds, and all those of one whose homes save nothing.
+	Backup
 	// Idle switches are homeless ones that have nothing to report yet.
 	Idle
-	// Spare connections are a switch's second and later.
+	// Spare connections are the second and later of a switch that does not wait for them.
 	Spare
 	// Errands is their number.
 	Errands
 )
 
-var protocols = [Errands]string{"cairn-homeless", "cairn-booting", "cairn-idle", "cairn-spare"}
+var protocols = [Errands]string{"cairn-homeless", "cairn-booting", "cairn-backup", "cairn-idle", "cairn-spare"}
 
 // Protocol returns the errand's name in a client hello.
 func (e Errand) Protocol() string { return protocols[e] }

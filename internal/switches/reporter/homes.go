@@ -18,12 +18,6 @@ const (
 	// starvedAfter is how long a report waits for too few homes before the others are dialled in a hurry:
 	// the favourite's head start, and time for the rest to answer.
 	starvedAfter = HedgeAfter + 80*time.Millisecond
-	// lonelyAfter is how long no home may be in reach before another controller is tried as well.
-	// The switch may have slept through the replacement of all its homes.
-	lonelyAfter = 5 * time.Second
-	// unheardAfter is the same for homes that are in reach but prove nothing new, as one that was removed
-	// may not know. It doubles, since in an outage every switch waits so.
-	unheardAfter, unheardLimit = 10 * time.Second, 40 * time.Second
 )
 
 // homeSet is the switch's connections.
@@ -33,11 +27,9 @@ type homeSet struct {
 	choice Chooser
 	// standingsAt is the version that the chooser's list of the convicted is from.
 	standingsAt stamp
-	// lonelySince is zero while some controller is connected, and heardAt is when one last proved a newer version.
-	lonelySince, heardAt time.Time
-	// scouts counts the other controllers that have been tried. The last was at scoutedAt, and has the index scout in the roster.
-	scouts, scout int
-	scoutedAt     time.Time
+	// lonelySince is zero while some controller is connected, and blockedSince while the switch is not blocked.
+	lonelySince, blockedSince, heardAt time.Time
+	scout                              scouting
 	// hedgeAt is when more homes get the window.
 	hedgeAt time.Time
 	// joinedAt is when the newest connection was made.
@@ -101,7 +93,7 @@ func (hs *homeSet) confirmed(n int) {
 func (m *Machine) Connected(now time.Time, id ident.Member) {
 	m.Disconnected(now, id)
 	h := &home{id: id, limit: evidence.Window}
-	if m.homes.scouts > 0 {
+	if m.homes.scout.member != 0 {
 		h.strainedAt = now // It has missed whatever strain the switch has waited through.
 	}
 	m.homes.all = append(m.homes.all, h)
@@ -134,55 +126,22 @@ func (m *Machine) Measured(id ident.Member, roundTrip time.Duration) {
 	m.homes.choice.Measured(id, roundTrip)
 }
 
+func (m *Machine) ownHomes() []*cert.Member {
+	return Homes(m.lineage.Roster(), m.config.Key.Public(), m.homes.choice.convicted)
+}
+
 func (m *Machine) chooseHomes() {
-	m.homes.choice.SetFaults(m.lineage.Roster().F())
-	m.out.Homes = Homes(m.lineage.Roster(), m.config.Key.Public(), m.homes.choice.convicted)
-}
-
-func (m *Machine) tickHomes() {
-	m.remeasure()
-	hs, s := &m.homes, &m.stream
-	switch {
-	case m.due(m.scoutAt()):
-		hs.scoutedAt = m.now
-		hs.scouts++
-		m.chooseHomes()
-		m.out.Homes = append(m.out.Homes, m.nextScout())
-	case hs.scouts > 0 && len(hs.all) > 1 && s.booted && (len(s.window) == 0 || s.window[0].SignedAt.After(hs.scoutedAt)):
-		hs.scouts = 0
-		m.chooseHomes()
+	roster, scout := m.lineage.Roster(), &m.homes.scout
+	m.homes.choice.SetFaults(roster.F())
+	m.out.Homes = m.ownHomes()
+	if member := roster.Member(scout.member); member != nil && !slices.Contains(m.out.Homes, member) {
+		m.out.Homes = append(m.out.Homes, member)
+	} else {
+		scout.member = 0
 	}
-}
-
-// scoutAt returns when to try a controller that is not a home. It is zero if a home is in reach and the switch waits for nothing.
-func (m *Machine) scoutAt() time.Time {
-	hs, s := &m.homes, &m.stream
-	switch patience := doubled(unheardAfter, hs.scouts, unheardLimit); {
-	case !hs.lonelySince.IsZero():
-		return latest(hs.lonelySince, hs.scoutedAt).Add(lonelyAfter)
-	case len(s.window) > 0:
-		return latest(s.window[0].SignedAt, hs.heardAt, hs.scoutedAt).Add(patience)
-	case !s.enrolled:
-		return latest(m.started, hs.heardAt, hs.scoutedAt).Add(patience)
-	}
-	return time.Time{}
 }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
-
-// nextScout takes the controllers that are not homes in turn, so that a sole survivor is sure to be
-// found. Each switch starts at a random one.
-func (m *Machine) nextScout() *cert.Member {
-	hs, members := &m.homes, m.lineage.Roster().Members
-	if hs.scouts == 1 {
-		hs.scout = m.random.IntN(len(members))
-	}
-	for {
-		if hs.scout = (hs.scout + 1) % len(members); !slices.Contains(m.out.Homes, &members[hs.scout]) {
-			return &members[hs.scout]
-		}
-	}
-}
 
 func (m *Machine) homesWake() (wake time.Time) {
 	if wake = m.scoutAt(); len(m.homes.all) == 0 {
@@ -199,14 +158,15 @@ func (m *Machine) homesWake() (wake time.Time) {
 	return earliest(wake, m.homes.hedgeAt, m.homes.remeasuring.at)
 }
 
-// starvedAt returns when the switch will have waited too long for the homes in reach, which may all be
-// liars. It is zero if they are enough to include an honest one, or if no report waits.
+// starvedAt returns when the switch will have waited too long for the homes in reach, which may all be liars.
+// It is zero if the switch does not wait, or if they are enough to include an honest one and no scout is missing.
 func (m *Machine) starvedAt() time.Time {
-	hs, window := &m.homes, m.stream.window
-	if len(window) == 0 || len(hs.all) == 0 || len(hs.all) > m.lineage.Roster().F() {
+	hs, since := &m.homes, m.waitingSince()
+	lacks := len(hs.all) <= m.lineage.Roster().F() || hs.scout.tries > 0 && hs.find(hs.scout.member) == nil
+	if since.IsZero() || len(hs.all) == 0 || !lacks {
 		return time.Time{}
 	}
-	return latest(window[0].SignedAt, hs.joinedAt).Add(starvedAfter)
+	return latest(since, hs.joinedAt).Add(starvedAfter)
 }
 
 func (m *Machine) sendReports() {

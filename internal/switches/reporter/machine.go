@@ -101,7 +101,7 @@ func New(now time.Time, config Config) *Machine {
 // Flush runs the timers, signs what it may, and returns the effects of all calls since the last Flush.
 func (m *Machine) Flush(now time.Time) Effects {
 	m.now = now
-	m.tickHomes()
+	m.remeasure()
 	m.tickPorts()
 	m.askAboutPeers()
 	m.tickSurvey()
@@ -112,6 +112,7 @@ func (m *Machine) Flush(now time.Time) Effects {
 	}
 	m.signReports()
 	m.sendReports()
+	m.tickScout()
 	out := m.out
 	out.Wake = earliest(m.homesWake(), m.ports.wake, m.surveyWake(), m.streamWake(), listingWake, wiringWake)
 	m.out = Effects{Send: out.Send[:0], Frames: out.Frames[:0]}
@@ -124,7 +125,7 @@ func (m *Machine) Status() Status {
 	return Status{
 		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.homes.connected(),
 		Starved: m.due(m.starvedAt()),
-		Late:    m.late() || (len(m.ports.queue) > 0 || !m.flows.idle()) && m.homes.room(m.now) == 0,
+		Late:    m.late() || m.blocked(),
 		Settled: s.booted && !slices.ContainsFunc(s.window, (*report).holdsChange) && m.ports.unsettled == 0 &&
 			m.flows.idle() && !m.flows.listing.busy() && !m.survey.active() && !m.survey.finishing && !m.survey.doubtful,
 	}

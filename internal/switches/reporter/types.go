@@ -41,6 +41,6 @@ type Status struct {
 	Connected int
 	// Late is whether a receipt is overdue, or a change waits that no home would take.
 	Late bool
-	// Starved is whether a report has waited long while some homes are out of reach.
+	// Starved is whether the switch has waited long while some controllers that it wants are out of reach.
 	Starved bool
 }

@@ -1,0 +1,114 @@
+package reporter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+const (
+	// A switch that has waited for scoutAfter times the favourite's head start, or bootScoutAfter times while it
+	// boots, tries a scout. Each further scout is given twice as long, up to scoutLimit.
+	scoutAfter, bootScoutAfter, scoutLimit = 4, 16, 40 * time.Second
+	// lonelyAfter is the longest that a switch with no connection waits for the next, even with nothing to report.
+	// It may have slept through the replacement of all its homes.
+	lonelyAfter = 5 * time.Second
+	// refusalHolds outlasts the pause after which a busy home is asked again.
+	refusalHolds = 2 * busyLimit
+	// scoutStays is how long a scout is kept for being the favourite, as the homes will probably fail the next report too.
+	scoutStays = time.Minute
+)
+
+// scouting is the search among the controllers that are not homes. Only a receipt ends it, since a home
+// that seems well may be lying, or behind a proxy that passes nothing on. It costs a crowded cluster
+// little: a controller lets a scout's call in only when it could serve the switch at once.
+type scouting struct {
+	// member is the scout, or 0. It was chosen at that time.
+	member ident.Member
+	at     time.Time
+	// tries counts the scouts of the present wait.
+	tries int
+}
+
+// waitingSince returns since when the switch has waited for a controller, or zero if it does not.
+func (m *Machine) waitingSince() time.Time {
+	if window := m.stream.window; len(window) > 0 {
+		return window[0].SignedAt
+	}
+	return m.homes.blockedSince
+}
+
+// blocked reports whether the switch would sign a report, if only a home would take it.
+func (m *Machine) blocked() bool {
+	return !m.stream.enrolled || (len(m.ports.queue) > 0 || !m.flows.idle()) && m.homes.room(m.now) == 0
+}
+
+// scoutAt returns when to try the next scout, or zero.
+func (m *Machine) scoutAt() (at time.Time) {
+	hs := &m.homes
+	if since := m.waitingSince(); !since.IsZero() {
+		patience := scoutAfter * hs.choice.patience.Wait(since)
+		if !m.stream.booted {
+			patience = bootScoutAfter * HedgeAfter
+		}
+		at = latest(since, hs.scout.at).Add(doubled(patience, hs.scout.tries, scoutLimit))
+		at = latest(at, m.refusedAt().Add(refusalHolds))
+	}
+	if !hs.lonelySince.IsZero() {
+		at = earliest(at, latest(hs.lonelySince, hs.scout.at).Add(lonelyAfter))
+	}
+	return at
+}
+
+// refusedAt returns the last time since which every home has refused a report, if they include an honest one. The switch
+// is then known to be heard, and a scout would only add to the cluster's trouble.
+func (m *Machine) refusedAt() time.Time {
+	all := m.homes.all
+	if len(all) <= m.lineage.Roster().F() {
+		return time.Time{}
+	}
+	return slices.MinFunc(all, func(a, b *home) int { return a.strainedAt.Compare(b.strainedAt) }).strainedAt
+}
+
+func (m *Machine) tickScout() {
+	hs, scout := &m.homes, &m.homes.scout
+	if !m.blocked() {
+		hs.blockedSince = time.Time{}
+	} else if hs.blockedSince.IsZero() {
+		hs.blockedSince = m.now
+	}
+	switch {
+	case m.due(m.scoutAt()):
+		*scout = scouting{m.nextScout(), m.now, scout.tries + 1}
+		m.chooseHomes()
+	case m.stream.booted && m.waitingSince().IsZero():
+		if scout.tries = 0; scout.member != 0 && !m.needsScout() {
+			scout.member = 0
+			m.chooseHomes()
+		}
+	}
+}
+
+// needsScout reports whether a switch that waits for nothing keeps its scout.
+func (m *Machine) needsScout() bool {
+	hs := &m.homes
+	return !slices.ContainsFunc(hs.all, func(h *home) bool { return h.id != hs.scout.member }) ||
+		hs.choice.favourite == hs.scout.member && m.now.Sub(hs.scout.at) < scoutStays
+}
+
+// nextScout takes the controllers that are not homes in turn, so that a sole survivor is sure to be
+// found. Each search starts at a random one.
+func (m *Machine) nextScout() ident.Member {
+	members, homes := m.lineage.Roster().Members, m.ownHomes()
+	i := slices.IndexFunc(members, func(c cert.Member) bool { return c.ID == m.homes.scout.member })
+	if i < 0 {
+		i = m.random.IntN(len(members))
+	}
+	for {
+		if i = (i + 1) % len(members); !slices.Contains(homes, &members[i]) {
+			return members[i].ID
+		}
+	}
+}
