@@ -26,5 +26,10 @@ signatures: an earlier release may have locked it just before the upgrade.
 **What remains.** `Signed.Judged` is not signed, since the operators sign long before it is known. A lying controller that has been
 given a signed change can strip it, as it can submit that change at any later time. A link can also fail just after the last look.
 
+That does not bring back [drain-dropped-by-rewire](bugs/drain-dropped-by-rewire.md) or [forced-draft-ends-later-drain](bugs/forced-draft-ends-later-drain.md). `Admit` holds the drains that a change would end
+against `PlanChange.ends`, which is signed, whether or not `Judged` is set. On seven real controllers, one handed in both kinds of change with no condition (`--submit`), and each was refused; with the drain
+ended, the first committed. A removal of a link, handed in so after its switch's other link had been drained, did commit. So a liar gains what `apply --force` gives any holder of the file, and no more.
+To deny it that, the signed change would have to demand a reader's signature over the judged plan. That was not built: a signed change could then no longer be handed in as it is.
+
 **Checked.** A cluster of the released programs stored a drain dropped by a rewiring and a drain of 10,000 years, and was killed. The new
 programs opened it with no error, and showed the same three changes.

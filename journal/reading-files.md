@@ -13,7 +13,7 @@ merge two flows. A policy for a region with no switch, since a misspelling would
 I ran about 400 machine-made variants of the CSV, GML, GraphML and JSON files through the readers. One ordinary form was wrongly
 refused, a whole number written as `1.5E+01`, and is now read. One remains: a tool that writes port 12 as `12.0` has named
 another port. In `events.csv` that is an error, but a flow's `out_port` need not be wired, so there it passes. Mending it would
-change a valid name, so I left it.
+change a valid name, so I left it. It is now refused instead: see [port-saved-as-decimal](bugs/port-saved-as-decimal.md).
 
 **Formulas.** `-a` is a valid switch name and a formula. Writing it bare keeps the file plain but lets a spreadsheet
 evaluate it. The writer adds an apostrophe and the reader removes it, so both hold within Cairn; another program sees the

@@ -14,4 +14,4 @@
 
 **Tried and weighed.** Reading such lines as rows would have to tell a mistyped row from a title, and would drop it in silence again.
 
-I then ran 334 machine-made variants of the four network files and the four import formats. None was misread in silence, but for the known case of a port written as `12.0`, which names another port, and a NetBox export whose statuses were removed, in which a planned cable counts as connected.
+I then ran 334 machine-made variants of the four network files and the four import formats. None was misread in silence, but for the known case of a port written as `12.0`, which names another port, and a NetBox export whose statuses were removed, in which a planned cable counted as connected. Both are now refused: see [port-saved-as-decimal](port-saved-as-decimal.md) and [netbox-without-statuses](netbox-without-statuses.md).

@@ -68,25 +68,12 @@ func policyName(p netfile.Policy) string {
 	return fmt.Sprintf("the policy from %s to %s", p.FromRegion, p.ToRegion)
 }
 
-// CheckRegions objects to a region that no policy names, and that is one slip of the hand from one that a policy
-// does name. Those that the earlier network has too are passed over; it is empty at the founding.
-func CheckRegions(earlier, n *netfile.Network) error {
-	known := earlier.Slips()
-	for _, slip := range n.Slips() {
-		if !slices.ContainsFunc(known, func(k netfile.Slip) bool { return k.Region == slip.Region && k.Like == slip.Like }) {
-			return objectf("switch %s is in the region %q, so the policies for %q would not apply to it; that looks like a typing error", slip.Switch, slip.Region, slip.Like)
-		}
-	}
-	return nil
-}
-
 // CheckPolicies objects if the network from SetNetwork takes routes out from under a policy, and no
 // later call asked for that by name. It is for a network that may be older than the plan.
 func (d *Draft) CheckPolicies() error {
 	var lifted []string
-	covered := map[string]bool{}
+	covered := namedRegions(&netfile.Network{Policies: d.base.Policies()})
 	for _, p := range d.base.Policies() {
-		covered[p.FromRegion], covered[p.ToRegion] = true, true
 		switch i := slices.IndexFunc(d.target().Policies, func(x netfile.Policy) bool { return regions(x) == regions(p) }); {
 		case d.namedPolicies[regions(p)]:
 		case i < 0:

@@ -82,7 +82,7 @@ func TestEachFormat(t *testing.T) {
 }
 
 func TestNetBoxTableExport(t *testing.T) {
-	result, err := Import(strings.NewReader("ID;Device A;Termination A;Device B;Termination B;Type\n1;a;e1;b;e2;CAT6\n2;a;PSU;pdu;1;Power\n"), "x")
+	result, err := Import(strings.NewReader("ID;Device A;Termination A;Device B;Termination B;Type;Status\n1;a;e1;b;e2;CAT6;Connected\n2;a;PSU;pdu;1;Power;Connected\n"), "x")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -79,8 +79,9 @@ func TestAnImportKeepsTheFilesMeaning(t *testing.T) {
 			`graph [ node [ id 0 label "Room" isGroup 1 ] node [ id 1 label "x" gid 0 ] node [ id 2 label "y" gid 0 ] edge [ source 1 target 2 ] ]`,
 			"x y x:1-y:1=1", "groups left out",
 		},
-		"labels and asset tags":      {exportHeader + `1,"e1 (up, left)",e2 (a (b)),r1 (T-77),r2,Connected,,` + "\n", "r1 r2 r1:e1-r2:e2=1", ""},
-		"brackets in import columns": {importHeader + "r1,dcim.interface,e1 (a),r2,dcim.interface,Console,,\n", "r1 r2 r1:e1 (a)-r2:Console=1", ""},
+		"labels and asset tags":         {exportHeader + `1,"e1 (up, left)",e2 (a (b)),r1 (T-77),r2,Connected,,` + "\n", "r1 r2 r1:e1-r2:e2=1", ""},
+		"import columns with no status": {importHeader + "r1,dcim.interface,e1,r2,dcim.interface,e1,,\n", "r1 r2 r1:e1-r2:e1=1", "taken to be connected as NetBox would: 1"},
+		"brackets in import columns":    {importHeader + "r1,dcim.interface,e1 (a),r2,dcim.interface,Console,,\n", "r1 r2 r1:e1 (a)-r2:Console=1", ""},
 		"a breakout cable": {
 			exportHeader + "1,e1,e1,r1,r2,Connected,,\n" + `2,e2,"e1,e2",r1,"r3,r4",Connected,,` + "\n", "r1 r2 r1:e1-r2:e1=1", "breakout cables left out, since the file does not say which port meets which: 1 (line 3)",
 		},
@@ -106,10 +107,10 @@ func TestAnImportKeepsTheFilesMeaning(t *testing.T) {
 }
 
 func TestWhatCannotBeKeptIsRefusedWithItsLine(t *testing.T) {
-	const sited = "Termination A,Termination B,Device A,Device B,Site A,Site B\ne1,e1,r1,r2,North,North\n"
+	const sited = "Termination A,Termination B,Device A,Device B,Site A,Site B,Status\ne1,e1,r1,r2,North,North,Connected\n"
 	for input, want := range map[string]string{
-		sited + "e2,e1,r1,r3,NORTH.,North\n":                                                      `line 3: "r1" is in the site "NORTH." here, and in "North" above`,
-		sited + "e2,e1,r1,r3,,North\n":                                                            `line 3: "r1" is in the site "" here, and in "North" above`,
+		sited + "e2,e1,r1,r3,NORTH.,North,Connected\n":                                            `line 3: "r1" is in the site "NORTH." here, and in "North" above`,
+		sited + "e2,e1,r1,r3,,North,Connected\n":                                                  `line 3: "r1" is in the site "" here, and in "North" above`,
 		sides("weight 0.000001", "weight 1", "weight 9000"):                                       "line 2: the cost 0.000001 is too small beside 9000, on line 4",
 		sides("cost 1", "cost 0", "cost 1"):                                                       `line 3: the cost "0" is not a number above 0`,
 		sides("cost 1", "weight 2", "cost 1"):                                                     "line 3: this link has a weight and no cost, but that on line 2 has a cost",
@@ -118,6 +119,8 @@ func TestWhatCannotBeKeptIsRefusedWithItsLine(t *testing.T) {
 		sides("length -1", "", ""):                                                                `line 2: the length "-1" is not`,
 		sides(`length "1,200"`, "", ""):                                                           `line 2: the length "1,200" is not`,
 		exportHeader + "1,e1,e1,r1,r2,Connected,,30\n":                                            "line 2: the length 30 has no unit",
+		"Termination A,Termination B,Device A,Device B\ne1,e1,r1,r2\n":                            "line 2: the file does not say whether this cable is connected",
+		exportHeader + "1,e1,e1,r1,r2,Connected,,\n2,e2,e2,r1,r2,,,\n":                            "line 3: the file does not say whether this cable is connected",
 		exportHeader + "1,e1,e1,r1,r2,Geplant,,\n":                                                `line 2: status: "Geplant" is not one of`,
 		"ID,Label,Termination A,Termination B,Status,Type\n1,,e1,e2,Connected,\n":                 "does not say which device",
 		yEdStart + yEdGroup + `<edge source="n0" target="n2"/></graph></graphml>`:                 `line 5: the edge ends at the group "Room 1"`,

@@ -50,10 +50,12 @@ type netBoxReader struct {
 	idle, others, named, breakouts leftOut
 	// untyped has the lines of the cables that are only taken to join interfaces.
 	untyped map[int]bool
+	// unstated has the lines of the cables that have no status.
+	unstated map[int]bool
 }
 
 func readNetBox(g *graph, text []byte) error {
-	r := &netBoxReader{graph: g, devices: map[string]attributes{}, sites: map[string]string{}, panels: map[string]bool{}, untyped: map[int]bool{}}
+	r := &netBoxReader{graph: g, devices: map[string]attributes{}, sites: map[string]string{}, panels: map[string]bool{}, untyped: map[int]bool{}, unstated: map[int]bool{}}
 	if err := netfile.ScanTable(bytes.NewReader(text), g.file, netBoxSchema, r.row); err != nil {
 		return err
 	}
@@ -62,6 +64,7 @@ func readNetBox(g *graph, text []byte) error {
 		if passes {
 			r.named.add(e.line)
 			delete(r.untyped, e.line)
+			delete(r.unstated, e.line)
 		}
 		return passes
 	})
@@ -83,6 +86,7 @@ func readNetBox(g *graph, text []byte) error {
 	g.noteLines("cables left out whose names show a power port, a console or a patch panel", r.named)
 	g.noteLines("breakout cables left out, since the file does not say which port meets which", r.breakouts)
 	g.note("cables taken to join interfaces, since the file has no side_a_type and side_b_type", len(r.untyped))
+	g.note("cables with no status, taken to be connected as NetBox would", len(r.unstated))
 	return nil
 }
 
@@ -97,6 +101,11 @@ func cell(row *netfile.Row, column int) string {
 func (r *netBoxReader) row(row *netfile.Row) {
 	if row.Heading(netBoxDevice) == "" || row.Heading(netBoxDevice+1) == "" {
 		row.Failf("the file does not say which device each end is on. In NetBox, choose Export and then All Data, or add the columns Device A and Device B to the table")
+		return
+	}
+	// A cable in NetBox always has a status, so an export without it has lost that. To its import, none means connected.
+	if cell(row, netBoxStatus) == "" && isExported(row, 0) {
+		row.Failf("the file does not say whether this cable is connected or only planned. In NetBox, choose Export and then All Data, or add the column Status to the table")
 		return
 	}
 	if cell(row, netBoxStatus) != "" && netfile.Keyword(row, netBoxStatus, netBoxStatuses) != "connected" {
@@ -118,7 +127,7 @@ func (r *netBoxReader) row(row *netfile.Row) {
 		}
 		r.checkSite(row, device, site)
 		breakout = breakout || isList(port)
-		if strings.HasPrefix(strings.ToLower(row.Heading(netBoxPort+side)), "termination") {
+		if isExported(row, side) {
 			device, port = withoutRemark(device), withoutRemark(port)
 		}
 		if len(r.devices) > MaxNodes {
@@ -168,6 +177,14 @@ func (r *netBoxReader) keep(row *netfile.Row, e edge, untyped bool) {
 	if untyped {
 		r.untyped[e.line] = true
 	}
+	if cell(row, netBoxStatus) == "" {
+		r.unstated[e.line] = true
+	}
+}
+
+// isExported tells the columns of NetBox's export from those of its import.
+func isExported(r *netfile.Row, side int) bool {
+	return strings.HasPrefix(strings.ToLower(r.Heading(netBoxPort+side)), "termination")
 }
 
 func isInterface(r *netfile.Row, side int) bool {

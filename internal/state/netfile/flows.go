@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 )
 
 var flowsSchema = Schema{Required: []string{"switch", "priority", "prefix", "out_port"}}
@@ -71,13 +72,22 @@ type flowKey struct {
 // that they do not keep the file's text in memory.
 func scanFlowRows(path string, n *Network, visit func(r *Row, holder int, f Flow)) error {
 	const holder, priority, prefix, outPort = 0, 1, 2, 3
-	index, ports := n.Index(), map[string]string{}
+	index, ports, suspect, wired := n.Index(), map[string]string{}, map[string]bool{}, sync.OnceValue(n.Wired)
 	return ReadOptionalTable(path, flowsSchema, func(r *Row) {
 		place := index[r.Switch(holder, index)]
 		f := Flow{Priority: r.Uint(priority, 0, MaxPriority), Prefix: r.Prefix(prefix), OutPort: ports[r.Text(outPort)]}
 		if f.OutPort == "" {
 			f.OutPort = strings.Clone(r.Label(outPort))
 			ports[f.OutPort] = f.OutPort
+			if _, is := unformat(f.OutPort); is {
+				suspect[f.OutPort] = true
+			}
+		}
+		if suspect[f.OutPort] {
+			out := Port{r.Text(holder), f.OutPort}
+			if plain, _ := out.Unformatted(); !wired()[out] {
+				r.reject(outPort, "has no link, and looks like a spreadsheet's way to write "+plain.Name)
+			}
 		}
 		if !r.Failed() {
 			f.Switch = n.Switches[place].Name

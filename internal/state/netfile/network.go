@@ -73,6 +73,12 @@ type Link struct {
 // Port names one end of a link.
 type Port struct{ Switch, Name string }
 
+// Unformatted returns the port 12 for one that is named 12.0 or 1.2E+01, as a spreadsheet may save that number.
+func (p Port) Unformatted() (plain Port, is bool) {
+	digits, is := unformat(p.Name)
+	return Port{p.Switch, digits}, is
+}
+
 // Ends returns the link's two ports, A's first.
 func (l Link) Ends() [2]Port { return [2]Port{{l.A, l.APort}, {l.B, l.BPort}} }
 
@@ -120,6 +126,15 @@ func (n *Network) Index() map[string]int {
 		index[s.Name] = i
 	}
 	return index
+}
+
+// Wired returns the ports that have a link.
+func (n *Network) Wired() map[Port]bool {
+	wired := make(map[Port]bool, 2*len(n.Links))
+	for _, l := range n.Links {
+		wired[l.Ends()[0]], wired[l.Ends()[1]] = true, true
+	}
+	return wired
 }
 
 // IsNameRune reports whether c may stand in the name of a switch or service.

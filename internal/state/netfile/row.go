@@ -115,13 +115,22 @@ func Keyword[T ~string](r *Row, column int, words []T) T {
 // decimals are left out: "1.000" is one in London and a thousand in Berlin.
 var formatted = regexp.MustCompile(`^\d+([.,]00?|([.,]\d+)?[eE]\+?\d\d?)$`)
 
+// unformat returns the digits of a whole number that is formatted so.
+func unformat(text string) (digits string, is bool) {
+	if !formatted.MatchString(text) {
+		return "", false
+	}
+	x, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64) // the pattern admits only floats
+	return FormatFloat(x), x == math.Trunc(x)
+}
+
 // Uint returns a cell that must be a whole number from least to most.
 func (r *Row) Uint(column int, least, most uint32) uint32 {
 	text := r.Text(column)
 	n, err := strconv.ParseUint(text, 10, 32)
-	if err != nil && formatted.MatchString(text) {
-		x, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64) // the pattern admits only floats
-		n, err = strconv.ParseUint(FormatFloat(x), 10, 32)
+	if err != nil {
+		digits, _ := unformat(text)
+		n, err = strconv.ParseUint(digits, 10, 32)
 	}
 	if err != nil || n < uint64(least) || n > uint64(most) {
 		r.reject(column, fmt.Sprintf("is not a whole number from %d to %d, written without separators", least, most))
