@@ -198,6 +198,20 @@ func (m *Machine) update(p *port, light, repriced bool) {
 	if after := m.health(p); after != before || repriced && after == working && p.phase != offering {
 		m.restate(p)
 	}
+	if !light {
+		m.coverByDark(p)
+	}
+}
+
+// coverByDark has the changes that wait be covered by the port's newest statement, which is a "down" if it has made any.
+// A port that never worked while it had light makes no new one.
+func (m *Machine) coverByDark(p *port) {
+	for i, w := range p.waiting {
+		p.waiting[i] = waiter{w.tag, min(w.n, p.n), false}
+	}
+	if p.phase == settled {
+		m.release(p, p.n)
+	}
 }
 
 // restate starts a new statement about a port, as its health calls for.
@@ -227,8 +241,6 @@ func (m *Machine) sayDown(p *port) {
 	for i, w := range p.waiting {
 		if w.lit && p.light {
 			p.waiting[i].n = max(w.n, p.n+1)
-		} else {
-			p.waiting[i].n, p.waiting[i].lit = min(w.n, p.n), false
 		}
 	}
 	p.up, p.frame, p.mayBeUp, p.saidDown, p.unsigned = false, nil, false, true, nil
