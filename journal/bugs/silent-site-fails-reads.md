@@ -9,4 +9,20 @@ In a benchmark, a CPU-second gave 85,000 routes with all heard, 7,000 with one r
 
 **Cause.** An unvouched link weighs 2^44 and its cost, but the bounds take it for 2^25. They then say next to nothing of a route that must cross one, and new bounds are no better.
 
-**Open.** `TestASilentSiteLeavesSearchesGuided` in internal/state/route shows it.
+**Fix** (the lead engineer, a model). The bounds stay 32 bits wide, and an unvouched link counts in them as 2^25 and its cost. So the high bits of a distance count such links, and the low bits add up costs. A search
+widens each bound again, with 2^44 for each link (`envelope.weight`). That is sound only while costs cannot carry into the high bits, so an envelope notes when the costs in any distance reach 2^22, and its bounds are then used as before.
+
+| Absent regions, of twelve | Routes a CPU-second, before | After |
+|---|--:|--:|
+| none | 75,000–89,000 | 102,000–109,000 |
+| one | 8,900–12,100 | 76,000–92,000 |
+| four | 2,400–2,900 | 58,000–82,000 |
+| eleven | 970–1,080 | 35,000–64,000 |
+
+Those are four spans of 2 s each, on a shared machine, so the first row shows only noise. `BenchmarkStorm/meridian`, three times in turn, gave 93,000 to 106,000 before and 104,000 to 107,000 after.
+
+**Cost.** A search's labels grow from 24 to 32 bytes a node. Where routes cost over four million, or cross more than 16 unvouched links, the bounds still say little of the crossing.
+
+**Considered.** A smaller penalty in the search itself changes answers: a path with fewer crossings may cost any amount more. Capping the costs in every sum needs no flag, but would weaken the bounds of a network with dear links and no silent switch.
+
+**Tests.** `TestASilentSiteLeavesSearchesGuided` in internal/state/route. `TestRoutesMatchDijkstra` fails if the note on dear costs is ignored, and passed 6,000 seeds with it.

@@ -1,6 +1,10 @@
 package route
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+)
 
 // far is where distances are cut off, so that sums of a few fit 32 bits. A distance that is cut off
 // still gives valid bounds, only weaker ones.
@@ -12,6 +16,8 @@ const far = 1 << 29
 type envelope struct {
 	*Graph
 	least []int32 // by arc
+	// dear says that the costs in some distance have come so near to heavy that they could pass for an unvouched link.
+	dear bool
 	// Scratch for spread.
 	open    queue
 	lowered []uint32
@@ -24,6 +30,15 @@ func (m *metric) envelope() *envelope {
 		e.least[i] = a.bound()
 	}
 	return e
+}
+
+// weight turns a sum or difference of up to four distances into a bound on weights, with the true penalty for each
+// unvouched link. A bound with only heavy for it is as valid, but cannot guide a search that must cross one.
+func (e *envelope) weight(bound int32) int64 {
+	if e.dear {
+		return int64(bound)
+	}
+	return int64(bound) + (int64(bound)+heavy/2)/heavy*(costs.Penalty-heavy)
 }
 
 // shortcut says that the arcs between two switches may now weigh as little as least.
@@ -70,7 +85,7 @@ func (c column) at(v uint32) *int32 { return &c.values[v*c.stride] }
 
 func (e *envelope) offer(c column, v uint32, dist int32) {
 	if at := c.at(v); dist < *at {
-		*at = dist
+		*at, e.dear = dist, e.dear || dist%heavy >= heavy/8
 		e.open.push(entry{key: int64(dist), node: v})
 	}
 }

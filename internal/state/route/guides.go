@@ -61,13 +61,14 @@ func (g *hubGuide) potentials(labels []label, switches []uint32, after bool) {
 	read := 0
 	for _, v := range switches {
 		list := g.hubs.lists[v]
-		labels[v].potential, read = 2*toHubs.to(list), read+len(list)
+		labels[v].potential, read = 2*g.hubs.weight(toHubs.to(list)), read+len(list)
 	}
 	g.work += int64(read)
 }
 
 // landmarkGuide holds what one search needs in order to bound any node's distance to its two ends.
 type landmarkGuide struct {
+	over   *envelope
 	direct []int32
 	crossing
 	// ends has, for a node before the waypoint and for one after it, the rows to compare with its direct
@@ -78,11 +79,11 @@ type landmarkGuide struct {
 }
 
 func (c *landmarkGuide) aim(l *landmarks, q question) {
-	c.direct, c.crossing = nil, crossing{}
+	c.over, c.direct, c.crossing = nil, nil, crossing{}
 	if l == nil || l.weak && !q.policy {
 		return
 	}
-	c.direct = l.direct
+	c.over, c.direct = l.envelope, l.direct
 	src, dst := rowOf(l.direct, q.src), rowOf(l.direct, q.dst)
 	if !q.policy {
 		c.ends[0][0] = [2]row{*src, *dst}
@@ -118,7 +119,7 @@ func (c *landmarkGuide) potentials(labels []label, switches []uint32, after bool
 	}
 	widenGaps(gaps, c.direct, switches, &ends[0])
 	for i, v := range switches {
-		labels[v].potential = gaps[i][1] - gaps[i][0]
+		labels[v].potential = c.over.weight(gaps[i][1]) - c.over.weight(gaps[i][0])
 	}
 }
 

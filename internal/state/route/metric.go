@@ -18,7 +18,7 @@ type arc struct {
 const (
 	// inexact marks an arc whose weight is not its bound at every version of the era.
 	inexact = 1 << 31
-	// heavy is the bound of an arc whose links are unvouched, and blocked that of one with none usable.
+	// heavy stands for costs.Penalty in the bound of an arc whose links are unvouched. Blocked is the bound of one with none usable.
 	heavy, blocked = 1 << 25, 1 << 30
 )
 
@@ -26,8 +26,8 @@ func boundOf(weight int64) uint32 {
 	switch {
 	case weight == unreached:
 		return blocked | inexact
-	case weight >= heavy:
-		return heavy | inexact
+	case weight >= costs.Penalty:
+		return uint32(weight-costs.Penalty+heavy) | inexact
 	}
 	return uint32(weight)
 }

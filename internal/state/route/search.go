@@ -39,7 +39,7 @@ const forward, backward = 0, 1
 type label struct {
 	// dist is the weight of the best path found from the source, and of that to the target.
 	dist      [2]int64
-	potential int32
+	potential int64
 	verdict   verdict
 	touched   bool
 }
@@ -52,11 +52,11 @@ var blank = label{dist: [2]int64{unreached, unreached}}
 func (l *label) key(half int) int64 { return l.keyAt(half, l.dist[half]) }
 
 func (l *label) keyAt(half int, dist int64) int64 {
-	return 2*dist + int64(1-2*half)*int64(l.potential) + keyBias
+	return 2*dist + int64(1-2*half)*l.potential + keyBias
 }
 
 // keyBias keeps keys positive.
-const keyBias = 1 << 31
+const keyBias = 64 * costs.Penalty
 
 // frontier holds the nodes that one half has reached, and has yet to expand.
 type frontier struct {

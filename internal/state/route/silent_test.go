@@ -1,11 +1,8 @@
 package route
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
-
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 func TestASilentSiteLeavesSearchesGuided(t *testing.T) {
@@ -26,9 +23,7 @@ func TestASilentSiteLeavesSearchesGuided(t *testing.T) {
 		workOf(r, searches) // It sets off the new bounds.
 		silent = workOf(r, searches)
 	})
-	var symptom error
 	if silent > 2*heard {
-		symptom = fmt.Errorf("the searches did %d work, and %d while all switches were heard", silent, heard)
+		t.Errorf("the searches did %d work, and %d while all switches were heard", silent, heard)
 	}
-	known.Bug(t, "silent-site-fails-reads", symptom)
 }
