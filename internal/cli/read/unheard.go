@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -12,8 +13,8 @@ type unheard struct {
 	Unheard []string `json:"unheard_switches,omitempty"`
 }
 
-// note takes the silent switches, and the revoked ones that are still cabled to the network. A revoked
-// switch never leaves the plan, so it stops counting once its neighbours have reported its links down.
+// note takes the silent switches, those not heard since a recovery, and the revoked ones that are still cabled to the
+// network. A revoked switch never leaves the plan, so it stops counting once its neighbours have reported its links down.
 func (u *unheard) note(switches []*client.Switch, links []*pb.LinkInfo) {
 	revoked, cabled := map[string]bool{}, map[string]bool{}
 	for _, sw := range switches {
@@ -25,7 +26,7 @@ func (u *unheard) note(switches []*client.Switch, links []*pb.LinkInfo) {
 		}
 	}
 	for _, sw := range switches {
-		if sw.Silent || sw.Revoked && cabled[sw.Name] {
+		if sw.Silent || !sw.Revoked && view.Fenced(sw.Boot) || sw.Revoked && cabled[sw.Name] {
 			u.Unheard = append(u.Unheard, sw.Name)
 		}
 	}
@@ -33,6 +34,6 @@ func (u *unheard) note(switches []*client.Switch, links []*pb.LinkInfo) {
 
 func (u unheard) print(p *printer) {
 	if len(u.Unheard) > 0 {
-		p.line("silent or revoked, so their flows may not be as reported: %s", strings.Join(u.Unheard, " "))
+		p.line("silent, revoked or not heard since the recovery, so their flows may not be as reported: %s", strings.Join(u.Unheard, " "))
 	}
 }

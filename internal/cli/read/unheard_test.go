@@ -41,3 +41,11 @@ func TestASilentSwitchIsUnheard(t *testing.T) {
 		t.Errorf("the unheard are %q", u.Unheard)
 	}
 }
+
+func TestASwitchIsUnheardUntilItHasBootedAfterARecovery(t *testing.T) {
+	var u unheard
+	u.note([]*client.Switch{{Name: "a", Boot: 2_000_000_001}, {Name: "b", Boot: 2_000_000_000}, {Name: "c", Boot: 2_000_000_000, Revoked: true}}, nil)
+	if strings.Join(u.Unheard, " ") != "b" {
+		t.Errorf("the unheard are %q", u.Unheard)
+	}
+}

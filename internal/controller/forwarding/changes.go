@@ -47,6 +47,9 @@ func (c *changes) remove(u urgency, service uint32, at place) {
 }
 
 func (c *changes) withRoom(u urgency, sw ident.Switch) *pb.RuleChange {
+	if c.index.restored(sw) {
+		return nil
+	}
 	if c.bySwitch[sw] == nil {
 		c.bySwitch[sw] = new([routine + 1]pb.RuleChange)
 	}

@@ -26,7 +26,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	x.advance(r.View)
 	w := &work{
 		Round: r, index: x, router: router, ways: map[gap]route.Route{}, doorless: map[ident.Switch][]netip.Prefix{},
-		out: changes{x, map[ident.Switch]*[routine + 1]pb.RuleChange{}},
+		surveying: x.recovering(), out: changes{x, map[ident.Switch]*[routine + 1]pb.RuleChange{}},
 	}
 	due := x.agenda.take(r)
 	for _, s := range due {
@@ -46,6 +46,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 			w.maintain(s)
 		case s.evades:
 			w.withdraw(s)
+		case w.awaits(s):
 		case len(s.links) > 0:
 			broken = append(broken, s)
 		default:
@@ -77,6 +78,8 @@ type work struct {
 	doorless map[ident.Switch][]netip.Prefix
 	waiting  []oldDoor
 	out      changes
+	// surveying is the round's result of recovering.
+	surveying bool
 }
 
 // follow brings a service's path up to date.
@@ -131,7 +134,10 @@ func (w *work) mendSome(services []*service, limit int) {
 // mend drops a service's packets at its first switch unless it has a path to repair. A new service
 // starts so too: nothing is routed for a switch until it has shown that it installs rules.
 func (w *work) mend(s *service) {
-	if (len(s.path) == 0 || !w.repair(s)) && !s.drops() {
+	if len(s.path) > 0 && w.repair(s) || s.drops() {
+		return
+	}
+	if _, unseen := w.outOfSight(s); !unseen {
 		w.out.set(routine, s.ID, s.door(), rule.Action{})
 	}
 }

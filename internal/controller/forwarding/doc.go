@@ -18,6 +18,9 @@
 //
 // A link carries a service only if its far end has no fence, or reports a gate for it.
 //
+// After a recovery, a switch's rules are unknown until it has booted again. A path that leads to such a switch is left
+// alone, with all its spare rules, while the links so far carry it. No path turns into that switch.
+//
 // # Withdrawals
 //
 // A path that evades its policy, as one that is older than the policy may, is taken away at every hop

@@ -24,6 +24,9 @@ var foreign = rule.Action{Port: "\x00"}
 type index struct {
 	tree merkle.Tree
 	plan *plan.Plan
+	view *view.View
+	// recovery is the epoch that the newest recovery began, or 0.
+	recovery uint64
 	// planned is in the plan's order. byID and doors have the same services, by number and by first rule.
 	planned []*service
 	byID    map[uint32]*service
@@ -49,6 +52,10 @@ type holder struct {
 
 // advance moves to another version, at a cost that follows what differs.
 func (x *index) advance(v *view.View) {
+	if recovery := v.Plan().Roster().LastRecovery; recovery != x.recovery {
+		*x = index{recovery: recovery} // That is quicker than to forget each switch.
+	}
+	x.view = v
 	first := x.plan == nil
 	if p := v.Plan(); first || x.plan.Hash() != p.Hash() {
 		x.replan(p)
@@ -99,10 +106,10 @@ func ours(key, value []byte) *pb.Flow {
 func (x *index) limit() int { return flowsPerSwitch + flowsPerService*x.plan.ServicesEver() }
 
 // matters reports whether a switch's flows do. A revoked one can carry nothing, and be told nothing. One
-// that is over its limit could fill every controller's memory.
+// that is over its limit could fill every controller's memory. A restored one may have quite other flows.
 func (x *index) matters(sw ident.Switch) bool {
 	planned := x.plan.Switch(sw)
-	return planned != nil && !planned.Revoked && x.switches[sw].flows <= x.limit()
+	return planned != nil && !planned.Revoked && x.switches[sw].flows <= x.limit() && !x.restored(sw)
 }
 
 // crowded reports whether a switch is to be given no more labels.
@@ -188,7 +195,7 @@ func (x *index) replan(p *plan.Plan) {
 	}
 	// With no flows yet, a switch has none to read again.
 	for len(x.switches) < p.NumSwitches() {
-		x.switches = append(x.switches, holder{heeded: true})
+		x.switches = append(x.switches, holder{heeded: !x.restored(ident.Switch(len(x.switches)))})
 	}
 	former, strays := x.byID, x.strays
 	x.plan, x.planned, x.strays = p, nil, map[place]stray{}
@@ -201,7 +208,7 @@ func (x *index) replan(p *plan.Plan) {
 		if delete(former, planned.ID); s == nil {
 			s = &service{rules: map[place]rule.Action{}}
 		}
-		s.Service, s.stale, s.place, s.via = planned, true, len(x.planned), via
+		s.Service, s.stale, s.place, s.via, s.recovery = planned, true, len(x.planned), via, x.recovery
 		s.stage = via.between(p, s.From, s.To)
 		s.leaves = s.stage.After(p.Switch(s.From).Role)
 		x.planned, x.byID[s.ID], x.doors[s.door()] = append(x.planned, s), s, s

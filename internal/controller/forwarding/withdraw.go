@@ -82,6 +82,9 @@ func (w *work) sweepIfDue(s *service) {
 	if len(s.rules) == len(s.path) || !w.choresOf(s.ID).sweep {
 		return
 	}
+	if _, unseen := w.outOfSight(s); unseen {
+		return
+	}
 	spare, kept := s.spare(), map[rule.Label]bool{}
 	if len(s.path) > 0 {
 		// A path that is cut short by a change of the plan may still carry packets.
