@@ -121,6 +121,8 @@ func TestWhatCannotBeKeptIsRefusedWithItsLine(t *testing.T) {
 		exportHeader + "1,e1,e1,r1,r2,Connected,,30\n":                                            "line 2: the length 30 has no unit",
 		"Termination A,Termination B,Device A,Device B\ne1,e1,r1,r2\n":                            "line 2: the file does not say whether this cable is connected",
 		exportHeader + "1,e1,e1,r1,r2,Connected,,\n2,e2,e2,r1,r2,,,\n":                            "line 3: the file does not say whether this cable is connected",
+		strings.ReplaceAll(importHeader+"r1,,e1,r2,,e1,1.500,m\n", ",", ";"):                      `line 2: length: "1.500" may have a thousands separator`,
+		strings.ReplaceAll(exportHeader+"1,e1,e1,r1,r2,Connected,,1.500 m\n", ",", "\t"):          `line 2: length: "1.500 m" may have a thousands separator`,
 		exportHeader + "1,e1,e1,r1,r2,Geplant,,\n":                                                `line 2: status: "Geplant" is not one of`,
 		"ID,Label,Termination A,Termination B,Status,Type\n1,,e1,e2,Connected,\n":                 "does not say which device",
 		yEdStart + yEdGroup + `<edge source="n0" target="n2"/></graph></graphml>`:                 `line 5: the edge ends at the group "Room 1"`,

@@ -165,6 +165,7 @@ func (r *netBoxReader) keep(row *netfile.Row, e edge, untyped bool) {
 	for side, end := range e.ends {
 		row.Check(netBoxPort+side, netfile.CheckLabel(end.Name))
 	}
+	row.RefuseGrouped(netBoxLength)
 	length := cell(row, netBoxLength)
 	if unit := row.Text(netBoxUnit); length != "" && unit != "" {
 		length = netfile.FormatFloat(row.Float(netBoxLength, 0, netfile.MaxCost)) + " " + unit

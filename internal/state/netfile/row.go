@@ -153,6 +153,17 @@ func (r *Row) Float(column int, least, most float64) float64 {
 	return x
 }
 
+// grouped is a quantity whose point may set off thousands.
+var grouped = regexp.MustCompile(`^[1-9]\d{0,2}\.\d{3}(\D|$)`)
+
+// RefuseGrouped fails the row if a cell starts like "1.500" and may mean 1500. It cannot in a file
+// separated by commas, since a spreadsheet that saves those has a decimal point.
+func (r *Row) RefuseGrouped(column int) {
+	if r.header.separator != ',' && grouped.MatchString(r.Text(column)) {
+		r.reject(column, "may have a thousands separator; write it without one, or with another number of decimals")
+	}
+}
+
 // Prefix returns a cell that must be an IPv4 or IPv6 prefix, or one address.
 func (r *Row) Prefix(column int) netip.Prefix {
 	prefix, err := ParsePrefix(r.Text(column))
