@@ -104,6 +104,7 @@ type controller struct {
 	newRoster chan struct{}
 	gateway   Gateway
 	ring      *versions.Ring
+	backed    *versions.Ring // What switches are told of: only versions that a quorum has on disk.
 	routers   routers.Cache
 	feed      *api.Feed
 	blocks    *blocklog.Log
@@ -183,11 +184,12 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 
 func (c *controller) assemble(parts Parts, disk *store.Store, state durable.State, files fileBudget) {
 	c.ring = versions.NewRing(state.Head.View.Plan(), state.Lineage)
+	c.backed = versions.NewRing(state.Head.View.Plan(), state.Lineage)
 	c.feed = api.NewFeed(c.blocks.Answer)
 	c.writer = newWriter(disk, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
 	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, c.metrics.late, map[ident.Switch]timed{}}
-	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.ring, Submit: c.submit, Hedged: c.hedged, Offence: c.tally.record, Connections: files.switches})
+	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.backed, Submit: c.submit, Hedged: c.hedged, Offence: c.tally.record, Connections: files.switches})
 
 	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers)}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.

@@ -92,7 +92,7 @@ func TestAControllerWhoseDiskHangsIsNotCountedWell(t *testing.T) {
 
 	thaw := disk.freeze()
 	defer thaw()
-	c.awaitStatusText("1 more may fail", "is lost: dc1 or dc2\n", "stalled: its disk")
+	c.awaitStatusText("1 more may fail", "is lost: dc1 or dc2\n", "stalled, stale: its disk")
 	c.awaitPage("/readyz", " 503 stalled: its disk")
 	c.awaitPage("/metrics", "cairn_voting 0\n")
 	c.awaitPage("/metrics", "cairn_spare_controllers 1\n")

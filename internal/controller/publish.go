@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -23,6 +24,7 @@ func (c *controller) follow(lineage *cert.Lineage) error {
 	c.log.Info("entered a new epoch", "epoch", roster.Epoch, "controllers", roster.N())
 	known := c.ring.Lineage()
 	c.ring.SetLineage(lineage)
+	c.backed.SetLineage(lineage)
 	c.setPeers(lineage)
 	if c.moves(known, lineage) {
 		return moved{lineage}
@@ -36,26 +38,23 @@ func (c *controller) follow(lineage *cert.Lineage) error {
 
 // publish shows new versions to readers, and then to the switches that wait for them.
 func (c *controller) publish(now time.Time, e *replica.Effects) {
-	commits := e.Commits
-	for _, commit := range commits {
+	for _, commit := range e.Commits {
 		c.feed.Add(now, commit.Kept, commit.Head)
+		c.metrics.count(commit.Blocks)
 	}
-	proven := prove(commits)
-	c.ring.Add(now, proven...)
-	if head, latest := e.Recovered, c.ring.Latest(); head != nil && (latest == nil || latest.Header.Epoch < head.Header.Epoch) {
-		c.ring.Add(now, &versions.Version{View: head.View, Header: head.Header, Proof: &pb.VersionProof{Certificate: cert.Ordered(head.Header)}})
-	}
+	extend(c.ring, now, e.Shown, e.Recovered)
 	c.ring.SetFreshUntil(e.Status.FreshUntil)
-	if len(proven) == 0 {
+	extend(c.backed, now, e.Backed, e.Recovered)
+	c.backed.SetFreshUntil(e.Status.WritableUntil)
+	if len(e.Backed) == 0 {
 		return
 	}
 	// The newest version has its own certificate, and makes the shortest receipt for all of them.
-	latest := c.ring.Latest()
+	latest := c.backed.Latest()
 	switches, caughtUp := []ident.Switch{}, false
-	for _, commit := range commits {
+	for _, commit := range e.Backed {
 		switches = append(switches, commit.Switches...)
 		caughtUp = caughtUp || commit.CaughtUp
-		c.metrics.count(commit.Blocks)
 	}
 	if caughtUp {
 		switches = nil // To the gateway, that means anyone.
@@ -63,6 +62,14 @@ func (c *controller) publish(now time.Time, e *replica.Effects) {
 	}
 	c.gateway.Committed(latest, switches)
 	c.latency.stop(now, latest.View, switches)
+}
+
+// extend adds commits to a ring, and the version that a recovery starts from, if there is one.
+func extend(ring *versions.Ring, now time.Time, commits []replica.Commit, recovered *durable.Head) {
+	ring.Add(now, prove(commits)...)
+	if head, latest := recovered, ring.Latest(); head != nil && (latest == nil || latest.Header.Epoch < head.Header.Epoch) {
+		ring.Add(now, &versions.Version{View: head.View, Header: head.Header, Proof: &pb.VersionProof{Certificate: cert.Ordered(head.Header)}})
+	}
 }
 
 // prove gives each commit a proof: its own certificate, or a later one and the headers between.

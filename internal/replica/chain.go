@@ -165,6 +165,7 @@ func (r *Replica) publish(c Commit) {
 	if r.head = c.Head; replanned {
 		r.setLimits()
 	}
+	r.syncHead()
 	if c.CaughtUp {
 		r.home.Jump(c.Head.View)
 	} else {
@@ -178,8 +179,9 @@ func (r *Replica) publish(c Commit) {
 	}
 	if !c.CaughtUp || c.Head.Certificate != nil {
 		r.out.Commits = append(r.out.Commits, c)
+		r.display.backlog.add(r.now, c)
 	} else if r.lineage.IsOrdered(c.Head.Header) {
-		r.out.Recovered = new(c.Head)
+		r.out.Recovered, r.display.backlog = new(c.Head), nil
 	}
 }
 

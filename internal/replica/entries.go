@@ -14,10 +14,10 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// submit takes an entry from a switch or an operator, if the controller is fresh.
+// submit takes an entry from a switch or an operator, if the controller is in touch with a quorum.
 func (r *Replica) submit(e *evidence.Entry) {
 	err := ErrStale
-	if r.now.Before(r.status.FreshUntil) {
+	if r.now.Before(r.status.WritableUntil) {
 		err = r.home.Submit(r.awake, e)
 	}
 	if e.Kind == evidence.KindChange {

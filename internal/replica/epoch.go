@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -67,6 +68,7 @@ func (r *Replica) enterEpoch() {
 		r.send(old.Others(), epochMessage(change))
 	}
 	r.disk.sync, r.lineage, r.recovery.next = true, next, nil
+	r.display.backlog = slices.DeleteFunc(r.display.backlog, func(w waiting) bool { return next.GivenUp(w.Head.Header) })
 
 	stored := durable.PoolOf(memory.Blocks)
 	if last, blocks := stored.Reach(r.head, changes[0].GetCertificate()); blocks != nil {

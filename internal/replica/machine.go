@@ -95,6 +95,9 @@ type Effects struct {
 	Jobs       []Job
 	// Commits are the versions that became final, oldest first.
 	Commits []Commit
+	// Shown are the commits that readers may now be given, and Backed those that switches may, since a quorum has them on
+	// disk. Each list ends in a certificate. Where one leaves commits out, the next is CaughtUp and has no blocks.
+	Shown, Backed []Commit
 	// Recovered is the version that a recovery starts from, when the head has moved to that. No controller has voted for it.
 	Recovered *durable.Head
 	Refusals  []Refusal
@@ -198,10 +201,12 @@ type Status struct {
 	Silent []ident.Member
 	// CutOff lists the peers whose messages are all dropped, so that the driver need not read them.
 	CutOff []ident.Member
-	// Confirmed is a time before which nothing was saved that the commits so far lack.
+	// Confirmed is a time before which nothing was saved that the backed commits so far lack.
 	Confirmed time.Time
 	// FreshUntil is when answers turn stale, unless a later status moves it.
 	FreshUntil time.Time
+	// WritableUntil is when writes are refused. It is later than FreshUntil only while versions wait for the disks.
+	WritableUntil time.Time
 	// Votes counts the prepare and commit votes sent since the start.
 	Votes uint64
 	// Deadline is the time that the leader is given, T.

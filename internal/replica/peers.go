@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/replica/police"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -39,6 +40,8 @@ type peer struct {
 	pardon, renewed uint64
 	pardonedAt      time.Duration
 	drops           drops
+	// stored is the head that it last claimed to have on disk.
+	stored durable.Place
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 }
@@ -94,6 +97,8 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 		r.onPing(from, k.Ping)
 	case *pb.PeerMessage_Pong:
 		r.onPong(from, p, k.Pong)
+	case *pb.PeerMessage_Stored:
+		p.stored = durable.Place{Epoch: k.Stored.GetEpoch(), Height: k.Stored.GetHeight()}
 	case *pb.PeerMessage_Probe:
 		r.onProbe(from, p, k.Probe)
 	case *pb.PeerMessage_ProbeReply:

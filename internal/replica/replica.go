@@ -48,6 +48,7 @@ type Replica struct {
 
 	disk     disk
 	chain    chain
+	display  display
 	peers    peers
 	monitor  monitor
 	restart  restart
@@ -79,6 +80,7 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		TermEnd: state.TermEnd, Lock: state.Lock, Prepared: state.Prepared, Blocks: state.Blocks,
 	})
 	r.startProbe()
+	r.display.stored, r.display.gained = r.head.Place(), r.awake
 	r.publish(Commit{Head: r.head, CaughtUp: true})
 	if r.head.Header.Epoch == r.roster().Epoch && !r.head.Header.NextRoster.IsZero() {
 		r.endEpoch()
@@ -145,6 +147,7 @@ func (r *Replica) Flush(now time.Time) Effects {
 		r.wakeAt(now) // The lanes have moved.
 	}
 	r.persist()
+	r.show()
 	r.wakeAt(r.heartbeat)
 
 	out := r.out
@@ -182,6 +185,7 @@ func (r *Replica) beat() {
 	r.heartbeat = r.heartbeat.Add(r.limits.Pulse)
 	r.ping()
 	r.probe()
+	r.announceStored()
 	r.core.Retry()
 	r.lanes.Retry(r.awake)
 	r.home.Sweep(r.awake)

@@ -14,12 +14,6 @@ func (r *Replica) describe() Status {
 	s.Phase, s.Why = r.phase()
 	s.Lineage, s.VoidOrder, s.Term, s.Leader = r.lineage, r.recovery.void, r.core.Term(), r.core.Leader()
 	s.Deadline, s.Pending = r.deadline(), r.home.Len()
-	if r.core.Voting() {
-		s.Confirmed = r.peers.freshness.Confirmed(r.head.Header.Mark(), r.chain.committed, r.roster().Quorum())
-		s.FreshUntil = s.Confirmed.Add(r.limits.Promise)
-	} else {
-		s.FreshUntil = time.Time{}
-	}
 	return *s
 }
 

@@ -28,7 +28,7 @@ func record(t *testing.T, name string, n int, story string) *cluster {
 	c.await("a block", func() bool { return c.member(1).head.Header.Height > height })
 	c.run(hop)
 	c.script, c.zero = new(strings.Builder), c.now
-	fmt.Fprintf(c.script, "# %s\n# There are %d controllers, and c1 leads. A message takes %v and a sync %v. Times are in ms. Pings are left out.\n\n",
+	fmt.Fprintf(c.script, "# %s\n# There are %d controllers, and c1 leads. A message takes %v and a sync %v. Times are in ms. Pings, and word of what is on disk, are left out.\n\n",
 		story, n, hop, syncTime)
 	t.Cleanup(func() {
 		path := filepath.Join("testdata", name+".txt")
@@ -60,6 +60,9 @@ func (c *cluster) narrate(m *member, e *Effects) {
 		if len(commit.Blocks) > 0 {
 			c.say("c%d commits block %d with %d entries", m.id, commit.Head.Header.Height, len(commit.Blocks[0].Entries))
 		}
+	}
+	if n := len(e.Backed); n > 0 {
+		c.say("c%d shows block %d", m.id, e.Backed[n-1].Head.Header.Height)
 	}
 	if s.Complaint != "" && s.Complaint != m.last.Complaint {
 		c.say("c%d doubts: %s", m.id, s.Complaint)
@@ -96,7 +99,7 @@ func describe(roster *cert.Roster, from ident.Member, m *pb.PeerMessage) string 
 		return fmt.Sprint("certificate of block ", must.Get(cert.ParseHeader(k.Certificate.Header)).Height)
 	case *pb.PeerMessage_Block:
 		return fmt.Sprint("block ", must.Get(cert.ParseHeader(k.Block.Header)).Height)
-	case *pb.PeerMessage_Ping, *pb.PeerMessage_Pong:
+	case *pb.PeerMessage_Ping, *pb.PeerMessage_Stored, *pb.PeerMessage_Pong:
 		return ""
 	}
 	kind := m.ProtoReflect().WhichOneof(m.ProtoReflect().Descriptor().Oneofs().Get(0))

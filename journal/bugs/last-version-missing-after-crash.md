@@ -2,20 +2,40 @@
 
 **Found by** review (a model), as a lead. A tester (a model) then saw a controller that was killed and restarted alone serve version 95 after 96.
 
-**How it shows.** All seven lose power just after a commit, and four return. In the simulator they hold version 3 where 5 was saved, and answer from it, tagged
-stale. Nothing is lost: the blocks and their locks were synced before the votes, and the version is back as soon as a fifth returns.
+**How it showed.** All seven lose power just after a commit, and four return. In the simulator they held version 3 where 5 was saved, and answered from it, tagged
+stale. Nothing was lost: the blocks and their locks were synced before the votes, and the version was back as soon as a fifth returned.
 
-**Cause.** A version is saved when any one controller has five commit votes. That certificate reaches the disk with the next vote's sync, and other controllers
-may not have made it yet at all. Four cannot make it again, and a lock alone proves nothing to a reader.
+**Cause.** A version was shown and receipted when any one controller had five commit votes. That certificate reached the disk with the next vote's sync, and other
+controllers might not have made it yet at all. Four cannot make it again, and a lock alone proves nothing to a reader.
 
-**Open. No fix was built.** For any returning controller to hold the certificate, all seven would have to sync it before the first receipt, and then one dead
-controller would stop all writes. Two narrower fixes are possible:
+**Fix.** Each controller syncs a new head, and tells the others in a small unsigned message, which it repeats at each heartbeat. A version is *backed* once
+its own disk and a quorum's have it. Readers see it then, and the gateway has a ring of its own that holds nothing else. Five and three make more than seven, so any
+three that return hold it. Agreement itself is untouched: `internal/replica/display.go` only decides when to let go of what is final.
 
-- Each controller could sync the certificate before it shows the version. It would then never go back behind its own answers. That is a third sync on every
-  commit's path, it ties reads and receipts to a slow disk, and the version is still missing if that controller is not among those that return.
-- A further round, in which a quorum syncs the certificate before any receipt, would cover any three that return. It costs a round trip and a sync on every commit.
+**Designs that I dropped before they ran.**
 
-Both spend the promised latency of every report on answers that are already tagged stale, and neither removes the case. I measured neither.
+- *One rule for readers and switches.* The fifth word may never come. A controller that holds 96 and missed the others' word would then show 95 for good, although
+  another has given a receipt for 96. That is this bug again. So a controller that is stale, or a heartbeat from it, shows all that its own disk has. Only receipts wait without limit.
+- *A queue for readers and one for switches.* Each is bounded by leaving versions out. They could leave out different ones, and freshness would then rest on a version that readers lack.
+- *Riding on the next vote.* An idle cluster votes every 50 ms, which each receipt would have waited for. Under load the word shares a packet with votes anyway.
 
-**Test.** `TestFourThatReturnFromACrashOfAllHoldTheLastSavedVersion`, which also checks that the fifth brings the version back. My first form of it did not show
-the bug: it restarted the four at once, and the simulator delivered the votes that were still on their way to the new processes.
+**What failed when it ran.**
+
+- At first a controller took writes only while its *backed* version was fresh. With every disk overloaded it then refused nearly all as stale, and
+  `TestOverloadOfVerySlowDisksKeepsTheRate` fell from 897 a second to 728. Writes now go by the head, as before, until a version has waited for twice the promise.
+- A change of plan that lengthened the promise made the version before it fresh for the new, longer time. The simulator's oracle saw that. Each waiting version now carries its own confirmation.
+
+**Cost.** A third sync and a hop for every receipt: 6 ms in the transcript `normal.txt`, where a hop is 5 ms and a sync 1. The bound on the worst delay grows by half a round trip.
+A receipt waits for the fifth fastest controller to apply the block, where it waited for its home alone. A controller whose disk hangs used to serve fresh reads, and now turns stale.
+A switch is not greeted by a restarted controller until a quorum is up.
+
+**What cannot be had.** One or two controllers alone may lack a version, or two dead ones would stop all writes. A liar can claim a disk that it has not, and can hand out a
+certificate early. With that and four controllers away, there are more than two faults.
+
+**Tests.** `TestAnyThreeThatReturnFromACrashOfAllShowTheLastSavedVersion`, `TestAControllerThatReturnsAloneShowsWhatItHadShown`,
+`TestAVersionThatOneControllerHoldsIsShownStaleAndNotReceipted` and `TestABacklogBehindSlowDisks`. In every schedule the oracle now fails a controller that goes back behind
+what it has shown, and judges freshness by what is shown. The first form of the test did not show the bug: it restarted four at once, and the simulator delivered the votes that were still
+on their way to the new processes.
+
+**Tests that changed.** `TestLiarsThatBridgeASplitKeepNobodyFreshWithoutCommitting` counted 500 ms from when the liars stop voting, and passed only if no vote was then on its way.
+It now counts from the last block that such votes complete, and looks every millisecond. `TestAControllerWhoseDiskHangsIsNotCountedWell` now also demands the word *stale*.

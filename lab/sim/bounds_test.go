@@ -36,12 +36,24 @@ func TestLiarsThatBridgeASplitKeepNobodyFreshWithoutCommitting(t *testing.T) {
 	s.run(time.Second)
 	s.Network.Impose(Rule{Kinds: Commits, From: liars, For: time.Hour})
 	s.Network.Impose(Rule{Kinds: Certificates, From: liars, For: time.Hour})
-	s.run(promise)
-	for range 100 {
-		if slices.ContainsFunc(slices.Concat(larger, smaller), (*Node).Fresh) {
-			t.Fatalf("their answers to pings keep a controller fresh:%s", s.Summary())
+	// Votes that are on their way may still make a block final, and the promise then counts from that.
+	stopped, since := s.Now(), map[*Node]time.Duration{}
+	for _, n := range slices.Concat(larger, smaller) {
+		since[n] = stopped
+		n.Watch = func(e *replica.Effects) {
+			if len(e.Commits) > 0 && s.Now() < stopped+promise/20 {
+				since[n] = s.Now()
+			}
 		}
-		s.run(20 * time.Millisecond)
+	}
+	s.run(promise)
+	for range 2000 {
+		for n, at := range since {
+			if n.Fresh() && s.Now() >= at+promise {
+				t.Fatalf("their answers to pings keep %v fresh:%s", n, s.Summary())
+			}
+		}
+		s.run(time.Millisecond)
 	}
 }
 

@@ -1,36 +1,111 @@
 package sim
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
-
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
-func TestFourThatReturnFromACrashOfAllHoldTheLastSavedVersion(t *testing.T) {
-	t.Parallel()
-	s := stage(t, Config{Seed: 3}).boot()
+// showsNext runs until a node shows a version that is not final yet, and returns its number.
+func (s scene) showsNext(n *Node) uint64 {
+	s.t.Helper()
 	before := s.Oracle.Top.Header.Height
-	s.await("a version is saved", time.Second, func() bool { return s.Oracle.Top.Header.Height > before })
-	saved := s.Oracle.Top.Header.Height
+	s.await("it shows a new version", time.Second, func() bool { return n.Shown.Header.Height > before })
+	return n.Shown.Header.Height
+}
+
+// blackOut cuts all power, and loses what was on its way. Then some nodes start, and run until they answer.
+func (s scene) blackOut(returning ...*Node) {
+	s.t.Helper()
 	for _, n := range s.Nodes {
 		n.CutPower()
 	}
-	s.run(promise) // What was on its way is lost.
-	var newest uint64
-	for _, n := range s.Nodes[3:] {
+	s.run(promise)
+	for _, n := range returning {
 		n.Start()
 	}
-	s.run(2 * promise)
-	for _, n := range s.Nodes[3:] {
-		newest = max(newest, n.Head.Header.Height)
+	s.await("they answer", 3*time.Second, func() bool { return every(returning, func(n *Node) bool { return n.Shown.View != nil }) })
+}
+
+func TestAnyThreeThatReturnFromACrashOfAllShowTheLastSavedVersion(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(21) {
+		s := stage(t, Config{Seed: seed}).boot()
+		s.Load(200)
+		for _, n := range s.Nodes {
+			n.SyncTime = 1 + s.Within(20*time.Millisecond)
+		}
+		first := int(seed % 7)
+		saved := s.showsNext(s.Nodes[first])
+		returning := slices.Concat(s.Nodes, s.Nodes)[first+1+int(seed/7):][:3]
+		s.blackOut(returning...)
+		s.run(promise)
+		for _, n := range returning {
+			if n.Shown.Header.Height < saved {
+				t.Errorf("seed %d: %v shows version %d, and %d was saved", seed, n, n.Shown.Header.Height, saved)
+			}
+		}
 	}
-	var symptom error
-	if newest < saved {
-		symptom = fmt.Errorf("they hold version %d, and %d was saved", newest, saved)
+}
+
+func TestAControllerThatReturnsAloneShowsWhatItHadShown(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 3}).boot()
+	n := s.Nodes[6]
+	n.SyncTime = promise / 5
+	version := s.showsNext(n)
+	if s.blackOut(n); n.Shown.Header.Height < version {
+		t.Errorf("it shows version %d after %d", n.Shown.Header.Height, version)
 	}
-	s.Nodes[0].Start()
-	s.await("a fifth brings it back", 2*time.Second, func() bool { return s.Nodes[6].Head.Header.Height >= saved })
-	known.Bug(t, "last-version-missing-after-crash", symptom)
+}
+
+// Only one controller gets the commit votes, so nobody could tell its readers of that version once it is gone.
+func TestAVersionThatOneControllerHoldsIsShownStaleAndNotReceipted(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 3}).boot()
+	n, sw := s.Switches[0].Homes()[0], s.Switches[0]
+	s.Network.Impose(Rule{Kinds: Commits | Certificates | Transfers, To: where(s.Nodes, func(o *Node) bool { return o != n }), For: time.Hour})
+	s.Network.Impose(Rule{Kinds: Complaints | Probes, For: time.Hour})
+	s.run(promise / 20)
+	sw.Report()
+	holds := func(head *Node) bool { return head.Shown.View != nil && head.Shown.View.Position(sw.ID) == sw.signed }
+	s.await("it shows the report", promise, func() bool { return holds(n) })
+	if s.run(promise / 10); n.Fresh() {
+		t.Error("it is fresh")
+	}
+	n.CutPower()
+	n.Start()
+	if s.run(4 * promise); !holds(n) || sw.Pending() == 0 {
+		t.Errorf("after a restart, shown is %t, and %d reports await a receipt", holds(n), sw.Pending())
+	}
+	s.Network.Heal()
+	s.await("the receipt comes", 4*promise, s.Saved)
+}
+
+func TestReceiptsNeedNoWordFromTwoControllers(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 3}).boot()
+	s.Network.Impose(Rule{Kinds: Stores, From: s.Nodes[:2], For: time.Hour})
+	s.run(promise)
+	s.save(promise / 5)
+}
+
+func TestAControllerWhoseDiskHangsTurnsStaleAndComesBack(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 3}).boot()
+	s.Load(1000)
+	n := s.Nodes[6]
+	n.DiskRate = 1
+	s.run(promise)
+	version := n.Shown.Header.Height
+	if s.run(3 * promise); n.Fresh() || n.clock().Before(n.Status.WritableUntil) || n.Shown.Header.Height != version {
+		t.Errorf("it has gone from version %d to %d, with the status %+v", version, n.Shown.Header.Height, n.Status)
+	}
+	if s.slowest() > promise/5 {
+		t.Errorf("a report took %v", s.slowest())
+	}
+	n.CutPower()
+	n.DiskRate = 0
+	n.Start()
+	s.awaitVote(n, 2*promise)
 }

@@ -24,6 +24,8 @@ type ledger struct {
 	proposed cert.Mark
 	// batch is the newest that the process has put in its lane.
 	batch *sentBatch
+	// shown is the newest version that the node has given readers from its present disk.
+	shown cert.Header
 	// relapse is set if the process started from an old disk that does not show it.
 	relapse *relapse
 }
@@ -47,6 +49,9 @@ func (o *Oracle) started(n *Node, state *durable.State) {
 	l.written, l.synced, l.heard, l.relapse = memory.GetCounter(), memory.GetCounter(), map[ident.Member]*pb.Stamp{}, nil
 	if l.batch = nil; n.Faulty {
 		return
+	}
+	if n.Forgetful {
+		l.shown = cert.Header{}
 	}
 	if state.Head.Certificate != nil {
 		o.agree(n, &state.Head.Header)

@@ -11,7 +11,7 @@ import (
 )
 
 // Kinds is a set of kinds of message.
-type Kinds uint16
+type Kinds uint32
 
 // The kinds of message. Requests go with their answers.
 const (
@@ -30,8 +30,9 @@ const (
 	Pings
 	Probes
 	Transfers
+	Stores
 
-	AllKinds = Transfers<<1 - 1
+	AllKinds = Stores<<1 - 1
 )
 
 // KindOf returns a message's kind, or no kind.
@@ -59,6 +60,8 @@ func KindOf(m *pb.PeerMessage) Kinds {
 		return Probes
 	case *pb.PeerMessage_CatchupRequest, *pb.PeerMessage_CatchupReply:
 		return Transfers
+	case *pb.PeerMessage_Stored:
+		return Stores
 	}
 	return 0
 }

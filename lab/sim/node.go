@@ -38,9 +38,9 @@ type Node struct {
 	DiskRate int
 	// Watch, if set, is shown all that the process does.
 	Watch func(*replica.Effects)
-	// Status and Head are the latest that the process has reported.
-	Status replica.Status
-	Head   durable.Head
+	// Status and Head are the latest that the process has reported, and Shown is what it gives readers, if anything.
+	Status      replica.Status
+	Head, Shown durable.Head
 
 	// Forgetful is set from when the disk is lost, damaged or put back until the node votes again.
 	Forgetful bool
@@ -118,7 +118,7 @@ func (n *Node) Start() {
 	if n.Wrap != nil {
 		p.machine = n.Wrap(p.machine, state)
 	}
-	n.process, n.Head, n.Status = p, state.Head, replica.Status{}
+	n.process, n.Head, n.Shown, n.Status = p, state.Head, durable.Head{}, replica.Status{}
 	n.flush(p)
 }
 

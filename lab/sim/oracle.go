@@ -87,6 +87,9 @@ func (o *Oracle) honest(id ident.Member) bool {
 func (o *Oracle) observe(n *Node, effects *replica.Effects) {
 	w := o.world
 	o.stored(n, effects.Store)
+	for _, c := range effects.Shown {
+		n.Shown = c.Head
+	}
 	if n.Faulty {
 		return
 	}
@@ -103,7 +106,8 @@ func (o *Oracle) observe(n *Node, effects *replica.Effects) {
 		o.commit(n, &c)
 		head = c.Head
 	}
-	o.checkFreshness(n, head, effects.Status.FreshUntil)
+	o.shows(n, effects)
+	o.checkFreshness(n, n.Shown, effects.Status.FreshUntil)
 	for _, e := range effects.Send {
 		o.hear(n, e, &head.Header)
 	}
@@ -142,15 +146,27 @@ func (o *Oracle) commit(n *Node, c *replica.Commit) {
 	}
 	o.agree(n, h)
 	o.views[h.Root] = c.Head.View
-	if c.Head.Certificate == nil {
-		return
-	}
-	if durable.Compare(h, &o.Top.Header) > 0 {
+	if c.Head.Certificate != nil && durable.Compare(h, &o.Top.Header) > 0 {
 		o.advance(c.Head)
 	}
-	for _, s := range w.Switches {
-		if s.Pending() > 0 && (h.Epoch >= o.recovery) == (o.followed == o.recovery) {
-			s.receipt(n, c.Head.View.Position(s.ID))
+}
+
+// shows checks that a node with a sound disk never goes back behind what it has shown, and gives the switches their receipts.
+func (o *Oracle) shows(n *Node, effects *replica.Effects) {
+	l := o.ledger(n)
+	if len(effects.Shown) > 0 {
+		// An epoch's closing blocks repeat its last version.
+		if h := &n.Shown.Header; durable.Compare(h, &l.shown) < 0 && h.Version() < l.shown.Version() && !o.lineage.GivenUp(l.shown) {
+			o.world.Fail("%v shows version %d after %d", n, h.Version(), l.shown.Version())
+		}
+		l.shown = n.Shown.Header
+	}
+	if last := len(effects.Backed) - 1; last >= 0 {
+		head := effects.Backed[last].Head
+		for _, s := range o.world.Switches {
+			if s.Pending() > 0 && (head.Header.Epoch >= o.recovery) == (o.followed == o.recovery) {
+				s.receipt(n, head.View.Position(s.ID))
+			}
 		}
 	}
 }

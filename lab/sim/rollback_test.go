@@ -43,3 +43,28 @@ func TestARollbackIsNoticedThoughItsOnlyWitnessIsCutOff(t *testing.T) {
 	}
 	known.Bug(t, "unnoticed-rollback", symptom)
 }
+
+func TestAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	for _, witnessed := range []bool{true, false} {
+		s := stage(t, Config{Seed: 3}).boot()
+		s.Load(200)
+		n := s.Nodes[6]
+		if !witnessed {
+			s.Network.Impose(Rule{Kinds: Prepares | Commits, From: []*Node{n}, For: 2 * promise})
+			s.run(promise / 5)
+		}
+		backup := n.Disk.Clone()
+		s.run(promise)
+		version := n.Shown.Header.Height
+		n.RollBack(backup)
+		n.Start()
+		s.await("it answers", 2*promise, func() bool { return n.Shown.View != nil })
+		if noticed := n.Shown.View.Standing(n.Signer.ID).Incarnation != s.Cluster.Plan.Roster().Member(n.Signer.ID).FirstIncarnation; noticed != witnessed {
+			t.Fatalf("witnessed is %t, and noticed is %t", witnessed, noticed)
+		}
+		if n.Shown.Header.Height < version {
+			t.Errorf("it shows version %d after %d", n.Shown.Header.Height, version)
+		}
+	}
+}

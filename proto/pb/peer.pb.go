@@ -41,6 +41,7 @@ type PeerMessage struct {
 	//	*PeerMessage_CatchupReply
 	//	*PeerMessage_DecisionSeal
 	//	*PeerMessage_Lane
+	//	*PeerMessage_Stored
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -218,6 +219,15 @@ func (x *PeerMessage) GetLane() *LaneMessage {
 	return nil
 }
 
+func (x *PeerMessage) GetStored() *Stored {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Stored); ok {
+			return x.Stored
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -286,6 +296,10 @@ type PeerMessage_Lane struct {
 	Lane *LaneMessage `protobuf:"bytes,16,opt,name=lane,proto3,oneof"`
 }
 
+type PeerMessage_Stored struct {
+	Stored *Stored `protobuf:"bytes,17,opt,name=stored,proto3,oneof"`
+}
+
 func (*PeerMessage_Block) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Vote) isPeerMessage_Kind() {}
@@ -315,6 +329,8 @@ func (*PeerMessage_CatchupReply) isPeerMessage_Kind() {}
 func (*PeerMessage_DecisionSeal) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Lane) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Stored) isPeerMessage_Kind() {}
 
 // Handover goes to the leader of a new term.
 type Handover struct {
@@ -484,6 +500,59 @@ func (x *Mark) GetHeight() uint64 {
 	return 0
 }
 
+// Stored names the final block that its sender would start from after a power cut. It is a claim, and proves nothing.
+type Stored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stored) Reset() {
+	*x = Stored{}
+	mi := &file_cairn_v1_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stored) ProtoMessage() {}
+
+func (x *Stored) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stored.ProtoReflect.Descriptor instead.
+func (*Stored) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Stored) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Stored) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 // Ping measures a round trip, and tells where its sender stands.
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -496,7 +565,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[4]
+	mi := &file_cairn_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +577,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[4]
+	mi := &file_cairn_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +590,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -560,7 +629,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[5]
+	mi := &file_cairn_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +641,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[5]
+	mi := &file_cairn_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +654,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pong) GetNonce() uint64 {
@@ -626,7 +695,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[6]
+	mi := &file_cairn_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +707,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[6]
+	mi := &file_cairn_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +720,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -679,7 +748,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[7]
+	mi := &file_cairn_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +760,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[7]
+	mi := &file_cairn_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +773,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProbeReply) GetNonce() uint64 {
@@ -760,7 +829,7 @@ var File_cairn_v1_peer_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/peer.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x14cairn/v1/lanes.proto\"\x8a\x06\n" +
+	"\x13cairn/v1/peer.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x14cairn/v1/lanes.proto\"\xb6\x06\n" +
 	"\vPeerMessage\x12'\n" +
 	"\x05block\x18\x01 \x01(\v2\x0f.cairn.v1.BlockH\x00R\x05block\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.cairn.v1.VoteH\x00R\x04vote\x120\n" +
@@ -778,7 +847,8 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\x0fcatchup_request\x18\r \x01(\v2\x18.cairn.v1.CatchupRequestH\x00R\x0ecatchupRequest\x12=\n" +
 	"\rcatchup_reply\x18\x0e \x01(\v2\x16.cairn.v1.CatchupReplyH\x00R\fcatchupReply\x12=\n" +
 	"\rdecision_seal\x18\x0f \x01(\v2\x16.cairn.v1.DecisionSealH\x00R\fdecisionSeal\x12+\n" +
-	"\x04lane\x18\x10 \x01(\v2\x15.cairn.v1.LaneMessageH\x00R\x04laneB\x06\n" +
+	"\x04lane\x18\x10 \x01(\v2\x15.cairn.v1.LaneMessageH\x00R\x04lane\x12*\n" +
+	"\x06stored\x18\x11 \x01(\v2\x10.cairn.v1.StoredH\x00R\x06storedB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\t\"_\n" +
 	"\bHandover\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.cairn.v1.VoteR\x04vote\x12)\n" +
@@ -789,7 +859,10 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\"^\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\"6\n" +
+	"\x06Stored\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"^\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12,\n" +
@@ -824,55 +897,57 @@ func file_cairn_v1_peer_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_peer_proto_rawDescData
 }
 
-var file_cairn_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cairn_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cairn_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),    // 0: cairn.v1.PeerMessage
 	(*Handover)(nil),       // 1: cairn.v1.Handover
 	(*Fetch)(nil),          // 2: cairn.v1.Fetch
 	(*Mark)(nil),           // 3: cairn.v1.Mark
-	(*Ping)(nil),           // 4: cairn.v1.Ping
-	(*Pong)(nil),           // 5: cairn.v1.Pong
-	(*Probe)(nil),          // 6: cairn.v1.Probe
-	(*ProbeReply)(nil),     // 7: cairn.v1.ProbeReply
-	(*Block)(nil),          // 8: cairn.v1.Block
-	(*Vote)(nil),           // 9: cairn.v1.Vote
-	(*Certificate)(nil),    // 10: cairn.v1.Certificate
-	(*TermEnd)(nil),        // 11: cairn.v1.TermEnd
-	(*EpochChange)(nil),    // 12: cairn.v1.EpochChange
-	(*CatchupRequest)(nil), // 13: cairn.v1.CatchupRequest
-	(*CatchupReply)(nil),   // 14: cairn.v1.CatchupReply
-	(*DecisionSeal)(nil),   // 15: cairn.v1.DecisionSeal
-	(*LaneMessage)(nil),    // 16: cairn.v1.LaneMessage
+	(*Stored)(nil),         // 4: cairn.v1.Stored
+	(*Ping)(nil),           // 5: cairn.v1.Ping
+	(*Pong)(nil),           // 6: cairn.v1.Pong
+	(*Probe)(nil),          // 7: cairn.v1.Probe
+	(*ProbeReply)(nil),     // 8: cairn.v1.ProbeReply
+	(*Block)(nil),          // 9: cairn.v1.Block
+	(*Vote)(nil),           // 10: cairn.v1.Vote
+	(*Certificate)(nil),    // 11: cairn.v1.Certificate
+	(*TermEnd)(nil),        // 12: cairn.v1.TermEnd
+	(*EpochChange)(nil),    // 13: cairn.v1.EpochChange
+	(*CatchupRequest)(nil), // 14: cairn.v1.CatchupRequest
+	(*CatchupReply)(nil),   // 15: cairn.v1.CatchupReply
+	(*DecisionSeal)(nil),   // 16: cairn.v1.DecisionSeal
+	(*LaneMessage)(nil),    // 17: cairn.v1.LaneMessage
 }
 var file_cairn_v1_peer_proto_depIdxs = []int32{
-	8,  // 0: cairn.v1.PeerMessage.block:type_name -> cairn.v1.Block
-	9,  // 1: cairn.v1.PeerMessage.vote:type_name -> cairn.v1.Vote
+	9,  // 0: cairn.v1.PeerMessage.block:type_name -> cairn.v1.Block
+	10, // 1: cairn.v1.PeerMessage.vote:type_name -> cairn.v1.Vote
 	1,  // 2: cairn.v1.PeerMessage.handover:type_name -> cairn.v1.Handover
-	10, // 3: cairn.v1.PeerMessage.certificate:type_name -> cairn.v1.Certificate
-	11, // 4: cairn.v1.PeerMessage.term_end:type_name -> cairn.v1.TermEnd
-	12, // 5: cairn.v1.PeerMessage.epoch_change:type_name -> cairn.v1.EpochChange
+	11, // 3: cairn.v1.PeerMessage.certificate:type_name -> cairn.v1.Certificate
+	12, // 4: cairn.v1.PeerMessage.term_end:type_name -> cairn.v1.TermEnd
+	13, // 5: cairn.v1.PeerMessage.epoch_change:type_name -> cairn.v1.EpochChange
 	2,  // 6: cairn.v1.PeerMessage.fetch:type_name -> cairn.v1.Fetch
-	4,  // 7: cairn.v1.PeerMessage.ping:type_name -> cairn.v1.Ping
-	5,  // 8: cairn.v1.PeerMessage.pong:type_name -> cairn.v1.Pong
-	6,  // 9: cairn.v1.PeerMessage.probe:type_name -> cairn.v1.Probe
-	7,  // 10: cairn.v1.PeerMessage.probe_reply:type_name -> cairn.v1.ProbeReply
-	13, // 11: cairn.v1.PeerMessage.catchup_request:type_name -> cairn.v1.CatchupRequest
-	14, // 12: cairn.v1.PeerMessage.catchup_reply:type_name -> cairn.v1.CatchupReply
-	15, // 13: cairn.v1.PeerMessage.decision_seal:type_name -> cairn.v1.DecisionSeal
-	16, // 14: cairn.v1.PeerMessage.lane:type_name -> cairn.v1.LaneMessage
-	9,  // 15: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
-	10, // 16: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
-	3,  // 17: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
-	3,  // 18: cairn.v1.Pong.lock:type_name -> cairn.v1.Mark
-	11, // 19: cairn.v1.ProbeReply.term_end:type_name -> cairn.v1.TermEnd
-	10, // 20: cairn.v1.ProbeReply.lock:type_name -> cairn.v1.Certificate
-	10, // 21: cairn.v1.ProbeReply.commit:type_name -> cairn.v1.Certificate
-	9,  // 22: cairn.v1.ProbeReply.yours:type_name -> cairn.v1.Vote
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	5,  // 7: cairn.v1.PeerMessage.ping:type_name -> cairn.v1.Ping
+	6,  // 8: cairn.v1.PeerMessage.pong:type_name -> cairn.v1.Pong
+	7,  // 9: cairn.v1.PeerMessage.probe:type_name -> cairn.v1.Probe
+	8,  // 10: cairn.v1.PeerMessage.probe_reply:type_name -> cairn.v1.ProbeReply
+	14, // 11: cairn.v1.PeerMessage.catchup_request:type_name -> cairn.v1.CatchupRequest
+	15, // 12: cairn.v1.PeerMessage.catchup_reply:type_name -> cairn.v1.CatchupReply
+	16, // 13: cairn.v1.PeerMessage.decision_seal:type_name -> cairn.v1.DecisionSeal
+	17, // 14: cairn.v1.PeerMessage.lane:type_name -> cairn.v1.LaneMessage
+	4,  // 15: cairn.v1.PeerMessage.stored:type_name -> cairn.v1.Stored
+	10, // 16: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
+	11, // 17: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
+	3,  // 18: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
+	3,  // 19: cairn.v1.Pong.lock:type_name -> cairn.v1.Mark
+	12, // 20: cairn.v1.ProbeReply.term_end:type_name -> cairn.v1.TermEnd
+	11, // 21: cairn.v1.ProbeReply.lock:type_name -> cairn.v1.Certificate
+	11, // 22: cairn.v1.ProbeReply.commit:type_name -> cairn.v1.Certificate
+	10, // 23: cairn.v1.ProbeReply.yours:type_name -> cairn.v1.Vote
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_peer_proto_init() }
@@ -900,6 +975,7 @@ func file_cairn_v1_peer_proto_init() {
 		(*PeerMessage_CatchupReply)(nil),
 		(*PeerMessage_DecisionSeal)(nil),
 		(*PeerMessage_Lane)(nil),
+		(*PeerMessage_Stored)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -907,7 +983,7 @@ func file_cairn_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_peer_proto_rawDesc), len(file_cairn_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

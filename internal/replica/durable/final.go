@@ -16,6 +16,9 @@ func (p Place) Compare(o Place) int {
 	return Compare(&cert.Header{Epoch: p.Epoch, Height: p.Height}, &cert.Header{Epoch: o.Epoch, Height: o.Height})
 }
 
+// Place returns where the head stands.
+func (h Head) Place() Place { return Place{h.Header.Epoch, h.Header.Height} }
+
 // Final is a final block.
 type Final struct {
 	Place

@@ -41,6 +41,8 @@ func Price(m *pb.PeerMessage) (work, reserve time.Duration) {
 		reserve = 0 // They ask for nothing.
 	case *pb.PeerMessage_Fetch:
 		reserve = blockReserve
+	case *pb.PeerMessage_Stored:
+		work, reserve = 0, 0
 	case *pb.PeerMessage_Vote:
 		if k.Vote.GetKind() != cert.Complaint {
 			work, reserve = 0, 0

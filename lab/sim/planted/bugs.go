@@ -60,5 +60,8 @@ var subtle = []bug{
 	{"a change of leader that moves the data again", "internal/replica/lanes/spread.go", "t.place(b.content, b.Digest, b.holders)", "t.place(b.content, b.Digest, 0)", scenario("TestChangeOfLeaderLosesNoBatchAndMovesNoData")},
 	{"a dead successor that is waited for", "internal/replica/monitor.go", "passes := r.passesNext();", "passes := false;", scenario("TestAVoterThatWasPausedJoinsTheOthersAgainstAStoppedLeader")},
 	{"no heed of a leader that hangs up", "internal/replica/peers.go", "r.peer(from).gone = true", "", scenario("TestChangeOfLeaderLosesNoBatchAndMovesNoData")},
+	{"a version shown before its sync", "internal/replica/display.go", " && d.syncing[n].sync <= r.disk.done", "", scenario("TestAControllerThatReturnsAloneShowsWhatItHadShown")},
+	{"a version backed by one disk", "internal/replica/display.go", "claims[len(claims)-r.roster().Quorum()]", "claims[len(claims)-1]", scenario("TestAnyThreeThatReturnFromACrashOfAllShowTheLastSavedVersion")},
+	{"an old disk that answers at once", "internal/replica/display.go", "r.awake-d.gained >= startPatience", "true", scenario("TestAnOldDiskCatchesUpBeforeItAnswers")},
 	{"a leader that may hold time still", "internal/replica/blocktime/blocktime.go", "w.lag > promise/2 || ", "", scenario("TestLeaderThatHoldsTimeBackLosesItsTerm")},
 }
