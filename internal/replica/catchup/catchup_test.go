@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -340,6 +341,28 @@ func TestViewsGoSoonerOnlyAtAHighRate(t *testing.T) {
 		server.expire(now.Add(c.age))
 		if _, kept := server.pin(now.Add(c.age), 2, root[:]); kept != c.kept {
 			t.Errorf("after %v and %d bytes, kept is %v", c.age, c.bytes, kept)
+		}
+	}
+}
+
+// A transfer that stalls starts again with a newer view, and loses its pieces. Liars must not bring that about.
+func TestTwoSlowLiarsCostATransferNoPiece(t *testing.T) {
+	for _, late := range []time.Duration{hedgeAfter / 2, hedgeAfter - 3*oneWay, minTimeout - 3*oneWay, minStall - 3*oneWay, 2 * minStall} {
+		for _, lacks := range []pb.CatchupLack{0, notYet, gone} {
+			w := wiped(t)
+			w.storm = true
+			var first *transfer
+			w.lies[2] = func(r *pb.CatchupRequest, truth *pb.CatchupReply) (*pb.CatchupReply, time.Duration) {
+				if first = cmp.Or(first, w.follower.transfer); lacks != 0 {
+					return lack(r, lacks), late
+				}
+				return truth, late
+			}
+			w.lies[3] = w.lies[2]
+			w.catchUp(minStall)
+			if first == nil || len(first.parts) > 0 || w.transfers != 1 {
+				t.Errorf("%v late, lacking %v: the first transfer was not the one that ended", late, lacks)
+			}
 		}
 	}
 }

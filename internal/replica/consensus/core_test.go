@@ -257,3 +257,17 @@ func TestBlocksAreMadeOnlySoFarPastTheLock(t *testing.T) {
 		t.Error("the next term has no room for its first block")
 	}
 }
+
+// A vote may be synced and never sent. Its signer cannot sign another for that height, so it must send the stored one.
+func TestARestartedVoterRepeatsItsStoredPrepareVote(t *testing.T) {
+	before := newVoter(t, 7)
+	n := before.open(before.Base())
+	v := &voter{t: t, Core: New[state](cluster.Signer(7), cluster.Plan.Roster(), anchor, nil, before.Memory())}
+	v.Rebase(anchor, nil, state{})
+	v.Enfranchise(1)
+	v.Retry()
+	v.Retry()
+	if v.drain(); !v.voted(cert.Prepare, n) || v.Counter() != before.Counter() {
+		t.Errorf("it has sent %v, and its counter has gone from %d to %d", v.sent, before.Counter(), v.Counter())
+	}
+}
