@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"runtime"
 	"strings"
@@ -188,11 +189,13 @@ func TestJunkIsRefusedWithoutBeingStored(t *testing.T) {
 		{"<graphml>", "<a>", "nested more than"},
 	} {
 		input := c.start + strings.Repeat(c.unit, size/len(c.unit))
-		var before, after runtime.MemStats
+		var before, read, after runtime.MemStats
 		runtime.ReadMemStats(&before)
+		_, _ = io.ReadAll(strings.NewReader(input)) // What this takes depends on the build: twice as much with the race detector.
+		runtime.ReadMemStats(&read)
 		_, err := Import(strings.NewReader(input), "x")
 		runtime.ReadMemStats(&after)
-		if took := after.TotalAlloc - before.TotalAlloc; err == nil || !strings.Contains(err.Error(), c.want) || took > 5*size {
+		if took := after.TotalAlloc - read.TotalAlloc; err == nil || !strings.Contains(err.Error(), c.want) || took > read.TotalAlloc-before.TotalAlloc+size*5/2 {
 			t.Errorf("%s%s...: took %d MiB, and got %v", c.start, c.unit, took>>20, err)
 		}
 	}
