@@ -109,9 +109,12 @@ func planTheFirewallAway(t *testing.T, sign func(*scene, *plan.Change)) {
 		forward := s.forward(ident.Member(i + 1))
 		s.until("the batch is refused for its change", func() bool {
 			forward(change.Entry())
-			status, _ := s.Client.Controller(t.Context(), "c3")
-			return slices.ContainsFunc(status.GetOffences(), func(o *pb.OffenceRecord) bool {
-				return o.Who == s.Names[i] && strings.Contains(o.Last, "invalid entry") && !strings.Contains(o.Last, "length")
+			// The first to check the batch has its sender convicted, after which the others need not look at it.
+			return slices.ContainsFunc(s.Names[2:], func(name string) bool {
+				status, _ := s.Client.Controller(t.Context(), name)
+				return slices.ContainsFunc(status.GetOffences(), func(o *pb.OffenceRecord) bool {
+					return o.Who == s.Names[i] && strings.Contains(o.Last, "invalid entry") && !strings.Contains(o.Last, "length")
+				})
 			})
 		})
 	}
