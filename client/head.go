@@ -274,7 +274,7 @@ func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadR
 		return headReply{from: p, err: p.failed(err)}
 	}
 	if len(reply.Changes) > 0 {
-		c.follow(m, p, reply.Changes)
+		c.follow(ctx, m.lineage, p, reply.Changes)
 		reply.Changes = nil
 	}
 	// A server that has not caught up with a recovery may be at a version that it gave up.

@@ -85,34 +85,6 @@ func (c *Client) connect(lineage *cert.Lineage, old []*peer) *members {
 	return m
 }
 
-// follow takes in the changes of membership that a controller offers as leading on from known.
-func (c *Client) follow(known *members, from *peer, changes []*pb.EpochChange) {
-	lineage := known.lineage
-	for _, change := range changes {
-		next, err := lineage.FollowFrom(c.seen(), change)
-		if err != nil {
-			_ = c.caught(from, fmt.Errorf("change of membership: %w", err))
-			break
-		}
-		lineage = next
-	}
-	c.enter(lineage)
-}
-
-// enter takes up a lineage that has been verified, if it is newer.
-func (c *Client) enter(lineage *cert.Lineage) {
-	c.following.Lock()
-	defer c.following.Unlock()
-	old := c.members.Load()
-	if lineage.Roster().Epoch <= old.lineage.Roster().Epoch {
-		return
-	}
-	c.members.Store(c.connect(lineage, old.peers))
-	if err := c.saveTrust(lineage); err != nil {
-		c.alarm(fmt.Errorf("saving the new list of controllers: %w", err))
-	}
-}
-
 // caught notes that a controller lied, and returns the error that says so.
 func (c *Client) caught(p *peer, err error) error {
 	lie := &LieError{Controller: p.Name, Err: err}

@@ -27,6 +27,8 @@ const (
 	maxLeases = 64
 )
 
+var errNotBegun = errors.New("it offers a recovery order under which no block has been certified")
+
 // source is one controller.
 type source struct {
 	cert.Member
@@ -76,10 +78,14 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 	for _, change := range reply.Changes {
 		next, err := o.lineage.FollowFrom(*known(), change)
 		if err != nil {
-			o.lie = fmt.Errorf("a change of membership: %w", err)
+			o.lineage, o.lie = lineage, fmt.Errorf("a change of membership: %w", err)
 			return o
 		}
 		o.lineage = next
+	}
+	if !o.lineage.Begun(lineage.Roster().Epoch, reply.Certificate) {
+		o.lineage, o.failure = lineage, errNotBegun
+		return o
 	}
 	if reply.Certificate == nil {
 		return o

@@ -36,6 +36,16 @@ func (l *Lineage) Spares(final Header) error {
 		ErrVoid, l.epochs[i].roster.Epoch, l.epochs[i].inherited(), final.Version())
 }
 
+// Overtaken reports whether a certificate proves a version final that a recovery does not spare.
+func (l *Lineage) Overtaken(c *pb.Certificate) bool {
+	h, err := ParseHeader(c.GetHeader())
+	if err != nil || l.At(h.Epoch) == nil || l.Spares(h) == nil {
+		return false
+	}
+	_, err = l.At(h.Epoch).VerifyCommit(c)
+	return err == nil
+}
+
 func (e *epoch) takesBack(h Header) bool {
 	return e.roster.Epoch > h.Epoch && e.change.GetRecovery() != nil && h.Version() > e.inherited()
 }
@@ -45,8 +55,8 @@ func (l *Lineage) newestTerms() *pb.RecoveryTerms { return l.epochs[len(l.epochs
 
 // FollowFrom is Follow for a party that has seen a final version, and hears of the change from another.
 //
-// It always follows an order that accepts a loss. The controllers that such an order gives up may be a quorum, and come
-// back by themselves. Whoever stayed with them would keep a second cluster alive.
+// No later version voids an order that accepts a loss. The controllers that such an order gives up may be a quorum, and come
+// back by themselves. Whoever stayed with them would keep a second cluster alive. Begun tells it from one that was abandoned.
 func (l *Lineage) FollowFrom(seen Header, change *pb.EpochChange) (*Lineage, error) {
 	next, err := l.Follow(change)
 	if err == nil && !l.GivenUp(seen) && next.newestTerms().GetLossUntil() == 0 {
@@ -56,6 +66,18 @@ func (l *Lineage) FollowFrom(seen Header, change *pb.EpochChange) (*Lineage, err
 		return nil, err
 	}
 	return next, nil
+}
+
+// Begun reports whether the recoveries after an epoch are shown to have been carried out: a quorum has certified a block since the
+// newest. The certificate, which may be nil, is the newest that their bearer has. An order alone may be one that the operators
+// signed and then abandoned, and that a liar has kept.
+func (l *Lineage) Begun(after uint64, c *pb.Certificate) bool {
+	newest := l.epochs[len(l.epochs)-1]
+	if newest.roster.Epoch <= after || newest.change.GetRecovery() == nil {
+		return true
+	}
+	_, err := newest.roster.VerifyCommit(c)
+	return err == nil
 }
 
 // FollowAs is FollowFrom for a controller. One that the order removes only stops. One that it keeps drops its later

@@ -52,6 +52,8 @@ type home struct {
 	busy int
 	// strainedAt is when it last refused a report as busy or stale.
 	strainedAt time.Time
+	// offered is the lineage after the changes of membership that it has sent, or nil.
+	offered *cert.Lineage
 }
 
 // calm reports whether the home has lately taken all that it was sent. Only such a home's proofs say

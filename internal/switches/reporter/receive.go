@@ -1,6 +1,7 @@
 package reporter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,22 +34,40 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 	case *pb.HomeMessage_Crowded, *pb.HomeMessage_Silent, *pb.HomeMessage_Stalled:
 		m.homes.choice.Hear(from, message)
 	case *pb.HomeMessage_EpochChange:
-		return m.follow(kind.EpochChange)
+		return m.receiveChange(h, kind.EpochChange)
 	}
 	return nil // A later release may have more to say.
 }
 
-func (m *Machine) follow(change *pb.EpochChange) error {
-	next, err := cert.ParseRoster(m.lineage.Cluster(), change.GetRoster())
-	if err != nil || next.Epoch <= m.lineage.Roster().Epoch {
+// receiveChange follows a change of membership. A recovery waits for the home's first record of the new epoch, which shows that it was carried out.
+func (m *Machine) receiveChange(h *home, change *pb.EpochChange) error {
+	known := m.lineage
+	if h.offered != nil && h.offered.Roster().Epoch > known.Roster().Epoch {
+		known = h.offered
+	}
+	next, err := cert.ParseRoster(known.Cluster(), change.GetRoster())
+	if err != nil || next.Epoch <= known.Roster().Epoch {
 		return err
 	}
-	lineage, err := m.lineage.FollowFrom(m.stream.header, change)
-	if err != nil {
+	if h.offered, err = known.FollowFrom(m.stream.header, change); err != nil {
 		return err
+	}
+	return m.followOffer(h, nil)
+}
+
+// followOffer takes up the changes that a home has sent, if they need no certificate or it has sent one.
+func (m *Machine) followOffer(h *home, c *pb.Certificate) (err error) {
+	lineage, epoch := m.lineage, m.lineage.Roster().Epoch
+	if h.offered == nil || h.offered.Roster().Epoch <= epoch || !h.offered.Begun(epoch, c) {
+		return nil
+	}
+	for _, change := range h.offered.Since(epoch) { // Another home may have brought some of them, or rivals.
+		if lineage, err = lineage.FollowFrom(m.stream.header, change); err != nil {
+			return err
+		}
 	}
 	m.lineage, m.out.Lineage = lineage, lineage
-	if m.stream.enrolled && next.LastRecovery == next.Epoch {
+	if m.stream.enrolled && lineage.Roster().LastRecovery > epoch {
 		m.startAfresh()
 	}
 	m.chooseHomes()
@@ -67,6 +86,12 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 	c, err := receipt.Peek(record.GetCertificate())
 	if err != nil {
 		return err
+	}
+	if c.Header.Epoch > m.lineage.Roster().Epoch {
+		var votes pb.Certificate
+		if err := cmp.Or(votes.UnmarshalVT(c.Raw), m.followOffer(h, &votes)); err != nil {
+			return err
+		}
 	}
 	sw, scope, at := ident.Switch(record.Switch), record.Scope, stamp{c.Header.Epoch, c.Header.Version()}
 	switch {

@@ -220,9 +220,12 @@ func (c *Chain) Recover(kept *view.View) *pb.EpochChange {
 }
 
 // Abandoned returns the lineage after an order to go on from a view and lose nothing. The chain does not follow it.
-func (c *Chain) Abandoned(kept *view.View) *cert.Lineage {
+func (c *Chain) Abandoned(kept *view.View) *cert.Lineage { return c.Drafted(kept, 0) }
+
+// Drafted is Abandoned, for an order that accepts the loss of what is dated up to a time.
+func (c *Chain) Drafted(kept *view.View, lossUntil int64) *cert.Lineage {
 	founders := c.Lineage.Founders()
-	change, _ := c.order(kept, &pb.RecoveryTerms{Founders: founders[:]})
+	change, _ := c.order(kept, &pb.RecoveryTerms{Founders: founders[:], LossUntil: lossUntil})
 	return must.Get(c.Lineage.Follow(change))
 }
 
