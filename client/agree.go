@@ -53,11 +53,11 @@ func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskReq
 	return w, nil
 }
 
-// agree returns the answers at h's version that enough controllers signed alike. It asks those in
+// agree returns the answers at a version of h's that enough controllers signed alike. It asks those in
 // order. Lead, unless nil, is the word of one more, and counts like any other.
 func (c *Client) agree(ctx context.Context, h head, order []*peer, questions []*pb.RouteQuestion, lead *word) (*pb.RouteAnswers, error) {
-	request := &pb.AskRequest{Version: h.version, Questions: questions}
-	signers := map[ident.Hash][]*peer{}
+	request := &pb.AskRequest{Version: h.version, OrLater: h.orLater, Questions: questions}
+	signers := map[ident.Hash][]word{}
 	var best word
 	r := race[word]{
 		head:     h,
@@ -65,8 +65,8 @@ func (c *Client) agree(ctx context.Context, h head, order []*peer, questions []*
 		first:    h.need,
 		patience: h.patience(questions),
 		ask:      func(ctx context.Context, p *peer) (word, error) { return c.wordOf(ctx, h, p, request) },
-		take: func(p *peer, w word) int {
-			if signers[w.digest] = append(signers[w.digest], p); len(signers[w.digest]) > len(signers[best.digest]) {
+		take: func(_ *peer, w word) int {
+			if signers[w.digest] = append(signers[w.digest], w); len(signers[w.digest]) > len(signers[best.digest]) {
 				best = w
 			}
 			return h.need - len(signers[best.digest])
@@ -78,18 +78,32 @@ func (c *Client) agree(ctx context.Context, h head, order []*peer, questions []*
 	if err := r.run(ctx); err != nil {
 		return nil, err
 	}
-	for digest, peers := range signers {
-		for _, p := range peers {
-			if digest != best.digest {
-				_ = c.caught(p, fmt.Errorf("its routes for version %d differ from those that %d others signed", h.version, h.need))
+	for digest, words := range signers {
+		if digest != best.digest {
+			for _, w := range words {
+				c.judgeDissent(h, w, best)
 			}
 		}
 	}
-	return parseAnswers(best.answers, request)
+	return parseAnswers(h, best.answers, questions)
+}
+
+// judgeDissent deals with a word that differs from the agreed one. It is a lie, unless just one of the two is of a later
+// version that stands in for h's, or they are of two such. Whoever had let h's version go too soon counts as late.
+func (c *Client) judgeDissent(h head, w, agreed word) {
+	var said pb.RouteAnswers
+	err := said.UnmarshalVT(w.answers)
+	switch honest := err == nil && said.Version != agreed.version() && h.admits(said.Version); {
+	case honest && said.Version == h.version:
+	case honest && said.InsteadOf == h.version:
+		w.from.shun(shunLate)
+	default:
+		_ = c.caught(w.from, fmt.Errorf("its routes for version %d differ from those that %d others signed", h.version, h.need))
+	}
 }
 
 // parseAnswers checks that signed answers are to this request.
-func parseAnswers(encoded []byte, request *pb.AskRequest) (*pb.RouteAnswers, error) {
+func parseAnswers(h head, encoded []byte, questions []*pb.RouteQuestion) (*pb.RouteAnswers, error) {
 	answers := new(pb.RouteAnswers)
 	if err := answers.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("%w: the signed answers are malformed: %w", ErrUnavailable, err)
@@ -99,7 +113,7 @@ func parseAnswers(encoded []byte, request *pb.AskRequest) (*pb.RouteAnswers, err
 		return echo.GetSrc() == q.Src && echo.GetDst() == q.Dst && echo.GetAt() == q.At && echo.GetPastWaypoint() == q.PastWaypoint &&
 			(!a.Heeded || proto.Equal(echo, q))
 	}
-	if answers.Version != request.Version || !slices.EqualFunc(answers.Answers, request.Questions, same) {
+	if !h.admits(answers.Version) || !slices.EqualFunc(answers.Answers, questions, same) {
 		return nil, fmt.Errorf("%w: the signed answers are to other questions", ErrUnavailable)
 	}
 	return answers, nil

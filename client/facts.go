@@ -49,7 +49,6 @@ func (c *Client) Accusations(ctx context.Context, options ...ReadOption) ([]*Acc
 // Flows returns all the flows of a switch, by rising table, priority and prefix.
 func (c *Client) Flows(ctx context.Context, sw string, options ...ReadOption) (flows []*Flow, asOf AsOf, err error) {
 	asOf, err = c.aboutSwitch(ctx, sw, options, func(ctx context.Context, h head, id ident.Switch) error {
-		defer c.keep(h)()
 		entries, _, err := c.scan(ctx, h, []merkle.Range{lookup.FlowRange(id)})
 		if err != nil {
 			return err
@@ -83,6 +82,7 @@ func (c *Client) Receipt(ctx context.Context, sw string, options ...ReadOption) 
 // aboutSwitch is a read that first turns a switch's name into its number.
 func (c *Client) aboutSwitch(ctx context.Context, name string, options []ReadOption, then func(context.Context, head, ident.Switch) error) (AsOf, error) {
 	return c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
+		defer c.keep(h)()
 		got, err := prove(ctx, c, h, question[lookup.Result[ident.Switch]]{
 			&pb.ProveRequest{Lookup: &pb.ProveRequest_Named{Named: name}}, lookup.Named(name),
 		})

@@ -53,8 +53,22 @@ type head struct {
 	// exact says that the version was named. Otherwise the read may be of any from oldest on.
 	exact  bool
 	oldest uint64
+	// orLater lets a controller that has let the version go answer from a later one.
+	orLater bool
 	// proofTimeout, unless 0, cuts short the wait for each proof.
 	proofTimeout time.Duration
+}
+
+// once returns h for a read of one request. Unless the version was named, any later one does as well, so that a request
+// which has waited for longer than versions are kept is still answered. A read of several requests holds its version instead.
+func (h head) once() head {
+	h.orLater = !h.exact
+	return h
+}
+
+// admits reports whether an answer may be of a version.
+func (h head) admits(version uint64) bool {
+	return version == h.version || h.orLater && version > h.version
 }
 
 // sharedHeads lets concurrent reads share polls.

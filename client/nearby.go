@@ -38,14 +38,14 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	// There is time to ask others in place of those that are late, once.
 	limited, cancel := context.WithTimeout(ctx, 2*h.patience(questions))
 	defer cancel()
-	agreed, err := c.agree(limited, h, order, questions, lead)
+	agreed, err := c.agree(limited, h.once(), order, questions, lead)
 	if err != nil {
 		if lead != nil && ctx.Err() == nil {
 			c.doubt(ctx, lead.from, h.version)
 		}
 		return nil, AsOf{}, false
 	}
-	c.gave(h.lineage.Roster().Epoch, h.version, stampOf(agreed).time)
+	c.gave(h.lineage.Roster().Epoch, agreed.Version, agreed.Time)
 	return agreed.Answers, h.asOf(stampOf(agreed)), true
 }
 

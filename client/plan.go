@@ -85,7 +85,7 @@ func (c *Client) Plan(ctx context.Context, options ...ReadOption) (current *Plan
 // PlanHead says which plan is in force, which takes one small request.
 func (c *Client) PlanHead(ctx context.Context, options ...ReadOption) (found *PlanHead, asOf AsOf, err error) {
 	asOf, err = c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
-		record, of, err := c.planHeadRecord(ctx, h)
+		record, of, err := c.planHeadRecord(ctx, h.once())
 		if err != nil {
 			return of, err
 		}

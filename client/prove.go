@@ -50,7 +50,7 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(h.proofTimeout, timeout))
 	defer cancel()
-	request := &pb.ProveRequest{Version: h.version, Lookup: q.request.Lookup}
+	request := &pb.ProveRequest{Version: h.version, OrLater: h.orLater, Lookup: q.request.Lookup}
 	in, work := quickQueue, time.Duration(0)
 	if len(request.GetScan().GetRanges()) > 1 {
 		in, work = bulkQueue, timePerProof
@@ -65,7 +65,7 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 			if err != nil {
 				return proved[T]{}, p.failed(err)
 			}
-			got, err := q.check(c.members.Load().lineage, h.version, reply)
+			got, err := q.check(c.members.Load().lineage, h, reply)
 			switch {
 			case errors.Is(err, cert.ErrNewerEpoch):
 				return got, p.failed(err)
@@ -82,16 +82,16 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 	return result, err
 }
 
-func (q question[T]) check(lineage *cert.Lineage, version uint64, reply *pb.ProveResponse) (got proved[T], err error) {
+func (q question[T]) check(lineage *cert.Lineage, h head, reply *pb.ProveResponse) (got proved[T], err error) {
 	got.ProveResponse = reply
 	header, err := lineage.VerifyVersion(reply.Version)
 	if err != nil {
 		return got, fmt.Errorf("its certificate: %w", err)
 	}
-	if header.Version() != version {
-		return got, fmt.Errorf("it passed off version %d as %d", header.Version(), version)
+	if !h.admits(header.Version()) {
+		return got, fmt.Errorf("it passed off version %d as %d", header.Version(), h.version)
 	}
-	got.stamp = stamp{version, header.Root, header.Time}
+	got.stamp = stamp{header.Version(), header.Root, header.Time}
 	if got.value, err = fact.Verify(header.Root, reply.Proof, q.query(header.Time)); err != nil {
 		return got, fmt.Errorf("its proof: %w", err)
 	}
@@ -101,7 +101,7 @@ func (q question[T]) check(lineage *cert.Lineage, version uint64, reply *pb.Prov
 // look runs one lookup as a whole read.
 func look[T any](ctx context.Context, c *Client, options []ReadOption, q question[lookup.Result[T]]) (value T, asOf AsOf, err error) {
 	asOf, err = c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
-		got, err := prove(ctx, c, h, q)
+		got, err := prove(ctx, c, h.once(), q)
 		if err != nil {
 			return stamp{}, err
 		}
@@ -119,6 +119,7 @@ func (c *Client) scan(ctx context.Context, h head, ranges []merkle.Range) (entri
 			return nil, stamp{}, err
 		}
 		entries, ranges, of = append(entries, page.value.Entries...), page.value.Rest, page.stamp
+		h.version, h.orLater = of.version, false
 	}
 	return entries, of, nil
 }

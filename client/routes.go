@@ -178,6 +178,8 @@ func (c *Client) agreeOnAll(ctx context.Context, h head, questions []*pb.RouteQu
 	if len(questions) > maxQuestions {
 		defer c.keep(h)()
 		timeout = bulkTimeout
+	} else {
+		h = h.once()
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	var answered atomic.Int64

@@ -81,7 +81,7 @@ func describe(ctx context.Context, p *peer) Controller {
 // Version returns the version that a read would be of, with its certificate checked.
 func (c *Client) Version(ctx context.Context, options ...ReadOption) (AsOf, error) {
 	return c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
-		_, of, err := c.scan(ctx, h, nil)
+		_, of, err := c.scan(ctx, h.once(), nil)
 		return of, err
 	})
 }

@@ -2796,7 +2796,9 @@ type AskRequest struct {
 	// A server that has not reached the version waits a little for it.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// At most 1,024.
-	Questions     []*RouteQuestion `protobuf:"bytes,2,rep,name=questions,proto3" json:"questions,omitempty"`
+	Questions []*RouteQuestion `protobuf:"bytes,2,rep,name=questions,proto3" json:"questions,omitempty"`
+	// A server that no longer holds the version may answer from a later one. All servers choose the same.
+	OrLater       bool `protobuf:"varint,3,opt,name=or_later,json=orLater,proto3" json:"or_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2845,6 +2847,13 @@ func (x *AskRequest) GetQuestions() []*RouteQuestion {
 	return nil
 }
 
+func (x *AskRequest) GetOrLater() bool {
+	if x != nil {
+		return x.OrLater
+	}
+	return false
+}
+
 // RouteAnswers is a pure function of a version and some questions, so honest
 // controllers encode it to the same bytes.
 type RouteAnswers struct {
@@ -2852,8 +2861,10 @@ type RouteAnswers struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Root    []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	// Microseconds since 1970.
-	Time          int64          `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	Answers       []*RouteAnswer `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"`
+	Time    int64          `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Answers []*RouteAnswer `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"`
+	// The version that was asked for, if this is a later one.
+	InsteadOf     uint64 `protobuf:"varint,5,opt,name=instead_of,json=insteadOf,proto3" json:"instead_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2916,6 +2927,13 @@ func (x *RouteAnswers) GetAnswers() []*RouteAnswer {
 	return nil
 }
 
+func (x *RouteAnswers) GetInsteadOf() uint64 {
+	if x != nil {
+		return x.InsteadOf
+	}
+	return 0
+}
+
 // SignedAnswers is one controller's word.
 type SignedAnswers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2975,6 +2993,8 @@ func (x *SignedAnswers) GetSignature() []byte {
 type ProveRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// As in AskRequest.
+	OrLater bool `protobuf:"varint,10,opt,name=or_later,json=orLater,proto3" json:"or_later,omitempty"`
 	// Types that are valid to be assigned to Lookup:
 	//
 	//	*ProveRequest_Switch
@@ -3025,6 +3045,13 @@ func (x *ProveRequest) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *ProveRequest) GetOrLater() bool {
+	if x != nil {
+		return x.OrLater
+	}
+	return false
 }
 
 func (x *ProveRequest) GetLookup() isProveRequest_Lookup {
@@ -3836,21 +3863,26 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05table\x18\x06 \x03(\v2\x14.cairn.v1.TableEntryR\x05table\x12\x16\n" +
 	"\x06heeded\x18\a \x01(\bR\x06heededB\n" +
 	"\n" +
-	"\b_unknown\"]\n" +
+	"\b_unknown\"x\n" +
 	"\n" +
 	"AskRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
-	"\tquestions\x18\x02 \x03(\v2\x17.cairn.v1.RouteQuestionR\tquestions\"\x81\x01\n" +
+	"\tquestions\x18\x02 \x03(\v2\x17.cairn.v1.RouteQuestionR\tquestions\x12\x19\n" +
+	"\bor_later\x18\x03 \x01(\bR\aorLater\"\xa0\x01\n" +
 	"\fRouteAnswers\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12/\n" +
-	"\aanswers\x18\x04 \x03(\v2\x15.cairn.v1.RouteAnswerR\aanswers\"G\n" +
+	"\aanswers\x18\x04 \x03(\v2\x15.cairn.v1.RouteAnswerR\aanswers\x12\x1d\n" +
+	"\n" +
+	"instead_of\x18\x05 \x01(\x04R\tinsteadOf\"G\n" +
 	"\rSignedAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd5\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf0\x02\n" +
 	"\fProveRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
+	"\bor_later\x18\n" +
+	" \x01(\bR\aorLater\x12\x18\n" +
 	"\x06switch\x18\x02 \x01(\tH\x00R\x06switch\x12(\n" +
 	"\x04link\x18\x03 \x01(\v2\x12.cairn.v1.PortNameH\x00R\x04link\x12\x16\n" +
 	"\x05named\x18\x04 \x01(\tH\x00R\x05named\x12\x18\n" +

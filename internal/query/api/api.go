@@ -204,7 +204,7 @@ func (s *service) tendHolds(ctx context.Context, req *pb.HeadRequest) error {
 	if req.Hold == 0 {
 		return nil
 	}
-	v, err := s.version(ctx, req.Hold)
+	v, err := s.version(ctx, req.Hold, false)
 	if err != nil {
 		return err
 	}

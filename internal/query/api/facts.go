@@ -82,7 +82,7 @@ func (s *service) Prove(ctx context.Context, req *pb.ProveRequest) (*pb.ProveRes
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	v, err := s.version(ctx, req.Version)
+	v, err := s.version(ctx, req.Version, req.OrLater)
 	if err != nil {
 		return nil, err
 	}

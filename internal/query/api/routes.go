@@ -58,12 +58,15 @@ func (s *service) Ask(ctx context.Context, req *pb.AskRequest) (*pb.SignedAnswer
 	if err := checkQuestions(req.Questions); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	v, err := s.version(ctx, req.Version)
+	v, err := s.version(ctx, req.Version, req.OrLater)
 	if err != nil {
 		return nil, err
 	}
-	// The answers are the last field, so each is encoded as it is found, and leaves no garbage.
+	// The answers come last, so each is encoded as it is found, and leaves no garbage.
 	head := &pb.RouteAnswers{Version: v.View.Version(), Root: v.Header.Root[:], Time: v.Header.Time}
+	if req.Version != head.Version {
+		head.InsteadOf = req.Version
+	}
 	encoded := appendEncoded(make([]byte, 0, head.SizeVT()+usualAnswer*len(req.Questions)), head)
 	err = s.answer(ctx, v, req.Questions, func(a *pb.RouteAnswer) {
 		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, answersField, protowire.BytesType), uint64(a.SizeVT()))

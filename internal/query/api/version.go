@@ -45,10 +45,13 @@ func (c Config) Version(ctx context.Context, number uint64, patience time.Durati
 	return v, nil
 }
 
-// version is Version, with the versions that readers hold.
-func (s *service) version(ctx context.Context, number uint64) (*versions.Version, error) {
+// version is Version, with the versions that readers hold, and the ring's milestones. OrLater lets one of those stand in for another version.
+func (s *service) version(ctx context.Context, number uint64, orLater bool) (*versions.Version, error) {
 	if number != 0 {
 		if v := s.held.use(number); v != nil {
+			return v, nil
+		}
+		if v := s.Ring.StandIn(number); v != nil && (orLater || v.Header.Version() == number) {
 			return v, nil
 		}
 	}
@@ -62,7 +65,7 @@ func NotFound(err error, asOf *pb.AsOf) error {
 
 // tagged is version, with the tag that a plain answer carries.
 func (s *service) tagged(ctx context.Context, number uint64) (*versions.Version, *pb.AsOf, error) {
-	return Tagged(s.Ring, func() (*versions.Version, error) { return s.version(ctx, number) })
+	return Tagged(s.Ring, func() (*versions.Version, error) { return s.version(ctx, number, false) })
 }
 
 // Tagged returns the version that find does, and the tag of an answer about it.

@@ -66,10 +66,11 @@ type Ring struct {
 	freshUntil atomic.Pointer[time.Time]
 	confirmed  confirmation
 
-	mu      sync.RWMutex
-	slots   []slot
-	work    int
-	changed chan struct{}
+	mu         sync.RWMutex
+	slots      []slot
+	milestones []milestone
+	work       int
+	changed    chan struct{}
 }
 
 // NewRing returns an empty, stale ring. The plan stands until the first version is added.
@@ -92,10 +93,14 @@ func (r *Ring) Add(now time.Time, versions ...*Version) {
 		r.push(slot{v, v.Header.Version(), now, workOf(v.Block)})
 	}
 	for len(r.slots) > 1 && expired(r.work-r.slots[0].work, now.Sub(r.slots[1].added)) {
+		if isMilestone(&r.slots[0], &r.slots[1]) {
+			r.milestones = append(r.milestones, milestone{r.slots[0].Version, r.slots[1].added})
+		}
 		r.work -= r.slots[0].work
 		r.slots[0] = slot{}
 		r.slots = r.slots[1:]
 	}
+	r.dropMilestones(now)
 	last := r.slots[len(r.slots)-1]
 	r.latest.Store(&last)
 	close(r.changed)
