@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
 func TestManyRoutesOutlastAShortOutage(t *testing.T) {
-	var symptom error
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		c, from := open(t, cluster), time.Now().Add(2500*time.Millisecond)
 		for _, s := range cluster.Servers {
@@ -28,8 +26,9 @@ func TestManyRoutesOutlastAShortOutage(t *testing.T) {
 				})
 			})
 		}
-		_, symptom = c.Routes(t.Context(), manyPairs(10_000))
+		if _, err := c.Routes(t.Context(), manyPairs(10_000)); err != nil {
+			t.Error(err)
+		}
 		time.Sleep(time.Minute)
 	})
-	known.Bug(t, "bulk-routes-quit-early", symptom)
 }

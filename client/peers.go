@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -118,6 +121,13 @@ type peerError struct {
 func (e peerError) Error() string {
 	quoted := fmt.Sprintf("%.300q", e.err.Error())
 	return e.name + ": " + strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
+
+// errGone matches a server's word that it no longer holds the version.
+var errGone = errors.New("the version has gone")
+
+func (e peerError) Is(target error) bool {
+	return target == errGone && connect.CodeOf(e.err) == connect.CodeOutOfRange
 }
 
 func (e peerError) Unwrap() error { return e.err }

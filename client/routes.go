@@ -182,7 +182,7 @@ func (c *Client) agreeOnAll(ctx context.Context, h head, questions []*pb.RouteQu
 		h = h.once()
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	var answered atomic.Int64
+	var lastAnswer atomic.Pointer[time.Time]
 	// A request waits for the one that was a window before it. A swamped controller serves by lot, so
 	// an unlucky request would never have its turn if new ones kept coming.
 	var window [bulkWindow]chan struct{}
@@ -196,16 +196,18 @@ func (c *Client) agreeOnAll(ctx context.Context, h head, questions []*pb.RouteQu
 			defer close(done)
 			some := questions[from:min(from+maxQuestions, len(questions))]
 			for {
-				before := answered.Load()
+				before := lastAnswer.Load()
 				limited, cancel := context.WithTimeout(ctx, timeout)
 				agreed, err := c.agree(limited, h, h.inOrder(queueOf(some), timeFor(some)), some, nil)
 				if cancel(); err == nil {
-					if copy(answers[from:], agreed.Answers); answered.Add(1) == 1 {
+					if copy(answers[from:], agreed.Answers); lastAnswer.Swap(new(time.Now())) == nil {
 						of = stampOf(agreed)
 					}
 					return nil
 				}
-				if ctx.Err() != nil || answered.Load() == before {
+				// Once the call is under way it waits out an outage, but not for a version that has gone.
+				last := lastAnswer.Load()
+				if last == nil || time.Since(*last) >= bulkTimeout || last == before && errors.Is(err, errGone) || !pause(ctx, retryPause) {
 					return err
 				}
 			}

@@ -79,7 +79,7 @@ no better than other reports', so most of the wait is behind the gate, or for th
 
 ## Reads that fail in a long overload
 
-This is not fixed. `rate-60k`, which lasts 30 s, once had 93 failed reads, while `overload-80k`, which lasts 10 s, had none. That run's history was not kept. I played 2b9fbb7 with scratch counters in the client and
+Step 4 below has since been [mended](bugs/reads-fail-in-overload.md), and the rest has not. `rate-60k`, which lasts 30 s, once had 93 failed reads, while `overload-80k`, which lasts 10 s, had none. That run's history was not kept. I played 2b9fbb7 with scratch counters in the client and
 in the read queues, once at each of two rates, on hosts that had just given others slow runs. The checker passed on both, and no update was lost.
 
 | | Reports a second | Commits' p99, ms | Reads' p99, ms | Failed reads |

@@ -30,7 +30,7 @@ The terms are in the roster because its hash is in the digest already, so partie
 
 **What is left.**
 
-- A party that knows nothing later than the order cannot tell: a client before its first read, a controller with an empty disk, an agent or client of an older release. It hears of the order
+- A controller with an empty disk cannot tell, nor can an agent or client of an older release; for the others see [abandoned-order-leads-off](abandoned-order-leads-off.md). Such a party hears of the order
   only from a controller that it knows, and the honest ones that hold later versions do not pass it on.
 - Newcomers that are a quorum by themselves, or with survivors that were left sealed and then applied the order, start a second cluster. The first keeps all its versions.
 - If more survivors lie than the draft allows for, and a saved version is lost, those who saw it now refuse the order and need its trust file by hand.

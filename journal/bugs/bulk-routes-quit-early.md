@@ -7,4 +7,9 @@ It outlasted a pause of all controllers for 5 s.
 
 **Cause.** The 10 s are only the timeout of a request. One that fails at once, as a dial to an unreachable network does, is not sent again unless another was answered meanwhile.
 
-**Open.** `TestManyRoutesOutlastAShortOutage` in client shows it.
+**Fix.** Once a call has had an answer, a request that fails is sent again every 30 ms, until 10 s have passed since the last answer. A controller's word that the version has gone still ends the attempt
+at once if nothing else was answered meanwhile, since the read must then start again at a newer version.
+
+**Test.** `TestManyRoutesOutlastAShortOutage` in client.
+
+**Cost.** A call whose cluster has gone for good fails 10 s later than it did.

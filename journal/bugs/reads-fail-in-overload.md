@@ -7,8 +7,21 @@ Now every gathered batch is, and the special case is gone. `TestABurstOfReadsDoe
 
 **Cost.** A client with hundreds of callers at once sends up to four times as many requests, and they take the small reads' share of 0.7 of a core. I did not measure what that costs commits, or routes a second.
 
-**Open: reads collapse in a long overload.** At nine times the promised rate a controller keeps about a second of versions, and a question can wait for longer. The controllers that must confirm an answer have then dropped its version.
-`TestAReadSurvivesALongOverload` in client is expected to fail: each question waits 1.5 s, versions last 0.8 s, and a read fails at its 5 s. With the same wait and versions kept, it succeeds.
+**Fixed: a question outwaited its version.** At nine times the promised rate a controller keeps about a second of versions, and a question can wait for longer. The controllers that had to confirm an answer had then dropped
+its version, and so had those asked in a second attempt.
 
-**Why it is not fixed.** Keeping versions for an attempt's 3 s triples the ring's memory just when the controller has least to spare. Holding one version for all readers during an overload would avoid that, but makes routes
-older when links are failing, and liars must not be able to bring it about. Neither was built, for lack of time to measure them at that load.
+A read that names no version needs only one that is new enough, and the same at three controllers. So every controller now keeps *milestones*: the last version of each half second of block time, for 3 s, and six at most. A request that says
+`or_later` and finds its version gone is answered from the next milestone. Blocks' times are agreed, so honest controllers answer from one of just two versions, whenever the request reaches them, and three of any five match.
+No reader has a say in what is kept. A leader that lies about the time can change which six they are, but not their number. A read of several requests holds its version, as before; `Receipt` had not, and now does.
+
+**Tests.** `TestAReadSurvivesALongOverload` in client: each question waits 1.5 s, and versions last 0.8 s. A route, a link and a receipt all fail without the fix. Its blocks used to be dated 2 ms apart though they came every 200 ms, as no
+leader dates them, and are now dated as they come. `TestOneMilestoneStandsInForAVersionWheneverItIsAskedFor` and `TestALeadersDatesCannotMakeMoreMilestonesStay` in internal/query/versions test the ring.
+
+**Cost.** Memory under load, and none in a calm, when the ring keeps everything for 5 s anyway. In one run with 12,000 switches, 44,000 reports of a flow each for a second of block time, and 20 blocks a second, the heap was 11 MiB with only the latest version,
+17 with the ring, and 23 with its milestones. Keeping every version for 3 s took 36. That view is far smaller than the reference network's.
+
+**Ways not taken.** Having each slow read hold its version needs 14 more requests a batch, and there is room for only eight versions. Milestones by version number would be too sparse or too dense, as the rate of blocks varies with the load.
+
+**Wrong guess.** At first any later version was taken for an honest answer, and a liar that named a version from the future was no longer blamed. The signed answer now says which version it stands in for.
+
+**Not measured.** The drill at that rate was not played again. There the controllers' share of CPU for reads also ran out, which this does not change: a read that gets no turn within its deadline still fails, as the README's limits say.

@@ -1,0 +1,29 @@
+# abandoned-order-leads-off
+
+**Found by** the fixer of readers and mirrors (a model), in checking a stated limit: that only a party which has seen later versions can tell that an order was abandoned. Those that had seen them could not always tell either.
+
+**How it showed.** On real controllers and agents, an order with `--accept-loss` was signed and then abandoned. Six controllers were unsealed, and saved a flow of each of three switches. The seventh applied the order, which is all that a liar
+needs to do. Two of the switches, each with a receipt from after the draft, followed it, rewrote their trust files, and had no further report saved. `cairnctl` followed it too.
+
+**Causes.**
+
+1. Since [returned-sites-split-cluster](returned-sites-split-cluster.md), switches and readers followed an order that accepts a loss whatever they had seen. Later versions do not tell an abandoned order from lost sites that have come back.
+2. A party judged an order only by its own memory. A restarted agent, a new `Client.Copy` and every run of `cairnctl` have none, and followed an abandoned order that loses nothing as well.
+
+**Fix.** What tells the two apart is whether the order's epoch has begun, and a liar cannot forge the certificate that shows it (`Lineage.Begun`).
+
+- Agents, mirrors and copies take a recovery from a controller only with a certificate of the new epoch. They had no use for it sooner. An agent keeps the order aside until that home's first record.
+- A client must also read while the new controllers have no quorum ([no-read-at-recovered-version](no-read-at-recovered-version.md)). Without such a certificate it first asks all the controllers that it knows for their newest, for up to 2 s,
+  and does not follow if any of them, or its own memory, shows a version that the order does not spare.
+
+No message changed, so it needs nothing new of the controllers.
+
+**Tests.** `TestOneLiarLeadsNoReaderOffWithAnOrderThatWasNeverCarriedOut` in client and `TestASwitchFollowsNoOrderThatWasNeverCarriedOut` in internal/switches/reporter fail without it.
+`TestAReaderLeavesLostSitesThatCameBackOnceTheRecoveryHasBegun` guards the earlier fix. In the same run on real processes nobody followed the order, and every flow was saved.
+
+**A way not taken.** Following an order that f+1 controllers offer fails both ways: a recovery may keep only one that the party knows, and the honest controllers that an order removes pass it on at a liar's word.
+
+**Cost.** A client makes one more request at a recovery, and may wait 2 s before its first read if the new epoch has no block yet. A switch that hears of a recovery from a removed controller learns the new list only when it reaches a kept one.
+
+**What is left.** A controller that such an order removes still stops at a liar's word, if the order accepts a loss, and one with an empty disk still follows it. The same rule would mend both, but needs a certificate in the peers' introductions.
+A client that has seen nothing later, and gets no honest answer in those 2 s, follows too. So do agents and clients of earlier releases.
