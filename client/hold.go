@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -94,10 +95,10 @@ func (c *Client) keep(h head) (done func()) {
 	var keeping sync.WaitGroup
 	for _, p := range h.peers {
 		keeping.Go(func() {
-			if !pause(reading, keepAfter) {
+			if !elapsed.Pause(reading, keepAfter) {
 				return
 			}
-			for again := true; again; again = pause(reading, renewEvery) {
+			for again := true; again; again = elapsed.Pause(reading, renewEvery) {
 				_ = c.tell(h, p, &pb.HeadRequest{Hold: h.version, Holder: holder})
 			}
 			_ = c.tell(h, p, &pb.HeadRequest{Release: h.version, Holder: holder})
@@ -128,7 +129,7 @@ func waitBriefly(group *sync.WaitGroup, longest time.Duration) {
 		group.Wait()
 		cancel()
 	}()
-	pause(ctx, longest)
+	elapsed.Pause(ctx, longest)
 }
 
 // holding is the client's hold of one version.

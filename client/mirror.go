@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -45,7 +46,7 @@ func (c *Client) search(ctx context.Context, call func(context.Context) error) e
 	go func() {
 		silence := time.AfterFunc(mirrorSilence, func() { giveUp(errMirrorSilent) })
 		defer silence.Stop()
-		for pause(ctx, mirrorSilence/10) {
+		for elapsed.Pause(ctx, mirrorSilence/10) {
 			if _, err := c.currentHead(ctx); err == nil {
 				silence.Reset(mirrorSilence)
 			}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -98,7 +99,7 @@ func (c *Client) loadWhileNeeded(h head, n *provedNetwork) error {
 	ctx, end := context.WithCancelCause(c.ctx)
 	defer end(nil)
 	go func() {
-		for pause(ctx, headRenewal); ctx.Err() == nil; pause(ctx, headRenewal) {
+		for elapsed.Pause(ctx, headRenewal); ctx.Err() == nil; elapsed.Pause(ctx, headRenewal) {
 			now, err := c.currentHead(ctx)
 			if now.version = h.version; err == nil && now.signable() {
 				end(errSignersBack)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 )
 
@@ -119,7 +120,7 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 		if attempt == readAttempts || !mayPass(err) {
 			return AsOf{}, err
 		}
-		pause(ctx, retryPause)
+		elapsed.Pause(ctx, retryPause)
 	}
 }
 

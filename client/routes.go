@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -207,7 +208,7 @@ func (c *Client) agreeOnAll(ctx context.Context, h head, questions []*pb.RouteQu
 				}
 				// Once the call is under way it waits out an outage, but not for a version that has gone.
 				last := lastAnswer.Load()
-				if last == nil || time.Since(*last) >= bulkTimeout || last == before && errors.Is(err, errGone) || !pause(ctx, retryPause) {
+				if last == nil || time.Since(*last) >= bulkTimeout || last == before && errors.Is(err, errGone) || !elapsed.Pause(ctx, retryPause) {
 					return err
 				}
 			}

@@ -77,7 +77,7 @@ func (c *Client) Watch(ctx context.Context, after AsOf, flows bool) iter.Seq2[Up
 			case w.turnStale() != nil:
 				return
 			default:
-				pause(ctx, watchPause)
+				elapsed.Pause(ctx, watchPause)
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-// Package elapsed measures the time that leases are judged by.
+// Package elapsed measures the time that leases are judged by, and waits for time to pass.
 package elapsed
 
 import "time"

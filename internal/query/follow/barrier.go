@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -27,7 +28,7 @@ func (f *Follower) Barrier(ctx context.Context) error {
 		}
 		// When a quorum comes back, the barrier may end before the polls that bring the word for freshness.
 		for fresh, _ := f.Ring.Fresh(); !fresh; fresh, _ = f.Ring.Fresh() {
-			if !pause(ctx, pollEvery/10) {
+			if !elapsed.Pause(ctx, pollEvery/10) {
 				return struct{}{}, ErrNoQuorum
 			}
 		}
@@ -64,6 +65,6 @@ func (f *Follower) confirm(ctx context.Context) bool {
 			return false
 		}
 	}
-	pause(ctx, pollEvery) // The new members are being connected.
+	elapsed.Pause(ctx, pollEvery) // The new members are being connected.
 	return false
 }

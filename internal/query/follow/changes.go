@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -64,7 +65,7 @@ func (s *source) changeAfter(ctx context.Context, at cert.Header) (*pb.Certified
 	defer cancel()
 	request := &pb.CatchupRequest{Epoch: at.Epoch, Height: at.Height, Kind: &pb.CatchupRequest_Change{Change: new(pb.ChangeRequest)}}
 	reply, err := s.api.Catchup(ctx, request)
-	for connect.CodeOf(err) == connect.CodeResourceExhausted && pause(ctx, pollEvery) {
+	for connect.CodeOf(err) == connect.CodeResourceExhausted && elapsed.Pause(ctx, pollEvery) {
 		reply, err = s.api.Catchup(ctx, request)
 	}
 	if blocks := reply.GetRun().GetBlocks(); len(blocks) > 0 {

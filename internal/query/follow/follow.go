@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/coalesce"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
@@ -172,7 +173,7 @@ func (f *Follower) connect(ctx context.Context) {
 		s.stop = stop
 		f.running.Go(func() {
 			defer s.api.Close()
-			for wait := time.Duration(0); pause(polling, wait); {
+			for wait := time.Duration(0); elapsed.Pause(polling, wait); {
 				o := s.poll(polling, f.Ring.Lineage(), f.known.Load, f.promise())
 				f.post(polling, func() error { return f.take(ctx, s, o) })
 				if wait = pollEvery; o.lie != nil {
@@ -294,14 +295,4 @@ func (f *Follower) nameOf(id ident.Member) string {
 		return m.Name
 	}
 	return fmt.Sprint("member ", id)
-}
-
-// pause waits, and reports whether ctx still runs.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -1,0 +1,16 @@
+package elapsed
+
+import (
+	"context"
+	"time"
+)
+
+// Pause waits, and reports whether ctx still runs.
+func Pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
