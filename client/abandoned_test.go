@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func TestOneLiarLeadsNoReaderOffWithAnOrderThatWasNeverCarriedOut(t *testing.T) {
@@ -48,18 +49,36 @@ func TestOneLiarLeadsNoReaderOffWithAnOrderThatWasNeverCarriedOut(t *testing.T) 
 	}
 }
 
+// Only a removed controller tells of the recovery, and it has no certificate of the new epoch.
 func TestAReaderLeavesLostSitesThatCameBackOnceTheRecoveryHasBegun(t *testing.T) {
-	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
-		kept := cluster.Head
-		order := cluster.Drafted(kept.View, kept.Header.Time)
-		cluster.PortDown("w", "1")
-		c := open(t, cluster)
-		wantRoute(t, c, 9, 2, false)
-		cluster.Lineage, cluster.Head = order, kept.Enter(order)
-		cluster.Certify()
-		time.Sleep(time.Second)
-		if wantRoute(t, c, 8, 3, false); must.Get(cert.ParseLineage(c.Trust())).Roster().Epoch != 2 {
-			t.Error("the client has not followed the order")
-		}
-	})
+	for name, read := range map[string]func(context.Context, *client.Client){
+		"a client": func(ctx context.Context, c *client.Client) { _, _ = c.Version(ctx) },
+		"a copy": func(ctx context.Context, c *client.Client) {
+			if local, err := c.Copy(ctx); err == nil {
+				local.Close()
+			}
+		},
+	} {
+		standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+			kept, removed := cluster.Head, cluster.Servers[0]
+			order := cluster.Drafted(kept.View, kept.Header.Time, 1)
+			cluster.PortDown("w", "1")
+			c := open(t, cluster)
+			wantRoute(t, c, 9, 2, false)
+			removed.Frozen = true
+			removed.Ring.SetLineage(order)
+			for _, s := range cluster.Servers[1:] {
+				s.Behave(head(func(h *pb.HeadResponse) { h.Changes = nil })(s))
+			}
+			cluster.Lineage, cluster.Head = order, kept.Enter(order)
+			cluster.Certify()
+			time.Sleep(time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			read(ctx, c)
+			if time.Sleep(time.Second); must.Get(cert.ParseLineage(c.Trust())).Roster().Epoch != 2 {
+				t.Errorf("%s has not followed the order", name)
+			}
+		})
+	}
 }

@@ -3,17 +3,13 @@ package client
 import (
 	"context"
 	"fmt"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/query/follow"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-// objectionTimeout is how long the controllers have to show that they have gone on without a recovery.
-const objectionTimeout = 2 * time.Second
 
 // follow takes in the changes of membership that a server offers as leading on from known.
 func (c *Client) follow(ctx context.Context, known *cert.Lineage, from *peer, changes []*pb.EpochChange) {
@@ -25,9 +21,28 @@ func (c *Client) follow(ctx context.Context, known *cert.Lineage, from *peer, ch
 			return
 		}
 	}
-	if next.Begun(epoch, nil) || next.Begun(epoch, from.newest(ctx, epoch).GetCertificate()) || c.unopposed(known, next) {
+	begun := func(certificate *pb.Certificate) bool { return next.Begun(epoch, certificate) }
+	if begun(nil) || follow.Inquire(ctx, []*remote.Server{from.api}, next.Roster().Epoch, begun) {
+		c.enter(next)
+		return
+	}
+	if !from.mayInquire() {
+		return
+	}
+	if c.unopposed(known, next) || c.mirror == nil && follow.HasBegun(c.ctx, c.identity, c.dial, next) {
 		c.enter(next)
 	}
+}
+
+// mayInquire reports whether the server's offer of a recovery may have the client ask all the others about it.
+func (p *peer) mayInquire() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.inquired) < follow.InquireEvery {
+		return false
+	}
+	p.inquired = time.Now()
+	return true
 }
 
 // unopposed reports whether nobody in reach can show a version that a recovery would lose without its signers' consent. An order that has yet
@@ -36,35 +51,15 @@ func (c *Client) unopposed(known, next *cert.Lineage) bool {
 	if seen := c.seen(); !known.GivenUp(seen) && next.Spares(seen) != nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, objectionTimeout)
-	defer cancel()
-	servers := c.members.Load().peers
+	peers := c.members.Load().peers
 	if c.mirror != nil {
-		servers = []*peer{c.mirror}
+		peers = []*peer{c.mirror}
 	}
-	var asking sync.WaitGroup
-	var opposed atomic.Bool
-	for _, p := range servers {
-		asking.Go(func() {
-			reply := p.newest(ctx, next.Roster().Epoch-1)
-			proofs := []*pb.Certificate{reply.GetCertificate()}
-			if changes := reply.GetChanges(); len(changes) > 0 { // The cluster may have gone on into a rival of the order's epoch.
-				proofs = append(proofs, changes[0].GetCertificate())
-			}
-			if slices.ContainsFunc(proofs, next.Overtaken) {
-				opposed.Store(true)
-				cancel()
-			}
-		})
+	var servers []*remote.Server
+	for _, p := range peers {
+		servers = append(servers, p.api)
 	}
-	asking.Wait()
-	return !opposed.Load() && c.ctx.Err() == nil
-}
-
-// newest returns the server's newest certificate, and the changes since an epoch, unchecked. It is nil if there is no answer.
-func (p *peer) newest(ctx context.Context, since uint64) *pb.HeadResponse {
-	reply, _ := p.api.Head(ctx, &pb.HeadRequest{Epoch: since, Certificate: true})
-	return reply
+	return !follow.Inquire(c.ctx, servers, next.Roster().Epoch-1, next.Overtaken) && c.ctx.Err() == nil
 }
 
 // enter takes up a lineage that has been verified, if it is newer.

@@ -61,7 +61,9 @@ type peer struct {
 	boastedTil time.Time
 	// unbackedTil is until when it gets little time to prove a version that only it claims.
 	unbackedTil time.Time
-	roundTrip   time.Duration
+	// inquired is when a recovery that it offered was last inquired into.
+	inquired  time.Time
+	roundTrip time.Duration
 	// queuedTil is when each of its queues is expected to be free.
 	queuedTil [bulkQueue + 1]time.Time
 }

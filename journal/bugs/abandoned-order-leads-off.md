@@ -15,15 +15,20 @@ needs to do. Two of the switches, each with a receipt from after the draft, foll
 - Agents, mirrors and copies take a recovery from a controller only with a certificate of the new epoch. They had no use for it sooner. An agent keeps the order aside until that home's first record.
 - A client must also read while the new controllers have no quorum ([no-read-at-recovered-version](no-read-at-recovered-version.md)). Without such a certificate it first asks all the controllers that it knows for their newest, for up to 2 s,
   and does not follow if any of them, or its own memory, shows a version that the order does not spare.
+- A removed controller passes the order on, but never gets such a certificate. So whoever is offered an order without one also asks the controllers that it names. An agent dials the homes that it would have; a reader asks
+  them all, at most every 5 s for each server that offers it.
 
 No message changed, so it needs nothing new of the controllers.
 
 **Tests.** `TestOneLiarLeadsNoReaderOffWithAnOrderThatWasNeverCarriedOut` in client and `TestASwitchFollowsNoOrderThatWasNeverCarriedOut` in internal/switches/reporter fail without it.
-`TestAReaderLeavesLostSitesThatCameBackOnceTheRecoveryHasBegun` guards the earlier fix. In the same run on real processes nobody followed the order, and every flow was saved.
+`TestAReaderLeavesLostSitesThatCameBackOnceTheRecoveryHasBegun` and `TestASwitchAsksTheNewControllersAboutAnOrderFromARemovedHome` guard the earlier fix. In the same run on real processes nobody followed the order, and every flow was saved.
+
+**Wrong guess.** The first fix did not ask the new controllers, as I took it that a switch would soon find a kept one. With one kept and five removed ones back, real switches took up to 70 s, and one run of three
+ended with a switch still in the old epoch.
 
 **A way not taken.** Following an order that f+1 controllers offer fails both ways: a recovery may keep only one that the party knows, and the honest controllers that an order removes pass it on at a liar's word.
 
-**Cost.** A client makes one more request at a recovery, and may wait 2 s before its first read if the new epoch has no block yet. A switch that hears of a recovery from a removed controller learns the new list only when it reaches a kept one.
+**Cost.** A client makes one more request at a recovery, and may wait 2 s before its first read if the new epoch has no block yet. A liar with an abandoned order can have each of its switches keep three more connections.
 
 **What is left.** A controller that such an order removes still stops at a liar's word, if the order accepts a loss, and one with an empty disk still follows it. The same rule would mend both, but needs a certificate in the peers' introductions.
 A client that has seen nothing later, and gets no honest answer in those 2 s, follows too. So do agents and clients of earlier releases.

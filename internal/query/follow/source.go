@@ -37,6 +37,10 @@ type source struct {
 	stop    context.CancelFunc
 	fetches chan struct{}
 
+	// Only its polls touch these.
+	hasBegun func(context.Context, *cert.Lineage) bool
+	inquired time.Time
+
 	// Only the follower's loop touches these.
 	leases  []lease
 	failure error
@@ -83,7 +87,7 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 		}
 		o.lineage = next
 	}
-	if !o.lineage.Begun(lineage.Roster().Epoch, reply.Certificate) {
+	if !o.lineage.Begun(lineage.Roster().Epoch, reply.Certificate) && !s.inquire(ctx, o.lineage) {
 		o.lineage, o.failure = lineage, errNotBegun
 		return o
 	}
@@ -105,6 +109,15 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 		o.lease = lease{claimed.Version(), sent.Add(min(reply.FreshFor.AsDuration(), promise))}
 	}
 	return o
+}
+
+// inquire asks others whether a recovery that the controller offers has begun, unless it has had them asked lately.
+func (s *source) inquire(ctx context.Context, l *cert.Lineage) bool {
+	if time.Since(s.inquired) < InquireEvery {
+		return false
+	}
+	s.inquired = time.Now()
+	return s.hasBegun(ctx, l)
 }
 
 // note records the outcome of a poll, and forgets the leases that have run out.

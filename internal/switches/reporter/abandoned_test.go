@@ -1,8 +1,12 @@
 package reporter_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -21,4 +25,23 @@ func TestASwitchFollowsNoOrderThatWasNeverCarriedOut(t *testing.T) {
 		n.restart()
 	}
 	w.timeTo(n.setFlow(2, "east"))
+}
+
+func TestASwitchAsksTheNewControllersAboutAnOrderFromARemovedHome(t *testing.T) {
+	w := started(t, 1, 1)
+	key, machine := w.Switches[0].Public(), w.nodes[0].machine
+	var homes []ident.Member
+	for _, m := range reporter.Homes(w.Plan.Roster(), key, nil) {
+		homes = append(homes, m.ID)
+	}
+	order := w.Drafted(w.View(), w.View().Time(), homes...)
+	if err := machine.Receive(w.now, homes[0], &pb.HomeMessage{Kind: &pb.HomeMessage_EpochChange{EpochChange: order.Since(0)[0]}}); err != nil {
+		t.Fatal(err)
+	}
+	dialled := machine.Flush(w.now).Homes
+	for _, next := range reporter.Homes(order.Roster(), key, nil) {
+		if !slices.ContainsFunc(dialled, func(m *cert.Member) bool { return m.ID == next.ID }) {
+			t.Errorf("it does not call %s", next.Name)
+		}
+	}
 }

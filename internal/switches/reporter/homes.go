@@ -141,6 +141,7 @@ func (m *Machine) chooseHomes() {
 	} else {
 		scout.member = 0
 	}
+	m.out.Homes = m.withOffered(m.out.Homes)
 }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

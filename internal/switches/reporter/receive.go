@@ -52,7 +52,27 @@ func (m *Machine) receiveChange(h *home, change *pb.EpochChange) error {
 	if h.offered, err = known.FollowFrom(m.stream.header, change); err != nil {
 		return err
 	}
+	m.chooseHomes()
 	return m.followOffer(h, nil)
+}
+
+// withOffered adds the homes that the switch would have after each recovery that it has been offered. A controller
+// that the recovery removed never gets a certificate of the new epoch, so the switch must ask those that would.
+func (m *Machine) withOffered(homes []*cert.Member) []*cert.Member {
+	roster := m.lineage.Roster()
+	for _, h := range m.homes.all {
+		if h.offered == nil || h.offered.Roster().Epoch <= roster.Epoch {
+			continue
+		}
+		for _, next := range Homes(h.offered.Roster(), m.config.Key.Public(), nil) {
+			known := roster.Member(next.ID)
+			rival := known != nil && known.Key.Public() != next.Key.Public()
+			if !rival && !slices.ContainsFunc(homes, func(o *cert.Member) bool { return o.ID == next.ID }) {
+				homes = append(homes, next)
+			}
+		}
+	}
+	return homes
 }
 
 // followOffer takes up the changes that a home has sent, if they need no certificate or it has sent one.

@@ -213,7 +213,7 @@ func (c *Chain) NextEpoch() *pb.EpochChange {
 
 // Recover starts the next epoch, with the same members, on the operators' order to go on from a view of this one.
 func (c *Chain) Recover(kept *view.View) *pb.EpochChange {
-	change, v := c.order(kept, nil)
+	change, v := c.order(kept, nil, nil)
 	c.Lineage = must.Get(c.Lineage.Follow(change))
 	c.Head, c.Term = durable.Head{View: v, Header: cert.Anchor(v.Plan().Roster().Epoch, v.Version(), v.Time(), v.Root())}, 1
 	return change
@@ -222,16 +222,17 @@ func (c *Chain) Recover(kept *view.View) *pb.EpochChange {
 // Abandoned returns the lineage after an order to go on from a view and lose nothing. The chain does not follow it.
 func (c *Chain) Abandoned(kept *view.View) *cert.Lineage { return c.Drafted(kept, 0) }
 
-// Drafted is Abandoned, for an order that accepts the loss of what is dated up to a time.
-func (c *Chain) Drafted(kept *view.View, lossUntil int64) *cert.Lineage {
+// Drafted is Abandoned, for an order that accepts the loss of what is dated up to a time, and may remove members.
+func (c *Chain) Drafted(kept *view.View, lossUntil int64, removed ...ident.Member) *cert.Lineage {
 	founders := c.Lineage.Founders()
-	change, _ := c.order(kept, &pb.RecoveryTerms{Founders: founders[:], LossUntil: lossUntil})
+	change, _ := c.order(kept, &pb.RecoveryTerms{Founders: founders[:], LossUntil: lossUntil}, removed)
 	return must.Get(c.Lineage.Follow(change))
 }
 
-func (c *Chain) order(kept *view.View, terms *pb.RecoveryTerms) (*pb.EpochChange, *view.View) {
+func (c *Chain) order(kept *view.View, terms *pb.RecoveryTerms, removed []ident.Member) (*pb.EpochChange, *view.View) {
 	next := kept.Plan().NextRoster()
 	next.LastRecovery, next.Terms = next.Epoch, terms
+	next.Members = slices.DeleteFunc(next.Members, func(m *pb.Member) bool { return slices.Contains(removed, ident.Member(m.Id)) })
 	v := must.Get(kept.Recover(must.Get(next.MarshalVT())))
 	roster, root := v.Plan().Roster(), v.Root()
 	order := &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}

@@ -128,9 +128,9 @@ func (n *Notary) Recover(now time.Time, kept *view.View) {
 // Abandoned returns the lineage after an order that was abandoned at an earlier view.
 func (n *Notary) Abandoned(kept *view.View) *cert.Lineage { return n.Drafted(kept, 0) }
 
-// Drafted is Abandoned, for an order that accepts the loss of what is dated up to a time.
-func (n *Notary) Drafted(kept *view.View, lossUntil int64) *cert.Lineage {
+// Drafted is Abandoned, for an order that accepts the loss of what is dated up to a time, and may remove members.
+func (n *Notary) Drafted(kept *view.View, lossUntil int64, removed ...ident.Member) *cert.Lineage {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.chain.Drafted(kept, lossUntil)
+	return n.chain.Drafted(kept, lossUntil, removed...)
 }

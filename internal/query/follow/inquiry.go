@@ -1,0 +1,56 @@
+package follow
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	inquiryTimeout = 2 * time.Second
+	// InquireEvery spaces the inquiries that one server can set off by offering a recovery order.
+	InquireEvery = 5 * time.Second
+)
+
+// Inquire reports whether any of the servers soon shows a certificate that passes a test. Each is asked for its newest,
+// and for the one that ended an epoch, if it has gone on from that.
+func Inquire(ctx context.Context, servers []*remote.Server, epoch uint64, passes func(*pb.Certificate) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	var shown atomic.Bool
+	for _, s := range servers {
+		asking.Go(func() {
+			reply, _ := s.Head(ctx, &pb.HeadRequest{Epoch: epoch, Certificate: true}) // No answer shows nothing.
+			proofs := []*pb.Certificate{reply.GetCertificate()}
+			if changes := reply.GetChanges(); len(changes) > 0 {
+				proofs = append(proofs, changes[0].GetCertificate())
+			}
+			if slices.ContainsFunc(proofs, passes) {
+				shown.Store(true)
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return shown.Load()
+}
+
+// HasBegun asks the controllers that a recovery names whether it was carried out. One that it removed passes the order on,
+// but never gets a certificate of the new epoch.
+func HasBegun(ctx context.Context, identity *transport.Identity, dial transport.DialFunc, l *cert.Lineage) bool {
+	roster := l.Roster()
+	servers := make([]*remote.Server, roster.N())
+	for i := range servers {
+		servers[i] = remote.Controller(identity, dial, &roster.Members[i])
+		defer servers[i].Close()
+	}
+	return Inquire(ctx, servers, roster.Epoch, func(c *pb.Certificate) bool { return l.Begun(roster.Epoch-1, c) })
+}
