@@ -196,8 +196,14 @@ func TestFlowsThatDifferOnlyInATagsPriorityAreToldApart(t *testing.T) {
 
 // Each flow's cookie is its own, so the bridge's listing in its own form says which must be in the copy.
 func TestTheCopyAgreesWithTheBridgeWhateverTheTags(t *testing.T) {
-	b, random, file := newBridge(t), rand.New(rand.NewPCG(1, 2)), filepath.Join(t.TempDir(), "changes")
 	tags := []string{"0/0", "0", "0/0x1fff", "0x1000/0x1000", "0x2000/0x2000", "0x3000/0x3000", "0x7000/0xf000", "0x7005", "0x1005/0x1fff", "0x3005/0x3fff"}
+	changeAtRandom(t, tags)
+	// Without that one, no change has the whole table read again, which would hide a mistake.
+	changeAtRandom(t, slices.DeleteFunc(tags, func(tag string) bool { return tag == "0x2000/0x2000" }))
+}
+
+func changeAtRandom(t *testing.T, tags []string) {
+	b, random, file := newBridge(t), rand.New(rand.NewPCG(1, 2)), filepath.Join(t.TempDir(), "changes")
 	cookie := 0
 	for _, size := range []int{1, 5, 20, 1, 400, 3, 3000, 10} {
 		var changes strings.Builder

@@ -1,7 +1,13 @@
 package ovs_test
 
 import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
 	"net"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -9,40 +15,53 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
-// metered counts the bytes that a bridge sends.
-type metered struct {
+// spotter counts how often a bridge sends some bytes.
+type spotter struct {
 	net.Conn
-	read *atomic.Int64
+	wanted, tail []byte
+	seen         *atomic.Int64
 }
 
-func (m metered) Read(b []byte) (int, error) {
-	n, err := m.Conn.Read(b)
-	m.read.Add(int64(n))
+func (s *spotter) Read(b []byte) (int, error) {
+	n, err := s.Conn.Read(b)
+	s.tail = append(s.tail, b[:n]...)
+	s.seen.Add(int64(bytes.Count(s.tail, s.wanted)))
+	s.tail = s.tail[max(0, len(s.tail)-len(s.wanted)+1):]
 	return n, err
 }
 
-// A bridge sends no keep-alive while it lists a table, so one change must not cost a listing.
+// A bridge sends no keep-alive while it lists a table, so such changes must not cost a listing. The most
+// are enough for the bridge to pause its monitors.
 func TestAFlowWithATagsPriorityCostsNoListingOfItsTable(t *testing.T) {
-	const labels, leastBytesAFlow = 2000, 56
-	b := newBridge(t)
-	_, changes := rules(t, labels)
-	must.Pass(t, b.control.Apply(changes))
-	var read atomic.Int64
+	b, file := newBridge(t), filepath.Join(t.TempDir(), "flows")
+	const witness = "untagged"
+	cookie := binary.BigEndian.Uint64([]byte(witness))
+	must.Pass(t, b.AddFlow(t.Context(), fmt.Sprintf("cookie=%d,priority=5,ip,actions=drop", cookie)))
+	var listings atomic.Int64
 	monitor, err := openflow.NewMonitor(t.Context(), func(handle func(openflow.Event)) (*openflow.Conn, error) {
 		socket, err := net.Dial("unix", b.Socket())
 		if err != nil {
 			return nil, err
 		}
-		return openflow.Open(metered{socket, &read}, handle)
+		return openflow.Open(&spotter{Conn: socket, wanted: []byte(witness), seen: &listings}, handle)
 	}, func(openflow.Change) {})
 	must.Pass(t, err)
 	_ = b.monitor.Close()
 	b.monitor = monitor
-	b.holds(t, len(changes))
-	read.Store(0)
-	must.Pass(t, b.AddFlow(t.Context(), "priority=9,dl_vlan=7,dl_vlan_pcp=5,actions=drop"))
-	b.holds(t, len(changes)+1)
-	if n := read.Load(); n >= labels*leastBytesAFlow {
-		t.Errorf("the bridge sent %d bytes for one new flow", n)
+	for _, tag := range []string{"dl_vlan=7,dl_vlan_pcp=5", "vlan_tci=0"} {
+		for _, count := range []int{1, 200, 5000} {
+			var flows strings.Builder
+			for i := range count {
+				fmt.Fprintf(&flows, "cookie=1,priority=%d,ip,%s,actions=drop\n", 10+i, tag)
+			}
+			must.Pass(t, os.WriteFile(file, []byte(flows.String()), 0o600))
+			must.Pass(t, b.Exec(t.Context(), "ovs-ofctl -O OpenFlow14 --bundle add-flows br0 %s", file))
+			b.holds(t, 1+count)
+			must.Pass(t, b.Exec(t.Context(), "ovs-ofctl del-flows br0 cookie=1/-1"))
+			b.holds(t, 1)
+			if n := listings.Load(); n != 1 {
+				t.Fatalf("after %d flows with %s, the table has been listed %d times", count, tag, n)
+			}
+		}
 	}
 }

@@ -33,8 +33,8 @@ type Monitor struct {
 	// turn is held while the copy is brought up to date.
 	turn   sync.Mutex
 	paused bool
-	// taggedStems has the keys of the stems of the flows that have a condition on a tag's priority.
-	taggedStems [numTables]map[string]bool
+	// taggedStems has, by key, the stems of the flows that have a condition on a tag's priority.
+	taggedStems [numTables]map[string]Flow
 
 	// mu guards changes of tables, which are made only in a turn.
 	mu     sync.Mutex
@@ -133,8 +133,8 @@ func (m *Monitor) catchUp() error {
 	doubted, recount := m.doubted, m.lost
 	m.doubted, m.lost = new(doubts), false
 	m.inbox.Unlock()
-	for table, stems := range m.taggedStems {
-		doubted.whole[table] = doubted.whole[table] || recount && len(stems)+len(doubted.stems[table]) > 0
+	if recount {
+		doubted.widen(&m.taggedStems)
 	}
 
 	for _, event := range events {
@@ -143,16 +143,18 @@ func (m *Monitor) catchUp() error {
 			m.paused, recount = e.starts, recount || !e.starts
 		case sizes:
 			for table, size := range e {
-				if len(doubted.stems[table]) > 0 {
+				if !doubted[table].none() {
 					recount = true // The copy lacks the changes that are in doubt.
 				} else if !m.paused && size != len(m.tables[table]) {
-					doubted.whole[table] = true
+					doubted[table].whole[anyTagging] = true
 				}
 			}
 		case Change:
 			// What is told at the end of a pause is told to this connection alone.
-			if m.paused && m.taggedStems[e.Table][stemOf(e.Flow).Key()] {
-				doubted.add(e.Flow)
+			if m.paused {
+				if _, ok := m.taggedStems[e.Table][stemOf(e.Flow).Key()]; ok {
+					doubted.add(e.Flow)
+				}
 			}
 			if !doubted.covers(e.Flow) {
 				m.apply(e.Key(), e)

@@ -1,56 +1,93 @@
 package openflow
 
-import "errors"
+import (
+	"errors"
+	"maps"
+)
 
-// maxStems is how many stems of a table are read one by one. For more, the whole table is cheaper.
+// maxStems is how many stems of a table are read one by one. For more, their tagging is cheaper.
 const maxStems = 64
 
-// scope is a part of the flows: a table, or those of one stem in it. A switch does nothing else while it
-// lists, not even pass on keep-alives, so no more is read than is in doubt.
+// scope is a part of a table: the flows of one stem, or else all of a tagging. A switch does nothing else
+// while it lists, not even pass on keep-alives, so no more is read than is in doubt.
 type scope struct {
-	table uint8
-	stem  *Flow
-	key   string
+	table   uint8
+	tagging tagging
+	stem    *Flow
+	key     string
 }
 
 func (s scope) covers(f Flow) bool {
-	return f.Table == s.table && (s.stem == nil || f.Priority == s.stem.Priority && stemOf(f).Key() == s.key)
+	if s.stem == nil {
+		return f.Table == s.table && (s.tagging == anyTagging || s.tagging == taggingOf(f))
+	}
+	return f.Table == s.table && f.Priority == s.stem.Priority && stemOf(f).Key() == s.key
 }
 
-// doubts is what has to be read again.
-type doubts struct {
-	whole [numTables]bool
-	stems [numTables]map[string]Flow
+// doubts is what has to be read again, by table.
+type doubts [numTables]tableDoubts
+
+type tableDoubts struct {
+	// whole says which taggings are in doubt. anyTagging is the whole table.
+	whole [numTaggings]bool
+	stems [numTaggings]map[string]Flow
 }
 
 func (d *doubts) add(f Flow) {
-	if d.whole[f.Table] {
+	t, kind := &d[f.Table], taggingOf(f)
+	if t.whole[anyTagging] || t.whole[kind] {
 		return
 	}
-	if d.stems[f.Table] == nil {
-		d.stems[f.Table] = map[string]Flow{}
+	if t.stems[kind] == nil {
+		t.stems[kind] = map[string]Flow{}
 	}
 	stem := stemOf(f)
-	d.stems[f.Table][stem.Key()] = stem
-	d.whole[f.Table] = len(d.stems[f.Table]) > maxStems
+	t.stems[kind][stem.Key()] = stem
+	t.whole[kind] = len(t.stems[kind]) > maxStems
+}
+
+// widen doubts every tagging that has a flow with a condition on a tag's priority, since those may have changed untold.
+func (d *doubts) widen(known *[numTables]map[string]Flow) {
+	for table := range d {
+		t := &d[table]
+		for kind, stems := range t.stems {
+			t.whole[kind] = t.whole[kind] || len(stems) > 0
+		}
+		for _, stem := range known[table] {
+			t.whole[taggingOf(stem)] = true
+		}
+	}
+}
+
+func (t *tableDoubts) none() bool {
+	return t.whole == [numTaggings]bool{} && len(t.stems[anyTagging])+len(t.stems[withTag])+len(t.stems[withoutTag]) == 0
 }
 
 func (d *doubts) covers(f Flow) bool {
-	if d.whole[f.Table] || len(d.stems[f.Table]) == 0 {
-		return d.whole[f.Table]
+	t := &d[f.Table]
+	if t.whole[anyTagging] || t.none() {
+		return t.whole[anyTagging]
 	}
-	_, ok := d.stems[f.Table][stemOf(f).Key()]
-	return ok
+	kind := taggingOf(f)
+	_, ok := t.stems[kind][stemOf(f).Key()]
+	return ok || t.whole[kind]
 }
 
 func (d *doubts) scopes() (all []scope) {
-	for table, stems := range d.stems {
-		if d.whole[table] {
+	for table := range d {
+		t := &d[table]
+		if t.whole[anyTagging] {
 			all = append(all, scope{table: uint8(table)})
 			continue
 		}
-		for key, stem := range stems {
-			all = append(all, scope{uint8(table), &stem, key})
+		for kind, stems := range t.stems {
+			if t.whole[kind] {
+				all = append(all, scope{table: uint8(table), tagging: tagging(kind)})
+				continue
+			}
+			for key, stem := range stems {
+				all = append(all, scope{table: uint8(table), stem: &stem, key: key})
+			}
 		}
 	}
 	return all
@@ -60,16 +97,20 @@ func (d *doubts) scopes() (all []scope) {
 func (m *Monitor) reread(s scope) error {
 	flows, err := readExactly(func(p tagPriority) ([]Flow, error) { return m.list(s, p) })
 	if _, refused := errors.AsType[Error](err); refused && s.stem != nil {
-		return m.reread(scope{table: s.table}) // A switch need not take back every match that it gives.
+		return m.reread(scope{table: s.table, tagging: taggingOf(*s.stem)}) // A switch need not take back every match that it gives.
 	} else if err != nil {
 		return err
 	}
-	had := m.tables[s.table]
+	had := map[string]Flow{}
 	if s.stem == nil {
-		m.taggedStems[s.table] = map[string]bool{}
+		maps.DeleteFunc(m.taggedStems[s.table], func(_ string, stem Flow) bool { return s.covers(stem) })
+		for key, f := range m.tables[s.table] {
+			if s.covers(f) {
+				had[key] = f
+			}
+		}
 	} else {
 		delete(m.taggedStems[s.table], s.key)
-		had = map[string]Flow{}
 		for _, key := range variantKeys(*s.stem) {
 			if f, ok := m.tables[s.table][key]; ok {
 				had[key] = f
@@ -84,9 +125,9 @@ func (m *Monitor) reread(s scope) error {
 	for key, f := range flows {
 		if stem := stemOf(f); len(stem.Match) != len(f.Match) {
 			if m.taggedStems[s.table] == nil {
-				m.taggedStems[s.table] = map[string]bool{}
+				m.taggedStems[s.table] = map[string]Flow{}
 			}
-			m.taggedStems[s.table][stem.Key()] = true
+			m.taggedStems[s.table][stem.Key()] = stem
 		}
 		if old, ok := had[key]; !ok || !old.doesAs(f) {
 			m.apply(key, Change{Flow: f})
@@ -98,7 +139,7 @@ func (m *Monitor) reread(s scope) error {
 // list returns the flows of a scope that have at least that condition on a tag's priority. With no condition,
 // the listing takes the place of the changes that came before it.
 func (m *Monitor) list(s scope, p tagPriority) (flows []Flow, _ error) {
-	var within Match
+	within := s.tagging.match()
 	if s.stem != nil {
 		within = s.stem.Match
 	}

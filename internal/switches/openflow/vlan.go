@@ -17,6 +17,40 @@ const (
 	wholePriority               = 1<<priorityBits - 1
 )
 
+// tagging is what a flow asks of a VLAN tag's presence, which is always described exactly. Nearly every flow with a
+// condition on a tag's priority asks something, and most others ask nothing.
+type tagging uint8
+
+const (
+	anyTagging tagging = iota
+	withTag
+	withoutTag
+	numTaggings
+
+	tagPresent uint16 = 0x1000
+)
+
+func taggingOf(f Flow) tagging {
+	switch vid, ok := f.Match.Find(vlanVID); {
+	case !ok, len(vid.Data) < 2, len(vid.Data) == 4 && be.Uint16(vid.Data[2:])&tagPresent == 0:
+		return anyTagging
+	case be.Uint16(vid.Data)&tagPresent != 0:
+		return withTag
+	}
+	return withoutTag
+}
+
+func (t tagging) match() Match {
+	switch t {
+	case withTag:
+		return Match{{ID: vlanVID, Masked: true, Data: pack(tagPresent, tagPresent)}}
+	case withoutTag:
+		return Match{{ID: vlanVID, Masked: true, Data: pack(uint16(0), tagPresent)}}
+	default:
+		return nil
+	}
+}
+
 // tagPriority is a condition on some bits of a tag's priority.
 type tagPriority struct{ value, mask uint16 }
 
