@@ -3,6 +3,7 @@ package ovs_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -30,10 +32,9 @@ func (s *spotter) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// A bridge sends no keep-alive while it lists a table, so such changes must not cost a listing. The most
-// are enough for the bridge to pause its monitors.
-func TestAFlowWithATagsPriorityCostsNoListingOfItsTable(t *testing.T) {
-	b, file := newBridge(t), filepath.Join(t.TempDir(), "flows")
+// watchedBridge returns a bridge with one flow, and the number of times that it has told its monitor of that flow.
+func watchedBridge(t *testing.T) (*bridge, *atomic.Int64) {
+	b := newBridge(t)
 	const witness = "untagged"
 	cookie := binary.BigEndian.Uint64([]byte(witness))
 	must.Pass(t, b.AddFlow(t.Context(), fmt.Sprintf("cookie=%d,priority=5,ip,actions=drop", cookie)))
@@ -48,6 +49,14 @@ func TestAFlowWithATagsPriorityCostsNoListingOfItsTable(t *testing.T) {
 	must.Pass(t, err)
 	_ = b.monitor.Close()
 	b.monitor = monitor
+	return b, &listings
+}
+
+// A bridge sends no keep-alive while it lists a table, so such changes must not cost a listing. The most
+// are enough for the bridge to pause its monitors.
+func TestAFlowWithATagsPriorityCostsNoListingOfItsTable(t *testing.T) {
+	b, listings := watchedBridge(t)
+	file := filepath.Join(t.TempDir(), "flows")
 	for _, tag := range []string{"dl_vlan=7,dl_vlan_pcp=5", "vlan_tci=0"} {
 		for _, count := range []int{1, 200, 5000} {
 			var flows strings.Builder
@@ -64,4 +73,15 @@ func TestAFlowWithATagsPriorityCostsNoListingOfItsTable(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAFlowWithOnlyAPriorityBitCostsNoListingOfItsTable(t *testing.T) {
+	b, listings := watchedBridge(t)
+	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl add-flow br0 priority=9,vlan_tci=0x2000/0x2000,actions=drop"))
+	b.holds(t, 2)
+	var symptom error
+	if listings.Load() > 1 {
+		symptom = errors.New("the whole table was listed")
+	}
+	known.Bug(t, "listing-stalls-bridge", symptom)
 }

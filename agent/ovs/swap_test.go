@@ -9,8 +9,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-func drop(service uint32, prefix string) *pb.Flow {
-	return rule.Rule{Service: service, Match: rule.Match{Prefix: netip.MustParsePrefix(prefix)}}.Flow()
+func successor(prefix string) *pb.Flow {
+	return rule.Rule{Service: 2, Match: rule.Match{Prefix: netip.MustParsePrefix(prefix)}}.Flow()
 }
 
 // The decision also removes service 9's rule, which nothing may hold up. Service 8's goes in the next, which shows that the first is done.
@@ -26,7 +26,7 @@ func TestAFirstRuleGoesOnlyWithThoseThatTakeItsPlace(t *testing.T) {
 		must.Pass(t, b.Exec(t.Context(), "ovs-ofctl del-flows br0 cookie=%#x/-1", rule.FenceCookie))
 		a.await(t, rule.FenceCookie)
 	}
-	wider := []*pb.Flow{drop(2, "10.0.0.0/15")}
+	wider := []*pb.Flow{successor("10.0.0.0/15")}
 	for name, c := range map[string]struct {
 		prepare func(*testing.T, *bridge, *attached)
 		set     []*pb.Flow
@@ -34,7 +34,7 @@ func TestAFirstRuleGoesOnlyWithThoseThatTakeItsPlace(t *testing.T) {
 	}{
 		"a full table":                     {limit(fenceAndTrap + installed), wider, true},
 		"beside rules that find no room":   {limit(fenceAndTrap + installed), append([]*pb.Flow{door(5, ""), door(6, "")}, wider...), true},
-		"too many take its place":          {limit(fenceAndTrap + installed), []*pb.Flow{drop(2, "10.1.0.0/24"), drop(2, "10.1.1.0/24"), drop(2, "10.1.2.0/24")}, false},
+		"too many take its place":          {limit(fenceAndTrap + installed), []*pb.Flow{successor("10.1.0.0/24"), successor("10.1.1.0/24"), successor("10.1.2.0/24")}, false},
 		"a table that is over its limit":   {limit(1), wider, false},
 		"a bridge that has lost its fence": {unfence, wider, false},
 	} {

@@ -10,6 +10,6 @@
 
 **Test.** `TestGatesLapseUnderAStoppedAgent` in lab/ovs, which fails without the timeout.
 
-**Cost.** One small bundle every 3 s. The gate is still wrong for up to 15 s: a restart of up to 10 s must lose no packet, and a bridge cannot know that its agent will not be back. An agent that crashes and restarts every few seconds renews an inherited gate each time.
+**Cost.** One small bundle every 3 s. The gate is still wrong for up to 15 s: a restart of up to 10 s must lose no packet, and a bridge cannot know that its agent will not be back. An agent that crashed and restarted every few seconds renewed an inherited gate each time: see crash-loop-renews-gate.md.
 
 **Wrong turns.** I thought of tables that evict, and took that for too rare to mend. A tester found it within minutes: see gates-evicted.md.

@@ -8,7 +8,7 @@ one run and 8 in another, and 8 and 21 of 100 packets arrived. Flows with no pri
 **Cause.** Each change of such a flow has the agent list its whole table. Open vSwitch carries the keep-alives on the thread that makes the list.
 
 **Fix.** The agent lists only within the changed flow's other conditions. A request may name a tag only once, so the VLAN number is folded into the field for the
-priority bits. Past 64 such flows at once, or if the bridge refuses the match, it still lists the table.
+priority bits. Past 64 such flows at once, or if the bridge refused the match, it still listed the table: see [listing-stalls-bridge](listing-stalls-bridge.md).
 
 **Test.** `TestAFlowWithATagsPriorityCostsNoListingOfItsTable` in agent/ovs. With 400,000 flows on a real bridge, a link fell at 3 of 3 such changes before, and at none after.
 
