@@ -115,7 +115,21 @@ func (r *Replica) checkpointed() {
 }
 
 func (r *Replica) memory() *pb.Memory {
-	return &pb.Memory{Incarnation: r.restart.incarnation, Counter: r.core.Counter(), Lost: r.restart.lost}
+	m := &pb.Memory{Incarnation: r.restart.incarnation, Counter: r.core.Counter(), Lost: r.restart.lost}
+	for _, id := range r.core.Others() {
+		if v := r.peer(id).newest; v != nil {
+			m.Witnessed = append(m.Witnessed, v)
+		}
+	}
+	return m
+}
+
+// storeWitnessed lets the peers' newest votes go with the next sync, so that a restart of all leaves witnesses to a rollback.
+func (r *Replica) storeWitnessed() {
+	if r.peers.witnessed {
+		r.peers.witnessed = false
+		r.out.Store = append(r.out.Store, &pb.Record{Kind: &pb.Record_Memory{Memory: r.memory()}}) // No promise waits for it.
+	}
 }
 
 // storeMemory records a change of incarnation or its loss, and syncs it without waiting for a vote.

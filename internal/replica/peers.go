@@ -23,6 +23,8 @@ type peers struct {
 	settled, settling cert.Mark
 	// carried holds the position of each switch's newest report in any lane.
 	carried []evidence.Position
+	// witnessed is set while a peer's newest vote has not been stored.
+	witnessed bool
 }
 
 type peer struct {
@@ -112,11 +114,11 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 		p.budget.Charge(r.awake, police.Serving(size))
 		return err
 	case *pb.PeerMessage_Handover:
-		p.hold(k.Handover.GetVote())
+		r.witness(p, k.Handover.GetVote())
 		return r.core.Receive(from, m)
 	case *pb.PeerMessage_Vote:
 		if k.Vote.GetKind() != cert.Complaint {
-			p.hold(k.Vote)
+			r.witness(p, k.Vote)
 		} else if k.Vote.Epoch == r.roster().Epoch {
 			// Whoever complains may only have missed the newest certificate, or the end of the term.
 			r.core.Update(from, k.Vote.Term, true)
@@ -128,11 +130,12 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	return nil
 }
 
-// hold keeps a peer's newest vote, to show it if it restarts.
-func (p *peer) hold(v *pb.Vote) {
+// witness keeps a peer's newest vote, to show it if it restarts.
+func (r *Replica) witness(p *peer, v *pb.Vote) {
 	old, stamp := p.newest.GetStamp(), v.GetStamp()
-	if cert.CheckVote(v) == nil && (stamp.GetIncarnation() != old.GetIncarnation() || stamp.GetCounter() > old.GetCounter()) {
-		p.newest = v
+	newer := stamp.GetIncarnation() != old.GetIncarnation() || stamp.GetCounter() > old.GetCounter()
+	if newer && cert.CheckVote(v) == nil && ident.Member(v.Member) == p.id {
+		p.newest, r.peers.witnessed = v, true
 	}
 }
 

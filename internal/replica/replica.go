@@ -79,6 +79,9 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		Incarnation: r.restart.incarnation, Counter: state.Memory.GetCounter(),
 		TermEnd: state.TermEnd, Lock: state.Lock, Prepared: state.Prepared, Blocks: state.Blocks,
 	})
+	for _, v := range state.Memory.GetWitnessed() {
+		r.peer(ident.Member(v.Member)).newest = v
+	}
 	r.startProbe()
 	r.display.stored, r.display.gained = r.head.Place(), r.awake
 	r.publish(Commit{Head: r.head, CaughtUp: true})
@@ -186,6 +189,7 @@ func (r *Replica) beat() {
 	r.ping()
 	r.probe()
 	r.announceStored()
+	r.storeWitnessed()
 	r.core.Retry()
 	r.lanes.Retry(r.awake)
 	r.home.Sweep(r.awake)

@@ -18,7 +18,8 @@ import (
 // controller has the highest term and lock among them and may vote. Otherwise its promises are lost,
 // and it votes again only as a new incarnation, once the others have committed its rejoin.
 //
-// A lost vote may have reached only one peer, so the rest get two heartbeats more to answer.
+// A lost vote may have reached only one peer, so the rest get two heartbeats more to answer. Waiting longer
+// while the others commit would gain nothing: when a lost vote can do harm, liars can stop them.
 type restart struct {
 	incarnation uint64
 	// lost says why the promises cannot be relied on, or is empty.

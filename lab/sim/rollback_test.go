@@ -68,3 +68,28 @@ func TestAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {
 		}
 	}
 }
+
+// Its votes come too late for any certificate, so only its peers' own word can show them.
+func TestARollbackIsNoticedAfterAPowerCutOfAll(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 3}).boot()
+	n := s.Nodes[6]
+	s.Network.Impose(Rule{Kinds: Prepares | Commits, From: []*Node{n}, By: promise / 10, For: time.Hour})
+	backup := n.Disk.Clone()
+	s.run(promise)
+	for _, n := range s.Nodes {
+		n.CutPower()
+	}
+	n.RollBack(backup)
+	s.run(promise)
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.await("it decides", time.Second, func() bool { return n.Status.Phase == replica.Rejoining || n.Status.Phase == replica.Voting })
+	if n.Status.Phase != replica.Rejoining {
+		t.Error("it votes from the old disk")
+	}
+	if s.run(promise); !every(s.Nodes, (*Node).Fresh) || s.Oracle.Rejoins != 1 {
+		t.Errorf("%d have rejoined:%s", s.Oracle.Rejoins, s.Summary())
+	}
+}

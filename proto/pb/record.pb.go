@@ -197,7 +197,9 @@ type Memory struct {
 	// The highest counter used so far. Later vote records raise it.
 	Counter uint64 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
 	// Why the folder's promises cannot be relied on; empty if they can.
-	Lost          string `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost string `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The newest vote or handover of each peer, unverified. It shows a peer that its disk is old.
+	Witnessed     []*Vote `protobuf:"bytes,4,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *Memory) GetLost() string {
 	return ""
 }
 
+func (x *Memory) GetWitnessed() []*Vote {
+	if x != nil {
+		return x.Witnessed
+	}
+	return nil
+}
+
 var File_cairn_v1_record_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_record_proto_rawDesc = "" +
@@ -266,11 +275,12 @@ const file_cairn_v1_record_proto_rawDesc = "" +
 	"\bterm_end\x18\x05 \x01(\v2\x11.cairn.v1.TermEndH\x00R\atermEnd\x12-\n" +
 	"\x05epoch\x18\x06 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\x05epoch\x12*\n" +
 	"\x06memory\x18\a \x01(\v2\x10.cairn.v1.MemoryH\x00R\x06memoryB\x06\n" +
-	"\x04kind\"X\n" +
+	"\x04kind\"\x86\x01\n" +
 	"\x06Memory\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\tR\x04lostB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x04lost\x18\x03 \x01(\tR\x04lost\x12,\n" +
+	"\twitnessed\x18\x04 \x03(\v2\x0e.cairn.v1.VoteR\twitnessedB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_record_proto_rawDescOnce sync.Once
@@ -302,11 +312,12 @@ var file_cairn_v1_record_proto_depIdxs = []int32{
 	5, // 4: cairn.v1.Record.term_end:type_name -> cairn.v1.TermEnd
 	6, // 5: cairn.v1.Record.epoch:type_name -> cairn.v1.EpochChange
 	1, // 6: cairn.v1.Record.memory:type_name -> cairn.v1.Memory
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 7: cairn.v1.Memory.witnessed:type_name -> cairn.v1.Vote
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_record_proto_init() }

@@ -55,7 +55,7 @@ func (f *folder) add(r *pb.Record) error {
 			f.TermEnd = t
 		}
 	case *pb.Record_Memory:
-		m := &pb.Memory{Incarnation: k.Memory.GetIncarnation(), Counter: k.Memory.GetCounter(), Lost: k.Memory.GetLost()}
+		m := &pb.Memory{Incarnation: k.Memory.GetIncarnation(), Counter: k.Memory.GetCounter(), Lost: k.Memory.GetLost(), Witnessed: k.Memory.GetWitnessed()}
 		if m.Incarnation == f.Memory.Incarnation {
 			m.Counter = max(m.Counter, f.Memory.Counter)
 		} else {
