@@ -28,8 +28,8 @@ type homeSet struct {
 	// standingsAt is the version that the chooser's list of the convicted is from.
 	standingsAt stamp
 	// lonelySince is zero while some controller is connected, and blockedSince while the switch is not blocked.
-	lonelySince, blockedSince, heardAt time.Time
-	scout                              scouting
+	lonelySince, blockedSince time.Time
+	scout                     scouting
 	// hedgeAt is when more homes get the window.
 	hedgeAt time.Time
 	// joinedAt is when the newest connection was made.

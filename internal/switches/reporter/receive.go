@@ -98,7 +98,7 @@ func (m *Machine) followOffer(h *home, c *pb.Certificate) (err error) {
 func (m *Machine) startAfresh() {
 	m.reboot(errRecovered)
 	m.stream.enrolled, m.stream.claim, m.stream.saved = false, claim{}, fact.Stream{}
-	m.peers, m.homes.heardAt = peerSet{keys: map[ident.Switch]peerKey{}}, m.now
+	m.peers = peerSet{keys: map[ident.Switch]peerKey{}}
 }
 
 func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
@@ -139,7 +139,7 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 		}
 	}
 	if s.newest.before(at) {
-		s.newest, s.header, m.homes.heardAt = at, c.Header, m.now
+		s.newest, s.header = at, c.Header
 		m.streamSeen(facts.Stream, Receipt{
 			Home: h.id, Epoch: at.epoch, Version: at.version, Root: c.Header.Root,
 			Position: facts.Stream.Position, Hash: facts.Stream.Hash, Certificate: c.Raw, Scope: scope, Proof: record.Proof,
