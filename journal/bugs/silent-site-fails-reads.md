@@ -27,3 +27,6 @@ Those are four spans of 2 s each, on a shared machine, so the first row shows on
 **Considered.** A smaller penalty in the search itself changes answers: a path with fewer crossings may cost any amount more. Capping the costs in every sum needs no flag, but would weaken the bounds of a network with dear links and no silent switch.
 
 **Tests.** `TestASilentSiteLeavesSearchesGuided` in internal/state/route. `TestRoutesMatchDijkstra` fails if the note on dear costs is ignored, and passed 6,000 seeds with it.
+
+**On the real cluster, after the fix** (the same tester, seven controllers on three cores). With one site absent, 124 of 30,000 reads failed in the first 20 s after the marks, and then none, at 41,000 to 61,000
+routes a second. With a second site's marks still coming, 12,080 failed. With both absent none did, but one controller gave only 2,830 a second, and that run ended there. So searches are still slow for a while after new marks.
