@@ -54,6 +54,10 @@ before the sweep, which takes only the other colour and spares whatever a kept r
 A late turn could still rejoin the path at a rule that another turn had just made spare; that is
 [turn-into-swept-rule](bugs/turn-into-swept-rule.md).
 
+That test also demands that some path moves, and failed so with the seeds 7897 and 22033. The test was wrong, and not the system. In the first, three services end where they start, and two cross one link that is never cut
+or outbid. In the second a route changes, but is back before the service's review. The test now allows one such seed in a thousand, which is none of its own 30, and none whose route differed for a whole cycle.
+It also fails if rules change though no route did.
+
 ## Rounds that look only at what changed
 
 With 10,000 services, deriving took 25 s of the controllers' 191 s in a 15 s storm. A quarter of that was checking every hop

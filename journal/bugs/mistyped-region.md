@@ -14,7 +14,7 @@ region of firewalls passes.
 
 **Test.** `TestARegionWithNoPolicyIsRefusedHoweverItIsSpelt` and `TestAMistypedRegionIsRefused`, in internal/cli/operate.
 
-**Cost.** A region that rightly has no policy needs `--force` once, which the fourth release did not ask. The generated networks and the examples in the docs have no such region. Three of the project's own tests set one up.
+**Cost.** A region that rightly has no policy needs `--force` once, which the fourth release did not ask. The generated networks and the examples in the docs have no such region. Three of the project's own tests set one up, and the lab's network for Open vSwitch has one, of transit switches.
 A slip that gives the name of another real region still passes; the preview shows the move.
 
 **Tried and weighed.** A distance of two joins `east` and `west`, and misses a slip in a number. The first fixer had turned down the exact rule as making a habit of `--force`, but regions are added seldom.

@@ -27,7 +27,7 @@ silent; its 40 seeds pass on the code before too, so it guards the design and do
 
 It also ran once on five real bridges with the fourth release's agents. The upgrade of the controllers changed no rule. With both ends' agents paused, a move and a policy let none of 20 packets through from the old first switch.
 
-**Cost.** A new last switch now drops the traffic until the new path is ready, where the old end used to get it meanwhile. A local copy of the fourth release cannot replay a move, and that release's `cairnctl` cannot draft one.
+**Cost.** A new last switch now drops the traffic until the new path is ready, where the old end used to get it meanwhile. The fourth release cannot replay a move: its mirror fetched the whole view again and went on, and its local copy has the same follower. Its `cairnctl` cannot draft one.
 Each move raises the switches' limit by 16 flows, as a new service does.
 
 **What is left.** A new cluster, or a recovery that loses changes, gives numbers out again. If a switch has been out of reach ever since, the view may never have shown its rules, so nothing can be exact about them.

@@ -62,7 +62,8 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 	const seeds = 30
 	eachSeed(t, seeds, func(w *world, rng *rand.Rand) {
 		w.run(3)
-		changes, down, first, rerouted := 0, uint32(0), w.routes(), false
+		changes, down, first := 0, uint32(0), w.routes()
+		rerouted, longest := 0, 0 // These count the rounds on end in which some route is not the first one.
 		for round := range 400 {
 			// A ring with one link out stays whole.
 			if link := rng.Uint32N(uint32(w.View.Plan().NumLinks())); round%32 == 0 {
@@ -73,7 +74,10 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 				w.raise(link, rng.Uint32N(12))
 			}
 			w.decide()
-			rerouted = rerouted || w.routes() != first
+			if rerouted++; w.routes() == first {
+				rerouted = 0
+			}
+			longest = max(longest, rerouted)
 			for _, sw := range rng.Perm(len(w.S)) {
 				if d := w.devices[sw]; len(d.inbox) > 0 && (rng.IntN(2) == 0 || (round+sw)%4 == 0) {
 					for _, change := range d.inbox[rng.IntN(len(d.inbox)):] {
@@ -88,12 +92,9 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 				}
 			}
 		}
-		if moved := changes > 0; moved != rerouted {
-			w.t.Errorf("a route changed: %t; a path moved: %t", rerouted, moved)
-		}
-		// Now and then a network's services are all so short that no cut or cost touches them.
-		if !rerouted && steady.Add(1) > seeds/1000 {
-			w.t.Error("too many seeds change no route")
+		// Now and then a network's services are all so short that no cut touches them, and no cost lasts until a review.
+		if changes == 0 && (longest > 64 || steady.Add(1) > seeds/1000) || changes > 0 && longest == 0 {
+			w.t.Errorf("%d changes of rules, where a route differed for %d rounds", changes, longest)
 		}
 	})
 }
