@@ -278,7 +278,7 @@ func (c *Chooser) Pick(now time.Time, o *Offer, room func(ident.Member) Room, na
 			at := hedgeAt.Add(time.Duration(others+1-firstHomes) * HedgeAfter)
 			later := c.faults >= firstHomes && others >= firstHomes
 			if !later && h.declines(o, favourite) {
-				at, later = hedgeAt.Add(HedgeAfter), true
+				at, later = latest(hedgeAt, o.SignedAt.Add(2*HedgeAfter)), true
 			}
 			if later && now.Before(at) {
 				next = earliest(next, at)

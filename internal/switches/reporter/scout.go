@@ -49,7 +49,7 @@ func (m *Machine) blocked() bool {
 func (m *Machine) scoutAt() (at time.Time) {
 	hs := &m.homes
 	if since := m.waitingSince(); !since.IsZero() {
-		patience := scoutAfter * hs.choice.patience.Wait(since)
+		patience := scoutAfter * hs.choice.patience.usual()
 		if !m.stream.booted {
 			patience = bootScoutAfter * HedgeAfter
 		}
