@@ -30,3 +30,7 @@ Those are four spans of 2 s each, on a shared machine, so the first row shows on
 
 **On the real cluster, after the fix** (the same tester, seven controllers on three cores). With one site absent, 124 of 30,000 reads failed in the first 20 s after the marks, and then none, at 41,000 to 61,000
 routes a second. With a second site's marks still coming, 12,080 failed. With both absent none did, but one controller gave only 2,830 a second, and that run ended there. So searches are still slow for a while after new marks.
+
+**Tried for that, and dropped** (the lead engineer). A benchmark marked two sites in twelve roll calls each, with 4,300 searches between calls. Routes a CPU-second fell to about 3,000 at the last calls, and were back over 47,000
+within two more spans. Old bounds know nothing of new marks, as they know nothing of a cut, until they are built again. Counting all the work of such bounds as excess gave 2,200 to 2,900 at the same calls, so it was not kept.
+3,000 is over three times what a controller must answer at 2,000 verified reads a second, if it has a core for them. The tester's had under half of one for everything.
