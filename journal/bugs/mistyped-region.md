@@ -4,18 +4,17 @@
 
 **How it showed.** A switch in `esat` was routed round the firewall of `east`. It was only listed as uncovered, among regions that rightly are.
 
-A first fix refused a region that was one letter or one swap from a policy's. The next fixer (a model) showed on the real `init` that `esta` still founded a cluster, with its switch under no policy.
+**Cause.** The check compared letters and digits exactly, since an edit distance would refuse `dc2` beside `dc1`.
 
-**Cause.** A region that no policy names was taken to be meant so, unless its spelling looked wrong. But a folder with a slip and one with a rightly uncovered region can be the same bytes, so no rule of spelling is exact.
+**Fix.** `Network.Slips` finds an uncovered region that is one letter from, or has the same letters as, a policy's, where numbers and words of one or two letters agree. `init` and `draft` refuse it without `--force`. A region that the plan already has is not asked about again.
 
-**Fix.** Spelling is no longer asked. In a network with policies, `change.CheckNames` objects to every new region that none names, and lists them all. `init` and `draft` refuse it without `--force`. Regions
-that were accepted are asked about again when a policy names some region for the first time, since that may be the one that they were meant for. A switch that meets every policy by its own role needs none, so a
-region of firewalls passes.
+**Test.** `TestARegionOneSlipFromAPolicysIsFound` in internal/state/netfile, and `TestAMistypedRegionIsRefused` in internal/cli/operate.
 
-**Test.** `TestARegionWithNoPolicyIsRefusedHoweverItIsSpelt` and `TestAMistypedRegionIsRefused`, in internal/cli/operate.
+**Cost.** Real pairs such as `lax` and `las` need `--force` once. Two wrong letters in one name, or a slip in a number, still pass, and are only listed.
 
-**Cost.** A region that rightly has no policy needs `--force` once, which the fourth release did not ask. The generated networks and the examples in the docs have no such region. Three of the project's own tests set one up, and the lab's network for Open vSwitch has one, of transit switches.
-A slip that gives the name of another real region still passes; the preview shows the move.
+**Tried and weighed.** A distance of two joins `east` and `west`. Refusing every new region with no policy would catch all slips in a draft, but nothing at the founding, and would make forcing a habit.
 
-**Tried and weighed.** A distance of two joins `east` and `west`, and misses a slip in a number. The first fixer had turned down the exact rule as making a habit of `--force`, but regions are added seldom.
-A flag that names each uncovered region would be stricter, and is one more option.
+A later fixer (a model) showed on the real `init` that `esta` passed, as the first rule knew only one swap. It built the exact rule: every new region with no policy needs `--force`. The lead engineer (a model) took that out again.
+It refused right networks that the fourth release takes, such as one with a transit region. It broke three of the project's tests and a tester's script within the hour, and the `--force` that it asked for also
+skips the guards on drains and stale folders. A folder with a slip and one with a rightly uncovered region can be the same bytes, so the signers' list of such regions stays the last check.
+`TestARegionThatRightlyHasNoPolicyNeedsNoForce` holds to that.

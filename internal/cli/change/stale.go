@@ -72,8 +72,9 @@ func policyName(p netfile.Policy) string {
 // later call asked for that by name. It is for a network that may be older than the plan.
 func (d *Draft) CheckPolicies() error {
 	var lifted []string
-	covered := namedRegions(&netfile.Network{Policies: d.base.Policies()})
+	covered := map[string]bool{}
 	for _, p := range d.base.Policies() {
+		covered[p.FromRegion], covered[p.ToRegion] = true, true
 		switch i := slices.IndexFunc(d.target().Policies, func(x netfile.Policy) bool { return regions(x) == regions(p) }); {
 		case d.namedPolicies[regions(p)]:
 		case i < 0:

@@ -108,7 +108,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	latency := flags.Duration("latency", 0, "the promised commit latency")
 	rate := flags.Int("rate", 0, "the updates a second up to which the promise holds")
 	note := flags.String("note", "", "a line of `TEXT` for the signers and the log")
-	overrule := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, a region has no policy, or a port is named like 12.0")
+	overrule := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, a region looks mistyped, or a port is named like 12.0")
 	values := make([]*[]string, len(wishes))
 	for i, w := range wishes {
 		values[i] = flags.StringArray(w.flag, nil, w.usage+": `"+w.columns+"`")

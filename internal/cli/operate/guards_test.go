@@ -75,7 +75,7 @@ func TestAFolderOfUnknownAgeCannotEnrolAFirewall(t *testing.T) {
 
 func TestAMistypedRegionIsRefused(t *testing.T) {
 	s := founded(t)
-	s.refuses("cairnctl plan draft x --switch e1,esat,edge", `"esat"`, "no policy", "--force")
+	s.refuses("cairnctl plan draft x --switch e1,esat,edge", `"esat"`, `the policies for "east"`, "--force")
 	s.change("--switch e1,last,edge --force")
 	s.change("--switch fw,last,firewall") // The operators have accepted that region.
 	s.says("write net/switches.csv " + sampleSwitches + "e1,esat,edge")

@@ -2,21 +2,12 @@ package operate
 
 import "testing"
 
-func TestARegionWithNoPolicyIsRefusedHoweverItIsSpelt(t *testing.T) {
+// The fourth release took such a region, and so scripts that found or extend a network may have one.
+func TestARegionThatRightlyHasNoPolicyNeedsNoForce(t *testing.T) {
 	s := founded(t)
-	for _, region := range []string{"esta", "east2", "ost"} {
-		s.refuses("cairnctl plan draft x --switch e1,"+region+",edge", `switch e1 is in the region "`+region+`"`, "--force")
-	}
-	s.refuses("cairnctl plan draft x --switch fw,middle,core", `"middle"`) // As a firewall it needed no policy.
-	s.change("--switch e1,nroht,edge --force")
-	s.change("--policy east,west,firewall")
-	s.refuses("cairnctl plan draft x --switch e2,north,core --switch w2,east,core --policy north,west,firewall", `"nroht"`)
-	s.change("--switch w2,nroht,core --switch e2,west,core --switch e1,east,edge")
-	s.change("--remove-policy east,west --remove-policy west,east")
-	s.change("--switch e1,anywhere,edge")
-
-	s.says("write net/switches.csv " + sampleSwitches + "e1,esta,edge")
-	s.refuses("cairnctl init net other", `switch e1 is in the region "esta"`, "--force")
+	s.change("--switch fw,transit,firewall --switch w2,transit,core")
+	s.says("write net/switches.csv " + sampleSwitches + "e1,north,edge")
+	s.says("cairnctl init net other")
 }
 
 func TestAPortThatASpreadsheetRewroteIsRefused(t *testing.T) {

@@ -110,7 +110,7 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 			})
 		},
 	}
-	overrule = forcing(cmd, "found it even if a region has no policy, or a port is named like 12.0")
+	overrule = forcing(cmd, "found it even if a region looks mistyped, or a port is named like 12.0")
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.cards, "keys", nil, "a card, or a folder of cards, at `PATH` (may be repeated)")
 	flags.IntVar(&f.N, "controllers", 7, "how many controllers, from 4 to 31, to put on this machine")

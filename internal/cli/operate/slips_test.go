@@ -73,7 +73,7 @@ func TestAStaleExportCannotUndoNewerChanges(t *testing.T) {
 	for flags, cause := range map[string]string{
 		"--policy east,west,firewall":    "the policy from east to west",
 		"--remove-policy west,east":      "the policy from west to east",
-		"--switch e1,west,edge":          "the switch e1",
+		"--switch e1,middle,edge":        "the switch e1",
 		"--wire w2,3,e2,3,6":             "the link e2:3 - w2:3",
 		"--unwire w2,3":                  "the link e2:3 - w2:3",
 		"--service web,10.0.0.0/8,w1,e1": "the service web",
@@ -107,7 +107,7 @@ func TestAFolderOfUnknownAgeCannotLiftAPolicy(t *testing.T) {
 	s.change("--switch fw,east,firewall")
 	s.refuses("cairnctl plan draft x --network net", `move fw out of the region "east"`)
 	s.change("--network net --switch fw,middle,firewall")
-	s.change("--switch w2,west,core --policy west,east,core --force")
+	s.change("--switch w2,west,core --policy west,east,core")
 	s.refuses("cairnctl plan draft x --network net", "send the policy from west to east via firewall")
 }
 
@@ -188,7 +188,7 @@ func TestSignersSeePoliciesAndTheRegionsThatNoneCovers(t *testing.T) {
 	s := founded(t)
 	s.says("cairnctl plan check run/plan", "policy from west to east via firewall", `region "middle" (fw) is covered by no policy`)
 	s.says("cairnctl plan check run/plan --json", `"via_role": "firewall"`, `"region": "middle"`)
-	s.says("cairnctl plan check "+s.signed("--switch e1,north,edge --force"), `region "north" (e1) is covered by no policy`)
+	s.says("cairnctl plan check "+s.signed("--switch e1,north,edge"), `region "north" (e1) is covered by no policy`)
 	s.says("cairnctl plan check "+s.signed("--remove-policy west,east"), `region "west" (w1 w2) is covered by no policy`)
 }
 

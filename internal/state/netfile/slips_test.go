@@ -10,6 +10,23 @@ import (
 	"golang.org/x/text/unicode/rangetable"
 )
 
+func TestARegionOneSlipFromAPolicysIsFound(t *testing.T) {
+	for pair, slip := range map[[2]string]bool{
+		{"east", "esat"}: true, {"east", "est"}: true, {"east", "eastt"}: true, {"east", "Eaxt"}: true, {"us-east-1", "us-esat-1"}: true,
+		{"east", "esta"}: true, {"north", "nroht"}: true, {"Zürich", "Zurch"}: true, {"north east", "nort-east"}: true,
+		{"east", "west"}: false, {"dc1", "dc2"}: false, {"zone-a", "zone-b"}: false, {"us", "uk"}: false, {"ams", "ams2"}: false,
+		{"northeast", "southeast"}: false, {"us-east", "eu-east"}: false,
+	} {
+		n := Network{Switches: []Switch{{Region: pair[0]}, {Region: pair[1]}}, Policies: []Policy{{pair[0], pair[0], Firewall}}}
+		if got := n.Slips(); (len(got) == 1) != slip {
+			t.Errorf("%q: got %v", pair, got)
+		}
+		if n.Policies[0].ToRegion = pair[1]; len(n.Slips()) > 0 {
+			t.Errorf("%q: a region that has a policy is taken for a slip", pair)
+		}
+	}
+}
+
 func TestARowAboveTheHeaderIsNoTitle(t *testing.T) {
 	const header = "from_region;to_region;via_role\r\n"
 	for text, want := range map[string]string{

@@ -1,0 +1,64 @@
+package netfile
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Slip is a region that no policy names, and that looks like a mistyping of one that a policy does name.
+type Slip struct {
+	// Switch is the first in the region.
+	Switch, Region, Like string
+}
+
+// Slips lists the regions that differ from a region in a policy by one letter, or only in the order of their letters.
+// Numbers and words of one or two letters must agree, since they are what tells dc1 from dc2, and zone-a from zone-b.
+func (n *Network) Slips() (slips []Slip) {
+	named := map[string]bool{}
+	for _, p := range n.Policies {
+		named[p.FromRegion], named[p.ToRegion] = true, true
+	}
+	covered, seen := slices.Sorted(maps.Keys(named)), maps.Clone(named)
+	spellings := make([]spelling, len(covered))
+	for i, region := range covered {
+		spellings[i] = spell(region)
+	}
+	for _, s := range n.Switches {
+		if seen[s.Region] {
+			continue
+		}
+		seen[s.Region] = true
+		own := spell(s.Region)
+		for i, other := range spellings {
+			if own.tags == other.tags && oneSlipApart(own.letters, other.letters) {
+				slips = append(slips, Slip{s.Name, s.Region, covered[i]})
+			}
+		}
+	}
+	return slips
+}
+
+// spelling is the skeleton of a label's longer words, and that of the rest.
+type spelling struct {
+	letters []rune
+	tags    string
+}
+
+var longWord = regexp.MustCompile(`[\pL\pM]{3,}`)
+
+func spell(label string) spelling {
+	return spelling{[]rune(Skeleton(strings.Join(longWord.FindAllString(label, -1), ""))), Skeleton(longWord.ReplaceAllString(label, ""))}
+}
+
+func oneSlipApart(a, b []rune) bool {
+	for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	jumbled := len(a) > 0 && slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+	return max(len(a), len(b)) == 1 || jumbled
+}
