@@ -104,22 +104,22 @@ func (r *Replica) chargeFlaws(flaws []derive.Flaw) {
 	}
 }
 
-// charge proves what it can of a flaw, under the view that its batch names.
+// charge records a flaw that is not certain, and proves what it can of any, under the view that its batch names.
 func (r *Replica) charge(s suspicion) {
 	c, owner := &r.charges, ident.Member(s.Batch.Member)
-	named := c.named(s.Batch)
+	early := s.Batch.Version > r.head.View.Version() && r.now.Sub(s.since) < viewLife
 	switch {
 	case !s.Certain && r.invented(s):
 		s.Err = fmt.Errorf("its batch names a false root for version %d: %w", s.Batch.Version, s.Err)
 		r.invalidEntry(owner, s.Flaw)
-	case slices.Contains(c.proving, owner):
-	case named == nil && s.Batch.Version > r.head.View.Version() && r.now.Sub(s.since) < viewLife:
-		if !slices.ContainsFunc(c.waiting, func(o suspicion) bool { return o.Batch.Member == s.Batch.Member }) {
-			c.waiting = append(c.waiting, s)
-		}
-	case named == nil && !s.Certain:
-		r.doubt(owner, fmt.Errorf("it sent an entry under an old root: %w", s.Err))
-	case !r.convicted(owner):
+		return
+	case early && !slices.ContainsFunc(c.waiting, func(o suspicion) bool { return o.Batch.Member == s.Batch.Member }):
+		c.waiting = append(c.waiting, s)
+		return
+	case !s.Certain:
+		r.doubt(owner, fmt.Errorf("it sent an entry under an old root, or one that had yet to come: %w", s.Err))
+	}
+	if named := c.named(s.Batch); (named != nil || s.Certain) && !r.convicted(owner) && !slices.Contains(c.proving, owner) {
 		at := cmp.Or(named, r.head.View) // A malformed entry is a lie under any root.
 		c.proving = append(c.proving, owner)
 		r.start(Normal, func() finished {

@@ -177,3 +177,23 @@ func TestAPardonCoversABatchThatWaitsInItsLane(t *testing.T) {
 		t.Error("it is shut out for what it sent before its pardon")
 	}
 }
+
+// The liar has made the next block, and so knows its root before the witness does. It signs nothing, so there is no proof.
+func TestAnUnsignedReplayUnderTheNextRootIsRecorded(t *testing.T) {
+	t.Parallel()
+	d := newDock(t)
+	d.Network.Impose(Rule{Kinds: Commits | Certificates, To: []*Node{d.witness}, For: 200 * time.Millisecond, Hold: true})
+	d.run(100 * time.Millisecond)
+	d.await("the witness lacks a version", 60*time.Millisecond, func() bool { return d.witness.Head.Header.Height < d.Oracle.Top.Header.Height })
+	const batches = 2
+	for range batches {
+		top := d.Oracle.Top.Header
+		b := &pb.Batch{Member: uint32(d.sender.Signer.ID), Version: top.Height, Root: top.Root[:], Stamp: &pb.Stamp{}, Entries: [][]byte{d.replay}, Signature: d.sender.Signer.SignHeader(nil)}
+		id := lanes.ID{Owner: d.sender.Signer.ID, From: d.tip, Length: lanes.BatchLength, Digest: lanes.Digest(b, lanes.BatchLength)}
+		d.tip = id.To()
+		d.witness.Deliver(replica.Received{From: d.sender.Signer.ID, Message: lanes.BatchMessage(1, 1, id, b)})
+	}
+	if d.run(promise); d.blamed+d.doubted != batches {
+		t.Errorf("it is blamed %d times, and doubted %d times", d.blamed, d.doubted)
+	}
+}

@@ -116,7 +116,7 @@ type Flaw struct {
 	// Err is the first fault that is certain, or else the first.
 	Err error
 	// Certain is set if no honest peer could have sent it. Otherwise that depends on the view that the
-	// batch names, which was not at hand.
+	// batch names, which was not at hand or has another plan.
 	Certain bool
 	// Length is how much of the batch was checked, and Wasted that of the entries which were in turn, and failed their check.
 	Length, Wasted evidence.Work
@@ -140,8 +140,9 @@ func (in *inspection) note(index int, err error, certain bool) {
 	in.flaw.Suspects = append(in.flaw.Suspects, index)
 }
 
-// parse reads the entries, and leaves out the reports that the head has passed. The first of those is
-// verified all the same, so that a forgery does not go unnoticed for being late.
+// parse reads the entries. A batch's reports are verified even if the head has passed them, or a forgery could hide among
+// honest copies, most of which the memo knows. Under a root that is not at hand they are held against the sender anyway,
+// and may be a long backlog, so only the first is.
 func (in *inspection) parse(head *view.View) {
 	in.entries = make([]*evidence.Entry, 0, len(in.raw))
 	left, spotted := in.length, false
@@ -162,10 +163,12 @@ func (in *inspection) parse(head *view.View) {
 			// A liar could otherwise replay one that never committed, and so make an honest controller lose its place.
 			in.note(i, errOthersPlace, true)
 		case e.Report != nil && e.Report.Compare(head.Position(e.Report.Switch)) <= 0:
-			if in.noteReplay(i, e); spotted || in.Batch == nil {
+			if in.noteUnfit(i, e, view.ErrReplayed); spotted && in.named == nil || in.Batch == nil {
 				continue
 			}
-			spotted = true
+			spotted, in.entries = true, append(in.entries, e)
+		case e.Report != nil && byRetiredKey(head, e.Report):
+			in.noteUnfit(i, e, head.Screen(e))
 			fallthrough
 		default:
 			in.entries = append(in.entries, e)
@@ -189,12 +192,19 @@ func (p *Parcel) parsed(head *view.View) iter.Seq2[int, evidence.Parsed] {
 	}
 }
 
-// noteReplay looks at a report that has committed. Most are honest copies from a switch's second home.
-func (in *inspection) noteReplay(index int, e *evidence.Entry) {
+// byRetiredKey reports whether a report names a key that may no longer speak. Its signature can still be true.
+func byRetiredKey(v *view.View, r *evidence.Report) bool {
+	sw := v.Plan().Switch(r.Switch)
+	return sw != nil && (sw.Revoked || r.Generation < sw.Generation)
+}
+
+// noteUnfit looks at a report that the head refuses. Most are honest copies from a switch's second home, which
+// has screened each under the view that its batch names.
+func (in *inspection) noteUnfit(index int, e *evidence.Entry, why error) {
 	if in.named == nil {
-		in.note(index, view.ErrReplayed, false)
-	} else if e.Report.Compare(in.named.Position(e.Report.Switch)) <= 0 {
-		in.note(index, in.named.Screen(e), true)
+		in.note(index, why, false)
+	} else if err := in.named.Screen(e); err != nil {
+		in.note(index, err, true)
 	}
 }
 
@@ -205,10 +215,12 @@ func (in *inspection) refute(head *view.View, i int, err error) {
 	in.refuted = append(in.refuted, e)
 	samePlan := in.named != nil && in.named.Plan().Hash() == head.Plan().Hash()
 	forged := errors.Is(err, view.ErrForged) || e.Kind == evidence.KindProof && !errors.Is(err, accuse.ErrStranger)
-	if !forged && head.Screen(e) == nil { // Whatever else Screen refuses costs no verifying.
+	unfit := e.Report != nil && in.named != nil && in.named.Screen(e) != nil
+	wasted := !forged && head.Screen(e) == nil // Whatever else Screen refuses costs no verifying.
+	if wasted {
 		in.flaw.Wasted += lanes.Length(e)
 	}
-	if certain := samePlan || forged; certain || in.named == nil {
+	if certain := samePlan || forged || unfit; certain || wasted || in.named == nil {
 		in.note(slices.IndexFunc(in.raw, func(raw []byte) bool { return len(raw) == len(e.Raw) && &raw[0] == &e.Raw[0] }), err, certain)
 	}
 }
