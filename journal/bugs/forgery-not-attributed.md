@@ -32,3 +32,22 @@ leaving its batch unsigned, so a larger limit would gain nothing.
 I did not count many doubts as an offence, as honest homes make them for as long as an overload lasts.
 
 **Cost.** An honest home whose two changes are overtaken pays two thirds of a second's earnings, of two saved.
+
+## Second reading
+
+A second reader (a model) followed every way in which an entry is dropped. Four left no record at all, and are fixed.
+
+| Entry | Why it was missed | Now |
+|---|---|---|
+| A true signature by a retired or revoked key | It passed the check of signatures, and was dropped only when the block was made. | An offence if the named view had retired the key. Doubtful if that view is not at hand. |
+| A forgery for a place that has just been taken, behind an honest copy | Only the first report that the head had passed was verified. | All are, under a recent root. |
+| A report of an unknown switch, or a false plan change, under a root from just before a change of plan | With the named view at hand and its plan another, the verdict was thrown away. | The report is an offence, and the change doubtful. |
+| An unsigned replay under a root that the receiver had yet to reach | It waited for the root, gave no proof, and was forgotten. So was any flaw that came while another waited or was being proved. | Doubtful. |
+
+The tests are in internal/replica/derive/unrecorded_test.go, and `TestAnUnsignedReplayUnderTheNextRootIsRecorded` in lab/sim. Each fails without the fix. The cost is a look at the plan for each report, and in the memo for each late copy. A copy that the memo has lost is verified again.
+
+**The rest is no bug under the brief.** A replay under a true old root is rejected and attributed. It is counted under its sender's name in `cairn_doubts_total`, listed among the offenders, and logged. The brief asks for no alert or fine,
+and the argument above holds: the bytes and their time are an honest home's.
+
+Two things are still dropped with no record, because every honest home sends them daily. One is a true report under a root of the last second that did not yet hold it, which is a switch's hedge. The other is a plan change, rejoin or
+proof that another has just overtaken. A report that is merely out of turn is neither forged nor replayed, and a batch that is never acked or named is never read.

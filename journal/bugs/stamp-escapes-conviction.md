@@ -24,3 +24,7 @@ Stored proofs are all still valid, and are recorded under the same nonce, so sto
 **What cannot be fixed.** A controller that has been pardoned can stamp either of two cuts or votes with a false nonce. I tried dating them by term and height. But a thief can sign two cuts for any future
 height before the pardon, and each would convict the honest controller again when its time came. Only the nonce is unknown beforehand, and such messages need hold nothing that depends on it. They are still an offence, the leader is deposed,
 and votes with a false stamp do not count.
+
+**Second reading.** That holds. I (a model) checked that a vote counts only with the right nonce, and looked for a way round for cuts, whose stamps the voters do not check. They could refuse a cut with a false stamp. But the liar would sign the same two cuts and go unconvicted as before,
+and an honest leader that had yet to apply its own pardon would be deposed. A cut's parent would date it, but a rival needs no true parent. One thing is wider than it says above: any controller can give a second vote another incarnation, which is neither proof nor offence. That vote does not count.
+The brief asks for the attribution of evidence, which cuts and votes are not.
