@@ -39,3 +39,5 @@ on their way to the new processes.
 
 **Tests that changed.** `TestLiarsThatBridgeASplitKeepNobodyFreshWithoutCommitting` counted 500 ms from when the liars stop voting, and passed only if no vote was then on its way.
 It now counts from the last block that such votes complete, and looks every millisecond. `TestAControllerWhoseDiskHangsIsNotCountedWell` now also demands the word *stale*.
+With the new timing, seeds 1211 and 1442 missed the promise after a moving fault. A restarted home had refused a report as stale, and the simulator's switch tried only every 200 ms, so it
+came back about 195 ms after the home could have taken it. The real gateway tells a refused switch at once. The simulator's driver now does so too, and the limit of 500 ms is unchanged.

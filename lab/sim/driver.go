@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
@@ -25,6 +27,8 @@ type process struct {
 	syncing bool
 	// unsynced is the size of the records that no sync has begun on.
 	unsynced int
+	// refused lists the switches whose reports it has refused as stale.
+	refused []*Switch
 	// spins counts the flushes in a row that asked for another at once.
 	spins int
 }
@@ -71,6 +75,7 @@ func (n *Node) flush(p *process) {
 		n.Watch(&effects)
 	}
 	n.report(&effects)
+	n.resume(p, &effects)
 	for _, e := range effects.Send {
 		w.Network.send(n, e)
 	}
@@ -108,6 +113,28 @@ func (n *Node) report(effects *replica.Effects) {
 			w.log("%v commits %d with %d reports", n, c.Head.Header.Height, len(c.Switches))
 		}
 	}
+}
+
+// resume does what the gateway does: once the controller takes writes again, it tells the switches that it refused to send again.
+func (n *Node) resume(p *process, effects *replica.Effects) {
+	for _, r := range effects.Refusals {
+		for _, s := range n.world.Switches {
+			if errors.Is(r.Err, replica.ErrStale) && r.Entry.Report != nil && r.Entry.Report.Switch == s.ID && !slices.Contains(p.refused, s) {
+				p.refused = append(p.refused, s)
+			}
+		}
+	}
+	if len(effects.Backed) == 0 || !n.clock().Before(effects.Status.WritableUntil) {
+		return
+	}
+	for _, s := range p.refused {
+		n.after(p, 2*time.Millisecond, func() {
+			for _, pending := range s.pending {
+				n.Deliver(replica.Submitted{Entry: pending.Entry})
+			}
+		})
+	}
+	p.refused = nil
 }
 
 func (n *Node) write(p *process, effects *replica.Effects) {
