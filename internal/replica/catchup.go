@@ -106,8 +106,6 @@ func (r *Replica) serve(to ident.Member, request *pb.CatchupRequest) {
 	}
 	r.start(Normal, func() finished {
 		m := &pb.PeerMessage{Kind: &pb.PeerMessage_CatchupReply{CatchupReply: job()}}
-		return func(r *Replica) {
-			r.out.Send = append(r.out.Send, Envelope{To: []ident.Member{to}, Message: m, Bulk: true})
-		}
+		return func(r *Replica) { r.sendBulk([]ident.Member{to}, m) }
 	})
 }

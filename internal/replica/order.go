@@ -72,7 +72,11 @@ func (r *Replica) runLanes() {
 	}
 	out := r.lanes.Flush(r.awake, slices.ContainsFunc(r.out.Send, func(e Envelope) bool { return len(e.To) > 1 }))
 	for _, m := range out.Send {
-		r.out.Send = append(r.out.Send, Envelope{To: m.To, Message: m.Body, Bulk: m.Bulk})
+		if m.Bulk {
+			r.sendBulk(m.To, m.Body)
+		} else {
+			r.send(m.To, m.Body)
+		}
 	}
 	for _, p := range out.Acked {
 		r.chain.checker.Add(p)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/replica/lag"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/replica/police"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -19,6 +20,9 @@ type peers struct {
 	known     map[ident.Member]*peer
 	trips     pace.Trips
 	freshness pace.Freshness
+	// lags are the meter's readings at the last heartbeat.
+	meter lag.Meter
+	lags  lag.Lags
 	// settled is a certificate that every peer in good touch has had time to apply, and settling the next.
 	settled, settling cert.Mark
 	// carried holds the position of each switch's newest report in any lane.
@@ -146,7 +150,14 @@ func (r *Replica) ping() {
 	r.peers.settled, r.peers.settling = r.peers.settling, target
 	nonce := r.random.Uint64()
 	r.peers.freshness.Ask(r.now, r.awake, nonce, lock)
-	r.send(r.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Ping{Ping: &pb.Ping{Nonce: nonce, Term: r.core.Term(), Committed: wireMark(target)}}})
+	ping := func(nonce uint64) *pb.PeerMessage {
+		return &pb.PeerMessage{Kind: &pb.PeerMessage_Ping{Ping: &pb.Ping{Nonce: nonce, Term: r.core.Term(), Committed: wireMark(target)}}}
+	}
+	r.send(r.core.Others(), ping(nonce))
+	var bulk []ident.Member
+	if r.peers.lags, bulk = r.peers.meter.Ping(nonce, r.core.Others()); bulk != nil {
+		r.out.Send = append(r.out.Send, Envelope{To: bulk, Message: ping(lag.BulkNonce(nonce)), Bulk: true})
+	}
 	r.measure()
 }
 
@@ -170,6 +181,7 @@ func (r *Replica) onPing(from ident.Member, ping *pb.Ping) {
 }
 
 func (r *Replica) onPong(from ident.Member, p *peer, pong *pb.Pong) {
+	r.peers.meter.Pong(from, pong.GetNonce())
 	if trip, ok := r.peers.freshness.Answer(r.now, r.awake, from, pong.GetNonce(), markOf(pong.GetLock()), pong.GetVoting()); ok {
 		r.peers.trips.Add(from, trip)
 		r.monitor.distances.Add(from, trip, time.Duration(pong.GetQuorumTrip())*time.Microsecond)

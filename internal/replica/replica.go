@@ -1,7 +1,7 @@
 // Package replica is a whole controller as a pure state machine: events in, effects out, with no
 // clock, socket, disk or goroutine. It joins its own pending entries (home), the order of everyone's
 // batches (lanes), the making of blocks (derive), agreement on them (consensus), the leader's deadline
-// (pace), each peer's budget (police) and catch-up, and adds the rules for restarting.
+// (pace), each peer's budget (police), when to repeat (lag) and catch-up, and adds the rules for restarting.
 // The server and the simulator both drive it through Machine.
 package replica
 
@@ -190,8 +190,9 @@ func (r *Replica) beat() {
 	r.probe()
 	r.announceStored()
 	r.storeWitnessed()
-	r.core.Retry()
-	r.lanes.Retry(r.awake)
+	r.core.Retry(r.peers.lags)
+	r.lanes.Retry(r.awake, r.peers.lags)
+	r.recovery.follower.SetLags(r.peers.lags, r.limits.Pulse)
 	r.home.Sweep(r.awake)
 	r.monitor.repeat, r.chain.sweep = true, true
 	r.status.Peers = r.describePeers()
@@ -221,6 +222,11 @@ func (r *Replica) member() bool { return r.roster().Member(r.self.ID) != nil }
 
 func (r *Replica) send(to []ident.Member, m *pb.PeerMessage) {
 	r.out.Send = append(r.out.Send, Envelope{To: to, Message: m})
+}
+
+func (r *Replica) sendBulk(to []ident.Member, m *pb.PeerMessage) {
+	r.peers.meter.SentBulk(to)
+	r.out.Send = append(r.out.Send, Envelope{To: to, Message: m, Bulk: true})
 }
 
 func (r *Replica) sendTo(to ident.Member, m *pb.PeerMessage) { r.send([]ident.Member{to}, m) }

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -50,8 +48,8 @@ func (s *siege) longestWaitIn(d time.Duration) time.Duration {
 	return longest
 }
 
-func TestTrunksWithRoomToSpareRecoverFromTwoPauses(t *testing.T) {
-	t.Parallel()
+// onTrunks returns a cluster whose load fills the busiest trunk by half.
+func onTrunks(t *testing.T) (*siege, *trunks) {
 	s, k := besiege(t), new(trunks)
 	s.Network.Filter = k.filter
 	s.run(time.Second)
@@ -59,15 +57,34 @@ func TestTrunksWithRoomToSpareRecoverFromTwoPauses(t *testing.T) {
 	if wait := s.longestWaitIn(time.Second); wait > promise/4 {
 		t.Fatalf("with no fault a report waited %v", wait)
 	}
+	return s, k
+}
+
+func (s *siege) wantCalmAfter(d time.Duration) {
+	s.t.Helper()
+	s.run(d)
+	if wait := s.longestWaitIn(time.Second); wait > promise/4 {
+		s.t.Errorf("%v after the fault ended, a report waited %v", d, wait)
+	}
+}
+
+func TestTrunksWithRoomToSpareRecoverFromTwoPauses(t *testing.T) {
+	t.Parallel()
+	s, _ := onTrunks(t)
 	s.Nodes[0].Pause()
 	s.Nodes[3].Pause()
 	s.run(3 * time.Second)
 	s.Nodes[0].Resume()
 	s.Nodes[3].Resume()
-	s.run(5 * time.Second)
-	var symptom error
-	if wait := s.longestWaitIn(time.Second); wait > promise {
-		symptom = fmt.Errorf("5 s after two pauses ended, on trunks that the load fills by half, a report waited %v", wait)
-	}
-	known.Bug(t, "congestion-outlives-fault", symptom)
+	s.wantCalmAfter(2 * time.Second)
+}
+
+// The queues overflow here, so some of what is late is lost too.
+func TestTrunksRecoverFromBeingTooNarrow(t *testing.T) {
+	t.Parallel()
+	s, k := onTrunks(t)
+	k.rate /= 10
+	s.run(3 * time.Second)
+	k.rate *= 10
+	s.wantCalmAfter(4 * time.Second)
 }

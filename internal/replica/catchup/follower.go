@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/replica/lag"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -146,6 +147,14 @@ func (f *Follower) restart(now time.Time) {
 	}
 }
 
+// SetLags gives the peers' lags, in heartbeats of that length. A peer that lags has that much longer to answer, and is
+// that much later asked for what another has yet to send. Poll after it, at each heartbeat.
+func (f *Follower) SetLags(lags lag.Lags, heartbeat time.Duration) {
+	for _, p := range f.peers {
+		p.slack = time.Duration(lags[p.id].Patience()-1) * heartbeat
+	}
+}
+
 // Active reports whether the follower was short of its target when last polled,
 // or has been given one since.
 func (f *Follower) Active() bool { return f.active }
@@ -217,7 +226,7 @@ func (f *Follower) pursue(now time.Time, have durable.Head) {
 	for _, p := range f.peers {
 		f.wakeAt(now, p.readyAt(now))
 		for _, r := range p.open {
-			f.wakeAt(now, r.sent.Add(p.timeout))
+			f.wakeAt(now, r.sent.Add(p.timeout+p.slack))
 		}
 	}
 }

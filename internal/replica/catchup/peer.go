@@ -32,6 +32,7 @@ type peer struct {
 	open     []*request // oldest first; each holds its place until its answer is checked
 	pace     *rate.Limiter
 	timeout  time.Duration
+	slack    time.Duration // what the queues between the two may add to any wait
 	lost     uint64        // the id of the last request given up on, until a late answer comes
 	delay    time.Duration // how long its last full run took, plus all the time that it has wasted since
 	rest     time.Time     // it is not asked until then
@@ -90,7 +91,7 @@ func (p *peer) lacks(now time.Time, r *request, why pb.CatchupLack) {
 // expire gives up on the requests that have gone unanswered for too long.
 func (p *peer) expire(now time.Time) {
 	for _, r := range slices.Clone(p.open) {
-		if !r.answered && now.Sub(r.sent) >= p.timeout {
+		if !r.answered && now.Sub(r.sent) >= p.timeout+p.slack {
 			p.close(r)
 			p.lost, p.delay = max(p.lost, r.id), p.delay+p.timeout
 		}

@@ -61,7 +61,7 @@ func (t *transfer) next(now time.Time, p *peer, idle bool) *part {
 		return w
 	}
 	for _, w := range t.parts {
-		if !now.Before(w.hedgeAt()) && !slices.ContainsFunc(p.open, func(r *request) bool { return r.part == w }) {
+		if !now.Before(w.hedgeAt().Add(p.slack)) && !slices.ContainsFunc(p.open, func(r *request) bool { return r.part == w }) {
 			return w
 		}
 	}

@@ -159,7 +159,8 @@ func (f *Follower) fetchRuns(now time.Time, have durable.Head) {
 	}
 	var best *peer
 	for _, p := range f.peers {
-		if p.idle(now) && (best == nil || p.delay < best.delay) {
+		early := waiting && now.Before(s.asked.Add(hedgeAfter+p.slack))
+		if p.idle(now) && !early && (best == nil || p.delay < best.delay) {
 			best = p
 		}
 	}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 
+	"github.com/cairn-sdn/cairn/internal/replica/lag"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -167,8 +168,8 @@ func (c *Core[S]) Take() Output[S] {
 }
 
 // Retry makes up for lost messages, and lets old complaints lapse. The host calls it at each heartbeat.
-func (c *Core[S]) Retry() {
-	c.fetcher.retry()
+func (c *Core[S]) Retry(lags lag.Lags) {
+	c.fetcher.retry(lags)
 	c.turnover.age()
 	c.tree.changed = true
 	if !c.moved && c.voting {

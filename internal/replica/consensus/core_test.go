@@ -265,8 +265,8 @@ func TestARestartedVoterRepeatsItsStoredPrepareVote(t *testing.T) {
 	v := &voter{t: t, Core: New[state](cluster.Signer(7), cluster.Plan.Roster(), anchor, nil, before.Memory())}
 	v.Rebase(anchor, nil, state{})
 	v.Enfranchise(1)
-	v.Retry()
-	v.Retry()
+	v.Retry(nil)
+	v.Retry(nil)
 	if v.drain(); !v.voted(cert.Prepare, n) || v.Counter() != before.Counter() {
 		t.Errorf("it has sent %v, and its counter has gone from %d to %d", v.sent, before.Counter(), v.Counter())
 	}

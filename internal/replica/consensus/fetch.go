@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/replica/lag"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -27,11 +28,21 @@ type want struct {
 	alone bool
 }
 
+// request is the search for a missing block.
+type request struct {
+	// above is the height that an answer will stop at.
+	above uint64
+	// next is the number of retries from which more members may be asked.
+	next   int
+	search *lag.Search
+}
+
 // fetcher tracks missing blocks.
 type fetcher struct {
 	wants map[ident.Hash]*want
-	// asked maps the blocks that are on their way to the height that their sender will stop at.
-	asked map[ident.Hash]uint64
+	// asked holds the blocks that may be on their way. One that is still wanted is taken however late it comes.
+	asked map[ident.Hash]request
+	lags  lag.Lags
 	// retries varies who is asked.
 	retries int
 	paused  bool
@@ -42,12 +53,12 @@ type fetcher struct {
 }
 
 func newFetcher() fetcher {
-	return fetcher{wants: map[ident.Hash]*want{}, asked: map[ident.Hash]uint64{}}
+	return fetcher{wants: map[ident.Hash]*want{}, asked: map[ident.Hash]request{}}
 }
 
-func (f *fetcher) retry() {
-	clear(f.asked)
-	f.retries++
+func (f *fetcher) retry(lags lag.Lags) {
+	maps.DeleteFunc(f.asked, func(hash ident.Hash, _ request) bool { return f.wants[hash] == nil })
+	f.retries, f.lags = f.retries+1, lags
 }
 
 func (f *fetcher) expects(hash ident.Hash) bool {
@@ -57,8 +68,9 @@ func (f *fetcher) expects(hash ident.Hash) bool {
 
 // arrived notes that a block's parent is next in the same answer.
 func (f *fetcher) arrived(hash ident.Hash, h *cert.Header) {
-	if above, ok := f.asked[hash]; ok && h.Height-1 > above {
-		f.asked[h.Parent] = above
+	if r, ok := f.asked[hash]; ok && h.Height-1 > r.above {
+		r.next = f.retries + 1
+		f.asked[h.Parent] = r
 	}
 }
 
@@ -124,7 +136,7 @@ func signers(c *pb.Certificate) []ident.Member {
 	return list
 }
 
-// fetch asks for each missing block once between retries. It asks f+1 members, so that one is honest.
+// fetch asks for each missing block at most once between retries.
 func (c *Core[S]) fetch() {
 	f := &c.fetcher
 	if !f.stale || f.paused || len(f.wants) == 0 || !c.tree.base.checked {
@@ -133,7 +145,8 @@ func (c *Core[S]) fetch() {
 	f.stale = false
 	for _, hash := range slices.SortedFunc(maps.Keys(f.wants), func(a, b ident.Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		w, above := f.wants[hash], c.tree.base.Header.Height
-		if f.expects(hash) || len(f.asked) >= 4*horizon || w.height > f.made && w.height <= f.making {
+		r, begun := f.asked[hash]
+		if r.next > f.retries || !begun && len(f.asked) >= 4*horizon || w.height > f.made && w.height <= f.making {
 			continue
 		}
 		if w.height > f.making {
@@ -145,25 +158,24 @@ func (c *Core[S]) fetch() {
 		case w.height > above+Reach:
 			above = w.height - Reach
 		}
-		f.asked[hash] = above
-		c.send(c.sources(w), &pb.PeerMessage{Kind: &pb.PeerMessage_Fetch{Fetch: &pb.Fetch{Block: hash[:], Above: above}}})
+		if !begun {
+			r.search = &lag.Search{Began: f.retries}
+		}
+		f.asked[hash] = request{above, f.retries + 1, r.search}
+		if to := c.sources(w, r.search); to != nil {
+			c.send(to, &pb.PeerMessage{Kind: &pb.PeerMessage_Fetch{Fetch: &pb.Fetch{Block: hash[:], Above: above}}})
+		}
 	}
 }
 
-// sources picks f+1 likely holders, and one more member in rotation, so that retries reach everyone.
-func (c *Core[S]) sources(w *want) []ident.Member {
-	var to []ident.Member
-	add := func(m ident.Member) {
-		if m != c.signer.ID && !slices.Contains(to, m) {
-			to = append(to, m)
-		}
+// sources picks f+1 likely holders, so that one is honest, and one more member in rotation, so that retries reach everyone.
+func (c *Core[S]) sources(w *want, search *lag.Search) []ident.Member {
+	f := &c.fetcher
+	holders := slices.DeleteFunc(slices.Clone(w.holders), func(m ident.Member) bool { return m == c.signer.ID })
+	to := search.Next(f.retries, holders, c.roster.F()+1, f.lags)
+	if other := c.others[f.retries%len(c.others)]; !slices.Contains(to, other) {
+		to = append(to, search.Next(f.retries, []ident.Member{other}, 1, f.lags)...)
 	}
-	for _, m := range w.holders {
-		if len(to) <= c.roster.F() {
-			add(m)
-		}
-	}
-	add(c.others[c.fetcher.retries%len(c.others)])
 	return to
 }
 

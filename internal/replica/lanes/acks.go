@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -16,10 +17,13 @@ const (
 	mostIDs = 2048
 )
 
+// ackList holds the ids of batches that are held, and of others that f+1 have acked.
+type ackList[P any] struct{ held, echoed []ID }
+
 // acker gathers what a controller has to tell everyone.
 type acker[P any] struct {
-	held, echoed []ID
-	cuts         []*pb.PeerMessage
+	ackList[P]
+	cuts []*pb.PeerMessage
 	// sent is when it last did, and due is when it must next, or Never.
 	sent, due time.Duration
 	// slowUntil is when the newest word of a peer that is behind lapses.
@@ -93,7 +97,7 @@ func (t *Term[P]) enclosable(b *batch[P]) bool { return b.seal != nil && t.cuts.
 
 func (a *acker[P]) sendBy(at time.Duration) { a.due = min(a.due, at) }
 
-func (a *acker[P]) queue(b *batch[P], holds bool) {
+func (a *ackList[P]) queue(b *batch[P], holds bool) {
 	if holds {
 		a.held = append(a.held, b.ID)
 	} else {
@@ -148,14 +152,24 @@ func (t *Term[P]) ackHeld(l *lane[P]) {
 }
 
 // repeatAcks says again what it has said of each batch that is slow to become final.
-func (t *Term[P]) repeatAcks() {
+func (t *Term[P]) repeatAcks(a audience) {
+	var again ackList[P]
 	for i := range t.lanes {
 		for _, b := range t.lanes[i].batches {
-			if b.ackers.has(t.self) && t.repeats(b.seen) {
-				t.acks.queue(b, b.holders.has(t.self))
-				t.acks.sendBy(t.now)
+			if b.ackers.has(t.self) && a.repeats(t.age(b.seen)) {
+				again.queue(b, b.holders.has(t.self))
 			}
 		}
+	}
+	t.sendAckList(t.list(a.peers), again)
+}
+
+func (t *Term[P]) sendAckList(to []ident.Member, list ackList[P]) {
+	for held, echoed := list.held, list.echoed; len(held)+len(echoed) > 0; {
+		h := min(len(held), mostIDs)
+		e := min(len(echoed), mostIDs-h)
+		t.send(to, AcksMessage(t.epoch(), t.config.Term, held[:h], echoed[:e], t.config.Host.Behind()), false)
+		held, echoed = held[h:], echoed[e:]
 	}
 }
 
@@ -165,12 +179,7 @@ func (t *Term[P]) sendAcks(sending bool) {
 		return
 	}
 	t.sendWithheld()
-	for held, echoed := a.held, a.echoed; len(held)+len(echoed) > 0; {
-		h := min(len(held), mostIDs)
-		e := min(len(echoed), mostIDs-h)
-		t.send(t.others, AcksMessage(t.epoch(), t.config.Term, held[:h], echoed[:e], t.config.Host.Behind()), false)
-		held, echoed = held[h:], echoed[e:]
-	}
+	t.sendAckList(t.others, a.ackList)
 	for _, m := range a.cuts {
 		t.send(t.others, m, false)
 	}

@@ -244,21 +244,22 @@ func (t *Term[P]) forward(c *heldCut[P]) {
 	t.acks.sendBy(t.now + t.limits.Tick) // The vote for its block is most often ready by then.
 }
 
-// repeatCuts forwards again the cuts that have waited a whole heartbeat for a certificate, up to a
+// repeatCuts forwards again the cuts that have waited too long for a certificate, up to a
 // limit. The final one goes with them, as it tells a restarted peer where the lanes stand.
-func (t *Term[P]) repeatCuts() {
+func (t *Term[P]) repeatCuts(a audience) {
 	s := &t.cuts
 	first := max(s.final.height(), s.opening.height())
-	if next := s.byHeight[max(s.final.height()+1, first)]; next == nil || next.seen+1 >= t.retries {
+	if next := s.byHeight[max(s.final.height()+1, first)]; next == nil || !a.lost(t.age(next.seen)) {
 		return
 	}
+	to := t.list(a.peers)
 	for height := first; height <= min(s.newest.height(), first+keptCuts); height++ {
 		if c := s.byHeight[height]; c != nil && c.admitted {
-			t.forward(c)
+			t.send(to, CutMessage(t.epoch(), t.config.Term, c.signed), false)
 		}
 	}
 	if s.newest.height() > first+keptCuts {
-		t.forward(s.newest)
+		t.send(to, CutMessage(t.epoch(), t.config.Term, s.newest.signed), false)
 	}
 }
 

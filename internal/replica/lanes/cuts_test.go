@@ -342,7 +342,7 @@ func TestCutsThatLeadNowhereTakeLittleMemoryAndKeepNoTrueCutOut(t *testing.T) {
 		wire := first.draft(junk...)
 		wire.Height += 100 + ahead
 		v.hear(sign(wire).message, c1)
-		v.Retry(v.time)
+		v.Retry(v.time, v.lags)
 	}
 	size := 0
 	for _, c := range v.cuts.byHeight {
@@ -368,7 +368,7 @@ func TestAdmittedCutsLeaveRoomForMore(t *testing.T) {
 	for range 2 * waitingCutBytes / mostCutBytes {
 		cut = cut.child(lane...)
 		v.hear(cut.message, c1, c2, c3)
-		if v.Retry(v.time); !v.admitted(cut) {
+		if v.Retry(v.time, v.lags); !v.admitted(cut) {
 			t.Fatal("the leader's own copy was dropped")
 		}
 		v.sent = nil

@@ -29,9 +29,11 @@
 // had stood still, voters ack those batches under the ids that they expect, as if the owners had sent them. A wrong
 // guess is a fork under rule 1, so the rules above cover it.
 //
+// What is slow to become final is sent again, and what is missing is fetched, but no sooner than each peer's lag allows: see package lag.
+//
 // # Bounds
 //
-// A controller holds two windows of each owner's batches, a fixed number of acks from each peer for each
+// A controller holds two windows of each owner's batches and one that came a term late, a fixed number of acks from each peer for each
 // lane, and one cut for each height up to a horizon, of which about a megabyte from each peer may wait to be admitted.
 // Errors from Receive are things that no honest peer does.
 package lanes

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica/lag"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -26,9 +27,9 @@ type batch[P any] struct {
 	dueAt, askAt time.Duration
 	// seen is the number of retries when it was first heard of.
 	seen int
-	// served are the peers that have fetched it since the retry numbered servedIn.
-	served   members
-	servedIn int
+	// search is for the batch while it is missing, and served says when peers have fetched it.
+	search lag.Search
+	served lag.Sent
 	// gone is set once the lane has passed it.
 	gone bool
 }
@@ -57,6 +58,9 @@ type lane[P any] struct {
 	heldCount  int
 	heldLength evidence.Work
 	acks       []int
+	// lateCount and lateLength are of the batches that the owner sent in an earlier term, and that came in this one.
+	lateCount  int
+	lateLength evidence.Work
 	// since is when the batches up to the confirmed position had all fallen due.
 	since time.Duration
 }

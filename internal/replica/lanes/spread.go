@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// heirloomLife is how many heartbeats a batch of an earlier term is kept for.
+	// heirloomLife is how many heartbeats a batch of an earlier term is kept for, besides its owner's lag.
 	heirloomLife = 10
 	// lingering is after how many heartbeats an owner stops relying on the acks of a batch that is not yet final.
 	lingering = 4
@@ -32,7 +32,7 @@ type ownLane[P any] struct {
 
 type heirloom[P any] struct {
 	*content[P]
-	life int
+	age int
 }
 
 func (t *Term[P]) tip() Position {
@@ -56,7 +56,7 @@ func (t *Term[P]) Offer(now time.Duration, wire *pb.Batch, length evidence.Work,
 	t.place(&content[P]{wire, length, record}, Digest(wire, length), 0)
 }
 
-// place puts a batch at the tip. Those that held it before are sent only its new id.
+// place puts a batch at the tip. Those that held it before, or have it coming, are sent only its new id.
 func (t *Term[P]) place(c *content[P], digest ident.Hash, holders members) {
 	l := &t.lanes[t.self]
 	id := ID{l.owner, t.tip(), c.length, digest}
@@ -71,7 +71,8 @@ func (t *Term[P]) place(c *content[P], digest ident.Hash, holders members) {
 	t.ack(l, b, true)
 	switch {
 	case holders != 0:
-		t.sendID(t.list(holders), b)
+		t.sendID(t.list(holders&^t.lagging()), b, false)
+		t.sendID(t.list(holders&t.lagging()), b, b.Length > shortLength) // It must not overtake the batch.
 		t.sendBatch(t.list(^holders), b)
 	case t.enclosable(b):
 		// Only the leader is waiting for it. The others get it in the same packet as its ack.
@@ -90,8 +91,8 @@ func (t *Term[P]) sendWithheld() {
 	t.out.Send, t.own.withheld = append(t.out.Send, t.own.withheld...), nil
 }
 
-func (t *Term[P]) sendID(to []ident.Member, b *batch[P]) {
-	t.send(to, SealedBatchMessage(t.epoch(), t.config.Term, b.ID, nil, b.seal), false)
+func (t *Term[P]) sendID(to []ident.Member, b *batch[P], bulk bool) {
+	t.send(to, SealedBatchMessage(t.epoch(), t.config.Term, b.ID, nil, b.seal), bulk)
 }
 
 func (t *Term[P]) sendBatch(to []ident.Member, b *batch[P]) {
@@ -100,18 +101,18 @@ func (t *Term[P]) sendBatch(to []ident.Member, b *batch[P]) {
 
 // resendBatches sends a batch that is not due to those that lack it. An ack does not outlast a restart, so once a
 // batch has lingered everyone else is sent its id, and whoever has forgotten it or never had it fetches it.
-func (t *Term[P]) resendBatches() {
+func (t *Term[P]) resendBatches(a audience) {
 	for _, b := range t.own.batches {
-		if !t.repeats(b.seen) {
+		if !a.repeats(t.age(b.seen)) {
 			continue
 		}
 		var lacking members
 		if b.dueAt == Never {
 			lacking = ^b.holders
-			t.sendBatch(t.list(lacking), b)
+			t.sendBatch(t.list(a.peers&lacking), b)
 		}
 		if t.retries-b.seen > lingering {
-			t.sendID(t.list(^lacking), b)
+			t.sendID(t.list(a.peers&^lacking), b, false)
 		}
 	}
 }
@@ -138,14 +139,11 @@ func (t *Term[P]) followFinal(height uint64) {
 
 // inherit keeps what was held in the term before, so that a change of leader moves no data and repeats no check.
 func (t *Term[P]) inherit(before *Term[P]) {
-	t.inherited, t.own.proven, t.out.Passed = before.inherited, before.own.proven, before.out.Passed
-	if t.inherited == nil {
-		t.inherited = map[ident.Hash]heirloom[P]{}
-	}
+	t.inherited, t.own.proven, t.out.Passed, t.lags = before.inherited, before.own.proven, before.out.Passed, before.lags
 	keep := func(batches []*batch[P]) {
 		for _, b := range batches {
 			if b != nil && b.content != nil {
-				t.inherited[b.Digest] = heirloom[P]{b.content, heirloomLife}
+				t.inherited[b.Digest] = heirloom[P]{content: b.content}
 			}
 		}
 	}
@@ -157,16 +155,42 @@ func (t *Term[P]) inherit(before *Term[P]) {
 		keep(before.cuts.byHeight[height].batches)
 	}
 	for _, b := range before.own.batches {
-		t.place(b.content, b.Digest, b.holders)
+		t.place(b.content, b.Digest, b.holders|t.lagging())
 	}
+}
+
+// lagging returns the peers whose silence about a batch does not show that they lack it.
+func (t *Term[P]) lagging() (set members) {
+	for i := range t.lanes {
+		if t.lags[t.lanes[i].owner] > 0 {
+			set.add(i)
+		}
+	}
+	return set
+}
+
+// onLateBatch keeps a batch that its owner sent in an earlier term, up to a window. Its new id follows it.
+func (t *Term[P]) onLateBatch(peer int, m *pb.LaneBatch) error {
+	l := &t.lanes[peer]
+	id, err := parseID(m.GetId())
+	if err != nil || m.GetBatch() == nil || id.Owner != l.owner || t.heirloom(&id) != nil || l.lateCount == WindowBatches || l.lateLength+id.Length > Window {
+		return nil //nolint:nilerr // Nothing else of an earlier term is looked at.
+	}
+	c, err := t.unpack(&id, m.Batch)
+	if err == nil {
+		t.inherited[id.Digest], l.lateCount, l.lateLength = heirloom[P]{content: c}, l.lateCount+1, l.lateLength+id.Length
+	}
+	return err
 }
 
 func (t *Term[P]) expireHeirlooms() {
 	for digest, h := range t.inherited {
-		h.life--
+		h.age++
 		t.inherited[digest] = h
 	}
-	maps.DeleteFunc(t.inherited, func(_ ident.Hash, h heirloom[P]) bool { return h.life <= 0 })
+	maps.DeleteFunc(t.inherited, func(_ ident.Hash, h heirloom[P]) bool {
+		return h.age >= heirloomLife+int(t.lags[ident.Member(h.wire.Member)])
+	})
 }
 
 // heirloom returns the content that an id names if it was held in an earlier term, or else nil.
@@ -237,7 +261,7 @@ func (t *Term[P]) name(id ID, enclosed *content[P]) *batch[P] {
 		t.ack(l, b, true) // So that others know where to fetch it.
 	} else if b.content == nil {
 		// It is most often on its way from its owner.
-		b.askAt, t.missing = t.now+t.limits.Tick, append(t.missing, b)
+		b.askAt, b.search.Began, t.missing = t.now+t.limits.Tick, t.retries, append(t.missing, b)
 	}
 	return b
 }
@@ -253,10 +277,15 @@ func (t *Term[P]) fetch() {
 			continue
 		}
 		b.askAt = t.now + t.limits.Heartbeat
-		for i, asked := 0, 0; i < len(asks) && asked < t.weak; i++ {
-			if peer := (t.self + t.retries + i) % len(asks); b.holders.has(peer) {
-				asks[peer], asked = append(asks[peer], b.ID), asked+1
+		var holders []ident.Member
+		for i := range t.lanes {
+			if peer := (t.self + t.retries + i) % len(t.lanes); b.holders.has(peer) {
+				holders = append(holders, t.lanes[peer].owner)
 			}
+		}
+		for _, holder := range b.search.Next(t.retries, holders, t.weak, t.lags) {
+			peer := indexOf(t.config.Roster, holder)
+			asks[peer] = append(asks[peer], b.ID)
 		}
 	}
 	for peer, ids := range asks {
@@ -266,7 +295,7 @@ func (t *Term[P]) fetch() {
 	}
 }
 
-// onFetch sends a peer each batch at most once in a heartbeat, and in all as much as the liars can have kept from it.
+// onFetch sends a peer each batch unless it may be on its way already, and in a heartbeat as much as the liars can have kept from it.
 func (t *Term[P]) onFetch(peer int, ids []byte) error {
 	most := evidence.Work(t.weak-1) * max(Window, t.limits.topRate/evidence.Work(max(time.Second/t.limits.Heartbeat, 1)))
 	return eachID(ids, func(id ID) {
@@ -278,13 +307,10 @@ func (t *Term[P]) onFetch(peer int, ids []byte) error {
 		if b == nil || b.content == nil || t.served[peer] >= most {
 			return
 		}
-		if b.servedIn != t.retries {
-			b.served, b.servedIn = 0, t.retries
-		}
-		if !b.served.has(peer) {
-			b.served.add(peer)
+		if to := t.lanes[peer].owner; !b.served.Pending(to, t.retries, t.lags) {
+			b.served.Add(to, t.retries)
 			t.served[peer] += b.Length
-			t.sendBatch([]ident.Member{t.lanes[peer].owner}, b)
+			t.sendBatch([]ident.Member{to}, b)
 		}
 	})
 }

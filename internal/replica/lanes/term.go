@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica/lag"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -95,7 +96,9 @@ type Term[P any] struct {
 	// inherited holds batches of earlier terms by digest, until their owners have had time to put them back.
 	inherited map[ident.Hash]heirloom[P]
 	retries   int
-	out       Output[P]
+	// lags are those of the last retry.
+	lags lag.Lags
+	out  Output[P]
 }
 
 // members is a set of places in the roster.
@@ -111,6 +114,7 @@ func NewTerm[P any](now time.Duration, config Config[P], before *Term[P]) *Term[
 	t := &Term[P]{
 		config: config, limits: config.Limits, self: indexOf(roster, config.Signer.ID), weak: roster.F() + 1, quorum: roster.Quorum(),
 		now: now, lanes: make([]lane[P], roster.N()), cuts: newCuts[P](now, roster.N()), out: Output[P]{Wake: Never},
+		inherited: map[ident.Hash]heirloom[P]{},
 	}
 	for i, m := range roster.Members {
 		t.lanes[i] = lane[P]{owner: m.ID, acks: make([]int, roster.N()), since: now, acked: map[Position]*batch[P]{}}
@@ -135,8 +139,11 @@ func (t *Term[P]) SetLimits(l Limits) { t.limits = l }
 // Receive takes a message that TLS shows to be from that member.
 func (t *Term[P]) Receive(now time.Duration, from ident.Member, m *pb.LaneMessage) error {
 	peer := indexOf(t.config.Roster, from)
-	if peer < 0 || t.self < 0 || m.GetEpoch() != t.epoch() || m.GetTerm() != t.config.Term || m.GetTerm() == 0 {
+	if peer < 0 || t.self < 0 || m.GetEpoch() != t.epoch() || m.GetTerm() > t.config.Term || m.GetTerm() == 0 {
 		return nil
+	}
+	if m.GetTerm() < t.config.Term {
+		return t.onLateBatch(peer, m.GetBatch())
 	}
 	t.now = now
 	switch k := m.Kind.(type) {
@@ -171,22 +178,17 @@ func (t *Term[P]) Flush(now time.Duration, sending bool) Output[P] {
 }
 
 // Retry makes up for lost messages. The host calls it at each heartbeat.
-func (t *Term[P]) Retry(now time.Duration) {
-	t.now = now
+func (t *Term[P]) Retry(now time.Duration, lags lag.Lags) {
+	t.now, t.lags = now, lags
 	t.retries++
 	clear(t.cuts.parsed)
 	clear(t.served)
-	t.resendBatches()
-	t.repeatAcks()
-	t.repeatCuts()
+	for _, a := range t.audiences() {
+		t.resendBatches(a)
+		t.repeatAcks(a)
+		t.repeatCuts(a)
+	}
 	t.expireHeirlooms()
-}
-
-// repeats reports whether to send again what was first sent when there had been so many retries. That is after
-// 1, 2 and 4 whole heartbeats, and then after every 8, so that what is stuck costs little.
-func (t *Term[P]) repeats(seen int) bool {
-	age := t.retries - seen - 1
-	return age > 0 && (age&(age-1) == 0 || age%8 == 0)
 }
 
 func (t *Term[P]) epoch() uint64 { return t.config.Roster.Epoch }

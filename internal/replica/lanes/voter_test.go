@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica/lag"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -40,6 +41,7 @@ type voter struct {
 	convicted              ident.Member
 	behind, untimely, fake bool
 	unpacked               int
+	lags                   lag.Lags
 }
 
 func newVoter(tb testing.TB, self ident.Member) *voter {
@@ -89,7 +91,7 @@ func (v *voter) wait(d time.Duration) {
 func (v *voter) beats(n int) {
 	for range n {
 		v.wait(limits.Heartbeat)
-		v.Retry(v.time)
+		v.Retry(v.time, v.lags)
 		v.flush()
 	}
 }
