@@ -1,0 +1,12 @@
+# recovery-drops-inherited-path
+
+**Found by** the tester of fences and forwarding (a model), by reading the fix for [recovery-trusts-old-flows](recovery-trusts-old-flows.md), and then on real bridges.
+
+**How it showed.** The fourth release laid a service's path through its firewall. Controllers and agents were upgraded, which lost no packet. Then the cluster was recovered
+from a fresh backup, and the agents followed three seconds apart. From the first that came back beyond one that had not, every packet was lost until the last had followed:
+316 to 954 packets at about 100 a second, in three runs of three. With a path that this release had laid, none was lost.
+
+**Cause.** An inherited path keeps its labels for as long as it does not move, and they tell no policy. So `lawful` is false for each of them if the service has one.
+The known path stops at a restored switch, which makes the true rules beyond it look spare. The sweep allows for that, but `removeOutlaws` does not, and takes them at once.
+
+**Open.** `TestARecoveryKeepsAnInheritedPathThatMeetsItsPolicy` in internal/controller/forwarding shows it.
