@@ -22,7 +22,7 @@ The word "stalled" puts a copy off until 240 ms, and adds nothing to a longer wa
 | Before | 687, 630, 504 | 891, 761, 764 | 1,043, 962, 971 |
 | After | 346, 344, 259 | 404, 360, 290 | 514, 454, 400 |
 
-These were played in turn, all on three cores of a busy machine, with `creep` held to 40 ms. A stall still cost the leader its term in five of the six. In four more pairs, with `creep` as it is, the p99 was 405 to 751 ms before and
+These were played in turn, all on three cores of a busy machine, with `creep` held to 40 ms. The leader still lost its term at some point in five of the six. In four more pairs, with `creep` as it is, the p99 was 405 to 751 ms before and
 252 to 428 after. One of the latter had 5 s at 527, which I did not trace. None of this was run at 5,000 updates a second.
 
 **Test.** `TestALyingLeaderAndALyingHomeTogetherKeepNoChangePastThePromise` in internal/switches/reporter. Without the fix a change waits for up to 1.3 s. With it the promise holds while a commit takes up to 175 ms, which leaves little to spare.
