@@ -61,6 +61,8 @@ func (h *home) run(ctx context.Context, spread time.Duration) {
 		}
 		if rest = 0; err == nil {
 			err = h.serve(ctx, c)
+		} else if h.homes.scout.Load() == uint32(h.member.ID) {
+			rest = scoutRest
 		} else if h.homes.agent.Status().Connected == 0 {
 			rest = h.homes.redials.rest(time.Now())
 		}

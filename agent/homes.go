@@ -4,10 +4,12 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
 
@@ -23,6 +25,8 @@ type homes struct {
 	redials  redials
 	calls    calls
 	running  sync.WaitGroup
+	// scout is the controller that is only being tried, or 0.
+	scout atomic.Uint32
 }
 
 func newHomes(r *runner) *homes {
@@ -30,11 +34,12 @@ func newHomes(r *runner) *homes {
 }
 
 // choose connects to the controllers that are new, and retires those that are left out.
-func (hs *homes) choose(ctx context.Context, members []*cert.Member) {
+func (hs *homes) choose(ctx context.Context, members []*cert.Member, scout ident.Member) {
 	var spread time.Duration
 	if hs.connected() {
 		spread = spreadOf(hs.agent.Status())
 	}
+	hs.scout.Store(uint32(scout))
 	hs.all = slices.DeleteFunc(hs.all, func(h *home) bool {
 		switch h.retired = !slices.ContainsFunc(members, h.is); {
 		case h.retired && h.current == nil:

@@ -15,6 +15,8 @@ const (
 	// redialRest spaces the dials that follow failed ones while the switch has no home, whichever homes they are to.
 	// If all the controllers are down, all the switches' dials would take cores from their start.
 	redialRest = 400 * time.Millisecond
+	// scoutRest follows a scout's failure. Another is usually chosen by then, so a cluster that returns is called by its own switches.
+	scoutRest = 5 * time.Second
 
 	// After a conviction or a change of roster nearly every switch needs new connections, and their
 	// handshakes all at once would stall commits. So a switch that has a home dials the others at

@@ -98,7 +98,7 @@ func (r *runner) carryOut(effects reporter.Effects) {
 		r.save(effects.Lineage)
 	}
 	if effects.Homes != nil {
-		homes.choose(r.ctx, effects.Homes)
+		homes.choose(r.ctx, effects.Homes, effects.Scout)
 	}
 }
 

@@ -21,8 +21,8 @@ const (
 	// A booting switch makes the wait at the gate longer, a few commits later. So their rate falls smoothly with
 	// that wait: to a half at backlogDelay, and to a tenth at three times that.
 	backlogDelay = time.Second
-	// A backup call is let in at the usual rate while reports commit in time, and wait at the gate for less than backupDelay. Otherwise
-	// its switch's first choice is probably only as busy as this home, and the call is treated like a spare one.
+	// A backup call is let in at the usual rate while reports commit in time, they wait at the gate for less than backupDelay,
+	// and there has been no crowd for as long. Otherwise its switch's first choice is probably as busy, and it counts as a spare one.
 	backupDelay = 250 * time.Millisecond
 	// Spare connections are let in at one in spareShare of the rate, until there has been no backlog for calmAfter,
 	// and no crowd of more pressing callers, which is over fewCallers a second. They would take the cores, and then bring copies.
@@ -47,8 +47,8 @@ type admission struct {
 
 	mu    sync.Mutex
 	queue [receipt.Errands][]caller
-	// pressedAt is when there was last more pressing work than spare connections.
-	pressedAt time.Time
+	// pressedAt is when there was last more pressing work than spare connections, and crowdAt a crowd of first choices.
+	pressedAt, crowdAt time.Time
 	// steady paces all handshakes but those that rush or a trickle pays for, and peak every one.
 	steady, rush, peak *rate.Limiter
 	// Nothing stops the trickles, since a caller that is put off may have only a liar for a home.
@@ -109,7 +109,7 @@ type load struct {
 	// delay is the longest wait at the gate.
 	delay time.Duration
 	// busy says that the controller has a burst's worth of reports uncommitted, and slow that even the quickest
-	// are late. With no quorum it is both.
+	// are late, or that the cluster is in a surge. With no quorum it is both.
 	busy, slow bool
 	// spare is the room that is left for small reports.
 	spare evidence.Work
@@ -160,7 +160,7 @@ func (a *admission) pop(e receipt.Errand) (c caller) {
 
 func (a *admission) take(now time.Time, e receipt.Errand) caller {
 	if a.peak.AllowN(now, 1); a.trickles[e] == nil && !a.few.AllowN(now, 1) {
-		a.pressedAt = now
+		a.pressedAt, a.crowdAt = now, now
 	}
 	return a.pop(e)
 }
@@ -169,7 +169,7 @@ func (a *admission) pay(now time.Time, e receipt.Errand, l load) bool {
 	switch {
 	case e == receipt.Homeless:
 		return a.rush.AllowN(now, 1) || a.steady.AllowN(now, 1)
-	case e == receipt.Backup && !l.slow && l.delay < backupDelay:
+	case e == receipt.Backup && !l.slow && l.delay < backupDelay && now.Sub(a.crowdAt) >= backupDelay:
 		return a.steady.AllowN(now, 1)
 	case e == receipt.Idle: // They leave the rush to those that are waited for.
 		return !l.busy && a.steady.AllowN(now, 1)

@@ -119,18 +119,25 @@ func TestBackupCallsWaitForFirstChoicesAndStopNoSpareOne(t *testing.T) {
 	}
 }
 
-// After every controller was down, each home has a seventh of the switches to let in before they can report. Each also
-// calls its two other homes, which cannot tell that from its first call.
+func TestBackupCallsWaitOutACrowdOfFirstChoices(t *testing.T) {
+	a, _ := crowdOf(6000, callers{receipt.Homeless: 360, receipt.Backup: 2000})
+	if in := admitFor(a, backupDelay, load{}); in[receipt.Homeless] != 360 || in[receipt.Backup] > 25 {
+		t.Errorf("let in: %v", in)
+	}
+}
+
+// After every controller was down, one in a site of two is the first choice of a sixth of the switches, and a backup of
+// twice as many. Their handshakes alone outlast the promise.
 func TestABacklogIsLetInWithinThePromise(t *testing.T) {
-	const switches, promise = 12_000 / 7, 500 * time.Millisecond
-	a, _ := crowdOf(10_000, callers{receipt.Homeless: 3 * switches})
+	const switches, promise = 12_000 / 6, 500 * time.Millisecond
+	a, _ := crowdOf(10_000, callers{receipt.Homeless: switches, receipt.Backup: 2 * switches})
 	in := admitFor(a, promise, load{busy: true})[receipt.Homeless]
 	if in < switches/2 {
 		t.Fatalf("only %d are let in", in)
 	}
 	var symptom error
-	if left := 3*switches - in; left > 0 {
-		symptom = fmt.Errorf("after %v, %d of %d pressing calls still wait for their handshakes", promise, left, 3*switches)
+	if left := switches - in; left > 0 {
+		symptom = fmt.Errorf("after %v, %d of %d switches still wait for their handshakes", promise, left, switches)
 	}
 	known.Bug(t, "backlog-after-outage", symptom)
 }

@@ -344,7 +344,7 @@ func (g *gate) load(now time.Time) (l load) {
 	}
 	l.spare = max(g.room.size()-g.inExpress(), 0)
 	stale := now.Sub(g.freshAt) > 2*sweepEvery
-	l.busy, l.slow = stale || g.inExpress()+g.slow >= classRoom/4, stale || g.room.slow
+	l.busy, l.slow = stale || g.inExpress()+g.slow >= classRoom/4, stale || g.room.slow || g.room.surge
 	return l
 }
 

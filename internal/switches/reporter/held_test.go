@@ -78,3 +78,17 @@ func TestALongStallBringsFewScouts(t *testing.T) {
 		t.Errorf("%d scouts in a minute, and %d controllers at once", len(scouts), len(n.homes))
 	}
 }
+
+// In the boot of a whole network every switch waits for seconds.
+func TestABootingSwitchIsSlowToScout(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	n := w.nodes[0]
+	w.halted = true
+	n.start()
+	if w.run(4 * time.Second); len(n.homes) != 3 {
+		t.Errorf("after 4 s it wants %d controllers", len(n.homes))
+	}
+	if w.run(2 * time.Second); len(n.homes) != 4 {
+		t.Errorf("after 6 s it wants %d controllers", len(n.homes))
+	}
+}

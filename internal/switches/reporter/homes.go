@@ -30,6 +30,8 @@ type homeSet struct {
 	// lonelySince is zero while some controller is connected, and blockedSince while the switch is not blocked.
 	lonelySince, blockedSince time.Time
 	scout                     scouting
+	// loaded says that the present boot is over.
+	loaded bool
 	// hedgeAt is when more homes get the window.
 	hedgeAt time.Time
 	// joinedAt is when the newest connection was made.
@@ -141,7 +143,7 @@ func (m *Machine) chooseHomes() {
 	} else {
 		scout.member = 0
 	}
-	m.out.Homes = m.withOffered(m.out.Homes)
+	m.out.Homes, m.out.Scout = m.withOffered(m.out.Homes), scout.member
 }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

@@ -38,6 +38,8 @@ type Effects struct {
 	Frames []Frame
 	// Homes, if not nil, lists the controllers to keep connections to from now on.
 	Homes []*cert.Member
+	// Scout is the one among them that is only being tried, or 0.
+	Scout ident.Member
 	// Lineage, if not nil, has grown and should be stored.
 	Lineage *cert.Lineage
 	// Trusted, if not nil, names in order the ports that may bring labels.
@@ -126,9 +128,14 @@ func (m *Machine) Status() Status {
 		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.homes.connected(),
 		Starved: m.due(m.starvedAt()),
 		Late:    m.late() || m.blocked(),
-		Settled: s.booted && !slices.ContainsFunc(s.window, (*report).holdsChange) && m.ports.unsettled == 0 &&
-			m.flows.idle() && !m.flows.listing.busy() && !m.survey.active() && !m.survey.finishing && !m.survey.doubtful,
+		Settled: m.settled(),
 	}
+}
+
+func (m *Machine) settled() bool {
+	s := &m.stream
+	return s.booted && !slices.ContainsFunc(s.window, (*report).holdsChange) && m.ports.unsettled == 0 &&
+		m.flows.idle() && !m.flows.listing.busy() && !m.survey.active() && !m.survey.finishing && !m.survey.doubtful
 }
 
 // Roster returns the newest controllers that the machine knows of.

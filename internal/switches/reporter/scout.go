@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// A switch that has waited for scoutAfter times the favourite's head start, or bootScoutAfter times while it
-	// boots, tries a scout. Each further scout is given twice as long, up to scoutLimit.
-	scoutAfter, bootScoutAfter, scoutLimit = 4, 16, 40 * time.Second
+	// A switch that has waited for scoutAfter times the favourite's head start tries a scout. Each further one is given twice as long, up to scoutLimit.
+	scoutAfter, scoutLimit = 4, 40 * time.Second
+	// It waits for bootScoutAfter until a boot has settled, or is bootLasts old. A whole network may be booting with it.
+	bootScoutAfter, bootLasts = 5 * time.Second, 30 * time.Second
 	// lonelyAfter is the longest that a switch with no connection waits for the next, even with nothing to report.
 	// It may have slept through the replacement of all its homes.
 	lonelyAfter = 5 * time.Second
@@ -50,8 +51,8 @@ func (m *Machine) scoutAt() (at time.Time) {
 	hs := &m.homes
 	if since := m.waitingSince(); !since.IsZero() {
 		patience := scoutAfter * hs.choice.patience.usual()
-		if !m.stream.booted {
-			patience = bootScoutAfter * HedgeAfter
+		if !hs.loaded {
+			patience = bootScoutAfter
 		}
 		at = latest(since, hs.scout.at).Add(doubled(patience, hs.scout.tries, scoutLimit))
 		at = latest(at, m.refusedAt().Add(refusalHolds))
@@ -74,6 +75,7 @@ func (m *Machine) refusedAt() time.Time {
 
 func (m *Machine) tickScout() {
 	hs, scout := &m.homes, &m.homes.scout
+	hs.loaded = m.stream.booted && (hs.loaded || m.settled() || m.now.Sub(m.stream.bootedAt) > bootLasts)
 	if !m.blocked() {
 		hs.blockedSince = time.Time{}
 	} else if hs.blockedSince.IsZero() {
