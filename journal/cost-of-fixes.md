@@ -28,7 +28,7 @@ The same with `--seconds 40`. The leader and its successor are killed at 5.01 an
 | Failed reads, nearly all while no controller ran | 9,099, 9,373, 8,896 | 12,510, 10,270, 11,293 |
 | A controller's memory, MiB | 519, 498, 511 | 546, 541, 540 |
 
-So a boot is about 2 s slower, and a controller takes 30 MiB more. I did not find out why more reads fail in the outage. In one run 455 of them failed with a controller in reach.
+So a boot is about 2 s slower, and a controller takes 30 MiB more. In one run 455 reads failed with a controller in reach, which was [a bug](bugs/reads-wait-for-needless-load.md), since fixed.
 Every run of the new build says that promise 4 broke in the backlog, which is [backlog-after-outage](bugs/backlog-after-outage.md). The old build has the same waits, and no such line.
 
 **A regression that only this drill showed.** The first fix of [call-waits-on-starting-home](bugs/call-waits-on-starting-home.md) pressed one more home every 100 ms, whatever the switch had waited. Every test and

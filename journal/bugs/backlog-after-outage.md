@@ -12,10 +12,34 @@
 
 No update was lost, the checker found no violation, and the forger was convicted. In the last run 938 reads failed while an honest controller was in reach.
 
-**Cause.** Every switch needs a TLS handshake before it can report, and a home lets in 3,600 a second so that commits go on. A homeless switch presses all three of its homes, as any may be starting or lying.
-That alone takes over 500 ms. The rest of these figures is the one machine: 12,000 switches redial about 30,000 times a second, which was 45% of their host's CPU. A late dial is then repeated, which makes the host later still.
+**The failed reads are fixed.** They had a cause of their own, [reads-wait-for-needless-load](reads-wait-for-needless-load.md). In eleven full-size drills with that fix, none failed with a controller in reach.
 
-**Tried.** The last row lets the rest between a homeless switch's dials grow with the outage, from 0.4 to 1.2 s. I did not keep it. It eases a load that real switches do not share, and a switch with two lying homes would wait up to 3.6 s for its third,
-where it now waits 1.2.
+**Cause.** A controller has to read its folder, every switch needs a TLS handshake, and then nearly every switch has a report. With all seven down for 6 s, one drill went like this from the restart:
 
-**Open.** To meet 500 ms a switch would have to report with no handshake, which is a new protocol between switches and homes. `TestABacklogIsLetInWithinThePromise` in internal/controller/gateway is expected to fail.
+| Until | What happens |
+|---|---|
+| 0.6 to 1.1 s | the controllers read their folders, and form a quorum |
+| 2 s | about 11,000 first choices shake hands; few reports commit meanwhile |
+| 2.75 s | nine tenths of the switches get their first receipt |
+| 3.6 s | the rest do |
+
+Its 13 cores were full all the while, with about 7.5 for the controllers and 5.5 for the simulated switches.
+
+**Why 500 ms is out of reach.** A resumed handshake costs both ends together 0.5 ms (`BenchmarkHandshake`), so about 0.25 ms at the home. One in a site of two is the first choice of up to 2,000 switches, which is
+0.5 s of CPU. It then checks and applies 30,000 updates, which are 6 s of the storm. The storm takes a controller 1.2 to 1.5 cores, so that is up to 7 to 9 s of CPU, though less in large blocks: in the drill each used about 2.2 s
+in the two seconds after its start. On four cores that is 0.55 s with no idle moment and before any round trip, and it grows with the outage. Reading the folder adds 0.5 s or more.
+
+**Tried.** Each figure is one run of `meridian --seconds 20` with all killed from 4 to 10 s, on 13 cores of a busy machine. Runs of one build differ by a second, so only the row of the scouts shows much.
+
+| Build | Drained after the restart, s | The boot before it, s |
+|---|---|---|
+| 8d4d74e | 3.4, 4.8 | 7.9, 8.5 |
+| With the graces of `agent/calls.go` | 3.4, 4.0 | 9.9, 11.4 |
+| One handshake for a switch until it is served ([backup calls](../backup-calls.md)), and none for a caller that has hung up; with scouts that are redialled through the outage, and tried after 2 s of a boot | 3.8, 4.2 | 10.8, 13.0 |
+| The same, but a scout that fails rests, and a boot scouts after 5 s. **Kept** | 2.6, 3.6 | 10.4, 9.5 |
+| And homeless switches are let in at eight times the usual rate, not three. Dropped: the cores are full, so nothing is gained | 3.4, 2.7 | 9.0, 9.2 |
+
+Earlier, the rest between a homeless switch's dials was made to grow with the outage, from 0.4 to 1.2 s: the last row of the first table. It eases a load that real switches do not share, and a switch with two lying homes would wait up to 3.6 s for its third.
+
+**Open.** The backlog still takes about 3 s. Reporting with no handshake would be a new protocol between switches and homes, and would save at most the second row of the timeline.
+`TestABacklogIsLetInWithinThePromise` in internal/controller/gateway is expected to fail. It shows only the handshakes' part.

@@ -27,7 +27,9 @@ The scout's call is a [backup](../backup-calls.md), which a controller lets in o
 `TestASwitchWhoseConnectionsAreAllHeldReportsThroughAScout` in `agent` has real connections, and `TestALongStallBringsFewScouts` bounds the cost.
 
 **Cost.** A dial and a TLS hello for each scout: up to seven in the first minute of a stall. Such a report still misses the 500 ms, as it takes up to a second with the dial's random pause. Its switch has lost f+1 homes by then.
+A switch that is booting waits 5 s.
 
 **A wrong guess.** The first fixer thought that a home would have to say that it holds a report which it cannot save yet. That would not have been enough, since a liar can say so too.
 
 **What failed.** At first a switch scouted while all three homes refused it as busy, and `TestBusyHomesGetFewerAndFullerReports` counted the extra sends. Refusals by f+1 homes now put the scout off.
+At full size, scouts after 2 s of a boot, and scouts that were redialled through an outage, [slowed both](backlog-after-outage.md), although few were let in: the dials themselves cost the simulated switches too much.

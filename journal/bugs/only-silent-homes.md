@@ -15,3 +15,5 @@ The first fix, which the figures below are of, made one more call pressing every
 
 **Cost.** As first written it nearly doubled the backlog after an outage, so the 100 ms then grew with the time that the switch had already waited, up to 4 s.
 With that the drill's p99 was 292 and 276 ms. [cost-of-fixes.md](../cost-of-fixes.md) has the figures.
+
+With backup calls, one run of that drill had a p99 of 253 ms, 343 in its worst 5 s, and a longest wait of 489 ms.

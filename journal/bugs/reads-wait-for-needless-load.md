@@ -13,6 +13,8 @@ showed 2.8 to 3.2 s for each, though six controllers were up within 0.4 s. Every
 
 **Test.** `TestAReadWaitsForNoLoadOnceTheControllersAreBack` in `client`. Without the fix its read takes 6 s, and not 0.3.
 
+At full size, 9,200 to 10,400 reads then failed in a blackout of 6 s, in eleven runs, against 9,000 and 10,000 for 8d4d74e. None of them had a controller in reach.
+
 **What the count of failed reads means.** Most of it is the blackout itself, which at 2,000 a second is over 12,000 reads. Fewer fail only because a read takes up to 3 s to give up
 in such a load, as the dials to each controller go one at a time. So those of the blackout's last seconds are still waiting when a controller returns, and it was these that the load made miss their deadline.
 
