@@ -171,6 +171,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 		submitted: make(chan replica.Submitted, maxSubmitted),
 		newRoster: make(chan struct{}, 1),
 	}
+	c.status.Store(&status{at: time.Now()})
 	c.loop = newLoop(c.turn)
 	c.tally = newTally(func(who string) bool {
 		return slices.ContainsFunc(c.mesh.Links(), func(l mesh.Link) bool { return l.Name == who })
@@ -178,6 +179,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 	c.mesh = mesh.New(mesh.Config{
 		Self: self, Identity: c.identity, Dial: parts.Network.Dial, Offence: c.offence, Arrived: c.loop.help, Log: log,
 		Lineage: c.lineage.Load, Introduced: func(change *pb.EpochChange) { c.post(replica.Introduced{Change: change}) },
+		Newest: func() *pb.Certificate { return c.status.Load().Newest },
 	}, new(cert.Roster))
 	return c
 }
@@ -187,7 +189,6 @@ func (c *controller) assemble(parts Parts, disk *store.Store, state durable.Stat
 	c.backed = versions.NewRing(state.Head.View.Plan(), state.Lineage)
 	c.feed = api.NewFeed(c.blocks.Answer)
 	c.writer = newWriter(disk, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
-	c.status.Store(&status{at: time.Now()})
 	c.latency = latency{c.metrics.commit, c.metrics.late, map[ident.Switch]timed{}}
 	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.backed, Submit: c.submit, Hedged: c.hedged, Offence: c.tally.record, Connections: files.switches})
 

@@ -51,7 +51,7 @@ type Abused struct {
 	Err  error
 }
 
-// Introduced is a change of epoch that a caller outside the roster has proved.
+// Introduced is a change of epoch that somebody other than a connected peer has proved to be in effect.
 type Introduced struct{ Change *pb.EpochChange }
 
 // Hedged says that a switch has sent a copy of a report, after waiting for another home. It comes before the copy is Submitted.
@@ -193,6 +193,8 @@ type Status struct {
 	Lineage *cert.Lineage
 	Term    uint64
 	Leader  ident.Member
+	// Newest is the highest commit certificate that it knows of in the epoch, or nil.
+	Newest *pb.Certificate
 	// VoidOrder says why the controller has refused a signed recovery order, if it has.
 	VoidOrder error
 	// Complaint says why the controller is complaining about the term, if it is.

@@ -109,8 +109,8 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 		r.onProbe(from, p, k.Probe)
 	case *pb.PeerMessage_ProbeReply:
 		return r.onProbeReply(from, k.ProbeReply)
-	case *pb.PeerMessage_EpochChange:
-		return r.onEpochChange(k.EpochChange)
+	case *pb.PeerMessage_EpochNews:
+		return r.onNews(from, k.EpochNews)
 	case *pb.PeerMessage_CatchupRequest:
 		r.serve(from, k.CatchupRequest)
 	case *pb.PeerMessage_Fetch:

@@ -100,7 +100,7 @@ func (r *Replica) Step(now time.Time, event Event) {
 	case HungUp:
 		r.hungUp(e.From)
 	case Introduced:
-		_ = r.onEpochChange(e.Change) // There is no peer to blame.
+		r.introduced(e.Change)
 	case Abused:
 		r.offence(e.From, e.Err)
 	case Hedged:

@@ -13,6 +13,7 @@ func (r *Replica) describe() Status {
 	s := &r.status
 	s.Phase, s.Why = r.phase()
 	s.Lineage, s.VoidOrder, s.Term, s.Leader = r.lineage, r.recovery.void, r.core.Term(), r.core.Leader()
+	s.Newest, _ = r.core.Target()
 	s.Deadline, s.Pending = r.deadline(), r.home.Len()
 	return *s
 }

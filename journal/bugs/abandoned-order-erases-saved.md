@@ -30,7 +30,7 @@ The terms are in the roster because its hash is in the digest already, so partie
 
 **What is left.**
 
-- A controller with an empty disk cannot tell, nor can an agent or client of an older release; for the others see [abandoned-order-leads-off](abandoned-order-leads-off.md). Such a party hears of the order
+- An agent or client of an older release cannot tell. For a controller with an empty disk see [abandoned-order-stops-controllers](abandoned-order-stops-controllers.md), and for the others [abandoned-order-leads-off](abandoned-order-leads-off.md). Such a party hears of the order
   only from a controller that it knows, and the honest ones that hold later versions do not pass it on.
 - Newcomers that are a quorum by themselves, or with survivors that were left sealed and then applied the order, start a second cluster. The first keeps all its versions.
 - If more survivors lie than the draft allows for, and a saved version is lost, those who saw it now refuse the order and need its trust file by hand.

@@ -30,5 +30,5 @@ ended with a switch still in the old epoch.
 
 **Cost.** A client makes one more request at a recovery, and may wait 2 s before its first read if the new epoch has no block yet. A liar with an abandoned order can have each of its switches keep three more connections.
 
-**What is left.** A controller that such an order removes still stops at a liar's word, if the order accepts a loss, and one with an empty disk still follows it. The same rule would mend both, but needs a certificate in the peers' introductions.
-A client that has seen nothing later, and gets no honest answer in those 2 s, follows too. So do agents and clients of earlier releases.
+**What is left.** Controllers were [mended later](abandoned-order-stops-controllers.md), by the same rule.
+A client that has seen nothing later, and gets no honest answer in those 2 s, still follows. So do agents and clients of earlier releases.

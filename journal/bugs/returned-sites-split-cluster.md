@@ -20,7 +20,7 @@ asked only if more than f were missing. A former member is answered up to the ch
 **Wrong guess.** I took the first cause for the only one, as my first test showed a removed controller following the order. On real processes it never heard of it.
 
 **Cost.** One more dial a second to each peer that is out of reach. What the removed controllers save after they come back is lost, as the operators accepted a loss. It stays in their folders,
-but `backup` refuses those. A lying controller that holds a signed and abandoned order of this kind can stop the controllers that it removes, and [could lead switches off](abandoned-order-leads-off.md). The kept ones lose nothing.
+but `backup` refuses those. A lying controller that holds a signed and abandoned order of this kind [could stop the controllers that it removes](abandoned-order-stops-controllers.md), and [could lead switches off](abandoned-order-leads-off.md). The kept ones lose nothing.
 
 **Tests.** `TestLostSitesThatComeBackKeepNobodyFromTheRecovery` and `TestAControllerLearnsThatItWasRemovedWhileItWasDown`. The order of
 `TestAnAcceptedLossEndsWhenTheOrderIsDrafted` had removed the two controllers that it asks, and now keeps them.

@@ -10,7 +10,7 @@ import (
 )
 
 func epochMessage(change *pb.EpochChange) *pb.PeerMessage {
-	return &pb.PeerMessage{Kind: &pb.PeerMessage_EpochChange{EpochChange: change}}
+	return &pb.PeerMessage{Kind: &pb.PeerMessage_EpochNews{EpochNews: &pb.EpochNews{Changes: []*pb.EpochChange{change}}}}
 }
 
 // Two liars alone see the block that evicts one of them certified, and only three honest controllers hold it.

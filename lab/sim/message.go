@@ -48,7 +48,7 @@ func KindOf(m *pb.PeerMessage) Kinds {
 		return Certificates
 	case *pb.PeerMessage_TermEnd:
 		return TermEnds
-	case *pb.PeerMessage_EpochChange:
+	case *pb.PeerMessage_EpochNews:
 		return EpochChanges
 	case *pb.PeerMessage_Fetch:
 		return Fetches

@@ -163,14 +163,17 @@ func (op *Operators) Recover(survivors []*Node) error {
 	if err != nil {
 		return err
 	}
-	// The others have to hear of the order from a peer.
-	for i, n := range slices.Concat(survivors, joiners) {
-		if i == 0 || !w.oneIn(3) {
-			if err := n.folder().Recover(order, start, false); err != nil {
-				return fmt.Errorf("%v: %w", n, err)
-			}
-		} else if err := n.folder().Unseal(); err != nil {
-			return err
+	// The operators reach as few as a quorum of sound members. The others have to hear of the order from a peer.
+	members := slices.Concat(survivors, joiners)
+	spare := len(where(members, sound)) - quorumOf(order.Roster)
+	for i, n := range members {
+		if i == 0 || !w.oneIn(3) || sound(n) && spare <= 0 {
+			err = n.folder().Recover(order, start, false)
+		} else if err = n.folder().Unseal(); sound(n) {
+			spare--
+		}
+		if err != nil {
+			return fmt.Errorf("%v: %w", n, err)
 		}
 		n.Start()
 	}

@@ -31,7 +31,7 @@ type PeerMessage struct {
 	//	*PeerMessage_Handover
 	//	*PeerMessage_Certificate
 	//	*PeerMessage_TermEnd
-	//	*PeerMessage_EpochChange
+	//	*PeerMessage_EpochNews
 	//	*PeerMessage_Fetch
 	//	*PeerMessage_Ping
 	//	*PeerMessage_Pong
@@ -129,10 +129,10 @@ func (x *PeerMessage) GetTermEnd() *TermEnd {
 	return nil
 }
 
-func (x *PeerMessage) GetEpochChange() *EpochChange {
+func (x *PeerMessage) GetEpochNews() *EpochNews {
 	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_EpochChange); ok {
-			return x.EpochChange
+		if x, ok := x.Kind.(*PeerMessage_EpochNews); ok {
+			return x.EpochNews
 		}
 	}
 	return nil
@@ -255,8 +255,8 @@ type PeerMessage_TermEnd struct {
 	TermEnd *TermEnd `protobuf:"bytes,5,opt,name=term_end,json=termEnd,proto3,oneof"`
 }
 
-type PeerMessage_EpochChange struct {
-	EpochChange *EpochChange `protobuf:"bytes,6,opt,name=epoch_change,json=epochChange,proto3,oneof"`
+type PeerMessage_EpochNews struct {
+	EpochNews *EpochNews `protobuf:"bytes,6,opt,name=epoch_news,json=epochNews,proto3,oneof"`
 }
 
 type PeerMessage_Fetch struct {
@@ -310,7 +310,7 @@ func (*PeerMessage_Certificate) isPeerMessage_Kind() {}
 
 func (*PeerMessage_TermEnd) isPeerMessage_Kind() {}
 
-func (*PeerMessage_EpochChange) isPeerMessage_Kind() {}
+func (*PeerMessage_EpochNews) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Fetch) isPeerMessage_Kind() {}
 
@@ -332,6 +332,61 @@ func (*PeerMessage_Lane) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Stored) isPeerMessage_Kind() {}
 
+// EpochNews leads a peer to a later epoch.
+type EpochNews struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*EpochChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The sender's newest commit certificate, if the last change is a recovery and its epoch has one. A recovery
+	// is followed only once a quorum has certified something after it.
+	Begun         *Certificate `protobuf:"bytes,2,opt,name=begun,proto3" json:"begun,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochNews) Reset() {
+	*x = EpochNews{}
+	mi := &file_cairn_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochNews) ProtoMessage() {}
+
+func (x *EpochNews) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochNews.ProtoReflect.Descriptor instead.
+func (*EpochNews) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EpochNews) GetChanges() []*EpochChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *EpochNews) GetBegun() *Certificate {
+	if x != nil {
+		return x.Begun
+	}
+	return nil
+}
+
 // Handover goes to the leader of a new term.
 type Handover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -344,7 +399,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[1]
+	mi := &file_cairn_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +411,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[1]
+	mi := &file_cairn_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +424,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Handover) GetVote() *Vote {
@@ -397,7 +452,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[2]
+	mi := &file_cairn_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +464,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[2]
+	mi := &file_cairn_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +477,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fetch) GetBlock() []byte {
@@ -451,7 +506,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[3]
+	mi := &file_cairn_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +518,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[3]
+	mi := &file_cairn_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +531,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mark) GetEpoch() uint64 {
@@ -511,7 +566,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[4]
+	mi := &file_cairn_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +578,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[4]
+	mi := &file_cairn_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +591,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Stored) GetEpoch() uint64 {
@@ -565,7 +620,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[5]
+	mi := &file_cairn_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +632,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[5]
+	mi := &file_cairn_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +645,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -629,7 +684,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[6]
+	mi := &file_cairn_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +696,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[6]
+	mi := &file_cairn_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +709,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pong) GetNonce() uint64 {
@@ -695,7 +750,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[7]
+	mi := &file_cairn_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +762,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[7]
+	mi := &file_cairn_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +775,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -748,7 +803,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[8]
+	mi := &file_cairn_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +815,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[8]
+	mi := &file_cairn_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +828,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeReply) GetNonce() uint64 {
@@ -829,14 +884,15 @@ var File_cairn_v1_peer_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/peer.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x14cairn/v1/lanes.proto\"\xb6\x06\n" +
+	"\x13cairn/v1/peer.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x14cairn/v1/lanes.proto\"\xb0\x06\n" +
 	"\vPeerMessage\x12'\n" +
 	"\x05block\x18\x01 \x01(\v2\x0f.cairn.v1.BlockH\x00R\x05block\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.cairn.v1.VoteH\x00R\x04vote\x120\n" +
 	"\bhandover\x18\x03 \x01(\v2\x12.cairn.v1.HandoverH\x00R\bhandover\x129\n" +
 	"\vcertificate\x18\x04 \x01(\v2\x15.cairn.v1.CertificateH\x00R\vcertificate\x12.\n" +
-	"\bterm_end\x18\x05 \x01(\v2\x11.cairn.v1.TermEndH\x00R\atermEnd\x12:\n" +
-	"\fepoch_change\x18\x06 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\vepochChange\x12'\n" +
+	"\bterm_end\x18\x05 \x01(\v2\x11.cairn.v1.TermEndH\x00R\atermEnd\x124\n" +
+	"\n" +
+	"epoch_news\x18\x06 \x01(\v2\x13.cairn.v1.EpochNewsH\x00R\tepochNews\x12'\n" +
 	"\x05fetch\x18\a \x01(\v2\x0f.cairn.v1.FetchH\x00R\x05fetch\x12$\n" +
 	"\x04ping\x18\t \x01(\v2\x0e.cairn.v1.PingH\x00R\x04ping\x12$\n" +
 	"\x04pong\x18\n" +
@@ -849,7 +905,10 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\rdecision_seal\x18\x0f \x01(\v2\x16.cairn.v1.DecisionSealH\x00R\fdecisionSeal\x12+\n" +
 	"\x04lane\x18\x10 \x01(\v2\x15.cairn.v1.LaneMessageH\x00R\x04lane\x12*\n" +
 	"\x06stored\x18\x11 \x01(\v2\x10.cairn.v1.StoredH\x00R\x06storedB\x06\n" +
-	"\x04kindJ\x04\b\b\x10\t\"_\n" +
+	"\x04kindJ\x04\b\b\x10\t\"i\n" +
+	"\tEpochNews\x12/\n" +
+	"\achanges\x18\x01 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\x12+\n" +
+	"\x05begun\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x05begun\"_\n" +
 	"\bHandover\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.cairn.v1.VoteR\x04vote\x12)\n" +
 	"\x04lock\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x04lockJ\x04\b\x03\x10\x04\"3\n" +
@@ -897,57 +956,60 @@ func file_cairn_v1_peer_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_peer_proto_rawDescData
 }
 
-var file_cairn_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cairn_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cairn_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),    // 0: cairn.v1.PeerMessage
-	(*Handover)(nil),       // 1: cairn.v1.Handover
-	(*Fetch)(nil),          // 2: cairn.v1.Fetch
-	(*Mark)(nil),           // 3: cairn.v1.Mark
-	(*Stored)(nil),         // 4: cairn.v1.Stored
-	(*Ping)(nil),           // 5: cairn.v1.Ping
-	(*Pong)(nil),           // 6: cairn.v1.Pong
-	(*Probe)(nil),          // 7: cairn.v1.Probe
-	(*ProbeReply)(nil),     // 8: cairn.v1.ProbeReply
-	(*Block)(nil),          // 9: cairn.v1.Block
-	(*Vote)(nil),           // 10: cairn.v1.Vote
-	(*Certificate)(nil),    // 11: cairn.v1.Certificate
-	(*TermEnd)(nil),        // 12: cairn.v1.TermEnd
-	(*EpochChange)(nil),    // 13: cairn.v1.EpochChange
+	(*EpochNews)(nil),      // 1: cairn.v1.EpochNews
+	(*Handover)(nil),       // 2: cairn.v1.Handover
+	(*Fetch)(nil),          // 3: cairn.v1.Fetch
+	(*Mark)(nil),           // 4: cairn.v1.Mark
+	(*Stored)(nil),         // 5: cairn.v1.Stored
+	(*Ping)(nil),           // 6: cairn.v1.Ping
+	(*Pong)(nil),           // 7: cairn.v1.Pong
+	(*Probe)(nil),          // 8: cairn.v1.Probe
+	(*ProbeReply)(nil),     // 9: cairn.v1.ProbeReply
+	(*Block)(nil),          // 10: cairn.v1.Block
+	(*Vote)(nil),           // 11: cairn.v1.Vote
+	(*Certificate)(nil),    // 12: cairn.v1.Certificate
+	(*TermEnd)(nil),        // 13: cairn.v1.TermEnd
 	(*CatchupRequest)(nil), // 14: cairn.v1.CatchupRequest
 	(*CatchupReply)(nil),   // 15: cairn.v1.CatchupReply
 	(*DecisionSeal)(nil),   // 16: cairn.v1.DecisionSeal
 	(*LaneMessage)(nil),    // 17: cairn.v1.LaneMessage
+	(*EpochChange)(nil),    // 18: cairn.v1.EpochChange
 }
 var file_cairn_v1_peer_proto_depIdxs = []int32{
-	9,  // 0: cairn.v1.PeerMessage.block:type_name -> cairn.v1.Block
-	10, // 1: cairn.v1.PeerMessage.vote:type_name -> cairn.v1.Vote
-	1,  // 2: cairn.v1.PeerMessage.handover:type_name -> cairn.v1.Handover
-	11, // 3: cairn.v1.PeerMessage.certificate:type_name -> cairn.v1.Certificate
-	12, // 4: cairn.v1.PeerMessage.term_end:type_name -> cairn.v1.TermEnd
-	13, // 5: cairn.v1.PeerMessage.epoch_change:type_name -> cairn.v1.EpochChange
-	2,  // 6: cairn.v1.PeerMessage.fetch:type_name -> cairn.v1.Fetch
-	5,  // 7: cairn.v1.PeerMessage.ping:type_name -> cairn.v1.Ping
-	6,  // 8: cairn.v1.PeerMessage.pong:type_name -> cairn.v1.Pong
-	7,  // 9: cairn.v1.PeerMessage.probe:type_name -> cairn.v1.Probe
-	8,  // 10: cairn.v1.PeerMessage.probe_reply:type_name -> cairn.v1.ProbeReply
+	10, // 0: cairn.v1.PeerMessage.block:type_name -> cairn.v1.Block
+	11, // 1: cairn.v1.PeerMessage.vote:type_name -> cairn.v1.Vote
+	2,  // 2: cairn.v1.PeerMessage.handover:type_name -> cairn.v1.Handover
+	12, // 3: cairn.v1.PeerMessage.certificate:type_name -> cairn.v1.Certificate
+	13, // 4: cairn.v1.PeerMessage.term_end:type_name -> cairn.v1.TermEnd
+	1,  // 5: cairn.v1.PeerMessage.epoch_news:type_name -> cairn.v1.EpochNews
+	3,  // 6: cairn.v1.PeerMessage.fetch:type_name -> cairn.v1.Fetch
+	6,  // 7: cairn.v1.PeerMessage.ping:type_name -> cairn.v1.Ping
+	7,  // 8: cairn.v1.PeerMessage.pong:type_name -> cairn.v1.Pong
+	8,  // 9: cairn.v1.PeerMessage.probe:type_name -> cairn.v1.Probe
+	9,  // 10: cairn.v1.PeerMessage.probe_reply:type_name -> cairn.v1.ProbeReply
 	14, // 11: cairn.v1.PeerMessage.catchup_request:type_name -> cairn.v1.CatchupRequest
 	15, // 12: cairn.v1.PeerMessage.catchup_reply:type_name -> cairn.v1.CatchupReply
 	16, // 13: cairn.v1.PeerMessage.decision_seal:type_name -> cairn.v1.DecisionSeal
 	17, // 14: cairn.v1.PeerMessage.lane:type_name -> cairn.v1.LaneMessage
-	4,  // 15: cairn.v1.PeerMessage.stored:type_name -> cairn.v1.Stored
-	10, // 16: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
-	11, // 17: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
-	3,  // 18: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
-	3,  // 19: cairn.v1.Pong.lock:type_name -> cairn.v1.Mark
-	12, // 20: cairn.v1.ProbeReply.term_end:type_name -> cairn.v1.TermEnd
-	11, // 21: cairn.v1.ProbeReply.lock:type_name -> cairn.v1.Certificate
-	11, // 22: cairn.v1.ProbeReply.commit:type_name -> cairn.v1.Certificate
-	10, // 23: cairn.v1.ProbeReply.yours:type_name -> cairn.v1.Vote
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 15: cairn.v1.PeerMessage.stored:type_name -> cairn.v1.Stored
+	18, // 16: cairn.v1.EpochNews.changes:type_name -> cairn.v1.EpochChange
+	12, // 17: cairn.v1.EpochNews.begun:type_name -> cairn.v1.Certificate
+	11, // 18: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
+	12, // 19: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
+	4,  // 20: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
+	4,  // 21: cairn.v1.Pong.lock:type_name -> cairn.v1.Mark
+	13, // 22: cairn.v1.ProbeReply.term_end:type_name -> cairn.v1.TermEnd
+	12, // 23: cairn.v1.ProbeReply.lock:type_name -> cairn.v1.Certificate
+	12, // 24: cairn.v1.ProbeReply.commit:type_name -> cairn.v1.Certificate
+	11, // 25: cairn.v1.ProbeReply.yours:type_name -> cairn.v1.Vote
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_peer_proto_init() }
@@ -965,7 +1027,7 @@ func file_cairn_v1_peer_proto_init() {
 		(*PeerMessage_Handover)(nil),
 		(*PeerMessage_Certificate)(nil),
 		(*PeerMessage_TermEnd)(nil),
-		(*PeerMessage_EpochChange)(nil),
+		(*PeerMessage_EpochNews)(nil),
 		(*PeerMessage_Fetch)(nil),
 		(*PeerMessage_Ping)(nil),
 		(*PeerMessage_Pong)(nil),
@@ -983,7 +1045,7 @@ func file_cairn_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_peer_proto_rawDesc), len(file_cairn_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

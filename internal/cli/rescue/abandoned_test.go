@@ -14,16 +14,21 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/lab/kit/memfs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // follows reports whether a running controller enters the epoch that it hears of, from a member or from a stranger.
+// The new controllers have certified a block, as they can by themselves if they are a quorum.
 func (s *site) follows(id ident.Member, change *pb.EpochChange) bool {
+	next := must.Get(s.Lineage.Follow(change)).Roster()
+	first := cert.Header{Epoch: next.Epoch, Term: 1, Height: change.GetRecovery().Version + 1}
+	news := &pb.EpochNews{Changes: []*pb.EpochChange{change}, Begun: chain.Certify(s.Cluster, next, cert.Commit, &first)}
 	var entered []bool
 	for _, news := range []replica.Event{
-		replica.Received{From: 1, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_EpochChange{EpochChange: change}}},
+		replica.Received{From: 1, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_EpochNews{EpochNews: news}}},
 		replica.Introduced{Change: change},
 	} {
 		state := must.Get(s.folders[id].Backup()).State
@@ -73,13 +78,13 @@ func TestALiftedSealVoidsTheOrderBeforeAnyVote(t *testing.T) {
 }
 
 // keeping returns a roster in which all but the given controllers are replaced.
-func keeping(s *Salvage, kept ...uint32) *pb.Roster {
-	next := s.View.Plan().NextRoster()
-	id := uint32(len(next.Members))
+func (s *site) keeping(salvage *Salvage, kept ...uint32) *pb.Roster {
+	next := salvage.View.Plan().NextRoster()
 	for _, m := range next.Members {
 		if !slices.Contains(kept, m.Id) {
-			id++
-			m.Id, m.Key = id, keys.Generate[keys.Controller]().Public().Bytes()
+			key := keys.Generate[keys.Controller]()
+			s.Controllers = append(s.Controllers, key)
+			m.Id, m.Key = uint32(len(s.Controllers)), key.Public().Bytes()
 		}
 	}
 	slices.SortFunc(next.Members, func(a, b *pb.Member) int { return cmp.Compare(a.Id, b.Id) })
@@ -89,7 +94,7 @@ func keeping(s *Salvage, kept ...uint32) *pb.Roster {
 func TestLostSitesThatComeBackKeepNobodyFromTheRecovery(t *testing.T) {
 	s := newSite(t)
 	salvage := s.gather(6, 7)
-	order, _, err := salvage.Draft(keeping(salvage, 6, 7), true, time.UnixMicro(s.Head.Header.Time))
+	order, _, err := salvage.Draft(s.keeping(salvage, 6, 7), true, time.UnixMicro(s.Head.Header.Time))
 	must.Pass(t, err)
 	must.Pass(t, errors.Join(order.Sign(s.Operators[0]), order.Sign(s.Operators[1])))
 	s.reach(s.Next(1, 1), committed, 4, 5)
@@ -109,7 +114,7 @@ func TestAnAcceptedLossEndsWhenTheOrderIsDrafted(t *testing.T) {
 	s.reach(s.Next(1, 1), committed, 5)
 
 	salvage := must.Get(Gather(recovery, s.Lineage, old))
-	roster := keeping(salvage, 4, 5)
+	roster := s.keeping(salvage, 4, 5)
 	if _, _, err := salvage.Draft(roster, true, time.Unix(1, 0)); err == nil || !strings.Contains(err.Error(), "clock") {
 		t.Errorf("with a clock that is behind the backup: %v", err)
 	}

@@ -129,7 +129,7 @@ func (m *Mesh) dial(ctx context.Context, p *peer, channel Channel, answered chan
 	conn := tls.Client(&transport.Eager{Conn: raw}, config)
 	first := make([]byte, 1)
 	if _, err = conn.Read(first); err == nil && first[0] == whoAreYou {
-		err = introduce(conn, m.config.Lineage())
+		err = m.introduce(conn, m.config.Lineage())
 	}
 	if !keep() {
 		return nil, fmt.Errorf("no answer: %w", ctx.Err())

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -8,14 +9,16 @@ import (
 	"fmt"
 	"io"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // A controller may sleep through the replacement of every peer that it knew. Their successors call it, and are
-// strangers to it. So a stranger is told the controller's epoch in place of the greeting, and may answer with the
-// changes since then, which prove themselves. The connection serves nothing else, and the caller calls again.
+// strangers to it. So a stranger is told the controller's epoch in place of the greeting, and may answer with its newest
+// certificate and the changes since then. The connection serves nothing else, and the caller calls again.
 
 // whoAreYou stands where the greeting would. The callee's epoch follows it.
 const whoAreYou = 1
@@ -25,49 +28,66 @@ var (
 	errUnknown  = errors.New("it does not know this controller as a member")
 )
 
-// hearStranger passes on the epoch changes that a caller proves. A caller that proves none has offended. It
-// costs one check of a certificate, which is about what its handshake cost.
+// hearStranger passes on the epoch changes that a caller proves to be in effect. A caller that proves none has
+// offended. It costs a check of a change and of a certificate, which is about what its handshake cost.
 func (m *Mesh) hearStranger(ctx context.Context, conn *tls.Conn) {
 	defer closeWith(ctx, conn.NetConn())()
 	known := m.config.Lineage()
-	lineage := known
-	_, err := conn.Write(binary.BigEndian.AppendUint64([]byte{whoAreYou}, known.Roster().Epoch))
-	for err == nil {
-		var next *cert.Lineage
-		if next, err = follow(conn, lineage); err == nil {
-			lineage = next
-		}
-	}
-	if lineage == known {
+	_, _ = conn.Write(binary.BigEndian.AppendUint64([]byte{whoAreYou}, known.Roster().Epoch)) // A failure is met again in reading.
+	switch proven, offered := hear(conn, known); {
+	case offered == known:
 		m.config.Offence(transport.Stranger(conn.RemoteAddr()), errStranger)
-	}
-	for _, change := range lineage.Since(known.Roster().Epoch) {
-		m.config.Introduced(change)
+	case proven.Roster() == known.Roster():
+		m.config.Offence(transport.Stranger(conn.RemoteAddr()), cert.ErrNotBegun)
+	default:
+		for _, change := range proven.Since(known.Roster().Epoch) {
+			m.config.Introduced(change)
+		}
 	}
 }
 
-func follow(r io.Reader, lineage *cert.Lineage) (*cert.Lineage, error) {
+// hear reads an introduction. It returns the lineage with all its sound changes, and with those of them that are in effect.
+func hear(r io.Reader, known *cert.Lineage) (proven, offered *cert.Lineage) {
+	offered, newest := known, new(pb.Certificate)
+	for err := readPart(r, newest); err == nil; {
+		change := new(pb.EpochChange)
+		if err = readPart(r, change); err == nil {
+			var next *cert.Lineage
+			next, err = offered.Follow(change)
+			offered = cmp.Or(next, offered)
+		}
+	}
+	return offered.InEffect(known.Roster().Epoch, newest), offered
+}
+
+// part is a certificate or a change.
+type part interface {
+	proto.Message
+	UnmarshalVT([]byte) error
+}
+
+func readPart(r io.Reader, into part) error {
 	frame, err := transport.ReadFrame(r, cert.MaxChangeSize)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	change := new(pb.EpochChange)
-	if _, err := transport.Weigh(frame, change.ProtoReflect().Descriptor(), 4*cert.MaxChangeSize); err != nil {
-		return nil, err
+	if _, err := transport.Weigh(frame, into.ProtoReflect().Descriptor(), 4*cert.MaxChangeSize); err != nil {
+		return err
 	}
-	if err := change.UnmarshalVT(frame); err != nil {
-		return nil, err
-	}
-	return lineage.Follow(change)
+	return into.UnmarshalVT(frame)
 }
 
 // introduce answers a peer that takes this controller for a stranger, and returns why the call has failed.
-func introduce(conn *tls.Conn, lineage *cert.Lineage) error {
+func (m *Mesh) introduce(conn *tls.Conn, lineage *cert.Lineage) error {
 	var epoch uint64
 	if err := binary.Read(conn, binary.BigEndian, &epoch); err != nil {
 		return err
 	}
-	var frames []byte
+	newest := new(pb.Certificate)
+	if m.config.Newest != nil && !lineage.Begun(epoch, nil) {
+		newest = cmp.Or(m.config.Newest(), newest)
+	}
+	frames := transport.AppendMessage(nil, newest)
 	for _, change := range lineage.Since(epoch) {
 		frames = transport.AppendMessage(frames, change)
 	}

@@ -45,9 +45,11 @@ type Config struct {
 	Arrived func()
 	Log     *slog.Logger
 	// Lineage returns the rosters that the controller knows. Introduced is given each later change that a
-	// stranger has proved, in order. Both are called from any goroutine.
+	// stranger has proved to be in effect, in order. Both are called from any goroutine.
 	Lineage    func() *cert.Lineage
 	Introduced func(*pb.EpochChange)
+	// Newest, if set, returns the newest commit certificate, or nil. Without one nobody takes a recovery from this controller.
+	Newest func() *pb.Certificate
 }
 
 // Mesh is one controller's connections to the others.

@@ -13,32 +13,28 @@ import (
 // listener of the caller's, and displaces none of the peers' connections.
 const newsProtocol = "cairn-news/1"
 
-// News returns a lineage with the changes that a peer can prove to follow it, if the peer answers in time.
-func News(ctx context.Context, self *transport.Identity, dial transport.DialFunc, peer cert.Member, lineage *cert.Lineage) *cert.Lineage {
+// News returns a lineage with the changes that a peer proves to be in effect, if the peer answers in time. Offered
+// also has any recovery that the peer cannot show to have begun.
+func News(ctx context.Context, self *transport.Identity, dial transport.DialFunc, peer cert.Member, lineage *cert.Lineage) (proven, offered *cert.Lineage) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
 	defer cancel()
 	raw, err := dial(ctx, peer.PeerAddress)
 	if err != nil {
-		return lineage
+		return lineage, lineage
 	}
 	defer closeWith(ctx, raw)()
 	config := self.Client(peer.Key.Public().Array())
 	config.NextProtos = []string{newsProtocol}
 	conn := tls.Client(raw, config)
-	for err = binary.Write(conn, binary.BigEndian, lineage.Roster().Epoch); err == nil; {
-		var next *cert.Lineage
-		if next, err = follow(conn, lineage); err == nil {
-			lineage = next
-		}
-	}
-	return lineage
+	_ = binary.Write(conn, binary.BigEndian, lineage.Roster().Epoch) // A failure is met again in reading.
+	return hear(conn, lineage)
 }
 
-// tellNews answers a member, or a former one. That is told of its removal, and of nothing later.
+// tellNews answers a member, or a former one. That is told of its removal, and of no more than it takes to prove that.
 func (m *Mesh) tellNews(ctx context.Context, conn *tls.Conn, caller transport.Key) {
 	defer closeWith(ctx, conn.NetConn())()
 	if known, wasMember := m.config.Lineage().KnownTo(caller); wasMember {
-		_ = introduce(conn, known) // The caller asks again if need be.
+		_ = m.introduce(conn, known) // The caller asks again if need be.
 	} else {
 		m.config.Offence(transport.Stranger(conn.RemoteAddr()), errStranger)
 	}

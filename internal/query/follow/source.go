@@ -27,8 +27,6 @@ const (
 	maxLeases = 64
 )
 
-var errNotBegun = errors.New("it offers a recovery order under which no block has been certified")
-
 // source is one controller.
 type source struct {
 	cert.Member
@@ -88,7 +86,7 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 		o.lineage = next
 	}
 	if !o.lineage.Begun(lineage.Roster().Epoch, reply.Certificate) && !s.inquire(ctx, o.lineage) {
-		o.lineage, o.failure = lineage, errNotBegun
+		o.lineage, o.failure = lineage, cert.ErrNotBegun
 		return o
 	}
 	if reply.Certificate == nil {

@@ -121,12 +121,12 @@ func (l *Lineage) Since(epoch uint64) []*pb.EpochChange {
 	return changes
 }
 
-// KnownTo returns the lineage up to the change that removed a controller's key, or all of it. It reports
+// KnownTo returns the lineage Through the change that removed a controller's key, or all of it. It reports
 // false if no roster has the key.
 func (l *Lineage) KnownTo(key [keys.PublicSize]byte) (*Lineage, bool) {
-	for i, e := range slices.Backward(l.epochs) {
+	for _, e := range slices.Backward(l.epochs) {
 		if e.roster.WithKey(key) != nil {
-			return &Lineage{l.epochs[:min(i+2, len(l.epochs))]}, true
+			return l.Through(e.roster.Epoch + 1), true
 		}
 	}
 	return nil, false

@@ -12,6 +12,9 @@ import (
 // ErrVoid reports a signed recovery order that events have overtaken: the cluster that it replaces has gone on.
 var ErrVoid = errors.New("the recovery order is void")
 
+// ErrNotBegun reports a signed recovery order that may have been abandoned, as nothing shows that it was carried out.
+var ErrNotBegun = errors.New("it offers a recovery order under which no block has been certified")
+
 // Founders returns the hash of the founding roster, from which all else in the lineage is proved.
 func (l *Lineage) Founders() ident.Hash { return l.epochs[0].roster.Hash }
 
@@ -78,6 +81,25 @@ func (l *Lineage) Begun(after uint64, c *pb.Certificate) bool {
 	}
 	_, err := newest.roster.VerifyCommit(c)
 	return err == nil
+}
+
+// InEffect returns the longest start of the lineage that has Begun.
+func (l *Lineage) InEffect(after uint64, c *pb.Certificate) *Lineage {
+	for !l.Begun(after, c) {
+		l = l.Until(l.Roster().Epoch - 1)
+	}
+	return l
+}
+
+// Through returns the shortest start of the lineage that can show an epoch to be in effect. A recovery is
+// shown to be by the next change of members, or else by a certificate of the newest epoch.
+func (l *Lineage) Through(epoch uint64) *Lineage {
+	for _, e := range l.epochs {
+		if e.roster.Epoch >= epoch && e.change.GetRecovery() == nil {
+			return l.Until(e.roster.Epoch)
+		}
+	}
+	return l
 }
 
 // FollowAs is FollowFrom for a controller. One that the order removes only stops. One that it keeps drops its later

@@ -231,8 +231,14 @@ func (c *Chain) Drafted(kept *view.View, lossUntil int64, removed ...ident.Membe
 
 func (c *Chain) order(kept *view.View, terms *pb.RecoveryTerms, removed []ident.Member) (*pb.EpochChange, *view.View) {
 	next := kept.Plan().NextRoster()
-	next.LastRecovery, next.Terms = next.Epoch, terms
+	next.Terms = terms
 	next.Members = slices.DeleteFunc(next.Members, func(m *pb.Member) bool { return slices.Contains(removed, ident.Member(m.Id)) })
+	return c.Order(kept, next)
+}
+
+// Order returns a signed order to go on from a view with a roster, and the view that it starts with.
+func (c *Chain) Order(kept *view.View, next *pb.Roster) (*pb.EpochChange, *view.View) {
+	next.LastRecovery = next.Epoch
 	v := must.Get(kept.Recover(must.Get(next.MarshalVT())))
 	roster, root := v.Plan().Roster(), v.Root()
 	order := &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}
