@@ -13,7 +13,7 @@ The same rule lets a switch [try a fourth controller](bugs/dial-caught-by-power-
 
 "Could serve at once" was first only a short wait at the gate. With a fifth of the network on three cores the gate had no queue while commits took seconds, and after an outage 6,500 backups
 came in during the backlog. So the home's quickest commit counts too. At full size that still let 27,000 backups into a boot, since small reports pass large ones and commit quickly.
-Backups now also wait out a surge and a crowd of first choices, and a boot lets in about 4,000 before its last two seconds.
+Backups now also wait out a surge and a crowd of first choices, and a boot lets in about 3,300 before its last two seconds.
 
 The graces had the same fault. They let 23,000 pressing calls into the boot of 12,000 switches, which is probably much of why it took about 2 s longer than with 8d4d74e. The boot is
 [still slower](bugs/backlog-after-outage.md), by 1 to 2 s in those few runs, so that was not all. A switch that waits still makes its spare calls again as backups, and then again as spares, and each costs it a dial and a key.

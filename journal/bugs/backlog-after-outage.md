@@ -20,7 +20,7 @@ No update was lost, the checker found no violation, and the forger was convicted
 |---|---|
 | 0.6 to 1.1 s | the controllers read their folders, and form a quorum |
 | 2 s | about 11,000 first choices shake hands; few reports commit meanwhile |
-| 2.75 s | nine tenths of the switches get their first receipt |
+| 3 s | nine tenths of the switches get their first receipt |
 | 3.6 s | the rest do |
 
 Its 13 cores were full all the while, with about 7.5 for the controllers and 5.5 for the simulated switches.
