@@ -9,4 +9,13 @@ from a fresh backup, and the agents followed three seconds apart. From the first
 **Cause.** An inherited path keeps its labels for as long as it does not move, and they tell no policy. So `lawful` is false for each of them if the service has one.
 The known path stops at a restored switch, which makes the true rules beyond it look spare. The sweep allows for that, but `removeOutlaws` does not, and takes them at once.
 
-**Open.** `TestARecoveryKeepsAnInheritedPathThatMeetsItsPolicy` in internal/controller/forwarding shows it.
+**Fix.** A rule is spare only if it is off the *presumed* path, which goes on through restored switches by the backup's rules; see
+[recovery-keeps-former-firewall](recovery-keeps-former-firewall.md). An inherited path is older than the backup, unless the backup is older than the upgrade.
+
+The same function had the same mistake once more. It took a first rule that is unknown for one that is missing, so a single outlaw took all of the service's labels with it.
+
+**Test.** `TestARecoveryKeepsAnInheritedPathThatMeetsItsPolicy` and `TestAnOutlawAfterARecoveryGoesAlone` in internal/controller/forwarding. Both fail without the fix.
+
+**Cost.** A look-up in the view for each restored switch of a path, in each round until it is back.
+
+**Not done.** Asking `outOfSight` first, as the sweep does, would have been shorter. But then no switch that is back would stop an inherited path under a new policy.

@@ -35,7 +35,8 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	var broken, pathless []*service
 	for _, s := range due {
 		works := w.works(s, 0, len(s.path))
-		if outlaws := w.removeOutlaws(s); outlaws || !works || s.oldDoors() {
+		path, evades := w.presumed(s)
+		if outlaws := !evades && w.removeOutlaws(s, path); outlaws || !works || s.oldDoors() {
 			x.agenda.flag(s)
 		}
 		if s.oldDoors() {
@@ -44,7 +45,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 		switch {
 		case works:
 			w.maintain(s)
-		case s.evades:
+		case evades:
 			w.withdraw(s)
 		case w.awaits(s):
 		case len(s.links) > 0:

@@ -165,18 +165,22 @@ func (x *index) note(sw ident.Switch, f *pb.Flow, delta int) {
 	if !ok {
 		return
 	}
-	at, id, action := place{sw, match}, uint32(f.Cookie), foreign
-	if r, ok := rule.Parse(f); ok {
-		action = r.Action
-	}
+	at, id := place{sw, match}, uint32(f.Cookie)
 	if s := x.byID[id]; delta > 0 {
-		x.put(id, at, action)
+		x.put(id, at, actionOf(f))
 	} else if s != nil {
 		s.delete(at)
 		x.agenda.flag(s)
 	} else {
 		delete(x.strays, at)
 	}
+}
+
+func actionOf(f *pb.Flow) rule.Action {
+	if r, ok := rule.Parse(f); ok {
+		return r.Action
+	}
+	return foreign
 }
 
 func (x *index) put(id uint32, at place, action rule.Action) {

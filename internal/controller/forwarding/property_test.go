@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -185,6 +186,58 @@ func TestNoOldRuleEvadesAPolicyPastASwitchThatListens(t *testing.T) {
 		w.settle()
 		w.checkSettled()
 	})
+}
+
+// The cluster is recovered from a backup, which in half of the runs is older than some paths. The switches come back one by
+// one, and survey some rounds after they boot. In half of the runs firewalls come and go meanwhile.
+func TestARecoveryKeepsWhatWorksAndStopsWhatEvades(t *testing.T) {
+	eachSeed(t, 120, func(w *world, rng *rand.Rand) {
+		stale, replans := rng.IntN(2) == 0, rng.IntN(2) == 0
+		w.settle()
+		backup := w.View
+		if stale {
+			for range 6 {
+				w.raise(rng.Uint32N(uint32(w.View.Plan().NumLinks())), rng.Uint32N(12))
+			}
+			w.settle()
+		}
+		w.restore(backup)
+		for _, id := range rng.Perm(len(w.S)) {
+			name := backup.Plan().Switch(ident.Switch(id)).Name
+			for _, next := range []func(string){func(sw string) { w.bootAgain(sw); w.survey(sw) }} {
+				if next(name); replans {
+					sw := w.View.Plan().Switch(ident.Switch(rng.IntN(len(w.S))))
+					role := map[bool]string{true: "edge", false: "firewall"}[sw.Role == netfile.Firewall]
+					w.Commit(w.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: sw.Name, Region: sw.Region, Role: role}}}))
+				}
+				for range 1 + rng.IntN(64) {
+					w.step()
+					w.checkRecovering(stale, replans)
+				}
+				w.checkPure(w.decide())
+			}
+		}
+		w.settle()
+		w.checkSettled()
+	})
+}
+
+func (w *world) checkRecovering(stale, replans bool) {
+	p := w.View.Plan()
+	for _, s := range p.Services() {
+		way, fault := w.send(s)
+		unheard := len(slices.DeleteFunc(way.Switches(), func(sw string) bool { return !w.devices[w.id(sw)].restored }))
+		bound := slices.ContainsFunc(p.Policies(), func(x plan.Policy) bool {
+			return x.FromRegion == p.Switch(s.From).Region && x.ToRegion == p.Switch(s.To).Region
+		})
+		switch {
+		case fault == trace.Bypass && unheard == len(way.Switches()): // Nobody listens.
+		case fault == trace.Bypass && stale && unheard > 1: // One may have turned to another since the backup.
+		case fault == trace.BlackHole && bound && (stale || replans): // It may be in doubt.
+		case fault == trace.Loop || fault == trace.Bypass || fault == trace.BlackHole:
+			w.t.Fatalf("%s: %s by %v", s.Name, fault, way.Switches())
+		}
+	}
 }
 
 // forbidBypassesPast fails the test if a packet for a service's prefix loops, or evades its policy by way of such a switch.

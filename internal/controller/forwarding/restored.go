@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
@@ -37,6 +38,39 @@ func (w *work) outOfSight(s *service) (ident.Switch, bool) {
 		}
 		at = place{w.plan.Link(link).From(at.sw).Peer, rule.Match{Label: action.Next}}
 	}
+}
+
+// presumed returns the path that a service's packets are taken to follow, and whether it may evade their policy. On a restored
+// switch it goes by the backup's rule. What such a switch really does is unknown, and it may have had the waypoint's role
+// once. So a path that is out of sight evades unless it is seen to come to a switch that has the role now.
+func (w *work) presumed(s *service) (path []place, evades bool) {
+	if sw, unseen := w.outOfSight(s); s.evades || !unseen || !w.restored(sw) {
+		return s.path, s.evades
+	}
+	guess, owed := *s, s.leaves
+	guess.path, guess.links = nil, nil
+	guess.walk(w.plan, func(at place) (rule.Action, bool) {
+		action, ok := s.rules[at]
+		if ok || w.restored(at.sw) {
+			owed = owed.After(w.plan.Switch(at.sw).Role)
+		}
+		if w.restored(at.sw) {
+			return w.backedUp(s.ID, at)
+		}
+		return action, ok
+	})
+	return guess.path, guess.evades || owed != rule.Cleared || s.oldDoors() && unbound(guess.path)
+}
+
+// backedUp returns a service's rule as the view has it for a restored switch.
+func (x *index) backedUp(service uint32, at place) (rule.Action, bool) {
+	want := rule.Rule{Service: service, Match: at.Match}.Flow()
+	key := fact.AppendFlowKey(nil, at.sw, want)
+	value, _ := x.tree.Get(key)
+	if f := ours(key, value); f.GetCookie() == want.Cookie {
+		return actionOf(f), true
+	}
+	return rule.Action{}, false
 }
 
 // awaits reports whether a path is sound as far as it is known, and the rest may yet be reported.

@@ -18,7 +18,7 @@ func (w *world) restore(backup *view.View) {
 	next.LastRecovery = next.Epoch
 	w.View = must.Get(backup.Recover(must.Get(next.MarshalVT())))
 	for _, d := range w.devices {
-		d.deaf = true
+		d.deaf, d.restored = true, true
 	}
 }
 
@@ -30,7 +30,7 @@ func (w *world) bootAgain(sw string) {
 
 func (w *world) survey(sw string) {
 	d := w.devices[w.id(sw)]
-	d.unreported = append(d.unreported, viewtest.Clear())
+	d.unreported, d.restored = append(d.unreported, viewtest.Clear()), false
 	for _, f := range d.flows {
 		d.unreported = append(d.unreported, viewtest.Set(f))
 	}

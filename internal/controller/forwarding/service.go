@@ -77,16 +77,20 @@ func (s *service) delete(at place) {
 
 // follow finds the path, and judges it.
 func (s *service) follow(p *plan.Plan) {
-	if s.walk(p); s.shared() {
+	reported := func(at place) (rule.Action, bool) {
+		action, ok := s.rules[at]
+		return action, ok
+	}
+	if s.walk(p, reported); s.shared() {
 		s.arrives, s.evades = false, true
 	}
 }
 
 // walk goes on over links that are down, so that a detour can rejoin the path.
-func (s *service) walk(p *plan.Plan) {
+func (s *service) walk(p *plan.Plan, ruleAt func(place) (rule.Action, bool)) {
 	s.stale, s.path, s.links, s.arrives, s.evades = false, s.path[:0], s.links[:0], false, false
 	for at, stage := s.door(), s.stage; ; {
-		action, ok := s.rules[at]
+		action, ok := ruleAt(at)
 		if !ok {
 			return
 		}
@@ -127,8 +131,10 @@ func (s *service) drops() bool {
 func (s *service) oldDoors() bool { return s.doors > min(len(s.path), 1) }
 
 // shared reports whether an old door may be feeding the path, under a policy of its own.
-func (s *service) shared() bool {
-	return s.oldDoors() && slices.ContainsFunc(s.path, func(at place) bool { return at.Label != 0 && !at.Label.Bound() })
+func (s *service) shared() bool { return s.oldDoors() && unbound(s.path) }
+
+func unbound(path []place) bool {
+	return slices.ContainsFunc(path, func(at place) bool { return at.Label != 0 && !at.Label.Bound() })
 }
 
 // spare returns the rules that are off the path, in order.

@@ -23,21 +23,23 @@ func (w *work) withdraw(s *service) {
 
 // removeOutlaws takes away the spare rules that could carry a packet round a waypoint, and reports whether there
 // may be any. They cannot wait for the sweep: a switch that no longer listens may be sending packets into them.
-func (w *work) removeOutlaws(s *service) bool {
-	if s.evades || len(s.rules) == len(s.path) { // A path that evades is withdrawn with all its spare rules.
+// The path is the presumed one, which does not evade.
+func (w *work) removeOutlaws(s *service, path []place) bool {
+	if len(s.rules) == len(s.path) {
 		return false
 	}
 	// Labels that are not bound to their ends are left to the sweep, unless something may be wrong with their way.
 	suspect := s.oldDoors()
 	for at, action := range s.rules {
-		suspect = suspect || at.Label != 0 && !w.lawful(s, at, action) && !slices.Contains(s.path, at)
+		suspect = suspect || at.Label != 0 && !w.lawful(s, at, action) && !slices.Contains(path, at)
 	}
 	if !suspect {
 		return false
 	}
+	// Nothing is laid for a door until it is in, so until then every label is an old one.
+	doorless := len(s.path) == 0 && !w.restored(s.From)
 	for _, at := range s.spare() {
-		// Nothing is laid for a door until it is in, so until then every label is an old one.
-		if at.Label != 0 && (len(s.path) == 0 || !at.Label.Bound() || !w.lawful(s, at, s.rules[at])) {
+		if at.Label != 0 && !slices.Contains(path, at) && (doorless || !at.Label.Bound() || !w.lawful(s, at, s.rules[at])) {
 			w.out.remove(urgent, s.ID, at)
 		}
 	}

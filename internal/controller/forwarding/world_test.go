@@ -41,6 +41,8 @@ type device struct {
 	deaf, full bool
 	// heard says that the view had all of its flows when the newest round was decided.
 	heard bool
+	// restored lasts from a recovery to the survey.
+	restored bool
 }
 
 func (d *device) takes(change *pb.RuleChange) bool {
