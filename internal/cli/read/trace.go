@@ -62,7 +62,7 @@ func (a app) trace() *cobra.Command {
 		service, _ := judge.Service(packet.Switch, packet.Dst)
 		r := traceReport{tag: tagOf(asOf), Service: service.Name}
 		for _, w := range trace.Follow(network, packet) {
-			r.Ways = append(r.Ways, describeWay(w, judge.Fault(packet, w)))
+			r.Ways = append(r.Ways, describeWay(w, judge.FaultFrom(network, packet, w)))
 		}
 		if network.err != nil {
 			return nil, network.err

@@ -27,7 +27,7 @@ type Coverage struct {
 	Packets int
 	// Unfollowed counts the ways that ended as Unknown, the kinds with too many parts to try all, the flows that
 	// outrank a fence, and the bypasses and gates that are faults only if a link that is down in the view
-	// carries packets, or a table passes its misses on.
+	// carries packets or has a host in its place, or a table passes its misses on.
 	Unfollowed int
 }
 
@@ -156,15 +156,17 @@ func (a *auditor) explore(o origin) {
 func (a *auditor) try(o origin, p Packet) []Way {
 	a.Packets++
 	ways := a.follow(p)
+	_, up, wired := a.Link(p.Switch, p.Port)
 	for _, w := range ways {
 		fault := a.Fault(p, w)
 		if fault == Bypass && !a.entrance(a.Network, p) {
 			continue
 		}
-		if w.Fate == Unknown || fault == Bypass && w.doubtful() {
+		doubtful := w.doubtful() || fault == Bypass && wired && !up
+		if w.Fate == Unknown || fault == Bypass && doubtful {
 			a.Unfollowed++
 		}
-		if fault == "" || w.doubtful() {
+		if fault == "" || doubtful {
 			continue
 		}
 		service, served := a.Service(p.Switch, p.Dst)

@@ -1,11 +1,17 @@
 package trace_test
 
 import (
+	"errors"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // doubts returns errClean if an audit finds no bypass and counts nothing as unfollowed.
@@ -24,11 +30,36 @@ func TestAuditDoubtsWhatEntersWhereALinkIsDown(t *testing.T) {
 	if err := doubts(t, "hub 5 dst=10.9.0.0/16,in=host e", onward); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "audit-host-at-dark-link", doubts(t, "hub 5 dst=10.9.0.0/16,in=dark e", onward))
+	if err := doubts(t, "hub 5 dst=10.9.0.0/16,in=dark e", onward); err != nil {
+		t.Error(err)
+	}
 }
 
-// 12800 is the MPLS part of the service's label at hub after the firewall. The rest is in the destination address, which w leaves as the host wrote it.
+// 14848 is the MPLS part of the service's label at hub after the firewall. The rest is in the destination address, which w leaves as the host wrote it.
 func TestAuditDoubtsAPushedLabelThatAHostCanComplete(t *testing.T) {
-	known.Bug(t, "pushed-label-takes-host-address", doubts(t,
-		"w 5 dst=10.9.0.0/16,in=host push=12800 hub", "hub 5 label=12800,in=w fw", "fw 5 label=12800,in=hub host", "e 1 table=1,dst=10.0.0.0/8 host"))
+	for push, want := range map[string]error{
+		"push=14848": nil, "push=14849": errClean, "set_field:eth_dst=02:00:00:00:00:01 push=14848": errClean,
+	} {
+		got := doubts(t, "w 5 dst=10.9.0.0/16,in=host "+push+" hub", "hub 5 label=14848,in=w fw", "fw 5 label=14848,in=hub host", "e 1 table=1,dst=10.0.0.0/8 host")
+		if !errors.Is(got, want) {
+			t.Errorf("with %s: %v; want %v", push, got, want)
+		}
+	}
+}
+
+func TestATraceFromALinkIsNoBypass(t *testing.T) {
+	network := &netfile.Network{
+		Switches: []netfile.Switch{{Name: "w", Region: "west", Role: netfile.Edge}, {Name: "fw", Region: "west", Role: netfile.Firewall}},
+		Links:    []netfile.Link{{A: "w", APort: "fw", B: "fw", BPort: "w", Cost: 1}},
+		Policies: []netfile.Policy{{FromRegion: "west", ToRegion: "west", Via: netfile.Firewall}},
+	}
+	judge, s := trace.NewJudge(must.Get(bootstrap.New(network, bootstrap.Options{Seed: 1})).Plan), trace.NewSnapshot()
+	s.AddLink(&pb.LinkInfo{A: "w", APort: "fw", B: "fw", BPort: "w", Up: true})
+	s.Table("w").Add(parseFlow([]string{"5", "any", "out"}))
+	for port, want := range map[string]trace.Fault{"fw": "", "host": trace.Bypass} {
+		p := trace.Packet{End: trace.End{Switch: "w", Port: port}, Dst: netip.MustParseAddr("10.9.0.1")}
+		if got := judge.FaultFrom(s, p, trace.Follow(s, p)[0]); got != want {
+			t.Errorf("from the port %s the fault is %q; want %q", port, got, want)
+		}
+	}
 }

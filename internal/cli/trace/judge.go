@@ -85,10 +85,19 @@ func (j *Judge) misses(w Way, from, to ident.Switch) bool {
 	return covered && !slices.ContainsFunc(w.Steps, func(s Step) bool { return j.plan.Switch(j.id(s.Switch)).Role == via })
 }
 
+// FaultFrom is Fault for a packet that may be on its way already. One that a link brings may have passed its firewall.
+func (j *Judge) FaultFrom(n Network, p Packet, w Way) Fault {
+	fault := j.Fault(p, w)
+	if _, up, _ := n.Link(p.Switch, p.Port); fault == Bypass && up && rule.Label(p.Label).Service() == 0 {
+		return ""
+	}
+	return fault
+}
+
 // entrance reports whether a packet could be new to the network, and not one that has passed its
-// firewall already.
+// firewall already. Anything may be plugged in where a link is down.
 func (j *Judge) entrance(n Network, p Packet) bool {
-	if _, _, link := n.Link(p.Switch, p.Port); link || rule.Label(p.Label).Service() != 0 {
+	if _, up, _ := n.Link(p.Switch, p.Port); up || rule.Label(p.Label).Service() != 0 {
 		return false // A service's label is the fence's matter.
 	}
 	_, served := j.Service(p.Switch, p.Dst)

@@ -68,6 +68,8 @@ type Table struct {
 	// shapes lists the kinds of prefix in use, and tables the tables.
 	shapes []shape
 	tables []uint32
+	// ruleTails has the part of each rule's label that travels as MPLS.
+	ruleTails map[uint64]bool
 	// outputs lets the many flows that only name a port share their details. Tables may share it.
 	outputs map[string]*details
 	// links has the link at each port, in a Snapshot.
@@ -87,6 +89,12 @@ func (t *Table) Add(f *pb.Flow) {
 	}
 	if !slices.Contains(t.tables, f.Table) {
 		t.tables = append(t.tables, f.Table)
+	}
+	if e.isRule() && e.label&mplsBits != 0 {
+		if t.ruleTails == nil {
+			t.ruleTails = map[uint64]bool{}
+		}
+		t.ruleTails[e.label&mplsBits] = true
 	}
 	t.trapped, t.fenced = t.trapped || f.Cookie == rule.TrapCookie, t.fenced || f.Cookie == rule.FenceCookie
 	t.entries, t.sorted = append(t.entries, e), false

@@ -42,6 +42,11 @@ func isHarmless(action string, labelled bool) bool {
 	return slices.Contains(unfollowedFields, field) || field == "eth_dst" && !labelled
 }
 
+// setsAddress reports whether an action writes the whole destination address.
+func setsAddress(action string) bool {
+	return strings.HasPrefix(action, "set_field:eth_dst=") && !strings.Contains(action, "/")
+}
+
 func (e *entry) popsVLAN() bool {
 	return slices.ContainsFunc(e.actions, func(a *pb.Action) bool { return a.GetOther() == popVLAN })
 }

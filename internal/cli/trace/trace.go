@@ -90,6 +90,9 @@ type wrapping struct {
 	tagged bool
 	// unknown says that a label or a tag has come off a frame that may hold anything.
 	unknown bool
+	// addressed says that the sender cannot have left a part of a service's label in the destination address:
+	// a flow has set it, or the frame came in labelled, and so was the fence's matter.
+	addressed bool
 }
 
 // Flow returns the entry that matched, or nil.
@@ -150,7 +153,7 @@ func (f *follower) follow(p Packet) []Way {
 	f.packet, f.ways, f.ended = p, f.ways[:0], f.ended[:0]
 	first := Step{End: p.End}
 	if p.Label != 0 {
-		first.labels = []uint64{p.Label}
+		first.labels, first.addressed = []uint64{p.Label}, true
 	}
 	f.look(f.current[:0], first)
 	return f.ways
@@ -172,6 +175,9 @@ func (f *follower) look(steps []Step, at Step) {
 		return
 	}
 	table := f.Table(at.Switch)
+	if f.auditing && at.table == 0 && !at.addressed && table.ruleTails[top(at.labels)] {
+		f.end(append(steps, at), Unknown) // The sender can make that rule's label of it.
+	}
 	found, sure := table.matching(at.table, at.Port, top(at.labels), &f.packet), false
 	var followed []*entry
 	for i, e := range found {
@@ -239,6 +245,8 @@ func (f *follower) act(steps []Step) {
 				at.Port = ""
 			case text == outputInPort && at.Port != "":
 				f.send(steps, at.Port, w)
+			case setsAddress(text) && len(w.labels) == 0:
+				w.addressed = true
 			case text == popVLAN:
 				w.unknown = w.unknown || f.packet.hasTwoTags()
 			case strings.HasPrefix(text, pushVLAN):
