@@ -57,7 +57,7 @@ func (m *Mesh) admit(handshake context.Context, conn *tls.Conn) {
 		return
 	}
 	if !m.calls(p, channel) && chosen(handshake, conn) {
-		m.converse(conn, conn, p, channel)
+		m.converse(conn, newEar(conn), p, channel)
 	}
 }
 

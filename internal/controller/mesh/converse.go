@@ -2,10 +2,10 @@ package mesh
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +23,7 @@ const (
 
 // line is one channel to one peer. One connection at a time carries it, in both directions.
 type line struct {
-	// silent is set from when the heartbeats stop until the connection is replaced. Only the caller listens for them.
+	// silent is set from when the heartbeats stop until the connection is replaced. Only the caller sets it.
 	silent atomic.Bool
 
 	mu            sync.Mutex
@@ -62,7 +62,7 @@ func (l *line) connected() bool {
 }
 
 // converse carries a channel on a connection, which it reads through from, until that ends or is replaced.
-func (m *Mesh) converse(conn *tls.Conn, from io.Reader, p *peer, channel Channel) {
+func (m *Mesh) converse(conn *tls.Conn, from *ear, p *peer, channel Channel) {
 	ctx, stop := context.WithCancel(p.ctx)
 	defer stop()
 	writing, stopWriting := context.WithCancel(ctx)
@@ -71,9 +71,7 @@ func (m *Mesh) converse(conn *tls.Conn, from io.Reader, p *peer, channel Channel
 	defer l.detach(c)
 	defer closeWith(ctx, conn.NetConn())()
 	m.tasks.Go(func() { p.out[channel].serve(writing, conn) })
-	if !m.calls(p, channel) {
-		m.tasks.Go(func() { beat(writing, p.out[channel]) })
-	}
+	m.tasks.Go(func() { beat(writing, p.out[channel], from, !m.calls(p, channel)) })
 	switch err := m.read(ctx, from, p, channel); {
 	case errors.Is(err, ErrMalformed) || errors.Is(err, transport.ErrFrameSize):
 		m.config.Offence(p.name, Abuse{p.id, err})
@@ -83,7 +81,7 @@ func (m *Mesh) converse(conn *tls.Conn, from io.Reader, p *peer, channel Channel
 	}
 }
 
-func (m *Mesh) read(ctx context.Context, from io.Reader, p *peer, channel Channel) error {
+func (m *Mesh) read(ctx context.Context, from *ear, p *peer, channel Channel) error {
 	in := p.in[channel]
 	// A peer that is in debt cannot get round its token bucket by calling again.
 	if err := in.limiter.WaitN(ctx, leastCharge); err != nil {
@@ -103,6 +101,10 @@ func (m *Mesh) read(ctx context.Context, from io.Reader, p *peer, channel Channe
 		p.received.Add(uint64(transport.FrameHeaderSize + len(frame)))
 		if channel == Normal && lag.tooLong(time.Now(), in) { // Bulk is only slowed, as a catch-up may fill it.
 			return errBacklog
+		}
+		if bytes.Equal(frame, unheard) {
+			signal(from.unheard)
+			frame = nil // It costs what a heartbeat does.
 		}
 		if err := in.put(ctx, frame, channel); err != nil {
 			return err

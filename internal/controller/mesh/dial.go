@@ -13,7 +13,7 @@ import (
 
 // After a partition TCP may back off for as long as the partition lasted, and it repeats a
 // connection request only after a second. So the mesh relies on neither: it replaces a connection
-// whose heartbeats stop, and starts new attempts while older ones are still waiting.
+// whose heartbeats stop in either direction, and starts new attempts while older ones are still waiting.
 const (
 	heartbeatEvery = 200 * time.Millisecond
 	silenceLimit   = 600 * time.Millisecond
@@ -51,7 +51,7 @@ func (m *Mesh) maintain(p *peer, channel Channel) {
 		if conn == nil {
 			return
 		}
-		e, ended := &ear{Reader: conn, began: began}, make(chan struct{})
+		e, ended := newEar(conn), make(chan struct{})
 		m.tasks.Go(func() {
 			defer close(ended)
 			_, _ = conn.Write(greeting) // A failure is met again in reading.

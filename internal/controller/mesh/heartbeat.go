@@ -9,18 +9,26 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 )
 
-// heartbeat is an empty frame.
-var heartbeat = transport.AppendFrame(nil, nil)
+// unheard is no message. A callee sends it to say that it hears nothing, since TCP may be backing off in that
+// direction alone, and only the caller can replace the connection.
+var unheard = []byte{0}
 
-// beat shows the caller that the connection works. All connections beat at the same moments, so that one waking serves them all.
-func beat(ctx context.Context, out *outbox) {
+// heartbeat is an empty frame.
+var heartbeat, unheardFrame = transport.AppendFrame(nil, nil), transport.AppendFrame(nil, unheard)
+
+// beat shows the peer that the connection works. All connections beat at the same moments, so that one waking serves them all.
+func beat(ctx context.Context, out *outbox, e *ear, callee bool) {
 	for now := time.Now(); ; {
 		select {
 		case now = <-time.After(time.Until(now.Truncate(heartbeatEvery).Add(heartbeatEvery))):
 		case <-ctx.Done():
 			return
 		}
-		out.push(now, heartbeat)
+		frame := heartbeat
+		if callee && e.silence() >= silenceLimit {
+			frame = unheardFrame
+		}
+		out.push(now, frame)
 		out.flush()
 	}
 }
@@ -32,6 +40,12 @@ type ear struct {
 	began time.Time
 	// since is when the read under way began, counted from began, or 0.
 	since atomic.Int64
+	// unheard is signalled when the peer says that it hears nothing.
+	unheard chan struct{}
+}
+
+func newEar(from io.Reader) *ear {
+	return &ear{Reader: from, began: time.Now(), unheard: make(chan struct{}, 1)}
 }
 
 func (e *ear) Read(p []byte) (int, error) {
@@ -40,17 +54,22 @@ func (e *ear) Read(p []byte) (int, error) {
 	return e.Reader.Read(p)
 }
 
-// awaitSilence returns when nothing has come for silenceLimit, or once ended is closed.
+func (e *ear) silence() time.Duration {
+	if since := time.Duration(e.since.Load()); since != 0 {
+		return time.Since(e.began) - since
+	}
+	return 0
+}
+
+// awaitSilence returns when nothing has come to either end for silenceLimit, or once ended is closed.
 func (e *ear) awaitSilence(ended <-chan struct{}) {
-	for left := silenceLimit; left > 0; {
+	for left := silenceLimit; left > 0; left = silenceLimit - e.silence() {
 		select {
 		case <-ended:
 			return
+		case <-e.unheard:
+			return
 		case <-time.After(left):
-		}
-		left = silenceLimit
-		if since := time.Duration(e.since.Load()); since != 0 {
-			left -= time.Since(e.began) - since
 		}
 	}
 }
