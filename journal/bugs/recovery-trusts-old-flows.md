@@ -19,16 +19,21 @@ looks broken at its second switch, and the backup's looks ready. `trace` and `au
 - Its spare rules are not swept either. They may be the rest of the true path.
 - `trace` and `audit` name it among the switches whose flows may not be as reported, and count it as unfollowed.
 
-A boot commits before its survey, and no report says that a survey is complete. Two things cover that gap. The salt of a label takes in the recovery, so a new path seldom finds the backup's
-labels ready. And while any switch is still awaited, a path that ends at a missing rule is neither swept nor dropped.
+A boot commits before its survey, so the switch stays restored until that is in. Its agent's first report adds one entry to its flows, `rule.Unsurveyed`, and the survey's last change deletes it.
+An agent that is killed in between finds the entry in its next survey. This second part was added later, by another developer (a model).
 
 **Test.** In internal/controller/forwarding, `TestARecoveryTurnsNoTrafficIntoTheBackupsRules` brings four switches back in every order, after a lost cut and after a lost policy. Two more tests cover the gap,
-and two show that a cut is still mended and a new policy still enforced meanwhile. `TestASwitchIsUnheardUntilItHasBootedAfterARecovery` is in internal/cli/read. On the tester's real bridges no round of packets was lost.
+and two show that a cut is still mended and a new policy still enforced meanwhile. `TestARecoveryKeepsWhatWorksAndStopsWhatEvades` does so on seeded networks, with rounds between each boot and its survey.
+`TestASwitchIsUnheardUntilItsSurveyAfterARecovery` is in internal/cli/read, and `TestTheViewPassesNoBackupsFlowsForSurveyed` in internal/switches/reporter. On the tester's real bridges no round of packets was lost.
 
 **Cost.** A cut behind a restored switch is not mended until that switch is back or found silent, which takes up to 150 s. Only a cluster that has been recovered does more work in a round: two looks at each switch's boot.
 
-**What is left.** In the gap a repair can still rejoin a path at a rule of the backup, and `trace` and `audit` believe that rule. The survey ends both. Closing that needs a report that the fourth release's agents do not make,
-or a recovery that marks each rule in the view, so that every survey reports it again. I built neither.
+**What is left.** The fourth release's agents add no such entry, so for them the backup is believed from their first report until their survey is in. So it is for agents that only report, whose switches
+have no rules: the entry is not a true flow, and I kept it to the switches where something is built on the answer. An agent that dies between its boot report and the next is believed for one commit of its next boot.
+
+**Not chosen.** A mark of its own in the view would be cleaner than an entry among the flows. But a released client refuses a proof that holds more than it asks for, and a stream's record has no room to spare.
+Clearing the flows at the recovery would change the roots of stored blocks. For a while two guesses covered the gap: labels were salted with the recovery, and no path that ended at a missing
+rule was swept or dropped. They left repairs, `trace` and `audit` believing the backup, and are gone.
 
 **Wrong guesses.** I first thought that forgetting the restored switches' rules would do. But the true rules on the switches that were back then look spare, and the sweep takes them.
 My first version also left the gap to the salt alone, as it lasts only a few commits. A sweep or a drop in it would have lasted until the last switch was back.

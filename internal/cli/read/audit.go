@@ -77,7 +77,7 @@ func (a app) audit() *cobra.Command {
 				r.Full, r.Unfollowed = append(r.Full, sw.Name), r.Unfollowed+1
 			}
 		}
-		r.note(network.Switches, network.Links)
+		r.note(network.Switches, network.Links, snapshot)
 		if r.Unfollowed += len(r.Unheard); len(tally.counts) > 0 {
 			return r, errAudit
 		}

@@ -67,7 +67,7 @@ func (a app) trace() *cobra.Command {
 		if network.err != nil {
 			return nil, network.err
 		}
-		r.note(network.switches, network.links)
+		r.note(network.switches, network.links, network.Snapshot)
 		return r, nil
 	})
 }

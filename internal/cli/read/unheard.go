@@ -4,7 +4,8 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -15,7 +16,7 @@ type unheard struct {
 
 // note takes the silent switches, those not heard since a recovery, and the revoked ones that are still cabled to the
 // network. A revoked switch never leaves the plan, so it stops counting once its neighbours have reported its links down.
-func (u *unheard) note(switches []*client.Switch, links []*pb.LinkInfo) {
+func (u *unheard) note(switches []*client.Switch, links []*pb.LinkInfo, flows trace.Network) {
 	revoked, cabled := map[string]bool{}, map[string]bool{}
 	for _, sw := range switches {
 		revoked[sw.Name] = sw.Revoked
@@ -26,7 +27,8 @@ func (u *unheard) note(switches []*client.Switch, links []*pb.LinkInfo) {
 		}
 	}
 	for _, sw := range switches {
-		if sw.Silent || !sw.Revoked && view.Fenced(sw.Boot) || sw.Revoked && cabled[sw.Name] {
+		restored := evidence.Position{Boot: sw.Boot, Seq: sw.Seq}.Restored() || flows.Table(sw.Name).Unsurveyed()
+		if sw.Silent || !sw.Revoked && restored || sw.Revoked && cabled[sw.Name] {
 			u.Unheard = append(u.Unheard, sw.Name)
 		}
 	}

@@ -26,7 +26,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	x.advance(r.View)
 	w := &work{
 		Round: r, index: x, router: router, ways: map[gap]route.Route{}, doorless: map[ident.Switch][]netip.Prefix{},
-		surveying: x.recovering(), out: changes{x, map[ident.Switch]*[routine + 1]pb.RuleChange{}},
+		out: changes{x, map[ident.Switch]*[routine + 1]pb.RuleChange{}},
 	}
 	due := x.agenda.take(r)
 	for _, s := range due {
@@ -79,8 +79,6 @@ type work struct {
 	doorless map[ident.Switch][]netip.Prefix
 	waiting  []oldDoor
 	out      changes
-	// surveying is the round's result of recovering.
-	surveying bool
 }
 
 // follow brings a service's path up to date.

@@ -121,11 +121,11 @@ func (s *service) newPlace(stop stop, rank, colour uint32, action rule.Action) p
 	}
 }
 
-// salt only spreads labels, and no rule is judged by it. The recovery keeps a new path off the labels that the view
-// has from a backup until their switch's survey is in. The ends are for a number that an earlier cluster gave to another service.
+// salt only spreads labels, and no rule is judged by it. It takes in the ends for the sake of a number that
+// a lost stretch of history gave to another service, whose rules the view may never have shown.
 func (s *service) salt(action rule.Action, colour uint32) uint32 {
-	name := binary.BigEndian.AppendUint32(make([]byte, 0, 48), uint32(s.From))
-	name = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(name, uint32(s.To)), s.recovery)
+	name := binary.BigEndian.AppendUint32(make([]byte, 0, 32), uint32(s.From))
+	name = binary.BigEndian.AppendUint32(name, uint32(s.To))
 	name = append(binary.BigEndian.AppendUint64(name, uint64(action.Next)), action.Port...)
 	return crc32.ChecksumIEEE(name)<<1 | colour
 }

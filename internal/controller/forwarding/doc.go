@@ -18,7 +18,7 @@
 //
 // A link carries a service only if its far end has no fence, or reports a gate for it.
 //
-// After a recovery, a switch's rules are unknown until it has booted again. A path that leads to such a switch is left
+// After a recovery, a switch's rules are unknown until it has been surveyed again. A path that leads to such a switch is left
 // alone, with all its spare rules, while the links so far carry it. No path turns into that switch. The backup's rules
 // serve only to judge such a path: it is withdrawn unless they lead it to its waypoint.
 //

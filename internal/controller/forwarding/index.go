@@ -47,6 +47,8 @@ type holder struct {
 	// flows counts those under Cairn's cookies. The index holds them only while heeded is set.
 	flows  int
 	heeded bool
+	// unsurveyed counts the entries by which its agent says that the flows may still be a backup's.
+	unsurveyed int
 	fence
 }
 
@@ -97,7 +99,7 @@ func ours(key, value []byte) *pb.Flow {
 		return nil
 	}
 	f, _ := fact.DecodeFlow(key, value) // The view wrote it.
-	if f.Table != 0 || !rule.Owns(f.Cookie) {
+	if f.Table != 0 || !rule.Owns(f.Cookie) && f.Cookie != rule.SurveyCookie {
 		return nil
 	}
 	return f
@@ -121,6 +123,9 @@ func (x *index) count(sw ident.Switch, f *pb.Flow, delta int) {
 		return
 	}
 	h := &x.switches[sw]
+	if f.Cookie == rule.SurveyCookie {
+		h.unsurveyed += delta
+	}
 	if h.flows += delta; h.heeded && !x.matters(sw) {
 		x.forget(sw)
 	}
@@ -144,7 +149,7 @@ func (x *index) reread(sw ident.Switch) {
 }
 
 func (x *index) forget(sw ident.Switch) {
-	x.switches[sw] = holder{flows: x.switches[sw].flows}
+	x.switches[sw] = holder{flows: x.switches[sw].flows, unsurveyed: x.switches[sw].unsurveyed}
 	maps.DeleteFunc(x.strays, func(at place, _ stray) bool { return at.sw == sw })
 	for _, s := range x.planned {
 		for at := range s.rules {
@@ -199,7 +204,7 @@ func (x *index) replan(p *plan.Plan) {
 	}
 	// With no flows yet, a switch has none to read again.
 	for len(x.switches) < p.NumSwitches() {
-		x.switches = append(x.switches, holder{heeded: !x.restored(ident.Switch(len(x.switches)))})
+		x.switches = append(x.switches, holder{heeded: !x.view.Position(ident.Switch(len(x.switches))).Restored()})
 	}
 	former, strays := x.byID, x.strays
 	x.plan, x.planned, x.strays = p, nil, map[place]stray{}
@@ -212,7 +217,7 @@ func (x *index) replan(p *plan.Plan) {
 		if delete(former, planned.ID); s == nil {
 			s = &service{rules: map[place]rule.Action{}}
 		}
-		s.Service, s.stale, s.place, s.via, s.recovery = planned, true, len(x.planned), via, x.recovery
+		s.Service, s.stale, s.place, s.via = planned, true, len(x.planned), via
 		s.stage = via.between(p, s.From, s.To)
 		s.leaves = s.stage.After(p.Switch(s.From).Role)
 		x.planned, x.byID[s.ID], x.doors[s.door()] = append(x.planned, s), s, s

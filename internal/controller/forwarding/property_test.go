@@ -204,7 +204,7 @@ func TestARecoveryKeepsWhatWorksAndStopsWhatEvades(t *testing.T) {
 		w.restore(backup)
 		for _, id := range rng.Perm(len(w.S)) {
 			name := backup.Plan().Switch(ident.Switch(id)).Name
-			for _, next := range []func(string){func(sw string) { w.bootAgain(sw); w.survey(sw) }} {
+			for _, next := range []func(string){w.bootAgain, w.survey} {
 				if next(name); replans {
 					sw := w.View.Plan().Switch(ident.Switch(rng.IntN(len(w.S))))
 					role := map[bool]string{true: "edge", false: "firewall"}[sw.Role == netfile.Firewall]

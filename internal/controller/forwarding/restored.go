@@ -4,33 +4,24 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
-	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
-// restored reports whether all that the view has of a switch came with a recovery, and so may be as old as a backup.
+// restored reports whether a switch has yet to be surveyed after a recovery, so that its flows may be as old as a backup.
 // The index holds none of its rules, and it is sent nothing.
 func (x *index) restored(sw ident.Switch) bool {
-	return x.recovery > 0 && view.Fenced(x.view.Position(sw).Boot) && !x.view.Plan().Switch(sw).Revoked
+	return x.recovery > 0 && (x.view.Position(sw).Restored() || x.switches[sw].unsurveyed > 0) && !x.view.Plan().Switch(sw).Revoked
 }
 
-// recovering reports whether switches are still coming back from a recovery. The roll call ends the wait for the rest.
-func (x *index) recovering() bool {
-	for id := range x.switches {
-		if sw := ident.Switch(id); x.restored(sw) && x.switches[sw].flows > 0 && !x.view.Absent(sw) {
-			return true
-		}
-	}
-	return false
-}
-
-// outOfSight returns the switch at which a service's packets may meet a rule that the view lacks, if any. They may well
-// arrive from there, and by any of the spare rules. That is a restored switch or, since a survey follows its boot by a time
-// that the view does not show, any with no rule for their label while switches are coming back.
+// outOfSight returns the restored switch that a service's packets come to, if any. They may well arrive from there,
+// and by any of the spare rules.
 func (w *work) outOfSight(s *service) (ident.Switch, bool) {
+	if w.recovery == 0 {
+		return 0, false
+	}
 	for at := s.door(); ; {
 		action, known := s.rules[at]
 		if !known {
-			return at.sw, w.restored(at.sw) || at.Label != 0 && w.surveying
+			return at.sw, w.restored(at.sw)
 		}
 		link, wired := w.plan.LinkAt(at.sw, action.Port)
 		if !wired || action.Next.Rank() >= at.rank() {
@@ -44,7 +35,7 @@ func (w *work) outOfSight(s *service) (ident.Switch, bool) {
 // switch it goes by the backup's rule. What such a switch really does is unknown, and it may have had the waypoint's role
 // once. So a path that is out of sight evades unless it is seen to come to a switch that has the role now.
 func (w *work) presumed(s *service) (path []place, evades bool) {
-	if sw, unseen := w.outOfSight(s); s.evades || !unseen || !w.restored(sw) {
+	if _, unseen := w.outOfSight(s); s.evades || !unseen {
 		return s.path, s.evades
 	}
 	guess, owed := *s, s.leaves
@@ -76,7 +67,7 @@ func (x *index) backedUp(service uint32, at place) (rule.Action, bool) {
 // awaits reports whether a path is sound as far as it is known, and the rest may yet be reported.
 func (w *work) awaits(s *service) bool {
 	sw, unseen := w.outOfSight(s)
-	if unseen = unseen && w.restored(sw); !unseen || len(s.path) == 0 {
+	if !unseen || len(s.path) == 0 {
 		return unseen
 	}
 	for i := range s.links {

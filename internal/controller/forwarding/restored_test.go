@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
@@ -26,6 +27,8 @@ func (w *world) bootAgain(sw string) {
 	id := w.id(sw)
 	w.S[id].At, w.devices[id].deaf = w.View.Stream(id).Position, false
 	w.Commit(w.S[id].Boot())
+	w.checkPure(w.decide())
+	w.Commit(w.S[id].Report(viewtest.Set(rule.Unsurveyed())))
 }
 
 func (w *world) survey(sw string) {

@@ -39,8 +39,6 @@ func (via policies) between(p *plan.Plan, from, to ident.Switch) rule.Stage {
 type service struct {
 	plan.Service
 	via policies
-	// recovery is as in the index.
-	recovery uint64
 	// place is its index among the planned services, and flagged says that it is on the agenda.
 	place   int
 	flagged bool

@@ -6,17 +6,11 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 )
 
-// bootsPerEpoch is more boots than a switch, or a thief of its key, could commit in years.
-const bootsPerEpoch = 1_000_000_000
-
-// Fenced reports whether a switch's boot number is one that a recovery gave it. It has then reported nothing since.
-func Fenced(boot uint64) bool { return boot > 0 && boot%bootsPerEpoch == 0 }
-
 // fenceStreams moves the streams of the switches from a number on past every boot that can have begun before
 // the newest recovery. Nobody knows how far the lost versions had got, or which switches they had enrolled. So
 // whatever was signed for them is now a replay, and each switch's next boot has a number that it has never used.
 func (ed *Editor) fenceStreams(from int) {
-	fence := evidence.Position{Boot: ed.plan.Roster().LastRecovery * bootsPerEpoch}
+	fence := evidence.Position{Boot: ed.plan.Roster().LastRecovery * evidence.BootsPerEpoch}
 	for sw := ident.Switch(from); int(sw) < ed.plan.NumSwitches(); sw++ {
 		at := ed.progress.at(sw)
 		if at.Boot >= fence.Boot {

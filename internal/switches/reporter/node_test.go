@@ -16,6 +16,7 @@ import (
 
 // node is a switch, and the driver of its machine.
 type node struct {
+	installs bool
 	reporter.NopObserver
 	world   *world
 	id      ident.Switch
@@ -82,6 +83,7 @@ func (n *node) Certified(tag reporter.Tag, _ uint64) {
 func (n *node) start() {
 	w := n.world
 	config := reporter.Config{Key: n.key, Lineage: n.lineage, Observer: n, KeepAlive: w.keepAlive, Certificates: &w.cache, Fences: w.fences && !n.reportOnly}
+	config.Installs = n.installs
 	binary.BigEndian.PutUint64(config.Seed[:], w.random.Uint64())
 	n.machine, n.wake = reporter.New(w.now, config), time.Time{}
 	n.do(func(*reporter.Machine) {})

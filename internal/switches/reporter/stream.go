@@ -144,7 +144,7 @@ func (m *Machine) signReports() {
 	late := m.late()
 	wait := late || m.held()
 	for s.booted && len(s.window) < m.homes.room(m.now) {
-		var d draft
+		d := m.newDraft()
 		switch {
 		case !wait:
 			m.draftPorts(&d)
