@@ -1,0 +1,30 @@
+package forwarding_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// A cut moves the path after the backup. The plan never changes after that, and the path always meets its firewall.
+func TestARecoveryKeepsAFirewalledPathThatHasMovedSinceTheBackup(t *testing.T) {
+	w := wired(t, "w-a:1 a-fw:1 w-b:5 b-fw:5 fw-e:1")
+	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
+	w.settle()
+	backup := w.View
+	w.cut(w.linkAt("a", "fw"))
+	w.settle()
+	w.want("w b fw e", trace.Delivered)
+	w.restore(backup)
+	w.bootAgain("w")
+	w.survey("w")
+	w.run(2 * 64)
+	var symptom error
+	if way := w.fromWest(); way.Fate != trace.Delivered {
+		symptom = fmt.Errorf("a service that worked now ends at %v: %s", way.Switches(), way.Fate)
+	}
+	known.Bug(t, "recovery-drops-moved-path", symptom)
+}
