@@ -8,4 +8,12 @@ of the plan was made or lost. The service lost 1,248 of 1,609 packets when its f
 **Cause.** A path that leads to a restored switch is withdrawn unless the backup's rules take it to its firewall. The backup has no rules for a path that was laid after it.
 So the guard against a firewall that has lost its role also stops paths when no role has changed.
 
-**Open.** `TestARecoveryKeepsAFirewalledPathThatHasMovedSinceTheBackup` in internal/controller/forwarding shows it.
+**Fix.** The doubt begins with the operators' first change of the plan after the recovery. The plan shows that without any new record: its base is named by the recovery's roster until then.
+Before it, a path is withdrawn only if its rules, or the backup's, are seen to evade. The tester proposed that rule.
+
+**Test.** `TestARecoveryKeepsAFirewalledPathThatHasMovedSinceTheBackup` in internal/controller/forwarding. `TestARecoveryKeepsWhatWorksAndStopsWhatEvades` now allows no loss at all while the plan stands.
+
+**What is left.** Any change by the operators starts the doubt, not only one of roles, since the view keeps no history of those. And if the lost changes had made a switch a firewall,
+a path through it stays until that switch is back or the plan is changed, although the recovered plan does not know it as one.
+
+**Wrong guess.** I knew of this loss when I made the earlier fix, and wrote it down as a limit, because I took it that the view could not tell whether the plan had changed. I had not read how a plan is named.

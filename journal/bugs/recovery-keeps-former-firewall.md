@@ -9,14 +9,14 @@ a second firewall was in reach. Yet the packets went on through the former firew
 `awaits` then leaves the path alone. If there is no other route, `mend` does not drop the packets either, since the path leads out of sight.
 
 **Fix.** One rule, in `presumed`, for this and for [recovery-drops-inherited-path](recovery-drops-inherited-path.md). A path is followed on through restored switches by the
-backup's rules, for the verdict alone: nothing is ever built on them. If the service has a policy, and that walk does not come to a switch that has the role now, the path
+backup's rules, for the verdict alone: nothing is ever built on them. If the plan has been changed since the recovery, and for a service with a policy that walk does not come to a switch that has the role now, the path
 counts as evading, and is withdrawn at every switch that is back.
 
 **Test.** `TestAPathLeavesAFormerFirewallThatIsNotBackFromARecovery`, with and without another route, and with a backup older than the path.
 `TestARecoveryKeepsWhatWorksAndStopsWhatEvades` recovers 120 seeded networks while firewalls come and go. Both are in internal/controller/forwarding, and fail without the fix.
 
-**Cost.** A service with a policy whose path has moved since the backup can be dropped although it meets its firewall, until a way over switches that are back is laid.
-The view keeps no history of roles, so it cannot tell that path from one through a former firewall. Services with no policy are not touched.
+**Cost.** After such a change, a service with a policy whose path has moved since the backup can be dropped although it meets its firewall, until a way over switches that are back is laid.
+At first that held with no change too: see [recovery-drops-moved-path](recovery-drops-moved-path.md). Services with no policy are not touched.
 
 **What is left.** Two restored switches on one path can still hide a bypass: the first has turned to the second since the backup, the second has lost the role, and the backup's way looks sound.
 It ends when either is back. Only a drop of every path with a policy that starts out of sight would close it, and that is the other bug.

@@ -20,7 +20,7 @@
 //
 // After a recovery, a switch's rules are unknown until it has been surveyed again. A path that leads to such a switch is left
 // alone, with all its spare rules, while the links so far carry it. No path turns into that switch. The backup's rules
-// serve only to judge such a path: it is withdrawn unless they lead it to its waypoint.
+// serve only to judge such a path: once the plan has been changed, it is withdrawn unless they lead it to its waypoint.
 //
 // # Withdrawals
 //

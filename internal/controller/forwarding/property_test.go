@@ -232,8 +232,8 @@ func (w *world) checkRecovering(stale, replans bool) {
 		})
 		switch {
 		case fault == trace.Bypass && unheard == len(way.Switches()): // Nobody listens.
-		case fault == trace.Bypass && stale && unheard > 1: // One may have turned to another since the backup.
-		case fault == trace.BlackHole && bound && (stale || replans): // It may be in doubt.
+		case fault == trace.Bypass && stale && replans && unheard > 1: // One may have turned to another since the backup.
+		case fault == trace.BlackHole && bound && replans: // It may be in doubt.
 		case fault == trace.Loop || fault == trace.Bypass || fault == trace.BlackHole:
 			w.t.Fatalf("%s: %s by %v", s.Name, fault, way.Switches())
 		}

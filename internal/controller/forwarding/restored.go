@@ -32,8 +32,8 @@ func (w *work) outOfSight(s *service) (ident.Switch, bool) {
 }
 
 // presumed returns the path that a service's packets are taken to follow, and whether it may evade their policy. On a restored
-// switch it goes by the backup's rule. What such a switch really does is unknown, and it may have had the waypoint's role
-// once. So a path that is out of sight evades unless it is seen to come to a switch that has the role now.
+// switch it goes by the backup's rule. What such a switch really does is unknown, and a change of the plan may have taken
+// the waypoint's role from it. So after one, a path that is out of sight evades unless it is seen to come to a switch with the role.
 func (w *work) presumed(s *service) (path []place, evades bool) {
 	if _, unseen := w.outOfSight(s); s.evades || !unseen {
 		return s.path, s.evades
@@ -50,7 +50,7 @@ func (w *work) presumed(s *service) (path []place, evades bool) {
 		}
 		return action, ok
 	})
-	return guess.path, guess.evades || owed != rule.Cleared || s.oldDoors() && unbound(guess.path)
+	return guess.path, guess.evades || owed != rule.Cleared && w.replanned || s.oldDoors() && unbound(guess.path)
 }
 
 // backedUp returns a service's rule as the view has it for a restored switch.
