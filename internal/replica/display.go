@@ -98,7 +98,9 @@ func (r *Replica) confirm(backed durable.Place) {
 	at := r.peers.freshness.Confirmed(r.head.Header.Mark(), r.chain.committed, r.roster().Quorum())
 	head := confirmation{at, at.Add(r.limits.Promise)}
 	d.confirmed = d.backlog.confirm(head, d.confirmed, backed)
-	s.Confirmed, s.FreshUntil, s.WritableUntil = d.confirmed.at, d.confirmed.until, head.until
+	if s.FreshUntil, s.WritableUntil = d.confirmed.until, head.until; r.now.Before(s.FreshUntil) {
+		s.Confirmed = d.confirmed.at // It releases barriers. One that is too old to make the controller fresh may be of versions that are not shown.
+	}
 	if len(d.backlog) > 0 && r.now.Sub(d.backlog[0].finalAt) > 2*r.limits.Promise {
 		s.WritableUntil = time.Time{}
 	}

@@ -1,6 +1,6 @@
 # barrier-passes-before-start-shows
 
-**Found by** the tester of the rule that a version waits for the disks (a model), by reading `internal/replica/display.go`. **Open.**
+**Found by** the tester of the rule that a version waits for the disks (a model), by reading `internal/replica/display.go`. It was never released.
 
 **How it showed.** On real controllers, a recovery kept c4 to c7. Three started, and saved a drain in version 17. Then c7 started, with each `fdatasync` taking 480 ms longer.
 `cairnctl link --linearizable --from c7` printed "version 8, fresh", which was the order's version and lacked the drain. `Head` with a barrier, and the plain call after it, gave version 8 too.
@@ -15,4 +15,8 @@ In the fourth release none was, with syncs of 600 ms.
 The start ends once the controller is fresh, but a confirmation that has waited for the disk for longer than the promise makes nobody fresh. The controller passes `Confirmed` on to the readers' ring all the same,
 where it releases the barriers. That ring is then empty, or holds only a recovery's version, which does not wait for the start to end.
 
-**Test.** `TestAStartingControllerConfirmsNothingThatItDoesNotShow` in `lab/sim` is marked as expected to fail.
+**Fix** (the lead engineer, a model). A confirmation releases barriers only while it makes the controller fresh, and a fresh controller shows its backed versions in the same turn. That one rule covers both forms.
+
+**Cost.** A controller whose syncs take longer than the promise passes no barrier. A client needs five that do.
+
+**Tests.** `TestAStartingControllerConfirmsNothingThatItDoesNotShow` and `TestNoBarrierPassesAtAControllerThatIsStale` in lab/sim.
