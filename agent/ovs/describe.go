@@ -56,6 +56,10 @@ func (ports portTable) describeMatch(m openflow.Match) *pb.Match {
 		match.Label, match.Other = rule.AnyLabel, "any service's label"
 		return match
 	}
+	if isAddressed(m) {
+		match.Label, match.Other = rule.AnyLabel, "any service's label, or its address alone"
+		return match
+	}
 	switch ethType, _ := m.Number(openflow.EthType); uint16(ethType) {
 	case typeIPv4:
 		if match.Prefix = prefixOf(m, openflow.IPv4Dst, netip.IPv4Unspecified()); match.Prefix != nil {

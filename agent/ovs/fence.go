@@ -35,6 +35,8 @@ var (
 	toLease    = []openflow.Action{openflow.Resubmit(rule.LeaseTable)}
 
 	fence = openflow.Flow{Priority: rule.FencePriority, Cookie: rule.FenceCookie, Match: unadmitted}
+	// addressed drops the other frames whose address could be a part of a label. An operator's flow might push the rest.
+	addressed = openflow.Flow{Priority: fence.Priority - 1, Cookie: rule.FenceCookie, Match: openflow.Match{labelled[0], unadmitted[len(labelled)]}}
 	// stray drops the admitted labels that have no rule.
 	stray = openflow.Flow{Priority: rule.LabelPriority - 1, Cookie: rule.FenceCookie, Match: labelled}
 
@@ -60,6 +62,11 @@ func isUnadmitted(m openflow.Match) bool {
 	}
 	rest := slices.DeleteFunc(slices.Clone(m), func(f openflow.Field) bool { return f.ID == openflow.InPort })
 	return openflow.Flow{Priority: fence.Priority, Match: rest}.Key() == fence.Key()
+}
+
+func isAddressed(m openflow.Match) bool {
+	_, ok := m.Find(openflow.LastRegister)
+	return ok && openflow.Flow{Priority: addressed.Priority, Match: m}.Key() == addressed.Key()
 }
 
 func sameEffect(a, b openflow.Flow) bool {
@@ -95,7 +102,7 @@ func (s *session) gated(n openflow.PortNumber) bool {
 // wantedFence returns, by key, the fence, and the gates and leases of the trusted ports. An unproved port
 // only keeps what it has, so it loses its gate when its last lease lapses.
 func (s *session) wantedFence() map[string]openflow.Flow {
-	parts := map[string]openflow.Flow{fence.Key(): fence, stray.Key(): stray, lapsed.Key(): lapsed}
+	parts := map[string]openflow.Flow{fence.Key(): fence, addressed.Key(): addressed, stray.Key(): stray, lapsed.Key(): lapsed}
 	for _, name := range s.trusted {
 		p, ok := s.ports.named[name]
 		g, l := gate(p.Number), lease(p.Number, leaseSeconds)
