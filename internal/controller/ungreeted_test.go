@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"errors"
 	"iter"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -49,14 +47,12 @@ func TestRestartedHomesWithNoQuorumRefuseASwitchThatStarts(t *testing.T) {
 	a, err := agent.New(agent.Config{Key: key, Trust: c.Lineage(), Driver: sw, Observer: sw})
 	c.must(err)
 	c.Go(a.Run)
-	var symptom error
 	select {
 	case reason := <-sw.refusals:
 		if reason != pb.RefusalReason_REFUSAL_REASON_STALE {
 			t.Fatalf("it is refused as %v", reason)
 		}
 	case <-time.After(10 * time.Second):
-		symptom = errors.New("its homes answer reads, and in 10 s have told the switch nothing")
+		t.Error("its homes answer reads, and in 10 s have told the switch nothing")
 	}
-	known.Bug(t, "restarted-homes-refuse-no-boot", symptom)
 }

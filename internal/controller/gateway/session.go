@@ -78,7 +78,7 @@ type session struct {
 
 	// These belong to the writer. The hello sets them before there is one.
 	epoch               uint64
-	welcomed            bool
+	excused, welcomed   bool
 	told                news
 	crowded, toldToHold bool
 	fences              bool

@@ -234,10 +234,12 @@ func (m *Machine) resend() {
 func (m *Machine) refused(h *home, r *pb.ReportRefusal) {
 	at := evidence.Position{Boot: r.Boot, Seq: r.Seq}
 	i := slices.IndexFunc(m.stream.window, func(r *report) bool { return r.at == at })
+	if i >= 0 || !m.stream.enrolled { // A home that has no record to give refuses the boot before it is signed.
+		m.observer.Refused(h.id, r)
+	}
 	if i < 0 {
 		return
 	}
-	m.observer.Refused(h.id, r)
 	switch r.Reason {
 	case pb.RefusalReason_REFUSAL_REASON_STALE:
 		h.sent, h.limit, h.stale, h.pausedUntil, h.strainedAt = 0, 1, true, m.after(stalePause), m.now

@@ -31,7 +31,7 @@ type Observer interface {
 	Signed(at evidence.Position, entry []byte)
 	// Sent says that a report was queued for a home, perhaps not for the first time.
 	Sent(home ident.Member, at evidence.Position)
-	// Refused passes on a home's refusal, which may be a lie.
+	// Refused passes on a home's refusal, which may be a lie. One that comes before the boot report names no report.
 	Refused(home ident.Member, refusal *pb.ReportRefusal)
 	// Saved gives each receipt that confirms more of the stream.
 	Saved(Receipt)
