@@ -22,7 +22,7 @@ func (c *Client) follow(ctx context.Context, known *cert.Lineage, from *peer, ch
 		}
 	}
 	begun := func(certificate *pb.Certificate) bool { return next.Begun(epoch, certificate) }
-	if begun(nil) || follow.Inquire(ctx, []*remote.Server{from.api}, next.Roster().Epoch, begun) {
+	if begun(nil) || follow.Inquire(ctx, []*remote.Server{from.api}, next.Roster().Epoch, follow.Shows(begun)) {
 		c.enter(next)
 		return
 	}
@@ -59,7 +59,11 @@ func (c *Client) unopposed(known, next *cert.Lineage) bool {
 	for _, p := range peers {
 		servers = append(servers, p.api)
 	}
-	return !follow.Inquire(c.ctx, servers, next.Roster().Epoch-1, next.Overtaken) && c.ctx.Err() == nil
+	opposes := func(r *pb.HeadResponse) bool {
+		starting := r.Certificate == nil && len(r.Changes) == 0 // Its disk may hold anything.
+		return starting || follow.Shows(next.Overtaken)(r)
+	}
+	return !follow.Inquire(c.ctx, servers, next.Roster().Epoch-1, opposes) && c.ctx.Err() == nil
 }
 
 // enter takes up a lineage that has been verified, if it is newer.

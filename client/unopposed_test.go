@@ -2,18 +2,15 @@ package client_test
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // For a second after its start, a controller with no quorum answers a poll with no version, whatever its disk holds.
 func TestNoReaderFollowsAnAbandonedOrderWhileHonestControllersStart(t *testing.T) {
-	var symptom error
 	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
 		order := cluster.Abandoned(cluster.Head.View)
 		cluster.Servers[0].Frozen = true
@@ -32,8 +29,7 @@ func TestNoReaderFollowsAnAbandonedOrderWhileHonestControllersStart(t *testing.T
 		trust := c.Trust()
 		_, _ = c.Version(t.Context())
 		if time.Sleep(5 * time.Second); !bytes.Equal(c.Trust(), trust) {
-			symptom = errors.New("the client has followed the order, with six honest controllers in reach that hold a later version")
+			t.Error("the client has followed the order, with six honest controllers in reach that hold a later version")
 		}
 	})
-	known.Bug(t, "starting-controllers-oppose-no-order", symptom)
 }

@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,21 +18,16 @@ const (
 	InquireEvery = 5 * time.Second
 )
 
-// Inquire reports whether any of the servers soon shows a certificate that passes a test. Each is asked for its newest,
+// Inquire reports whether any of the servers soon gives a reply that passes a test. Each is asked for its newest certificate,
 // and for the one that ended an epoch, if it has gone on from that.
-func Inquire(ctx context.Context, servers []*remote.Server, epoch uint64, passes func(*pb.Certificate) bool) bool {
+func Inquire(ctx context.Context, servers []*remote.Server, epoch uint64, passes func(*pb.HeadResponse) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
 	var shown atomic.Bool
 	for _, s := range servers {
 		asking.Go(func() {
-			reply, _ := s.Head(ctx, &pb.HeadRequest{Epoch: epoch, Certificate: true}) // No answer shows nothing.
-			proofs := []*pb.Certificate{reply.GetCertificate()}
-			if changes := reply.GetChanges(); len(changes) > 0 {
-				proofs = append(proofs, changes[0].GetCertificate())
-			}
-			if slices.ContainsFunc(proofs, passes) {
+			if reply, err := s.Head(ctx, &pb.HeadRequest{Epoch: epoch, Certificate: true}); err == nil && passes(reply) {
 				shown.Store(true)
 				cancel()
 			}
@@ -41,6 +35,13 @@ func Inquire(ctx context.Context, servers []*remote.Server, epoch uint64, passes
 	}
 	asking.Wait()
 	return shown.Load()
+}
+
+// Shows returns the test that one of a reply's certificates passes another.
+func Shows(passes func(*pb.Certificate) bool) func(*pb.HeadResponse) bool {
+	return func(r *pb.HeadResponse) bool {
+		return passes(r.Certificate) || len(r.Changes) > 0 && passes(r.Changes[0].GetCertificate())
+	}
 }
 
 // HasBegun asks the controllers that a recovery names whether it was carried out. One that it removed passes the order on,
@@ -52,5 +53,5 @@ func HasBegun(ctx context.Context, identity *transport.Identity, dial transport.
 		servers[i] = remote.Controller(identity, dial, &roster.Members[i])
 		defer servers[i].Close()
 	}
-	return Inquire(ctx, servers, roster.Epoch, func(c *pb.Certificate) bool { return l.Begun(roster.Epoch-1, c) })
+	return Inquire(ctx, servers, roster.Epoch, Shows(func(c *pb.Certificate) bool { return l.Begun(roster.Epoch-1, c) }))
 }

@@ -1,14 +1,12 @@
 package reporter_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 )
 
 // Of each run only the boot report reaches the log, as when the agent is killed just after it.
@@ -22,7 +20,6 @@ func TestBootsAloneDoNotEndTheDoubtAfterARecovery(t *testing.T) {
 	w.Recover(w.now, w.View())
 	w.discard = func(r *evidence.Report) bool { return r.Switch == n.id && r.Seq > 0 }
 
-	var symptom error
 	for range 2 {
 		before := w.View().Position(n.id)
 		n.start()
@@ -34,8 +31,7 @@ func TestBootsAloneDoNotEndTheDoubtAfterARecovery(t *testing.T) {
 			t.Fatalf("the stream went from %v to %v", before, at)
 		}
 		if !at.Restored() && !v.Tree().Has(fact.AppendFlowKey(nil, n.id, rule.Unsurveyed())) {
-			symptom = fmt.Errorf("at %v the view vouches for the backup's flows", at)
+			t.Errorf("at %v the view vouches for the backup's flows", at)
 		}
 	}
-	known.Bug(t, "two-kills-skip-survey-mark", symptom)
 }
