@@ -14,10 +14,6 @@ The tester's drill then passed its three tries; in the last two the worst second
 
 **Cost.** None measured.
 
-**A second cause.** After [congestion-outlives-fault](congestion-outlives-fault.md) was fixed, the drill failed two tries of six, with commits standing still for 1.3 and 4.5 s. Its fixer first suspected the new, slower repeats.
-A log of the second showed instead that no ping between c2 and c4 was answered for seconds after the mending, while both answered the others. That fits TCP still backing off from c2 to c4: only the caller listened for silence, and c2, the caller, could hear c4.
-No packets were captured, and how often it happened before that fix was not measured.
-Both ends now send heartbeats, and a callee that hears nothing for 600 ms says so, upon which the caller replaces the connection. Closing it would have been simpler, but the caller takes that for the peer's death.
-The drill then passed six tries of six, with worst seconds of 113 to 154 ms. `TestAConnectionThatOnlyItsCallerHearsIsReplaced` in `mesh` fails without this. It costs five small frames a second on each connection.
+**A second cause** of the same stall is [slow-connection-outlives-congestion](slow-connection-outlives-congestion.md).
 
 **Not taken.** `TCP_NOTSENT_LOWAT` would keep the backlog in the outbox, which drops old messages. It does nothing for a paused receiver, whose own buffer fills.

@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,7 +22,7 @@ const (
 
 // line is one channel to one peer. One connection at a time carries it, in both directions.
 type line struct {
-	// silent is set from when the heartbeats stop until the connection is replaced. Only the caller sets it.
+	// silent is set from when the heartbeats stop or fall behind until the connection is replaced. Only the caller sets it.
 	silent atomic.Bool
 
 	mu            sync.Mutex
@@ -102,11 +101,7 @@ func (m *Mesh) read(ctx context.Context, from *ear, p *peer, channel Channel) er
 		if channel == Normal && lag.tooLong(time.Now(), in) { // Bulk is only slowed, as a catch-up may fill it.
 			return errBacklog
 		}
-		if bytes.Equal(frame, unheard) {
-			signal(from.unheard)
-			frame = nil // It costs what a heartbeat does.
-		}
-		if err := in.put(ctx, frame, channel); err != nil {
+		if err := in.put(ctx, from.hear(time.Now(), frame, channel), channel); err != nil {
 			return err
 		}
 		// Messages that came together share a turn.

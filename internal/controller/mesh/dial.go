@@ -13,7 +13,7 @@ import (
 
 // After a partition TCP may back off for as long as the partition lasted, and it repeats a
 // connection request only after a second. So the mesh relies on neither: it replaces a connection
-// whose heartbeats stop in either direction, and starts new attempts while older ones are still waiting.
+// whose heartbeats stop or fall behind in either direction, and starts new attempts while older ones are still waiting.
 const (
 	heartbeatEvery = 200 * time.Millisecond
 	silenceLimit   = 600 * time.Millisecond
@@ -42,7 +42,7 @@ func (m *Mesh) calls(p *peer, channel Channel) bool {
 	return (m.config.Self < p.id) == (channel == Normal)
 }
 
-// maintain keeps one channel to a peer connected. A silent connection stays in use until its
+// maintain keeps one channel to a peer connected. A failing connection stays in use until its
 // replacement is up, so a false alarm costs only a handshake.
 func (m *Mesh) maintain(p *peer, channel Channel) {
 	for {
@@ -57,7 +57,7 @@ func (m *Mesh) maintain(p *peer, channel Channel) {
 			_, _ = conn.Write(greeting) // A failure is met again in reading.
 			m.converse(conn, e, p, channel)
 		})
-		e.awaitSilence(ended)
+		e.awaitFailure(ended)
 		p.lines[channel].silent.Store(true)
 		time.Sleep(refusedPause - time.Since(began)) // A peer that hangs up at once must not make us spin.
 	}

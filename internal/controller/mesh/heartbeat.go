@@ -1,7 +1,9 @@
 package mesh
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"io"
 	"sync/atomic"
 	"time"
@@ -9,27 +11,29 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 )
 
-// unheard is no message. A callee sends it to say that it hears nothing, since TCP may be backing off in that
-// direction alone, and only the caller can replace the connection.
-var unheard = []byte{0}
+// No message begins with a zero byte. That byte alone is a callee's request for a new connection, which only the caller can
+// make. With a time by the sender's clock it is a heartbeat.
+var renew = []byte{0}
 
-// heartbeat is an empty frame.
-var heartbeat, unheardFrame = transport.AppendFrame(nil, nil), transport.AppendFrame(nil, unheard)
+const heartbeatSize = 1 + 8
 
-// beat shows the peer that the connection works. All connections beat at the same moments, so that one waking serves them all.
+// origin is what heartbeats count their times from.
+var origin = time.Now()
+
+// beat shows the peer that the connection works. After their first, all connections beat at the same moments, so that one waking serves them all.
 func beat(ctx context.Context, out *outbox, e *ear, callee bool) {
 	for now := time.Now(); ; {
+		frame := binary.BigEndian.AppendUint64([]byte{0}, uint64(now.Sub(origin))) //nolint:gosec // It is not negative.
+		if callee && (e.silence() >= silenceLimit || e.outdated.Load()) {
+			frame = renew
+		}
+		out.push(now, transport.AppendFrame(nil, frame))
+		out.flush()
 		select {
 		case now = <-time.After(time.Until(now.Truncate(heartbeatEvery).Add(heartbeatEvery))):
 		case <-ctx.Done():
 			return
 		}
-		frame := heartbeat
-		if callee && e.silence() >= silenceLimit {
-			frame = unheardFrame
-		}
-		out.push(now, frame)
-		out.flush()
 	}
 }
 
@@ -40,12 +44,14 @@ type ear struct {
 	began time.Time
 	// since is when the read under way began, counted from began, or 0.
 	since atomic.Int64
-	// unheard is signalled when the peer says that it hears nothing.
-	unheard chan struct{}
+	// outdated is set while what it reads is out of date. Spent is signalled then, and when the peer asks for a new connection.
+	outdated atomic.Bool
+	spent    chan struct{}
+	delay    delay
 }
 
 func newEar(from io.Reader) *ear {
-	return &ear{Reader: from, began: time.Now(), unheard: make(chan struct{}, 1)}
+	return &ear{Reader: from, began: time.Now(), spent: make(chan struct{}, 1)}
 }
 
 func (e *ear) Read(p []byte) (int, error) {
@@ -61,13 +67,31 @@ func (e *ear) silence() time.Duration {
 	return 0
 }
 
-// awaitSilence returns when nothing has come to either end for silenceLimit, or once ended is closed.
-func (e *ear) awaitSilence(ended <-chan struct{}) {
+// hear takes each frame that is read, and returns it, or nil if it is no message. Bulk is never out of date, as a
+// catch-up may fill its connection.
+func (e *ear) hear(now time.Time, frame []byte, channel Channel) []byte {
+	switch {
+	case bytes.Equal(frame, renew):
+		signal(e.spent)
+		return nil
+	case len(frame) == heartbeatSize && frame[0] == 0:
+		e.delay.beat(now, time.Duration(binary.BigEndian.Uint64(frame[1:]))) //nolint:gosec // A false time costs only a handshake.
+		frame = nil
+	}
+	outdated := channel == Normal && e.delay.at(now) > delayLimit
+	if e.outdated.Store(outdated); outdated {
+		signal(e.spent)
+	}
+	return frame
+}
+
+// awaitFailure returns when either end finds the connection silent or out of date, or once ended is closed.
+func (e *ear) awaitFailure(ended <-chan struct{}) {
 	for left := silenceLimit; left > 0; left = silenceLimit - e.silence() {
 		select {
 		case <-ended:
 			return
-		case <-e.unheard:
+		case <-e.spent:
 			return
 		case <-time.After(left):
 		}

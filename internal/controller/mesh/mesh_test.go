@@ -27,6 +27,9 @@ import (
 // patience only turns a hang into a failure.
 const patience = 30 * time.Second
 
+// ageless dates messages that must not be dropped for their age, as a heartbeat would drop those of the past.
+var ageless = time.Now().AddDate(1, 0, 0)
+
 type node struct {
 	*Mesh
 	host     *wan.Host
@@ -128,7 +131,7 @@ func TestMessagesArriveInOrderUnderTheirSendersName(t *testing.T) {
 	_, nodes, _ := start(t, 2)
 	until(t, func() bool { return nodes[0].Links()[0].Connected })
 	for i := range uint64(1000) {
-		nodes[0].Send(time.Time{}, []ident.Member{1, 2, 3, 9}, Normal, ping(i))
+		nodes[0].Send(ageless, []ident.Member{1, 2, 3, 9}, Normal, ping(i))
 	}
 	nodes[0].Flush()
 	next := uint64(0)
@@ -318,29 +321,28 @@ func TestBadFramesAreRecordedAgainstTheirSender(t *testing.T) {
 
 func TestABannedPeerIsNotReadAndLosesItsBacklog(t *testing.T) {
 	_, nodes, _ := start(t, 3)
+	// Any one ping may be lost with a connection that is replaced.
 	hear := func(from ident.Member, nonce uint64) {
-		nodes[0].await(t, func(id ident.Member, m *pb.PeerMessage) bool {
-			if m.GetPing().GetNonce() == 3 {
-				t.Error("a message from the time of the ban was read")
-			}
-			return id == from && m.GetPing().GetNonce() == nonce
+		heard := false
+		until(t, func() bool {
+			nodes[from-1].send(1, Normal, ping(nonce))
+			nodes[0].Drain(func(id ident.Member, m *pb.PeerMessage) {
+				if m.GetPing().GetNonce() == 3 {
+					t.Error("a message from the time of the ban was read")
+				}
+				heard = heard || id == from && m.GetPing().GetNonce() == nonce
+			})
+			return heard
 		})
 	}
-	nodes[1].send(1, Normal, ping(1))
 	hear(2, 1)
 	nodes[0].CutOff([]ident.Member{2})
 	nodes[1].send(1, Normal, ping(2)) // The reader may already be waiting for this one.
 	nodes[1].send(1, Normal, ping(3))
-	until(t, func() bool { return nodes[1].Links()[0].Sent >= uint64(3*len(transport.AppendMessage(nil, ping(1)))) })
-	nodes[2].send(1, Normal, ping(4))
+	until(t, func() bool { return nodes[1].withID(1).out[Normal].queued() == 0 })
 	hear(3, 4)
 	time.Sleep(heartbeatEvery)
 	nodes[0].CutOff(nil)
-	before := nodes[0].Links()[0].Received
-	until(t, func() bool {
-		nodes[1].send(1, Normal, ping(5))
-		return nodes[0].Links()[0].Received > before
-	})
 	hear(2, 5)
 }
 
@@ -431,11 +433,12 @@ func FuzzDecodingCostsNoMoreThanItsWeight(f *testing.F) {
 func TestSendingNeverWaitsForAPeerThatHasStoppedReading(t *testing.T) {
 	_, nodes, _ := start(t, 2)
 	until(t, func() bool { return nodes[0].Links()[0].Connected })
-	// Each is small enough for Flush to write, and together they overfill the peer's queue and the sockets.
+	// Each is small enough for Flush to write, and together they overfill the peer's queue and the sockets. They go
+	// as bulk, since the other connection is dropped if it falls behind.
 	const count = 1800
 	for i := range count {
 		block := &pb.Block{Header: fmt.Append(nil, i), Entries: [][]byte{make([]byte, maxDirect/2)}}
-		nodes[0].Send(time.Time{}, []ident.Member{2}, Normal, &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: block}})
+		nodes[0].Send(ageless, []ident.Member{2}, Bulk, &pb.PeerMessage{Kind: &pb.PeerMessage_Block{Block: block}})
 		nodes[0].Flush()
 	}
 	next := 0
