@@ -60,6 +60,31 @@ One run each of 462d839 with `lab/bench/figures`, on a machine that other tests 
 | `kill-bursts` | 26 | 195 | 237 | 128 |
 | `pause-bursts` | 26 | 174 | 193 | 110 |
 
+## With receipts that wait for the disks, and the later fixes
+
+These add [last-version-missing-after-crash](bugs/last-version-missing-after-crash.md), [congestion-outlives-fault](bugs/congestion-outlives-fault.md), the new calls of
+[dial-caught-by-power-cut](bugs/dial-caught-by-power-cut.md) and the patience of [worst-delay-over-promise](bugs/worst-delay-over-promise.md). The drills are the first two above. The host was busy in the first run of 8d4d74e.
+
+| | 8d4d74e | 76c9083 |
+|---|---|---|
+| No fault: median, ms | 34.0, 32.5, 31.8 | 37.5, 35.5, 35.3 |
+| No fault: p99, ms | 114, 84, 82 | 104, 95, 104 |
+| No fault: a controller's cores | 1.60, 1.52, 1.44 | 1.78, 1.65, 1.62 |
+| No fault: its memory, MiB | 516, 513, 536 | 536, 532, 544 |
+| No fault: from a cut to a verified route, median, ms | 53, 53, 51 | 60, 59, 60 |
+| The boots before both drills, s | 16.3, 9.2, 7.5, 8.0, 7.8, 7.1 | 9.6, 9.2, 8.8, 8.2, 8.4, 9.0 |
+| The worst second's p99 with two killed, ms | 231, 228, 221 | 235, 213, 260 |
+| The backlog drains in, s | 4.0, 3.0, 2.8 | 3.1, 2.7, 2.9 |
+| Failed reads in the drill with the outage | 10,184, 8,666, 9,615 | 9,024, 9,534, 9,754 |
+
+So a commit takes 3 to 4 ms longer, and a controller a tenth more CPU. The extra failed reads are gone: their cause was [reads-wait-for-needless-load](bugs/reads-wait-for-needless-load.md).
+
+While two controllers are down the wait for the disks costs more, as all five that are left must answer, the far ones too. A storm of 25 s with only the two double kills gave medians of 40.9, 40.3 and 39.5 ms for 8d4d74e,
+and 49.9, 52.2 and 48.8 for 0565eb8. Its p99s were 239, 200 and 229 ms, and 237, 257 and 226.
+
+A tester (a model) timed two fixes apart, on small networks and a busy machine. With no spare CPU, the new patience raised the median p99 of eight runs from 611 to 814 ms, and with spare CPU it changed nothing.
+Under four lies about lanes, the p99 was 180 to 337 ms with paced repeats, and 165 to 252 without.
+
 ## Not measured
 
 A storm with services, a recovery at full size, a mirror's memory, ten times the network, and anything on separate machines.
