@@ -76,6 +76,8 @@ These add [last-version-missing-after-crash](bugs/last-version-missing-after-cra
 | The worst second's p99 with two killed, ms | 231, 228, 221 | 235, 213, 260 |
 | The backlog drains in, s | 4.0, 3.0, 2.8 | 3.1, 2.7, 2.9 |
 | Failed reads in the drill with the outage | 10,184, 8,666, 9,615 | 9,024, 9,534, 9,754 |
+| Verified routes with 1,000 callers, for 6 s: p99, ms | 35.6, 36.4, 35.6 | 37.9, 33.1, 38.0 |
+| Their longest call, ms | 65, 50, 57 | 106, 62, 111 |
 
 So a commit takes 3 to 4 ms longer, and a controller a tenth more CPU. The extra failed reads are gone: their cause was [reads-wait-for-needless-load](bugs/reads-wait-for-needless-load.md).
 
@@ -87,4 +89,4 @@ Under four lies about lanes, the p99 was 180 to 337 ms with paced repeats, and 1
 
 ## Not measured
 
-A storm with services, a recovery at full size, a mirror's memory, ten times the network, and anything on separate machines.
+A linearizable read, which now waits for the disks too; a storm with services, a recovery at full size, a mirror's memory, ten times the network, and anything on separate machines.
