@@ -87,6 +87,12 @@ and 49.9, 52.2 and 48.8 for 0565eb8. Its p99s were 239, 200 and 229 ms, and 237,
 A tester (a model) timed two fixes apart, on small networks and a busy machine. With no spare CPU, the new patience raised the median p99 of eight runs from 611 to 814 ms, and with spare CPU it changed nothing.
 Under four lies about lanes, the p99 was 180 to 337 ms with paced repeats, and 165 to 252 without.
 
+## The record after those fixes
+
+A tester who wrote none of them (a model) ran 76c9083 on 15 cores. Its own checker judged three storms of about 5,000 updates a second from 3,000 switches, with 58 episodes of kills, pauses, cuts, wipes, rollbacks and replacements.
+Every rule of safety held for 1.76 million updates and 109,000 reads. The run with at most two faults at once had a p99 of 247 ms. The two with outages missed the promise, at 569 ms and 1.33 s, and had 228 and 188 ms
+without the 3 s after each outage. At full size, `all-lies` had a p99 of 123 ms, with no violation or failed read; the robbed switch waited 90 s. After 12.5 s at 120,000 updates a second, the p99 was back under 500 ms in about 1.5 s.
+
 ## Not measured
 
 A linearizable read, which now waits for the disks too; a storm with services, a recovery at full size, a mirror's memory, ten times the network, and anything on separate machines.

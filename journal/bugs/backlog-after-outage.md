@@ -41,5 +41,5 @@ in the two seconds after its start. On four cores that is 0.55 s with no idle mo
 
 Earlier, the rest between a homeless switch's dials was made to grow with the outage, from 0.4 to 1.2 s: the last row of the first table. It eases a load that real switches do not share, and a switch with two lying homes would wait up to 3.6 s for its third.
 
-**Open.** The backlog still takes about 3 s. Reporting with no handshake would be a new protocol between switches and homes, and would save at most the second row of the timeline.
+**Open.** The backlog still takes about 3 s, and after a cut between sites it has [become slower](outage-drains-slower.md). Reporting with no handshake would be a new protocol between switches and homes, and would save at most the second row of the timeline.
 `TestABacklogIsLetInWithinThePromise` in internal/controller/gateway is expected to fail. It shows only the handshakes' part.
