@@ -94,8 +94,11 @@ type Roster struct {
 	// The header of the block whose view that recovery started from, if it is known.
 	// The block may have been only locked, and then this is its only proof.
 	RecoveredFrom []byte `protobuf:"bytes,6,opt,name=recovered_from,json=recoveredFrom,proto3" json:"recovered_from,omitempty"`
-	// What the operators agreed to in that recovery. Orders of older releases have none.
-	Terms         *RecoveryTerms `protobuf:"bytes,7,opt,name=terms,proto3" json:"terms,omitempty"`
+	// What the operators agreed to in that recovery. It is here, and not beside their signatures, so that
+	// each vote of the epoch signs it too. The oldest orders have none.
+	Terms *RecoveryTerms `protobuf:"bytes,7,opt,name=terms,proto3" json:"terms,omitempty"`
+	// With 1, only votes that name the roster count. Older releases wrote 0, and their stored votes name none.
+	Format        uint32 `protobuf:"varint,8,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,14 +182,27 @@ func (x *Roster) GetTerms() *RecoveryTerms {
 	return nil
 }
 
+func (x *Roster) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 // RecoveryTerms are the conditions of a recovery order. Whoever knows that one is broken does not follow it.
 type RecoveryTerms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the founding roster in the trust file that the signers were shown.
 	Founders []byte `protobuf:"bytes,1,opt,name=founders,proto3" json:"founders,omitempty"`
 	// Saved versions up to this time, in microseconds since 1970, may be lost. With 0, none may.
-	LossUntil     int64       `protobuf:"varint,2,opt,name=loss_until,json=lossUntil,proto3" json:"loss_until,omitempty"`
-	Survivors     []*Survivor `protobuf:"bytes,3,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	LossUntil int64       `protobuf:"varint,2,opt,name=loss_until,json=lossUntil,proto3" json:"loss_until,omitempty"`
+	Survivors []*Survivor `protobuf:"bytes,3,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	// The number of the version that the epoch starts with. An order of format 0 has none, and
+	// numbers on from the last version that it keeps.
+	Start uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	// The rosters that the order may follow: first the one that it was drafted from, and then
+	// any of rival histories, which it supersedes.
+	Follows       []*Predecessor `protobuf:"bytes,5,rep,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +258,75 @@ func (x *RecoveryTerms) GetSurvivors() []*Survivor {
 	return nil
 }
 
+func (x *RecoveryTerms) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *RecoveryTerms) GetFollows() []*Predecessor {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
+// Predecessor is a roster that a recovery order ends.
+type Predecessor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its hash.
+	Roster []byte `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The last version of its history that the order keeps.
+	Kept          uint64 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Predecessor) Reset() {
+	*x = Predecessor{}
+	mi := &file_cairn_v1_cert_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Predecessor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Predecessor) ProtoMessage() {}
+
+func (x *Predecessor) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_cert_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
+func (*Predecessor) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Predecessor) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Predecessor) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
 // Survivor is a controller's memory when it was sealed for a recovery.
 type Survivor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -254,7 +339,7 @@ type Survivor struct {
 
 func (x *Survivor) Reset() {
 	*x = Survivor{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[2]
+	mi := &file_cairn_v1_cert_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +351,7 @@ func (x *Survivor) String() string {
 func (*Survivor) ProtoMessage() {}
 
 func (x *Survivor) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[2]
+	mi := &file_cairn_v1_cert_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +364,7 @@ func (x *Survivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survivor.ProtoReflect.Descriptor instead.
 func (*Survivor) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Survivor) GetMember() uint32 {
@@ -321,7 +406,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[3]
+	mi := &file_cairn_v1_cert_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +418,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[3]
+	mi := &file_cairn_v1_cert_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +431,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Member) GetId() uint32 {
@@ -419,7 +504,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[4]
+	mi := &file_cairn_v1_cert_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +516,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[4]
+	mi := &file_cairn_v1_cert_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +529,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Stamp) GetIncarnation() uint64 {
@@ -478,16 +563,18 @@ type Vote struct {
 	Height uint64                 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	Block  []byte                 `protobuf:"bytes,6,opt,name=block,proto3" json:"block,omitempty"`
 	// In a handover, the term of the lock that height and block name.
-	LockTerm      uint64 `protobuf:"varint,7,opt,name=lock_term,json=lockTerm,proto3" json:"lock_term,omitempty"`
-	Stamp         *Stamp `protobuf:"bytes,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Signature     []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	LockTerm  uint64 `protobuf:"varint,7,opt,name=lock_term,json=lockTerm,proto3" json:"lock_term,omitempty"`
+	Stamp     *Stamp `protobuf:"bytes,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Signature []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The hash of the roster that it is cast under. Stored votes of older releases have none.
+	Roster        []byte `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[5]
+	mi := &file_cairn_v1_cert_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +586,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[5]
+	mi := &file_cairn_v1_cert_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +599,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Vote) GetKind() VoteKind {
@@ -578,6 +665,13 @@ func (x *Vote) GetSignature() []byte {
 	return nil
 }
 
+func (x *Vote) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
 // Endorsement is a vote, less the fields that its certificate gives.
 type Endorsement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -590,7 +684,7 @@ type Endorsement struct {
 
 func (x *Endorsement) Reset() {
 	*x = Endorsement{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[6]
+	mi := &file_cairn_v1_cert_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +696,7 @@ func (x *Endorsement) String() string {
 func (*Endorsement) ProtoMessage() {}
 
 func (x *Endorsement) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[6]
+	mi := &file_cairn_v1_cert_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +709,7 @@ func (x *Endorsement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endorsement.ProtoReflect.Descriptor instead.
 func (*Endorsement) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Endorsement) GetMember() uint32 {
@@ -646,14 +740,16 @@ type Certificate struct {
 	Kind   VoteKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=cairn.v1.VoteKind" json:"kind,omitempty"`
 	Header []byte                 `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
 	// Exactly a quorum, in rising order of member.
-	Votes         []*Endorsement `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
+	Votes []*Endorsement `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
+	// As in each of the votes.
+	Roster        []byte `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[7]
+	mi := &file_cairn_v1_cert_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +761,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[7]
+	mi := &file_cairn_v1_cert_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +774,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Certificate) GetKind() VoteKind {
@@ -702,6 +798,13 @@ func (x *Certificate) GetVotes() []*Endorsement {
 	return nil
 }
 
+func (x *Certificate) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
 // VersionProof shows that a version is final.
 type VersionProof struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -715,7 +818,7 @@ type VersionProof struct {
 
 func (x *VersionProof) Reset() {
 	*x = VersionProof{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[8]
+	mi := &file_cairn_v1_cert_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +830,7 @@ func (x *VersionProof) String() string {
 func (*VersionProof) ProtoMessage() {}
 
 func (x *VersionProof) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[8]
+	mi := &file_cairn_v1_cert_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +843,7 @@ func (x *VersionProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionProof.ProtoReflect.Descriptor instead.
 func (*VersionProof) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VersionProof) GetCertificate() *Certificate {
@@ -763,14 +866,16 @@ type TermEnd struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Exactly a quorum, in rising order of member.
-	Votes         []*Endorsement `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
+	Votes []*Endorsement `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
+	// As in each of the votes.
+	Roster        []byte `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TermEnd) Reset() {
 	*x = TermEnd{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[9]
+	mi := &file_cairn_v1_cert_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +887,7 @@ func (x *TermEnd) String() string {
 func (*TermEnd) ProtoMessage() {}
 
 func (x *TermEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[9]
+	mi := &file_cairn_v1_cert_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +900,7 @@ func (x *TermEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermEnd.ProtoReflect.Descriptor instead.
 func (*TermEnd) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TermEnd) GetEpoch() uint64 {
@@ -819,6 +924,13 @@ func (x *TermEnd) GetVotes() []*Endorsement {
 	return nil
 }
 
+func (x *TermEnd) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
 // Block is a header and what it commits to.
 type Block struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -836,7 +948,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[10]
+	mi := &file_cairn_v1_cert_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +960,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[10]
+	mi := &file_cairn_v1_cert_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +973,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Block) GetHeader() []byte {
@@ -904,7 +1016,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[11]
+	mi := &file_cairn_v1_cert_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1028,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[11]
+	mi := &file_cairn_v1_cert_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1041,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Opening) GetHandovers() []*Vote {
@@ -964,7 +1076,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[12]
+	mi := &file_cairn_v1_cert_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1088,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[12]
+	mi := &file_cairn_v1_cert_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1101,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Batch) GetMember() uint32 {
@@ -1057,7 +1169,7 @@ type EpochChange struct {
 
 func (x *EpochChange) Reset() {
 	*x = EpochChange{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[13]
+	mi := &file_cairn_v1_cert_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1181,7 @@ func (x *EpochChange) String() string {
 func (*EpochChange) ProtoMessage() {}
 
 func (x *EpochChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[13]
+	mi := &file_cairn_v1_cert_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1194,7 @@ func (x *EpochChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
 func (*EpochChange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EpochChange) GetRoster() []byte {
@@ -1136,18 +1248,21 @@ func (*EpochChange_Recovery) isEpochChange_Proof() {}
 
 // Recovery is the operators' order to start a new epoch from a given view.
 type Recovery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	Time          int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	Signatures    []*OperatorSignature   `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Root       []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Time       int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	Signatures []*OperatorSignature   `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// A commit certificate of the new epoch, which shows that the order was carried out. The operators
+	// do not sign it. Until there is one, nobody passes the order on.
+	First         *Certificate `protobuf:"bytes,5,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[14]
+	mi := &file_cairn_v1_cert_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1274,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[14]
+	mi := &file_cairn_v1_cert_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1287,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recovery) GetVersion() uint64 {
@@ -1203,6 +1318,13 @@ func (x *Recovery) GetSignatures() []*OperatorSignature {
 	return nil
 }
 
+func (x *Recovery) GetFirst() *Certificate {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
 // OperatorSignature is one operator's signature, with the key that made it.
 type OperatorSignature struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1214,7 +1336,7 @@ type OperatorSignature struct {
 
 func (x *OperatorSignature) Reset() {
 	*x = OperatorSignature{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[15]
+	mi := &file_cairn_v1_cert_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1348,7 @@ func (x *OperatorSignature) String() string {
 func (*OperatorSignature) ProtoMessage() {}
 
 func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[15]
+	mi := &file_cairn_v1_cert_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1361,7 @@ func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSignature.ProtoReflect.Descriptor instead.
 func (*OperatorSignature) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OperatorSignature) GetKey() []byte {
@@ -1270,7 +1392,7 @@ type Trust struct {
 
 func (x *Trust) Reset() {
 	*x = Trust{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[16]
+	mi := &file_cairn_v1_cert_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1404,7 @@ func (x *Trust) String() string {
 func (*Trust) ProtoMessage() {}
 
 func (x *Trust) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[16]
+	mi := &file_cairn_v1_cert_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1417,7 @@ func (x *Trust) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trust.ProtoReflect.Descriptor instead.
 func (*Trust) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Trust) GetFormat() uint32 {
@@ -1330,7 +1452,7 @@ var File_cairn_v1_cert_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/cert.proto\x12\bcairn.v1\"\x81\x02\n" +
+	"\x13cairn/v1/cert.proto\x12\bcairn.v1\"\x99\x02\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\amembers\x18\x02 \x03(\v2\x10.cairn.v1.MemberR\amembers\x12\x1c\n" +
@@ -1338,12 +1460,18 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\tthreshold\x18\x04 \x01(\rR\tthreshold\x12#\n" +
 	"\rlast_recovery\x18\x05 \x01(\x04R\flastRecovery\x12%\n" +
 	"\x0erecovered_from\x18\x06 \x01(\fR\rrecoveredFrom\x12-\n" +
-	"\x05terms\x18\a \x01(\v2\x17.cairn.v1.RecoveryTermsR\x05terms\"|\n" +
+	"\x05terms\x18\a \x01(\v2\x17.cairn.v1.RecoveryTermsR\x05terms\x12\x16\n" +
+	"\x06format\x18\b \x01(\rR\x06format\"\xc3\x01\n" +
 	"\rRecoveryTerms\x12\x1a\n" +
 	"\bfounders\x18\x01 \x01(\fR\bfounders\x12\x1d\n" +
 	"\n" +
 	"loss_until\x18\x02 \x01(\x03R\tlossUntil\x120\n" +
-	"\tsurvivors\x18\x03 \x03(\v2\x12.cairn.v1.SurvivorR\tsurvivors\"^\n" +
+	"\tsurvivors\x18\x03 \x03(\v2\x12.cairn.v1.SurvivorR\tsurvivors\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\x12/\n" +
+	"\afollows\x18\x05 \x03(\v2\x15.cairn.v1.PredecessorR\afollows\"9\n" +
+	"\vPredecessor\x12\x16\n" +
+	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x12\n" +
+	"\x04kept\x18\x02 \x01(\x04R\x04kept\"^\n" +
 	"\bSurvivor\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1361,7 +1489,7 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\x05Stamp\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x16\n" +
-	"\x06pardon\x18\x03 \x01(\x04R\x06pardon\"\x80\x02\n" +
+	"\x06pardon\x18\x03 \x01(\x04R\x06pardon\"\x98\x02\n" +
 	"\x04Vote\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.cairn.v1.VoteKindR\x04kind\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x14\n" +
@@ -1371,22 +1499,26 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\x05block\x18\x06 \x01(\fR\x05block\x12\x1b\n" +
 	"\tlock_term\x18\a \x01(\x04R\blockTerm\x12%\n" +
 	"\x05stamp\x18\b \x01(\v2\x0f.cairn.v1.StampR\x05stamp\x12\x1c\n" +
-	"\tsignature\x18\t \x01(\fR\tsignature\"j\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\x12\x16\n" +
+	"\x06roster\x18\n" +
+	" \x01(\fR\x06roster\"j\n" +
 	"\vEndorsement\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12%\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0f.cairn.v1.StampR\x05stamp\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"z\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x92\x01\n" +
 	"\vCertificate\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.cairn.v1.VoteKindR\x04kind\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12+\n" +
-	"\x05votes\x18\x03 \x03(\v2\x15.cairn.v1.EndorsementR\x05votes\"e\n" +
+	"\x05votes\x18\x03 \x03(\v2\x15.cairn.v1.EndorsementR\x05votes\x12\x16\n" +
+	"\x06roster\x18\x04 \x01(\fR\x06roster\"e\n" +
 	"\fVersionProof\x127\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x1c\n" +
-	"\tancestors\x18\x02 \x03(\fR\tancestors\"`\n" +
+	"\tancestors\x18\x02 \x03(\fR\tancestors\"x\n" +
 	"\aTermEnd\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12+\n" +
-	"\x05votes\x18\x03 \x03(\v2\x15.cairn.v1.EndorsementR\x05votes\"q\n" +
+	"\x05votes\x18\x03 \x03(\v2\x15.cairn.v1.EndorsementR\x05votes\x12\x16\n" +
+	"\x06roster\x18\x04 \x01(\fR\x06roster\"q\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x18\n" +
@@ -1407,14 +1539,15 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x129\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x15.cairn.v1.CertificateH\x00R\vcertificate\x120\n" +
 	"\brecovery\x18\x03 \x01(\v2\x12.cairn.v1.RecoveryH\x00R\brecoveryB\a\n" +
-	"\x05proof\"\x89\x01\n" +
+	"\x05proof\"\xb6\x01\n" +
 	"\bRecovery\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12;\n" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x1b.cairn.v1.OperatorSignatureR\n" +
-	"signatures\"C\n" +
+	"signatures\x12+\n" +
+	"\x05first\x18\x05 \x01(\v2\x15.cairn.v1.CertificateR\x05first\"C\n" +
 	"\x11OperatorSignature\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x82\x01\n" +
@@ -1443,50 +1576,53 @@ func file_cairn_v1_cert_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_cert_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_cert_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cairn_v1_cert_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cairn_v1_cert_proto_goTypes = []any{
 	(VoteKind)(0),             // 0: cairn.v1.VoteKind
 	(*Roster)(nil),            // 1: cairn.v1.Roster
 	(*RecoveryTerms)(nil),     // 2: cairn.v1.RecoveryTerms
-	(*Survivor)(nil),          // 3: cairn.v1.Survivor
-	(*Member)(nil),            // 4: cairn.v1.Member
-	(*Stamp)(nil),             // 5: cairn.v1.Stamp
-	(*Vote)(nil),              // 6: cairn.v1.Vote
-	(*Endorsement)(nil),       // 7: cairn.v1.Endorsement
-	(*Certificate)(nil),       // 8: cairn.v1.Certificate
-	(*VersionProof)(nil),      // 9: cairn.v1.VersionProof
-	(*TermEnd)(nil),           // 10: cairn.v1.TermEnd
-	(*Block)(nil),             // 11: cairn.v1.Block
-	(*Opening)(nil),           // 12: cairn.v1.Opening
-	(*Batch)(nil),             // 13: cairn.v1.Batch
-	(*EpochChange)(nil),       // 14: cairn.v1.EpochChange
-	(*Recovery)(nil),          // 15: cairn.v1.Recovery
-	(*OperatorSignature)(nil), // 16: cairn.v1.OperatorSignature
-	(*Trust)(nil),             // 17: cairn.v1.Trust
+	(*Predecessor)(nil),       // 3: cairn.v1.Predecessor
+	(*Survivor)(nil),          // 4: cairn.v1.Survivor
+	(*Member)(nil),            // 5: cairn.v1.Member
+	(*Stamp)(nil),             // 6: cairn.v1.Stamp
+	(*Vote)(nil),              // 7: cairn.v1.Vote
+	(*Endorsement)(nil),       // 8: cairn.v1.Endorsement
+	(*Certificate)(nil),       // 9: cairn.v1.Certificate
+	(*VersionProof)(nil),      // 10: cairn.v1.VersionProof
+	(*TermEnd)(nil),           // 11: cairn.v1.TermEnd
+	(*Block)(nil),             // 12: cairn.v1.Block
+	(*Opening)(nil),           // 13: cairn.v1.Opening
+	(*Batch)(nil),             // 14: cairn.v1.Batch
+	(*EpochChange)(nil),       // 15: cairn.v1.EpochChange
+	(*Recovery)(nil),          // 16: cairn.v1.Recovery
+	(*OperatorSignature)(nil), // 17: cairn.v1.OperatorSignature
+	(*Trust)(nil),             // 18: cairn.v1.Trust
 }
 var file_cairn_v1_cert_proto_depIdxs = []int32{
-	4,  // 0: cairn.v1.Roster.members:type_name -> cairn.v1.Member
+	5,  // 0: cairn.v1.Roster.members:type_name -> cairn.v1.Member
 	2,  // 1: cairn.v1.Roster.terms:type_name -> cairn.v1.RecoveryTerms
-	3,  // 2: cairn.v1.RecoveryTerms.survivors:type_name -> cairn.v1.Survivor
-	0,  // 3: cairn.v1.Vote.kind:type_name -> cairn.v1.VoteKind
-	5,  // 4: cairn.v1.Vote.stamp:type_name -> cairn.v1.Stamp
-	5,  // 5: cairn.v1.Endorsement.stamp:type_name -> cairn.v1.Stamp
-	0,  // 6: cairn.v1.Certificate.kind:type_name -> cairn.v1.VoteKind
-	7,  // 7: cairn.v1.Certificate.votes:type_name -> cairn.v1.Endorsement
-	8,  // 8: cairn.v1.VersionProof.certificate:type_name -> cairn.v1.Certificate
-	7,  // 9: cairn.v1.TermEnd.votes:type_name -> cairn.v1.Endorsement
-	6,  // 10: cairn.v1.Opening.handovers:type_name -> cairn.v1.Vote
-	8,  // 11: cairn.v1.Opening.lock:type_name -> cairn.v1.Certificate
-	5,  // 12: cairn.v1.Batch.stamp:type_name -> cairn.v1.Stamp
-	8,  // 13: cairn.v1.EpochChange.certificate:type_name -> cairn.v1.Certificate
-	15, // 14: cairn.v1.EpochChange.recovery:type_name -> cairn.v1.Recovery
-	16, // 15: cairn.v1.Recovery.signatures:type_name -> cairn.v1.OperatorSignature
-	14, // 16: cairn.v1.Trust.changes:type_name -> cairn.v1.EpochChange
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 2: cairn.v1.RecoveryTerms.survivors:type_name -> cairn.v1.Survivor
+	3,  // 3: cairn.v1.RecoveryTerms.follows:type_name -> cairn.v1.Predecessor
+	0,  // 4: cairn.v1.Vote.kind:type_name -> cairn.v1.VoteKind
+	6,  // 5: cairn.v1.Vote.stamp:type_name -> cairn.v1.Stamp
+	6,  // 6: cairn.v1.Endorsement.stamp:type_name -> cairn.v1.Stamp
+	0,  // 7: cairn.v1.Certificate.kind:type_name -> cairn.v1.VoteKind
+	8,  // 8: cairn.v1.Certificate.votes:type_name -> cairn.v1.Endorsement
+	9,  // 9: cairn.v1.VersionProof.certificate:type_name -> cairn.v1.Certificate
+	8,  // 10: cairn.v1.TermEnd.votes:type_name -> cairn.v1.Endorsement
+	7,  // 11: cairn.v1.Opening.handovers:type_name -> cairn.v1.Vote
+	9,  // 12: cairn.v1.Opening.lock:type_name -> cairn.v1.Certificate
+	6,  // 13: cairn.v1.Batch.stamp:type_name -> cairn.v1.Stamp
+	9,  // 14: cairn.v1.EpochChange.certificate:type_name -> cairn.v1.Certificate
+	16, // 15: cairn.v1.EpochChange.recovery:type_name -> cairn.v1.Recovery
+	17, // 16: cairn.v1.Recovery.signatures:type_name -> cairn.v1.OperatorSignature
+	9,  // 17: cairn.v1.Recovery.first:type_name -> cairn.v1.Certificate
+	15, // 18: cairn.v1.Trust.changes:type_name -> cairn.v1.EpochChange
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_cert_proto_init() }
@@ -1494,7 +1630,7 @@ func file_cairn_v1_cert_proto_init() {
 	if File_cairn_v1_cert_proto != nil {
 		return
 	}
-	file_cairn_v1_cert_proto_msgTypes[13].OneofWrappers = []any{
+	file_cairn_v1_cert_proto_msgTypes[14].OneofWrappers = []any{
 		(*EpochChange_Certificate)(nil),
 		(*EpochChange_Recovery)(nil),
 	}
@@ -1504,7 +1640,7 @@ func file_cairn_v1_cert_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_cert_proto_rawDesc), len(file_cairn_v1_cert_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
