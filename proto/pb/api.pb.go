@@ -2411,7 +2411,10 @@ type HeadRequest struct {
 	// End the holder's hold of this version.
 	Release uint64 `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
 	// This version is being read, perhaps elsewhere. If it is held, that counts as a use.
-	Using         uint64 `protobuf:"varint,7,opt,name=using,proto3" json:"using,omitempty"`
+	Using uint64 `protobuf:"varint,7,opt,name=using,proto3" json:"using,omitempty"`
+	// The newest commit certificate that the reader has verified, if any. It shows
+	// a controller that its disk is old, or that the log has forked.
+	Newest        *Certificate `protobuf:"bytes,8,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2493,6 +2496,13 @@ func (x *HeadRequest) GetUsing() uint64 {
 		return x.Using
 	}
 	return 0
+}
+
+func (x *HeadRequest) GetNewest() *Certificate {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
 }
 
 type HeadResponse struct {
@@ -3827,7 +3837,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03dst\x18\x01 \x01(\tR\x03dst\x12#\n" +
 	"\x03hop\x18\x02 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12(\n" +
-	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\"\xbb\x01\n" +
+	"\atransit\x18\x04 \x01(\v2\x0e.cairn.v1.StepR\atransit\"\xea\x01\n" +
 	"\vHeadRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x04R\x04hold\x12 \n" +
@@ -3835,7 +3845,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\abarrier\x18\x04 \x01(\bR\abarrier\x12\x16\n" +
 	"\x06holder\x18\x05 \x01(\x04R\x06holder\x12\x18\n" +
 	"\arelease\x18\x06 \x01(\x04R\arelease\x12\x14\n" +
-	"\x05using\x18\a \x01(\x04R\x05using\"\xbd\x02\n" +
+	"\x05using\x18\a \x01(\x04R\x05using\x12-\n" +
+	"\x06newest\x18\b \x01(\v2\x15.cairn.v1.CertificateR\x06newest\"\xbd\x02\n" +
 	"\fHeadResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +
@@ -4000,8 +4011,8 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),   // 48: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil), // 49: google.protobuf.Timestamp
 	(*VersionProof)(nil),          // 50: cairn.v1.VersionProof
-	(*EpochChange)(nil),           // 51: cairn.v1.EpochChange
-	(*Certificate)(nil),           // 52: cairn.v1.Certificate
+	(*Certificate)(nil),           // 51: cairn.v1.Certificate
+	(*EpochChange)(nil),           // 52: cairn.v1.EpochChange
 	(*CatchupRequest)(nil),        // 53: cairn.v1.CatchupRequest
 	(*FollowRequest)(nil),         // 54: cairn.v1.FollowRequest
 	(*CatchupReply)(nil),          // 55: cairn.v1.CatchupReply
@@ -4045,60 +4056,61 @@ var file_cairn_v1_api_proto_depIdxs = []int32{
 	31, // 34: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
 	27, // 35: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
 	28, // 36: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	48, // 37: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	51, // 38: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	48, // 39: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	52, // 40: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	22, // 41: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
-	34, // 42: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	24, // 43: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	27, // 44: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	40, // 45: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
-	31, // 46: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
-	34, // 47: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	35, // 48: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	40, // 49: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	41, // 50: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	40, // 51: cairn.v1.ProveRequest.called_link:type_name -> cairn.v1.PortName
-	42, // 52: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	50, // 53: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	45, // 54: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	50, // 55: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	1,  // 56: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	6,  // 57: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	9,  // 58: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	12, // 59: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	15, // 60: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	18, // 61: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	21, // 62: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	25, // 63: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	29, // 64: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	32, // 65: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	36, // 66: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	39, // 67: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	46, // 68: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	53, // 69: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	54, // 70: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	2,  // 71: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	7,  // 72: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	10, // 73: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	13, // 74: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	16, // 75: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	19, // 76: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	23, // 77: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	26, // 78: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	30, // 79: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	33, // 80: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	38, // 81: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	43, // 82: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	47, // 83: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	55, // 84: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	56, // 85: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	71, // [71:86] is the sub-list for method output_type
-	56, // [56:71] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	51, // 37: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	48, // 38: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	52, // 39: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	48, // 40: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	51, // 41: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	22, // 42: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	34, // 43: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	24, // 44: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	27, // 45: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	40, // 46: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	31, // 47: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	34, // 48: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	35, // 49: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	40, // 50: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	41, // 51: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	40, // 52: cairn.v1.ProveRequest.called_link:type_name -> cairn.v1.PortName
+	42, // 53: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	50, // 54: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	45, // 55: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	50, // 56: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	1,  // 57: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	6,  // 58: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	9,  // 59: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	12, // 60: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	15, // 61: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	18, // 62: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	21, // 63: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	25, // 64: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	29, // 65: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	32, // 66: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	36, // 67: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	39, // 68: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	46, // 69: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	53, // 70: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	54, // 71: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	2,  // 72: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	7,  // 73: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	10, // 74: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	13, // 75: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	16, // 76: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	19, // 77: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	23, // 78: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	26, // 79: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	30, // 80: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	33, // 81: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	38, // 82: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	43, // 83: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	47, // 84: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	55, // 85: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	56, // 86: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	72, // [72:87] is the sub-list for method output_type
+	57, // [57:72] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }

@@ -199,7 +199,9 @@ type Memory struct {
 	// Why the folder's promises cannot be relied on; empty if they can.
 	Lost string `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The newest vote or handover of each peer, unverified. It shows a peer that its disk is old.
-	Witnessed     []*Vote `protobuf:"bytes,4,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
+	Witnessed []*Vote `protobuf:"bytes,4,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// Set once the controller has seen the log fork. It holds until a recovery.
+	Fork          *Fork `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,66 @@ func (x *Memory) GetWitnessed() []*Vote {
 	return nil
 }
 
+func (x *Memory) GetFork() *Fork {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
+}
+
+// Fork is two commit certificates of one epoch that cannot be of one log.
+type Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	One           *Certificate           `protobuf:"bytes,1,opt,name=one,proto3" json:"one,omitempty"`
+	Other         *Certificate           `protobuf:"bytes,2,opt,name=other,proto3" json:"other,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_cairn_v1_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fork) GetOne() *Certificate {
+	if x != nil {
+		return x.One
+	}
+	return nil
+}
+
+func (x *Fork) GetOther() *Certificate {
+	if x != nil {
+		return x.Other
+	}
+	return nil
+}
+
 var File_cairn_v1_record_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_record_proto_rawDesc = "" +
@@ -275,12 +337,16 @@ const file_cairn_v1_record_proto_rawDesc = "" +
 	"\bterm_end\x18\x05 \x01(\v2\x11.cairn.v1.TermEndH\x00R\atermEnd\x12-\n" +
 	"\x05epoch\x18\x06 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\x05epoch\x12*\n" +
 	"\x06memory\x18\a \x01(\v2\x10.cairn.v1.MemoryH\x00R\x06memoryB\x06\n" +
-	"\x04kind\"\x86\x01\n" +
+	"\x04kind\"\xaa\x01\n" +
 	"\x06Memory\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\tR\x04lost\x12,\n" +
-	"\twitnessed\x18\x04 \x03(\v2\x0e.cairn.v1.VoteR\twitnessedB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\twitnessed\x18\x04 \x03(\v2\x0e.cairn.v1.VoteR\twitnessed\x12\"\n" +
+	"\x04fork\x18\x05 \x01(\v2\x0e.cairn.v1.ForkR\x04fork\"\\\n" +
+	"\x04Fork\x12'\n" +
+	"\x03one\x18\x01 \x01(\v2\x15.cairn.v1.CertificateR\x03one\x12+\n" +
+	"\x05other\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x05otherB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_record_proto_rawDescOnce sync.Once
@@ -294,30 +360,34 @@ func file_cairn_v1_record_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_record_proto_rawDescData
 }
 
-var file_cairn_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_cairn_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_cairn_v1_record_proto_goTypes = []any{
 	(*Record)(nil),      // 0: cairn.v1.Record
 	(*Memory)(nil),      // 1: cairn.v1.Memory
-	(*Block)(nil),       // 2: cairn.v1.Block
-	(*Vote)(nil),        // 3: cairn.v1.Vote
-	(*Certificate)(nil), // 4: cairn.v1.Certificate
-	(*TermEnd)(nil),     // 5: cairn.v1.TermEnd
-	(*EpochChange)(nil), // 6: cairn.v1.EpochChange
+	(*Fork)(nil),        // 2: cairn.v1.Fork
+	(*Block)(nil),       // 3: cairn.v1.Block
+	(*Vote)(nil),        // 4: cairn.v1.Vote
+	(*Certificate)(nil), // 5: cairn.v1.Certificate
+	(*TermEnd)(nil),     // 6: cairn.v1.TermEnd
+	(*EpochChange)(nil), // 7: cairn.v1.EpochChange
 }
 var file_cairn_v1_record_proto_depIdxs = []int32{
-	2, // 0: cairn.v1.Record.block:type_name -> cairn.v1.Block
-	3, // 1: cairn.v1.Record.vote:type_name -> cairn.v1.Vote
-	4, // 2: cairn.v1.Record.lock:type_name -> cairn.v1.Certificate
-	4, // 3: cairn.v1.Record.commit:type_name -> cairn.v1.Certificate
-	5, // 4: cairn.v1.Record.term_end:type_name -> cairn.v1.TermEnd
-	6, // 5: cairn.v1.Record.epoch:type_name -> cairn.v1.EpochChange
-	1, // 6: cairn.v1.Record.memory:type_name -> cairn.v1.Memory
-	3, // 7: cairn.v1.Memory.witnessed:type_name -> cairn.v1.Vote
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: cairn.v1.Record.block:type_name -> cairn.v1.Block
+	4,  // 1: cairn.v1.Record.vote:type_name -> cairn.v1.Vote
+	5,  // 2: cairn.v1.Record.lock:type_name -> cairn.v1.Certificate
+	5,  // 3: cairn.v1.Record.commit:type_name -> cairn.v1.Certificate
+	6,  // 4: cairn.v1.Record.term_end:type_name -> cairn.v1.TermEnd
+	7,  // 5: cairn.v1.Record.epoch:type_name -> cairn.v1.EpochChange
+	1,  // 6: cairn.v1.Record.memory:type_name -> cairn.v1.Memory
+	4,  // 7: cairn.v1.Memory.witnessed:type_name -> cairn.v1.Vote
+	2,  // 8: cairn.v1.Memory.fork:type_name -> cairn.v1.Fork
+	5,  // 9: cairn.v1.Fork.one:type_name -> cairn.v1.Certificate
+	5,  // 10: cairn.v1.Fork.other:type_name -> cairn.v1.Certificate
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_record_proto_init() }
@@ -341,7 +411,7 @@ func file_cairn_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_record_proto_rawDesc), len(file_cairn_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

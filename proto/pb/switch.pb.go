@@ -227,7 +227,10 @@ type SwitchHello struct {
 	Convicted []uint32 `protobuf:"varint,3,rep,packed,name=convicted,proto3" json:"convicted,omitempty"`
 	// Whether the switch fences its ports, and so has to know its wiring and which
 	// of its neighbours are revoked.
-	Fences        bool `protobuf:"varint,8,opt,name=fences,proto3" json:"fences,omitempty"`
+	Fences bool `protobuf:"varint,8,opt,name=fences,proto3" json:"fences,omitempty"`
+	// The encoded commit Certificate of the switch's newest record, if it has one.
+	// It shows a controller that its disk is old, or that the log has forked.
+	Newest        []byte `protobuf:"bytes,9,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +291,13 @@ func (x *SwitchHello) GetFences() bool {
 		return x.Fences
 	}
 	return false
+}
+
+func (x *SwitchHello) GetNewest() []byte {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
 }
 
 // RecordQuery asks for a SwitchRecord.
@@ -1453,12 +1463,13 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x1d\n" +
 	"\n" +
 	"waited_for\x18\x06 \x01(\rR\twaitedForB\x06\n" +
-	"\x04kind\"u\n" +
+	"\x04kind\"\x8d\x01\n" +
 	"\vSwitchHello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\binstalls\x18\x02 \x01(\bR\binstalls\x12\x1c\n" +
 	"\tconvicted\x18\x03 \x03(\rR\tconvicted\x12\x16\n" +
-	"\x06fences\x18\b \x01(\bR\x06fences\"{\n" +
+	"\x06fences\x18\b \x01(\bR\x06fences\x12\x16\n" +
+	"\x06newest\x18\t \x01(\fR\x06newest\"{\n" +
 	"\vRecordQuery\x12\x1f\n" +
 	"\vmin_version\x18\x01 \x01(\x04R\n" +
 	"minVersion\x12+\n" +
