@@ -80,8 +80,9 @@ type SignedPlan struct {
 	// For each signer, its 32-byte public key and then its 64-byte signature.
 	Signatures []byte `protobuf:"bytes,3,opt,name=signatures,proto3" json:"signatures,omitempty"`
 	// If set, the hash of the plan, drains included, on which the sender judged the change.
-	// This copy commits on no other. Nobody signs it. Fields 4 to 6 are PlanProposal's.
-	Judged        []byte `protobuf:"bytes,7,opt,name=judged,proto3" json:"judged,omitempty"`
+	// This copy commits on no other. Fields 4 to 6 and 9 are PlanProposal's.
+	Judged        []byte          `protobuf:"bytes,7,opt,name=judged,proto3" json:"judged,omitempty"`
+	Submission    *PlanSubmission `protobuf:"bytes,8,opt,name=submission,proto3" json:"submission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +145,147 @@ func (x *SignedPlan) GetJudged() []byte {
 	return nil
 }
 
+func (x *SignedPlan) GetSubmission() *PlanSubmission {
+	if x != nil {
+		return x.Submission
+	}
+	return nil
+}
+
+// PlanSubmission is a reader's word that it hands in a change now. The signature also covers
+// the change's digest and SignedPlan.judged.
+type PlanSubmission struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reader []byte                 `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
+	// The last block time at which this copy may commit, in microseconds since 1970.
+	Until         int64  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanSubmission) Reset() {
+	*x = PlanSubmission{}
+	mi := &file_cairn_v1_plan_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanSubmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanSubmission) ProtoMessage() {}
+
+func (x *PlanSubmission) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_plan_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanSubmission.ProtoReflect.Descriptor instead.
+func (*PlanSubmission) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PlanSubmission) GetReader() []byte {
+	if x != nil {
+		return x.Reader
+	}
+	return nil
+}
+
+func (x *PlanSubmission) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *PlanSubmission) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// PlanWithdrawal is one operator's word that a signed change must not commit.
+type PlanWithdrawal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The change's digest, and the serial of the plan that it follows.
+	Change   []byte `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	Follows  uint64 `protobuf:"varint,2,opt,name=follows,proto3" json:"follows,omitempty"`
+	Operator []byte `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
+	// It is left out of records.
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanWithdrawal) Reset() {
+	*x = PlanWithdrawal{}
+	mi := &file_cairn_v1_plan_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanWithdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanWithdrawal) ProtoMessage() {}
+
+func (x *PlanWithdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_plan_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanWithdrawal.ProtoReflect.Descriptor instead.
+func (*PlanWithdrawal) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PlanWithdrawal) GetChange() []byte {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *PlanWithdrawal) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
+func (x *PlanWithdrawal) GetOperator() []byte {
+	if x != nil {
+		return x.Operator
+	}
+	return nil
+}
+
+func (x *PlanWithdrawal) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // PlanGenesis founds a cluster. Its hash is the cluster's name.
 type PlanGenesis struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -158,7 +300,7 @@ type PlanGenesis struct {
 
 func (x *PlanGenesis) Reset() {
 	*x = PlanGenesis{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[1]
+	mi := &file_cairn_v1_plan_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +312,7 @@ func (x *PlanGenesis) String() string {
 func (*PlanGenesis) ProtoMessage() {}
 
 func (x *PlanGenesis) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[1]
+	mi := &file_cairn_v1_plan_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +325,7 @@ func (x *PlanGenesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanGenesis.ProtoReflect.Descriptor instead.
 func (*PlanGenesis) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlanGenesis) GetNonce() []byte {
@@ -211,7 +353,8 @@ func (x *PlanGenesis) GetEdit() *PlanEdit {
 type PlanChange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster []byte                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// One on-call key signs it, and it may only drain and undrain.
+	// One on-call key signs it, and it may only drain and undrain. Or else it holds only a
+	// withdrawal, which carries its own signature.
 	OnCall bool `protobuf:"varint,2,opt,name=on_call,json=onCall,proto3" json:"on_call,omitempty"`
 	// The plan that it follows: PlanHead.latest for an on-call change, and
 	// PlanHead.base for the operators'.
@@ -223,14 +366,17 @@ type PlanChange struct {
 	Content []byte `protobuf:"bytes,6,opt,name=content,proto3" json:"content,omitempty"`
 	// In the operators' changes, the drains that they agree to end early, each as the plan
 	// lists it. While any other drain that the change would end holds, it cannot commit.
-	Ends          []*PlanDrain `protobuf:"bytes,7,rep,name=ends,proto3" json:"ends,omitempty"`
+	Ends []*PlanDrain `protobuf:"bytes,7,rep,name=ends,proto3" json:"ends,omitempty"`
+	// The last block time at which it may commit, in microseconds since 1970. With 0 it never
+	// expires, and needs no PlanSubmission.
+	Expires       int64 `protobuf:"varint,8,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanChange) Reset() {
 	*x = PlanChange{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[2]
+	mi := &file_cairn_v1_plan_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +388,7 @@ func (x *PlanChange) String() string {
 func (*PlanChange) ProtoMessage() {}
 
 func (x *PlanChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[2]
+	mi := &file_cairn_v1_plan_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +401,7 @@ func (x *PlanChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanChange.ProtoReflect.Descriptor instead.
 func (*PlanChange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PlanChange) GetCluster() []byte {
@@ -307,6 +453,13 @@ func (x *PlanChange) GetEnds() []*PlanDrain {
 	return nil
 }
 
+func (x *PlanChange) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
 // PlanProposal is the file in which a change travels between its signers.
 type PlanProposal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -316,14 +469,16 @@ type PlanProposal struct {
 	// The plan that the change follows, in order of key.
 	Records []*PlanRecord `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
 	// For the signers' preview. No signature covers it.
-	Cabling       *PlanCabling `protobuf:"bytes,6,opt,name=cabling,proto3" json:"cabling,omitempty"`
+	Cabling *PlanCabling `protobuf:"bytes,6,opt,name=cabling,proto3" json:"cabling,omitempty"`
+	// An operator's withdrawal of the change, on its way to the cluster.
+	Withdrawal    *PlanWithdrawal `protobuf:"bytes,9,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanProposal) Reset() {
 	*x = PlanProposal{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[3]
+	mi := &file_cairn_v1_plan_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +490,7 @@ func (x *PlanProposal) String() string {
 func (*PlanProposal) ProtoMessage() {}
 
 func (x *PlanProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[3]
+	mi := &file_cairn_v1_plan_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +503,7 @@ func (x *PlanProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanProposal.ProtoReflect.Descriptor instead.
 func (*PlanProposal) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PlanProposal) GetFormat() uint32 {
@@ -379,6 +534,13 @@ func (x *PlanProposal) GetCabling() *PlanCabling {
 	return nil
 }
 
+func (x *PlanProposal) GetWithdrawal() *PlanWithdrawal {
+	if x != nil {
+		return x.Withdrawal
+	}
+	return nil
+}
+
 // PlanCabling is the state of the links at one version.
 type PlanCabling struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -396,7 +558,7 @@ type PlanCabling struct {
 
 func (x *PlanCabling) Reset() {
 	*x = PlanCabling{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[4]
+	mi := &file_cairn_v1_plan_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +570,7 @@ func (x *PlanCabling) String() string {
 func (*PlanCabling) ProtoMessage() {}
 
 func (x *PlanCabling) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[4]
+	mi := &file_cairn_v1_plan_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +583,7 @@ func (x *PlanCabling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCabling.ProtoReflect.Descriptor instead.
 func (*PlanCabling) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlanCabling) GetVersion() uint64 {
@@ -463,7 +625,7 @@ type PlanRecord struct {
 
 func (x *PlanRecord) Reset() {
 	*x = PlanRecord{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[5]
+	mi := &file_cairn_v1_plan_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +637,7 @@ func (x *PlanRecord) String() string {
 func (*PlanRecord) ProtoMessage() {}
 
 func (x *PlanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[5]
+	mi := &file_cairn_v1_plan_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +650,7 @@ func (x *PlanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRecord.ProtoReflect.Descriptor instead.
 func (*PlanRecord) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlanRecord) GetKey() []byte {
@@ -517,7 +679,7 @@ type PlanMark struct {
 
 func (x *PlanMark) Reset() {
 	*x = PlanMark{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[6]
+	mi := &file_cairn_v1_plan_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +691,7 @@ func (x *PlanMark) String() string {
 func (*PlanMark) ProtoMessage() {}
 
 func (x *PlanMark) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[6]
+	mi := &file_cairn_v1_plan_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +704,7 @@ func (x *PlanMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMark.ProtoReflect.Descriptor instead.
 func (*PlanMark) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanMark) GetSerial() uint64 {
@@ -582,14 +744,15 @@ type PlanEdit struct {
 	// A service that is given another end takes the next number. Only stored
 	// changes move a service without this. In a founding plan, the numbers start
 	// at a place that the cluster's name picks, and not at 1.
-	Renumber      bool `protobuf:"varint,12,opt,name=renumber,proto3" json:"renumber,omitempty"`
+	Renumber      bool            `protobuf:"varint,12,opt,name=renumber,proto3" json:"renumber,omitempty"`
+	Withdrawal    *PlanWithdrawal `protobuf:"bytes,13,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanEdit) Reset() {
 	*x = PlanEdit{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[7]
+	mi := &file_cairn_v1_plan_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +764,7 @@ func (x *PlanEdit) String() string {
 func (*PlanEdit) ProtoMessage() {}
 
 func (x *PlanEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[7]
+	mi := &file_cairn_v1_plan_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +777,7 @@ func (x *PlanEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanEdit.ProtoReflect.Descriptor instead.
 func (*PlanEdit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanEdit) GetRoster() []byte {
@@ -701,6 +864,13 @@ func (x *PlanEdit) GetRenumber() bool {
 	return false
 }
 
+func (x *PlanEdit) GetWithdrawal() *PlanWithdrawal {
+	if x != nil {
+		return x.Withdrawal
+	}
+	return nil
+}
+
 // PlanPromise is the latency that the cluster promises, and up to what rate.
 type PlanPromise struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -712,7 +882,7 @@ type PlanPromise struct {
 
 func (x *PlanPromise) Reset() {
 	*x = PlanPromise{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[8]
+	mi := &file_cairn_v1_plan_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +894,7 @@ func (x *PlanPromise) String() string {
 func (*PlanPromise) ProtoMessage() {}
 
 func (x *PlanPromise) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[8]
+	mi := &file_cairn_v1_plan_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +907,7 @@ func (x *PlanPromise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPromise.ProtoReflect.Descriptor instead.
 func (*PlanPromise) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanPromise) GetLatencyMs() uint32 {
@@ -770,7 +940,7 @@ type PlanSwitchEdit struct {
 
 func (x *PlanSwitchEdit) Reset() {
 	*x = PlanSwitchEdit{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[9]
+	mi := &file_cairn_v1_plan_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +952,7 @@ func (x *PlanSwitchEdit) String() string {
 func (*PlanSwitchEdit) ProtoMessage() {}
 
 func (x *PlanSwitchEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[9]
+	mi := &file_cairn_v1_plan_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +965,7 @@ func (x *PlanSwitchEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSwitchEdit.ProtoReflect.Descriptor instead.
 func (*PlanSwitchEdit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanSwitchEdit) GetName() string {
@@ -851,7 +1021,7 @@ type PlanPosition struct {
 
 func (x *PlanPosition) Reset() {
 	*x = PlanPosition{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[10]
+	mi := &file_cairn_v1_plan_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1033,7 @@ func (x *PlanPosition) String() string {
 func (*PlanPosition) ProtoMessage() {}
 
 func (x *PlanPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[10]
+	mi := &file_cairn_v1_plan_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1046,7 @@ func (x *PlanPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPosition.ProtoReflect.Descriptor instead.
 func (*PlanPosition) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlanPosition) GetLat() float64 {
@@ -904,7 +1074,7 @@ type PlanPort struct {
 
 func (x *PlanPort) Reset() {
 	*x = PlanPort{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[11]
+	mi := &file_cairn_v1_plan_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1086,7 @@ func (x *PlanPort) String() string {
 func (*PlanPort) ProtoMessage() {}
 
 func (x *PlanPort) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[11]
+	mi := &file_cairn_v1_plan_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1099,7 @@ func (x *PlanPort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPort.ProtoReflect.Descriptor instead.
 func (*PlanPort) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlanPort) GetSwitch() uint32 {
@@ -960,7 +1130,7 @@ type PlanLink struct {
 
 func (x *PlanLink) Reset() {
 	*x = PlanLink{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[12]
+	mi := &file_cairn_v1_plan_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1142,7 @@ func (x *PlanLink) String() string {
 func (*PlanLink) ProtoMessage() {}
 
 func (x *PlanLink) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[12]
+	mi := &file_cairn_v1_plan_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1155,7 @@ func (x *PlanLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanLink.ProtoReflect.Descriptor instead.
 func (*PlanLink) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PlanLink) GetA() uint32 {
@@ -1035,7 +1205,7 @@ type PlanPolicy struct {
 
 func (x *PlanPolicy) Reset() {
 	*x = PlanPolicy{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[13]
+	mi := &file_cairn_v1_plan_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1217,7 @@ func (x *PlanPolicy) String() string {
 func (*PlanPolicy) ProtoMessage() {}
 
 func (x *PlanPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[13]
+	mi := &file_cairn_v1_plan_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1230,7 @@ func (x *PlanPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPolicy.ProtoReflect.Descriptor instead.
 func (*PlanPolicy) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PlanPolicy) GetFromRegion() string {
@@ -1100,7 +1270,7 @@ type PlanService struct {
 
 func (x *PlanService) Reset() {
 	*x = PlanService{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[14]
+	mi := &file_cairn_v1_plan_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1282,7 @@ func (x *PlanService) String() string {
 func (*PlanService) ProtoMessage() {}
 
 func (x *PlanService) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[14]
+	mi := &file_cairn_v1_plan_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1295,7 @@ func (x *PlanService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanService.ProtoReflect.Descriptor instead.
 func (*PlanService) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PlanService) GetName() string {
@@ -1175,7 +1345,7 @@ type PlanAccess struct {
 
 func (x *PlanAccess) Reset() {
 	*x = PlanAccess{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[15]
+	mi := &file_cairn_v1_plan_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1357,7 @@ func (x *PlanAccess) String() string {
 func (*PlanAccess) ProtoMessage() {}
 
 func (x *PlanAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[15]
+	mi := &file_cairn_v1_plan_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1370,7 @@ func (x *PlanAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanAccess.ProtoReflect.Descriptor instead.
 func (*PlanAccess) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlanAccess) GetKey() []byte {
@@ -1237,7 +1407,7 @@ type PlanDrain struct {
 
 func (x *PlanDrain) Reset() {
 	*x = PlanDrain{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[16]
+	mi := &file_cairn_v1_plan_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1419,7 @@ func (x *PlanDrain) String() string {
 func (*PlanDrain) ProtoMessage() {}
 
 func (x *PlanDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[16]
+	mi := &file_cairn_v1_plan_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1432,7 @@ func (x *PlanDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanDrain.ProtoReflect.Descriptor instead.
 func (*PlanDrain) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanDrain) GetTarget() *PlanPort {
@@ -1301,14 +1471,16 @@ type PlanHead struct {
 	Pardons []*PlanPardon `protobuf:"bytes,8,rep,name=pardons,proto3" json:"pardons,omitempty"`
 	Drains  []*PlanDrain  `protobuf:"bytes,9,rep,name=drains,proto3" json:"drains,omitempty"`
 	// One less than the number of the next service.
-	LastService   uint32 `protobuf:"varint,10,opt,name=last_service,json=lastService,proto3" json:"last_service,omitempty"`
+	LastService uint32 `protobuf:"varint,10,opt,name=last_service,json=lastService,proto3" json:"last_service,omitempty"`
+	// Of changes whose turn has not passed.
+	Withdrawals   []*PlanWithdrawal `protobuf:"bytes,11,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanHead) Reset() {
 	*x = PlanHead{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[17]
+	mi := &file_cairn_v1_plan_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1492,7 @@ func (x *PlanHead) String() string {
 func (*PlanHead) ProtoMessage() {}
 
 func (x *PlanHead) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[17]
+	mi := &file_cairn_v1_plan_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1505,7 @@ func (x *PlanHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanHead.ProtoReflect.Descriptor instead.
 func (*PlanHead) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanHead) GetFormat() uint32 {
@@ -1406,6 +1578,13 @@ func (x *PlanHead) GetLastService() uint32 {
 	return 0
 }
 
+func (x *PlanHead) GetWithdrawals() []*PlanWithdrawal {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
 // PlanPardon is the nonce of a controller's latest pardon.
 type PlanPardon struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1417,7 +1596,7 @@ type PlanPardon struct {
 
 func (x *PlanPardon) Reset() {
 	*x = PlanPardon{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[18]
+	mi := &file_cairn_v1_plan_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1608,7 @@ func (x *PlanPardon) String() string {
 func (*PlanPardon) ProtoMessage() {}
 
 func (x *PlanPardon) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[18]
+	mi := &file_cairn_v1_plan_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1621,7 @@ func (x *PlanPardon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanPardon.ProtoReflect.Descriptor instead.
 func (*PlanPardon) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanPardon) GetMember() uint32 {
@@ -1475,7 +1654,7 @@ type PlanSwitch struct {
 
 func (x *PlanSwitch) Reset() {
 	*x = PlanSwitch{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[19]
+	mi := &file_cairn_v1_plan_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1666,7 @@ func (x *PlanSwitch) String() string {
 func (*PlanSwitch) ProtoMessage() {}
 
 func (x *PlanSwitch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[19]
+	mi := &file_cairn_v1_plan_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1679,7 @@ func (x *PlanSwitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanSwitch.ProtoReflect.Descriptor instead.
 func (*PlanSwitch) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlanSwitch) GetName() string {
@@ -1556,7 +1735,7 @@ type PlanController struct {
 
 func (x *PlanController) Reset() {
 	*x = PlanController{}
-	mi := &file_cairn_v1_plan_proto_msgTypes[20]
+	mi := &file_cairn_v1_plan_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1747,7 @@ func (x *PlanController) String() string {
 func (*PlanController) ProtoMessage() {}
 
 func (x *PlanController) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_plan_proto_msgTypes[20]
+	mi := &file_cairn_v1_plan_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1760,7 @@ func (x *PlanController) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanController.ProtoReflect.Descriptor instead.
 func (*PlanController) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_plan_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlanController) GetName() string {
@@ -1602,7 +1781,7 @@ var File_cairn_v1_plan_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/plan.proto\x12\bcairn.v1\"p\n" +
+	"\x13cairn/v1/plan.proto\x12\bcairn.v1\"\xaa\x01\n" +
 	"\n" +
 	"SignedPlan\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
@@ -1610,11 +1789,23 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
 	"signatures\x12\x16\n" +
-	"\x06judged\x18\a \x01(\fR\x06judged\"e\n" +
+	"\x06judged\x18\a \x01(\fR\x06judged\x128\n" +
+	"\n" +
+	"submission\x18\b \x01(\v2\x18.cairn.v1.PlanSubmissionR\n" +
+	"submission\"\\\n" +
+	"\x0ePlanSubmission\x12\x16\n" +
+	"\x06reader\x18\x01 \x01(\fR\x06reader\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"|\n" +
+	"\x0ePlanWithdrawal\x12\x16\n" +
+	"\x06change\x18\x01 \x01(\fR\x06change\x12\x18\n" +
+	"\afollows\x18\x02 \x01(\x04R\afollows\x12\x1a\n" +
+	"\boperator\x18\x03 \x01(\fR\boperator\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"e\n" +
 	"\vPlanGenesis\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x18\n" +
 	"\afounded\x18\x02 \x01(\x03R\afounded\x12&\n" +
-	"\x04edit\x18\x03 \x01(\v2\x12.cairn.v1.PlanEditR\x04edit\"\xd8\x01\n" +
+	"\x04edit\x18\x03 \x01(\v2\x12.cairn.v1.PlanEditR\x04edit\"\xf2\x01\n" +
 	"\n" +
 	"PlanChange\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x17\n" +
@@ -1623,12 +1814,16 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12\x12\n" +
 	"\x04edit\x18\x05 \x01(\fR\x04edit\x12\x18\n" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12'\n" +
-	"\x04ends\x18\a \x03(\v2\x13.cairn.v1.PlanDrainR\x04ends\"\x9f\x01\n" +
+	"\x04ends\x18\a \x03(\v2\x13.cairn.v1.PlanDrainR\x04ends\x12\x18\n" +
+	"\aexpires\x18\b \x01(\x03R\aexpires\"\xd9\x01\n" +
 	"\fPlanProposal\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12.\n" +
 	"\arecords\x18\x05 \x03(\v2\x14.cairn.v1.PlanRecordR\arecords\x12/\n" +
-	"\acabling\x18\x06 \x01(\v2\x15.cairn.v1.PlanCablingR\acabling\"\x8b\x01\n" +
+	"\acabling\x18\x06 \x01(\v2\x15.cairn.v1.PlanCablingR\acabling\x128\n" +
+	"\n" +
+	"withdrawal\x18\t \x01(\v2\x18.cairn.v1.PlanWithdrawalR\n" +
+	"withdrawal\"\x8b\x01\n" +
 	"\vPlanCabling\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\x02up\x18\x02 \x03(\v2\x12.cairn.v1.PlanLinkR\x02up\x12\x16\n" +
@@ -1640,7 +1835,7 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"6\n" +
 	"\bPlanMark\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x81\x04\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xbb\x04\n" +
 	"\bPlanEdit\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x18\n" +
 	"\apardons\x18\x02 \x03(\rR\apardons\x12/\n" +
@@ -1654,7 +1849,10 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\aundrain\x18\n" +
 	" \x03(\v2\x12.cairn.v1.PlanPortR\aundrain\x12+\n" +
 	"\x06drains\x18\v \x03(\v2\x13.cairn.v1.PlanDrainR\x06drains\x12\x1a\n" +
-	"\brenumber\x18\f \x01(\bR\brenumber\"@\n" +
+	"\brenumber\x18\f \x01(\bR\brenumber\x128\n" +
+	"\n" +
+	"withdrawal\x18\r \x01(\v2\x18.cairn.v1.PlanWithdrawalR\n" +
+	"withdrawal\"@\n" +
 	"\vPlanPromise\x12\x1d\n" +
 	"\n" +
 	"latency_ms\x18\x01 \x01(\rR\tlatencyMs\x12\x12\n" +
@@ -1698,7 +1896,7 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\tPlanDrain\x12*\n" +
 	"\x06target\x18\x01 \x01(\v2\x12.cairn.v1.PlanPortR\x06target\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf3\x02\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xaf\x03\n" +
 	"\bPlanHead\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\fR\acluster\x12\x18\n" +
@@ -1710,7 +1908,8 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\apardons\x18\b \x03(\v2\x14.cairn.v1.PlanPardonR\apardons\x12+\n" +
 	"\x06drains\x18\t \x03(\v2\x13.cairn.v1.PlanDrainR\x06drains\x12!\n" +
 	"\flast_service\x18\n" +
-	" \x01(\rR\vlastService\":\n" +
+	" \x01(\rR\vlastService\x12:\n" +
+	"\vwithdrawals\x18\v \x03(\v2\x18.cairn.v1.PlanWithdrawalR\vwithdrawals\":\n" +
 	"\n" +
 	"PlanPardon\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
@@ -1744,62 +1943,68 @@ func file_cairn_v1_plan_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_plan_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cairn_v1_plan_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cairn_v1_plan_proto_goTypes = []any{
 	(PlanAccessRole)(0),    // 0: cairn.v1.PlanAccessRole
 	(*SignedPlan)(nil),     // 1: cairn.v1.SignedPlan
-	(*PlanGenesis)(nil),    // 2: cairn.v1.PlanGenesis
-	(*PlanChange)(nil),     // 3: cairn.v1.PlanChange
-	(*PlanProposal)(nil),   // 4: cairn.v1.PlanProposal
-	(*PlanCabling)(nil),    // 5: cairn.v1.PlanCabling
-	(*PlanRecord)(nil),     // 6: cairn.v1.PlanRecord
-	(*PlanMark)(nil),       // 7: cairn.v1.PlanMark
-	(*PlanEdit)(nil),       // 8: cairn.v1.PlanEdit
-	(*PlanPromise)(nil),    // 9: cairn.v1.PlanPromise
-	(*PlanSwitchEdit)(nil), // 10: cairn.v1.PlanSwitchEdit
-	(*PlanPosition)(nil),   // 11: cairn.v1.PlanPosition
-	(*PlanPort)(nil),       // 12: cairn.v1.PlanPort
-	(*PlanLink)(nil),       // 13: cairn.v1.PlanLink
-	(*PlanPolicy)(nil),     // 14: cairn.v1.PlanPolicy
-	(*PlanService)(nil),    // 15: cairn.v1.PlanService
-	(*PlanAccess)(nil),     // 16: cairn.v1.PlanAccess
-	(*PlanDrain)(nil),      // 17: cairn.v1.PlanDrain
-	(*PlanHead)(nil),       // 18: cairn.v1.PlanHead
-	(*PlanPardon)(nil),     // 19: cairn.v1.PlanPardon
-	(*PlanSwitch)(nil),     // 20: cairn.v1.PlanSwitch
-	(*PlanController)(nil), // 21: cairn.v1.PlanController
+	(*PlanSubmission)(nil), // 2: cairn.v1.PlanSubmission
+	(*PlanWithdrawal)(nil), // 3: cairn.v1.PlanWithdrawal
+	(*PlanGenesis)(nil),    // 4: cairn.v1.PlanGenesis
+	(*PlanChange)(nil),     // 5: cairn.v1.PlanChange
+	(*PlanProposal)(nil),   // 6: cairn.v1.PlanProposal
+	(*PlanCabling)(nil),    // 7: cairn.v1.PlanCabling
+	(*PlanRecord)(nil),     // 8: cairn.v1.PlanRecord
+	(*PlanMark)(nil),       // 9: cairn.v1.PlanMark
+	(*PlanEdit)(nil),       // 10: cairn.v1.PlanEdit
+	(*PlanPromise)(nil),    // 11: cairn.v1.PlanPromise
+	(*PlanSwitchEdit)(nil), // 12: cairn.v1.PlanSwitchEdit
+	(*PlanPosition)(nil),   // 13: cairn.v1.PlanPosition
+	(*PlanPort)(nil),       // 14: cairn.v1.PlanPort
+	(*PlanLink)(nil),       // 15: cairn.v1.PlanLink
+	(*PlanPolicy)(nil),     // 16: cairn.v1.PlanPolicy
+	(*PlanService)(nil),    // 17: cairn.v1.PlanService
+	(*PlanAccess)(nil),     // 18: cairn.v1.PlanAccess
+	(*PlanDrain)(nil),      // 19: cairn.v1.PlanDrain
+	(*PlanHead)(nil),       // 20: cairn.v1.PlanHead
+	(*PlanPardon)(nil),     // 21: cairn.v1.PlanPardon
+	(*PlanSwitch)(nil),     // 22: cairn.v1.PlanSwitch
+	(*PlanController)(nil), // 23: cairn.v1.PlanController
 }
 var file_cairn_v1_plan_proto_depIdxs = []int32{
-	8,  // 0: cairn.v1.PlanGenesis.edit:type_name -> cairn.v1.PlanEdit
-	7,  // 1: cairn.v1.PlanChange.follows:type_name -> cairn.v1.PlanMark
-	17, // 2: cairn.v1.PlanChange.ends:type_name -> cairn.v1.PlanDrain
-	6,  // 3: cairn.v1.PlanProposal.records:type_name -> cairn.v1.PlanRecord
-	5,  // 4: cairn.v1.PlanProposal.cabling:type_name -> cairn.v1.PlanCabling
-	13, // 5: cairn.v1.PlanCabling.up:type_name -> cairn.v1.PlanLink
-	13, // 6: cairn.v1.PlanCabling.shut:type_name -> cairn.v1.PlanLink
-	9,  // 7: cairn.v1.PlanEdit.promise:type_name -> cairn.v1.PlanPromise
-	10, // 8: cairn.v1.PlanEdit.switches:type_name -> cairn.v1.PlanSwitchEdit
-	12, // 9: cairn.v1.PlanEdit.unwire:type_name -> cairn.v1.PlanPort
-	13, // 10: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
-	14, // 11: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
-	15, // 12: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
-	16, // 13: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
-	12, // 14: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
-	17, // 15: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
-	11, // 16: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
-	0,  // 17: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
-	12, // 18: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
-	7,  // 19: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
-	7,  // 20: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
-	9,  // 21: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
-	19, // 22: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
-	17, // 23: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
-	11, // 24: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	2,  // 0: cairn.v1.SignedPlan.submission:type_name -> cairn.v1.PlanSubmission
+	10, // 1: cairn.v1.PlanGenesis.edit:type_name -> cairn.v1.PlanEdit
+	9,  // 2: cairn.v1.PlanChange.follows:type_name -> cairn.v1.PlanMark
+	19, // 3: cairn.v1.PlanChange.ends:type_name -> cairn.v1.PlanDrain
+	8,  // 4: cairn.v1.PlanProposal.records:type_name -> cairn.v1.PlanRecord
+	7,  // 5: cairn.v1.PlanProposal.cabling:type_name -> cairn.v1.PlanCabling
+	3,  // 6: cairn.v1.PlanProposal.withdrawal:type_name -> cairn.v1.PlanWithdrawal
+	15, // 7: cairn.v1.PlanCabling.up:type_name -> cairn.v1.PlanLink
+	15, // 8: cairn.v1.PlanCabling.shut:type_name -> cairn.v1.PlanLink
+	11, // 9: cairn.v1.PlanEdit.promise:type_name -> cairn.v1.PlanPromise
+	12, // 10: cairn.v1.PlanEdit.switches:type_name -> cairn.v1.PlanSwitchEdit
+	14, // 11: cairn.v1.PlanEdit.unwire:type_name -> cairn.v1.PlanPort
+	15, // 12: cairn.v1.PlanEdit.wire:type_name -> cairn.v1.PlanLink
+	16, // 13: cairn.v1.PlanEdit.policies:type_name -> cairn.v1.PlanPolicy
+	17, // 14: cairn.v1.PlanEdit.services:type_name -> cairn.v1.PlanService
+	18, // 15: cairn.v1.PlanEdit.access:type_name -> cairn.v1.PlanAccess
+	14, // 16: cairn.v1.PlanEdit.undrain:type_name -> cairn.v1.PlanPort
+	19, // 17: cairn.v1.PlanEdit.drains:type_name -> cairn.v1.PlanDrain
+	3,  // 18: cairn.v1.PlanEdit.withdrawal:type_name -> cairn.v1.PlanWithdrawal
+	13, // 19: cairn.v1.PlanSwitchEdit.position:type_name -> cairn.v1.PlanPosition
+	0,  // 20: cairn.v1.PlanAccess.role:type_name -> cairn.v1.PlanAccessRole
+	14, // 21: cairn.v1.PlanDrain.target:type_name -> cairn.v1.PlanPort
+	9,  // 22: cairn.v1.PlanHead.latest:type_name -> cairn.v1.PlanMark
+	9,  // 23: cairn.v1.PlanHead.base:type_name -> cairn.v1.PlanMark
+	11, // 24: cairn.v1.PlanHead.promise:type_name -> cairn.v1.PlanPromise
+	21, // 25: cairn.v1.PlanHead.pardons:type_name -> cairn.v1.PlanPardon
+	19, // 26: cairn.v1.PlanHead.drains:type_name -> cairn.v1.PlanDrain
+	3,  // 27: cairn.v1.PlanHead.withdrawals:type_name -> cairn.v1.PlanWithdrawal
+	13, // 28: cairn.v1.PlanSwitch.position:type_name -> cairn.v1.PlanPosition
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_plan_proto_init() }
@@ -1813,7 +2018,7 @@ func file_cairn_v1_plan_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_plan_proto_rawDesc), len(file_cairn_v1_plan_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -147,7 +147,9 @@ type RecoveryOrder struct {
 	Change *EpochChange `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	// By member, the tokens of the seals that the order relies on. They guard against
 	// mistakes, not against liars, and are not signed.
-	Seals         map[uint32]string `protobuf:"bytes,4,rep,name=seals,proto3" json:"seals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Seals map[uint32]string `protobuf:"bytes,4,rep,name=seals,proto3" json:"seals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By member, the signatures by which running survivors promise never to vote again in the old epoch.
+	Promises      map[uint32][]byte `protobuf:"bytes,5,rep,name=promises,proto3" json:"promises,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *RecoveryOrder) GetSeals() map[uint32]string {
 	return nil
 }
 
+func (x *RecoveryOrder) GetPromises() map[uint32][]byte {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
+}
+
 var File_cairn_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_snapshot_proto_rawDesc = "" +
@@ -224,16 +233,20 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\x06member\x18\x06 \x01(\rR\x06member\x12\x1a\n" +
 	"\brecovery\x18\a \x01(\tR\brecovery\x12\x12\n" +
 	"\x04seal\x18\b \x01(\tR\x04seal\x12\x14\n" +
-	"\x05links\x18\t \x01(\fR\x05links\"\xe0\x01\n" +
+	"\x05links\x18\t \x01(\fR\x05links\"\xe0\x02\n" +
 	"\rRecoveryOrder\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05trust\x18\x02 \x01(\fR\x05trust\x12-\n" +
 	"\x06change\x18\x03 \x01(\v2\x15.cairn.v1.EpochChangeR\x06change\x128\n" +
-	"\x05seals\x18\x04 \x03(\v2\".cairn.v1.RecoveryOrder.SealsEntryR\x05seals\x1a8\n" +
+	"\x05seals\x18\x04 \x03(\v2\".cairn.v1.RecoveryOrder.SealsEntryR\x05seals\x12A\n" +
+	"\bpromises\x18\x05 \x03(\v2%.cairn.v1.RecoveryOrder.PromisesEntryR\bpromises\x1a8\n" +
 	"\n" +
 	"SealsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rPromisesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_snapshot_proto_rawDescOnce sync.Once
@@ -247,25 +260,27 @@ func file_cairn_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_snapshot_proto_rawDescData
 }
 
-var file_cairn_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_cairn_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_cairn_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotManifest)(nil), // 0: cairn.v1.SnapshotManifest
 	(*RecoveryOrder)(nil),    // 1: cairn.v1.RecoveryOrder
 	nil,                      // 2: cairn.v1.RecoveryOrder.SealsEntry
-	(*Certificate)(nil),      // 3: cairn.v1.Certificate
-	(*Record)(nil),           // 4: cairn.v1.Record
-	(*EpochChange)(nil),      // 5: cairn.v1.EpochChange
+	nil,                      // 3: cairn.v1.RecoveryOrder.PromisesEntry
+	(*Certificate)(nil),      // 4: cairn.v1.Certificate
+	(*Record)(nil),           // 5: cairn.v1.Record
+	(*EpochChange)(nil),      // 6: cairn.v1.EpochChange
 }
 var file_cairn_v1_snapshot_proto_depIdxs = []int32{
-	3, // 0: cairn.v1.SnapshotManifest.certificate:type_name -> cairn.v1.Certificate
-	4, // 1: cairn.v1.SnapshotManifest.records:type_name -> cairn.v1.Record
-	5, // 2: cairn.v1.RecoveryOrder.change:type_name -> cairn.v1.EpochChange
+	4, // 0: cairn.v1.SnapshotManifest.certificate:type_name -> cairn.v1.Certificate
+	5, // 1: cairn.v1.SnapshotManifest.records:type_name -> cairn.v1.Record
+	6, // 2: cairn.v1.RecoveryOrder.change:type_name -> cairn.v1.EpochChange
 	2, // 3: cairn.v1.RecoveryOrder.seals:type_name -> cairn.v1.RecoveryOrder.SealsEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 4: cairn.v1.RecoveryOrder.promises:type_name -> cairn.v1.RecoveryOrder.PromisesEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_snapshot_proto_init() }
@@ -281,7 +296,7 @@ func file_cairn_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_snapshot_proto_rawDesc), len(file_cairn_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

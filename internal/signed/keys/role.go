@@ -61,5 +61,8 @@ const (
 	Genesis       Purpose[Operator]   = "cairn/1 founding plan"
 	PlanChange    Purpose[Operator]   = "cairn/1 plan change"
 	Recovery      Purpose[Operator]   = "cairn/1 recovery"
+	Withdrawal    Purpose[Operator]   = "cairn/1 withdrawal"
+	Submission    Purpose[Reader]     = "cairn/1 submission"
+	Promise       Purpose[Controller] = "cairn/1 sealed for an order"
 	Drain         Purpose[OnCall]     = "cairn/1 drain"
 )
