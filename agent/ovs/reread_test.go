@@ -3,7 +3,6 @@ package ovs_test
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -134,11 +133,8 @@ func TestALostDeletionIsLookedForInParts(t *testing.T) {
 
 func TestALostDeletionOfAFlowWithNoConditionCostsNoListingOfItsTable(t *testing.T) {
 	b := watchedBridge(t)
-	var symptom error
-	if b.loseDeletion(t, "priority=1"); b.listings.Load() > 1 {
-		symptom = errors.New("the whole table was listed")
-	}
-	known.Bug(t, "listing-stalls-bridge", symptom)
+	b.loseDeletion(t, "priority=1")
+	known.Bug(t, "listing-stalls-bridge", "listings of the whole table", int(b.listings.Load())-1, 1)
 }
 
 // Each flow's cookie is its own, and is odd if it fixes a bit of a tag's priority. Either of the monitor's

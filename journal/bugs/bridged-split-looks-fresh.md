@@ -12,7 +12,7 @@ The tag is also true: whatever is saved has been certified by one of the three.
 **What I tried.** The harm would be a fresh tag with no commits, so I had the liars answer pings and withhold their commit votes and certificates. All five honest controllers were stale within 500 ms, since freshness needs a
 certificate that is newer than the ping. The smaller side is stale within 500 ms in any case. Asking for six answers would make two crashes an outage.
 
-**Tests.** In lab/sim, `TestASplitThatLiarsBridgeIsStale` is expected to fail, and `TestLiarsThatBridgeASplitKeepNobodyFreshWithoutCommitting` passes.
+**Tests.** In lab/sim, `TestInASplitThatLiarsBridgeOnlyTheSideThatCommitsIsFresh` and `TestLiarsThatBridgeASplitKeepNobodyFreshWithoutCommitting`. It is no longer among the known issues, for the reason below.
 
 **Second reading: no bug under the requirements.** Their promises are checked while up to two controllers crash, are partitioned or lie. Here two lie and two more are cut off, which is four.
 

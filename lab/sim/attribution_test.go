@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -156,11 +155,7 @@ func TestAReplayUnderATrueOldRootIsAnOffence(t *testing.T) {
 	if d.run(promise); d.blamed+d.doubted != 1 || d.Oracle.Reports != top {
 		t.Fatalf("it is blamed %d times and doubted %d times, and %d reports commit", d.blamed, d.doubted, d.Oracle.Reports-top)
 	}
-	var symptom error
-	if d.blamed == 0 {
-		symptom = errors.New("the replay is refused and counted under its sender's name, but only as doubtful")
-	}
-	known.Bug(t, "forgery-not-attributed", symptom)
+	known.Bug(t, "forgery-not-attributed", "replays that count against their sender only as doubtful", d.doubted, 1)
 }
 
 func TestAPardonCoversABatchThatWaitsInItsLane(t *testing.T) {

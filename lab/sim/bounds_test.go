@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -58,18 +56,16 @@ func TestLiarsThatBridgeASplitKeepNobodyFreshWithoutCommitting(t *testing.T) {
 }
 
 // The three get just the messages that they would if the two on the far side had crashed and the liars were honest.
-func TestASplitThatLiarsBridgeIsStale(t *testing.T) {
+func TestInASplitThatLiarsBridgeOnlyTheSideThatCommitsIsFresh(t *testing.T) {
 	t.Parallel()
 	s, _, larger, smaller := bridge(t)
 	if s.run(promise); slices.ContainsFunc(smaller, (*Node).Fresh) {
 		t.Fatal("the smaller side is fresh")
 	}
-	var symptom error
-	if slices.ContainsFunc(larger, (*Node).Fresh) {
-		s.save(promise) // The tag is true.
-		symptom = errors.New("no five honest controllers are connected, and three of them are fresh and commit with the liars' votes")
+	if !slices.ContainsFunc(larger, (*Node).Fresh) {
+		t.Fatal("the larger side is stale")
 	}
-	known.Bug(t, "bridged-split-looks-fresh", symptom)
+	s.save(promise)
 }
 
 // rob has a thief of a switch's key begin a new boot whenever the view shows one that is not its own.
@@ -119,11 +115,7 @@ func TestAThiefCannotSilenceASwitch(t *testing.T) {
 		s.run(promise)
 		saved += s.Oracle.Reports - reports
 	}
-	var symptom error
-	if saved == 0 {
-		symptom = errors.New("the switch booted five times, and none of its later reports committed")
-	}
-	known.Bug(t, "stolen-key-silences-switch", symptom)
+	known.Bug(t, "stolen-key-silences-switch", "boots after which the switch's report does not commit", 5-saved, 5)
 }
 
 // Each liar leads in turn, and uses up its deadline.
@@ -136,9 +128,5 @@ func TestLiarsThatLeadInTurnDelayNoReportPastThePromise(t *testing.T) {
 	}
 	s.boot().Network.Impose(Rule{Kinds: Cuts, From: liars, For: time.Hour})
 	s.save(4 * promise)
-	var symptom error
-	if s.slowest() > promise {
-		symptom = fmt.Errorf("a report waited for %v", s.slowest())
-	}
-	known.Bug(t, "worst-delay-over-promise", symptom)
+	known.Bug(t, "worst-delay-over-promise", "the longest wait beyond the promise", s.slowest()-promise, 200*time.Millisecond)
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -37,11 +36,11 @@ func TestARollbackIsNoticedThoughItsOnlyWitnessAnswersLast(t *testing.T) {
 
 func TestARollbackIsNoticedThoughItsOnlyWitnessIsCutOff(t *testing.T) {
 	t.Parallel()
-	var symptom error
+	unnoticed := 0
 	if !rollBackBeforeOneWitness(t, Rule{}) {
-		symptom = errors.New("it votes from the old disk")
+		unnoticed++
 	}
-	known.Bug(t, "unnoticed-rollback", symptom)
+	known.Bug(t, "unnoticed-rollback", "controllers that vote from an old disk", unnoticed, 1)
 }
 
 func TestAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {

@@ -1,7 +1,6 @@
 package forwarding_test
 
 import (
-	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -107,11 +106,15 @@ func TestASwitchThatStallsBetweenTwoLateTurnsLosesNoPacket(t *testing.T) {
 	w.run(2 * 64)
 	w.want("w x e", trace.Delivered)
 	w.write("w", turns[1])
-	var symptom error
-	if way, fault := w.send(w.View.Plan().Services()[0]); fault != "" {
-		symptom = fmt.Errorf("%s after %v", way.Fate, way.Switches())
+	w.devices[w.id("w")].deaf = false
+	rounds := 0
+	for ; rounds < 64; rounds++ {
+		if _, fault := w.send(w.View.Plan().Services()[0]); fault == "" {
+			break
+		}
+		w.run(1)
 	}
-	known.Bug(t, "second-turn-finds-rules-swept", symptom)
+	known.Bug(t, "second-turn-finds-rules-swept", "rounds in which packets are dropped", rounds, 2)
 }
 
 func TestAForkThatNeverTurnsKeepsOnlyTheRulesOfOneWay(t *testing.T) {

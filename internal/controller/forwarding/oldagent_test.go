@@ -51,7 +51,11 @@ func TestAnOldAgentsSlowSurveyCostsAPathOffItsRouteNoPacket(t *testing.T) {
 	w.follow("w x y e")
 	w.bootAsOfOld("fw")
 	w.devices[w.id("x")].deaf = true
-	known.Bug(t, "old-agent-survey-believed", w.throughSlowSurvey())
+	broken := 0
+	if w.throughSlowSurvey() != nil {
+		broken++
+	}
+	known.Bug(t, "old-agent-survey-believed", "paths that lose packets", broken, 1)
 }
 
 // The view shows the backup's path, which passes fw and arrives. Only e has said what it really holds.

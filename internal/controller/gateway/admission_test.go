@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -148,12 +147,5 @@ func TestABacklogIsLetInWithinThePromise(t *testing.T) {
 	const switches, promise = 12_000 / 6, 500 * time.Millisecond
 	a, _ := crowdOf(10_000, callers{receipt.Homeless: switches, receipt.Backup: 2 * switches})
 	in := admitFor(a, promise, load{busy: true})[receipt.Homeless]
-	if in < switches/2 {
-		t.Fatalf("only %d are let in", in)
-	}
-	var symptom error
-	if left := switches - in; left > 0 {
-		symptom = fmt.Errorf("after %v, %d of %d switches still wait for their handshakes", promise, left, switches)
-	}
-	known.Bug(t, "backlog-after-outage", symptom)
+	known.Bug(t, "backlog-after-outage", "switches that wait for a handshake for longer than the promise", switches-in, switches/2)
 }

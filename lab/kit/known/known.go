@@ -1,14 +1,22 @@
-// Package known marks the tests that show a bug in the README's known issues.
+// Package known marks the tests that show a bug among the known issues.
 package known
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
-// Bug ends a test that is expected to fail. The test checks its set-up as any other does, and passes
-// what it found wrong as symptom. A nil symptom fails the test, so that the mark goes when the bug does.
-func Bug(tb testing.TB, name string, symptom error) {
+// Bug ends a test that is expected to fail. The test checks its set-up as any other does, and then
+// measures the harm, which what names. No harm fails the test, so that the mark goes when the bug does.
+// So does more than the ceiling, so that the bug cannot grow unseen.
+func Bug[T int | time.Duration](tb testing.TB, name, what string, harm, ceiling T) {
 	tb.Helper()
-	if symptom == nil {
-		tb.Fatalf("the known issue %s no longer shows: make this an ordinary test, and take it out of the README", name)
+	switch {
+	case harm <= 0:
+		tb.Fatalf("the known issue %s no longer shows: make this an ordinary test, and take it off the list", name)
+	case harm > ceiling:
+		tb.Fatalf("the known issue %s has got worse: %s: %v, and at most %v is known", name, what, harm, ceiling)
+	default:
+		tb.Skipf("known issue %s: %s: %v", name, what, harm)
 	}
-	tb.Skipf("known issue %s: %v", name, symptom)
 }
