@@ -202,7 +202,9 @@ type RecoveryTerms struct {
 	Start uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
 	// The rosters that the order may follow: first the one that it was drafted from, and then
 	// any of rival histories, which it supersedes.
-	Follows       []*Predecessor `protobuf:"bytes,5,rep,name=follows,proto3" json:"follows,omitempty"`
+	Follows []*Predecessor `protobuf:"bytes,5,rep,name=follows,proto3" json:"follows,omitempty"`
+	// The last time at which a controller takes the order, by its own clock. With 0 there is none.
+	ApplyBy       int64 `protobuf:"varint,6,opt,name=apply_by,json=applyBy,proto3" json:"apply_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *RecoveryTerms) GetFollows() []*Predecessor {
 	return nil
 }
 
+func (x *RecoveryTerms) GetApplyBy() int64 {
+	if x != nil {
+		return x.ApplyBy
+	}
+	return 0
+}
+
 // Predecessor is a roster that a recovery order ends.
 type Predecessor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -329,10 +338,12 @@ func (x *Predecessor) GetKept() uint64 {
 
 // Survivor is a controller's memory when it was sealed for a recovery.
 type Survivor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Counter       uint64                 `protobuf:"varint,3,opt,name=counter,proto3" json:"counter,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Member      uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Counter     uint64                 `protobuf:"varint,3,opt,name=counter,proto3" json:"counter,omitempty"`
+	// It gave its evidence unsealed, so the order holds only with its promise.
+	Running       bool `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +397,13 @@ func (x *Survivor) GetCounter() uint64 {
 		return x.Counter
 	}
 	return 0
+}
+
+func (x *Survivor) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
 }
 
 // Member is one controller. Ids start at 1 and are never used again.
@@ -1461,21 +1479,23 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\rlast_recovery\x18\x05 \x01(\x04R\flastRecovery\x12%\n" +
 	"\x0erecovered_from\x18\x06 \x01(\fR\rrecoveredFrom\x12-\n" +
 	"\x05terms\x18\a \x01(\v2\x17.cairn.v1.RecoveryTermsR\x05terms\x12\x16\n" +
-	"\x06format\x18\b \x01(\rR\x06format\"\xc3\x01\n" +
+	"\x06format\x18\b \x01(\rR\x06format\"\xde\x01\n" +
 	"\rRecoveryTerms\x12\x1a\n" +
 	"\bfounders\x18\x01 \x01(\fR\bfounders\x12\x1d\n" +
 	"\n" +
 	"loss_until\x18\x02 \x01(\x03R\tlossUntil\x120\n" +
 	"\tsurvivors\x18\x03 \x03(\v2\x12.cairn.v1.SurvivorR\tsurvivors\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12/\n" +
-	"\afollows\x18\x05 \x03(\v2\x15.cairn.v1.PredecessorR\afollows\"9\n" +
+	"\afollows\x18\x05 \x03(\v2\x15.cairn.v1.PredecessorR\afollows\x12\x19\n" +
+	"\bapply_by\x18\x06 \x01(\x03R\aapplyBy\"9\n" +
 	"\vPredecessor\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x12\n" +
-	"\x04kept\x18\x02 \x01(\x04R\x04kept\"^\n" +
+	"\x04kept\x18\x02 \x01(\x04R\x04kept\"x\n" +
 	"\bSurvivor\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xea\x01\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x18\n" +
+	"\arunning\x18\x04 \x01(\bR\arunning\"\xea\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +

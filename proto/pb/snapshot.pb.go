@@ -219,6 +219,78 @@ func (x *RecoveryOrder) GetPromises() map[uint32][]byte {
 	return nil
 }
 
+// ChangeReceipt is what a desk keeps of a change of the plan that it saw certified.
+type ChangeReceipt struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// An encoded Trust, which reaches the certificate's epoch.
+	Trust []byte `protobuf:"bytes,2,opt,name=trust,proto3" json:"trust,omitempty"`
+	// Of a version that holds the change.
+	Certificate *Certificate `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// An encoded SignedPlan.
+	Change        []byte `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeReceipt) Reset() {
+	*x = ChangeReceipt{}
+	mi := &file_cairn_v1_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeReceipt) ProtoMessage() {}
+
+func (x *ChangeReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeReceipt.ProtoReflect.Descriptor instead.
+func (*ChangeReceipt) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChangeReceipt) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *ChangeReceipt) GetTrust() []byte {
+	if x != nil {
+		return x.Trust
+	}
+	return nil
+}
+
+func (x *ChangeReceipt) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *ChangeReceipt) GetChange() []byte {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
 var File_cairn_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_snapshot_proto_rawDesc = "" +
@@ -246,7 +318,12 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
 	"\rPromisesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8e\x01\n" +
+	"\rChangeReceipt\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
+	"\x05trust\x18\x02 \x01(\fR\x05trust\x127\n" +
+	"\vcertificate\x18\x03 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x16\n" +
+	"\x06change\x18\x04 \x01(\fR\x06changeB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_snapshot_proto_rawDescOnce sync.Once
@@ -260,27 +337,29 @@ func file_cairn_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_snapshot_proto_rawDescData
 }
 
-var file_cairn_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cairn_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_cairn_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotManifest)(nil), // 0: cairn.v1.SnapshotManifest
 	(*RecoveryOrder)(nil),    // 1: cairn.v1.RecoveryOrder
-	nil,                      // 2: cairn.v1.RecoveryOrder.SealsEntry
-	nil,                      // 3: cairn.v1.RecoveryOrder.PromisesEntry
-	(*Certificate)(nil),      // 4: cairn.v1.Certificate
-	(*Record)(nil),           // 5: cairn.v1.Record
-	(*EpochChange)(nil),      // 6: cairn.v1.EpochChange
+	(*ChangeReceipt)(nil),    // 2: cairn.v1.ChangeReceipt
+	nil,                      // 3: cairn.v1.RecoveryOrder.SealsEntry
+	nil,                      // 4: cairn.v1.RecoveryOrder.PromisesEntry
+	(*Certificate)(nil),      // 5: cairn.v1.Certificate
+	(*Record)(nil),           // 6: cairn.v1.Record
+	(*EpochChange)(nil),      // 7: cairn.v1.EpochChange
 }
 var file_cairn_v1_snapshot_proto_depIdxs = []int32{
-	4, // 0: cairn.v1.SnapshotManifest.certificate:type_name -> cairn.v1.Certificate
-	5, // 1: cairn.v1.SnapshotManifest.records:type_name -> cairn.v1.Record
-	6, // 2: cairn.v1.RecoveryOrder.change:type_name -> cairn.v1.EpochChange
-	2, // 3: cairn.v1.RecoveryOrder.seals:type_name -> cairn.v1.RecoveryOrder.SealsEntry
-	3, // 4: cairn.v1.RecoveryOrder.promises:type_name -> cairn.v1.RecoveryOrder.PromisesEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 0: cairn.v1.SnapshotManifest.certificate:type_name -> cairn.v1.Certificate
+	6, // 1: cairn.v1.SnapshotManifest.records:type_name -> cairn.v1.Record
+	7, // 2: cairn.v1.RecoveryOrder.change:type_name -> cairn.v1.EpochChange
+	3, // 3: cairn.v1.RecoveryOrder.seals:type_name -> cairn.v1.RecoveryOrder.SealsEntry
+	4, // 4: cairn.v1.RecoveryOrder.promises:type_name -> cairn.v1.RecoveryOrder.PromisesEntry
+	5, // 5: cairn.v1.ChangeReceipt.certificate:type_name -> cairn.v1.Certificate
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_snapshot_proto_init() }
@@ -296,7 +375,7 @@ func file_cairn_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_snapshot_proto_rawDesc), len(file_cairn_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
