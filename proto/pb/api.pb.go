@@ -169,6 +169,9 @@ type ServerStatus struct {
 	SilentSwitches uint32 `protobuf:"varint,25,opt,name=silent_switches,json=silentSwitches,proto3" json:"silent_switches,omitempty"`
 	// The first 100 of them, in the plan's order.
 	SilentSwitchNames []string `protobuf:"bytes,26,rep,name=silent_switch_names,json=silentSwitchNames,proto3" json:"silent_switch_names,omitempty"`
+	// The unrevoked switches whose keys have two holders, and the first 100 of them.
+	ContestedSwitches    uint32   `protobuf:"varint,50,opt,name=contested_switches,json=contestedSwitches,proto3" json:"contested_switches,omitempty"`
+	ContestedSwitchNames []string `protobuf:"bytes,51,rep,name=contested_switch_names,json=contestedSwitchNames,proto3" json:"contested_switch_names,omitempty"`
 	// The release of the server's program.
 	Release string `protobuf:"bytes,27,opt,name=release,proto3" json:"release,omitempty"`
 	// The times from a report's arrival until it was final, since the start.
@@ -329,6 +332,20 @@ func (x *ServerStatus) GetSilentSwitches() uint32 {
 func (x *ServerStatus) GetSilentSwitchNames() []string {
 	if x != nil {
 		return x.SilentSwitchNames
+	}
+	return nil
+}
+
+func (x *ServerStatus) GetContestedSwitches() uint32 {
+	if x != nil {
+		return x.ContestedSwitches
+	}
+	return 0
+}
+
+func (x *ServerStatus) GetContestedSwitchNames() []string {
+	if x != nil {
+		return x.ContestedSwitchNames
 	}
 	return nil
 }
@@ -668,7 +685,10 @@ type SwitchInfo struct {
 	// It has stayed silent while other switches were heard, and vouches for none of its links.
 	Absent bool `protobuf:"varint,20,opt,name=absent,proto3" json:"absent,omitempty"`
 	// Its flows fill the room that the view has for one switch, so it may have others that the view lacks.
-	FlowsFull     bool `protobuf:"varint,21,opt,name=flows_full,json=flowsFull,proto3" json:"flows_full,omitempty"`
+	FlowsFull bool `protobuf:"varint,21,opt,name=flows_full,json=flowsFull,proto3" json:"flows_full,omitempty"`
+	// A holder of its key has signed that there is another. Its flows are in doubt and its
+	// links unusable, until it has a new key.
+	Contested     bool `protobuf:"varint,22,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +838,13 @@ func (x *SwitchInfo) GetAbsent() bool {
 func (x *SwitchInfo) GetFlowsFull() bool {
 	if x != nil {
 		return x.FlowsFull
+	}
+	return false
+}
+
+func (x *SwitchInfo) GetContested() bool {
+	if x != nil {
+		return x.Contested
 	}
 	return false
 }
@@ -1150,7 +1177,9 @@ type FlowsResponse struct {
 	AsOf  *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	Flows []*FlowInfo            `protobuf:"bytes,2,rep,name=flows,proto3" json:"flows,omitempty"`
 	// Empty on the last page.
-	NextPage      []byte `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	NextPage []byte `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// The switch's key has two holders, so these may not be its flows.
+	Contested     bool `protobuf:"varint,4,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1233,13 @@ func (x *FlowsResponse) GetNextPage() []byte {
 		return x.NextPage
 	}
 	return nil
+}
+
+func (x *FlowsResponse) GetContested() bool {
+	if x != nil {
+		return x.Contested
+	}
+	return false
 }
 
 // FlowInfo is a flow entry, with its match and actions spelled out.
@@ -3648,7 +3684,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12.\n" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x0f\n" +
-	"\rStatusRequest\"\xb4\x05\n" +
+	"\rStatusRequest\"\x99\x06\n" +
 	"\fServerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -3668,7 +3704,9 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\boffences\x18\x0f \x03(\v2\x17.cairn.v1.OffenceRecordR\boffences\x12 \n" +
 	"\vquarantined\x18\x10 \x01(\rR\vquarantined\x12'\n" +
 	"\x0fsilent_switches\x18\x19 \x01(\rR\x0esilentSwitches\x12.\n" +
-	"\x13silent_switch_names\x18\x1a \x03(\tR\x11silentSwitchNames\x12\x18\n" +
+	"\x13silent_switch_names\x18\x1a \x03(\tR\x11silentSwitchNames\x12-\n" +
+	"\x12contested_switches\x182 \x01(\rR\x11contestedSwitches\x124\n" +
+	"\x16contested_switch_names\x183 \x03(\tR\x14contestedSwitchNames\x12\x18\n" +
 	"\arelease\x18\x1b \x01(\tR\arelease\x12>\n" +
 	"\x0ecommit_latency\x18\x1e \x03(\v2\x17.cairn.v1.LatencyBucketR\rcommitLatency\"?\n" +
 	"\rLatencyBucket\x12\x18\n" +
@@ -3692,7 +3730,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"c\n" +
 	"\x0eSwitchResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12,\n" +
-	"\x06switch\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06switch\"\xf0\x03\n" +
+	"\x06switch\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06switch\"\x8e\x04\n" +
 	"\n" +
 	"SwitchInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
@@ -3715,7 +3753,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05links\x18\x0f \x03(\v2\x12.cairn.v1.LinkInfoR\x05links\x12\x16\n" +
 	"\x06absent\x18\x14 \x01(\bR\x06absent\x12\x1d\n" +
 	"\n" +
-	"flows_full\x18\x15 \x01(\bR\tflowsFullB\x06\n" +
+	"flows_full\x18\x15 \x01(\bR\tflowsFull\x12\x1c\n" +
+	"\tcontested\x18\x16 \x01(\bR\tcontestedB\x06\n" +
 	"\x04_latB\x06\n" +
 	"\x04_lon\"S\n" +
 	"\vLinkRequest\x12\x18\n" +
@@ -3743,11 +3782,12 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\fR\x04page\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"{\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x99\x01\n" +
 	"\rFlowsResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12(\n" +
 	"\x05flows\x18\x02 \x03(\v2\x12.cairn.v1.FlowInfoR\x05flows\x12\x1b\n" +
-	"\tnext_page\x18\x03 \x01(\fR\bnextPage\"\xf1\x01\n" +
+	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12\x1c\n" +
+	"\tcontested\x18\x04 \x01(\bR\tcontested\"\xf1\x01\n" +
 	"\bFlowInfo\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12\x16\n" +

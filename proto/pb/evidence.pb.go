@@ -1055,6 +1055,59 @@ func (x *Rejoin) GetIncarnation() uint64 {
 	return 0
 }
 
+// Contest is a holder's word, signed with a switch's key, that the key has another holder.
+type Contest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Switch        uint32                 `protobuf:"varint,1,opt,name=switch,proto3" json:"switch,omitempty"`
+	Generation    uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contest) Reset() {
+	*x = Contest{}
+	mi := &file_cairn_v1_evidence_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contest) ProtoMessage() {}
+
+func (x *Contest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_evidence_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contest.ProtoReflect.Descriptor instead.
+func (*Contest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Contest) GetSwitch() uint32 {
+	if x != nil {
+		return x.Switch
+	}
+	return 0
+}
+
+func (x *Contest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_cairn_v1_evidence_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_evidence_proto_rawDesc = "" +
@@ -1135,7 +1188,12 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\x06Rejoin\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnationB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"A\n" +
+	"\aContest\x12\x16\n" +
+	"\x06switch\x18\x01 \x01(\rR\x06switch\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generationB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_evidence_proto_rawDescOnce sync.Once
@@ -1149,7 +1207,7 @@ func file_cairn_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_evidence_proto_rawDescData
 }
 
-var file_cairn_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cairn_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cairn_v1_evidence_proto_goTypes = []any{
 	(*Report)(nil),        // 0: cairn.v1.Report
 	(*ReportOutline)(nil), // 1: cairn.v1.ReportOutline
@@ -1164,6 +1222,7 @@ var file_cairn_v1_evidence_proto_goTypes = []any{
 	(*Match)(nil),         // 10: cairn.v1.Match
 	(*Action)(nil),        // 11: cairn.v1.Action
 	(*Rejoin)(nil),        // 12: cairn.v1.Rejoin
+	(*Contest)(nil),       // 13: cairn.v1.Contest
 }
 var file_cairn_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.Report.observations:type_name -> cairn.v1.Observation
@@ -1213,7 +1272,7 @@ func file_cairn_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_evidence_proto_rawDesc), len(file_cairn_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,6 +86,9 @@ type SwitchMessage struct {
 	//	*SwitchMessage_Report
 	//	*SwitchMessage_Query
 	//	*SwitchMessage_Mind
+	//	*SwitchMessage_Holds
+	//	*SwitchMessage_Relayed
+	//	*SwitchMessage_Contest
 	Kind isSwitchMessage_Kind `protobuf_oneof:"kind"`
 	// Another home was sent the report first, and may well commit it. A home with
 	// a backlog takes such copies last.
@@ -170,6 +173,33 @@ func (x *SwitchMessage) GetMind() uint32 {
 	return 0
 }
 
+func (x *SwitchMessage) GetHolds() *Holdings {
+	if x != nil {
+		if x, ok := x.Kind.(*SwitchMessage_Holds); ok {
+			return x.Holds
+		}
+	}
+	return nil
+}
+
+func (x *SwitchMessage) GetRelayed() *RelayParcel {
+	if x != nil {
+		if x, ok := x.Kind.(*SwitchMessage_Relayed); ok {
+			return x.Relayed
+		}
+	}
+	return nil
+}
+
+func (x *SwitchMessage) GetContest() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*SwitchMessage_Contest); ok {
+			return x.Contest
+		}
+	}
+	return nil
+}
+
 func (x *SwitchMessage) GetCopy() bool {
 	if x != nil {
 		return x.Copy
@@ -208,6 +238,21 @@ type SwitchMessage_Mind struct {
 	Mind uint32 `protobuf:"varint,4,opt,name=mind,proto3,oneof"`
 }
 
+type SwitchMessage_Holds struct {
+	// Sent whenever it changes. The hello has the first.
+	Holds *Holdings `protobuf:"bytes,7,opt,name=holds,proto3,oneof"`
+}
+
+type SwitchMessage_Relayed struct {
+	// A poll that a neighbour has handed on.
+	Relayed *RelayParcel `protobuf:"bytes,8,opt,name=relayed,proto3,oneof"`
+}
+
+type SwitchMessage_Contest struct {
+	// A log entry that contests the switch's own key.
+	Contest []byte `protobuf:"bytes,9,opt,name=contest,proto3,oneof"`
+}
+
 func (*SwitchMessage_Hello) isSwitchMessage_Kind() {}
 
 func (*SwitchMessage_Report) isSwitchMessage_Kind() {}
@@ -215,6 +260,12 @@ func (*SwitchMessage_Report) isSwitchMessage_Kind() {}
 func (*SwitchMessage_Query) isSwitchMessage_Kind() {}
 
 func (*SwitchMessage_Mind) isSwitchMessage_Kind() {}
+
+func (*SwitchMessage_Holds) isSwitchMessage_Kind() {}
+
+func (*SwitchMessage_Relayed) isSwitchMessage_Kind() {}
+
+func (*SwitchMessage_Contest) isSwitchMessage_Kind() {}
 
 // SwitchHello opens a connection.
 type SwitchHello struct {
@@ -230,7 +281,8 @@ type SwitchHello struct {
 	Fences bool `protobuf:"varint,8,opt,name=fences,proto3" json:"fences,omitempty"`
 	// The encoded commit Certificate of the switch's newest record, if it has one.
 	// It shows a controller that its disk is old, or that the log has forked.
-	Newest        []byte `protobuf:"bytes,9,opt,name=newest,proto3" json:"newest,omitempty"`
+	Newest        []byte    `protobuf:"bytes,9,opt,name=newest,proto3" json:"newest,omitempty"`
+	Holds         *Holdings `protobuf:"bytes,10,opt,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +352,79 @@ func (x *SwitchHello) GetNewest() []byte {
 	return nil
 }
 
+func (x *SwitchHello) GetHolds() *Holdings {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+// Holdings is what a switch has been proved. A controller answers any difference
+// from its own version, so it need not know what the others have sent.
+type Holdings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of the switch's planned links and of its neighbours' enrolments. A
+	// switch that does not fence needs neither, and leaves this out.
+	Wiring []byte `protobuf:"bytes,1,opt,name=wiring,proto3" json:"wiring,omitempty"`
+	// The controllers that are convicted, in rising order.
+	Convicted []uint32 `protobuf:"varint,2,rep,packed,name=convicted,proto3" json:"convicted,omitempty"`
+	// The switch's own boot once that is saved, or else 0.
+	Boot          uint64 `protobuf:"varint,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings) Reset() {
+	*x = Holdings{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings) ProtoMessage() {}
+
+func (x *Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
+func (*Holdings) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Holdings) GetWiring() []byte {
+	if x != nil {
+		return x.Wiring
+	}
+	return nil
+}
+
+func (x *Holdings) GetConvicted() []uint32 {
+	if x != nil {
+		return x.Convicted
+	}
+	return nil
+}
+
+func (x *Holdings) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
 // RecordQuery asks for a SwitchRecord.
 type RecordQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -314,7 +439,7 @@ type RecordQuery struct {
 
 func (x *RecordQuery) Reset() {
 	*x = RecordQuery{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[2]
+	mi := &file_cairn_v1_switch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +451,7 @@ func (x *RecordQuery) String() string {
 func (*RecordQuery) ProtoMessage() {}
 
 func (x *RecordQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[2]
+	mi := &file_cairn_v1_switch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +464,7 @@ func (x *RecordQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordQuery.ProtoReflect.Descriptor instead.
 func (*RecordQuery) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecordQuery) GetMinVersion() uint64 {
@@ -380,7 +505,7 @@ type RecordScope struct {
 
 func (x *RecordScope) Reset() {
 	*x = RecordScope{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[3]
+	mi := &file_cairn_v1_switch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +517,7 @@ func (x *RecordScope) String() string {
 func (*RecordScope) ProtoMessage() {}
 
 func (x *RecordScope) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[3]
+	mi := &file_cairn_v1_switch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +530,7 @@ func (x *RecordScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordScope.ProtoReflect.Descriptor instead.
 func (*RecordScope) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecordScope) GetPorts() *PortSpan {
@@ -456,7 +581,7 @@ type FlowSpan struct {
 
 func (x *FlowSpan) Reset() {
 	*x = FlowSpan{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[4]
+	mi := &file_cairn_v1_switch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +593,7 @@ func (x *FlowSpan) String() string {
 func (*FlowSpan) ProtoMessage() {}
 
 func (x *FlowSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[4]
+	mi := &file_cairn_v1_switch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +606,7 @@ func (x *FlowSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowSpan.ProtoReflect.Descriptor instead.
 func (*FlowSpan) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FlowSpan) GetFrom() []byte {
@@ -510,7 +635,7 @@ type PortSpan struct {
 
 func (x *PortSpan) Reset() {
 	*x = PortSpan{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[5]
+	mi := &file_cairn_v1_switch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +647,7 @@ func (x *PortSpan) String() string {
 func (*PortSpan) ProtoMessage() {}
 
 func (x *PortSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[5]
+	mi := &file_cairn_v1_switch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +660,7 @@ func (x *PortSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortSpan.ProtoReflect.Descriptor instead.
 func (*PortSpan) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PortSpan) GetFirst() string {
@@ -566,6 +691,7 @@ type HomeMessage struct {
 	//	*HomeMessage_Silent
 	//	*HomeMessage_Hold
 	//	*HomeMessage_Stalled
+	//	*HomeMessage_Relayed
 	Kind          isHomeMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -573,7 +699,7 @@ type HomeMessage struct {
 
 func (x *HomeMessage) Reset() {
 	*x = HomeMessage{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[6]
+	mi := &file_cairn_v1_switch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +711,7 @@ func (x *HomeMessage) String() string {
 func (*HomeMessage) ProtoMessage() {}
 
 func (x *HomeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[6]
+	mi := &file_cairn_v1_switch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +724,7 @@ func (x *HomeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeMessage.ProtoReflect.Descriptor instead.
 func (*HomeMessage) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HomeMessage) GetKind() isHomeMessage_Kind {
@@ -689,6 +815,15 @@ func (x *HomeMessage) GetStalled() uint64 {
 	return 0
 }
 
+func (x *HomeMessage) GetRelayed() *RelayParcel {
+	if x != nil {
+		if x, ok := x.Kind.(*HomeMessage_Relayed); ok {
+			return x.Relayed
+		}
+	}
+	return nil
+}
+
 type isHomeMessage_Kind interface {
 	isHomeMessage_Kind()
 }
@@ -740,6 +875,11 @@ type HomeMessage_Stalled struct {
 	Stalled uint64 `protobuf:"varint,9,opt,name=stalled,proto3,oneof"`
 }
 
+type HomeMessage_Relayed struct {
+	// The answer to a relayed poll.
+	Relayed *RelayParcel `protobuf:"bytes,10,opt,name=relayed,proto3,oneof"`
+}
+
 func (*HomeMessage_Record) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Refusal) isHomeMessage_Kind() {}
@@ -758,6 +898,8 @@ func (*HomeMessage_Hold) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Stalled) isHomeMessage_Kind() {}
 
+func (*HomeMessage_Relayed) isHomeMessage_Kind() {}
+
 // SilentPeers asks for a copy of every report that goes to one of these
 // controllers, which the home does not hear from. It lists at most f, and is
 // empty unless one of them is the controller that the home was asked to mind.
@@ -771,7 +913,7 @@ type SilentPeers struct {
 
 func (x *SilentPeers) Reset() {
 	*x = SilentPeers{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[7]
+	mi := &file_cairn_v1_switch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +925,7 @@ func (x *SilentPeers) String() string {
 func (*SilentPeers) ProtoMessage() {}
 
 func (x *SilentPeers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[7]
+	mi := &file_cairn_v1_switch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +938,7 @@ func (x *SilentPeers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilentPeers.ProtoReflect.Descriptor instead.
 func (*SilentPeers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SilentPeers) GetMembers() []uint32 {
@@ -829,7 +971,7 @@ type SwitchRecord struct {
 
 func (x *SwitchRecord) Reset() {
 	*x = SwitchRecord{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[8]
+	mi := &file_cairn_v1_switch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +983,7 @@ func (x *SwitchRecord) String() string {
 func (*SwitchRecord) ProtoMessage() {}
 
 func (x *SwitchRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[8]
+	mi := &file_cairn_v1_switch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +996,7 @@ func (x *SwitchRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRecord.ProtoReflect.Descriptor instead.
 func (*SwitchRecord) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SwitchRecord) GetCertificate() []byte {
@@ -898,7 +1040,7 @@ type ReportRefusal struct {
 
 func (x *ReportRefusal) Reset() {
 	*x = ReportRefusal{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[9]
+	mi := &file_cairn_v1_switch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1052,7 @@ func (x *ReportRefusal) String() string {
 func (*ReportRefusal) ProtoMessage() {}
 
 func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[9]
+	mi := &file_cairn_v1_switch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1065,7 @@ func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
 func (*ReportRefusal) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportRefusal) GetReason() RefusalReason {
@@ -963,6 +1105,7 @@ type LinkFrame struct {
 	//	*LinkFrame_Accept
 	//	*LinkFrame_KeepAlive
 	//	*LinkFrame_Saved
+	//	*LinkFrame_Relay
 	Kind          isLinkFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -970,7 +1113,7 @@ type LinkFrame struct {
 
 func (x *LinkFrame) Reset() {
 	*x = LinkFrame{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[10]
+	mi := &file_cairn_v1_switch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1125,7 @@ func (x *LinkFrame) String() string {
 func (*LinkFrame) ProtoMessage() {}
 
 func (x *LinkFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[10]
+	mi := &file_cairn_v1_switch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1138,7 @@ func (x *LinkFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkFrame.ProtoReflect.Descriptor instead.
 func (*LinkFrame) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LinkFrame) GetKind() isLinkFrame_Kind {
@@ -1041,6 +1184,15 @@ func (x *LinkFrame) GetSaved() *LinkSaved {
 	return nil
 }
 
+func (x *LinkFrame) GetRelay() *RelayFrame {
+	if x != nil {
+		if x, ok := x.Kind.(*LinkFrame_Relay); ok {
+			return x.Relay
+		}
+	}
+	return nil
+}
+
 type isLinkFrame_Kind interface {
 	isLinkFrame_Kind()
 }
@@ -1062,6 +1214,10 @@ type LinkFrame_Saved struct {
 	Saved *LinkSaved `protobuf:"bytes,4,opt,name=saved,proto3,oneof"`
 }
 
+type LinkFrame_Relay struct {
+	Relay *RelayFrame `protobuf:"bytes,8,opt,name=relay,proto3,oneof"`
+}
+
 func (*LinkFrame_Offer) isLinkFrame_Kind() {}
 
 func (*LinkFrame_Accept) isLinkFrame_Kind() {}
@@ -1069,6 +1225,8 @@ func (*LinkFrame_Accept) isLinkFrame_Kind() {}
 func (*LinkFrame_KeepAlive) isLinkFrame_Kind() {}
 
 func (*LinkFrame_Saved) isLinkFrame_Kind() {}
+
+func (*LinkFrame_Relay) isLinkFrame_Kind() {}
 
 // SignedLinkOffer is an encoded LinkOffer, signed by the end that it names.
 type SignedLinkOffer struct {
@@ -1081,7 +1239,7 @@ type SignedLinkOffer struct {
 
 func (x *SignedLinkOffer) Reset() {
 	*x = SignedLinkOffer{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[11]
+	mi := &file_cairn_v1_switch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1251,7 @@ func (x *SignedLinkOffer) String() string {
 func (*SignedLinkOffer) ProtoMessage() {}
 
 func (x *SignedLinkOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[11]
+	mi := &file_cairn_v1_switch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1264,7 @@ func (x *SignedLinkOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedLinkOffer.ProtoReflect.Descriptor instead.
 func (*SignedLinkOffer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignedLinkOffer) GetOffer() []byte {
@@ -1150,7 +1308,7 @@ type LinkOffer struct {
 
 func (x *LinkOffer) Reset() {
 	*x = LinkOffer{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[12]
+	mi := &file_cairn_v1_switch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1320,7 @@ func (x *LinkOffer) String() string {
 func (*LinkOffer) ProtoMessage() {}
 
 func (x *LinkOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[12]
+	mi := &file_cairn_v1_switch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1333,7 @@ func (x *LinkOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkOffer.ProtoReflect.Descriptor instead.
 func (*LinkOffer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkOffer) GetFrom() *End {
@@ -1254,7 +1412,7 @@ type LinkSaved struct {
 
 func (x *LinkSaved) Reset() {
 	*x = LinkSaved{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[13]
+	mi := &file_cairn_v1_switch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1424,7 @@ func (x *LinkSaved) String() string {
 func (*LinkSaved) ProtoMessage() {}
 
 func (x *LinkSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[13]
+	mi := &file_cairn_v1_switch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1437,7 @@ func (x *LinkSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkSaved.ProtoReflect.Descriptor instead.
 func (*LinkSaved) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkSaved) GetTo() *End {
@@ -1316,7 +1474,7 @@ type LinkKeepAlive struct {
 
 func (x *LinkKeepAlive) Reset() {
 	*x = LinkKeepAlive{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[14]
+	mi := &file_cairn_v1_switch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1486,7 @@ func (x *LinkKeepAlive) String() string {
 func (*LinkKeepAlive) ProtoMessage() {}
 
 func (x *LinkKeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[14]
+	mi := &file_cairn_v1_switch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1499,7 @@ func (x *LinkKeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkKeepAlive.ProtoReflect.Descriptor instead.
 func (*LinkKeepAlive) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkKeepAlive) GetNonce() uint64 {
@@ -1401,7 +1559,7 @@ type LinkGreeting struct {
 
 func (x *LinkGreeting) Reset() {
 	*x = LinkGreeting{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[15]
+	mi := &file_cairn_v1_switch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1571,7 @@ func (x *LinkGreeting) String() string {
 func (*LinkGreeting) ProtoMessage() {}
 
 func (x *LinkGreeting) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[15]
+	mi := &file_cairn_v1_switch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1584,7 @@ func (x *LinkGreeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkGreeting.ProtoReflect.Descriptor instead.
 func (*LinkGreeting) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LinkGreeting) GetKey() []byte {
@@ -1450,26 +1608,449 @@ func (x *LinkGreeting) GetSignature() []byte {
 	return nil
 }
 
+// RelayFrame lets neighbours carry parcels for a switch that reaches no controller.
+// The parcels on a link form a stream of bytes, each after its length.
+type RelayFrame struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if the frame says nothing of the sender's way to a controller.
+	Way *RelayWay `protobuf:"bytes,1,opt,name=way,proto3" json:"way,omitempty"`
+	// Chosen at random for each stream that the sender begins.
+	Stream uint64 `protobuf:"fixed64,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The place of data in that stream.
+	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// The receiver's stream, and how much of it the sender has taken.
+	TakenStream   uint64 `protobuf:"fixed64,5,opt,name=taken_stream,json=takenStream,proto3" json:"taken_stream,omitempty"`
+	Taken         uint64 `protobuf:"varint,6,opt,name=taken,proto3" json:"taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayFrame) Reset() {
+	*x = RelayFrame{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayFrame) ProtoMessage() {}
+
+func (x *RelayFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayFrame.ProtoReflect.Descriptor instead.
+func (*RelayFrame) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RelayFrame) GetWay() *RelayWay {
+	if x != nil {
+		return x.Way
+	}
+	return nil
+}
+
+func (x *RelayFrame) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *RelayFrame) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *RelayFrame) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *RelayFrame) GetTakenStream() uint64 {
+	if x != nil {
+		return x.TakenStream
+	}
+	return 0
+}
+
+func (x *RelayFrame) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+// RelayWay says how far the sender is from a controller, other than by this link.
+type RelayWay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 if it reaches one itself, and 0 if it knows of no way.
+	Hops uint32 `protobuf:"varint,1,opt,name=hops,proto3" json:"hops,omitempty"`
+	// The sender reaches no controller, and wants to know the receiver's way.
+	Asks          bool `protobuf:"varint,2,opt,name=asks,proto3" json:"asks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayWay) Reset() {
+	*x = RelayWay{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayWay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayWay) ProtoMessage() {}
+
+func (x *RelayWay) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayWay.ProtoReflect.Descriptor instead.
+func (*RelayWay) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RelayWay) GetHops() uint32 {
+	if x != nil {
+		return x.Hops
+	}
+	return 0
+}
+
+func (x *RelayWay) GetAsks() bool {
+	if x != nil {
+		return x.Asks
+	}
+	return false
+}
+
+// RelayParcel is a poll on its way to a controller, or the answer on its way back.
+type RelayParcel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each switch that hands a poll on adds its own number for the link that it came
+	// by, and takes that off the answer.
+	Path []uint32 `protobuf:"varint,1,rep,packed,name=path,proto3" json:"path,omitempty"`
+	// An encoded SignedPoll, or an encoded PollAnswer.
+	Content []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	Answer  bool   `protobuf:"varint,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	// Picks the controller among the last switch's homes, and now and then other
+	// ways than the shortest.
+	Turn          uint32 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayParcel) Reset() {
+	*x = RelayParcel{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayParcel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayParcel) ProtoMessage() {}
+
+func (x *RelayParcel) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayParcel.ProtoReflect.Descriptor instead.
+func (*RelayParcel) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RelayParcel) GetPath() []uint32 {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *RelayParcel) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *RelayParcel) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+func (x *RelayParcel) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+// SignedPoll is an encoded Poll, with the key of the switch that signed it.
+type SignedPoll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Poll          []byte                 `protobuf:"bytes,3,opt,name=poll,proto3" json:"poll,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedPoll) Reset() {
+	*x = SignedPoll{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedPoll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedPoll) ProtoMessage() {}
+
+func (x *SignedPoll) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedPoll.ProtoReflect.Descriptor instead.
+func (*SignedPoll) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SignedPoll) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SignedPoll) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *SignedPoll) GetPoll() []byte {
+	if x != nil {
+		return x.Poll
+	}
+	return nil
+}
+
+// Poll is all that a switch has to say. Its answer depends on nothing sent before.
+type Poll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest epoch that the switch knows.
+	Epoch uint64    `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Holds *Holdings `protobuf:"bytes,2,opt,name=holds,proto3" json:"holds,omitempty"`
+	// The switch has yet to be proved its own enrolment.
+	Unenrolled bool `protobuf:"varint,3,opt,name=unenrolled,proto3" json:"unenrolled,omitempty"`
+	// Log entries: the oldest reports that lack a receipt, and any contest.
+	Entries [][]byte       `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Queries []*RecordQuery `protobuf:"bytes,5,rep,name=queries,proto3" json:"queries,omitempty"`
+	// The version of the newest decision that it has taken. Unset if it takes none.
+	Decided       *uint64 `protobuf:"varint,6,opt,name=decided,proto3,oneof" json:"decided,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Poll) Reset() {
+	*x = Poll{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Poll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Poll) ProtoMessage() {}
+
+func (x *Poll) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Poll.ProtoReflect.Descriptor instead.
+func (*Poll) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Poll) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Poll) GetHolds() *Holdings {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *Poll) GetUnenrolled() bool {
+	if x != nil {
+		return x.Unenrolled
+	}
+	return false
+}
+
+func (x *Poll) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Poll) GetQueries() []*RecordQuery {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *Poll) GetDecided() uint64 {
+	if x != nil && x.Decided != nil {
+		return *x.Decided
+	}
+	return 0
+}
+
+// PollAnswer holds only what proves itself: changes of epoch, records and a decision.
+type PollAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Messages      []*HomeMessage         `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollAnswer) Reset() {
+	*x = PollAnswer{}
+	mi := &file_cairn_v1_switch_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollAnswer) ProtoMessage() {}
+
+func (x *PollAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_switch_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollAnswer.ProtoReflect.Descriptor instead.
+func (*PollAnswer) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *PollAnswer) GetMessages() []*HomeMessage {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
 var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xd8\x01\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xd3\x02\n" +
 	"\rSwitchMessage\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.cairn.v1.SwitchHelloH\x00R\x05hello\x12\x18\n" +
 	"\x06report\x18\x02 \x01(\fH\x00R\x06report\x12-\n" +
 	"\x05query\x18\x03 \x01(\v2\x15.cairn.v1.RecordQueryH\x00R\x05query\x12\x14\n" +
-	"\x04mind\x18\x04 \x01(\rH\x00R\x04mind\x12\x12\n" +
+	"\x04mind\x18\x04 \x01(\rH\x00R\x04mind\x12*\n" +
+	"\x05holds\x18\a \x01(\v2\x12.cairn.v1.HoldingsH\x00R\x05holds\x121\n" +
+	"\arelayed\x18\b \x01(\v2\x15.cairn.v1.RelayParcelH\x00R\arelayed\x12\x1a\n" +
+	"\acontest\x18\t \x01(\fH\x00R\acontest\x12\x12\n" +
 	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x1d\n" +
 	"\n" +
 	"waited_for\x18\x06 \x01(\rR\twaitedForB\x06\n" +
-	"\x04kind\"\x8d\x01\n" +
+	"\x04kind\"\xb7\x01\n" +
 	"\vSwitchHello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\binstalls\x18\x02 \x01(\bR\binstalls\x12\x1c\n" +
 	"\tconvicted\x18\x03 \x03(\rR\tconvicted\x12\x16\n" +
 	"\x06fences\x18\b \x01(\bR\x06fences\x12\x16\n" +
-	"\x06newest\x18\t \x01(\fR\x06newest\"{\n" +
+	"\x06newest\x18\t \x01(\fR\x06newest\x12(\n" +
+	"\x05holds\x18\n" +
+	" \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\"T\n" +
+	"\bHoldings\x12\x16\n" +
+	"\x06wiring\x18\x01 \x01(\fR\x06wiring\x12\x1c\n" +
+	"\tconvicted\x18\x02 \x03(\rR\tconvicted\x12\x12\n" +
+	"\x04boot\x18\x03 \x01(\x04R\x04boot\"{\n" +
 	"\vRecordQuery\x12\x1f\n" +
 	"\vmin_version\x18\x01 \x01(\x04R\n" +
 	"minVersion\x12+\n" +
@@ -1490,7 +2071,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\x83\x03\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xb6\x03\n" +
 	"\vHomeMessage\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.cairn.v1.SwitchRecordH\x00R\x06record\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.cairn.v1.ReportRefusalH\x00R\arefusal\x12\x18\n" +
@@ -1500,7 +2081,9 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\acrowded\x18\x06 \x01(\bH\x00R\acrowded\x12/\n" +
 	"\x06silent\x18\a \x01(\v2\x15.cairn.v1.SilentPeersH\x00R\x06silent\x12\x14\n" +
 	"\x04hold\x18\b \x01(\bH\x00R\x04hold\x12\x1a\n" +
-	"\astalled\x18\t \x01(\x04H\x00R\astalledB\x06\n" +
+	"\astalled\x18\t \x01(\x04H\x00R\astalled\x121\n" +
+	"\arelayed\x18\n" +
+	" \x01(\v2\x15.cairn.v1.RelayParcelH\x00R\arelayedB\x06\n" +
 	"\x04kind\"'\n" +
 	"\vSilentPeers\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\"\x8b\x01\n" +
@@ -1513,13 +2096,14 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.cairn.v1.RefusalReasonR\x06reason\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x04R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xd9\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x87\x02\n" +
 	"\tLinkFrame\x121\n" +
 	"\x05offer\x18\x01 \x01(\v2\x19.cairn.v1.SignedLinkOfferH\x00R\x05offer\x12*\n" +
 	"\x06accept\x18\x02 \x01(\v2\x10.cairn.v1.LinkUpH\x00R\x06accept\x128\n" +
 	"\n" +
 	"keep_alive\x18\x03 \x01(\v2\x17.cairn.v1.LinkKeepAliveH\x00R\tkeepAlive\x12+\n" +
-	"\x05saved\x18\x04 \x01(\v2\x13.cairn.v1.LinkSavedH\x00R\x05savedB\x06\n" +
+	"\x05saved\x18\x04 \x01(\v2\x13.cairn.v1.LinkSavedH\x00R\x05saved\x12,\n" +
+	"\x05relay\x18\b \x01(\v2\x14.cairn.v1.RelayFrameH\x00R\x05relayB\x06\n" +
 	"\x04kind\"E\n" +
 	"\x0fSignedLinkOffer\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\fR\x05offer\x12\x1c\n" +
@@ -1548,7 +2132,42 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\fLinkGreeting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature*~\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xaf\x01\n" +
+	"\n" +
+	"RelayFrame\x12$\n" +
+	"\x03way\x18\x01 \x01(\v2\x12.cairn.v1.RelayWayR\x03way\x12\x16\n" +
+	"\x06stream\x18\x02 \x01(\x06R\x06stream\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12!\n" +
+	"\ftaken_stream\x18\x05 \x01(\x06R\vtakenStream\x12\x14\n" +
+	"\x05taken\x18\x06 \x01(\x04R\x05taken\"2\n" +
+	"\bRelayWay\x12\x12\n" +
+	"\x04hops\x18\x01 \x01(\rR\x04hops\x12\x12\n" +
+	"\x04asks\x18\x02 \x01(\bR\x04asks\"g\n" +
+	"\vRelayParcel\x12\x12\n" +
+	"\x04path\x18\x01 \x03(\rR\x04path\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\x12\x16\n" +
+	"\x06answer\x18\x03 \x01(\bR\x06answer\x12\x12\n" +
+	"\x04turn\x18\x04 \x01(\rR\x04turn\"P\n" +
+	"\n" +
+	"SignedPoll\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x12\n" +
+	"\x04poll\x18\x03 \x01(\fR\x04poll\"\xdc\x01\n" +
+	"\x04Poll\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
+	"\x05holds\x18\x02 \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x1e\n" +
+	"\n" +
+	"unenrolled\x18\x03 \x01(\bR\n" +
+	"unenrolled\x12\x18\n" +
+	"\aentries\x18\x04 \x03(\fR\aentries\x12/\n" +
+	"\aqueries\x18\x05 \x03(\v2\x15.cairn.v1.RecordQueryR\aqueries\x12\x1d\n" +
+	"\adecided\x18\x06 \x01(\x04H\x00R\adecided\x88\x01\x01B\n" +
+	"\n" +
+	"\b_decided\"?\n" +
+	"\n" +
+	"PollAnswer\x121\n" +
+	"\bmessages\x18\x01 \x03(\v2\x15.cairn.v1.HomeMessageR\bmessages*~\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14REFUSAL_REASON_STALE\x10\x01\x12\x17\n" +
@@ -1568,55 +2187,71 @@ func file_cairn_v1_switch_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_switch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cairn_v1_switch_proto_goTypes = []any{
 	(RefusalReason)(0),      // 0: cairn.v1.RefusalReason
 	(*SwitchMessage)(nil),   // 1: cairn.v1.SwitchMessage
 	(*SwitchHello)(nil),     // 2: cairn.v1.SwitchHello
-	(*RecordQuery)(nil),     // 3: cairn.v1.RecordQuery
-	(*RecordScope)(nil),     // 4: cairn.v1.RecordScope
-	(*FlowSpan)(nil),        // 5: cairn.v1.FlowSpan
-	(*PortSpan)(nil),        // 6: cairn.v1.PortSpan
-	(*HomeMessage)(nil),     // 7: cairn.v1.HomeMessage
-	(*SilentPeers)(nil),     // 8: cairn.v1.SilentPeers
-	(*SwitchRecord)(nil),    // 9: cairn.v1.SwitchRecord
-	(*ReportRefusal)(nil),   // 10: cairn.v1.ReportRefusal
-	(*LinkFrame)(nil),       // 11: cairn.v1.LinkFrame
-	(*SignedLinkOffer)(nil), // 12: cairn.v1.SignedLinkOffer
-	(*LinkOffer)(nil),       // 13: cairn.v1.LinkOffer
-	(*LinkSaved)(nil),       // 14: cairn.v1.LinkSaved
-	(*LinkKeepAlive)(nil),   // 15: cairn.v1.LinkKeepAlive
-	(*LinkGreeting)(nil),    // 16: cairn.v1.LinkGreeting
-	(*EpochChange)(nil),     // 17: cairn.v1.EpochChange
-	(*Decision)(nil),        // 18: cairn.v1.Decision
-	(*LinkUp)(nil),          // 19: cairn.v1.LinkUp
-	(*End)(nil),             // 20: cairn.v1.End
+	(*Holdings)(nil),        // 3: cairn.v1.Holdings
+	(*RecordQuery)(nil),     // 4: cairn.v1.RecordQuery
+	(*RecordScope)(nil),     // 5: cairn.v1.RecordScope
+	(*FlowSpan)(nil),        // 6: cairn.v1.FlowSpan
+	(*PortSpan)(nil),        // 7: cairn.v1.PortSpan
+	(*HomeMessage)(nil),     // 8: cairn.v1.HomeMessage
+	(*SilentPeers)(nil),     // 9: cairn.v1.SilentPeers
+	(*SwitchRecord)(nil),    // 10: cairn.v1.SwitchRecord
+	(*ReportRefusal)(nil),   // 11: cairn.v1.ReportRefusal
+	(*LinkFrame)(nil),       // 12: cairn.v1.LinkFrame
+	(*SignedLinkOffer)(nil), // 13: cairn.v1.SignedLinkOffer
+	(*LinkOffer)(nil),       // 14: cairn.v1.LinkOffer
+	(*LinkSaved)(nil),       // 15: cairn.v1.LinkSaved
+	(*LinkKeepAlive)(nil),   // 16: cairn.v1.LinkKeepAlive
+	(*LinkGreeting)(nil),    // 17: cairn.v1.LinkGreeting
+	(*RelayFrame)(nil),      // 18: cairn.v1.RelayFrame
+	(*RelayWay)(nil),        // 19: cairn.v1.RelayWay
+	(*RelayParcel)(nil),     // 20: cairn.v1.RelayParcel
+	(*SignedPoll)(nil),      // 21: cairn.v1.SignedPoll
+	(*Poll)(nil),            // 22: cairn.v1.Poll
+	(*PollAnswer)(nil),      // 23: cairn.v1.PollAnswer
+	(*EpochChange)(nil),     // 24: cairn.v1.EpochChange
+	(*Decision)(nil),        // 25: cairn.v1.Decision
+	(*LinkUp)(nil),          // 26: cairn.v1.LinkUp
+	(*End)(nil),             // 27: cairn.v1.End
 }
 var file_cairn_v1_switch_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.SwitchMessage.hello:type_name -> cairn.v1.SwitchHello
-	3,  // 1: cairn.v1.SwitchMessage.query:type_name -> cairn.v1.RecordQuery
-	4,  // 2: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
-	6,  // 3: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
-	5,  // 4: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
-	9,  // 5: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
-	10, // 6: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	17, // 7: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
-	18, // 8: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
-	8,  // 9: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
-	4,  // 10: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
-	0,  // 11: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
-	12, // 12: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
-	19, // 13: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
-	15, // 14: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
-	14, // 15: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
-	20, // 16: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
-	20, // 17: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
-	16, // 18: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 1: cairn.v1.SwitchMessage.query:type_name -> cairn.v1.RecordQuery
+	3,  // 2: cairn.v1.SwitchMessage.holds:type_name -> cairn.v1.Holdings
+	20, // 3: cairn.v1.SwitchMessage.relayed:type_name -> cairn.v1.RelayParcel
+	3,  // 4: cairn.v1.SwitchHello.holds:type_name -> cairn.v1.Holdings
+	5,  // 5: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
+	7,  // 6: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
+	6,  // 7: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
+	10, // 8: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
+	11, // 9: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
+	24, // 10: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
+	25, // 11: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
+	9,  // 12: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
+	20, // 13: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
+	5,  // 14: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
+	0,  // 15: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
+	13, // 16: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
+	26, // 17: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
+	16, // 18: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
+	15, // 19: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
+	18, // 20: cairn.v1.LinkFrame.relay:type_name -> cairn.v1.RelayFrame
+	27, // 21: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
+	27, // 22: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
+	17, // 23: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
+	19, // 24: cairn.v1.RelayFrame.way:type_name -> cairn.v1.RelayWay
+	3,  // 25: cairn.v1.Poll.holds:type_name -> cairn.v1.Holdings
+	4,  // 26: cairn.v1.Poll.queries:type_name -> cairn.v1.RecordQuery
+	8,  // 27: cairn.v1.PollAnswer.messages:type_name -> cairn.v1.HomeMessage
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_switch_proto_init() }
@@ -1632,8 +2267,11 @@ func file_cairn_v1_switch_proto_init() {
 		(*SwitchMessage_Report)(nil),
 		(*SwitchMessage_Query)(nil),
 		(*SwitchMessage_Mind)(nil),
+		(*SwitchMessage_Holds)(nil),
+		(*SwitchMessage_Relayed)(nil),
+		(*SwitchMessage_Contest)(nil),
 	}
-	file_cairn_v1_switch_proto_msgTypes[6].OneofWrappers = []any{
+	file_cairn_v1_switch_proto_msgTypes[7].OneofWrappers = []any{
 		(*HomeMessage_Record)(nil),
 		(*HomeMessage_Refusal)(nil),
 		(*HomeMessage_Resume)(nil),
@@ -1643,20 +2281,23 @@ func file_cairn_v1_switch_proto_init() {
 		(*HomeMessage_Silent)(nil),
 		(*HomeMessage_Hold)(nil),
 		(*HomeMessage_Stalled)(nil),
+		(*HomeMessage_Relayed)(nil),
 	}
-	file_cairn_v1_switch_proto_msgTypes[10].OneofWrappers = []any{
+	file_cairn_v1_switch_proto_msgTypes[11].OneofWrappers = []any{
 		(*LinkFrame_Offer)(nil),
 		(*LinkFrame_Accept)(nil),
 		(*LinkFrame_KeepAlive)(nil),
 		(*LinkFrame_Saved)(nil),
+		(*LinkFrame_Relay)(nil),
 	}
+	file_cairn_v1_switch_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_switch_proto_rawDesc), len(file_cairn_v1_switch_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
