@@ -206,7 +206,9 @@ type RunRequest struct {
 	Limit uint64 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The asker takes a run without a certificate, if the next one is too far on
 	// to fit. It then asks the same peer for the blocks after those.
-	InParts       bool `protobuf:"varint,2,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
+	InParts bool `protobuf:"varint,2,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
+	// If the peer lacks the next block, the asker takes the first later run that it has.
+	Skip          bool `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *RunRequest) GetLimit() uint64 {
 func (x *RunRequest) GetInParts() bool {
 	if x != nil {
 		return x.InParts
+	}
+	return false
+}
+
+func (x *RunRequest) GetSkip() bool {
+	if x != nil {
+		return x.Skip
 	}
 	return false
 }
@@ -573,11 +582,12 @@ const file_cairn_v1_catchup_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\v2\x14.cairn.v1.RunRequestH\x00R\x03run\x12.\n" +
 	"\x05piece\x18\x05 \x01(\v2\x16.cairn.v1.PieceRequestH\x00R\x05piece\x121\n" +
 	"\x06change\x18\x06 \x01(\v2\x17.cairn.v1.ChangeRequestH\x00R\x06changeB\x06\n" +
-	"\x04kind\"=\n" +
+	"\x04kind\"Q\n" +
 	"\n" +
 	"RunRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x04R\x05limit\x12\x19\n" +
-	"\bin_parts\x18\x02 \x01(\bR\ainParts\"\x0f\n" +
+	"\bin_parts\x18\x02 \x01(\bR\ainParts\x12\x12\n" +
+	"\x04skip\x18\x03 \x01(\bR\x04skip\"\x0f\n" +
 	"\rChangeRequest\"6\n" +
 	"\fPieceRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +

@@ -42,6 +42,7 @@ type PeerMessage struct {
 	//	*PeerMessage_DecisionSeal
 	//	*PeerMessage_Lane
 	//	*PeerMessage_Stored
+	//	*PeerMessage_Kept
 	//	*PeerMessage_Fork
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -229,6 +230,15 @@ func (x *PeerMessage) GetStored() *Stored {
 	return nil
 }
 
+func (x *PeerMessage) GetKept() *KeptMessage {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Kept); ok {
+			return x.Kept
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetFork() *Fork {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_Fork); ok {
@@ -310,6 +320,11 @@ type PeerMessage_Stored struct {
 	Stored *Stored `protobuf:"bytes,17,opt,name=stored,proto3,oneof"`
 }
 
+type PeerMessage_Kept struct {
+	// About the blocks kept for archives. The replica never sees it.
+	Kept *KeptMessage `protobuf:"bytes,30,opt,name=kept,proto3,oneof"`
+}
+
 type PeerMessage_Fork struct {
 	// Why the sender has stopped.
 	Fork *Fork `protobuf:"bytes,18,opt,name=fork,proto3,oneof"`
@@ -346,6 +361,8 @@ func (*PeerMessage_DecisionSeal) isPeerMessage_Kind() {}
 func (*PeerMessage_Lane) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Stored) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Kept) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Fork) isPeerMessage_Kind() {}
 
@@ -901,7 +918,7 @@ var File_cairn_v1_peer_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/peer.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x14cairn/v1/lanes.proto\x1a\x15cairn/v1/record.proto\"\xd6\x06\n" +
+	"\x13cairn/v1/peer.proto\x12\bcairn.v1\x1a\x16cairn/v1/archive.proto\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x14cairn/v1/lanes.proto\x1a\x15cairn/v1/record.proto\"\x83\a\n" +
 	"\vPeerMessage\x12'\n" +
 	"\x05block\x18\x01 \x01(\v2\x0f.cairn.v1.BlockH\x00R\x05block\x12$\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0e.cairn.v1.VoteH\x00R\x04vote\x120\n" +
@@ -921,7 +938,8 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\rcatchup_reply\x18\x0e \x01(\v2\x16.cairn.v1.CatchupReplyH\x00R\fcatchupReply\x12=\n" +
 	"\rdecision_seal\x18\x0f \x01(\v2\x16.cairn.v1.DecisionSealH\x00R\fdecisionSeal\x12+\n" +
 	"\x04lane\x18\x10 \x01(\v2\x15.cairn.v1.LaneMessageH\x00R\x04lane\x12*\n" +
-	"\x06stored\x18\x11 \x01(\v2\x10.cairn.v1.StoredH\x00R\x06stored\x12$\n" +
+	"\x06stored\x18\x11 \x01(\v2\x10.cairn.v1.StoredH\x00R\x06stored\x12+\n" +
+	"\x04kept\x18\x1e \x01(\v2\x15.cairn.v1.KeptMessageH\x00R\x04kept\x12$\n" +
 	"\x04fork\x18\x12 \x01(\v2\x0e.cairn.v1.ForkH\x00R\x04forkB\x06\n" +
 	"\x04kindJ\x04\b\b\x10\t\"i\n" +
 	"\tEpochNews\x12/\n" +
@@ -994,8 +1012,9 @@ var file_cairn_v1_peer_proto_goTypes = []any{
 	(*CatchupReply)(nil),   // 15: cairn.v1.CatchupReply
 	(*DecisionSeal)(nil),   // 16: cairn.v1.DecisionSeal
 	(*LaneMessage)(nil),    // 17: cairn.v1.LaneMessage
-	(*Fork)(nil),           // 18: cairn.v1.Fork
-	(*EpochChange)(nil),    // 19: cairn.v1.EpochChange
+	(*KeptMessage)(nil),    // 18: cairn.v1.KeptMessage
+	(*Fork)(nil),           // 19: cairn.v1.Fork
+	(*EpochChange)(nil),    // 20: cairn.v1.EpochChange
 }
 var file_cairn_v1_peer_proto_depIdxs = []int32{
 	10, // 0: cairn.v1.PeerMessage.block:type_name -> cairn.v1.Block
@@ -1014,22 +1033,23 @@ var file_cairn_v1_peer_proto_depIdxs = []int32{
 	16, // 13: cairn.v1.PeerMessage.decision_seal:type_name -> cairn.v1.DecisionSeal
 	17, // 14: cairn.v1.PeerMessage.lane:type_name -> cairn.v1.LaneMessage
 	5,  // 15: cairn.v1.PeerMessage.stored:type_name -> cairn.v1.Stored
-	18, // 16: cairn.v1.PeerMessage.fork:type_name -> cairn.v1.Fork
-	19, // 17: cairn.v1.EpochNews.changes:type_name -> cairn.v1.EpochChange
-	12, // 18: cairn.v1.EpochNews.begun:type_name -> cairn.v1.Certificate
-	11, // 19: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
-	12, // 20: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
-	4,  // 21: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
-	4,  // 22: cairn.v1.Pong.lock:type_name -> cairn.v1.Mark
-	13, // 23: cairn.v1.ProbeReply.term_end:type_name -> cairn.v1.TermEnd
-	12, // 24: cairn.v1.ProbeReply.lock:type_name -> cairn.v1.Certificate
-	12, // 25: cairn.v1.ProbeReply.commit:type_name -> cairn.v1.Certificate
-	11, // 26: cairn.v1.ProbeReply.yours:type_name -> cairn.v1.Vote
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	18, // 16: cairn.v1.PeerMessage.kept:type_name -> cairn.v1.KeptMessage
+	19, // 17: cairn.v1.PeerMessage.fork:type_name -> cairn.v1.Fork
+	20, // 18: cairn.v1.EpochNews.changes:type_name -> cairn.v1.EpochChange
+	12, // 19: cairn.v1.EpochNews.begun:type_name -> cairn.v1.Certificate
+	11, // 20: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
+	12, // 21: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
+	4,  // 22: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
+	4,  // 23: cairn.v1.Pong.lock:type_name -> cairn.v1.Mark
+	13, // 24: cairn.v1.ProbeReply.term_end:type_name -> cairn.v1.TermEnd
+	12, // 25: cairn.v1.ProbeReply.lock:type_name -> cairn.v1.Certificate
+	12, // 26: cairn.v1.ProbeReply.commit:type_name -> cairn.v1.Certificate
+	11, // 27: cairn.v1.ProbeReply.yours:type_name -> cairn.v1.Vote
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_peer_proto_init() }
@@ -1037,6 +1057,7 @@ func file_cairn_v1_peer_proto_init() {
 	if File_cairn_v1_peer_proto != nil {
 		return
 	}
+	file_cairn_v1_archive_proto_init()
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_decision_proto_init()
@@ -1059,6 +1080,7 @@ func file_cairn_v1_peer_proto_init() {
 		(*PeerMessage_DecisionSeal)(nil),
 		(*PeerMessage_Lane)(nil),
 		(*PeerMessage_Stored)(nil),
+		(*PeerMessage_Kept)(nil),
 		(*PeerMessage_Fork)(nil),
 	}
 	type x struct{}
