@@ -96,7 +96,7 @@ func (r *Replica) checkWhole() bool {
 			}
 			return core.Checked(n.Hash)
 		}
-		if r.build(&draft{parent: n.Parent(), header: n.Header, take: take}, parcels) {
+		if r.build(&draft{parent: n.Parent(), header: n.Header, derive: derive.Block, take: take}, parcels) {
 			return true
 		}
 	}
@@ -134,7 +134,7 @@ func (r *Replica) deriveNext() bool {
 	}
 	header := cert.Header{Epoch: cut.Wire.Epoch, Term: cut.Wire.Term, Height: next, Time: cut.Wire.Time, Opening: cut.Hash}
 	take := func(parent *node, made content) *node { return core.Add(parent, header.Term, cut.Encoded, made) }
-	return r.build(&draft{parent: parent, header: header, take: take}, cut.Records)
+	return r.build(&draft{parent: parent, header: header, derive: derive.Cut, take: take}, cut.Records)
 }
 
 // follows reports whether a cut's block is the child of the block with that header and hash.

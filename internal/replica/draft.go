@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
 // maxDrafts keeps one block waiting behind the one that is being made. Making blocks is the one step that
@@ -21,6 +22,8 @@ type draft struct {
 	parent *node
 	// header has all that does not depend on the content.
 	header cert.Header
+	// derive is derive.Cut, or derive.Block for a block that came whole.
+	derive func(parent *view.View, parcels []*derive.Parcel, height uint64, time int64) derive.Content
 	// take gives the core the content, and returns the block if another draft may build on it.
 	take func(parent *node, made content) *node
 
@@ -45,7 +48,7 @@ func (r *Replica) build(d *draft, parcels []*derive.Parcel) bool {
 	}
 	d.result = sync.OnceValue(func() content {
 		d.check.Run()
-		return applyTo(before(), parcels, &d.header)
+		return d.applyTo(before(), parcels)
 	})
 	if c.drafts = append(c.drafts, d); len(parcels) == 0 && len(c.drafts) == 1 {
 		r.finishDrafts(d)
@@ -59,11 +62,12 @@ func (r *Replica) build(d *draft, parcels []*derive.Parcel) bool {
 }
 
 // applyTo applies nothing once the epoch has ended.
-func applyTo(parent content, parcels []*derive.Parcel, h *cert.Header) content {
+func (d *draft) applyTo(parent content, parcels []*derive.Parcel) content {
 	if !parent.NextRoster.IsZero() {
 		return parent
 	}
-	made := derive.Block(parent.State.view, parcels, h.Height, h.Time)
+	h := &d.header
+	made := d.derive(parent.State.view, parcels, h.Height, h.Time)
 	return content{
 		Entries: made.Entries, EntriesHash: made.Hash, Root: made.View.Root(), NextRoster: derive.NextRoster(made.View, h.Epoch),
 		Time: h.Time, State: applied{made.View, made.Switches, parcels},

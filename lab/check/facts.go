@@ -35,7 +35,11 @@ func numberedKey(area byte, n uint32, rest ...byte) []byte {
 
 // commonEntries returns all that lies under the root before the switches' own entries, in format 1 and in no order.
 func (m *model) commonEntries() []entry {
-	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: []byte{1}}}, m.plan.entries(), m.convictions, m.roll.entries())
+	rules := []byte{1}
+	if m.newRules {
+		rules = newRules[1:]
+	}
+	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: rules}}, m.plan.entries(), m.convictions, m.roll.entries())
 	for member, s := range m.standings {
 		entries = append(entries, entry{key: numberedKey(controllerArea, member), value: numbers(s.incarnation, s.rejoins, s.convictions, s.convictedUnder)})
 	}

@@ -75,7 +75,8 @@ func (c *checker) checkLanes() {
 }
 
 func (c *checker) checkNamed(b *block, batches map[hash]*ownBatch) {
-	left, known := b.body.Ids, true
+	move := sha256.Sum256(newRules)
+	left, known := bytes.TrimPrefix(b.body.Ids, move[:]), true
 	for _, named := range b.cut.Batches {
 		batch := batches[hashOf(named.GetDigest())]
 		ids := batch.entries()

@@ -13,7 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// others plays the entries that are not reports: plan changes, proofs and rejoins.
+// others plays the entries that are not reports: plan changes, proofs, rejoins and the move to new rules.
 type others struct {
 	*checker
 	changes map[hash]bool
@@ -37,12 +37,25 @@ func (o *others) play(b *block, entry []byte) {
 	case rejoinEntry:
 		o.count("rejoins", 1)
 		err = o.playRejoin(b, entry)
+	case rulesEntry:
+		err = o.playRules(entry)
 	default:
 		err = errors.New("no such kind is known")
 	}
 	if err != nil {
 		o.violate(Evidence, "version %d holds an entry of kind %d: %v", b.version(), entry[0], err)
 	}
+}
+
+// newRules is the one move that a log may hold: from the first version of the rules to the second.
+var newRules = []byte{rulesEntry, 2}
+
+func (o *others) playRules(entry []byte) error {
+	if o.model.newRules || !bytes.Equal(entry, newRules) {
+		return errors.New("it does not lead from the first rules to the second")
+	}
+	o.model.newRules = true
+	return nil
 }
 
 func (o *others) playChange(b *block, raw []byte) error {

@@ -14,6 +14,7 @@ const (
 	changeEntry
 	proofEntry
 	rejoinEntry
+	rulesEntry
 )
 
 const signatureSize = 64

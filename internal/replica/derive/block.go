@@ -19,6 +19,14 @@ type Content struct {
 	Switches []ident.Switch
 }
 
+// Cut is Block for the batches of a cut, which make a new block. That is always under the current rules.
+func Cut(parent *view.View, parcels []*Parcel, height uint64, time int64) Content {
+	if parent.Rules() < evidence.CurrentRules {
+		parcels = slices.Concat([]*Parcel{Own(nil, []*evidence.Entry{evidence.CurrentRules.Entry()})}, parcels)
+	}
+	return Block(parent, parcels, height, time)
+}
+
 // Block applies the valid entries of checked parcels to a view, as the block of that height and time.
 // It may be called on any goroutine.
 func Block(parent *view.View, parcels []*Parcel, height uint64, time int64) Content {

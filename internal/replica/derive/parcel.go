@@ -162,6 +162,8 @@ func (in *inspection) parse(head *view.View) {
 		case in.Batch != nil && e.Rejoin != nil && e.Rejoin.Member != in.Batch.Member:
 			// A liar could otherwise replay one that never committed, and so make an honest controller lose its place.
 			in.note(i, errOthersPlace, true)
+		case in.Batch != nil && e.Kind == evidence.KindRules:
+			in.note(i, view.ErrRulesSent, true)
 		case e.Report != nil && e.Report.Compare(head.Position(e.Report.Switch)) <= 0:
 			if in.noteUnfit(i, e, view.ErrReplayed); spotted && in.named == nil || in.Batch == nil {
 				continue

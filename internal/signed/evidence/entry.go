@@ -28,6 +28,8 @@ const (
 	// KindProof is a proof that a controller lied.
 	KindProof
 	KindRejoin
+	// KindRules moves the view to later rules. Its payload is one byte: see Rules.Entry.
+	KindRules
 )
 
 // Limits on the size of an entry, in bytes.
@@ -70,6 +72,10 @@ func (p *parser) parse(e *wholeEntry, raw []byte) error {
 	e.Raw, e.Kind, e.Body = raw, Kind(raw[0]), raw[1:]
 	switch e.Kind {
 	case KindChange, KindProof:
+	case KindRules:
+		if len(e.Body) != 1 {
+			return fmt.Errorf("a version of the rules has one byte, not %d", len(e.Body))
+		}
 	case KindReport, KindRejoin:
 		if err := p.parseSigned(e); err != nil {
 			return err

@@ -60,7 +60,7 @@ func TestLiesInBlocksAndBatchesConvict(t *testing.T) {
 		"altered":                 {altered, accuse.Forged},
 		"forged countersignature": {n.S[0].Report(good, shortCut).Raw, accuse.Forged},
 		"replayed up":             {n.Blocks[1].Entries[0], accuse.Replayed},
-		"replayed boot":           {n.Blocks[0].Entries[0], accuse.Replayed},
+		"replayed boot":           {n.Blocks[0].Entries[1], accuse.Replayed},
 		"junk":                    {[]byte{1, 2, 3}, accuse.Malformed},
 		"empty":                   {nil, accuse.Malformed},
 	} {
@@ -200,7 +200,7 @@ func TestOnlyTrueDoubleProposalsConvict(t *testing.T) {
 
 func FuzzVerify(f *testing.F) {
 	n, same := network(f), func(*pb.Vote) {}
-	replay, err := accuse.BadBatch(n.View, batch(n, n.Blocks[0].Entries...), 0)
+	replay, err := accuse.BadBatch(n.View, batch(n, n.Blocks[0].Entries[1:]...), 0)
 	if err != nil {
 		f.Fatal(err)
 	}

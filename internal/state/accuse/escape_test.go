@@ -22,7 +22,7 @@ func pardon(n *vt.Net) uint64 {
 }
 
 func stampedReplay(n *vt.Net, pardon uint64) *evidence.Entry {
-	b := batch(n, n.Blocks[0].Entries[0])
+	b := batch(n, n.Blocks[0].Entries[1])
 	b.Stamp = &pb.Stamp{Pardon: pardon}
 	return must.Get(accuse.BadBatch(n.View, n.Signer(liar).SignBatch(b, cert.EntryIDs(b.Entries)), 0))
 }
@@ -91,7 +91,7 @@ func TestAPardonedBatchCannotBeDatedByALaterRoot(t *testing.T) {
 func TestEntriesThatProveNothingShieldNoLie(t *testing.T) {
 	n := network(t)
 	emptyProof, tooLong := evidence.Wrap(evidence.KindProof, nil), make([]byte, accuse.MaxProofSize)
-	proof, err := accuse.BadBatch(n.View, batch(n, emptyProof, tooLong, n.Blocks[0].Entries[0]), 0, 1, 2)
+	proof, err := accuse.BadBatch(n.View, batch(n, emptyProof, tooLong, n.Blocks[0].Entries[1]), 0, 1, 2)
 	must.Pass(t, err)
 	wantConviction(t, n, proof, accuse.Replayed)
 }

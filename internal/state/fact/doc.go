@@ -3,7 +3,7 @@
 //
 // # Layout
 //
-//	0x00                          the format of all that follows
+//	0x00                          the version of the rules, and so of all that follows
 //	0x01, key                     a record of the plan
 //	0x02, member                  a controller's record
 //	0x03, member, n               its n-th conviction

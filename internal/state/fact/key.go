@@ -6,11 +6,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
-// Format is the version of the layout and the encodings. A view holds it under FormatKey.
-const Format = 1
-
 const (
-	areaFormat     = 0x00
+	areaRules      = 0x00
 	areaPlan       = 0x01
 	areaController = 0x02
 	areaConviction = 0x03
@@ -25,8 +22,8 @@ const (
 	switchKeySize = SwitchPrefixSize + 1
 )
 
-// FormatKey returns the key of the one byte that gives the view's Format.
-func FormatKey() []byte { return []byte{areaFormat} }
+// RulesKey returns the key of the one byte that gives the view's evidence.Rules.
+func RulesKey() []byte { return []byte{areaRules} }
 
 // PlanKey returns where the plan's record of that key is mounted.
 func PlanKey(key []byte) []byte { return append([]byte{areaPlan}, key...) }

@@ -33,6 +33,8 @@ func (s *state) Screen(e *evidence.Entry) error {
 		return s.screenReport(e.Report, s.progress.at(e.Report.Switch))
 	case evidence.KindRejoin:
 		return s.screenRejoin(e.Rejoin)
+	case evidence.KindRules:
+		return ErrRulesSent
 	case evidence.KindProof:
 		_, err := s.screenProof(e)
 		return err
@@ -155,6 +157,8 @@ func (v *View) verifyOther(e *evidence.Entry) error {
 		if !v.plan.ControllerKey(ident.Member(e.Rejoin.Member)).Verify(keys.Rejoin, v.plan.Cluster(), e.Digest, e.Signature) {
 			return fmt.Errorf("rejoin of controller %d: %w", e.Rejoin.Member, ErrForged)
 		}
+		return nil
+	case evidence.KindRules:
 		return nil
 	case evidence.KindProof:
 		_, err := accuse.Verify(v.plan, e)

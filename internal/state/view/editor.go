@@ -51,6 +51,8 @@ func (ed *Editor) Apply(e *evidence.Entry, time int64) error {
 	switch e.Kind {
 	case evidence.KindRejoin:
 		return ed.applyRejoin(e.Rejoin)
+	case evidence.KindRules:
+		return ed.applyRules(evidence.Rules(e.Body[0]))
 	case evidence.KindProof:
 		return ed.applyProof(e, time)
 	default:

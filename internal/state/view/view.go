@@ -11,7 +11,6 @@
 package view
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 	"sync"
@@ -47,6 +46,7 @@ type links struct {
 // state is what a View and an Editor both judge by.
 type state struct {
 	tree      merkle.Tree
+	rules     evidence.Rules
 	plan      *plan.Plan
 	time      int64
 	progress  progressTable
@@ -58,9 +58,9 @@ type state struct {
 // Genesis returns version 0: the founding plan, and no word from any switch.
 func Genesis(p *plan.Plan) *View {
 	b := merkle.Tree{}.Edit()
-	b.Put(fact.FormatKey(), []byte{fact.Format})
+	b.Put(fact.RulesKey(), []byte{byte(evidence.Rules1)})
 	mount(b, p.Records())
-	v := &View{state: state{tree: b.Commit(), plan: p, time: p.Founded()}}
+	v := &View{state: state{tree: b.Commit(), rules: evidence.Rules1, plan: p, time: p.Founded()}}
 	v.links.Store(&links{costs: costs.New(p.NumLinks())})
 	v.deriveStandings()
 	return v
@@ -81,14 +81,15 @@ func mount(b *merkle.Batch, records iter.Seq2[[]byte, []byte]) {
 // root. If near, which may be nil, has the same plan, that is not decoded again.
 // The links are left for [View.DeriveLinks], so that a replay need not keep them in step.
 func FromTree(t merkle.Tree, version uint64, time int64, near *View) (*View, error) {
-	if format, _ := t.Get(fact.FormatKey()); !bytes.Equal(format, []byte{fact.Format}) {
-		return nil, fmt.Errorf("the view has format %v; this release reads format %d", format, fact.Format)
+	rules, err := rulesOf(t)
+	if err != nil {
+		return nil, err
 	}
 	p, err := planOf(t, near)
 	if err != nil {
 		return nil, fmt.Errorf("the view's plan: %w", err)
 	}
-	v := &View{state: state{tree: t, plan: p, time: time}, version: version}
+	v := &View{state: state{tree: t, rules: rules, plan: p, time: time}, version: version}
 	v.deriveStandings()
 	v.deriveProgress()
 	v.deriveRollCall()

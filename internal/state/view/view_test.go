@@ -365,10 +365,10 @@ func TestWrongBlocksAndTreesAreRefused(t *testing.T) {
 		}
 	}
 	future := n.View.Tree().Edit()
-	future.Put(fact.FormatKey(), []byte{fact.Format + 1})
+	future.Put(fact.RulesKey(), []byte{byte(evidence.CurrentRules + 1)})
 	for _, tree := range []merkle.Tree{{}, future.Commit()} {
 		if _, err := view.FromTree(tree, 1, 1, n.View); err == nil {
-			t.Error("a tree of another format loads")
+			t.Error("a tree under unknown rules loads")
 		}
 	}
 }

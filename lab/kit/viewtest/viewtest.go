@@ -47,6 +47,8 @@ type Net struct {
 	Blocks []*pb.Block
 	// Unsigned makes the switches sign with zeros, for benchmarks that never call Verify.
 	Unsigned bool
+	// Rules are those that blocks are made under. They start as the current ones.
+	Rules evidence.Rules
 
 	tb testing.TB
 }
@@ -63,7 +65,7 @@ func New(tb testing.TB, network *netfile.Network) *Net {
 
 // Of is New for a cluster that has been founded.
 func Of(tb testing.TB, cluster *bootstrap.Cluster) *Net {
-	n := &Net{Cluster: cluster, View: view.Genesis(cluster.Plan), tb: tb}
+	n := &Net{Cluster: cluster, View: view.Genesis(cluster.Plan), Rules: evidence.CurrentRules, tb: tb}
 	for i, key := range cluster.Switches {
 		n.S = append(n.S, &Switch{ID: ident.Switch(i), Key: key, Generation: 1, net: n, counters: map[string]uint64{}})
 	}
@@ -109,8 +111,11 @@ func (n *Net) Ups() (reports []*evidence.Entry) {
 // Try commits the entries as one block, a millisecond after the last, or changes nothing.
 func (n *Net) Try(entries ...*evidence.Entry) error {
 	ed, time := n.View.Edit(), n.View.Time()+1000
-	ed.Expect(slices.Values(entries))
 	var raw [][]byte
+	if e := n.Rules.Entry(); ed.Apply(e, time) == nil {
+		raw = append(raw, e.Raw)
+	}
+	ed.Expect(slices.Values(entries))
 	for i, verdict := range n.View.Verify(entries) {
 		if err := errors.Join(n.View.Screen(entries[i]), verdict); err != nil {
 			return err
