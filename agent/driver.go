@@ -50,5 +50,9 @@ type (
 // not sign. The agent boots again and mends the record, but only a new key stops the thief.
 var ErrStolenKey = reporter.ErrStolenKey
 
+// ErrLostReceipt goes to Observer.Problem when a later version lacks a report that was saved. The controllers' log has forked, and
+// the key is not at fault. The agent boots again, and shows its proof to each controller that it connects to.
+var ErrLostReceipt = reporter.ErrLostReceipt
+
 // PrefixBytes encodes a destination for a flow's pb.Match.
 func PrefixBytes(p netip.Prefix) []byte { return evidence.PrefixBytes(p) }

@@ -103,7 +103,7 @@ func (m *Machine) Connected(now time.Time, id ident.Member) {
 	m.homes.all = append(m.homes.all, h)
 	m.homes.choice.Connected(id)
 	m.homes.lonelySince, m.homes.joinedAt = time.Time{}, now
-	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Installs: m.config.Installs, Fences: m.config.Fences}
+	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Installs: m.config.Installs, Fences: m.config.Fences, Newest: m.stream.witness.show()}
 	for _, id := range m.homes.choice.convicted {
 		hello.Convicted = append(hello.Convicted, uint32(id))
 	}

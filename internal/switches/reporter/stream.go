@@ -2,7 +2,6 @@ package reporter
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -49,9 +48,10 @@ type stream struct {
 	claim  claim
 	nonce  [evidence.NonceSize]byte
 	// saved is the stream at the newest version seen.
-	saved  fact.Stream
-	newest stamp
-	header cert.Header
+	saved   fact.Stream
+	newest  stamp
+	header  cert.Header
+	witness witness
 	// window holds the signed reports without a receipt, oldest first.
 	window []*report
 	last   link
@@ -205,6 +205,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	s := &m.stream
 	before := s.saved
 	s.saved = seen
+	s.witness.see(proof, before, seen)
 	i := slices.IndexFunc(s.window, func(r *report) bool { return r.link == link{seen.Position, seen.Hash} })
 	switch {
 	case i >= 0:
@@ -215,7 +216,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	case !s.booted:
 		m.claimPassed(before)
 	case seen.Position != before.Position || seen.Hash != before.Hash:
-		m.reboot(fmt.Errorf("%w: report %d of boot %d", ErrStolenKey, seen.Seq, seen.Boot))
+		m.reboot(s.witness.blame(seen))
 	case len(s.window) > 0 && (blockTime >= s.passedAt+stuckGap.Microseconds() || blockTime < s.passedAt) && m.homes.find(proof.Home).calm(m.now):
 		s.passedAt = blockTime
 		if s.passedBy++; s.passedBy > stuckProofs && s.resends >= stuckProofs && !m.homes.allBusy() {

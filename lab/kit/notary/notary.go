@@ -134,3 +134,10 @@ func (n *Notary) Drafted(kept *view.View, lossUntil int64, removed ...ident.Memb
 	defer n.mu.Unlock()
 	return n.chain.Drafted(kept, lossUntil, removed...)
 }
+
+// Fork certifies a next version that goes on from an earlier view, as controllers would that had forgotten the rest.
+func (n *Notary) Fork(now time.Time, kept *view.View) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.certify(now, kept.Edit().Finish(n.View().Version()+1, now.UnixMicro()))
+}

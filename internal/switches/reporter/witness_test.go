@@ -1,0 +1,70 @@
+package reporter_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// hello returns the switch's next hello. The switch is of no use afterwards.
+func (n *node) hello() *pb.SwitchHello {
+	n.machine.Connected(n.world.now, n.homes[0].ID)
+	for _, e := range n.machine.Flush(n.world.now).Send {
+		if hello := e.Message.GetHello(); hello != nil {
+			return hello
+		}
+	}
+	return nil
+}
+
+func (n *node) versionShown() uint64 { return must.Get(receipt.Peek(n.hello().Newest)).Header.Height }
+
+func TestAHelloShowsTheNewestReceiptsCertificate(t *testing.T) {
+	w := started(t, 2, 1)
+	n, before := w.nodes[0], w.View().Version()
+	w.timeTo(n.setFlow(1, "east"))
+	if shown := n.versionShown(); shown <= before {
+		t.Errorf("it shows version %d, and has a receipt from after %d", shown, before)
+	}
+}
+
+func TestALostReceiptIsKeptAsProofAndIsNoTheft(t *testing.T) {
+	w := started(t, 2, 1)
+	n, old := w.nodes[0], w.View()
+	w.timeTo(n.setFlow(1, "east"))
+	last := w.View().Version()
+	w.Fork(w.now, old)
+	n.setFlow(2, "east")
+	w.run(2 * time.Minute)
+	if count(n.problems, reporter.ErrLostReceipt) != 1 || count(n.problems, reporter.ErrStolenKey) != 0 {
+		t.Errorf("problems: %v", n.problems)
+	}
+	if shown := n.versionShown(); shown <= old.Version() || shown > last {
+		t.Errorf("it shows version %d, and versions %d to %d were lost", shown, old.Version()+1, last)
+	}
+}
+
+func TestAHomeCannotSwellASwitchsHello(t *testing.T) {
+	w := started(t, 2, 1)
+	n := w.nodes[0]
+	for _, m := range n.homes {
+		w.lies[m.ID] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
+			if r := honest.GetRecord(); r != nil {
+				kind := must.Get((&pb.Certificate{Kind: cert.Commit}).MarshalVT())
+				r.Certificate = slices.Concat(r.Certificate, bytes.Repeat(kind, receipt.MaxSwitchMessage))
+			}
+			return []*pb.HomeMessage{honest}
+		}
+	}
+	w.timeTo(n.setFlow(1, "east"))
+	if size := n.hello().SizeVT(); size > receipt.MaxSwitchMessage {
+		t.Errorf("its hello has %d bytes", size)
+	}
+}
