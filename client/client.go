@@ -41,6 +41,7 @@ var (
 // Client reads one cluster. It is safe for concurrent use.
 type Client struct {
 	cluster   ident.Cluster
+	key       keys.Private[keys.Reader]
 	identity  *transport.Identity
 	dial      transport.DialFunc
 	saveTrust func(*cert.Lineage) error
@@ -126,6 +127,7 @@ func New(key string, trust []byte, options ...Option) (*Client, error) {
 func newClient(key keys.Private[keys.Reader], lineage *cert.Lineage, options []Option) *Client {
 	c := &Client{
 		cluster:   lineage.Cluster(),
+		key:       key,
 		identity:  transport.NewIdentity(key),
 		dial:      transport.TCP{}.Dial,
 		saveTrust: func(*cert.Lineage) error { return nil },

@@ -155,7 +155,7 @@ func EndingDrains(p *Proposal, now time.Time) (*Proposal, error) {
 
 // CheckAdmission returns the Refusal that the cluster would give a change, with that plan and at that block time.
 func CheckAdmission(p *Proposal, current *plan.Plan, now time.Time) error {
-	if err := current.Admit(p.Change.Bytes(), now.UnixMicro()); err != nil {
+	if err := current.Admit(p.Change.Bytes(), now.UnixMicro()); err != nil && !errors.Is(err, plan.ErrNotSubmitted) { // The client signs as it sends.
 		return Refusal{err}
 	}
 	return nil

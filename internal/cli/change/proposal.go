@@ -1,9 +1,11 @@
 package change
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -21,6 +23,8 @@ type Proposal struct {
 	Base, Next *plan.Plan
 	// Cabling is what the change's effect is judged on. It may be nil.
 	Cabling *Cabling
+	// Withdrawal is an operator's withdrawal of the change, or nil.
+	Withdrawal *pb.PlanWithdrawal
 }
 
 func newProposal(base *plan.Plan, c *plan.Change) (*Proposal, error) {
@@ -33,7 +37,7 @@ func newProposal(base *plan.Plan, c *plan.Change) (*Proposal, error) {
 
 // Bytes encodes the proposal as a file.
 func (p *Proposal) Bytes() []byte {
-	wire := &pb.PlanProposal{Format: proposalFormat, Change: p.Change.Bytes(), Cabling: p.Cabling.encode()}
+	wire := &pb.PlanProposal{Format: proposalFormat, Change: p.Change.Bytes(), Cabling: p.Cabling.encode(), Withdrawal: p.Withdrawal}
 	for key, value := range p.Base.Records() {
 		wire.Records = append(wire.Records, &pb.PlanRecord{Key: key, Value: value})
 	}
@@ -71,11 +75,23 @@ func ParseProposal(raw []byte) (*Proposal, error) {
 	if err := cmp.Or(c.VerifySoFar(base), base.CheckChange(c)); err != nil {
 		return nil, err
 	}
+	if digest := c.Digest(); wire.Withdrawal != nil && !bytes.Equal(wire.Withdrawal.Change, digest[:]) {
+		return nil, errors.New("the withdrawal in this file is of another change")
+	}
 	p, err := newProposal(base, c)
 	if err == nil {
-		p.Cabling = parseCabling(wire.Cabling)
+		p.Cabling, p.Withdrawal = parseCabling(wire.Cabling), wire.Withdrawal
 	}
 	return p, err
+}
+
+// Expiring returns the unsigned change p, made to expire at a time.
+func (p *Proposal) Expiring(at time.Time) (*Proposal, error) {
+	c, err := p.Change.Expiring(at)
+	if err != nil {
+		return nil, err
+	}
+	return newProposal(p.Base, c)
 }
 
 // Sign adds an operator's signature.

@@ -116,8 +116,12 @@ func (d changeDocument) cabling() *change.Cabling { return d.Cabling }
 
 func (d changeDocument) review(now time.Time) (report, error) {
 	effect, err := change.EffectOf(d.Proposal, now)
+	var expires time.Time
+	if d.Change.Expires != 0 {
+		expires = time.UnixMicro(d.Change.Expires).UTC().Truncate(time.Second)
+	}
 	return changeReview{
-		Change: d.Change.Digest().String(), Cluster: d.Change.Cluster.String(), Note: d.Change.Note,
+		Change: d.Change.Digest().String(), Cluster: d.Change.Cluster.String(), Note: d.Change.Note, Expires: expires,
 		Differences: change.Describe(d.Proposal), Routes: effect, signing: signingOf(d.Change.Signatures, d.Base), proposal: d.Proposal,
 	}, err
 }
@@ -126,6 +130,7 @@ type changeReview struct {
 	Change      string         `json:"change"`
 	Cluster     string         `json:"cluster"`
 	Note        string         `json:"note"`
+	Expires     time.Time      `json:"expires,omitzero"`
 	Differences []change.Line  `json:"differences"`
 	Routes      *change.Effect `json:"routes"`
 	signing
@@ -145,9 +150,15 @@ func (r changeReview) print(line printer) {
 		printMargins(line, r.proposal.Next)
 	}
 	printEffect(line, r.Routes)
-	if !r.proposal.Change.OnCall {
-		r.signing.print(line)
+	if r.proposal.Change.OnCall {
+		return
 	}
+	if r.Expires.IsZero() {
+		line("It NEVER EXPIRES, and any controller that holds it can commit it. Draft it again with this release.")
+	} else {
+		line("It expires at %s.", r.Expires.Format(time.RFC3339))
+	}
+	r.signing.print(line)
 }
 
 func printEffect(line printer, e *change.Effect) {

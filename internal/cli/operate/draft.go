@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -108,6 +109,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	latency := flags.Duration("latency", 0, "the promised commit latency")
 	rate := flags.Int("rate", 0, "the updates a second up to which the promise holds")
 	note := flags.String("note", "", "a line of `TEXT` for the signers and the log")
+	life := flags.Duration("expires", 24*time.Hour, "how long the change may wait to be signed and applied")
 	overrule := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, a region looks mistyped, or a port is named like 12.0")
 	values := make([]*[]string, len(wishes))
 	for i, w := range wishes {
@@ -116,6 +118,9 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if err := config.RefuseExisting(args[0]); err != nil {
 			return err
+		}
+		if *life <= 0 {
+			return errors.New("--expires takes a time above 0, such as 72h")
 		}
 		added, err := card.Read(*cards...)
 		if err != nil {
@@ -161,6 +166,10 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 			return err
 		}
 		if p, err = change.EndingDrains(p, now); err != nil {
+			return err
+		}
+		// A stale plan's time is long past.
+		if p, err = p.Expiring(now.Add(max(time.Since(now), 0)).Add(*life)); err != nil {
 			return err
 		}
 		if p.BearsOnRoutes() {

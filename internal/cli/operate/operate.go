@@ -67,7 +67,7 @@ func Commands(connect Connect) []*cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	group.AddCommand(connect.show(), connect.export(), connect.draft(), checkCommand(), signCommand(), connect.apply())
+	group.AddCommand(connect.show(), connect.export(), connect.draft(), checkCommand(), signCommand(), connect.apply(), connect.withdraw())
 	return []*cobra.Command{group, connect.drain(), connect.undrain()}
 }
 

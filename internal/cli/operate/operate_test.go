@@ -23,6 +23,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -127,7 +128,12 @@ func (c *cluster) SubmitChange(_ context.Context, body []byte) (err error) {
 	if c.stale {
 		return errors.New("no quorum")
 	}
-	if err = cmp.Or(c.plan.VerifyChange(body), c.plan.Admit(body, c.plan.Founded()+c.skew.Microseconds())); err == nil {
+	now, handed := time.UnixMicro(c.plan.Founded()).Add(c.skew), must.Get(plan.ParseChange(body))
+	if handed.Expires != 0 { // As the client does.
+		handed.Submit(must.Get(config.ReadKey[keys.Reader](cmp.Or(c.readerKey, "run/key"))), now)
+		body = handed.Bytes()
+	}
+	if err = cmp.Or(c.plan.VerifyChange(body), c.plan.Admit(body, now.UnixMicro())); err == nil {
 		c.plan, err = c.plan.Apply(body)
 		c.version++
 	}
@@ -192,6 +198,10 @@ func (s *session) run(line string) (output string, err error) {
 	case "down": // down SWITCH PORT
 		s.cluster.down = append(s.cluster.down, netfile.Port{Switch: args[1], Name: args[2]})
 		return "", nil
+	case "wait": // wait DURATION, by block time
+		passed, err := time.ParseDuration(args[1])
+		s.cluster.skew += passed
+		return "", err
 	case "quorum":
 		s.cluster.stale = args[1] == "lost"
 		return "", nil

@@ -37,6 +37,10 @@ func PlanChange(body []byte, later *plan.Plan) (*pb.PlanChangeInfo, error) {
 	for _, signature := range c.Signatures {
 		info.Signers = append(info.Signers, signer(signature.Key, c.OnCall, later))
 	}
+	if taken := edit.Withdrawal; taken != nil {
+		info.Edits = []string{fmt.Sprintf("withdraw the change %x", taken.Change)}
+		info.Signers = []string{keyText[keys.Operator](taken.Operator)}
+	}
 	return info, nil
 }
 

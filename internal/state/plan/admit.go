@@ -21,6 +21,7 @@ const clockSlack = time.Minute
 // Admit checks what depends on the time of the block that a verified change is to go into: no drain may last
 // over MaxDrain, and the operators may cut short only the drains that their change names. An on-call change
 // follows the very plan that its signer saw, so it need name none. See also Signed.Judged.
+// The change must not be withdrawn or expired, and ErrNotSubmitted comes only if all else is well.
 // It also keeps out the one thing that an earlier release would certify and this one must not: a move under the old number.
 func (p *Plan) Admit(body []byte, now int64) error {
 	c, err := ParseChange(body)
@@ -29,6 +30,9 @@ func (p *Plan) Admit(body []byte, now int64) error {
 	}
 	next, err := p.After(c)
 	if err != nil {
+		return err
+	}
+	if err := p.admitUnwithdrawn(c, next); err != nil {
 		return err
 	}
 	if !c.Judged.IsZero() && c.Judged != p.Hash() {
@@ -54,7 +58,7 @@ func (p *Plan) Admit(body []byte, now int64) error {
 			return fmt.Errorf("the change would end a drain that its signers did not see, that of %s; end the drain first, or draft the change again", p.DrainText(d))
 		}
 	}
-	return nil
+	return p.admitInTime(c, next, now)
 }
 
 // checkForm checks that this release understands all of a change that leads from p to next, and that every

@@ -26,7 +26,7 @@ var ErrSpent = errors.New("the plan has changed since this change was drafted")
 type Change struct {
 	*Signed
 	Cluster ident.Cluster
-	// OnCall says that one on-call key signs it, and not the operators.
+	// OnCall says that one on-call key signs it, and not the operators, or that it holds only a withdrawal.
 	OnCall  bool
 	Follows Mark
 	// Content is that of the plan which the operators were shown. It is zero in an on-call change.
@@ -34,6 +34,8 @@ type Change struct {
 	Note    string
 	// Ends lists the drains that the operators agree to end early. See Admit.
 	Ends []Drain
+	// Expires is the last block time at which it may commit, or 0.
+	Expires int64
 
 	wire *pb.PlanChange
 }
@@ -101,7 +103,7 @@ func ParseChange(body []byte) (*Change, error) {
 	if err := checkNote(wire.Note); err != nil {
 		return nil, err
 	}
-	c := &Change{Signed: signed, Cluster: ident.Cluster(cluster), OnCall: wire.OnCall, Follows: follows, Note: wire.Note, wire: &wire}
+	c := &Change{Signed: signed, Cluster: ident.Cluster(cluster), OnCall: wire.OnCall, Follows: follows, Note: wire.Note, Expires: wire.Expires, wire: &wire}
 	copy(c.Content[:], wire.Content)
 	for _, d := range wire.Ends {
 		c.Ends = append(c.Ends, ParseDrain(d))
@@ -160,7 +162,7 @@ func (p *Plan) VerifyChange(body []byte) error {
 	if len(body) > len(c.Bytes()) {
 		return errors.New("the change is padded with bytes that nobody signed")
 	}
-	if err := p.verifySigners(c); err != nil {
+	if err := cmp.Or(p.verifySigners(c), p.verifySubmission(c)); err != nil {
 		return err
 	}
 	if !c.OnCall && c.Content != p.Content() {
@@ -201,6 +203,9 @@ func (p *Plan) verifySigners(c *Change) error {
 	if !c.OnCall {
 		return p.Roster().VerifyOperators(keys.PlanChange, c.Digest(), c.Signatures)
 	}
+	if len(c.Signatures) == 0 {
+		return p.verifyWithdrawal(c)
+	}
 	if len(c.Signatures) != 1 {
 		return fmt.Errorf("an on-call change has one signature, not %d", len(c.Signatures))
 	}
@@ -210,6 +215,9 @@ func (p *Plan) verifySigners(c *Change) error {
 	}
 	if !key.Verify(keys.Drain, c.Cluster, c.Digest(), c.Signatures[0].Signature) {
 		return fmt.Errorf("the signature of %s is wrong", key)
+	}
+	if edit, err := c.Edit(); err == nil && edit.Withdrawal != nil {
+		return errors.New("an on-call key cannot withdraw a change")
 	}
 	return nil
 }
@@ -265,7 +273,11 @@ func (c *Change) Edit() (*pb.PlanEdit, error) {
 	if len(edit.ProtoReflect().GetUnknown()) > 0 {
 		return nil, errUnknownParts
 	}
-	if drains := (&pb.PlanEdit{Drains: edit.Drains, Undrain: edit.Undrain}); c.OnCall && drains.SizeVT() != edit.SizeVT() {
+	if edit.Withdrawal != nil {
+		if !c.OnCall || (&pb.PlanEdit{Withdrawal: edit.Withdrawal}).SizeVT() != edit.SizeVT() {
+			return nil, errors.New("a withdrawal must come by itself")
+		}
+	} else if drains := (&pb.PlanEdit{Drains: edit.Drains, Undrain: edit.Undrain}); c.OnCall && drains.SizeVT() != edit.SizeVT() {
 		return nil, errors.New("an on-call key may only drain and undrain")
 	}
 	for _, s := range edit.Switches {
@@ -295,7 +307,7 @@ func (p *Plan) edit(edit *pb.PlanEdit) error {
 		}
 	}
 	for _, step := range []func(*pb.PlanEdit) error{
-		p.editRoster, p.editPardons, p.editSwitches, p.editWiring, p.editPolicies, p.editServices, p.editAccess, p.editDrains,
+		p.editRoster, p.editPardons, p.editSwitches, p.editWiring, p.editPolicies, p.editServices, p.editAccess, p.editDrains, p.editWithdrawals,
 	} {
 		if err := step(edit); err != nil {
 			return err

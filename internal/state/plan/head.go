@@ -24,6 +24,8 @@ type Head struct {
 	// Pardons is ordered by member, and Drains by switch and port.
 	Pardons []Pardon
 	Drains  []Drain
+	// Withdrawals is in the order in which they came.
+	Withdrawals []Withdrawal
 
 	lastService uint32
 }
@@ -78,6 +80,9 @@ func (h *Head) record() []byte {
 	for _, d := range h.Drains {
 		wire.Drains = append(wire.Drains, d.Wire())
 	}
+	for _, w := range h.Withdrawals {
+		wire.Withdrawals = append(wire.Withdrawals, w.wire())
+	}
 	return encode(wire)
 }
 
@@ -113,6 +118,13 @@ func DecodeHead(value []byte) (*Head, error) {
 	}
 	for _, d := range wire.Drains {
 		h.Drains = append(h.Drains, ParseDrain(d))
+	}
+	for _, listed := range wire.Withdrawals {
+		w, err := ParseWithdrawal(listed)
+		if err != nil {
+			return nil, fmt.Errorf("the head of the plan: %w", err)
+		}
+		h.Withdrawals = append(h.Withdrawals, w)
 	}
 	return h, nil
 }

@@ -24,6 +24,8 @@ type Signed struct {
 	// Judged, unless it is zero, is the Hash of the only plan on which this copy of a change may commit. Its sender
 	// sets it, so that no drain can come between its last look at the change and the commit.
 	Judged ident.Hash
+	// Submission is the signature of the reader that handed in this copy, or nil. It covers Judged.
+	Submission *pb.PlanSubmission
 }
 
 // ParseSigned decodes the envelope of a founding plan or a change. The result refers to raw.
@@ -40,6 +42,9 @@ func ParseSigned(raw []byte) (*Signed, error) {
 	}
 	s := &Signed{Body: wire.Body}
 	copy(s.Judged[:], wire.Judged)
+	if by := wire.Submission; by != nil { // Unknown fields are dropped, and so count as padding.
+		s.Submission = &pb.PlanSubmission{Reader: by.Reader, Until: by.Until, Signature: by.Signature}
+	}
 	for b := range slices.Chunk(wire.Signatures, signatureSize) {
 		s.Signatures = append(s.Signatures, &pb.OperatorSignature{Key: b[:keys.PublicSize], Signature: b[keys.PublicSize:]})
 	}
@@ -48,7 +53,7 @@ func ParseSigned(raw []byte) (*Signed, error) {
 
 // Bytes encodes s with its signatures.
 func (s *Signed) Bytes() []byte {
-	wire := &pb.SignedPlan{Format: format, Body: s.Body}
+	wire := &pb.SignedPlan{Format: format, Body: s.Body, Submission: s.Submission}
 	if !s.Judged.IsZero() {
 		wire.Judged = s.Judged[:]
 	}
