@@ -29,8 +29,8 @@ func Command() *cobra.Command {
 	seed := flags.Uint64("seed", 1, "seed of every random choice")
 	rate := flags.Int("rate", 0, "updates a second, bursts included (default: the preset's)")
 	seconds := flags.Int("seconds", 0, "length of the storm (default: the preset's)")
-	services := flags.Int("services", 0, "number of services")
-	switches := flags.Int("switches", 0, "number of switches; links and flows change in proportion (default: the preset's)")
+	services := flags.Int("services", 0, "number of services (default: the preset's)")
+	switches := flags.Int("switches", 0, "number of switches; links, flows and services change in proportion (default: the preset's)")
 	bursts := flags.Bool("bursts", false, "a burst every 10 s; --bursts=false turns them off (default: the preset's)")
 	spread := flags.Bool("spread", false, "deal updates evenly over the switches, about one per report (default: the preset's)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/workload"
@@ -29,6 +30,9 @@ func (t *topology) services(count int, rng *rand.Rand) []netfile.Service {
 	var services []netfile.Service
 	for i := range count {
 		from, to := t.edgePair(rng)
+		if len(t.dataCentres) > 0 && i%5 == 0 {
+			from, to = t.toOrFromADataCentre(rng)
+		}
 		services = append(services, netfile.Service{
 			Name: fmt.Sprintf("svc%d", i+1), Prefix: slash28(100<<24|64<<16, uint32(i)), From: from, To: to,
 		})
@@ -49,6 +53,15 @@ func (t *topology) edgePair(rng *rand.Rand) (from, to string) {
 	a := rng.IntN(len(t.edges))
 	b := (a + 1 + rng.IntN(len(t.edges)-1)) % len(t.edges)
 	return t.net.Switches[t.edges[a]].Name, t.net.Switches[t.edges[b]].Name
+}
+
+func (t *topology) toOrFromADataCentre(rng *rand.Rand) (from, to string) {
+	ends := [2]int{pick(rng, t.dataCentres), pick(rng, t.edges)}
+	for slices.Contains(t.dataCentres, ends[1]) {
+		ends[1] = pick(rng, t.edges)
+	}
+	side := rng.IntN(2)
+	return t.net.Switches[ends[side]].Name, t.net.Switches[ends[1-side]].Name
 }
 
 // slash28 returns the nth /28 above an IPv4 address.

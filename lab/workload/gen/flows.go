@@ -25,40 +25,61 @@ type flowTables struct {
 	flows  [][]flow
 	issued []uint32 // by switch: serial numbers used
 	busy   []int
+	// changesPerBusy is how many changes the storm makes for each that it aims at a busy switch.
+	changesPerBusy int
 }
 
 func fillFlowTables(p Preset, t *topology, rng *rand.Rand) *flowTables {
 	f := &flowTables{topo: t, flows: make([][]flow, p.Switches), issued: make([]uint32, p.Switches)}
 	left := p.Flows
-	fill := func(sw, count int) {
-		for range count {
-			f.add(sw, rng)
+	if p.rings {
+		// A hundredth of the switches, all above the access rings, hold half of the flows.
+		for _, sw := range rng.Perm(p.Switches) {
+			if t.net.Switches[sw].Role != netfile.Edge && len(f.busy) < p.Switches/100 {
+				f.busy = append(f.busy, sw)
+			}
 		}
-		left -= count
+		f.deal(p.Flows/2, f.busy, rng)
+		f.changesPerBusy, left = 2, left-p.Flows/2
+	} else {
+		for rank, town := range rng.Perm(len(t.pops))[:busySwitches] {
+			sw := slices.Concat(t.pops[town].byRole[netfile.Aggregation], t.pops[town].switches)[0]
+			f.busy = append(f.busy, sw)
+			left -= f.fill(sw, p.Flows/busiestShare>>rank, rng)
+		}
+		f.changesPerBusy = 10
 	}
-	for rank, town := range rng.Perm(len(t.pops))[:busySwitches] {
-		sw := slices.Concat(t.pops[town].byRole[netfile.Aggregation], t.pops[town].switches)[0]
-		f.busy = append(f.busy, sw)
-		fill(sw, p.Flows/busiestShare>>rank)
-	}
-	// The rest get log-normal shares, rounded down, and then what that leaves.
 	var rest []int
-	var weights []float64
-	var total float64
 	for sw, flows := range f.flows {
 		if len(flows) == 0 {
-			weight := math.Exp(0.7 * rng.NormFloat64())
-			rest, weights, total = append(rest, sw), append(weights, weight), total+weight
+			rest = append(rest, sw)
 		}
 	}
-	perWeight := float64(left) / total
-	for i, sw := range rest {
-		fill(sw, int(weights[i]*perWeight))
-	}
-	for left > 0 {
-		fill(pick(rng, rest), 1)
-	}
+	f.deal(left, rest, rng)
 	return f
+}
+
+// deal gives the switches log-normal shares of so many flows, rounded down, and then what that leaves.
+func (f *flowTables) deal(count int, switches []int, rng *rand.Rand) {
+	weights, total := make([]float64, len(switches)), 0.0
+	for i := range weights {
+		weights[i] = math.Exp(0.7 * rng.NormFloat64())
+		total += weights[i]
+	}
+	perWeight := float64(count) / total
+	for i, sw := range switches {
+		count -= f.fill(sw, int(weights[i]*perWeight), rng)
+	}
+	for range count {
+		f.add(pick(rng, switches), rng)
+	}
+}
+
+func (f *flowTables) fill(sw, count int, rng *rand.Rand) int {
+	for range count {
+		f.add(sw, rng)
+	}
+	return count
 }
 
 // add gives a switch a flow with a new key.

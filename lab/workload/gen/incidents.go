@@ -1,6 +1,7 @@
 package gen
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/workload"
@@ -40,7 +41,9 @@ func (s *storm) repairTime() time.Duration {
 	return s.between(mean/2, 3*mean/2)
 }
 
-func (s *storm) cuttable(link int) bool { return s.state.Up(link) && !s.claimed[link] }
+func (s *storm) cuttable(link int) bool {
+	return !slices.ContainsFunc(s.topo.duct(link), func(link int) bool { return !s.state.Up(link) || s.claimed[link] })
+}
 
 // linkEvent names a link by either of its ends.
 func (s *storm) linkEvent(kind workload.Kind, link int, cost uint32) workload.Event {
@@ -48,13 +51,16 @@ func (s *storm) linkEvent(kind workload.Kind, link int, cost uint32) workload.Ev
 	return workload.Event{Kind: kind, Switch: end.Switch, Port: end.Name, Cost: cost}
 }
 
-// cut takes a link down for a while, if it can.
+// cut takes a link and its duct down for a while, if it can.
 func (s *storm) cut(link int, lasts time.Duration) bool {
-	if !s.cuttable(link) || s.room() < cutUpdates {
+	duct := s.topo.duct(link)
+	if !s.cuttable(link) || s.room() < cutUpdates*len(duct) {
 		return false
 	}
-	s.emit(s.linkEvent(workload.LinkDown, link, 0))
-	s.repairAfter(link, lasts)
+	for _, link := range duct {
+		s.emit(s.linkEvent(workload.LinkDown, link, 0))
+		s.repairAfter(link, lasts)
+	}
 	return true
 }
 
@@ -98,26 +104,32 @@ func (s *storm) changeCost(link int) {
 	s.emit(s.linkEvent(workload.LinkCost, link, cost))
 }
 
-// burst cuts one link at each of burstReports switches, outwards from one
-// town. No switch loses two, since it would put both in one report.
-func (s *storm) burst(start time.Duration) {
+// cutAtOnce cuts one duct at each of the first switches of an area, until that makes so many updates.
+// No switch loses two, since it would put both in one report.
+func (s *storm) cutAtOnce(area []int, updates int, start, width time.Duration) {
 	hit := make([]bool, s.preset.Switches)
-	var links []int
-	for _, town := range nearestFirst(s.topo.pops, pick(s.rng, s.topo.pops).at) {
-		for _, sw := range town.switches {
-			for _, link := range s.state.LinksOf(sw) {
-				ends := s.state.Ends(link)
-				if cutUpdates*len(links) < s.preset.burstReports() && s.cuttable(link) && !hit[ends[0]] && !hit[ends[1]] {
-					links, hit[ends[0]], hit[ends[1]] = append(links, link), true, true
-				}
+	var ducts [][]int
+	for _, sw := range area {
+		for _, link := range s.state.LinksOf(sw) {
+			ends, duct := s.state.Ends(link), s.topo.duct(link)
+			if cutUpdates*(len(duct)-1) < updates && s.cuttable(link) && !hit[ends[0]] && !hit[ends[1]] {
+				ducts, hit[ends[0]], hit[ends[1]] = append(ducts, duct), true, true
+				updates -= cutUpdates * len(duct)
 			}
 		}
 	}
-	for i, link := range links {
-		s.now = start + (burstWidth * time.Duration(i) / time.Duration(len(links))).Truncate(time.Microsecond)
-		s.record(s.linkEvent(workload.LinkDown, link, 0))
-		s.repairAfter(link, s.between(500*time.Millisecond, burstEvery/2))
+	for i, duct := range ducts {
+		s.now = within(start, width, i, len(ducts))
+		for _, link := range duct {
+			s.record(s.linkEvent(workload.LinkDown, link, 0))
+			s.repairAfter(link, s.between(500*time.Millisecond, burstEvery/2))
+		}
 	}
+}
+
+func (s *storm) boot(sw int) {
+	s.emit(workload.Event{Kind: workload.SwitchUp, Switch: s.topo.net.Switches[sw].Name})
+	s.tables.flows[sw] = nil
 }
 
 // failSwitch kills an edge switch for 10 ms to 1 s, and then plans the next
@@ -129,25 +141,27 @@ func (s *storm) failSwitch() {
 	if s.now+margin > s.preset.duration() || s.room() < 4*bootUpdates+s.preset.Rate*3/2 {
 		return
 	}
-	name := s.topo.net.Switches[sw].Name
-	s.emit(workload.Event{Kind: workload.SwitchDown, Switch: name})
+	if !s.state.Alive(sw) {
+		s.after(time.Second, s.failSwitch)
+		return
+	}
+	s.emit(workload.Event{Kind: workload.SwitchDown, Switch: s.topo.net.Switches[sw].Name})
 	s.after(pick(s.rng, []time.Duration{10 * time.Millisecond, 200 * time.Millisecond, time.Second}), func() {
 		if s.room() < bootUpdates {
 			return
 		}
-		s.emit(workload.Event{Kind: workload.SwitchUp, Switch: name})
-		s.tables.flows[sw] = nil
+		s.boot(sw)
 		// A switch is worth dozens of updates, which a slow storm can afford only rarely.
 		pause := max(time.Second, time.Duration(40*bootUpdates)*time.Second/time.Duration(s.preset.Rate))
 		s.after(s.between(pause/2, pause), s.failSwitch)
 	})
 }
 
-// changeFlow adds, moves or removes a flow. Unless the storm is spread, one
-// change in ten is on a busy switch.
+// changeFlow adds, moves or removes a flow. Unless the storm is spread, a
+// large share of the changes is on busy switches.
 func (s *storm) changeFlow() {
 	sw := s.rng.IntN(s.preset.Switches)
-	if !s.preset.Spread && s.rng.IntN(10) == 0 {
+	if !s.preset.Spread && s.rng.IntN(s.tables.changesPerBusy) == 0 {
 		sw = pick(s.rng, s.tables.busy)
 	}
 	if !s.state.Alive(sw) {

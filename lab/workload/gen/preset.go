@@ -37,6 +37,10 @@ type Preset struct {
 
 	// steps build the network. Without any it is the carrier's.
 	steps []func(*topology)
+	// rings gives the load of a transport network: fewer updates of links, larger bursts, and many busy switches.
+	rings bool
+	// disasters are by the time of the burst that each replaces.
+	disasters map[time.Duration]disaster
 }
 
 var meridian = Preset{Name: "meridian", About: "the reference storm",
@@ -57,6 +61,8 @@ var Presets = append([]Preset{
 		Regions: 12, Switches: 12_000, Links: 180_000, Flows: 2_000_000, Queries: 2000, Rate: 50_000, Seconds: 30, Spread: true},
 	{Name: "tenfold", About: "the reference storm on ten times the network",
 		Regions: 30, Switches: 120_000, Links: 1_800_000, Flows: 20_000_000, Queries: 2000, Rate: 5000, Seconds: 120, Bursts: true},
+	national,
+	nationalGrid(),
 }, Shapes...)
 
 // Lookup returns the preset of that name.
@@ -81,22 +87,22 @@ func presetNames() []string {
 type Overrides struct {
 	Rate, Seconds, Services *int
 	Bursts, Spread          *bool
-	// Switches scales the network: its links and flows change in proportion.
+	// Switches scales the network: its links, flows and services change in proportion.
 	Switches *int
 }
 
 func (p Preset) with(o Overrides) (Preset, error) {
 	override(&p.Rate, o.Rate)
 	override(&p.Seconds, o.Seconds)
-	override(&p.Services, o.Services)
 	override(&p.Bursts, o.Bursts)
 	override(&p.Spread, o.Spread)
 	if n := o.Switches; n != nil {
 		if *n < minRegion*p.Regions || *n > maxSwitches {
 			return p, fmt.Errorf("switches must be from %d to %d, not %d", minRegion*p.Regions, maxSwitches, *n)
 		}
-		p.Switches, p.Links, p.Flows = *n, p.Links**n/p.Switches, p.Flows**n/p.Switches
+		p.Switches, p.Links, p.Flows, p.Services = *n, p.Links**n/p.Switches, p.Flows**n/p.Switches, p.Services**n/p.Switches
 	}
+	override(&p.Services, o.Services)
 	switch {
 	case p.Seconds < 0 || p.Seconds > maxSeconds:
 		return p, fmt.Errorf("seconds must be from 0 to %d, not %d", maxSeconds, p.Seconds)
@@ -104,9 +110,9 @@ func (p Preset) with(o Overrides) (Preset, error) {
 		return p, fmt.Errorf("rate must be from 0 to %d for a storm of %d s, not %d", maxUpdates/max(p.Seconds, 1), p.Seconds, p.Rate)
 	case p.Services < 0 || p.Services > maxServices:
 		return p, fmt.Errorf("services must be from 0 to %d, not %d", maxServices, p.Services)
-	case 2*p.bursts()*p.burstReports() > p.Rate*p.Seconds:
+	case 2*p.bursts()*p.burstUpdates() > p.Rate*p.Seconds:
 		return p, fmt.Errorf("%d updates a second leave no room for bursts of %d and their repair; raise the rate or turn bursts off",
-			p.Rate, p.burstReports())
+			p.Rate, p.burstUpdates())
 	}
 	return p, nil
 }
@@ -119,8 +125,24 @@ func override[T any](value, with *T) {
 
 func (p Preset) duration() time.Duration { return time.Duration(p.Seconds) * time.Second }
 
-// burstReports is how many switches report in one burst.
-func (p Preset) burstReports() int { return min(4000, p.Switches/3) }
+// burstUpdates is the size of one burst.
+func (p Preset) burstUpdates() int {
+	if p.rings {
+		return p.Switches / 12
+	}
+	return min(4000, p.Switches/3)
+}
+
+// largestBurst is the updates with which a hurricane begins.
+func (p Preset) largestBurst() int { return p.Switches * 29 / 120 }
+
+// linkPercent is the share of the updates between bursts that are about links.
+func (p Preset) linkPercent() int {
+	if p.rings {
+		return 36
+	}
+	return 60
+}
 
 // bursts is how many bursts the storm has.
 func (p Preset) bursts() int {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// linkPercent is the share of the updates between bursts that are about links.
-	linkPercent = 60
 	// gust is how long the rate stays at one level.
 	gust = 250 * time.Millisecond
 	// preludeGap is the time between the events before the storm.
@@ -44,14 +42,18 @@ type storm struct {
 func playStorm(p Preset, t *topology, tables *flowTables, rng *rand.Rand) []workload.Event {
 	s := &storm{preset: p, topo: t, tables: tables, state: workload.NewState(t.net), rng: rng, claimed: make([]bool, p.Links)}
 	prelude := s.prelude()
-	s.slots = s.drawSlots(p.Rate*p.Seconds - p.bursts()*p.burstReports())
+	s.slots = s.drawSlots(p.Rate*p.Seconds - p.bursts()*p.burstUpdates())
 	if !p.Spread {
 		s.after(s.between(0, time.Second), s.failSwitch)
 	}
 	for i := range p.bursts() {
 		start := burstEvery/2 + time.Duration(i)*burstEvery
 		s.runUntil(start)
-		s.burst(start)
+		if d, due := p.disasters[start]; due && start+d.lasts <= p.duration() {
+			d.strike(s, start)
+		} else {
+			s.cutAtOnce(s.aroundATown(), p.burstUpdates(), start, burstWidth)
+		}
 	}
 	s.runUntil(p.duration())
 	for i := range s.events {
@@ -104,7 +106,7 @@ func (s *storm) runUntil(end time.Duration) {
 		s.now = max(s.now, s.slots[s.spent])
 		if len(s.sequels) > 0 && s.sequels[0].due <= s.now {
 			heap.Pop(&s.sequels).(sequel).run()
-		} else if 100*s.linkUpdates > linkPercent*s.spent || !s.linkIncident() {
+		} else if 100*s.linkUpdates > s.preset.linkPercent()*s.spent || !s.linkIncident() {
 			s.changeFlow()
 		}
 	}

@@ -46,6 +46,10 @@ type topology struct {
 	conduits [][]int  // the links that one digger cuts together
 	ends     [][2]int // by link
 	usual    []uint32 // by link: its real cost before the storm, or dark
+	// ducts has the links between each pair of switches, where those are cut together.
+	ducts map[[2]int][]int
+	// dataCentres are the switches at which a fifth of the services end, if there are any.
+	dataCentres []int
 
 	rng     *rand.Rand
 	filling map[[2]*pop]int // the conduit that takes the next fibre between two towns
@@ -69,7 +73,7 @@ func carrier(t *topology) {
 	p := t.preset
 	var hubs []*pop
 	for region := range p.Regions {
-		pops := t.addRegion(region, p)
+		pops := t.addRegion(region, popSize, t.fillPop)
 		t.joinNearest(pops)
 		hubs = append(hubs, pops[0])
 	}
@@ -79,7 +83,8 @@ func carrier(t *topology) {
 	}
 }
 
-func (t *topology) addRegion(region int, p Preset) []*pop {
+func (t *topology) addRegion(region, townSize int, fill func(p *pop, region string, number, size int)) []*pop {
+	p := t.preset
 	columns := int(math.Ceil(math.Sqrt(float64(p.Regions))))
 	rows := (p.Regions + columns - 1) / columns
 	height, width := (north-south)/float64(rows), (east-west)/float64(columns)
@@ -91,14 +96,18 @@ func (t *topology) addRegion(region int, p Preset) []*pop {
 	t.regions = append(t.regions, name)
 
 	size := p.Switches / p.Regions
-	pops := make([]*pop, max(2, size/popSize))
+	pops := make([]*pop, max(2, size/townSize))
 	for i := range pops {
 		at := hub
 		if i > 0 {
 			at = t.scatter(hub, height/4, width/4)
 		}
 		pops[i] = &pop{at: at, byRole: map[netfile.Role][]int{}}
-		t.fillPop(pops[i], name, i, size/len(pops))
+		share := size / len(pops)
+		if p.rings && i < size%len(pops) {
+			share++
+		}
+		fill(pops[i], name, i, share)
 	}
 	t.pops = append(t.pops, pops...)
 	return pops
@@ -152,16 +161,29 @@ func (t *topology) joinNearest(pops []*pop) {
 	for i, p := range pops {
 		for _, among := range [][]*pop{pops[:i], slices.Concat(pops[:i], pops[i+1:])} {
 			for _, q := range nearestFirst(among, p.at)[:min(2, len(among))] {
-				if slices.Contains(p.neighbours, q) {
-					continue
-				}
-				p.neighbours, q.neighbours = append(p.neighbours, q), append(q.neighbours, p)
-				for side, core := range p.byRole[netfile.Core] {
-					t.link(core, q.byRole[netfile.Core][side])
-				}
+				t.joinTowns(p, q)
 			}
 		}
 	}
+}
+
+// joinTowns links the cores of two towns, unless they are neighbours already.
+func (t *topology) joinTowns(p, q *pop) {
+	if p == q || slices.Contains(p.neighbours, q) {
+		return
+	}
+	p.neighbours, q.neighbours = append(p.neighbours, q), append(q.neighbours, p)
+	for side, core := range p.byRole[netfile.Core] {
+		t.link(core, q.byRole[netfile.Core][side])
+	}
+}
+
+// duct returns the links that are cut whenever this one is.
+func (t *topology) duct(link int) []int {
+	if t.ducts == nil {
+		return []int{link}
+	}
+	return t.ducts[t.ends[link]]
 }
 
 func nearestFirst(pops []*pop, to netfile.Position) []*pop {
