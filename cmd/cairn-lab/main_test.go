@@ -239,6 +239,16 @@ func TestDrillThroughFaults(t *testing.T) {
 	}
 }
 
+func TestDrillThroughCrashes(t *testing.T) {
+	b := newBench(t, 6,
+		"500,crash,leader", "500,crash,next", "1500,restart,all",
+		"3000,pause,c7", "3500,crash,dc1", "3500,crash,dc2", "3500,crash,dc3", "3600,restart,all", "3601,crash,c4", "3700,restart,c4")
+	b.judge("drill", "net", "--out", "out", "--rtt", "10,20,25")
+	if r := b.passed("c1", "c2", "c3", "c4", "c5", "c6", "c7"); len(r.Outages) == 0 || len(r.CatchUpS) < 7 {
+		t.Errorf("the crashes left too little trace:\n%s", r.Headline())
+	}
+}
+
 func TestDrillEvictsAControllerOverSharedConnections(t *testing.T) {
 	b := newBench(t, 3, "500,evict,c2")
 	b.judge("drill", "net", "--out", "out", "--controllers", "4", "--shared-connections", "--mirror", "--copies")

@@ -10,7 +10,7 @@ func (c *Condition) Apply(a Action) bool {
 	}
 	before := *c
 	switch a {
-	case Kill, Wipe, Rollback:
+	case Kill, Crash, Wipe, Rollback:
 		c.Down, c.Paused = true, false
 	case Restart:
 		c.Down = false
@@ -23,5 +23,5 @@ func (c *Condition) Apply(a Action) bool {
 	case Evict:
 		c.Evicted = true
 	}
-	return *c != before || a == Wipe || a == Rollback || a == StartLie || a == Isolate
+	return *c != before || a == Crash || a == Wipe || a == Rollback || a == StartLie || a == Isolate
 }

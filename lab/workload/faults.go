@@ -18,9 +18,10 @@ type Action string
 // The actions.
 const (
 	Kill     Action = "kill"
+	Crash    Action = "crash"    // the machine dies: it closes no connection, and keeps only what it has synced
 	Wipe     Action = "wipe"     // kill, and empty the disk
 	Rollback Action = "rollback" // kill, and put back the disk of Fault.Back before
-	Restart  Action = "restart"  // undoes Kill, Wipe and Rollback
+	Restart  Action = "restart"  // undoes Kill, Crash, Wipe and Rollback
 	Pause    Action = "pause"
 	Resume   Action = "resume"
 	Isolate  Action = "isolate"
@@ -32,7 +33,7 @@ const (
 )
 
 // Actions lists every action.
-var Actions = []Action{Kill, Wipe, Rollback, Restart, Pause, Resume, Isolate, Heal, StartLie, Honest, Evict, Wire}
+var Actions = []Action{Kill, Crash, Wipe, Rollback, Restart, Pause, Resume, Isolate, Heal, StartLie, Honest, Evict, Wire}
 
 // Undoes reports whether the action ends a fault.
 func (a Action) Undoes() bool { return a == Restart || a == Resume || a == Heal || a == Honest }
@@ -156,6 +157,11 @@ func CheckTargets(faults []Fault, controllers int) error {
 		}
 	}
 	return nil
+}
+
+// Crashes reports whether any of the faults is a Crash.
+func Crashes(faults []Fault) bool {
+	return slices.ContainsFunc(faults, func(f Fault) bool { return f.Action == Crash })
 }
 
 // Evictions counts the faults that bring in a new controller.

@@ -27,6 +27,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/check/history"
+	"github.com/cairn-sdn/cairn/lab/drill/fragile"
 	"github.com/cairn-sdn/cairn/lab/drill/node/wire"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/liar"
@@ -38,6 +39,8 @@ type Options struct {
 	// Config is the path of the controller's configuration.
 	Config     string
 	RoundTrips wan.RoundTrips
+	// Fragile lets the node obey an order to crash, which makes each write to its disk dearer.
+	Fragile bool
 	// Orders are in force from the start.
 	Orders []wire.Order
 	// Wrap, unless nil, goes round the honest replica, inside the liar.
@@ -51,10 +54,11 @@ type Options struct {
 	Out, Log io.Writer
 }
 
-// Flags binds --config, --rtt and --order.
+// Flags binds --config, --rtt, --fragile and --order.
 func (o *Options) Flags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Config, "config", config.ControllerFile, "the controller's configuration `FILE`")
 	flags.Var(&o.RoundTrips, "rtt", "the round trips dc1-dc2, dc1-dc3 and dc2-dc3")
+	flags.BoolVar(&o.Fragile, "fragile", false, "be ready to lose what is not synced")
 	flags.Func("order", "an order, as a `LINE` of JSON, that is in force from the start", func(line string) error {
 		order, err := parseOrder([]byte(line))
 		o.Orders = append(o.Orders, order)
@@ -72,9 +76,12 @@ func parseOrder(line []byte) (order wire.Order, err error) {
 type node struct {
 	roster atomic.Pointer[cert.Roster]
 	host   *wan.Host
-	liar   *liar.Liar
-	report *reporter
-	steal  func(name string) (*liar.Loot, error)
+	disk   fragile.Disk
+	// started is closed once liar and steal are set.
+	started chan struct{}
+	liar    *liar.Liar
+	report  *reporter
+	steal   func(name string) (*liar.Loot, error)
 }
 
 var errDismissed = errors.New("standard input has closed")
@@ -90,7 +97,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	n := new(node)
+	n := &node{started: make(chan struct{})}
 	n.roster.Store(conf.Lineage.Roster())
 	sites := wan.Map{RoundTrips: o.RoundTrips, SiteOf: wan.RosterSites(n.roster.Load)}
 	n.host = sites.Host(self.PeerAddress, cmp.Or(conf.Listen.Peer, self.PeerAddress))
@@ -101,7 +108,10 @@ func Run(ctx context.Context, o Options) error {
 	defer stop(nil)
 	parts := controller.Standard()
 	newReplica := parts.Machine
-	parts.Network = n.host
+	if parts.Network = n.host; o.Fragile {
+		parts.Disk = &n.disk
+	}
+	go func() { stop(n.follow(ctx, o.In)) }()
 	parts.API = func(c api.Config) http.Handler { return n.liar.API(c) }
 	parts.Gateway = func(c gateway.Config) controller.Gateway {
 		return liar.NewGateway(c, func() *liar.Liar { return n.liar })
@@ -121,7 +131,7 @@ func Run(ctx context.Context, o Options) error {
 				stop(err)
 			}
 		}
-		go func() { stop(n.follow(o.In)) }()
+		close(n.started)
 		return n.report.watch(n.liar)
 	}
 	if o.Adapt != nil {
@@ -136,19 +146,34 @@ func Run(ctx context.Context, o Options) error {
 	return nil
 }
 
-func (n *node) follow(in io.Reader) error {
+func (n *node) follow(ctx context.Context, in io.Reader) error {
 	lines := bufio.NewScanner(in)
 	for lines.Scan() {
 		order, err := parseOrder(lines.Bytes())
-		if err == nil {
-			err = n.obey(order)
+		switch {
+		case err != nil:
+		case order.Action == wire.Crash:
+			err = errors.Join(n.host.Vanish(), n.disk.Crash())
+		default:
+			if err = n.awaitStart(ctx); err == nil {
+				err = n.obey(order)
+			}
 		}
 		if err != nil {
 			return err
 		}
 		n.report.obeyed(order)
 	}
-	return cmp.Or(lines.Err(), errDismissed)
+	return cmp.Or(n.awaitStart(ctx), lines.Err(), errDismissed)
+}
+
+func (n *node) awaitStart(ctx context.Context) error {
+	select {
+	case <-n.started:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (n *node) obey(order wire.Order) error {

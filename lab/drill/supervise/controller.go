@@ -34,17 +34,20 @@ type controller struct {
 
 	last    atomic.Pointer[wire.Event]
 	running atomic.Bool
+	// silent gets a signal when the process has obeyed an order to crash.
+	silent chan struct{}
 
 	// Only jobs touch these.
 	process *child.Process
-	paused  bool
+	// crashed says that the process only stands for a dead machine, and holds its sockets.
+	paused, crashed bool
 	// profileUntil is the end of the schedule, if each life is to be profiled.
 	profileUntil time.Time
 }
 
 func newController(s *Supervisor, name string, cpus []int) *controller {
 	c := &controller{s: s, name: name, cpus: cpus, record: s.newRecord(name), jobs: make(chan func() error, 1024), closed: make(chan struct{})}
-	c.copies = map[int]chan struct{}{}
+	c.copies, c.silent = map[int]chan struct{}{}, make(chan struct{}, 1)
 	c.last.Store(new(wire.Event))
 	go c.work()
 	return c
@@ -78,6 +81,9 @@ func (c *controller) work() {
 		case <-c.s.ctx.Done():
 		}
 	}
+	if c.crashed {
+		c.signal(syscall.SIGKILL)
+	}
 	if c.process != nil {
 		c.signal(syscall.SIGCONT)
 		_ = c.process.Stop() // the run is over, and how it ends does not matter
@@ -95,7 +101,7 @@ func (c *controller) forget() {
 	if acts := c.last.Load().Acts; len(acts) > 0 {
 		c.s.Say(fmt.Sprintf("%s has lied: %s", c.name, strings.TrimPrefix(fmt.Sprint(acts), "map")))
 	}
-	c.process, c.paused = nil, false
+	c.process, c.paused, c.crashed = nil, false, false
 	c.running.Store(false)
 }
 
@@ -125,13 +131,17 @@ func (c *controller) start(orders []wire.Order, paused bool) {
 	args := []string{
 		"controller", "--config", c.path(config.ControllerFile), "--rtt", c.s.folder.RoundTrips.String(),
 		"--history", c.s.History, "--profiles", c.s.Profiles, fmt.Sprint("--shared-connections=", c.s.folder.SharedConnections),
+		fmt.Sprint("--fragile=", workload.Crashes(c.s.folder.Faults)),
 	}
 	for _, order := range orders {
 		args = append(args, "--order", order.String())
 	}
 	c.do(func() (err error) {
 		c.last.Store(new(wire.Event))
-		c.process, err = child.Start(child.Spec{Args: args, Log: filepath.Join(c.s.Logs, c.name+".log"), CPUs: c.cpus, Hear: c.hear})
+		c.process, err = child.Start(child.Spec{
+			Args: args, Env: []string{"RUNTIME_DIRECTORY=" + c.path(runtimeFolder)},
+			Log: filepath.Join(c.s.Logs, c.name+".log"), CPUs: c.cpus, Hear: c.hear,
+		})
 		if err != nil {
 			return err
 		}
@@ -159,6 +169,9 @@ func (c *controller) hear(line []byte) {
 	if json.Unmarshal(line, event) != nil {
 		return
 	}
+	if event.Kind == wire.Obeyed && event.Order.Action == wire.Crash {
+		c.silent <- struct{}{}
+	}
 	if last := c.last.Swap(event); last.Epoch != event.Epoch || last.Term != event.Term {
 		c.s.mu.Lock()
 		defer c.s.mu.Unlock()
@@ -173,6 +186,26 @@ func (c *controller) kill() {
 			<-c.process.Done()
 			c.forget()
 		}
+		return nil
+	})
+}
+
+func (c *controller) crash() {
+	c.do(func() error {
+		if c.process == nil || c.crashed {
+			return nil
+		}
+		c.process.Tell(wire.Order{Action: wire.Crash}.String())
+		c.signal(syscall.SIGCONT)
+		select {
+		case <-c.silent:
+		case <-c.process.Done():
+			return fmt.Errorf("exited as it was to crash: %w", c.process.Wait())
+		case <-c.s.ctx.Done():
+		}
+		c.signal(syscall.SIGSTOP)
+		c.crashed, c.paused = true, true
+		c.running.Store(false)
 		return nil
 	})
 }

@@ -21,6 +21,14 @@ const (
 	stampGrain = 50 * time.Millisecond
 )
 
+// runtimeFolder, in a controller's folder, stands for its machine's /run.
+const runtimeFolder = "runtime"
+
+// reboot loses what the machine keeps only in its memory.
+func (c *controller) reboot() {
+	c.do(func() error { return os.RemoveAll(c.path(runtimeFolder)) })
+}
+
 func (c *controller) wipe() {
 	c.do(func() error {
 		data := c.path(config.DataFolder)

@@ -166,6 +166,9 @@ func (s *Supervisor) strike(row int, f workload.Fault, targets []*member, live b
 		switch {
 		case m.own == nil || !live:
 		case slices.Contains(hit, m):
+			if f.Action == workload.Restart {
+				m.own.kill() // What a crash has left must not count towards the restart's time.
+			}
 			m.own.note(row, f.Action, f.Arg())
 			s.carryOut(row, f, m)
 		case m.Lying && (f.Action == workload.StartLie || f.Action == workload.Honest):
@@ -179,11 +182,16 @@ func (s *Supervisor) carryOut(row int, f workload.Fault, m *member) {
 	switch f.Action {
 	case workload.Kill:
 		c.kill()
+	case workload.Crash:
+		c.crash()
+		c.reboot()
 	case workload.Wipe:
 		c.kill()
+		c.reboot()
 		c.wipe()
 	case workload.Rollback:
 		c.kill()
+		c.reboot()
 		c.restoreDisk(row)
 	case workload.Restart:
 		c.start(s.orders(m), false)

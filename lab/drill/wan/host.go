@@ -79,6 +79,7 @@ func (h *Host) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	ignoreTheVanished(raw)
 	ctx, stop := context.WithCancel(context.Background())
 	l := &listener{Listener: raw, admitted: make(chan net.Conn), done: ctx.Done(), stop: stop}
 	if addr == h.peerListen {

@@ -105,5 +105,9 @@ func (m Map) connect(ctx context.Context, site, addr string) (net.Conn, time.Dur
 		return nil, 0, err
 	}
 	raw, err := transport.TCP{}.Dial(ctx, addr)
-	return raw, roundTrip / 2, err
+	if err != nil {
+		return nil, 0, err
+	}
+	ignoreTheVanished(raw)
+	return raw, roundTrip / 2, nil
 }

@@ -31,6 +31,9 @@ const (
 	Isolate Action = "isolate"
 	// Heal ends the isolation.
 	Heal Action = "heal"
+	// Crash silences the controller's sockets, and undoes what it has not synced. The parent then stops the process,
+	// and kills it when the machine is to come back. It needs --fragile, and is obeyed even while the controller starts.
+	Crash Action = "crash"
 )
 
 // Order steers a controller. It travels as JSON.
