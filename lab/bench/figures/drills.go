@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
 
@@ -14,9 +15,11 @@ type drill struct {
 	alone string
 	// controllers is 0 for the usual number, and load 0 for the usual time to certify the network.
 	controllers int
-	load        time.Duration
-	faults      []string
-	rounds      []round
+	// rtt is empty for the reference round trips.
+	rtt    string
+	load   time.Duration
+	faults []string
+	rounds []round
 	// tour holds rounds that are played in turn, and then again. It begins after skipping so many.
 	tour []round
 	skip int
@@ -43,28 +46,65 @@ func lying(at int, lies ...string) drill {
 // atBursts is the storm at its full length, with these faults at each burst.
 func atBursts(r round) drill { return drill{gen: "--seconds 120", rounds: []round{r}} }
 
-// tenfold is a storm on ten times the network.
-func tenfold(seconds int, flags string) drill {
+// large is a storm on a preset with more switches than a process may have sockets.
+func large(preset string, seconds int) drill {
 	return drill{
-		gen: fmt.Sprint("tenfold --seconds ", seconds), load: 150 * time.Second,
-		flags: "--shared-connections --switches-per-process 40000 " + flags, alone: "--patience 5m",
+		gen: fmt.Sprint(preset, " --seconds ", seconds), load: 150 * time.Second,
+		flags: "--shared-connections --switches-per-process 40000", alone: "--patience 5m",
 	}
+}
+
+// national is a storm of that preset, across the national round trips.
+func national(preset string, seconds int, faults ...string) drill {
+	d := large(preset, seconds)
+	d.rtt, d.faults = "25,45,60", faults
+	return d
+}
+
+// everyBurst has these faults at each burst of whichever storm it is joined to.
+func everyBurst(r round) drill { return drill{rounds: []round{r}} }
+
+// everySite has all controllers suffer one fault, and restarts them.
+func everySite(action string, at, restartAt int) drill {
+	d := faulty()
+	for _, site := range wan.Sites {
+		d.faults = append(d.faults, fmt.Sprintf("%d,%s,%s,", at, action, site))
+	}
+	d.faults = append(d.faults, fmt.Sprintf("%d,restart,all,", restartAt))
+	return d
 }
 
 func drills() map[string]drill {
 	all := map[string]drill{
-		"storm":        {gen: storm},
-		"long":         {gen: "--seconds 120"},
-		"pinned":       {gen: storm, flags: "--cores 3"},
-		"copies":       {flags: "--copies"},
-		"normal":       {gen: "normal --seconds 20"},
-		"no-bursts":    {gen: "--bursts=false"},
-		"services":     {gen: "--services 10000"},
-		"tenth":        {gen: "tenth --seconds 20"},
-		"tenfold-boot": tenfold(5, ""),
-		"tenfold":      tenfold(20, ""),
-		"waves":        {flags: "--switches-per-process 5000 --stagger 7s", load: 300 * time.Second},
+		"storm":         {gen: storm},
+		"long":          {gen: "--seconds 120"},
+		"pinned":        {gen: storm, flags: "--cores 3"},
+		"copies":        {flags: "--copies"},
+		"normal":        {gen: "normal --seconds 20"},
+		"no-bursts":     {gen: "--bursts=false"},
+		"services":      {gen: "--services 10000"},
+		"many-services": {gen: "--services 100000", alone: "--patience 5m"},
+		"tenfold-50k":   large("tenfold-peak", 20),
+		"tenth":         {gen: "tenth --seconds 20"},
+		"tenfold-boot":  large("tenfold", 5),
+		"tenfold":       large("tenfold", 20),
+		"waves":         {flags: "--switches-per-process 5000 --stagger 7s", load: 300 * time.Second},
 
+		"national":      national("national", 80),
+		"hurricane":     national("national", 30),
+		"grid":          national("national-grid", 40),
+		"grid-with-dc3": national("national-grid", 40, "5000,crash,dc3,", "32000,restart,all,"),
+		"no-services":   {gen: "--services 0"},
+
+		"crashes":      everyBurst(aimed("crash", "restart")),
+		"pauses":       everyBurst(aimed("pause", "resume")),
+		"cuts":         everyBurst(aimed("isolate", "heal")),
+		"lies":         {tour: singleLies()},
+		"site-crashes": everyBurst(siteCrashes),
+		"rolling":      {faults: []string{"1000,lie,c4,forge", "1000,lie,c4,mute"}, rounds: []round{restartInTurn}},
+		"all-crash":    everySite("crash", 8000, 11_000),
+
+		"crash-bursts":   atBursts(aimed("crash", "restart")),
 		"kill-bursts":    atBursts(aimed("kill", "restart")),
 		"pause-bursts":   atBursts(aimed("pause", "resume")),
 		"isolate-bursts": atBursts(aimed("isolate", "heal")),
@@ -80,8 +120,8 @@ func drills() map[string]drill {
 		"wipe":            faulty("1000,lie,c5,bad-snapshot", "8000,wipe,c3,", "12000,restart,c3,"),
 		"outage":          faulty("8000,isolate,dc1,", "12000,heal,all,"),
 		"long-outage":     faulty("3000,isolate,dc1,", "13000,heal,all,"),
-		"long-blackout":   faulty("3000,kill,dc1,", "3000,kill,dc2,", "3000,kill,dc3,", "13000,restart,all,"),
-		"blackout":        faulty("8000,kill,dc1,", "8000,kill,dc2,", "8000,kill,dc3,", "8300,restart,all,"),
+		"long-blackout":   everySite("kill", 3000, 13_000),
+		"blackout":        everySite("kill", 8000, 8300),
 		"slow-one":        faulty("8000,lie,leader,slow:2000"),
 		"homes":           faulty("3000,lie,c1,censor", "3000,lie,c4,censor", "3000,lie,c1,mute", "3000,lie,c4,mute"),
 		"slow":            lying(8000, "slow:2000"),

@@ -145,7 +145,7 @@ func playHere(ctx context.Context, trials []trial, to *table) error {
 		if err := t.write(ctx, network); err != nil {
 			return err
 		}
-		if to.add(t, out, nil, t.call(ctx, fmt.Sprint("--rtt 10,20,25 --controllers ", cmp.Or(t.controllers, 7), " ", t.flags, " ", t.alone), "drill", "--out", out, network)) {
+		if to.add(t, out, nil, t.call(ctx, fmt.Sprint("--rtt ", cmp.Or(t.rtt, "10,20,25"), " --controllers ", cmp.Or(t.controllers, 7), " ", t.flags, " ", t.alone), "drill", "--out", out, network)) {
 			if err := os.RemoveAll(dir); err != nil {
 				return err
 			}

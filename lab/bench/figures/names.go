@@ -19,6 +19,8 @@ var families = map[string]func(n int) drill{
 	"controllers-N":  func(n int) drill { return drill{controllers: n} },
 	"cores-N":        func(n int) drill { return drill{flags: fmt.Sprint("--cores ", n)} },
 	"reads-Nk":       func(n int) drill { return drill{flags: fmt.Sprint("--reads ", 1000*n)} },
+	"switches-Nk":    func(n int) drill { return drill{gen: fmt.Sprint("--switches ", 1000*n)} },
+	"updates-Nk":     func(n int) drill { return drill{gen: fmt.Sprint("--rate ", 1000*n)} },
 	"skip-N":         func(n int) drill { return drill{skip: n} },
 	"seconds-N":      func(n int) drill { return drill{gen: fmt.Sprint("--seconds ", n)} },
 	"processes-of-N": func(n int) drill { return drill{flags: fmt.Sprint("--switches-per-process ", n)} },
@@ -52,6 +54,7 @@ func lookup(name string) (whole drill, known bool) {
 		}
 		whole.flags, whole.alone = whole.flags+" "+part.flags, whole.alone+" "+part.alone
 		whole.controllers, whole.load = cmp.Or(part.controllers, whole.controllers), max(whole.load, part.load)
+		whole.rtt = cmp.Or(part.rtt, whole.rtt)
 		whole.tour, whole.skip = append(whole.tour, part.tour...), cmp.Or(part.skip, whole.skip)
 		whole.faults, whole.rounds = append(whole.faults, part.faults...), append(whole.rounds, part.rounds...)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
@@ -19,6 +20,16 @@ func aimed(action, undo string) round {
 	return func(i int) []string {
 		return []string{at(i, burstMS+10, action+",leader,"), at(i, burstMS+10, action+",next,"), at(i, burstMS+3010, undo+",all,")}
 	}
+}
+
+// siteCrashes has the sites take turns to die 10 ms into the burst, for three seconds.
+func siteCrashes(i int) []string {
+	return []string{at(i, burstMS+10, "crash,"+wan.Sites[i%len(wan.Sites)]+","), at(i, burstMS+3010, "restart,all,")}
+}
+
+// restartInTurn has seven controllers take turns to crash 10 ms into the burst, for three seconds.
+func restartInTurn(i int) []string {
+	return []string{at(i, burstMS+10, fmt.Sprintf("crash,c%d,", 1+i%7)), at(i, burstMS+3010, "restart,all,")}
 }
 
 // told has the leader and its successor lie from before the burst until well after it, and gives the

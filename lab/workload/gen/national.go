@@ -10,7 +10,7 @@ import (
 
 var national = Preset{Name: "national", About: "a national carrier's rings, in a hurricane and a failure of the grid",
 	Regions: 30, Switches: 120_000, Links: 300_000, Flows: 10_000_000, Services: 200_000, Queries: 2000, Rate: 20_000, Seconds: 80, Bursts: true,
-	rings: true, steps: []func(*topology){transportNetwork},
+	burst: 10_000, rings: true, steps: []func(*topology){transportNetwork},
 	disasters: map[time.Duration]disaster{15 * time.Second: hurricane, 45 * time.Second: gridFailure}}
 
 // nationalGrid comes to the failure of the grid at once.

@@ -1,16 +1,17 @@
 package gen
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
 )
 
 // A storm with bursts has one in the middle of every burstEvery, and all of a
-// burst's cuts fall within burstWidth.
+// burst's cuts fall within usualWidth.
 const (
 	burstEvery = 10 * time.Second
-	burstWidth = 5 * time.Millisecond
+	usualWidth = 5 * time.Millisecond
 )
 
 const (
@@ -37,7 +38,10 @@ type Preset struct {
 
 	// steps build the network. Without any it is the carrier's.
 	steps []func(*topology)
-	// rings gives the load of a transport network: fewer updates of links, larger bursts, and many busy switches.
+	// burst is the updates in a burst, and burstWidth its length, where they are not the usual ones.
+	burst      int
+	burstWidth time.Duration
+	// rings gives the load of a transport network: fewer updates of links, and many busy switches.
 	rings bool
 	// disasters are by the time of the burst that each replaces.
 	disasters map[time.Duration]disaster
@@ -61,6 +65,9 @@ var Presets = append([]Preset{
 		Regions: 12, Switches: 12_000, Links: 180_000, Flows: 2_000_000, Queries: 2000, Rate: 50_000, Seconds: 30, Spread: true},
 	{Name: "tenfold", About: "the reference storm on ten times the network",
 		Regions: 30, Switches: 120_000, Links: 1_800_000, Flows: 20_000_000, Queries: 2000, Rate: 5000, Seconds: 120, Bursts: true},
+	{Name: "tenfold-peak", About: "ten times the storm on ten times the network",
+		Regions: 30, Switches: 120_000, Links: 1_800_000, Flows: 20_000_000, Queries: 2000, Rate: 50_000, Seconds: 120, Bursts: true,
+		burst: 40_000, burstWidth: 50 * time.Millisecond},
 	national,
 	nationalGrid(),
 }, Shapes...)
@@ -100,6 +107,7 @@ func (p Preset) with(o Overrides) (Preset, error) {
 		if *n < minRegion*p.Regions || *n > maxSwitches {
 			return p, fmt.Errorf("switches must be from %d to %d, not %d", minRegion*p.Regions, maxSwitches, *n)
 		}
+		p.burst = p.burst * *n / p.Switches
 		p.Switches, p.Links, p.Flows, p.Services = *n, p.Links**n/p.Switches, p.Flows**n/p.Switches, p.Services**n/p.Switches
 	}
 	override(&p.Services, o.Services)
@@ -127,11 +135,10 @@ func (p Preset) duration() time.Duration { return time.Duration(p.Seconds) * tim
 
 // burstUpdates is the size of one burst.
 func (p Preset) burstUpdates() int {
-	if p.rings {
-		return p.Switches / 12
-	}
-	return min(4000, p.Switches/3)
+	return cmp.Or(p.burst, min(4000, p.Switches/3))
 }
+
+func (p Preset) width() time.Duration { return cmp.Or(p.burstWidth, usualWidth) }
 
 // largestBurst is the updates with which a hurricane begins.
 func (p Preset) largestBurst() int { return p.Switches * 29 / 120 }
@@ -149,5 +156,5 @@ func (p Preset) bursts() int {
 	if !p.Bursts {
 		return 0
 	}
-	return int((p.duration() + burstEvery/2 - burstWidth) / burstEvery)
+	return int((p.duration() + burstEvery/2 - p.width()) / burstEvery)
 }

@@ -52,7 +52,7 @@ func playStorm(p Preset, t *topology, tables *flowTables, rng *rand.Rand) []work
 		if d, due := p.disasters[start]; due && start+d.lasts <= p.duration() {
 			d.strike(s, start)
 		} else {
-			s.cutAtOnce(s.aroundATown(), p.burstUpdates(), start, burstWidth)
+			s.cutAtOnce(s.aroundATown(), p.burstUpdates(), start, p.width())
 		}
 	}
 	s.runUntil(p.duration())
