@@ -22,7 +22,7 @@ func (m *Mirror) advanced(step follow.Step) error {
 		if m.archive == nil {
 			return nil
 		}
-		return m.archive.KeepChanges(step.Changes)
+		return m.keepChanges(step)
 	}
 	for _, b := range step.Run.Blocks {
 		m.metrics.blocks.Inc()

@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -18,26 +17,18 @@ type Step struct {
 	From, To durable.Head
 	// Run is nil after a leap, and if To is the version that a recovery made.
 	Run *pb.CertifiedRun
-	// Changes has the changes of the plan that a leap passed over, if the follower wants every block. Each run has
-	// one such block, and then headers alone.
-	Changes []*pb.CertifiedRun
 	// Differences has those of each version after From.
 	Differences [][]*pb.Difference
 }
 
 // adopt gives what has been checked to the follower's owner, the watchers and the readers.
-func (f *Follower) adopt(ctx context.Context, a *catchup.Advance) error {
+func (f *Follower) adopt(a *catchup.Advance) error {
 	step := Step{From: f.have, To: a.Head}
 	// From now on there may be watchers, who need every block.
 	f.have, f.catchup.PreferBlocks, f.catchup.Patience = a.Head, true, f.config.Patience
 	f.aimAtLeast(a.Head)
 	if a.Blocks == nil {
 		f.dropTail(f.tail, 0)
-		if f.config.Patience > 0 {
-			if step.Changes = f.fetchChanges(ctx, step.From.Header, step.To.Header); ctx.Err() != nil {
-				return ctx.Err() // The next start leaps again, and fetches them all.
-			}
-		}
 		f.leap(a.Head)
 		return f.config.Advanced(step)
 	}

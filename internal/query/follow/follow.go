@@ -257,7 +257,7 @@ func (f *Follower) turn(ctx context.Context) (sleep time.Duration, err error) {
 		f.config.Caught(f.nameOf(o.Member), o.Err)
 	}
 	if out.Advance != nil {
-		if err := f.adopt(ctx, out.Advance); err != nil {
+		if err := f.adopt(out.Advance); err != nil {
 			return 0, err
 		}
 	}

@@ -78,12 +78,12 @@ func (f *Follower) receive(ctx context.Context, t *tail) {
 		}
 		f.post(ctx, func() error {
 			<-unchecked
-			return f.takeRun(ctx, t, run, height)
+			return f.takeRun(t, run, height)
 		})
 	}
 }
 
-func (f *Follower) takeRun(ctx context.Context, t *tail, run *pb.CertifiedRun, height uint64) error {
+func (f *Follower) takeRun(t *tail, run *pb.CertifiedRun, height uint64) error {
 	if f.tail != t {
 		return nil
 	}
@@ -107,7 +107,7 @@ func (f *Follower) takeRun(ctx context.Context, t *tail, run *pb.CertifiedRun, h
 	case failure != nil: // The catch-up will meet it too, and knows what to do.
 		f.dropTail(t, tailRest)
 	default:
-		return f.adopt(ctx, advance)
+		return f.adopt(advance)
 	}
 	return nil
 }

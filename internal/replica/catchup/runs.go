@@ -174,7 +174,7 @@ func (f *Follower) fetchRuns(now time.Time, have durable.Head) {
 
 // askRun asks a peer for the blocks after those that the follower has, and those that the peer has sent since.
 func (f *Follower) askRun(now time.Time, p *peer, have durable.Head) {
-	run, room := &pb.RunRequest{InParts: true}, maxStretch
+	run, room := &pb.RunRequest{InParts: true}, MaxStretch
 	if !f.PreferBlocks {
 		run.Limit = uint64(backlogLimit(have.View.Tree()))
 		room = min(room, int(run.Limit))

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// maxStretch bounds the memory that one peer's unproven blocks take. The blocks that one certificate makes
+	// MaxStretch bounds the memory that one peer's unproven blocks take. The blocks that one certificate makes
 	// final were all in a controller's tree at once, which holds 64 MiB.
-	maxStretch = 80 << 20
+	MaxStretch = 80 << 20
 	// entryOverhead is the memory that a decoded entry takes besides its bytes.
 	entryOverhead = 48
 )
@@ -23,13 +23,17 @@ type stretch struct {
 	size   int
 }
 
+// Weight returns about how much memory decoded blocks take.
+func Weight(blocks []*pb.Block) (weight int) {
+	for _, b := range blocks {
+		weight += b.SizeVT() + entryOverhead*len(b.GetEntries())
+	}
+	return weight
+}
+
 // extend adds the answer to a request to the peer's stretch.
 func (p *peer) extend(now time.Time, r *request, blocks []*pb.Block) {
-	added := 0
-	for _, b := range blocks {
-		added += b.SizeVT() + entryOverhead*len(b.GetEntries())
-	}
-	s := r.earlier
+	s, added := r.earlier, Weight(blocks)
 	if s.size += added; s.size > r.room {
 		p.lacks(now, r, gone)
 		return

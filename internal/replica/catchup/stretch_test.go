@@ -58,7 +58,7 @@ func TestAPeersUnprovenBlocksAreBounded(t *testing.T) {
 	w, junk := behind(t), []*pb.Block{{Entries: make([][]byte, 1<<20)}}
 	p, now := newPeer(2), w.now
 	for range 3 {
-		if p.extend(now, &request{earlier: p.stretch, room: maxStretch}, junk); p.saysGone {
+		if p.extend(now, &request{earlier: p.stretch, room: MaxStretch}, junk); p.saysGone {
 			return
 		}
 	}
