@@ -1466,6 +1466,61 @@ func (x *Trust) GetChanges() []*EpochChange {
 	return nil
 }
 
+// Testimony is what a party knows of the membership that a recovery order ends. Either part may void the order.
+type Testimony struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its newest commit certificate.
+	Newest *Certificate `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
+	// The changes that it has followed since that membership.
+	Changes       []*EpochChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Testimony) Reset() {
+	*x = Testimony{}
+	mi := &file_cairn_v1_cert_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Testimony) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Testimony) ProtoMessage() {}
+
+func (x *Testimony) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_cert_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
+func (*Testimony) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Testimony) GetNewest() *Certificate {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+func (x *Testimony) GetChanges() []*EpochChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 var File_cairn_v1_cert_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_cert_proto_rawDesc = "" +
@@ -1575,7 +1630,10 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\fR\acluster\x12\x16\n" +
 	"\x06roster\x18\x03 \x01(\fR\x06roster\x12/\n" +
-	"\achanges\x18\x04 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges*\x83\x01\n" +
+	"\achanges\x18\x04 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\"k\n" +
+	"\tTestimony\x12-\n" +
+	"\x06newest\x18\x01 \x01(\v2\x15.cairn.v1.CertificateR\x06newest\x12/\n" +
+	"\achanges\x18\x02 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges*\x83\x01\n" +
 	"\bVoteKind\x12\x19\n" +
 	"\x15VOTE_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11VOTE_KIND_PREPARE\x10\x01\x12\x14\n" +
@@ -1596,7 +1654,7 @@ func file_cairn_v1_cert_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_cert_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_cert_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cairn_v1_cert_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cairn_v1_cert_proto_goTypes = []any{
 	(VoteKind)(0),             // 0: cairn.v1.VoteKind
 	(*Roster)(nil),            // 1: cairn.v1.Roster
@@ -1617,6 +1675,7 @@ var file_cairn_v1_cert_proto_goTypes = []any{
 	(*Recovery)(nil),          // 16: cairn.v1.Recovery
 	(*OperatorSignature)(nil), // 17: cairn.v1.OperatorSignature
 	(*Trust)(nil),             // 18: cairn.v1.Trust
+	(*Testimony)(nil),         // 19: cairn.v1.Testimony
 }
 var file_cairn_v1_cert_proto_depIdxs = []int32{
 	5,  // 0: cairn.v1.Roster.members:type_name -> cairn.v1.Member
@@ -1638,11 +1697,13 @@ var file_cairn_v1_cert_proto_depIdxs = []int32{
 	17, // 16: cairn.v1.Recovery.signatures:type_name -> cairn.v1.OperatorSignature
 	9,  // 17: cairn.v1.Recovery.first:type_name -> cairn.v1.Certificate
 	15, // 18: cairn.v1.Trust.changes:type_name -> cairn.v1.EpochChange
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 19: cairn.v1.Testimony.newest:type_name -> cairn.v1.Certificate
+	15, // 20: cairn.v1.Testimony.changes:type_name -> cairn.v1.EpochChange
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_cert_proto_init() }
@@ -1660,7 +1721,7 @@ func file_cairn_v1_cert_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_cert_proto_rawDesc), len(file_cairn_v1_cert_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

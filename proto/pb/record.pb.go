@@ -273,9 +273,11 @@ func (x *Memory) GetFork() *Fork {
 
 // Fork is two commit certificates of one epoch that cannot be of one log.
 type Fork struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	One           *Certificate           `protobuf:"bytes,1,opt,name=one,proto3" json:"one,omitempty"`
-	Other         *Certificate           `protobuf:"bytes,2,opt,name=other,proto3" json:"other,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	One   *Certificate           `protobuf:"bytes,1,opt,name=one,proto3" json:"one,omitempty"`
+	Other *Certificate           `protobuf:"bytes,2,opt,name=other,proto3" json:"other,omitempty"`
+	// In their place: what shows that the log went on outside the recovery order which began the epoch.
+	Voids         *Testimony `protobuf:"bytes,3,opt,name=voids,proto3" json:"voids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +326,13 @@ func (x *Fork) GetOther() *Certificate {
 	return nil
 }
 
+func (x *Fork) GetVoids() *Testimony {
+	if x != nil {
+		return x.Voids
+	}
+	return nil
+}
+
 var File_cairn_v1_record_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_record_proto_rawDesc = "" +
@@ -343,10 +352,11 @@ const file_cairn_v1_record_proto_rawDesc = "" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\tR\x04lost\x12,\n" +
 	"\twitnessed\x18\x04 \x03(\v2\x0e.cairn.v1.VoteR\twitnessed\x12\"\n" +
-	"\x04fork\x18\x05 \x01(\v2\x0e.cairn.v1.ForkR\x04fork\"\\\n" +
+	"\x04fork\x18\x05 \x01(\v2\x0e.cairn.v1.ForkR\x04fork\"\x87\x01\n" +
 	"\x04Fork\x12'\n" +
 	"\x03one\x18\x01 \x01(\v2\x15.cairn.v1.CertificateR\x03one\x12+\n" +
-	"\x05other\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x05otherB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x05other\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x05other\x12)\n" +
+	"\x05voids\x18\x03 \x01(\v2\x13.cairn.v1.TestimonyR\x05voidsB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_record_proto_rawDescOnce sync.Once
@@ -370,6 +380,7 @@ var file_cairn_v1_record_proto_goTypes = []any{
 	(*Certificate)(nil), // 5: cairn.v1.Certificate
 	(*TermEnd)(nil),     // 6: cairn.v1.TermEnd
 	(*EpochChange)(nil), // 7: cairn.v1.EpochChange
+	(*Testimony)(nil),   // 8: cairn.v1.Testimony
 }
 var file_cairn_v1_record_proto_depIdxs = []int32{
 	3,  // 0: cairn.v1.Record.block:type_name -> cairn.v1.Block
@@ -383,11 +394,12 @@ var file_cairn_v1_record_proto_depIdxs = []int32{
 	2,  // 8: cairn.v1.Memory.fork:type_name -> cairn.v1.Fork
 	5,  // 9: cairn.v1.Fork.one:type_name -> cairn.v1.Certificate
 	5,  // 10: cairn.v1.Fork.other:type_name -> cairn.v1.Certificate
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 11: cairn.v1.Fork.voids:type_name -> cairn.v1.Testimony
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_record_proto_init() }

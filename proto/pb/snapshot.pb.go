@@ -149,7 +149,11 @@ type RecoveryOrder struct {
 	// mistakes, not against liars, and are not signed.
 	Seals map[uint32]string `protobuf:"bytes,4,rep,name=seals,proto3" json:"seals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By member, the signatures by which running survivors promise never to vote again in the old epoch.
-	Promises      map[uint32][]byte `protobuf:"bytes,5,rep,name=promises,proto3" json:"promises,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Promises map[uint32][]byte `protobuf:"bytes,5,rep,name=promises,proto3" json:"promises,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A signer's withdrawal of the order, on its way to the survivors.
+	Withdrawal *OperatorSignature `protobuf:"bytes,6,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	// The changes of the plan that the drafter knows the order to lose, each an encoded SignedPlan. Nobody signs the list.
+	LostChanges   [][]byte `protobuf:"bytes,7,rep,name=lost_changes,json=lostChanges,proto3" json:"lost_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +219,20 @@ func (x *RecoveryOrder) GetSeals() map[uint32]string {
 func (x *RecoveryOrder) GetPromises() map[uint32][]byte {
 	if x != nil {
 		return x.Promises
+	}
+	return nil
+}
+
+func (x *RecoveryOrder) GetWithdrawal() *OperatorSignature {
+	if x != nil {
+		return x.Withdrawal
+	}
+	return nil
+}
+
+func (x *RecoveryOrder) GetLostChanges() [][]byte {
+	if x != nil {
+		return x.LostChanges
 	}
 	return nil
 }
@@ -305,13 +323,17 @@ const file_cairn_v1_snapshot_proto_rawDesc = "" +
 	"\x06member\x18\x06 \x01(\rR\x06member\x12\x1a\n" +
 	"\brecovery\x18\a \x01(\tR\brecovery\x12\x12\n" +
 	"\x04seal\x18\b \x01(\tR\x04seal\x12\x14\n" +
-	"\x05links\x18\t \x01(\fR\x05links\"\xe0\x02\n" +
+	"\x05links\x18\t \x01(\fR\x05links\"\xc0\x03\n" +
 	"\rRecoveryOrder\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05trust\x18\x02 \x01(\fR\x05trust\x12-\n" +
 	"\x06change\x18\x03 \x01(\v2\x15.cairn.v1.EpochChangeR\x06change\x128\n" +
 	"\x05seals\x18\x04 \x03(\v2\".cairn.v1.RecoveryOrder.SealsEntryR\x05seals\x12A\n" +
-	"\bpromises\x18\x05 \x03(\v2%.cairn.v1.RecoveryOrder.PromisesEntryR\bpromises\x1a8\n" +
+	"\bpromises\x18\x05 \x03(\v2%.cairn.v1.RecoveryOrder.PromisesEntryR\bpromises\x12;\n" +
+	"\n" +
+	"withdrawal\x18\x06 \x01(\v2\x1b.cairn.v1.OperatorSignatureR\n" +
+	"withdrawal\x12!\n" +
+	"\flost_changes\x18\a \x03(\fR\vlostChanges\x1a8\n" +
 	"\n" +
 	"SealsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -339,14 +361,15 @@ func file_cairn_v1_snapshot_proto_rawDescGZIP() []byte {
 
 var file_cairn_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_cairn_v1_snapshot_proto_goTypes = []any{
-	(*SnapshotManifest)(nil), // 0: cairn.v1.SnapshotManifest
-	(*RecoveryOrder)(nil),    // 1: cairn.v1.RecoveryOrder
-	(*ChangeReceipt)(nil),    // 2: cairn.v1.ChangeReceipt
-	nil,                      // 3: cairn.v1.RecoveryOrder.SealsEntry
-	nil,                      // 4: cairn.v1.RecoveryOrder.PromisesEntry
-	(*Certificate)(nil),      // 5: cairn.v1.Certificate
-	(*Record)(nil),           // 6: cairn.v1.Record
-	(*EpochChange)(nil),      // 7: cairn.v1.EpochChange
+	(*SnapshotManifest)(nil),  // 0: cairn.v1.SnapshotManifest
+	(*RecoveryOrder)(nil),     // 1: cairn.v1.RecoveryOrder
+	(*ChangeReceipt)(nil),     // 2: cairn.v1.ChangeReceipt
+	nil,                       // 3: cairn.v1.RecoveryOrder.SealsEntry
+	nil,                       // 4: cairn.v1.RecoveryOrder.PromisesEntry
+	(*Certificate)(nil),       // 5: cairn.v1.Certificate
+	(*Record)(nil),            // 6: cairn.v1.Record
+	(*EpochChange)(nil),       // 7: cairn.v1.EpochChange
+	(*OperatorSignature)(nil), // 8: cairn.v1.OperatorSignature
 }
 var file_cairn_v1_snapshot_proto_depIdxs = []int32{
 	5, // 0: cairn.v1.SnapshotManifest.certificate:type_name -> cairn.v1.Certificate
@@ -354,12 +377,13 @@ var file_cairn_v1_snapshot_proto_depIdxs = []int32{
 	7, // 2: cairn.v1.RecoveryOrder.change:type_name -> cairn.v1.EpochChange
 	3, // 3: cairn.v1.RecoveryOrder.seals:type_name -> cairn.v1.RecoveryOrder.SealsEntry
 	4, // 4: cairn.v1.RecoveryOrder.promises:type_name -> cairn.v1.RecoveryOrder.PromisesEntry
-	5, // 5: cairn.v1.ChangeReceipt.certificate:type_name -> cairn.v1.Certificate
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 5: cairn.v1.RecoveryOrder.withdrawal:type_name -> cairn.v1.OperatorSignature
+	5, // 6: cairn.v1.ChangeReceipt.certificate:type_name -> cairn.v1.Certificate
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_snapshot_proto_init() }
