@@ -55,9 +55,8 @@ func New(config Config) (*Agent, error) {
 	if reflect.ValueOf(config.Key).IsZero() || config.Trust == nil || config.Driver == nil {
 		return nil, errors.New("an agent needs a key, a trust and a driver")
 	}
-	_, fences := config.Installer.(Fencer)
 	switch config.KeepAlive = cmp.Or(config.KeepAlive, DefaultKeepAlive); {
-	case config.KeepAlive == LightOnly && fences:
+	case config.KeepAlive == LightOnly && fences(config.Installer):
 		return nil, errors.New("a switch that fences needs keep-alives, or a gate would outlast its neighbour")
 	case config.KeepAlive == LightOnly:
 		config.KeepAlive = 0
@@ -85,7 +84,10 @@ func (a *Agent) Run(ctx context.Context) error {
 		Key: a.config.Key, Lineage: a.config.Trust, Observer: a.config.Observer,
 		KeepAlive: a.config.KeepAlive, Certificates: a.config.Certificates, Installs: a.config.Installer != nil,
 	}
-	_, config.Fences = a.config.Installer.(Fencer)
+	config.Fences = fences(a.config.Installer)
+	if driver, ok := a.config.Installer.(TokenFencer); ok {
+		config.Tokens, config.Gates = true, driver.Gates()
+	}
 	_, _ = rand.Read(config.Seed[:]) // It never fails.
 	r := newRunner(ctx, a, reporter.New(time.Now(), config))
 	defer r.aside.Wait()

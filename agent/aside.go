@@ -37,9 +37,7 @@ func (r *runner) nextUnsaved() (trust *Trust) {
 func (r *runner) list() {
 	a := r.agent
 	var ports []Port
-	_, leases := a.config.Installer.(Leaser)
 	for _, p := range a.config.Driver.Ports() {
-		p.Gated = p.Gated && leases // Nothing else would end a gate that a row of short runs hands on.
 		if err := reporter.CheckPort(p); err != nil {
 			a.config.Observer.Problem(0, fmt.Errorf("the driver's ports: %w", err))
 		} else {

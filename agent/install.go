@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -22,25 +23,64 @@ type Installer interface {
 	Install(set, remove []*pb.Flow)
 }
 
-// Fencer is an Installer that drops labelled packets from all ports but the trusted ones. Another Fencer
-// takes no labels from a switch whose Installer is not one.
+// Fencer is an Installer that drops labelled packets from all ports but the trusted ones. It exchanges labels only with
+// other Fencers. Nothing shuts its ports while its agent is dead, so a [TokenFencer] is safer.
 type Fencer interface {
 	// Fence names, in order, the ports that face the neighbour that the plan gives them, if that fences and
 	// is not revoked. Labels from any other port are to be dropped. It is called before the first frame is
 	// sent, and again whenever a cable or the plan changes the list, and must not block.
 	//
-	// The first list is empty, so a restart shuts each port until its next handshake, unless this is a [Leaser].
+	// The first list is empty, so a restart shuts each port until the agent has read the plan.
 	Fence(trusted []string)
 }
 
-// Leaser is a Fencer whose gates run out by the switch's own clock, and so may outlast a restart. The agent
-// starts from the ports that its listing shows as Gated.
+// TokenFencer is an Installer that takes a labelled frame only if it bears its link's secret token, so its gates can
+// outlast the agent. It exchanges labels only with other TokenFencers.
+type TokenFencer interface {
+	// Gates returns those that the switch has from an earlier run, just as they were set. It is called once, first.
+	Gates() []Gate
+	// SetGates replaces all the gates. A labelled frame is to be dropped unless it comes by a gate's port and has its In for
+	// a source address, which must then be overwritten. One that a rule sends by that port gets Out. Neither may
+	// show in the flows that the driver reports. It is called when Fence would be, and must not block.
+	SetGates([]Gate)
+}
+
+// Leaser is a Fencer that is told by Lease, always with no unproved port.
+//
+// Deprecated: A gate outlasts a restart only on a [TokenFencer].
 type Leaser interface {
 	Fencer
-	// Lease is called in place of Fence. Unproved has those of the trusted ports whose neighbour this run has yet
-	// to hear. Such a port is never to be opened. If it is open, it is to stay so for 10 s, and then to run out,
-	// even if later runs name it as unproved again.
 	Lease(trusted, unproved []string)
+}
+
+type (
+	// Gate is a Port that takes labels, its two tokens In and Out, and an opaque record of the Neighbour of up to 300 bytes.
+	Gate = reporter.Gate
+	// Token is a random unicast MAC address, which only the two ends of a link know.
+	Token = reporter.Token
+)
+
+func fences(i Installer) bool {
+	switch i.(type) {
+	case Fencer, TokenFencer:
+		return true
+	}
+	return false
+}
+
+func setGates(i Installer, gates []Gate) {
+	trusted := make([]string, len(gates))
+	for n, g := range gates {
+		trusted[n] = g.Port
+	}
+	switch driver := i.(type) {
+	case TokenFencer:
+		driver.SetGates(gates)
+	case Leaser:
+		driver.Lease(trusted, nil)
+	case Fencer:
+		driver.Fence(trusted)
+	}
 }
 
 type (

@@ -84,13 +84,8 @@ func (r *runner) turn(own event) bool {
 
 func (r *runner) carryOut(effects reporter.Effects) {
 	a, homes := r.agent, r.homes
-	if effects.Trusted != nil {
-		switch driver := a.config.Installer.(type) {
-		case Leaser:
-			driver.Lease(effects.Trusted, effects.Unproved)
-		case Fencer:
-			driver.Fence(effects.Trusted)
-		}
+	if effects.Gates != nil {
+		setGates(a.config.Installer, effects.Gates)
 	}
 	r.sendFrames(effects.Frames)
 	homes.send(effects.Send)

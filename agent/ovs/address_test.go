@@ -11,7 +11,6 @@ import (
 func TestAHostCannotBringALabelsAddress(t *testing.T) {
 	b := gatedBridge(t)
 	b.addPort(t, "host", 7)
-	b.rerun(t, []string{"east"}, nil)
 	must.Pass(t, b.AddFlow(t.Context(), "priority=5,in_port=7,ip,actions=push_mpls:0x8847,set_field:1024->mpls_label,output:5"))
 	for address, dropped := range map[string]bool{
 		"07:00:00:02:00:00": true, "f7:00:00:02:00:00": true,

@@ -42,7 +42,8 @@ type cache struct {
 	daemon daemon
 	// carried says that a rule or a part of the fence has changed since the last sweep. The session's lock guards it.
 	carried bool
-	stale   chan struct{}
+	// stale asks for a sweep at once, and aged, which is for the operator's flows, within sweepAgain.
+	stale, aged chan struct{}
 }
 
 // checkCache finds out whether a userspace bridge needs sweeps, and gives ErrUnfit if it would carry services without them.
@@ -64,26 +65,37 @@ func (s *session) checkCache(ctx context.Context, c *Config) error {
 		"let the agent open the control socket of ovs-vswitchd, or a link to it, as %s, or use Open vSwitch 3.1.3 or later", ErrUnfit, release, err, s.cache.daemon.pattern())
 }
 
-// noteForCache asks for a sweep if a change can alter what happens to a service's packet, as a lease's renewal does not.
-// It comes before the session's own record of the change.
-func (s *session) noteForCache(key string, e openflow.Change) {
-	part, fences := s.fences[key]
-	renewed := fences && !e.Remove && sameEffect(part, e.Flow)
-	if _, rules := s.rules[key]; !renewed && (e.Table == 0 && e.Priority >= rule.IngressPriority || e.Table == rule.LeaseTable) {
-		s.cache.carried = s.cache.carried || fences || rules
-		poke(s.cache.stale)
+// noteForCache asks for a sweep. It comes before the session's own record of the change.
+func (s *session) noteForCache(key string, f openflow.Flow) {
+	if f.Table != rule.StampTable && (f.Table != 0 || f.Priority < rule.IngressPriority) {
+		poke(s.cache.aged)
+		return
 	}
+	_, fences := s.fences[key]
+	_, rules := s.rules[key]
+	s.cache.carried = s.cache.carried || fences || rules
+	poke(s.cache.stale)
 }
 
 // sweepCache sweeps whenever that is asked for, until ctx ends. If the agent installs, it returns as soon as a sweep fails.
 func (s *session) sweepCache(ctx context.Context, installs bool) error {
 	var again <-chan time.Time
+	// changed says that the operator's flows have changed since the last timed sweep, which one more must then follow.
+	changed := false
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-again:
-			again = nil
+			if again = nil; changed {
+				again, changed = time.After(sweepAgain), false
+			}
+		case <-s.cache.aged:
+			changed = installs
+			if again == nil && changed {
+				again = time.After(sweepAgain)
+			}
+			continue
 		case <-s.cache.stale:
 			s.mu.Lock()
 			due := installs || s.cache.carried

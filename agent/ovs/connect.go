@@ -15,8 +15,9 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 	path := c.Socket
 	s := &session{
 		log: log, frames: make(chan openflow.Frame, maxQueuedFrames), wake: make(chan struct{}, 1), retrusted: make(chan struct{}, 1),
-		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, orphaned: true, lapsing: true,
-		queue: queue{last: map[ruleKey]queuedStep{}}, cache: cache{stale: make(chan struct{}, 1)},
+		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, orphaned: true,
+		widths: map[openflow.PortNumber]width{},
+		queue:  queue{last: map[ruleKey]queuedStep{}}, cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
 	var err error
 	if s.control, err = dial(ctx, path, func(openflow.Event) {}, setTrap); err != nil {

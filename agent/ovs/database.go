@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net"
 	"time"
-
-	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
 // patience is how long the database or ovs-vswitchd may take to answer, as on the OpenFlow socket.
@@ -23,12 +21,18 @@ type (
 	row       struct {
 		Name       string
 		Target     string
-		Ofport     openflow.PortNumber
-		ID         uuids `json:"_uuid"`
+		Type       optionalText
+		Ofport     uint16
+		MTU        optional
+		MTURequest optional `json:"mtu_request"`
+		ID         uuids    `json:"_uuid"`
 		Controller uuids
 	}
 	// uuids is a column that names rows.
 	uuids []string
+	// optional and optionalText are columns that may have no value, which is read as zero.
+	optional     int
+	optionalText string
 )
 
 // unset is the value of an optional column that has none.
@@ -55,6 +59,17 @@ func (u *uuids) UnmarshalJSON(b []byte) error {
 		*u = append(*u, fmt.Sprint(id[1]))
 	}
 	return nil
+}
+
+func (o *optional) UnmarshalJSON(b []byte) error { return unmarshalOptional(b, (*int)(o)) }
+
+func (o *optionalText) UnmarshalJSON(b []byte) error { return unmarshalOptional(b, (*string)(o)) }
+
+func unmarshalOptional(b []byte, value any) error {
+	if b[0] == '[' { // Only the empty set is written so.
+		return nil
+	}
+	return json.Unmarshal(b, value)
 }
 
 // selection asks for the rows of a table that meet all the conditions.

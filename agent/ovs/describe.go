@@ -17,11 +17,13 @@ import (
 // describe turns any flow of a bridge into one for the view. What the view has no words for becomes
 // text, so that flows which differ in the bridge differ in the view.
 func (ports portTable) describe(f openflow.Flow) *pb.Flow {
-	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: ports.describeMatch(f.Match)}
-	if flow.Match.Label == rule.AnyLabel && admits(f) {
-		flow.Actions = []*pb.Action{otherAction(rule.Admit)}
-		return flow
+	if isFencePart(f) {
+		f = withoutTokens(f)
+		if flow := ports.describeFence(f); flow != nil {
+			return flow
+		}
 	}
+	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: ports.describeMatch(f.Match)}
 	for rest := f.Actions; len(rest) > 0; {
 		action, used := ports.describeAction(rest)
 		if isRule(f) {
@@ -109,9 +111,10 @@ func prefixOf(m openflow.Match, id openflow.FieldID, everywhere netip.Addr) []by
 // describeRuleAction is describeAction for a flow with a rule's cookie. An action that is not exactly as
 // encode writes it is only text, so the controllers see that the rule has been tampered with.
 func (ports portTable) describeRuleAction(list []openflow.Action, label rule.Label) (*pb.Action, int) {
-	if len(list) > 1 && list[0].Equal(openflow.ForgetInPort()) {
-		if next, _ := ports.describeAction(list[1:]); next.GetOutput() != "" {
-			return next, 2
+	if used := len(sendOn(0)); len(list) >= used {
+		n, _ := list[used-1].Output()
+		if last, _ := ports.describeAction(list[used-1:]); last.GetOutput() != "" && slices.EqualFunc(list[:used], sendOn(n), openflow.Action.Equal) {
+			return last, used
 		}
 	}
 	action, used := ports.describeAction(list)

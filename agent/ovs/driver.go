@@ -11,7 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// driver is the agent's Driver, Installer and Leaser. While the bridge is out of reach it keeps the last
+// driver is the agent's Driver, Installer and TokenFencer. While the bridge is out of reach it keeps the last
 // session, whose ports are dark and whose flows are the last that were known.
 type driver struct {
 	current atomic.Pointer[session]
@@ -21,7 +21,7 @@ type driver struct {
 	installs bool
 }
 
-var _ agent.Leaser = (*driver)(nil)
+var _ agent.TokenFencer = (*driver)(nil)
 
 // adopt makes a session the one that the agent hears of.
 func (d *driver) adopt(s *session, a sink) {
@@ -31,25 +31,30 @@ func (d *driver) adopt(s *session, a sink) {
 	if d.current.Swap(s) != nil {
 		a.Reconcile(0)
 		if d.installs {
-			s.trust([]string{}, nil) // Every port has been dark meanwhile.
+			s.setGates([]agent.Gate{}) // Every port has been dark meanwhile.
 		}
 	}
 }
 
-// trust needs the session's lock.
-func (s *session) trust(ports, unproved []string) {
-	s.trusted, s.unproved, s.unfenced = ports, unproved, true
+// setGates needs the session's lock.
+func (s *session) setGates(gates []agent.Gate) {
+	s.gates, s.unfenced = gates, true
 	s.signal()
 	poke(s.retrusted)
 }
 
-func (d *driver) Fence(trusted []string) { d.Lease(trusted, nil) }
-
-func (d *driver) Lease(trusted, unproved []string) {
+func (d *driver) SetGates(gates []agent.Gate) {
 	s := d.current.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.trust(trusted, unproved)
+	s.setGates(gates)
+}
+
+func (d *driver) Gates() []agent.Gate {
+	s := d.current.Load()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.standingGates()
 }
 
 // darken reports that no port of a session that has ended is known to work.
@@ -69,7 +74,7 @@ func (d *driver) Ports() (ports []agent.Port) {
 	defer s.mu.Unlock()
 	for _, p := range s.ports.numbered {
 		if !p.Number.Reserved() {
-			ports = append(ports, agent.Port{Name: p.Name, Light: p.Live, Gated: s.gated(p.Number)})
+			ports = append(ports, agent.Port{Name: p.Name, Light: p.Live})
 		}
 	}
 	return ports
@@ -101,13 +106,19 @@ func (d *driver) Send(port string, frame []byte) {
 	s := d.current.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// Its frames tell the neighbours that this bridge fences, and that the port's gate works if it has one, so none leaves while that is not so.
-	if p, ok := s.ports.named[port]; ok && (!d.installs || s.has(fence) && (s.leased(p.Number) || !s.has(gate(p.Number)))) {
-		select {
-		case s.frames <- openflow.Frame{In: p.Number, Data: wrap(p.Address, frame)}:
-		default:
-		}
+	// Its frames tell the neighbours that this bridge fences, so none leaves while that is not so.
+	p, ok := s.ports.named[port]
+	if !ok || d.installs && !s.has(fence) {
+		return
 	}
+	s.measure(p.Number, func(w *width) {
+		for _, f := range w.send(frame) {
+			select {
+			case s.frames <- openflow.Frame{In: p.Number, Data: f.wrap(p.Address)}:
+			default:
+			}
+		}
+	})
 }
 
 func (d *driver) Install(set, remove []*pb.Flow) {

@@ -336,7 +336,7 @@ func refuseUpdates(conn net.Conn, name string, number int) {
 	var results []any
 	for _, o := range request.Params[1:] {
 		if o.(map[string]any)["op"] == "select" {
-			results = append(results, map[string]any{"rows": []any{map[string]any{"name": name, "ofport": number}}})
+			results = append(results, map[string]any{"rows": []any{map[string]any{"name": name, "ofport": number, "mtu": 1500}}})
 		} else {
 			results = append(results, map[string]any{"error": "permission error"})
 		}

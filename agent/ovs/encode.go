@@ -39,8 +39,7 @@ func (ports portTable) encode(f *pb.Flow) (openflow.Flow, error) {
 			if !ok {
 				return dropping(flow), nil
 			}
-			// A path may turn back at its firewall.
-			flow.Actions = append(flow.Actions, openflow.ForgetInPort(), openflow.Output(port.Number))
+			flow.Actions = append(flow.Actions, sendOn(port.Number)...)
 		case *pb.Action_PushLabel:
 			flow.Actions = setLabel(append(flow.Actions, openflow.PushMPLS(typeMPLS)), kind.PushLabel)
 		case *pb.Action_SetLabel:

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/agent"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
@@ -18,9 +17,20 @@ func (s *session) handle(event openflow.Event) {
 		s.portChanged(e)
 	case openflow.Frame:
 		port, known := s.ports.numbered[e.In]
-		if payload, ok := unwrap(e.Data); ok && known && s.sink != nil {
-			s.sink.Deliver(port.Name, payload)
+		if f, ok := unwrap(e.Data); ok && known && s.sink != nil {
+			s.frameSeen(port, f)
 		}
+	}
+}
+
+func (s *session) frameSeen(port openflow.Port, f linkFrame) {
+	s.measure(port.Number, func(w *width) {
+		if w.receive(f) {
+			s.log.Error("a link is too narrow for its ports' MTU, and carries no service until it is widened, or their mtu_request is lowered", "port", port.Name, "mtu", w.mtu())
+		}
+	})
+	if f.flags&isProbe == 0 {
+		s.sink.Deliver(port.Name, f.payload)
 	}
 }
 
@@ -64,9 +74,10 @@ func (s *session) settle(name string) {
 }
 
 func (s *session) tell(p openflow.Port, light bool) {
-	if i := slices.Index(s.trusted, p.Name); i >= 0 && !light {
-		// The agent will say so too, but by then another port may have the name.
-		s.trusted, s.unfenced = slices.Delete(slices.Clone(s.trusted), i, i+1), true
+	if !light {
+		// The agent will say so too, but by then another port may have the name, or a host the cable.
+		s.gates = slices.DeleteFunc(slices.Clone(s.gates), func(g agent.Gate) bool { return g.Port == p.Name })
+		s.widths[p.Number], s.unfenced = width{own: s.widths[p.Number].own}, true
 		s.signal()
 	}
 	if s.sink != nil && !p.Number.Reserved() {
@@ -79,7 +90,7 @@ func (s *session) flowChanged(e openflow.Change) {
 	key := e.Key()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.noteForCache(key, e)
+	s.noteForCache(key, e.Flow)
 	if _, was := s.fences[key]; was {
 		delete(s.fences, key)
 		s.unfenced = true
@@ -87,7 +98,7 @@ func (s *session) flowChanged(e openflow.Change) {
 	}
 	switch delete(s.rules, key); {
 	case e.Remove:
-	case e.Table == 0 && e.Cookie == rule.FenceCookie, e.Table == rule.LeaseTable && e.Cookie == rule.LeaseCookie:
+	case isFencePart(e.Flow):
 		s.fences[key], s.unfenced, s.uncleared = e.Flow, true, true
 		s.signal()
 	case isRule(e.Flow) && e.Table == 0:

@@ -9,11 +9,10 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// withOneGate counts the trap, the fence, the drops of addresses and of stray labels, a gate, its lease and the two drops below that.
-const withOneGate = 8
+// withOneGate counts the trap, the fence, the drops of addresses and of stray labels, a gate, its stamp and the flow below that.
+const withOneGate = 7
 
 // gatedBridge returns a bridge with no agent, and a gate for the port east.
 func gatedBridge(t *testing.T) *bridge {
@@ -47,16 +46,5 @@ func TestATableThatEvictsKeepsItsGates(t *testing.T) {
 				t.Error("the gate was evicted to make room for other flows")
 			}
 		})
-	}
-}
-
-func TestAGateWhoseLeaseHasLapsedIsNotInherited(t *testing.T) {
-	b := gatedBridge(t)
-	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl del-flows br0 table=253"))
-	d, stop, err := ovs.Attach(ovs.Config{Socket: b.Socket()}, &attached{flows: map[string]*pb.Flow{}})
-	must.Pass(t, err)
-	defer stop()
-	if ports := d.Ports(); len(ports) != 1 || ports[0].Gated {
-		t.Errorf("the ports are %+v", ports)
 	}
 }

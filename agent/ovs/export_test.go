@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -43,4 +44,23 @@ func Translators() (func(*pb.Flow) (openflow.Flow, error), func(openflow.Flow) *
 
 const SweepAgain = sweepAgain
 
-var Wrap, Unwrap, MissesEntries = wrap, unwrap, missesEntries
+var MissesEntries = missesEntries
+
+func Wrap(from [6]byte, payload []byte) []byte { return linkFrame{payload: payload}.wrap(from) }
+
+func Unwrap(b []byte) ([]byte, bool) {
+	f, ok := unwrap(b)
+	return f.payload, ok
+}
+
+// The tokens of each gate that Fence opens.
+const TokenIn, TokenOut = "06:11:11:11:11:11", "06:22:22:22:22:22"
+
+// Fence opens gates at just these ports.
+func (d *driver) Fence(ports []string) {
+	gates := []agent.Gate{}
+	for _, port := range ports {
+		gates = append(gates, agent.Gate{Port: port, In: tokenOf(0x061111111111), Out: tokenOf(0x062222222222), Neighbour: "of " + port + "\x00"})
+	}
+	d.SetGates(gates)
+}

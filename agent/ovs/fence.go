@@ -1,16 +1,19 @@
 package ovs
 
 import (
-	"maps"
+	"encoding/binary"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/agent"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // The fence drops every labelled frame that no gate has admitted, since a host could claim with a label to
-// have passed the firewall. A gate sends the frames from one trusted port to its lease, which marks them and has
-// table 0 look at them again. So a port is fenced from the moment that it exists, with no help from the agent.
+// have passed the firewall. A gate takes the frames from one port whose source address is that link's token. It wipes
+// the token, marks them, and has table 0 look at them again. A rule has the neighbour's token stamped on a frame just
+// before it leaves. So a port is fenced from the moment that it exists, and against any newcomer, with no help from the agent.
 
 // admitted is the bit of the last register that a gate sets.
 const admitted = 31
@@ -23,28 +26,93 @@ var (
 	// labelled matches every frame that bears a service's label.
 	labelled   = openflow.Match{markedAddress, isMPLS}
 	unadmitted = openflow.Match{markedAddress, isMPLS, notAdmitted}
-	admit      = []openflow.Action{openflow.SetBit(openflow.LastRegister, admitted), openflow.Resubmit(0)}
-	toLease    = []openflow.Action{openflow.Resubmit(rule.LeaseTable)}
+	// noToken is the source address of a frame that has passed a gate.
+	noToken = agent.Token{0x02, 0xca, 0x12}
+	admit   = []openflow.Action{setSource(noToken), openflow.SetBit(openflow.LastRegister, admitted), openflow.Resubmit(0)}
 
 	fence = openflow.Flow{Priority: rule.FencePriority, Cookie: rule.FenceCookie, Match: unadmitted}
 	// addressed drops the other frames whose address could be a part of a label. An operator's flow might push the rest.
 	addressed = openflow.Flow{Priority: fence.Priority - 1, Cookie: rule.FenceCookie, Match: openflow.Match{markedAddress, notAdmitted}}
 	// stray drops the admitted labels that have no rule.
 	stray = openflow.Flow{Priority: rule.LabelPriority - 1, Cookie: rule.FenceCookie, Match: labelled}
+	// unstamped keeps the frames for a port that has no stamp from the operator's flows in that table.
+	unstamped = openflow.Flow{Table: rule.StampTable, Priority: fence.Priority, Cookie: rule.StampCookie, Match: labelled}
 )
 
-func gate(n openflow.PortNumber) openflow.Flow {
-	match := append(openflow.Match{openflow.Exactly(openflow.InPort, n)}, unadmitted...)
-	return openflow.Flow{Priority: trap.Priority - 1, Cookie: rule.FenceCookie, Match: match, Actions: toLease}
+func setSource(t agent.Token) openflow.Action {
+	return openflow.SetField(openflow.Exactly(openflow.EthSrc, t))
+}
+
+// gate also keeps a note of the neighbour, for the agent's next run.
+func gate(n openflow.PortNumber, g agent.Gate) openflow.Flow {
+	return openflow.Flow{
+		Priority: trap.Priority - 1, Cookie: rule.FenceCookie,
+		Match:   append(openflow.Match{openflow.Exactly(openflow.InPort, n), openflow.Exactly(openflow.EthSrc, g.In)}, unadmitted...),
+		Actions: append([]openflow.Action{openflow.Note([]byte(g.Neighbour))}, admit...),
+	}
+}
+
+// stamp is looked up as if the frame had come in by the port that it is to leave by.
+func stamp(n openflow.PortNumber, t agent.Token) openflow.Flow {
+	return openflow.Flow{
+		Table: rule.StampTable, Priority: trap.Priority, Cookie: rule.StampCookie,
+		Match: append(openflow.Match{openflow.Exactly(openflow.InPort, n)}, labelled...), Actions: []openflow.Action{setSource(t)},
+	}
+}
+
+// sendOn returns a rule's actions for an output. A path may turn back at its firewall.
+func sendOn(n openflow.PortNumber) []openflow.Action {
+	return []openflow.Action{openflow.ResubmitAs(n, rule.StampTable), openflow.ForgetInPort(), openflow.Output(n)}
 }
 
 func sameEffect(a, b openflow.Flow) bool {
 	return slices.EqualFunc(a.Actions, b.Actions, openflow.Action.Equal) && len(a.Others)+len(b.Others) == 0 && a.Goto == b.Goto
 }
 
-// admits reports whether a flow does as a lease does, or as a gate.
+// admits reports whether a flow does as a gate does.
 func admits(f openflow.Flow) bool {
-	return sameEffect(f, openflow.Flow{Actions: admit}) || f.Table == 0 && sameEffect(f, openflow.Flow{Actions: toLease})
+	if len(f.Actions) == 0 {
+		return false
+	}
+	_, noted := f.Actions[0].Noted()
+	f.Actions = f.Actions[1:]
+	return noted && sameEffect(f, openflow.Flow{Actions: admit})
+}
+
+func isFencePart(f openflow.Flow) bool {
+	return f.Table == 0 && f.Cookie == rule.FenceCookie || f.Table == rule.StampTable && f.Cookie == rule.StampCookie
+}
+
+// withoutTokens returns a part of the fence as the view may show it, however it has been tampered with.
+func withoutTokens(f openflow.Flow) openflow.Flow {
+	f.Match, f.Actions = slices.Clone(f.Match), slices.Clone(f.Actions)
+	for i, field := range f.Match {
+		if field.ID == openflow.EthSrc && !field.Masked {
+			f.Match[i] = openflow.Exactly(openflow.EthSrc, noToken)
+		}
+	}
+	for i, a := range f.Actions {
+		if _, sets := a.Sets(openflow.EthSrc); sets {
+			f.Actions[i] = setSource(noToken)
+		}
+	}
+	return f
+}
+
+// describeFence returns the view's form of a gate or a stamp, or nil for another flow. The flow holds no token.
+func (ports portTable) describeFence(f openflow.Flow) *pb.Flow {
+	n, _ := f.Match.Number(openflow.InPort)
+	port, number := ports.describeMatch(f.Match.Without(openflow.EthSrc)), openflow.PortNumber(n)
+	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: port}
+	switch {
+	case port.Label == rule.AnyLabel && f.Match.Equal(gate(number, agent.Gate{In: noToken}).Match) && admits(f):
+		flow.Match.Other, flow.Actions = rule.WithToken, []*pb.Action{otherAction(rule.Admit)}
+	case f.Key() == stamp(number, noToken).Key() && sameEffect(f, stamp(number, noToken)):
+		flow.Actions = []*pb.Action{otherAction("set the neighbour's token")}
+	default:
+		return nil
+	}
+	return flow
 }
 
 // has reports whether the bridge has a part of the fence.
@@ -53,43 +121,60 @@ func (s *session) has(part openflow.Flow) bool {
 	return ok && sameEffect(f, part)
 }
 
-// gated reports whether the bridge's fence lets a port's labels in. The first release's fence was a drop at
-// each port that it did not trust, and had no gates. The gates of later releases needed no lease.
-func (s *session) gated(n openflow.PortNumber) bool {
-	g := gate(n)
-	if f, ok := s.fences[g.Key()]; ok || s.has(fence) {
-		return sameEffect(f, openflow.Flow{Actions: admit}) || s.has(g) && s.leased(n)
-	}
-	_, dropped := s.fences[openflow.Flow{Priority: g.Priority, Match: slices.Concat(g.Match[:1], labelled)}.Key()]
-	return !dropped && slices.ContainsFunc(slices.Collect(maps.Values(s.fences)), func(f openflow.Flow) bool {
-		return f.Priority == g.Priority && len(f.Actions) == 0
-	})
+func tokenOf(address uint64) agent.Token {
+	return agent.Token(binary.BigEndian.AppendUint64(nil, address)[2:])
 }
 
-// wantedFence returns, by key, the fence, and the gates and leases of the trusted ports.
+// standingGates returns the gates that the bridge has, each with its stamp.
+func (s *session) standingGates() (gates []agent.Gate) {
+	for _, f := range s.fences {
+		n, _ := f.Match.Number(openflow.InPort)
+		in, _ := f.Match.Number(openflow.EthSrc)
+		port, named := s.ports.numbered[openflow.PortNumber(n)]
+		stamped := s.fences[stamp(port.Number, noToken).Key()].Actions
+		if !named || !admits(f) || len(stamped) != 1 {
+			continue
+		}
+		neighbour, _ := f.Actions[0].Noted()
+		out, _ := stamped[0].Sets(openflow.EthSrc)
+		g := agent.Gate{Port: port.Name, In: tokenOf(in), Out: tokenOf(out), Neighbour: string(neighbour)}
+		if s.has(gate(port.Number, g)) && s.has(stamp(port.Number, g.Out)) {
+			gates = append(gates, g)
+		}
+	}
+	return gates
+}
+
+// wantedFence returns, by key, the fence, and the agent's gates and their stamps. A link that is too narrow gets no gate.
 func (s *session) wantedFence() map[string]openflow.Flow {
-	parts := map[string]openflow.Flow{fence.Key(): fence, addressed.Key(): addressed, stray.Key(): stray, lapsed.Key(): lapsed, tripwire.Key(): tripwire}
-	for _, name := range s.trusted {
-		if l, ok := s.wantedLease(name); ok {
-			g := gate(s.ports.named[name].Number)
-			parts[g.Key()], parts[l.Key()] = g, l
+	parts := map[string]openflow.Flow{fence.Key(): fence, addressed.Key(): addressed, stray.Key(): stray, unstamped.Key(): unstamped}
+	for _, g := range s.gates {
+		p, present := s.ports.named[g.Port]
+		if !present {
+			continue
+		}
+		in, out := gate(p.Number, g), stamp(p.Number, g.Out)
+		parts[out.Key()] = out
+		if _, open := s.fences[in.Key()]; s.widths[p.Number].passes(open) {
+			parts[in.Key()] = in
 		}
 	}
 	return parts
 }
 
-// mendFence returns the next step towards the wanted fence. Wrong gates go first and by themselves, before
-// a new lease can open them. If table 0 is full, the rest is written but for what needs room there.
+// mendFence returns the next step towards the wanted fence. Wrong gates and stamps go first and by themselves, which needs
+// no room, and since the view cannot tell two tokens apart. If table 0 is full, the rest is written but for what needs room there.
 func (s *session) mendFence() (j job) {
 	wanted := s.wantedFence()
 	var shut, roomless []openflow.Change
 	for key, f := range s.fences {
+		_, tokened := f.Match.Number(openflow.EthSrc)
 		switch want, right := wanted[key]; {
-		case !right && len(f.Actions) > 0:
+		case !right && (len(f.Actions) > 0 || tokened):
 			shut = append(shut, openflow.Change{Flow: f, Remove: true})
 		case !right:
 			j.changes = append(j.changes, openflow.Change{Flow: f, Remove: true})
-		case sameEffect(f, want) && f.HardTimeout == want.HardTimeout:
+		case sameEffect(f, want) && f.HardTimeout == 0:
 			delete(wanted, key)
 		}
 	}
@@ -98,7 +183,7 @@ func (s *session) mendFence() (j job) {
 	}
 	for key, f := range wanted {
 		j.changes = append(j.changes, openflow.Change{Flow: f})
-		if _, replaces := s.fences[key]; replaces || f.Table == rule.LeaseTable {
+		if _, replaces := s.fences[key]; replaces || f.Table == rule.StampTable {
 			roomless = append(roomless, openflow.Change{Flow: f})
 		}
 	}

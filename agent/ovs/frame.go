@@ -9,11 +9,12 @@ import (
 	"github.com/cairn-sdn/cairn/internal/switches/openflow"
 )
 
-// A link frame is an Ethernet header, a format byte, the payload's length, the payload and padding.
+// A link frame is an Ethernet header, a format byte, flags, the port's MTU, the payload's length, the payload and padding.
 const (
-	frameFormat = 1
-	frameHeader = 17
-	minFrame    = 60
+	frameFormat    = 2
+	ethernetHeader = 14
+	frameHeader    = 20
+	minFrame       = 60
 
 	// listener sets the agent's connection apart from the bridge's other controllers.
 	listener = 0xca12
@@ -30,19 +31,36 @@ var trap = openflow.Flow{
 	Actions:  []openflow.Action{openflow.ToListener(listener)},
 }
 
-func wrap(from [6]byte, payload []byte) []byte {
-	b := binary.BigEndian.AppendUint16(slices.Concat(nearestBridge[:], from[:]), typeLink)
-	b = append(binary.BigEndian.AppendUint16(append(b, frameFormat), uint16(len(payload))), payload...)
-	return append(b, make([]byte, max(0, minFrame-len(b)))...)
+// frameFlags serve to find a link's [width].
+type frameFlags uint8
+
+const (
+	isProbe frameFlags = 1 << iota
+	followsProbe
+	lacksProof
+)
+
+type linkFrame struct {
+	flags frameFlags
+	// mtu is that of the sender's port, and padTo the one that the frame is to fill.
+	mtu, padTo uint16
+	payload    []byte
 }
 
-func unwrap(frame []byte) (payload []byte, ok bool) {
-	if len(frame) < frameHeader || binary.BigEndian.Uint16(frame[12:]) != typeLink || frame[14] != frameFormat {
-		return nil, false
+func (f linkFrame) wrap(from [6]byte) []byte {
+	b := binary.BigEndian.AppendUint16(slices.Concat(nearestBridge[:], from[:]), typeLink)
+	b = binary.BigEndian.AppendUint16(append(b, frameFormat, byte(f.flags)), f.mtu)
+	b = append(binary.BigEndian.AppendUint16(b, uint16(len(f.payload))), f.payload...)
+	return append(b, make([]byte, max(len(b), minFrame, ethernetHeader+int(f.padTo))-len(b))...)
+}
+
+func unwrap(b []byte) (f linkFrame, ok bool) {
+	if len(b) < frameHeader || binary.BigEndian.Uint16(b[12:]) != typeLink || b[14] != frameFormat {
+		return f, false
 	}
-	end := frameHeader + int(binary.BigEndian.Uint16(frame[15:]))
-	if end > len(frame) {
-		return nil, false
+	end := frameHeader + int(binary.BigEndian.Uint16(b[18:]))
+	if end > len(b) {
+		return f, false
 	}
-	return frame[frameHeader:end], true
+	return linkFrame{flags: frameFlags(b[15]), mtu: binary.BigEndian.Uint16(b[16:]), payload: b[frameHeader:end]}, true
 }

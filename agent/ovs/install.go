@@ -16,8 +16,6 @@ const retryAfter = time.Second
 // writeFlows applies one bundle at a time, until the connection ends. It waits until the monitor has
 // told of each, so the next is planned against all that came before.
 func (s *session) writeFlows(installs bool) {
-	renewal := time.NewTicker(renewEvery)
-	defer renewal.Stop()
 	// One timer serves all that was refused, however often.
 	var retry <-chan time.Time
 	owed := map[*bool]bool{}
@@ -25,10 +23,6 @@ func (s *session) writeFlows(installs bool) {
 		select {
 		case <-s.conn.Done():
 			return
-		case <-renewal.C:
-			s.mu.Lock()
-			s.lapsing = true
-			s.mu.Unlock()
 		case <-retry:
 			s.mu.Lock()
 			for flag := range owed {
@@ -56,9 +50,8 @@ func (s *session) writeFlows(installs bool) {
 }
 
 func (s *session) write(changes []openflow.Change) error {
-	changes, err := s.addTimeLeft(changes)
 	if len(changes) == 0 {
-		return err
+		return nil
 	}
 	return cmp.Or(s.control.Apply(changes), s.monitor.Sync())
 }
@@ -87,13 +80,11 @@ func (s *session) nextJob(installs bool) (j job, err error) {
 		s.untrapped, j = false, job{changes: []openflow.Change{{Flow: trap}}, owed: &s.untrapped}
 	case !installs && s.uncleared:
 		s.uncleared, j = false, job{changes: s.leftovers(), owed: &s.uncleared}
-	case s.trusted == nil:
+	case s.gates == nil:
 		return j, nil
 	case s.unfenced:
 		j = s.mendFence()
 		s.unfenced, j.owed = false, &s.unfenced
-	case s.lapsing:
-		s.lapsing, j.changes = false, s.renewals()
 	case len(s.queue.decisions) > 0:
 		j, err = s.carryOut(s.queue.pop())
 	default:

@@ -3,6 +3,7 @@ package ovs_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -68,8 +69,8 @@ func TestAnMTUThatIsAboutToRiseIsNoError(t *testing.T) {
 	b := newBridge(t)
 	b.addPort(t, "east", 5)
 	// The port is narrow with no request, then narrow though it has one, and then wide.
-	const east = `{"rows":[{"name":"east","ofport":5}]}`
-	answers := []string{`{"result":[` + east + `,` + east + `]}`, `{"result":[{"rows":[]},` + east + `]}`}
+	const east = `{"result":[{"rows":[{"name":"east","ofport":5,"mtu":1500,"mtu_request":%s}]}]}`
+	answers := []string{fmt.Sprintf(east, `["set",[]]`), fmt.Sprintf(east, "1504")}
 	p := b.watchDatabase(t, func(request string) (answer string) {
 		if strings.Contains(request, `"mtu"`) && len(answers) > 0 {
 			answer, answers = answers[0], answers[1:]

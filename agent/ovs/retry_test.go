@@ -40,7 +40,7 @@ func TestRefusalsDoNotMultiplyTheTries(t *testing.T) {
 		await(before + 1)
 	}
 	began := time.Now()
-	// Two may be under way, and one may follow a renewal of the lease.
+	// Two may be under way.
 	if await(refusals.Load() + 7); time.Since(began) < 2*time.Second {
 		t.Errorf("seven tries took %v", time.Since(began))
 	}

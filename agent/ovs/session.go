@@ -38,17 +38,18 @@ type session struct {
 	// sink is nil until the session is the bridge's current one.
 	sink  sink
 	ports portTable
-	// rules and fences have, by key, the flows of Cairn's tables that bear a service's cookie, and the fence's or the leases'.
+	// rules and fences have, by key, the flows of Cairn's tables that bear a service's cookie, and the parts of the fence.
 	rules, fences map[string]openflow.Flow
 	cache         cache
-	// trusted is nil until the agent's first word, which never comes if it only reports. Unproved is a part of it.
-	trusted, unproved []string
+	// gates is nil until the agent's first word, which never comes if it only reports.
+	gates  []agent.Gate
+	widths map[openflow.PortNumber]width
 	// What is yet to be written to the bridge: decisions, rules to take off port numbers that have
-	// lost their ports, the trap, the fence with its gates, and the leases' renewal. Uncleared says that Cairn's
+	// lost their ports, the trap, and the fence with its gates. Uncleared says that Cairn's
 	// rules or fence have changed, which an agent that only reports is to remove.
-	queue                                             queue
-	vacated                                           []openflow.PortNumber
-	orphaned, untrapped, unfenced, lapsing, uncleared bool
+	queue                                    queue
+	vacated                                  []openflow.PortNumber
+	orphaned, untrapped, unfenced, uncleared bool
 }
 
 func (s *session) signal() { poke(s.wake) }

@@ -72,12 +72,13 @@ func TestHostCannotBringItsOwnLabel(t *testing.T) {
 	defer func() { must.Pass(t, s.close()) }()
 	b := s.Bridges["b"]
 	awaitFenced(t, b, "host")
+	awaitReady(t, s)
 	var label []string
 	awaitFlows(t, b, "mpls", func(listing string) bool {
 		label = regexp.MustCompile(`dl_dst=(\S+),mpls_label=(\d+) actions=pop_mpls`).FindStringSubmatch(listing)
 		return label != nil && strings.Count(listing, "pop_mpls") == 1 // A spare rule could be swept before the frames come.
 	})
-	push := fmt.Sprintf("push_mpls:0x8847,set_field:%s->mpls_label,set_field:%s->eth_dst,", label[2], label[1])
+	push := fmt.Sprintf("push_mpls:0x8847,set_field:%s->mpls_label,set_field:%s->eth_dst,set_field:%s->eth_src,", label[2], label[1], tokenAt(t, b, firewall))
 	inject(t, b, testbed.HostPort, 1, push)
 	// From a link the same frame is delivered, and the census sees that it skipped the firewall.
 	inject(t, b, firewall, 2, push)

@@ -33,13 +33,28 @@ type worksite struct {
 	t *testing.T
 	// forged counts the labelled frames that the test has made up.
 	forged int
+	// tokens has the last that b was seen to admit at each port, which the neighbour there knows.
+	tokens map[string]string
 }
 
 // newWorksite adds links to the small network. At the test's end no packet may have gone astray.
 func newWorksite(t *testing.T, cost uint32, links string) *worksite {
 	o := small(t)
 	addLinks(o.Network, cost, links)
-	return &worksite{scene: busyWith(t, o), t: t}
+	w := &worksite{scene: busyWith(t, o), t: t, tokens: map[string]string{}}
+	for _, l := range o.Network.Links {
+		for _, end := range l.Ends() {
+			if end.Switch == "b" {
+				w.token(end.Name)
+			}
+		}
+	}
+	return w
+}
+
+func (w *worksite) token(port string) string {
+	w.tokens[port] = cmp.Or(tokenAt(w.t, w.Bridges["b"], port), w.tokens[port], noToken)
+	return w.tokens[port]
 }
 
 // cairnctl runs a command, and again for as long as it gets no answer from the controllers.
@@ -189,7 +204,7 @@ func (w *worksite) awaitFence(port string, fenced bool) {
 	t.Helper()
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		address, label := w.clearedLabel()
-		way, err := w.Bridges["b"].Trace(t.Context(), fmt.Sprintf("in_port=%s,dl_dst=%s,mpls,mpls_label=%s,mpls_bos=1", port, address, label))
+		way, err := w.Bridges["b"].Trace(t.Context(), fmt.Sprintf("in_port=%s,dl_src=%s,dl_dst=%s,mpls,mpls_label=%s,mpls_bos=1", port, w.token(port), address, label))
 		if err == nil && strings.Contains(way, "pop_mpls") == fenced {
 			err = fmt.Errorf("a label from port %s goes this way:\n%s", port, way)
 		}
@@ -203,7 +218,7 @@ func (w *worksite) forge(port string) {
 	w.awaitFence(port, true)
 	address, label := w.clearedLabel()
 	w.forged++
-	inject(w.t, w.Bridges["b"], port, w.forged, fmt.Sprintf("push_mpls:0x8847,set_field:%s->mpls_label,set_field:%s->eth_dst,", label, address))
+	inject(w.t, w.Bridges["b"], port, w.forged, fmt.Sprintf("push_mpls:0x8847,set_field:%s->mpls_label,set_field:%s->eth_dst,set_field:%s->eth_src,", label, address, w.token(port)))
 }
 
 // awaitAudit waits until audit passes or fails, and says some text.

@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,16 +128,26 @@ func awaitFlows(t *testing.T, b *testbed.Bridge, filter string, wanted func(list
 	}))
 }
 
-// awaitFenced waits until a bridge's own account is that its fence, or a lapsed lease, drops a label from a port.
+// awaitFenced waits until a bridge's own account is that its fence drops a label from a port, whichever token that has.
 func awaitFenced(t *testing.T, b *testbed.Bridge, port string) {
 	t.Helper()
 	must.Pass(t, testbed.Until(t.Context(), func() error {
-		way, err := b.Trace(t.Context(), "in_port="+port+",dl_dst=07:00:00:02:00:00,mpls,mpls_label=1024,mpls_bos=1")
-		if err == nil && !regexp.MustCompile(`priority 65533, cookie 0xca12000[23]00000000\s+drop`).MatchString(way) {
+		way, err := b.Trace(t.Context(), "in_port="+port+",dl_src="+cmp.Or(tokenAt(t, b, port), noToken)+",dl_dst=07:00:00:02:00:00,mpls,mpls_label=1024,mpls_bos=1")
+		if err == nil && !regexp.MustCompile(`priority 65533, cookie 0xca12000200000000\s+drop`).MatchString(way) {
 			err = fmt.Errorf("a label from port %s goes this way:\n%s", port, way)
 		}
 		return err
 	}))
+}
+
+// noToken is a source address that no gate admits.
+const noToken = "06:00:00:00:00:03"
+
+// tokenAt returns the source address that a port's gate admits, if it has one.
+func tokenAt(t *testing.T, b *testbed.Bridge, port string) string {
+	listing := must.Get(b.Output(t.Context(), "ovs-ofctl -O OpenFlow14 dump-flows br0 table=0,cookie=%#x/-1,in_port=%s", rule.FenceCookie, port))
+	_, token, _ := strings.Cut(regexp.MustCompile(`dl_src=[0-9a-f:]+`).FindString(listing), "=")
+	return token
 }
 
 func has(text string) func(string) bool {

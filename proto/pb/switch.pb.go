@@ -77,6 +77,59 @@ func (RefusalReason) EnumDescriptor() ([]byte, []int) {
 	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{0}
 }
 
+// FenceKind says how a switch keeps its hosts' labels out. A gate opens only between two of one kind.
+type FenceKind int32
+
+const (
+	// It does not.
+	FenceKind_FENCE_KIND_UNSPECIFIED FenceKind = 0
+	// It takes labels only from its neighbours' ports.
+	FenceKind_FENCE_KIND_PORTS FenceKind = 1
+	// There it takes only those that bear the link's token, and puts tokens on its own.
+	FenceKind_FENCE_KIND_TOKENS FenceKind = 2
+)
+
+// Enum value maps for FenceKind.
+var (
+	FenceKind_name = map[int32]string{
+		0: "FENCE_KIND_UNSPECIFIED",
+		1: "FENCE_KIND_PORTS",
+		2: "FENCE_KIND_TOKENS",
+	}
+	FenceKind_value = map[string]int32{
+		"FENCE_KIND_UNSPECIFIED": 0,
+		"FENCE_KIND_PORTS":       1,
+		"FENCE_KIND_TOKENS":      2,
+	}
+)
+
+func (x FenceKind) Enum() *FenceKind {
+	p := new(FenceKind)
+	*p = x
+	return p
+}
+
+func (x FenceKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FenceKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_cairn_v1_switch_proto_enumTypes[1].Descriptor()
+}
+
+func (FenceKind) Type() protoreflect.EnumType {
+	return &file_cairn_v1_switch_proto_enumTypes[1]
+}
+
+func (x FenceKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FenceKind.Descriptor instead.
+func (FenceKind) EnumDescriptor() ([]byte, []int) {
+	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{1}
+}
+
 // SwitchMessage goes from a switch to one of its homes. TLS says which switch.
 type SwitchMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1292,16 +1345,10 @@ type LinkOffer struct {
 	// The sender's boot is not saved yet, so it cannot countersign. Its offer
 	// stands if it crosses one with the same cost and time.
 	Booting bool `protobuf:"varint,4,opt,name=booting,proto3" json:"booting,omitempty"`
-	// The sender takes a statement with no cost, which gives the link the plan's.
-	TakesPlanCost bool `protobuf:"varint,5,opt,name=takes_plan_cost,json=takesPlanCost,proto3" json:"takes_plan_cost,omitempty"`
-	// The sender will say when the statement is saved.
-	TellsSaved bool `protobuf:"varint,6,opt,name=tells_saved,json=tellsSaved,proto3" json:"tells_saved,omitempty"`
 	// The nonces of the sender's and the receiver's keep-alives, if they use them.
 	// The offer is good only while both stand.
-	Nonce uint64 `protobuf:"fixed64,7,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Heard uint64 `protobuf:"fixed64,8,opt,name=heard,proto3" json:"heard,omitempty"`
-	// The sender has no fence, so its hosts' labels could come over this link.
-	Unfenced      bool `protobuf:"varint,9,opt,name=unfenced,proto3" json:"unfenced,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,7,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Heard         uint64 `protobuf:"fixed64,8,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,20 +1411,6 @@ func (x *LinkOffer) GetBooting() bool {
 	return false
 }
 
-func (x *LinkOffer) GetTakesPlanCost() bool {
-	if x != nil {
-		return x.TakesPlanCost
-	}
-	return false
-}
-
-func (x *LinkOffer) GetTellsSaved() bool {
-	if x != nil {
-		return x.TellsSaved
-	}
-	return false
-}
-
 func (x *LinkOffer) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
@@ -1390,13 +1423,6 @@ func (x *LinkOffer) GetHeard() uint64 {
 		return x.Heard
 	}
 	return 0
-}
-
-func (x *LinkOffer) GetUnfenced() bool {
-	if x != nil {
-		return x.Unfenced
-	}
-	return false
 }
 
 // LinkSaved is the reporting end's word that a statement is in the view.
@@ -1466,8 +1492,11 @@ type LinkKeepAlive struct {
 	// The sender is not sure who is at the other end, and asks for a greeting.
 	Doubts   bool          `protobuf:"varint,4,opt,name=doubts,proto3" json:"doubts,omitempty"`
 	Greeting *LinkGreeting `protobuf:"bytes,5,opt,name=greeting,proto3" json:"greeting,omitempty"`
-	// As in an offer. Here it is not signed, and can only shut a gate.
-	Unfenced      bool `protobuf:"varint,6,opt,name=unfenced,proto3" json:"unfenced,omitempty"`
+	// Rises with each keep-alive of this nonce.
+	Seq uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The source address that the sender's gate admits, if the receiver's greeting has shown it to be the planned
+	// neighbour. AES-256-GCM, with seq for its nonce and hold_ms for additional data, under a key from the two shares.
+	SealedToken   []byte `protobuf:"bytes,8,opt,name=sealed_token,json=sealedToken,proto3" json:"sealed_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1537,22 +1566,31 @@ func (x *LinkKeepAlive) GetGreeting() *LinkGreeting {
 	return nil
 }
 
-func (x *LinkKeepAlive) GetUnfenced() bool {
+func (x *LinkKeepAlive) GetSeq() uint64 {
 	if x != nil {
-		return x.Unfenced
+		return x.Seq
 	}
-	return false
+	return 0
 }
 
-// LinkGreeting says that its sender has held this link since before the receiver
-// chose its nonce. Unlike a handshake it needs no boot, and so no quorum.
+func (x *LinkKeepAlive) GetSealedToken() []byte {
+	if x != nil {
+		return x.SealedToken
+	}
+	return nil
+}
+
+// LinkGreeting says who is on a link. Unlike a handshake it needs no boot, and so no quorum.
 type LinkGreeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's public key and port.
 	Key  []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Port string `protobuf:"bytes,2,opt,name=port,proto3" json:"port,omitempty"`
-	// Of the port, and the two nonces of the keep-alive.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Of the other fields, and the two nonces of the keep-alive.
+	Signature []byte    `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Fence     FenceKind `protobuf:"varint,4,opt,name=fence,proto3,enum=cairn.v1.FenceKind" json:"fence,omitempty"`
+	// An X25519 public key that is new with the sender's nonce, or zeros if it has no fence.
+	Share         []byte `protobuf:"bytes,5,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1604,6 +1642,20 @@ func (x *LinkGreeting) GetPort() string {
 func (x *LinkGreeting) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *LinkGreeting) GetFence() FenceKind {
+	if x != nil {
+		return x.Fence
+	}
+	return FenceKind_FENCE_KIND_UNSPECIFIED
+}
+
+func (x *LinkGreeting) GetShare() []byte {
+	if x != nil {
+		return x.Share
 	}
 	return nil
 }
@@ -2107,32 +2159,32 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04kind\"E\n" +
 	"\x0fSignedLinkOffer\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\fR\x05offer\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x88\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb5\x01\n" +
 	"\tLinkOffer\x12!\n" +
 	"\x04from\x18\x01 \x01(\v2\r.cairn.v1.EndR\x04from\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x19\n" +
 	"\bcost_set\x18\x03 \x01(\x03R\acostSet\x12\x18\n" +
-	"\abooting\x18\x04 \x01(\bR\abooting\x12&\n" +
-	"\x0ftakes_plan_cost\x18\x05 \x01(\bR\rtakesPlanCost\x12\x1f\n" +
-	"\vtells_saved\x18\x06 \x01(\bR\n" +
-	"tellsSaved\x12\x14\n" +
+	"\abooting\x18\x04 \x01(\bR\abooting\x12\x14\n" +
 	"\x05nonce\x18\a \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05heard\x18\b \x01(\x06R\x05heard\x12\x1a\n" +
-	"\bunfenced\x18\t \x01(\bR\bunfenced\"D\n" +
+	"\x05heard\x18\b \x01(\x06R\x05heardJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"\"D\n" +
 	"\tLinkSaved\x12\x1d\n" +
 	"\x02to\x18\x01 \x01(\v2\r.cairn.v1.EndR\x02to\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xbc\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdb\x01\n" +
 	"\rLinkKeepAlive\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x06R\x05heard\x12\x17\n" +
 	"\ahold_ms\x18\x03 \x01(\rR\x06holdMs\x12\x16\n" +
 	"\x06doubts\x18\x04 \x01(\bR\x06doubts\x122\n" +
-	"\bgreeting\x18\x05 \x01(\v2\x16.cairn.v1.LinkGreetingR\bgreeting\x12\x1a\n" +
-	"\bunfenced\x18\x06 \x01(\bR\bunfenced\"R\n" +
+	"\bgreeting\x18\x05 \x01(\v2\x16.cairn.v1.LinkGreetingR\bgreeting\x12\x10\n" +
+	"\x03seq\x18\a \x01(\x04R\x03seq\x12!\n" +
+	"\fsealed_token\x18\b \x01(\fR\vsealedTokenJ\x04\b\x06\x10\a\"\x93\x01\n" +
 	"\fLinkGreeting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xaf\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12)\n" +
+	"\x05fence\x18\x04 \x01(\x0e2\x13.cairn.v1.FenceKindR\x05fence\x12\x14\n" +
+	"\x05share\x18\x05 \x01(\fR\x05share\"\xaf\x01\n" +
 	"\n" +
 	"RelayFrame\x12$\n" +
 	"\x03way\x18\x01 \x01(\v2\x12.cairn.v1.RelayWayR\x03way\x12\x16\n" +
@@ -2172,7 +2224,11 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14REFUSAL_REASON_STALE\x10\x01\x12\x17\n" +
 	"\x13REFUSAL_REASON_BUSY\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_INVALID\x10\x03B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x16REFUSAL_REASON_INVALID\x10\x03*T\n" +
+	"\tFenceKind\x12\x1a\n" +
+	"\x16FENCE_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10FENCE_KIND_PORTS\x10\x01\x12\x15\n" +
+	"\x11FENCE_KIND_TOKENS\x10\x02B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_switch_proto_rawDescOnce sync.Once
@@ -2186,72 +2242,74 @@ func file_cairn_v1_switch_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_switch_proto_rawDescData
 }
 
-var file_cairn_v1_switch_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cairn_v1_switch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cairn_v1_switch_proto_goTypes = []any{
 	(RefusalReason)(0),      // 0: cairn.v1.RefusalReason
-	(*SwitchMessage)(nil),   // 1: cairn.v1.SwitchMessage
-	(*SwitchHello)(nil),     // 2: cairn.v1.SwitchHello
-	(*Holdings)(nil),        // 3: cairn.v1.Holdings
-	(*RecordQuery)(nil),     // 4: cairn.v1.RecordQuery
-	(*RecordScope)(nil),     // 5: cairn.v1.RecordScope
-	(*FlowSpan)(nil),        // 6: cairn.v1.FlowSpan
-	(*PortSpan)(nil),        // 7: cairn.v1.PortSpan
-	(*HomeMessage)(nil),     // 8: cairn.v1.HomeMessage
-	(*SilentPeers)(nil),     // 9: cairn.v1.SilentPeers
-	(*SwitchRecord)(nil),    // 10: cairn.v1.SwitchRecord
-	(*ReportRefusal)(nil),   // 11: cairn.v1.ReportRefusal
-	(*LinkFrame)(nil),       // 12: cairn.v1.LinkFrame
-	(*SignedLinkOffer)(nil), // 13: cairn.v1.SignedLinkOffer
-	(*LinkOffer)(nil),       // 14: cairn.v1.LinkOffer
-	(*LinkSaved)(nil),       // 15: cairn.v1.LinkSaved
-	(*LinkKeepAlive)(nil),   // 16: cairn.v1.LinkKeepAlive
-	(*LinkGreeting)(nil),    // 17: cairn.v1.LinkGreeting
-	(*RelayFrame)(nil),      // 18: cairn.v1.RelayFrame
-	(*RelayWay)(nil),        // 19: cairn.v1.RelayWay
-	(*RelayParcel)(nil),     // 20: cairn.v1.RelayParcel
-	(*SignedPoll)(nil),      // 21: cairn.v1.SignedPoll
-	(*Poll)(nil),            // 22: cairn.v1.Poll
-	(*PollAnswer)(nil),      // 23: cairn.v1.PollAnswer
-	(*EpochChange)(nil),     // 24: cairn.v1.EpochChange
-	(*Decision)(nil),        // 25: cairn.v1.Decision
-	(*LinkUp)(nil),          // 26: cairn.v1.LinkUp
-	(*End)(nil),             // 27: cairn.v1.End
+	(FenceKind)(0),          // 1: cairn.v1.FenceKind
+	(*SwitchMessage)(nil),   // 2: cairn.v1.SwitchMessage
+	(*SwitchHello)(nil),     // 3: cairn.v1.SwitchHello
+	(*Holdings)(nil),        // 4: cairn.v1.Holdings
+	(*RecordQuery)(nil),     // 5: cairn.v1.RecordQuery
+	(*RecordScope)(nil),     // 6: cairn.v1.RecordScope
+	(*FlowSpan)(nil),        // 7: cairn.v1.FlowSpan
+	(*PortSpan)(nil),        // 8: cairn.v1.PortSpan
+	(*HomeMessage)(nil),     // 9: cairn.v1.HomeMessage
+	(*SilentPeers)(nil),     // 10: cairn.v1.SilentPeers
+	(*SwitchRecord)(nil),    // 11: cairn.v1.SwitchRecord
+	(*ReportRefusal)(nil),   // 12: cairn.v1.ReportRefusal
+	(*LinkFrame)(nil),       // 13: cairn.v1.LinkFrame
+	(*SignedLinkOffer)(nil), // 14: cairn.v1.SignedLinkOffer
+	(*LinkOffer)(nil),       // 15: cairn.v1.LinkOffer
+	(*LinkSaved)(nil),       // 16: cairn.v1.LinkSaved
+	(*LinkKeepAlive)(nil),   // 17: cairn.v1.LinkKeepAlive
+	(*LinkGreeting)(nil),    // 18: cairn.v1.LinkGreeting
+	(*RelayFrame)(nil),      // 19: cairn.v1.RelayFrame
+	(*RelayWay)(nil),        // 20: cairn.v1.RelayWay
+	(*RelayParcel)(nil),     // 21: cairn.v1.RelayParcel
+	(*SignedPoll)(nil),      // 22: cairn.v1.SignedPoll
+	(*Poll)(nil),            // 23: cairn.v1.Poll
+	(*PollAnswer)(nil),      // 24: cairn.v1.PollAnswer
+	(*EpochChange)(nil),     // 25: cairn.v1.EpochChange
+	(*Decision)(nil),        // 26: cairn.v1.Decision
+	(*LinkUp)(nil),          // 27: cairn.v1.LinkUp
+	(*End)(nil),             // 28: cairn.v1.End
 }
 var file_cairn_v1_switch_proto_depIdxs = []int32{
-	2,  // 0: cairn.v1.SwitchMessage.hello:type_name -> cairn.v1.SwitchHello
-	4,  // 1: cairn.v1.SwitchMessage.query:type_name -> cairn.v1.RecordQuery
-	3,  // 2: cairn.v1.SwitchMessage.holds:type_name -> cairn.v1.Holdings
-	20, // 3: cairn.v1.SwitchMessage.relayed:type_name -> cairn.v1.RelayParcel
-	3,  // 4: cairn.v1.SwitchHello.holds:type_name -> cairn.v1.Holdings
-	5,  // 5: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
-	7,  // 6: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
-	6,  // 7: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
-	10, // 8: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
-	11, // 9: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	24, // 10: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
-	25, // 11: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
-	9,  // 12: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
-	20, // 13: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
-	5,  // 14: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
+	3,  // 0: cairn.v1.SwitchMessage.hello:type_name -> cairn.v1.SwitchHello
+	5,  // 1: cairn.v1.SwitchMessage.query:type_name -> cairn.v1.RecordQuery
+	4,  // 2: cairn.v1.SwitchMessage.holds:type_name -> cairn.v1.Holdings
+	21, // 3: cairn.v1.SwitchMessage.relayed:type_name -> cairn.v1.RelayParcel
+	4,  // 4: cairn.v1.SwitchHello.holds:type_name -> cairn.v1.Holdings
+	6,  // 5: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
+	8,  // 6: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
+	7,  // 7: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
+	11, // 8: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
+	12, // 9: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
+	25, // 10: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
+	26, // 11: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
+	10, // 12: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
+	21, // 13: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
+	6,  // 14: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
 	0,  // 15: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
-	13, // 16: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
-	26, // 17: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
-	16, // 18: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
-	15, // 19: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
-	18, // 20: cairn.v1.LinkFrame.relay:type_name -> cairn.v1.RelayFrame
-	27, // 21: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
-	27, // 22: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
-	17, // 23: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
-	19, // 24: cairn.v1.RelayFrame.way:type_name -> cairn.v1.RelayWay
-	3,  // 25: cairn.v1.Poll.holds:type_name -> cairn.v1.Holdings
-	4,  // 26: cairn.v1.Poll.queries:type_name -> cairn.v1.RecordQuery
-	8,  // 27: cairn.v1.PollAnswer.messages:type_name -> cairn.v1.HomeMessage
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 16: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
+	27, // 17: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
+	17, // 18: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
+	16, // 19: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
+	19, // 20: cairn.v1.LinkFrame.relay:type_name -> cairn.v1.RelayFrame
+	28, // 21: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
+	28, // 22: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
+	18, // 23: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
+	1,  // 24: cairn.v1.LinkGreeting.fence:type_name -> cairn.v1.FenceKind
+	20, // 25: cairn.v1.RelayFrame.way:type_name -> cairn.v1.RelayWay
+	4,  // 26: cairn.v1.Poll.holds:type_name -> cairn.v1.Holdings
+	5,  // 27: cairn.v1.Poll.queries:type_name -> cairn.v1.RecordQuery
+	9,  // 28: cairn.v1.PollAnswer.messages:type_name -> cairn.v1.HomeMessage
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_switch_proto_init() }
@@ -2296,7 +2354,7 @@ func file_cairn_v1_switch_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_switch_proto_rawDesc), len(file_cairn_v1_switch_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,

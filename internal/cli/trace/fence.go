@@ -44,25 +44,26 @@ func (a *auditor) checkFence(id ident.Switch) {
 	for _, port := range table.knownPorts() {
 		if !a.trusts(id, port) {
 			a.checkPort(End{sw.Name, port}, rules)
-		} else if _, up, _ := a.Link(sw.Name, port); !up && table.hasGate(port) {
+		} else if _, up, _ := a.Link(sw.Name, port); !up && table.hasBareGate(port) {
 			a.Unfollowed++ // Nobody knows what is at the far end.
 		}
 	}
 }
 
 // outranksFence reports whether another's entry may take services' labels before the fence has judged their
-// port, or from a gate before the lease has them.
+// port, or from a rule as it has them stamped.
 func (a *auditor) outranksFence(sw ident.Switch, e *entry) bool {
 	if e.priority < rule.FencePriority || e.isAgents() || e.prefix.IsValid() || !e.takesType(typeMPLS) {
 		return false
 	}
-	return e.table == rule.LeaseTable || e.table == 0 && len(e.actions) > 0 && !a.trusts(sw, e.inPort)
+	return e.table == rule.StampTable || e.table == 0 && len(e.actions) > 0 && !a.trusts(sw, e.inPort)
 }
 
-func (t *Table) hasGate(port string) bool {
+// hasBareGate reports whether a port admits labels that bear no token.
+func (t *Table) hasBareGate(port string) bool {
 	fences := key{label: rule.AnyLabel}
 	for rest := t.from(fences); len(rest) > 0 && rest[0].key == fences; rest = rest[1:] {
-		if rest[0].inPort == port && rest[0].isGate() {
+		if rest[0].inPort == port && rest[0].isGate() && rest[0].other != rule.WithToken {
 			return true
 		}
 	}

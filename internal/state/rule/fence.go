@@ -14,17 +14,21 @@ const (
 	TrapCookie = Cookie | 1<<32
 	// FenceCookie marks the fence and its gates.
 	FenceCookie = Cookie | 2<<32
-	// LeaseCookie marks what a driver keeps outside table 0, to make its gates lapse.
-	LeaseCookie = Cookie | 3<<32
+	// StampCookie marks the flows that put a neighbour's token on the frames that are sent to it.
+	StampCookie = Cookie | 3<<32
+	LeaseCookie = StampCookie
 	// FencePriority is that of the fence, just below its gates and the trap.
 	FencePriority = math.MaxUint16 - 2
-	// LeaseTable is the last table. In table 0 a flow with a timeout could be evicted to make room for others.
-	LeaseTable = 253
+	// StampTable has those flows.
+	StampTable = 253
+	LeaseTable = StampTable
 	// AnyLabel is the label in the match of a fence or a gate, and stands for every label of a service.
-	// No packet bears it, as there is no such stage.
+	// No packet bears it, as no service has so high a number.
 	AnyLabel = math.MaxUint64
 	// Admit is the text of a gate's one action.
 	Admit = "admit"
+	// WithToken is the text in the match of a gate that admits only its neighbour, whoever is on the cable.
+	WithToken = "any service's label, with the link's token"
 )
 
 // Owns reports whether a cookie is that of a rule, the fence or the trap.

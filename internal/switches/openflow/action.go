@@ -20,6 +20,7 @@ const (
 
 	// The extensions of Open vSwitch.
 	actionLoad       = 7
+	actionNote       = 8
 	actionResubmit   = 14
 	actionController = 20
 )
@@ -65,7 +66,27 @@ func SetBit(register FieldID, bit uint16) Action {
 // Resubmit looks the packet up in a table, which may be the present one. It is an extension of Open vSwitch.
 func Resubmit(table uint8) Action {
 	const samePort = 0xfff8
-	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionResubmit), uint16(samePort), table))}
+	return ResubmitAs(samePort, table)
+}
+
+// ResubmitAs is Resubmit with another input port for that one look-up.
+func ResubmitAs(port PortNumber, table uint8) Action {
+	return Action{item(actionExperimenter, pack(uint32(nicira), uint16(actionResubmit), uint16(port), table))}
+}
+
+// Note keeps some bytes with a flow, and does nothing. It is an extension of Open vSwitch.
+func Note(text []byte) Action {
+	return Action{item(actionExperimenter, append(pack(uint32(nicira), uint16(actionNote), uint16(len(text))), text...))}
+}
+
+// Noted returns the bytes of an action that [Note] made.
+func (a Action) Noted() ([]byte, bool) {
+	const start = 12
+	if len(a.item) < start {
+		return nil, false
+	}
+	text := a.item[start:min(start+int(be.Uint16(a.item[start-2:])), len(a.item))]
+	return text, a.Equal(Note(text))
 }
 
 // ToListener sends the whole packet to the connections that [Conn.Watch] gave this number, and to no

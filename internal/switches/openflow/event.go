@@ -41,6 +41,14 @@ const (
 
 var reservedPorts = []string{"in_port", "table", "normal", "flood", "all", "controller", "local", "any"}
 
+// FromShort returns the number for one of 16 bits, as Open vSwitch's database has them.
+func FromShort(n uint16) PortNumber {
+	if short := PortNumber(n); short < maxPort&0xffff {
+		return short
+	}
+	return maxPort | PortNumber(n)
+}
+
 // Reserved reports whether the number has a fixed meaning, such as the switch's own network stack.
 func (n PortNumber) Reserved() bool { return n > maxPort }
 

@@ -8,8 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 )
 
-// bond is what a port knows of the far end of its cable. The port's "up" and its gate both rest on it,
-// and end with it.
+// bond is what a port knows of the far end of its cable. The port's "up" rests on it, and ends with it.
 //
 // A handshake makes a bond, and it ends when light or keep-alives fail. A restart at either end, or
 // anything that looks like one, puts it in doubt: it then lasts only until a deadline, which each greeting
@@ -21,14 +20,8 @@ type bond struct {
 	key keys.Public[keys.Switch]
 	// shaken says that this boot has shaken hands with the present partner.
 	shaken bool
-	// until is the deadline of a bond in doubt, and greeter the greeting that first put it off for an inherited gate.
-	until   time.Time
-	greeter *greeting
-	// madeWith is the partner's nonce when the bond was made. To that partner it proves nothing earlier.
-	madeWith uint64
-	// unfenced says that the far end has said, since the handshake, that it has no fence.
-	unfenced bool
-	gate     gate
+	// until is the deadline of a bond in doubt.
+	until time.Time
 }
 
 // farEnd is the port at the other end of a cable.
@@ -39,28 +32,18 @@ type farEnd struct {
 
 func farEndOf(e fact.End) farEnd { return farEnd{e.Switch, e.Name} }
 
-// doubted reports whether the bond needs greetings. An inherited gate needs them even after a handshake,
-// until the plan has shown that to be with the right switch.
-func (b *bond) doubted() bool { return b.holds && (!b.shaken || b.gate == inherited) }
+// doubted reports whether the bond needs greetings.
+func (b *bond) doubted() bool { return b.holds && !b.shaken }
 
 // bind takes a finished handshake, and reports whether it shows that the cable has moved.
-func (m *Machine) bind(p *port, peer fact.End, key keys.Public[keys.Switch], unfenced bool) (moved bool) {
-	b, far := &p.bond, farEndOf(peer)
-	moved = b.far != farEnd{} && b.far != far
-	if moved || !b.holds {
-		*b = bond{holds: true, madeWith: p.pulse.partner}
+func (m *Machine) bind(p *port, peer fact.End, key keys.Public[keys.Switch]) (moved bool) {
+	far := farEndOf(peer)
+	moved = p.bond.far != farEnd{} && p.bond.far != far
+	p.bond = bond{holds: true, far: far, key: key, shaken: true}
+	if p.gate.far != far {
+		m.shutGate(p)
 	}
-	b.far, b.key, b.shaken, b.unfenced, m.wiring.review = far, key, true, unfenced, true
 	return moved
-}
-
-func (m *Machine) unbind(p *port) { p.bond, m.wiring.review = bond{}, true }
-
-// distrust takes the far end's word that it has no fence.
-func (m *Machine) distrust(p *port) {
-	if p.bond.holds && !p.bond.unfenced {
-		p.bond.unfenced, m.wiring.review = true, true
-	}
 }
 
 // doubt gives a bond a deadline, unless it has one.
@@ -72,12 +55,11 @@ func (m *Machine) doubt(p *port, until time.Time) {
 	b.shaken = false
 }
 
-// inherit leaves of a bond only what a new run would know: that the link may be up, and its gate open.
+// inherit leaves of a bond only what a new run would know: that the link may be up.
 // With no keep-alives there are no greetings, so the deadline waits for the boot.
 func (m *Machine) inherit(p *port) {
 	b := &p.bond
-	*b = bond{holds: true, unfenced: b.unfenced, gate: min(b.gate, inherited)}
-	m.wiring.review = true
+	*b = bond{holds: true}
 	if m.config.KeepAlive != 0 {
 		b.until = m.now.Add(restartGrace)
 	}
@@ -88,7 +70,7 @@ func (m *Machine) inherit(p *port) {
 func (m *Machine) recall(p *port, peer fact.End) {
 	b, far := &p.bond, farEndOf(peer)
 	if b.holds && b.far == (farEnd{}) {
-		b.far, m.wiring.review = far, true
+		b.far = far
 		if b.until.IsZero() {
 			b.until = m.now.Add(restartGrace)
 			m.ports.wake = earliest(m.ports.wake, b.until)
@@ -101,15 +83,8 @@ func (m *Machine) recall(p *port, peer fact.End) {
 }
 
 func (m *Machine) tickBond(p *port) {
-	m.checkGreeter(p)
-	switch b := &p.bond; {
-	case !b.doubted():
-		b.until = time.Time{}
-	case !m.due(b.until):
-	case b.shaken:
-		b.gate, b.until, m.wiring.review = shut, time.Time{}, true
-	default:
-		if m.unbind(p); p.mayBeUp {
+	if b := &p.bond; b.doubted() && m.due(b.until) {
+		if *b = (bond{}); p.mayBeUp {
 			m.retract(p)
 		}
 	}

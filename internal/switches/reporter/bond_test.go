@@ -58,9 +58,9 @@ func (w *world) wantUnusable(link uint32) {
 
 // keepGates fails the test if any gate shuts from now on.
 func (w *world) keepGates() {
-	w.onGates = func(n *node, gates []string) {
-		if !slices.Equal(gates, n.gates) {
-			w.Fatalf("the gates of switch %d go from %q to %q", n.id, n.gates, gates)
+	w.onGates = func(n *node, gates []reporter.Gate) {
+		if !slices.Equal(gates, n.tokens) {
+			w.Fatalf("the gates of switch %d go from %q to %q", n.id, n.tokens, gates)
 		}
 	}
 }

@@ -152,13 +152,6 @@ func (y *yard) deserves(s socket) bool {
 	return ok && y.planned(s, far) && !far.reportOnly
 }
 
-// unknowable is the one case in which a gate may stay for another switch: that fences too, both agents are
-// new, and neither has been able to boot.
-func (y *yard) unknowable(s socket) bool {
-	far, ok := y.working(s)
-	return ok && !far.reportOnly && !far.machine.Status().Booted && !s.machine.Status().Booted
-}
-
 func (y *yard) sockets() (all []socket) {
 	for _, n := range y.nodes {
 		n.eachFibre(func(f *fibre, end int) { all = append(all, socket{n, f.port[end]}) })
@@ -177,7 +170,7 @@ func (y *yard) inTime(s socket) bool {
 func (y *yard) watch() {
 	for _, s := range y.sockets() {
 		switch open := s.machine != nil && slices.Contains(s.gates, s.port); {
-		case y.deserves(s), open && y.unknowable(s):
+		case y.deserves(s):
 			y.rightAt[s] = y.now
 		case open && !y.inTime(s):
 			y.Fatalf("the gate at port %s of switch %d has been wrong for %v", s.port, s.id, y.now.Sub(y.rightAt[s]))
@@ -187,8 +180,9 @@ func (y *yard) watch() {
 }
 
 // checkOpenings allows only for a handshake that had been made before the neighbour went.
-func (y *yard) checkOpenings(n *node, gates []string) {
-	for _, port := range gates {
+func (y *yard) checkOpenings(n *node, gates []reporter.Gate) {
+	for _, g := range gates {
+		port := g.Port
 		s := socket{n, port}
 		if far, _ := y.working(s); !slices.Contains(n.gates, port) && !y.deserves(s) &&
 			y.now.Sub(y.rightAt[s]) > 2*lapse && (!y.planned(s, far) || !y.inTime(s)) {

@@ -39,8 +39,8 @@
 // A handshake makes a bond, which ends when light or keep-alives fail. A restart at either end puts it in doubt,
 // and it then needs signed greetings until the next handshake. A port with no bond takes back its "up".
 //
-// Homes prove each change of the switch's links or neighbours unasked. From that and from the bonds
-// the machine tells a driver that fences which ports to trust.
+// Homes prove each change of the switch's links or neighbours unasked. From that and from the greetings
+// the machine tells a driver that fences which ports may bring labels, and with which tokens: see [Gate].
 //
 // # Surveys
 //

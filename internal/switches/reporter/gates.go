@@ -1,55 +1,149 @@
 package reporter
 
-import "slices"
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
 
-// gate says whether a port may bring labels, and why. It is part of a bond, and so shuts when that ends.
-type gate uint8
-
-const (
-	shut gate = iota
-	// inherited gates were open when this boot began, and nothing has yet spoken against them. They are unproved
-	// until a greeting comes, and the driver lets those run out however many runs inherit them.
-	inherited
-	// earned gates have had a handshake with the planned neighbour.
-	earned
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// nextGate is the one rule for gates. One opens only on a handshake with the planned neighbour, if that
-// fences and is proved unrevoked. It shuts as soon as any of that is known to be false.
-func (w *wiringWatch) nextGate(p *port) gate {
-	b := &p.bond
-	wire, planned := w.wires[p.name]
-	switch n := w.neighbours[wire.Peer]; {
-	case b.unfenced:
-		return shut
-	case w.wires == nil:
-		return b.gate
-	case !planned, n.revoked, b.far != farEnd{} && b.far != farEnd{wire.Peer, wire.PeerPort}:
-		return shut
-	case b.shaken && n.proved:
-		return earned
-	}
-	return b.gate
+// A gate is open while the planned neighbour's sealed keep-alives are recent. Each carries the token that
+// its sender wants to see on labelled frames. An end chooses a new token whenever its gate has shut, and
+// tells it to nobody else. So a gate that outlasts its agent still admits only that neighbour.
+
+// Token is a random unicast MAC address, which only the two ends of a link know.
+type Token [6]byte
+
+// Gate is a port that takes labelled frames from its neighbour.
+type Gate struct {
+	Port string
+	// In is the source address of the frames to admit, and Out the one for those that are sent.
+	In, Out Token
+	// Neighbour says who knows the tokens. It is opaque to a driver.
+	Neighbour string
 }
 
-// reviewGates tells the driver which ports may bring labels, if that has changed.
+// gate is a port's part in that. Its neighbour outlasts its tokens, so that it can open again with no quorum.
+type gate struct {
+	far farEnd
+	key keys.Public[keys.Switch]
+	// confirmed says that the plan has shown that key to be the far end's, while these tokens stood.
+	confirmed bool
+	in, out   Token
+	// until is when the gate shuts, and zero while it is shut.
+	until time.Time
+}
+
+func (g *gate) open() bool { return !g.until.IsZero() }
+
+func (g *gate) neighbour() string {
+	return string(binary.BigEndian.AppendUint32(g.key.Bytes(), uint32(g.far.sw))) + g.far.port
+}
+
+// restoreGate takes up the gate that an earlier run left at a port. Its neighbour has as long to answer as for a restart.
+func (m *Machine) restoreGate(p *port) {
+	i := slices.IndexFunc(m.config.Gates, func(g Gate) bool { return g.Port == p.name })
+	const keyEnd, switchEnd = 32, 36
+	if i < 0 || len(m.config.Gates[i].Neighbour) < switchEnd {
+		return
+	}
+	left := m.config.Gates[i]
+	raw := []byte(left.Neighbour)
+	if key, err := keys.NewPublic[keys.Switch](raw[:keyEnd]); err == nil {
+		far := farEnd{ident.Switch(binary.BigEndian.Uint32(raw[keyEnd:])), string(raw[switchEnd:])}
+		p.gate = gate{far: far, key: key, in: left.In, out: left.Out, until: m.now.Add(restartGrace)}
+	}
+}
+
+// shutGate also gives up the tokens, since whoever is on the cable now may have seen one.
+func (m *Machine) shutGate(p *port) {
+	m.wiring.review = m.wiring.review || p.gate.open()
+	p.gate = gate{far: p.gate.far, key: p.gate.key}
+}
+
+func (m *Machine) fenceKind() pb.FenceKind {
+	switch {
+	case m.config.Tokens:
+		return pb.FenceKind_FENCE_KIND_TOKENS
+	case m.config.Fences:
+		return pb.FenceKind_FENCE_KIND_PORTS
+	}
+	return pb.FenceKind_FENCE_KIND_UNSPECIFIED
+}
+
+// vouch is the one rule for gates. It reports whether the port's greeter may bring labels, and if so sees that there is a token for it.
+// That is the plan's unrevoked neighbour, if it fences as this switch does. While the plan cannot be read, it is the last such one.
+func (m *Machine) vouch(p *port) bool {
+	g, w := &p.gate, &m.wiring
+	wire, planned := w.wires[p.name]
+	far, standing := farEnd{wire.Peer, wire.PeerPort}, w.neighbours[wire.Peer]
+	if w.wires != nil && (!planned || standing.revoked || g.far != far) {
+		m.shutGate(p)
+		if *g = (gate{}); !planned || standing.revoked {
+			return false
+		}
+		g.far = far
+	}
+	greeter := p.pulse.greeter()
+	if !m.config.Fences || greeter == nil || greeter.port != g.far.port {
+		return false
+	}
+	switch enrolled := m.peers.keys[g.far.sw].verifier; {
+	case standing.proved && enrolled != nil && greeter.key == enrolled.Public():
+		g.key, g.confirmed = greeter.key, true
+	// A neighbour whose key has been replaced keeps its gate until it restarts with the new one.
+	case greeter.key != g.key, standing.proved && (!g.confirmed || !g.open()):
+		return false
+	}
+	if greeter.fence != m.fenceKind() {
+		m.shutGate(p)
+		return false
+	}
+	if g.in == (Token{}) {
+		_, _ = m.entropy.Read(g.in[:]) // It never fails.
+		const multicast, local = 1, 2
+		g.in[0] = g.in[0]&^multicast | local
+	}
+	return true
+}
+
+// tokenSeen opens the gate, or keeps it open, on a keep-alive that the neighbour has sealed. It reports whether the gate was shut.
+func (m *Machine) tokenSeen(p *port, alive *pb.LinkKeepAlive, until time.Time) (opened bool) {
+	if !m.vouch(p) {
+		return false
+	}
+	out, ok := p.pulse.channel.open(alive)
+	if !ok {
+		return false
+	}
+	g := &p.gate
+	opened = !g.open()
+	m.wiring.review = m.wiring.review || opened || out != g.out
+	g.out, g.until = out, until
+	return opened
+}
+
+// reviewGates acts on news of the plan, and tells the driver of the gates if they have changed.
 func (m *Machine) reviewGates() {
 	if !m.ports.listed {
 		return
 	}
-	w, trusted, unproved := &m.wiring, []string{}, []string(nil)
+	w, gates := &m.wiring, []Gate{}
 	for _, p := range m.ports.all {
-		if p.bond.gate = w.nextGate(p); p.bond.gate != shut {
-			trusted = append(trusted, p.name)
+		g := &p.gate
+		if untold := g.in == (Token{}); m.health(p) != broken && m.vouch(p) && untold {
+			m.sendKeepAlive(p, m.holdTime())
 		}
-		if p.bond.gate == inherited && p.bond.greeter == nil {
-			unproved = append(unproved, p.name)
+		if g.open() {
+			gates = append(gates, Gate{p.name, g.in, g.out, g.neighbour()})
 		}
 	}
-	slices.Sort(trusted)
-	slices.Sort(unproved)
-	if w.review = false; w.trusted == nil || !slices.Equal(trusted, w.trusted) || !slices.Equal(unproved, w.unprovedGates) {
-		w.trusted, w.unprovedGates = trusted, unproved
-		m.out.Trusted, m.out.Unproved = trusted, unproved
+	slices.SortFunc(gates, func(a, b Gate) int { return cmp.Compare(a.Port, b.Port) })
+	if w.review = false; w.gates == nil || !slices.Equal(gates, w.gates) {
+		w.gates, m.out.Gates = gates, gates
 	}
 }

@@ -1,8 +1,10 @@
 package reporter
 
 import (
+	"crypto/ecdh"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -11,77 +13,105 @@ import (
 )
 
 // A handshake needs a boot at one end at least, and a boot needs a quorum. A greeting needs neither: it is
-// signed for the two present nonces, and says that its sender has held the link since before the other's.
-// It keeps a link and a gate through a restart, and can make neither.
+// signed for the two present nonces, and says who is on the cable. It keeps a link through a restart, and gates rest on it.
 
 var errGreeting = errors.New("the key that it names did not sign its greeting")
 
 // greeting is a signature of two nonces, by a key and for a port.
 type greeting struct {
-	from, to  uint64
-	key       keys.Public[keys.Switch]
-	port      string
+	from, to uint64
+	key      keys.Public[keys.Switch]
+	port     string
+	fence    pb.FenceKind
+	// share is the public half of the sender's X25519 key, if it fences.
+	share     [32]byte
 	signature []byte
 }
 
 // digest differs from that of every offer, since no protobuf message starts with a "g".
 func (g *greeting) digest() ident.Hash {
 	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte("greeting"), g.from), g.to)
-	return ident.Sum(append(b, g.port...))
+	return ident.Sum(slices.Concat(binary.BigEndian.AppendUint32(b, uint32(g.fence)), g.share[:], []byte(g.port)))
 }
 
-// greet returns the greeting for the next keep-alive, if one is wanted and true.
+// greeter returns the present partner's greeting, or nil if none has come.
+func (k *pulse) greeter() *greeting {
+	if k.partner == 0 || k.checked.from != k.partner || k.checked.to != k.nonce {
+		return nil
+	}
+	return &k.checked
+}
+
+// wantsGreeting reports whether the port's bond or its gate waits for one.
+func (m *Machine) wantsGreeting(p *port) bool {
+	return p.bond.doubted() || m.config.Fences && (p.pulse.greeter() == nil || p.pulse.heard != p.pulse.partner)
+}
+
+// secret returns the X25519 key that goes with the port's nonce.
+func (m *Machine) secret(p *port) *ecdh.PrivateKey {
+	if p.pulse.secret == nil {
+		var seed [32]byte
+		_, _ = m.entropy.Read(seed[:])                           // It never fails.
+		p.pulse.secret, _ = ecdh.X25519().NewPrivateKey(seed[:]) // Only a wrong length is an error.
+	}
+	return p.pulse.secret
+}
+
+// greet returns the greeting for the next keep-alive, if one is wanted.
 func (m *Machine) greet(p *port) *pb.LinkGreeting {
 	k := &p.pulse
-	if !k.asked || !p.bond.holds || p.bond.madeWith == k.heard {
+	if !k.asked {
 		return nil
 	}
 	if k.said.from != k.nonce || k.said.to != k.heard {
-		k.said = greeting{from: k.nonce, to: k.heard, key: m.config.Key.Public(), port: p.name}
+		k.said = greeting{from: k.nonce, to: k.heard, key: m.config.Key.Public(), port: p.name, fence: m.fenceKind()}
+		if m.config.Fences {
+			k.said.share = [32]byte(m.secret(p).PublicKey().Bytes())
+		}
 		k.said.signature = m.config.Key.Sign(keys.LinkFrame, m.lineage.Cluster(), k.said.digest())
 	}
-	return &pb.LinkGreeting{Key: k.said.key.Bytes(), Port: p.name, Signature: k.said.signature}
+	return &pb.LinkGreeting{Key: k.said.key.Bytes(), Port: p.name, Fence: k.said.fence, Share: k.said.share[:], Signature: k.said.signature}
 }
 
-// greetingSeen puts off a doubted bond's deadline, if the greeting is its neighbour's.
+// greetingSeen checks the partner's first greeting. Each puts off a doubted bond's deadline, if it is the neighbour's.
 func (m *Machine) greetingSeen(p *port, wire *pb.LinkGreeting, until time.Time) error {
 	k, b := &p.pulse, &p.bond
-	if wire == nil || !b.doubted() {
+	if wire == nil || !m.wantsGreeting(p) {
 		return nil
 	}
-	if k.checked.from != k.partner || k.checked.to != k.nonce {
-		key, err := keys.NewPublic[keys.Switch](wire.Key)
-		if err != nil {
+	if k.greeter() == nil {
+		if err := m.checkGreeting(p, wire); err != nil {
 			return err
 		}
-		g := greeting{from: k.partner, to: k.nonce, key: key, port: wire.Port}
-		if !key.Verify(keys.LinkFrame, m.lineage.Cluster(), g.digest(), wire.Signature) {
-			return errGreeting
-		}
-		k.checked = g
 	}
-	if !m.mayBeNeighbour(p, &k.checked) {
-		return nil
-	}
-	if until.After(b.until) {
+	if b.doubted() && m.mayBeNeighbour(p, &k.checked) && until.After(b.until) {
 		b.until = until
-	}
-	if b.gate == inherited && b.greeter == nil {
-		b.greeter, m.wiring.review = new(k.checked), true
 	}
 	return nil
 }
 
-// checkGreeter shuts a gate that was kept on a greeter's word, once that turns out false. Left to its deadline,
-// the gate could be proved again in each of a row of short runs.
-func (m *Machine) checkGreeter(p *port) {
-	if b := &p.bond; b.gate == inherited && b.greeter != nil && b.far != (farEnd{}) && !m.mayBeNeighbour(p, b.greeter) {
-		b.gate, m.wiring.review = shut, true
+func (m *Machine) checkGreeting(p *port, wire *pb.LinkGreeting) error {
+	k := &p.pulse
+	key, err := keys.NewPublic[keys.Switch](wire.Key)
+	if err != nil {
+		return err
 	}
+	g := greeting{from: k.partner, to: k.nonce, key: key, port: wire.Port, fence: wire.Fence}
+	if copy(g.share[:], wire.Share); !key.Verify(keys.LinkFrame, m.lineage.Cluster(), g.digest(), wire.Signature) {
+		return errGreeting
+	}
+	var c channel
+	if m.config.Fences && g.fence == m.fenceKind() {
+		if c, err = newChannel(m.secret(p), &g); err != nil {
+			return err
+		}
+	}
+	k.checked, k.channel = g, c
+	return nil
 }
 
 // mayBeNeighbour reports whether a greeting agrees with all that is known of the bond's far end. A run
-// that no home has told of its links yet knows nothing, and has only the greeter's word.
+// that no home has told of its links yet knows nothing, and could report nothing either.
 func (m *Machine) mayBeNeighbour(p *port, g *greeting) bool {
 	b := &p.bond
 	if b.far == (farEnd{}) {

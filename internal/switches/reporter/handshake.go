@@ -76,8 +76,8 @@ func (m *Machine) prepareOffer(p *port) {
 	p.up = false
 	p.takePrice(p.n)
 	offer, _ := (&pb.LinkOffer{
-		From: wireEnd(m.end(p)), Cost: p.price.cost, CostSet: p.price.set, Booting: !m.stream.booted, TakesPlanCost: true, TellsSaved: true,
-		Nonce: p.pulse.nonce, Heard: p.pulse.partner, Unfenced: !m.config.Fences,
+		From: wireEnd(m.end(p)), Cost: p.price.cost, CostSet: p.price.set, Booting: !m.stream.booted,
+		Nonce: p.pulse.nonce, Heard: p.pulse.partner,
 	}).MarshalVT() // It never fails.
 	signed := &pb.SignedLinkOffer{Offer: offer, Signature: m.config.Key.Sign(keys.LinkFrame, m.lineage.Cluster(), ident.Sum(offer))}
 	p.frame = encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Offer{Offer: signed}})
@@ -138,14 +138,14 @@ func (m *Machine) offerSeen(p *port, signed *pb.SignedLinkOffer, data []byte) er
 	}
 	if p.adoptPrice(theirs, from); !m.stream.booted {
 		m.offer(p) // It may not countersign yet, so it offers the other end's cost.
-	} else if cost, ok := m.costOf(p, &offer, data); ok {
-		if m.bind(p, from, key.Public(), offer.Unfenced) && p.mayBeUp {
-			m.sayDown(p)
-		}
-		m.accept(p, from, cost)
-		m.awaitSaved(p, offer.TellsSaved)
-		m.offerNewPrice(p)
+		return nil
 	}
+	if m.bind(p, from, key.Public()) && p.mayBeUp {
+		m.sayDown(p)
+	}
+	m.accept(p, from, p.price.cost)
+	m.awaitSaved(p)
+	m.offerNewPrice(p)
 	return nil
 }
 
@@ -162,7 +162,7 @@ func (m *Machine) accept(p *port, from fact.End, cost uint32) {
 	m.raise(p)
 	p.sayUp(from)
 	p.seq = 0
-	s := &pb.LinkStatement{Low: wireEnd(m.end(p)), High: wireEnd(from), Cost: cost, Unfenced: !m.config.Fences}
+	s := &pb.LinkStatement{Low: wireEnd(m.end(p)), High: wireEnd(from), Cost: cost}
 	if s.Low.Switch > s.High.Switch {
 		s.Low, s.High = s.High, s.Low
 	}
@@ -196,7 +196,7 @@ func (m *Machine) acceptSeen(p *port, up *pb.LinkUp, data []byte) error {
 		m.offerOnRequest(p)
 	case p.price.cost != 0 && s.Cost != p.price.cost:
 		return fmt.Errorf("the statement has cost %d, not the %d that was offered", s.Cost, p.price.cost)
-	case m.bind(p, peer, key.Public(), s.Unfenced) && p.mayBeUp:
+	case m.bind(p, peer, key.Public()) && p.mayBeUp:
 		m.retract(p)
 	default:
 		p.sayUp(peer)

@@ -1,6 +1,7 @@
 package reporter
 
 import (
+	"crypto/ecdh"
 	"time"
 
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -37,6 +38,11 @@ type pulse struct {
 	// asked says that the other end wants a greeting. said and checked are the last that went each way.
 	asked         bool
 	said, checked greeting
+	// secret goes with nonce, and channel with checked.
+	secret  *ecdh.PrivateKey
+	channel channel
+	// sent numbers this end's keep-alives, and newest is the highest number that has come with the nonce heard.
+	sent, newest uint64
 }
 
 func (m *Machine) health(p *port) health {
@@ -64,7 +70,7 @@ func (m *Machine) startPulse(p *port, h health) {
 // renewNonce has the other end take this one for a newcomer.
 func (m *Machine) renewNonce(p *port) {
 	if m.config.KeepAlive != 0 {
-		p.pulse.nonce = m.random.Uint64() | 1
+		p.pulse.nonce, p.pulse.secret = m.random.Uint64()|1, nil
 		m.sendKeepAlive(p, m.holdTime())
 	}
 }
@@ -76,9 +82,10 @@ func (m *Machine) sendKeepAlive(p *port, hold time.Duration) {
 	if m.due(k.heardUntil) {
 		k.heard, k.asked = 0, false
 	}
-	alive := &pb.LinkKeepAlive{
-		Nonce: k.nonce, Heard: k.heard, HoldMs: uint32(hold.Milliseconds()),
-		Doubts: p.bond.doubted(), Greeting: m.greet(p), Unfenced: !m.config.Fences,
+	k.sent++
+	alive := &pb.LinkKeepAlive{Nonce: k.nonce, Heard: k.heard, Seq: k.sent, HoldMs: uint32(hold.Milliseconds()), Doubts: m.wantsGreeting(p), Greeting: m.greet(p)}
+	if m.vouch(p) {
+		k.channel.seal(alive, p.gate.in)
 	}
 	m.out.Frames = append(m.out.Frames, Frame{p.name, encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_KeepAlive{KeepAlive: alive}})})
 	// All ports keep one beat, so that the agent wakes once for them.
@@ -86,9 +93,11 @@ func (m *Machine) sendKeepAlive(p *port, hold time.Duration) {
 	m.ports.wake = earliest(m.ports.wake, k.sendAt)
 }
 
-func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) error {
+func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) (err error) {
 	k := &p.pulse
-	if m.config.KeepAlive == 0 || alive.Nonce == k.nonce {
+	// One that comes late would take back the hold of a later one, such as the last before a restart.
+	late := alive.Nonce == k.heard && alive.Seq <= k.newest && m.now.Before(k.heardUntil)
+	if m.config.KeepAlive == 0 || alive.Nonce == k.nonce || late {
 		return nil
 	}
 	until := m.now.Add(max(m.holdTime(), min(time.Duration(alive.HoldMs)*time.Millisecond, restartGrace)))
@@ -101,14 +110,17 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) error {
 		m.doubt(p, k.goodUntil)
 	}
 	answer := newPartner && p.bond.holds || alive.Nonce != k.heard || alive.Doubts && !k.asked
-	if k.heard, k.heardUntil, k.asked = alive.Nonce, until, alive.Doubts; answer {
+	k.heard, k.newest, k.heardUntil, k.asked = alive.Nonce, alive.Seq, until, alive.Doubts
+	if echo {
+		untold := k.greeter() == nil || p.gate.in == Token{}
+		err = m.greetingSeen(p, alive.Greeting, until)
+		answer = m.tokenSeen(p, alive, until) || untold && m.vouch(p) || answer
+	}
+	if answer {
 		m.sendKeepAlive(p, m.holdTime())
 	}
 	if !echo {
 		return nil
-	}
-	if alive.Unfenced {
-		m.distrust(p)
 	}
 	k.goodUntil, m.ports.wake = until, earliest(m.ports.wake, until)
 	switch {
@@ -121,10 +133,13 @@ func (m *Machine) keepAliveSeen(p *port, alive *pb.LinkKeepAlive) error {
 	default:
 		m.restate(p)
 	}
-	return m.greetingSeen(p, alive.Greeting, until)
+	return err
 }
 
 func (m *Machine) tickPulse(p *port) {
+	if m.due(p.gate.until) {
+		m.shutGate(p)
+	}
 	if m.due(p.pulse.sendAt) {
 		m.sendKeepAlive(p, m.holdTime())
 	}

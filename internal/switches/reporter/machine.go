@@ -24,8 +24,11 @@ type Config struct {
 	Certificates *receipt.Cache
 	// Installs asks the homes for decisions, which the driver handles itself.
 	Installs bool
-	// Fences asks for Effects.Trusted, and tells the neighbours that they may take this switch's labels. It needs keep-alives.
+	// Fences asks for Effects.Gates, and tells the neighbours that they may take this switch's labels. It needs keep-alives.
 	Fences bool
+	// Tokens says that the fence goes by tokens too, and Gates has those that an earlier run left in it.
+	Tokens bool
+	Gates  []Gate
 	// Seed is the source of nonces and jitter. It must be secret, and new at every start.
 	Seed [32]byte
 }
@@ -42,10 +45,8 @@ type Effects struct {
 	Scout ident.Member
 	// Lineage, if not nil, has grown and should be stored.
 	Lineage *cert.Lineage
-	// Trusted, if not nil, names in order the ports that may bring labels.
-	Trusted []string
-	// Unproved comes with Trusted, and has those of its ports that are trusted only because they were before.
-	Unproved []string
+	// Gates, if not nil, has all that are to be open, in the order of their ports.
+	Gates []Gate
 	// List asks for a call of Machine.ListPorts, and then for one of ListFlows, which may come much later.
 	// The first Flush does.
 	List bool

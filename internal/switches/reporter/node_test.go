@@ -41,8 +41,10 @@ type node struct {
 	trusted [][]string
 	// gates is the ports at which the switch admits labels. They outlast an agent.
 	gates []string
-	// unproved is those that the driver is to let run out.
-	unproved []string
+	// tokens has those gates in full.
+	tokens []reporter.Gate
+	// portsOnly makes it a switch whose fence knows no tokens.
+	portsOnly bool
 	// reportOnly keeps this switch from fencing in a world that does.
 	reportOnly bool
 	// offline switches reach no home.
@@ -84,6 +86,9 @@ func (n *node) start() {
 	w := n.world
 	config := reporter.Config{Key: n.key, Lineage: n.lineage, Observer: n, KeepAlive: w.keepAlive, Certificates: &w.cache, Fences: w.fences && !n.reportOnly}
 	config.Installs = n.installs
+	if config.Tokens = config.Fences && !n.portsOnly; config.Tokens && n.gates != nil {
+		config.Gates = n.tokens
+	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.random.Uint64())
 	n.machine, n.wake = reporter.New(w.now, config), time.Time{}
 	n.do(func(*reporter.Machine) {})
@@ -144,12 +149,15 @@ func (n *node) do(call func(*reporter.Machine)) {
 		c := n.conn(envelope.To)
 		w.after(hop, func() { c.receive(envelope.Message) })
 	}
-	if e.Trusted != nil {
-		if w.onGates != nil {
-			w.onGates(n, e.Trusted)
+	if e.Gates != nil {
+		ports := []string{}
+		for _, g := range e.Gates {
+			ports = append(ports, g.Port)
 		}
-		n.trusted, n.gates = append(n.trusted, e.Trusted), e.Trusted
-		n.unproved = e.Unproved
+		if w.onGates != nil {
+			w.onGates(n, e.Gates)
+		}
+		n.trusted, n.gates, n.tokens = append(n.trusted, ports), ports, e.Gates
 	}
 	if e.Lineage != nil {
 		n.lineage = e.Lineage
@@ -184,7 +192,7 @@ func (n *node) list(m *reporter.Machine) {
 	var ports []reporter.Port
 	n.eachFibre(func(f *fibre, end int) {
 		state := n.costs[f.port[end]]
-		state.Name, state.Light, state.Gated = f.port[end], f.lit(), slices.Contains(n.gates, f.port[end])
+		state.Name, state.Light = f.port[end], f.lit()
 		ports = append(ports, state)
 	})
 	m.ListPorts(n.world.now, ports)

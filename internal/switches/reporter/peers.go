@@ -1,10 +1,8 @@
 package reporter
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
@@ -38,23 +36,6 @@ func (m *Machine) keyOf(p *port, e fact.End, frame []byte) (*keys.Verifier[keys.
 		}
 	}
 	return known.verifier, known.generation == e.Generation
-}
-
-// costOf returns the cost to sign in answer to an offer. If neither end has been told of one it is the
-// plan's. An agent of a release that cannot sign that is given the present floor as a cost of the link's
-// own, or 1 outside the plan, and the floor may have to be asked for.
-func (m *Machine) costOf(p *port, offer *pb.LinkOffer, frame []byte) (uint32, bool) {
-	switch w := &m.wiring; {
-	case p.price.cost != 0:
-		return p.price.cost, true
-	case offer.TakesPlanCost:
-		return evidence.PlanCost, true
-	case w.wires == nil:
-		p.held, w.wanted = frame, true
-		return 0, false
-	default:
-		return cmp.Or(w.wires[p.name].Floor, 1), true
-	}
 }
 
 func (m *Machine) askAboutPeers() {

@@ -85,6 +85,7 @@ type port struct {
 	waiting       []waiter
 	pulse         pulse
 	bond          bond
+	gate          gate
 }
 
 // waitingStatement is a statement that no report has taken yet.
@@ -146,9 +147,6 @@ func (m *Machine) ListPorts(now time.Time, states []Port) {
 		if !m.ports.listed && state.CostSet.IsZero() {
 			state.CostSet = time.UnixMicro(0)
 		}
-		if !m.ports.listed && state.Gated && p.bond.holds {
-			p.bond.gate = inherited
-		}
 		m.update(p, state.Light, state.Cost != 0 && (state.Cost != p.told.cost || !state.CostSet.IsZero()) && p.tell(m.now, state))
 	}
 	for _, p := range m.ports.all {
@@ -167,6 +165,7 @@ func (m *Machine) portAs(state Port) *port {
 	if !known && !m.ports.listed && state.Light {
 		p.light, p.bond.holds = true, true
 		m.inherit(p)
+		m.restoreGate(p)
 		m.startPulse(p, unknown)
 	}
 	return p
@@ -222,7 +221,8 @@ func (m *Machine) restate(p *port) {
 			m.offer(p)
 		}
 	case broken:
-		m.unbind(p)
+		p.bond = bond{}
+		m.shutGate(p)
 		m.sayDown(p)
 	case unknown: // The first keep-alives, or their absence, will tell.
 	}
@@ -386,7 +386,7 @@ func (m *Machine) tickPorts() {
 			m.retryPort(p, doubled(checkAfter, p.tries, checkLimit))
 			span = receipt.Widen(span, p.name)
 		}
-		m.ports.wake = earliest(m.ports.wake, p.retryAt, p.pulse.sendAt, p.pulse.goodUntil, p.bond.until)
+		m.ports.wake = earliest(m.ports.wake, p.retryAt, p.pulse.sendAt, p.pulse.goodUntil, p.bond.until, p.gate.until)
 	}
 	if span != nil && !m.late() {
 		m.askOne(&pb.RecordQuery{Scope: &pb.RecordScope{Ports: span}})

@@ -19,8 +19,8 @@ func (m *Machine) tellSaved(p *port) {
 }
 
 // awaitSaved starts the wait of an end that has countersigned.
-func (m *Machine) awaitSaved(p *port, wordComes bool) {
-	if wordComes && len(p.waiting) == 0 {
+func (m *Machine) awaitSaved(p *port) {
+	if len(p.waiting) == 0 {
 		m.retryPort(p, checkLimit)
 	} else {
 		m.retryPort(p, checkAfter)

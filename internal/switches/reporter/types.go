@@ -21,8 +21,9 @@ type Port struct {
 	// CostSet is when the cost was chosen. If the two ends disagree, the later choice holds. The
 	// zero time means now in a change, and long ago in a listing of ports.
 	CostSet time.Time
-	// Gated is whether the port admits labels already. It counts only in the first listing, from a driver
-	// that leases its gates: such a port goes on admitting them while its neighbour is being checked.
+	// Gated is ignored.
+	//
+	// Deprecated: A gate outlasts a restart only by its tokens.
 	Gated bool
 }
 

@@ -23,12 +23,10 @@ type wiringWatch struct {
 	// neighbours has the far ends of the wires, if the driver fences. unproved counts those yet to be proved.
 	neighbours map[ident.Switch]neighbour
 	unproved   int
-	// wanted says that a handshake waits for the wires.
-	wanted bool
-	askAt  time.Time
-	// trusted and unprovedGates are what the driver was last told, and review says that they may be out of date.
-	trusted, unprovedGates []string
-	review                 bool
+	askAt      time.Time
+	// gates is what the driver was last told, and review says that it may be out of date.
+	gates  []Gate
+	review bool
 }
 
 // neighbour is a switch's standing at a version. Until it is proved, at is the oldest version that will do.
@@ -43,7 +41,7 @@ func (m *Machine) tickWiring() time.Time {
 	if m.config.Fences && w.review {
 		m.reviewGates()
 	}
-	lacksWires := w.wires == nil && (m.config.Fences || w.wanted)
+	lacksWires := w.wires == nil && m.config.Fences
 	if !m.stream.booted || !lacksWires && w.unproved == 0 {
 		return time.Time{}
 	}

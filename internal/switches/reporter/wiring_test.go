@@ -5,10 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/signed/keys"
-	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -106,25 +102,6 @@ func TestPortIsTrustedOnlyWhileItIsKnownToFaceItsNeighbour(t *testing.T) {
 	// The cable may have been moved meanwhile, so that lasts only until the link fails.
 	w.run(10 * time.Second)
 	w.trusts("east")
-}
-
-func TestNeighbourThatCannotSignThePlansCostIsGivenTheFloor(t *testing.T) {
-	w := fenced(t)
-	n, far := w.nodes[1], w.nodes[0]
-	far.stop()
-	must.Pass(t, w.Change(&pb.PlanEdit{Unwire: unwireWest, Wire: wireWest("east", 77)}))
-	w.run(100 * time.Millisecond)
-	offer := must.Get((&pb.LinkOffer{From: &pb.End{Port: "east", Generation: 1, Boot: 2, N: 3}}).MarshalVT())
-	signed := &pb.SignedLinkOffer{Offer: offer, Signature: far.key.Sign(keys.LinkFrame, w.Plan.Cluster(), ident.Sum(offer))}
-	n.frames = nil
-	n.do(func(m *reporter.Machine) {
-		m.Deliver(w.now, "west", must.Get((&pb.LinkFrame{Kind: &pb.LinkFrame_Offer{Offer: signed}}).MarshalVT()))
-	})
-	var answer pb.LinkFrame
-	must.Pass(t, answer.UnmarshalVT(n.frames[0]))
-	if s := must.Get(evidence.ParseStatement(answer.GetAccept().GetStatement())); s.Cost != 77 {
-		t.Errorf("the answer has cost %d", s.Cost)
-	}
 }
 
 func TestEndsMayKeepAliveAtDifferentRates(t *testing.T) {

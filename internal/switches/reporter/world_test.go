@@ -54,7 +54,7 @@ type world struct {
 	// fences has the machines tell their drivers which ports to trust.
 	fences bool
 	// onGates sees each list of trusted ports before it takes effect.
-	onGates func(*node, []string)
+	onGates func(*node, []reporter.Gate)
 	cache   receipt.Cache
 	// onCommit sees every version.
 	onCommit  func(*view.View)

@@ -1,0 +1,55 @@
+package ovs
+
+// A circuit between two ports may pass less than they do, and then loses every full-size packet and no keep-alive. So the
+// agents send each other probes that are padded to the lesser of the two ports' MTUs, as IS-IS pads its hellos. Each probe
+// is followed by a small frame that says so, which makes a lost one plain with no clock.
+const (
+	// probeEvery is how many frames go to a probe, once the far end has had one.
+	probeEvery = 5
+	// narrowAfter is how many probes in a row must be lost.
+	narrowAfter = 6
+)
+
+// width is what is known of the size of frames that a port's link carries. The zero value asks for no proof.
+type width struct {
+	// own and far are the MTUs of the two ports. Each is 0 if it is not known, or its agent only reports.
+	own, far uint16
+	// owed says that the far end lacks proof, and proved that a probe has come since the link was last found narrow.
+	owed, proved bool
+	sent, lost   int
+}
+
+func (w width) mtu() uint16 { return min(w.own, w.far) }
+
+// passes reports whether a gate may open, or stay open. One that an earlier run left is given time for its proof.
+func (w width) passes(open bool) bool {
+	return w.mtu() == 0 || w.proved || open && w.lost < narrowAfter
+}
+
+// send returns the frames that carry a payload.
+func (w *width) send(payload []byte) []linkFrame {
+	f := linkFrame{mtu: w.own, payload: payload}
+	if !w.proved {
+		f.flags |= lacksProof
+	}
+	if w.sent++; w.mtu() == 0 || !w.owed && w.sent%probeEvery != 0 {
+		return []linkFrame{f}
+	}
+	probe := linkFrame{mtu: w.own, flags: f.flags | isProbe, padTo: w.mtu()}
+	f.flags |= followsProbe
+	return []linkFrame{probe, f}
+}
+
+// receive takes a frame, and reports whether it has just shown the link to be narrow.
+func (w *width) receive(f linkFrame) (narrow bool) {
+	w.far, w.owed = f.mtu, f.flags&lacksProof != 0
+	switch {
+	case f.flags&isProbe != 0:
+		w.proved, w.lost = true, -1 // The frame that follows it counts one.
+	case f.flags&followsProbe != 0 && w.lost < narrowAfter:
+		w.lost++
+		narrow = w.lost == narrowAfter
+		w.proved = w.proved && !narrow
+	}
+	return narrow
+}
