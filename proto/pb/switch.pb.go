@@ -1661,7 +1661,8 @@ func (x *LinkGreeting) GetShare() []byte {
 }
 
 // RelayFrame lets neighbours carry parcels for a switch that reaches no controller.
-// The parcels on a link form a stream of bytes, each after its length.
+// Each way, a link has one stream of bytes for polls and one for answers. In those,
+// each RelayParcel follows its length.
 type RelayFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the frame says nothing of the sender's way to a controller.
@@ -1672,8 +1673,10 @@ type RelayFrame struct {
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// The receiver's stream, and how much of it the sender has taken.
-	TakenStream   uint64 `protobuf:"fixed64,5,opt,name=taken_stream,json=takenStream,proto3" json:"taken_stream,omitempty"`
-	Taken         uint64 `protobuf:"varint,6,opt,name=taken,proto3" json:"taken,omitempty"`
+	TakenStream uint64 `protobuf:"fixed64,5,opt,name=taken_stream,json=takenStream,proto3" json:"taken_stream,omitempty"`
+	Taken       uint64 `protobuf:"varint,6,opt,name=taken,proto3" json:"taken,omitempty"`
+	// The two streams are those of answers.
+	Answers       bool `protobuf:"varint,7,opt,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1750,6 +1753,13 @@ func (x *RelayFrame) GetTaken() uint64 {
 	return 0
 }
 
+func (x *RelayFrame) GetAnswers() bool {
+	if x != nil {
+		return x.Answers
+	}
+	return false
+}
+
 // RelayWay says how far the sender is from a controller, other than by this link.
 type RelayWay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1813,9 +1823,9 @@ type RelayParcel struct {
 	Path []uint32 `protobuf:"varint,1,rep,packed,name=path,proto3" json:"path,omitempty"`
 	// An encoded SignedPoll, or an encoded PollAnswer.
 	Content []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
-	Answer  bool   `protobuf:"varint,3,opt,name=answer,proto3" json:"answer,omitempty"`
-	// Picks the controller among the last switch's homes, and now and then other
-	// ways than the shortest.
+	// The poll may take other ways than the shortest, on which a liar may sit.
+	Explores bool `protobuf:"varint,3,opt,name=explores,proto3" json:"explores,omitempty"`
+	// Picks the controller among the last switch's homes.
 	Turn          uint32 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1865,9 +1875,9 @@ func (x *RelayParcel) GetContent() []byte {
 	return nil
 }
 
-func (x *RelayParcel) GetAnswer() bool {
+func (x *RelayParcel) GetExplores() bool {
 	if x != nil {
-		return x.Answer
+		return x.Explores
 	}
 	return false
 }
@@ -2184,7 +2194,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12)\n" +
 	"\x05fence\x18\x04 \x01(\x0e2\x13.cairn.v1.FenceKindR\x05fence\x12\x14\n" +
-	"\x05share\x18\x05 \x01(\fR\x05share\"\xaf\x01\n" +
+	"\x05share\x18\x05 \x01(\fR\x05share\"\xc9\x01\n" +
 	"\n" +
 	"RelayFrame\x12$\n" +
 	"\x03way\x18\x01 \x01(\v2\x12.cairn.v1.RelayWayR\x03way\x12\x16\n" +
@@ -2192,14 +2202,15 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12!\n" +
 	"\ftaken_stream\x18\x05 \x01(\x06R\vtakenStream\x12\x14\n" +
-	"\x05taken\x18\x06 \x01(\x04R\x05taken\"2\n" +
+	"\x05taken\x18\x06 \x01(\x04R\x05taken\x12\x18\n" +
+	"\aanswers\x18\a \x01(\bR\aanswers\"2\n" +
 	"\bRelayWay\x12\x12\n" +
 	"\x04hops\x18\x01 \x01(\rR\x04hops\x12\x12\n" +
-	"\x04asks\x18\x02 \x01(\bR\x04asks\"g\n" +
+	"\x04asks\x18\x02 \x01(\bR\x04asks\"k\n" +
 	"\vRelayParcel\x12\x12\n" +
 	"\x04path\x18\x01 \x03(\rR\x04path\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\x12\x16\n" +
-	"\x06answer\x18\x03 \x01(\bR\x06answer\x12\x12\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1a\n" +
+	"\bexplores\x18\x03 \x01(\bR\bexplores\x12\x12\n" +
 	"\x04turn\x18\x04 \x01(\rR\x04turn\"P\n" +
 	"\n" +
 	"SignedPoll\x12\x10\n" +

@@ -1470,6 +1470,16 @@ func (m *RelayFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Answers {
+		i--
+		if m.Answers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Taken != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Taken))
 		i--
@@ -1595,9 +1605,9 @@ func (m *RelayParcel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Answer {
+	if m.Explores {
 		i--
-		if m.Answer {
+		if m.Explores {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2469,6 +2479,9 @@ func (m *RelayFrame) SizeVT() (n int) {
 	if m.Taken != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Taken))
 	}
+	if m.Answers {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2506,7 +2519,7 @@ func (m *RelayParcel) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Answer {
+	if m.Explores {
 		n += 2
 	}
 	if m.Turn != 0 {
@@ -5976,6 +5989,26 @@ func (m *RelayFrame) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Answers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Answers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6229,7 +6262,7 @@ func (m *RelayParcel) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Answer", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Explores", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6246,7 +6279,7 @@ func (m *RelayParcel) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Answer = bool(v != 0)
+			m.Explores = bool(v != 0)
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
@@ -10103,6 +10136,26 @@ func (m *RelayFrame) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Answers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Answers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10353,7 +10406,7 @@ func (m *RelayParcel) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Answer", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Explores", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -10370,7 +10423,7 @@ func (m *RelayParcel) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Answer = bool(v != 0)
+			m.Explores = bool(v != 0)
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
