@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
 // connection writes without blocking its caller. It has a goroutine only while the socket is full.
@@ -51,7 +52,7 @@ func (h *home) connect(ctx context.Context, pause func(context.Context)) (*conne
 	c.eager.Conn = c.watchdog
 	config := hs.identity.Client(member.Key.Public().Array())
 	h.ticket.Use(config)
-	config.NextProtos = []string{errand.Protocol()}
+	config.NextProtos = []string{errand.Protocol(), receipt.SwitchProtocol}
 	c.conn = tls.Client(&c.eager, config)
 	err = c.conn.HandshakeContext(ctx)
 	if hs.calls.finish(call, err == nil); err != nil {

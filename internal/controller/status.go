@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/program"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -74,7 +75,7 @@ func (c *controller) serverStatus() *pb.ServerStatus {
 		Votes: s.Votes, Pending: uint32(s.Pending), Deadline: durationpb.New(s.Deadline), Offences: c.tally.records(),
 	}
 	if names := c.mismatched(); names != "" {
-		out.Why = fmt.Sprintf("it cannot work with %s, whose release has another peer protocol; all controllers must be upgraded together", names)
+		out.Why = fmt.Sprintf("it speaks protocol %d, and cannot work with %s; all controllers must be upgraded together", transport.Protocol, names)
 	}
 	out.CommitLatency = c.metrics.commitLatency()
 	for _, p := range s.Peers {
@@ -87,12 +88,12 @@ func (c *controller) serverStatus() *pb.ServerStatus {
 	return out
 }
 
-// mismatched lists the peers that refuse this release's protocol.
+// mismatched lists the peers that speak another protocol.
 func (c *controller) mismatched() string {
 	var names []string
 	for _, l := range c.mesh.Links() {
-		if l.Mismatched {
-			names = append(names, l.Name)
+		if l.OtherProtocol != 0 {
+			names = append(names, fmt.Sprintf("%s (protocol %d)", l.Name, l.OtherProtocol))
 		}
 	}
 	return strings.Join(names, ", ")

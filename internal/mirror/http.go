@@ -48,7 +48,7 @@ func (m *Mirror) handler() http.Handler {
 		web.CallOptions(maxRequest))
 	mux.Handle(path, impatiently(calls))
 	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers}))
-	return guard(m.config.Hosts, only(m.config.Lineage.Cluster().String(), mux))
+	return web.Speaking(guard(m.config.Hosts, only(m.config.Lineage.Cluster().String(), mux)))
 }
 
 // only refuses the calls that name another cluster. Routes, watches and differences have no proof that would show the mistake.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli"
+	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -95,13 +96,13 @@ func TestASlowWatcherIsToldThatItsUpdatesAreStale(t *testing.T) {
 func TestAWatchTurnsStaleBeforeItGivesUpOnASilentMirror(t *testing.T) {
 	cluster := sample(t)
 	var calls atomic.Pointer[context.Context]
-	paused := httptest.NewServer(connect.NewServerStreamHandlerSimple(pbconnect.MirrorServiceWatchProcedure,
+	paused := httptest.NewServer(web.Speaking(connect.NewServerStreamHandlerSimple(pbconnect.MirrorServiceWatchProcedure,
 		func(ctx context.Context, _ *pb.WatchRequest, stream *connect.ServerStream[pb.WatchResponse]) error {
 			calls.CompareAndSwap(nil, &ctx)
 			err := stream.Send(&pb.WatchResponse{AsOf: &pb.AsOf{Version: 1}, Root: make([]byte, 32), FreshUntil: durationpb.New(time.Second / 2)})
 			<-ctx.Done()
 			return err
-		}))
+		})))
 	defer paused.Close()
 	c := must.Get(client.Open(cluster.Config, client.WithMirror(paused.URL)))
 	defer c.Close()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
 const (
@@ -68,6 +69,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		}
 		return nil
 	})
+	config.NextProtos = []string{receipt.SwitchProtocol}
 	transport.IssueTickets(config, g.config.Key)
 	running.Go(func() {
 		d.admit(&g.gate, func(c caller) {
@@ -128,11 +130,20 @@ func (g *Gateway) sweepUntil(ctx context.Context) {
 	}
 }
 
+var warnMismatch = rate.Sometimes{Interval: 10 * time.Second}
+
 // handshake blames nobody when it fails, since nobody has proved who they are.
 func (s *session) handshake(config *tls.Config) bool {
 	_ = s.in.SetDeadline(time.Now().Add(handshakeTimeout)) // If it is closed, the handshake says so.
 	conn := tls.Server(s.in, config)
-	if conn.Handshake() != nil {
+	err := conn.Handshake()
+	if err == nil {
+		err = transport.CheckProtocol(conn.ConnectionState())
+	}
+	if err != nil {
+		if other, mismatched := transport.Mismatch(err); mismatched {
+			warnMismatch.Do(func() { slog.Warn("refusing a switch's agent", "address", s.in.RemoteAddr(), "reason", other) })
+		}
 		return false
 	}
 	state := conn.ConnectionState()

@@ -3,9 +3,7 @@ package mesh
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -27,11 +25,6 @@ const (
 	// quietFor keeps a short outage out of the log.
 	quietFor = 2 * time.Second
 )
-
-// ErrProtocol says that a peer does not speak this release's protocol.
-var ErrProtocol = errors.New("it runs a release with another peer protocol; all controllers must run releases with the same one")
-
-const noApplicationProtocol tls.AlertError = 120
 
 // greeting is the first that each side sends, when it has chosen the connection.
 var greeting = []byte{0}
@@ -96,7 +89,10 @@ func (m *Mesh) connect(p *peer, channel Channel) *tls.Conn {
 
 func (m *Mesh) attempt(ctx context.Context, p *peer, channel Channel, answered chan<- struct{}, connected chan<- *tls.Conn, failed chan<- error) {
 	conn, err := m.dial(ctx, p, channel, answered)
-	p.mismatched.Store(errors.Is(err, ErrProtocol))
+	other, mismatched := transport.Mismatch(err)
+	if p.otherProtocol.Store(other.Theirs); mismatched {
+		err = other
+	}
 	if err != nil {
 		offer(ctx, failed, err)
 	} else if !offer(ctx, connected, conn) {
@@ -136,10 +132,6 @@ func (m *Mesh) dial(ctx context.Context, p *peer, channel Channel, answered chan
 	}
 	if err != nil {
 		_ = raw.Close()
-		// Package tls has no other way to tell which alert the peer sent.
-		if alert := new(net.OpError); errors.As(err, &alert) && alert.Err.Error() == noApplicationProtocol.Error() {
-			return nil, ErrProtocol
-		}
 		return nil, err
 	}
 	return conn, nil

@@ -31,8 +31,8 @@ const (
 	channels
 )
 
-// protocols names the channels in the TLS handshake. The number is the version of the peer protocol.
-var protocols = [channels]string{"cairn-peer/3", "cairn-bulk/3"}
+// protocols names the channels in the TLS handshake.
+var protocols = [channels]string{"cairn-peer", "cairn-bulk"}
 
 // Config is what a mesh needs.
 type Config struct {
@@ -73,8 +73,8 @@ type peer struct {
 	lines [channels]line
 	// cutOff is set while the peer is not read.
 	cutOff atomic.Bool
-	// mismatched is set while the peer refuses this release's protocol.
-	mismatched atomic.Bool
+	// otherProtocol is the peer's protocol while that is not this program's, and else 0.
+	otherProtocol atomic.Int64
 
 	received, dropped atomic.Uint64
 }
@@ -187,8 +187,8 @@ type Link struct {
 	Connected bool
 	// Banned is set while the peer is cut off.
 	Banned bool
-	// Mismatched is set while the peer runs a release with another peer protocol.
-	Mismatched bool
+	// OtherProtocol is the peer's protocol while that is not this program's, and else 0.
+	OtherProtocol int64
 	// Sent and Received count bytes; Dropped counts messages that were never written.
 	Sent, Received, Dropped uint64
 }
@@ -198,7 +198,7 @@ func (m *Mesh) Links() []Link {
 	var links []Link
 	for _, p := range *m.peers.Load() {
 		sent := p.out[Normal].sent.Load() + p.out[Bulk].sent.Load()
-		links = append(links, Link{p.name, p.lines[Normal].connected() && p.lines[Bulk].connected(), p.cutOff.Load(), p.mismatched.Load(), sent, p.received.Load(), p.dropped.Load()})
+		links = append(links, Link{p.name, p.lines[Normal].connected() && p.lines[Bulk].connected(), p.cutOff.Load(), p.otherProtocol.Load(), sent, p.received.Load(), p.dropped.Load()})
 	}
 	return links
 }

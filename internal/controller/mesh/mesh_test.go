@@ -503,12 +503,12 @@ func TestAPeerWithAnotherProtocolIsNamed(t *testing.T) {
 		roster.Members = append(roster.Members, cert.Member{ID: ident.Member(i + 1), Key: keys.NewVerifier(key.Public()), PeerAddress: listener.Addr().String()})
 	}
 	config := transport.NewIdentity(other).Server(func(transport.Key) error { return nil })
-	config.NextProtos = []string{"cairn-peer/1", "cairn-bulk/1"}
+	config.NextProtos = []string{"cairn-peer/3", "cairn-bulk/3"}
 	go transport.Accept(t.Context(), listener, func(raw net.Conn) {
 		defer raw.Close()
 		_ = tls.Server(raw, config).HandshakeContext(t.Context())
 	})
 	m := New(Config{Self: 1, Identity: transport.NewIdentity(own), Dial: transport.TCP{}.Dial, Log: slog.New(slog.DiscardHandler)}, roster)
 	defer m.Close()
-	until(t, func() bool { return m.Links()[0].Mismatched })
+	until(t, func() bool { return m.Links()[0].OtherProtocol == transport.FirstProtocol })
 }

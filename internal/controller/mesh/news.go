@@ -11,7 +11,7 @@ import (
 
 // newsProtocol names a connection on which a member gives its epoch, and gets the changes since. It needs no
 // listener of the caller's, and displaces none of the peers' connections.
-const newsProtocol = "cairn-news/1"
+const newsProtocol = "cairn-news"
 
 // News returns a lineage with the changes that a peer proves to be in effect, if the peer answers in time. Offered
 // also has any recovery that the peer cannot show to have begun.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -54,7 +55,7 @@ func Controller(self *transport.Identity, dial transport.DialFunc, m *cert.Membe
 	shared.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: dialTimeout}
 	brisk.MaxConnsPerHost, brisk.MaxIdleConnsPerHost, brisk.IdleConnTimeout = briskConnections, briskConnections, briskIdle
 	over := func(t *http.Transport) pbconnect.ViewServiceClient {
-		return pbconnect.NewViewServiceClient(web(bounded{t}), URL(m), limits(maxResponse), connect.WithCodec(weighing{}))
+		return pbconnect.NewViewServiceClient(direct(stating{RoundTripper: bounded{t}}), URL(m), limits(maxResponse), connect.WithCodec(weighing{}))
 	}
 	return &Server{ViewServiceClient: over(shared), Brisk: over(brisk), transports: []*http.Transport{shared, brisk}}
 }
@@ -65,16 +66,26 @@ func URL(m *cert.Member) string { return (&url.URL{Scheme: "https", Host: m.APIA
 // ClusterHeader names the cluster that a call to a mirror is about. The mirror of another refuses the call.
 const ClusterHeader = "Cairn-Cluster"
 
-// naming puts a ClusterHeader on each request.
-type naming struct {
+// stating puts the client's protocol on each request, and for a mirror the cluster too.
+type stating struct {
 	http.RoundTripper
 	cluster string
 }
 
-func (n naming) RoundTrip(r *http.Request) (*http.Response, error) {
+func (s stating) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
-	r.Header.Set(ClusterHeader, n.cluster)
-	return n.RoundTripper.RoundTrip(r)
+	r.Header.Set(transport.ProtocolHeader, strconv.Itoa(transport.Protocol))
+	if s.cluster == "" {
+		return s.RoundTripper.RoundTrip(r) // The controller's certificate has stated its protocol.
+	}
+	r.Header.Set(ClusterHeader, s.cluster)
+	response, err := s.RoundTripper.RoundTrip(r)
+	// A mirror that knows the header refuses the call itself. An error without it may be a proxy's.
+	if err == nil && response.StatusCode == http.StatusOK && response.Header.Get(transport.ProtocolHeader) == "" {
+		_ = response.Body.Close()
+		return nil, transport.ProtocolError{Theirs: transport.FirstProtocol}
+	}
+	return response, err
 }
 
 // Mirror reaches a cluster's mirror at a URL, or over plain HTTP at a host and port.
@@ -83,7 +94,7 @@ func Mirror(address string, cluster ident.Cluster) *Server {
 		address = (&url.URL{Scheme: "http", Host: address}).String()
 	}
 	plain := &http.Transport{DialContext: dialer(transport.TCP{}.Dial), DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
-	calls := web(naming{plain, cluster.String()})
+	calls := direct(stating{plain, cluster.String()})
 	view := pbconnect.NewViewServiceClient(calls, address, limits(maxResponse))
 	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), view, []*http.Transport{plain}}
 }
@@ -95,8 +106,8 @@ func (s *Server) Close() {
 	}
 }
 
-// web follows no redirect, which is just a wrong answer.
-func web(transport http.RoundTripper) *http.Client {
+// direct follows no redirect, which is just a wrong answer.
+func direct(transport http.RoundTripper) *http.Client {
 	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 

@@ -21,6 +21,7 @@ func TestACallIntoACutEndsWithItsCause(t *testing.T) {
 	var cut wan.Blackhole
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/proto")
+		w.Header().Set(transport.ProtocolHeader, "2")
 	}))
 	// Go's default listener is multipath TCP, which takes no filter.
 	plain, err := transport.TCP{}.Listen("127.0.0.1:0")

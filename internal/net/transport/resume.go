@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/sha256"
 	"crypto/tls"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -13,10 +14,11 @@ import (
 // makes a new Diffie-Hellman key, and each end still checks that the other's key is trusted now.
 
 // IssueTickets lets a server's clients resume. The tickets are sealed under a secret that is derived from the
-// server's key, so they outlast its restart, which is when all its clients call at once.
+// server's key, so they outlast its restart, which is when all its clients call at once. They do not outlast a change
+// of Protocol, since a resumed handshake shows the certificates of the first.
 func IssueTickets[R keys.Role](server *tls.Config, key keys.Private[R]) {
 	server.SessionTicketsDisabled, server.Time = false, timeless
-	server.SetSessionTicketKeys([][32]byte{sha256.Sum256([]byte("cairn/1 session tickets\x00" + key.Secret()))})
+	server.SetSessionTicketKeys([][32]byte{sha256.Sum256(fmt.Appendf(nil, "cairn/%d session tickets\x00%s", Protocol, key.Secret()))})
 }
 
 // Ticket is the newest that one server has given. The zero value has none.

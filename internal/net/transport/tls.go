@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ed25519"
@@ -22,7 +23,7 @@ type Key = [keys.PublicSize]byte
 // Identity is one party's self-signed certificate. Make it once, and use it for many connections.
 type Identity struct{ certificate tls.Certificate }
 
-// NewIdentity wraps a key in a certificate. Only the key in it matters: names and dates are never
+// NewIdentity wraps a key in a certificate. Only the key and the Protocol in it matter: names and dates are never
 // read, because the plan says which keys are trusted, and for how long.
 func NewIdentity[R keys.Role](key keys.Private[R]) *Identity {
 	signer := key.Signer()
@@ -31,7 +32,7 @@ func NewIdentity[R keys.Role](key keys.Private[R]) *Identity {
 
 func selfSign(signer crypto.Signer) []byte {
 	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1),
+		SerialNumber: big.NewInt(Protocol),
 		Subject:      pkix.Name{CommonName: "cairn"},
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
@@ -54,7 +55,7 @@ func (id *Identity) Server(admit func(Key) error) *tls.Config {
 	return config
 }
 
-// Client returns the configuration for a connection to the holder of one key.
+// Client returns the configuration for a connection to the holder of one key, who must speak Protocol.
 func (id *Identity) Client(server Key) *tls.Config {
 	config := id.config(func(key Key) error {
 		if key != server {
@@ -65,6 +66,8 @@ func (id *Identity) Client(server Key) *tls.Config {
 	// This skips only the search for a certificate authority. The handshake still proves that the
 	// server holds the certificate's key, and VerifyConnection still runs.
 	config.InsecureSkipVerify = true
+	verifyKey := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error { return cmp.Or(verifyKey(state), CheckProtocol(state)) }
 	return config
 }
 
@@ -103,10 +106,12 @@ func (id *Identity) Dial(ctx context.Context, dial DialFunc, addr string, server
 	return conn, nil
 }
 
+var errNoCertificate = errors.New("the peer sent no certificate")
+
 // PeerKey returns the key of a connection's other end.
 func PeerKey(state tls.ConnectionState) (Key, error) {
 	if len(state.PeerCertificates) == 0 {
-		return Key{}, errors.New("the peer sent no certificate")
+		return Key{}, errNoCertificate
 	}
 	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !ok || len(key) != keys.PublicSize {

@@ -89,7 +89,7 @@ func New(config Config) http.Handler {
 	s := &service{Config: config, turns: newScheduler(max(1, slots)), held: holds{ring: config.Ring}}
 	s.turns.pressed = config.Pressed
 	_, handler := pbconnect.NewViewServiceHandler(s, web.CallOptions(maxChangeRequest))
-	return s.guard(handler)
+	return web.Speaking(s.guard(handler))
 }
 
 var errNotReader = errors.New("the plan does not list this key as a reader's")

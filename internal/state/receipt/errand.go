@@ -25,6 +25,9 @@ const (
 	Errands
 )
 
+// SwitchProtocol is the application protocol that a home chooses. A switch offers it after its errand.
+const SwitchProtocol = "cairn-switch"
+
 var protocols = [Errands]string{"cairn-homeless", "cairn-booting", "cairn-backup", "cairn-idle", "cairn-spare"}
 
 // Protocol returns the errand's name in a client hello.

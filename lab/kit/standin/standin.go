@@ -8,6 +8,7 @@ import (
 	"context"
 	"io"
 	"log"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -204,7 +205,8 @@ func Tamper[M any, P interface {
 				alter(answer)
 				body, _ = proto.Marshal(answer)
 			}
-			w.Header().Set("Content-Type", recorded.Header().Get("Content-Type"))
+			maps.Copy(w.Header(), recorded.Header())
+			w.Header().Del("Content-Length")
 			w.WriteHeader(recorded.Code)
 			_, _ = w.Write(body)
 		})
