@@ -59,8 +59,8 @@ type member struct {
 }
 
 // foundCluster returns n controllers that have not been started, with founding disks.
-func foundCluster(tb testing.TB, n, switches int) *cluster {
-	c := &cluster{tb: tb, Net: viewtest.Of(tb, must.Get(bootstrap.New(viewtest.Ring(switches, 1), bootstrap.Options{N: n, Seed: 1})))}
+func foundCluster(tb testing.TB, n, switches int, earlier bool) *cluster {
+	c := &cluster{tb: tb, Net: viewtest.Of(tb, must.Get(bootstrap.New(viewtest.Ring(switches, 1), bootstrap.Options{N: n, Seed: 1, Earlier: earlier})))}
 	head, lineage := durable.Founding(c.Plan)
 	for _, m := range c.Plan.Roster().Members {
 		c.members = append(c.members, &member{id: m.ID, stored: durable.State{Head: head, Lineage: lineage, Memory: &pb.Memory{Incarnation: m.FirstIncarnation}}})
@@ -70,7 +70,7 @@ func foundCluster(tb testing.TB, n, switches int) *cluster {
 
 // newCluster starts n controllers, and runs them until their switches have booted.
 func newCluster(tb testing.TB, n, switches int) *cluster {
-	c := foundCluster(tb, n, switches)
+	c := foundCluster(tb, n, switches, false)
 	for _, m := range c.members {
 		c.start(m.id)
 	}

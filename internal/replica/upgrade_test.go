@@ -25,7 +25,7 @@ func TestFoldersFromBeforeLanesOpenWholeAndGoOn(t *testing.T) {
 	defer archive.Close()
 	must.Pass(t, os.CopyFS(dir, archive))
 
-	c := foundCluster(t, 4, 2)
+	c := foundCluster(t, 4, 2, true)
 	c.now = 2 * time.Hour
 	for _, m := range c.members {
 		genesis := func() (durable.Head, *cert.Lineage, error) { return m.stored.Head, m.stored.Lineage, nil }

@@ -35,6 +35,7 @@ type drill struct {
 	now     int64
 
 	epoch, term, counter uint64
+	roster               ident.Hash
 	tip                  cert.Header
 	certificate          *pb.Certificate
 	// handovers open the next block's term.
@@ -72,6 +73,7 @@ func controller(id int) party { return party{history.Controller, fmt.Sprint("c",
 
 func newDrill(t testing.TB, w *workload.Workload) *drill {
 	d := &drill{TB: t, w: w, Cluster: must.Get(bootstrap.New(w.Network, bootstrap.Options{Seed: 1})), epoch: 1, files: map[party][]*history.Record{}}
+	d.roster = d.Plan.Roster().Hash
 	d.view, d.now = view.Genesis(d.Plan), d.Plan.Founded()
 	d.tip = cert.Anchor(1, 0, d.now, d.view.Root())
 	d.open(1)
@@ -99,7 +101,7 @@ func (d *drill) restart(member int) {
 // vote has a controller sign and record a vote.
 func (d *drill) vote(member int, v *pb.Vote) *pb.Vote {
 	d.counter++
-	v.Epoch, v.Stamp = d.epoch, &pb.Stamp{Incarnation: 1, Counter: d.counter}
+	v.Epoch, v.Roster, v.Stamp = d.epoch, slices.Clone(d.roster[:]), &pb.Stamp{Incarnation: 1, Counter: d.counter}
 	d.add(controller(member), &history.Record_Vote{Vote: d.Signer(ident.Member(member)).SignVote(v)})
 	return v
 }
@@ -114,7 +116,7 @@ func (d *drill) certify(kind pb.VoteKind, h cert.Header) *pb.Certificate {
 	for member := 1; member <= 7; member++ {
 		votes = append(votes, d.voteFor(member, kind, h))
 	}
-	return &pb.Certificate{Kind: kind, Header: h.Bytes(), Votes: cert.Endorsements(votes[:5])}
+	return cert.Certify(h.Bytes(), votes[:5])
 }
 
 // lock has every controller prepare a block, and store the lock.
@@ -258,7 +260,7 @@ func (d *drill) nextEpoch() {
 }
 
 func (d *drill) enter(change *pb.EpochChange, time int64) {
-	d.epoch++
+	d.epoch, d.roster = d.epoch+1, d.view.Plan().Roster().Hash
 	d.tip = cert.Anchor(d.epoch, d.view.Version(), time, d.view.Root())
 	d.add(controller(1), &history.Record_Epoch{Epoch: change})
 	d.add(controller(1), &history.Record_Commit{Commit: &history.Commit{Header: d.tip.Bytes()}})

@@ -42,7 +42,7 @@ type voteID struct {
 func idOf(v *pb.Vote) voteID {
 	s := v.Stamp
 	fields := []uint64{uint64(v.Member), v.Epoch, v.Term, v.Height, v.LockTerm, s.GetIncarnation(), s.GetCounter(), s.GetPardon()}
-	id := voteID{kind: v.Kind, digest: digestOf(fields, v.Block)}
+	id := voteID{kind: v.Kind, digest: digestOf(fields, slices.Concat(v.Block, v.Roster))}
 	if len(v.Signature) == signatureSize {
 		id.signature = [signatureSize]byte(v.Signature)
 	}
@@ -164,7 +164,7 @@ func (c *checker) certified(certificate *pb.Certificate, kind pb.VoteKind) *bloc
 	for i, e := range certificate.Votes {
 		votes[i] = &pb.Vote{
 			Kind: kind, Member: e.Member, Stamp: e.Stamp, Signature: e.Signature,
-			Epoch: b.Mark.Epoch, Term: b.Mark.Term, Height: b.Mark.Height, Block: b.hash[:],
+			Epoch: b.Mark.Epoch, Term: b.Mark.Term, Height: b.Mark.Height, Block: b.hash[:], Roster: certificate.Roster,
 		}
 	}
 	if !c.isQuorum(Certificate, b.Mark, votes) {
@@ -182,7 +182,7 @@ func (c *checker) isQuorum(rule Rule, at mark, votes []*pb.Vote) bool {
 	}
 	members := map[uint32]bool{}
 	for _, v := range votes {
-		if r.keys[v.Member] == nil {
+		if r.keys[v.Member] == nil || !bytes.Equal(v.Roster, r.hash[:]) && (r.Format > 0 || v.Roster != nil) {
 			continue
 		}
 		members[v.Member] = true

@@ -44,7 +44,7 @@ func (a *accuser) speak(s *scene) {
 	}
 	for _, term := range []uint64{s.out.Status.Term, s.out.Status.Term + 1} {
 		if !s.lies(s.roster.Leader(term)) {
-			s.send(voteMessage(s.Signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: s.roster.Epoch, Term: term})))
+			s.send(voteMessage(s.Signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: s.roster.Epoch, Roster: s.roster.Hash[:], Term: term})))
 			s.acted(workload.Accuse, "complaint")
 		}
 	}

@@ -63,12 +63,12 @@ func (s *scene) junkProofs(count int) []*pb.PeerMessage {
 	future := h
 	future.Term, future.Proposer = far, s.Signer.ID
 	return []*pb.PeerMessage{
-		certificateMessage(&pb.Certificate{Kind: cert.Commit, Header: h.Bytes(), Votes: quorum}),
-		certificateMessage(&pb.Certificate{Kind: cert.Prepare, Header: future.Bytes(), Votes: slices.Repeat(quorum[:1], count)}),
-		{Kind: &pb.PeerMessage_TermEnd{TermEnd: &pb.TermEnd{Epoch: epoch, Term: far, Votes: quorum}}},
-		voteMessage(s.Signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: epoch, Term: far})),
-		voteMessage(s.Signer.SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: epoch, Term: far, Height: far, Block: hash[:], Stamp: s.stamp(s.view)})),
-		voteMessage(&pb.Vote{Kind: cert.Complaint, Member: uint32(s.Signer.ID), Epoch: epoch, Term: term + 1, Signature: signature}),
+		certificateMessage(&pb.Certificate{Kind: cert.Commit, Roster: s.roster.Hash[:], Header: h.Bytes(), Votes: quorum}),
+		certificateMessage(&pb.Certificate{Kind: cert.Prepare, Roster: s.roster.Hash[:], Header: future.Bytes(), Votes: slices.Repeat(quorum[:1], count)}),
+		{Kind: &pb.PeerMessage_TermEnd{TermEnd: &pb.TermEnd{Epoch: epoch, Roster: s.roster.Hash[:], Term: far, Votes: quorum}}},
+		voteMessage(s.Signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: epoch, Roster: s.roster.Hash[:], Term: far})),
+		voteMessage(s.Signer.SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: epoch, Roster: s.roster.Hash[:], Term: far, Height: far, Block: hash[:], Stamp: s.stamp(s.view)})),
+		voteMessage(&pb.Vote{Kind: cert.Complaint, Member: uint32(s.Signer.ID), Epoch: epoch, Roster: s.roster.Hash[:], Term: term + 1, Signature: signature}),
 		s.signCut(&pb.Cut{Epoch: epoch, Term: far, Height: far}),
 	}
 }

@@ -60,7 +60,7 @@ func (a *jam) speak(s *scene) {
 	case s.loot == nil:
 	case s.leading() && !a.stretched(s) && a.term != status.Term:
 		a.term = status.Term
-		s.send(voteMessage(s.Signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: s.roster.Epoch, Term: status.Term})))
+		s.send(voteMessage(s.Signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: s.roster.Epoch, Roster: s.roster.Hash[:], Term: status.Term})))
 		s.acted(workload.Jam, "resignation")
 	case !s.lies(status.Leader) && s.certified.Header.Term == status.Term && (a.term != status.Term || !s.now.Before(a.next)):
 		a.strike(s)

@@ -123,11 +123,11 @@ func TestRepeatedVotesNeitherMakeNorBlockAQuorum(t *testing.T) {
 	for i, signers := range [][]ident.Member{{7, 7, 7, 7, 7}, {7, 8, 9, 10, 1 << 31}} {
 		liar, victim, h := s.Nodes[6], s.Nodes[i], top.Header
 		h.Height++
-		hash, c := h.Hash(), &pb.Certificate{Kind: cert.Commit, Header: h.Bytes()}
+		hash, c := h.Hash(), &pb.Certificate{Kind: cert.Commit, Header: h.Bytes(), Roster: top.Certificate.Roster}
 		for _, id := range signers {
 			signer := liar.Signer
 			signer.ID = id
-			v := signer.SignVote(&pb.Vote{Kind: cert.Commit, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Block: hash[:]})
+			v := signer.SignVote(&pb.Vote{Kind: cert.Commit, Epoch: h.Epoch, Roster: c.Roster, Term: h.Term, Height: h.Height, Block: hash[:]})
 			c.Votes = append(c.Votes, cert.Endorsements([]*pb.Vote{v})...)
 		}
 		liar.Faulty = true
@@ -184,9 +184,9 @@ func TestFloodsLeaveMemoryFlat(t *testing.T) {
 				lanes.AcksMessage(1, 1, []lanes.ID{id}, nil, false),
 				lanes.FetchMessage(1, 1, []lanes.ID{id}),
 				signedCut(liar.Signer, &pb.Cut{Epoch: 1, Term: h.Term, Height: 100 + serial, Parent: hash[:], From: lanes.WirePositions(make([]lanes.Position, 4))}),
-				voteMessage(&pb.Vote{Kind: cert.Prepare, Member: 1, Epoch: 1, Term: 1 + serial, Height: 100, Block: hash[:]}),
-				voteMessage(&pb.Vote{Kind: cert.Commit, Member: 1, Epoch: 1, Term: 1, Height: h.Height, Block: hash[:]}),
-				voteMessage(&pb.Vote{Kind: cert.Complaint, Member: 1, Epoch: 1, Term: 10 + serial<<32}),
+				voteMessage(&pb.Vote{Kind: cert.Prepare, Member: 1, Epoch: 1, Roster: s.Cluster.Plan.Roster().Hash[:], Term: 1 + serial, Height: 100, Block: hash[:]}),
+				voteMessage(&pb.Vote{Kind: cert.Commit, Member: 1, Epoch: 1, Roster: s.Cluster.Plan.Roster().Hash[:], Term: 1, Height: h.Height, Block: hash[:]}),
+				voteMessage(&pb.Vote{Kind: cert.Complaint, Member: 1, Epoch: 1, Roster: s.Cluster.Plan.Roster().Hash[:], Term: 10 + serial<<32}),
 				{Kind: &pb.PeerMessage_Fetch{Fetch: &pb.Fetch{Block: hash[:], Above: serial}}},
 			} {
 				victim.Deliver(replica.Received{From: 1, Message: m})

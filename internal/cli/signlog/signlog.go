@@ -21,40 +21,31 @@ import (
 )
 
 // Suffix ends the file's name. It has a line for each signature: the cluster, the epoch, and the digest that was signed.
-// Then come the mark and the hash of a roster that marks its votes, and one more word for a change of members.
+// One more word follows for a change of members. Other words are ignored.
 const Suffix = ".orders"
 
-const membersWord, markPrefix = "members", "mark:"
+const membersWord = "members"
 
 // entry is a line of the list.
 type entry struct {
-	epoch uint64
-	// mark and roster are empty unless the roster marks its votes.
-	digest, mark, roster string
-	members              bool
+	epoch   uint64
+	digest  string
+	members bool
 }
 
 func entryOf(next *cert.Roster, digest ident.Hash, members bool) entry {
-	e := entry{epoch: next.Epoch, digest: digest.String(), members: members}
-	if next.Terms != nil {
-		e.mark, e.roster = strconv.FormatUint(next.Mark(), 16), next.Hash.String()
-	}
-	return e
+	return entry{next.Epoch, digest.String(), members}
 }
 
 func (e entry) line(cluster ident.Cluster) string {
 	words := []any{cluster, e.epoch, e.digest}
-	if e.mark != "" {
-		words = append(words, markPrefix+e.mark+":"+e.roster)
-	}
 	if e.members {
 		words = append(words, membersWord)
 	}
 	return fmt.Sprintln(words...)
 }
 
-// earlier returns what else the key has signed for a cluster, newest first. It refuses a new entry whose roster
-// could borrow another's certificates. Nobody may overrule that: chance gives it once in 8 million, and a search of seconds gives it at will.
+// earlier returns what else the key has signed for a cluster, newest first.
 func earlier(keyPath string, cluster ident.Cluster, signing entry) (entries []entry, _ error) {
 	for _, path := range places(keyPath) {
 		lines, err := read(path)
@@ -70,13 +61,6 @@ func earlier(keyPath string, cluster ident.Cluster, signing entry) (entries []en
 			if e.epoch, err = strconv.ParseUint(words[1], 10, 64); err != nil {
 				return nil, fmt.Errorf("%s is damaged: %w", path, err)
 			}
-			if len(words) > 3 && strings.HasPrefix(words[3], markPrefix) {
-				e.mark, e.roster, _ = strings.Cut(words[3][len(markPrefix):], ":")
-			}
-			if e.epoch == signing.epoch && e.mark == signing.mark && e.roster != signing.roster {
-				return nil, fmt.Errorf("this key has signed %.12s for epoch %d, whose controllers mark their votes as these would, so that each could pass for the other. "+
-					"That is hardly chance: distrust whoever drafted this, or gave its evidence. Draft it again on another desk, with a new controller's key or other survivors", e.digest, e.epoch)
-			}
 			if !slices.Contains(entries, e) { // Two of the places may be one file.
 				entries = append(entries, e)
 			}
@@ -89,11 +73,7 @@ func earlier(keyPath string, cluster ident.Cluster, signing entry) (entries []en
 // NoteMembers notes that the key signs a change of the plan that would start the roster's epoch.
 // Several may be signed for one epoch, since the cluster commits only one.
 func NoteMembers(keyPath string, next *cert.Roster, digest ident.Hash) error {
-	signing := entryOf(next, digest, true)
-	if _, err := earlier(keyPath, next.Cluster, signing); err != nil {
-		return err
-	}
-	return add(keyPath, signing.line(next.Cluster))
+	return add(keyPath, entryOf(next, digest, true).line(next.Cluster))
 }
 
 // NoteOrder notes that the key signs a recovery order. Unless forced, it refuses if the key has signed

@@ -54,28 +54,3 @@ func TestAKeyBesideWhichNothingCanBeWrittenSignsAndIsRemembered(t *testing.T) {
 		t.Errorf("a rival order: %v", err)
 	}
 }
-
-func TestNoKeySignsTwoRostersWithOneMark(t *testing.T) {
-	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
-	signers := map[string]func(key string, r *cert.Roster) error{
-		"a change of members": func(key string, r *cert.Roster) error { return NoteMembers(key, r, r.Hash) },
-		"a forced order": func(key string, r *cert.Roster) error {
-			return NoteOrder(key, &rescue.Order{Roster: r, Change: &pb.EpochChange{Proof: &pb.EpochChange_Recovery{Recovery: new(pb.Recovery)}}}, true)
-		},
-	}
-	roster := func(epoch uint64, mark, rest byte) *cert.Roster {
-		return &cert.Roster{Epoch: epoch, Hash: ident.Hash{7: mark, 8: rest}, Terms: new(pb.RecoveryTerms)}
-	}
-	for earlier, first := range signers {
-		for later, second := range signers {
-			key := filepath.Join(t.TempDir(), "key")
-			must.Pass(t, first(key, roster(3, 1, 1)))
-			if err := second(key, roster(3, 1, 2)); err == nil || !strings.Contains(err.Error(), "pass for the other") {
-				t.Errorf("%s with the mark of %s: %v", later, earlier, err)
-			}
-			for _, harmless := range []*cert.Roster{roster(3, 1, 1), roster(3, 2, 2), roster(4, 1, 3)} {
-				must.Pass(t, second(key, harmless))
-			}
-		}
-	}
-}

@@ -39,7 +39,7 @@ type story struct {
 }
 
 func newStory() story {
-	s := story{Chain: chain.New(4, 1)}
+	s := story{Chain: chain.Earlier(4, 1)}
 	s.heads = append(s.heads, s.Head)
 	for range steps {
 		from := s.Head

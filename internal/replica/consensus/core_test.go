@@ -54,7 +54,7 @@ func (v *voter) drain() {
 }
 
 func sign(by ident.Member, v *pb.Vote) *pb.Vote {
-	if v.Epoch = 1; v.Kind != cert.Complaint {
+	if v.Epoch, v.Roster = 1, cluster.Plan.Roster().Hash[:]; v.Kind != cert.Complaint {
 		v.Stamp = &pb.Stamp{Incarnation: 1}
 	}
 	return cluster.Signer(by).SignVote(v)
@@ -86,7 +86,7 @@ func lockOf(h *cert.Header) *pb.Certificate {
 	if *h == anchor {
 		return nil
 	}
-	return &pb.Certificate{Kind: cert.Prepare, Header: h.Bytes(), Votes: cert.Endorsements(votesFor(cert.Prepare, h, 1, 2, 3, 4, 5))}
+	return cert.Certify(h.Bytes(), votesFor(cert.Prepare, h, 1, 2, 3, 4, 5))
 }
 
 func handover(by ident.Member, term uint64, lock *cert.Header) *pb.Vote {

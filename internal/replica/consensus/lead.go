@@ -57,7 +57,7 @@ func (c *Core[S]) onHandover(from ident.Member, h *pb.Handover) error {
 
 func (c *Core[S]) checkHandover(h *pb.Handover) error {
 	v := h.Vote
-	if err := cert.VerifyVote(c.roster.Cluster, c.roster.Key(ident.Member(v.Member)), v); err != nil {
+	if err := c.roster.VerifyVote(v); err != nil {
 		return err
 	}
 	if v.LockTerm == 0 {

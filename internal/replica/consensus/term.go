@@ -66,7 +66,7 @@ func (c *Core[S]) Complain(skipNext bool) {
 func (c *Core[S]) complainAbout(term uint64) {
 	own := c.turnover.complaints[grievance{c.signer.ID, term}]
 	if own == nil {
-		own = &complaint{vote: c.signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: c.roster.Epoch, Term: term})}
+		own = &complaint{vote: c.signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: c.roster.Epoch, Roster: c.roster.Hash[:], Term: term})}
 		c.turnover.complaints[grievance{c.signer.ID, term}] = own
 	}
 	own.age = 0
@@ -96,7 +96,7 @@ func (c *Core[S]) onComplaint(from ident.Member, v *pb.Vote) error {
 		held.age = 0
 		return nil
 	}
-	if err := cert.VerifyVote(c.roster.Cluster, c.roster.Key(from), v); err != nil {
+	if err := c.roster.VerifyVote(v); err != nil {
 		return fmt.Errorf("a complaint about term %d: %w", v.Term, err)
 	}
 	c.turnover.complaints[grievance{from, v.Term}] = &complaint{vote: v}
@@ -113,7 +113,7 @@ func (c *Core[S]) countComplaints() {
 			}
 		}
 		if q := c.roster.Quorum(); len(votes) >= q {
-			c.leave(&pb.TermEnd{Epoch: c.roster.Epoch, Term: term, Votes: cert.Endorsements(votes[:q])})
+			c.leave(&pb.TermEnd{Epoch: c.roster.Epoch, Roster: c.roster.Hash[:], Term: term, Votes: cert.Endorsements(votes[:q])})
 			return
 		}
 	}

@@ -44,7 +44,7 @@ func (c *Core[S]) onVote(from ident.Member, v *pb.Vote) error {
 	switch {
 	case ident.Member(v.Member) != from || v.Kind == cert.Handover:
 		return errors.New("a vote comes from its signer, and a handover with its lock")
-	case v.Epoch != c.roster.Epoch:
+	case v.Epoch != c.roster.Epoch || !c.roster.Names(v):
 		return nil
 	case v.Kind == cert.Complaint:
 		return c.onComplaint(from, v)
@@ -148,7 +148,7 @@ func (c *Core[S]) count(n *Node[S], kind pb.VoteKind) bool {
 			return false
 		}
 		if votes, ok := c.verify(chosen); ok {
-			c.note(proven{&pb.Certificate{Kind: kind, Header: n.Block.Header, Votes: cert.Endorsements(votes)}, n.Header.Mark(), n.Hash})
+			c.note(proven{cert.Certify(n.Block.Header, votes), n.Header.Mark(), n.Hash})
 			return true
 		}
 	}
@@ -266,8 +266,8 @@ func (c *Core[S]) cast(kind pb.VoteKind, n *Node[S]) *pb.Vote {
 
 // sign stamps, signs and stores a vote or handover.
 func (c *Core[S]) sign(v *pb.Vote, pardon uint64) *pb.Vote {
-	c.counter = c.roster.NextCounter(c.counter)
-	v.Epoch, v.Stamp = c.roster.Epoch, &pb.Stamp{Incarnation: c.incarnation, Counter: c.counter, Pardon: pardon}
+	c.counter++
+	v.Epoch, v.Roster, v.Stamp = c.roster.Epoch, c.roster.Hash[:], &pb.Stamp{Incarnation: c.incarnation, Counter: c.counter, Pardon: pardon}
 	c.store(&pb.Record{Kind: &pb.Record_Vote{Vote: c.signer.SignVote(v)}})
 	return v
 }

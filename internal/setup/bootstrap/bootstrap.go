@@ -36,6 +36,8 @@ type Options struct {
 	// Seed, unless 0, determines every key. Such keys are no secret: use it in tests only.
 	// Services then count from 1, so that a test can write their rules.
 	Seed uint64
+	// Earlier gives the roster the format of earlier releases, so that a Seed founds the cluster of their stored test data.
+	Earlier bool
 }
 
 // Cluster is a founding plan with every private key.
@@ -90,7 +92,7 @@ func New(net *netfile.Network, opts Options) (*Cluster, error) {
 	for i, s := range net.Switches {
 		spec.Switches[s.Name] = c.Switches[i].Public()
 	}
-	genesis, err := draft(spec, opts.Seed == 0)
+	genesis, err := draft(spec, opts)
 	if err != nil {
 		return nil, err
 	}

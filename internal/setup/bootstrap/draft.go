@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/setup/placement"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -93,14 +94,17 @@ type Spec struct {
 
 // Draft returns the unsigned founding plan. Switches are numbered in the network's order. Links
 // from a switch to itself are left out, as they can carry no route.
-func Draft(spec Spec) (*plan.Genesis, error) { return draft(spec, true) }
+func Draft(spec Spec) (*plan.Genesis, error) { return draft(spec, Options{}) }
 
-func draft(spec Spec, renumber bool) (*plan.Genesis, error) {
+func draft(spec Spec, opts Options) (*plan.Genesis, error) {
 	edit, err := networkEdit(spec.Network, spec.Switches)
 	if err != nil {
 		return nil, err
 	}
-	roster := &pb.Roster{Epoch: 1, Threshold: plan.WireCount(cmp.Or(spec.Threshold, len(spec.Operators)/2+1))}
+	roster := &pb.Roster{Epoch: 1, Format: cert.RosterFormat, Threshold: plan.WireCount(cmp.Or(spec.Threshold, len(spec.Operators)/2+1))}
+	if opts.Earlier {
+		roster.Format = 0
+	}
 	for i, m := range spec.Members {
 		roster.Members = append(roster.Members, m.Wire(ident.Member(i+1)))
 	}
@@ -111,7 +115,7 @@ func draft(spec Spec, renumber bool) (*plan.Genesis, error) {
 		return nil, err
 	}
 	edit.Promise = plan.WirePromise(cmp.Or(spec.Latency, plan.DefaultLatency), cmp.Or(spec.Rate, plan.DefaultRate))
-	edit.Access, edit.Renumber = spec.Access(), renumber
+	edit.Access, edit.Renumber = spec.Access(), opts.Seed == 0
 	g, err := plan.NewGenesis(&pb.PlanGenesis{Nonce: spec.Nonce[:], Founded: spec.Founded.UnixMicro(), Edit: edit})
 	if err != nil {
 		return nil, err

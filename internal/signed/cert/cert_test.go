@@ -26,7 +26,7 @@ type committee struct {
 func newCommittee(tb testing.TB, cluster byte, epoch uint64, n int) committee {
 	tb.Helper()
 	var c committee
-	wire := pb.Roster{Epoch: epoch, Operators: [][]byte{operator.Public().Bytes()}, Threshold: 1}
+	wire := pb.Roster{Epoch: epoch, Format: RosterFormat, Operators: [][]byte{operator.Public().Bytes()}, Threshold: 1}
 	for i := range n {
 		s := Signer{ident.Cluster{cluster}, ident.Member(i + 1), keys.FromSeed[keys.Controller]([32]byte{byte(i)})}
 		c.signers = append(c.signers, s)
@@ -47,13 +47,13 @@ func (c committee) votes(kind pb.VoteKind, h Header) []*pb.Vote {
 	for _, s := range c.signers[:c.Quorum()] {
 		hash := h.Hash()
 		stamp := &pb.Stamp{Incarnation: 7, Counter: 8, Pardon: 9}
-		votes = append(votes, s.SignVote(&pb.Vote{Kind: kind, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Block: hash[:], Stamp: stamp}))
+		votes = append(votes, s.SignVote(&pb.Vote{Kind: kind, Epoch: h.Epoch, Roster: c.Hash[:], Term: h.Term, Height: h.Height, Block: hash[:], Stamp: stamp}))
 	}
 	return votes
 }
 
 func (c committee) certify(kind pb.VoteKind, h Header) *pb.Certificate {
-	return &pb.Certificate{Kind: kind, Header: h.Bytes(), Votes: Endorsements(c.votes(kind, h))}
+	return Certify(h.Bytes(), c.votes(kind, h))
 }
 
 func TestAHeaderIsItsFieldsInOrderBigEndian(t *testing.T) {
@@ -105,9 +105,9 @@ func TestEveryAlteredFieldIsRejected(t *testing.T) {
 	flips(t, c.votes(Prepare, block)[0], verifyVote)
 	flips(t, c.votes(Commit, block)[0], verifyVote)
 	flips(t, s.SignVote(&pb.Vote{Kind: Handover, Epoch: 1, Term: 9, LockTerm: 2, Height: 3, Block: hash[:], Stamp: &pb.Stamp{Counter: 1}}), verifyVote)
-	end := &pb.TermEnd{Epoch: 1, Term: 2}
+	end := &pb.TermEnd{Epoch: 1, Roster: c.Hash[:], Term: 2}
 	for _, s := range c.signers[:3] {
-		complaint := s.SignVote(&pb.Vote{Kind: Complaint, Epoch: 1, Term: 2})
+		complaint := s.SignVote(&pb.Vote{Kind: Complaint, Epoch: 1, Roster: c.Hash[:], Term: 2})
 		flips(t, complaint, verifyVote)
 		end.Votes = append(end.Votes, Endorsements([]*pb.Vote{complaint})...)
 	}
@@ -151,11 +151,11 @@ func TestCertificateServesOnlyItsOwnBlock(t *testing.T) {
 		by *Roster
 		c  *pb.Certificate
 	}{
-		"another block":     {c.Roster, &pb.Certificate{Kind: Commit, Header: rival.Bytes(), Votes: good.Votes}},
+		"another block":     {c.Roster, &pb.Certificate{Kind: Commit, Header: rival.Bytes(), Votes: good.Votes, Roster: good.Roster}},
 		"another epoch":     {newCommittee(t, 1, 2, 7).Roster, good},
 		"another cluster":   {newCommittee(t, 2, 1, 7).Roster, good},
 		"a lock":            {c.Roster, lock},
-		"a lock relabelled": {c.Roster, &pb.Certificate{Kind: Commit, Header: lock.Header, Votes: lock.Votes}},
+		"a lock relabelled": {c.Roster, &pb.Certificate{Kind: Commit, Header: lock.Header, Votes: lock.Votes, Roster: lock.Roster}},
 		"nothing":           {c.Roster, nil},
 	} {
 		if _, err := try.by.VerifyCommit(try.c); err == nil {

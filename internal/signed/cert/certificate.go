@@ -20,17 +20,22 @@ func Endorsements(votes []*pb.Vote) []*pb.Endorsement {
 	return out
 }
 
+// Certify returns the certificate that votes for an encoded header make. They differ only in their signers.
+func Certify(header []byte, votes []*pb.Vote) *pb.Certificate {
+	return &pb.Certificate{Kind: votes[0].Kind, Header: header, Votes: Endorsements(votes), Roster: votes[0].Roster}
+}
+
 // Votes restores the votes of a certificate whose header is h.
 func Votes(c *pb.Certificate, h *Header) []*pb.Vote {
 	hash := ident.Sum(c.Header)
-	return restore(c.Votes, c.Kind, h.Mark(), hash[:])
+	return restore(c.Votes, c.Kind, h.Mark(), hash[:], c.Roster)
 }
 
-func restore(list []*pb.Endorsement, kind pb.VoteKind, at Mark, block []byte) []*pb.Vote {
+func restore(list []*pb.Endorsement, kind pb.VoteKind, at Mark, block, roster []byte) []*pb.Vote {
 	votes := make([]*pb.Vote, len(list))
 	for i, e := range list {
 		votes[i] = &pb.Vote{
-			Kind: kind, Epoch: at.Epoch, Term: at.Term, Height: at.Height, Block: block,
+			Kind: kind, Epoch: at.Epoch, Term: at.Term, Height: at.Height, Block: block, Roster: roster,
 			Member: e.GetMember(), Stamp: e.GetStamp(), Signature: e.GetSignature(),
 		}
 	}
@@ -68,7 +73,7 @@ func (r *Roster) VerifyTermEnd(t *pb.TermEnd) error {
 	if err := r.checkSize(t.GetEpoch(), len(t.GetVotes()), t.SizeVT()); err != nil {
 		return err
 	}
-	return r.VerifyQuorum(restore(t.Votes, Complaint, Mark{Epoch: t.Epoch, Term: t.Term}, nil))
+	return r.VerifyQuorum(restore(t.Votes, Complaint, Mark{Epoch: t.Epoch, Term: t.Term}, nil, t.Roster))
 }
 
 // checkSize refuses a certificate of the wrong size before any work is spent on it.

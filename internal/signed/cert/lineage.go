@@ -139,8 +139,8 @@ func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
 	if err != nil {
 		return nil, err
 	}
-	if next.Epoch != old.Epoch+1 {
-		return nil, fmt.Errorf("epoch %d does not follow epoch %d", next.Epoch, old.Epoch)
+	if err := next.Follows(old); err != nil {
+		return nil, err
 	}
 	if change.SizeVT() > len(next.Raw)+maxProofSize {
 		return nil, fmt.Errorf("the change to epoch %d is padded", next.Epoch)

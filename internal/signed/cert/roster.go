@@ -18,6 +18,9 @@ const (
 	maxRosterSize = 64 << 10
 )
 
+// RosterFormat is the format of the rosters that this release makes.
+const RosterFormat = 1
+
 // Member is one controller of a roster.
 type Member struct {
 	ID                                     ident.Member
@@ -31,6 +34,8 @@ type Member struct {
 type Roster struct {
 	Cluster ident.Cluster
 	Epoch   uint64
+	// Format is 0 in a roster of an earlier release.
+	Format uint32
 	// Members is in rising order of ID.
 	Members   []Member
 	Operators []keys.Public[keys.Operator]
@@ -55,6 +60,9 @@ func ParseRoster(cluster ident.Cluster, raw []byte) (*Roster, error) {
 	if err := wire.UnmarshalVT(raw); err != nil {
 		return nil, fmt.Errorf("malformed roster: %w", err)
 	}
+	if wire.Format > RosterFormat {
+		return nil, fmt.Errorf("the roster has format %d; this release reads format %d", wire.Format, RosterFormat)
+	}
 	if n := len(wire.Members); n < MinMembers || n > MaxMembers {
 		return nil, fmt.Errorf("a cluster has %d to %d controllers, not %d", MinMembers, MaxMembers, n)
 	}
@@ -65,7 +73,7 @@ func ParseRoster(cluster ident.Cluster, raw []byte) (*Roster, error) {
 		return nil, fmt.Errorf("the roster of epoch %d names a recovery in epoch %d", wire.Epoch, wire.LastRecovery)
 	}
 	r := &Roster{
-		Cluster: cluster, Epoch: wire.Epoch, Threshold: int(wire.Threshold), Raw: raw, Hash: ident.Sum(raw),
+		Cluster: cluster, Epoch: wire.Epoch, Format: wire.Format, Threshold: int(wire.Threshold), Raw: raw, Hash: ident.Sum(raw),
 		LastRecovery: wire.LastRecovery, recoveredFrom: wire.RecoveredFrom, Terms: wire.Terms,
 	}
 	for _, m := range wire.Members {
@@ -109,6 +117,17 @@ func (r *Roster) addMember(m *pb.Member) error {
 		ID: id, Name: m.Name, Site: m.Site, Key: keys.NewVerifier(key), FirstIncarnation: m.FirstIncarnation,
 		PeerAddress: m.PeerAddress, SwitchAddress: m.SwitchAddress, APIAddress: m.ApiAddress,
 	})
+	return nil
+}
+
+// Follows checks that the roster may come right after another.
+func (r *Roster) Follows(old *Roster) error {
+	if r.Epoch != old.Epoch+1 {
+		return fmt.Errorf("epoch %d does not follow epoch %d", r.Epoch, old.Epoch)
+	}
+	if r.Format < old.Format {
+		return fmt.Errorf("epoch %d was drafted by an earlier release than epoch %d", r.Epoch, old.Epoch)
+	}
 	return nil
 }
 

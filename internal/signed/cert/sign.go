@@ -1,6 +1,7 @@
 package cert
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ const (
 
 // These limits are a little over the largest honest encodings.
 const (
-	maxVoteSize        = 192
+	maxVoteSize        = 226
 	maxEndorsementSize = 112
 )
 
@@ -62,6 +63,9 @@ func CheckVote(v *pb.Vote) error {
 	if v.SizeVT() > maxVoteSize {
 		return errors.New("the vote is padded")
 	}
+	if n := len(v.GetRoster()); n != 0 && n != len(ident.Hash{}) {
+		return errors.New("the vote names its roster by no hash")
+	}
 	switch v.GetKind() {
 	case Complaint:
 		if v.Height != 0 || len(v.Block) != 0 || v.LockTerm != 0 || v.Stamp != nil {
@@ -91,11 +95,30 @@ func VerifyVote(cluster ident.Cluster, key *keys.Verifier[keys.Controller], v *p
 	return verdict(key.Verify(purposes[v.Kind], cluster, voteDigest(v), v.Signature))
 }
 
-// VerifyVotes is VerifyVote for many members' votes at once. A vote of another epoch is invalid, and so is a commit vote of a rival roster.
+// Names reports whether a vote or a certificate names the roster.
+func (r *Roster) Names(m interface{ GetRoster() []byte }) bool {
+	return bytes.Equal(m.GetRoster(), r.Hash[:])
+}
+
+// owns reports whether a vote was cast under the roster. An earlier release's votes name only their epoch, and still
+// prove what is stored. They count under no roster that this release has made.
+func (r *Roster) owns(v *pb.Vote) bool {
+	return v.GetEpoch() == r.Epoch && (r.Names(v) || r.Format == 0 && len(v.GetRoster()) == 0)
+}
+
+// VerifyVote checks that a member cast a vote under the roster.
+func (r *Roster) VerifyVote(v *pb.Vote) error {
+	if !r.owns(v) {
+		return errors.New("the vote is of another roster")
+	}
+	return VerifyVote(r.Cluster, r.Key(ident.Member(v.Member)), v)
+}
+
+// VerifyVotes is VerifyVote for many members' votes at once.
 func (r *Roster) VerifyVotes(votes []*pb.Vote) []bool {
 	var batch keys.Batch[keys.Controller]
 	for _, v := range votes {
-		if CheckVote(v) != nil || v.Epoch != r.Epoch || v.Kind == Commit && !r.takesCounter(v.Stamp.GetCounter()) {
+		if CheckVote(v) != nil || !r.owns(v) {
 			batch.Add(nil, "", r.Cluster, ident.Hash{}, nil)
 			continue
 		}
@@ -125,8 +148,9 @@ func verdict(valid bool) error {
 }
 
 func voteDigest(v *pb.Vote) ident.Hash {
+	var tail [2 * len(ident.Hash{})]byte
 	s := v.Stamp
-	return digest(v.Block, uint64(v.Member), v.Epoch, v.Term, v.Height, v.LockTerm, s.GetIncarnation(), s.GetCounter(), s.GetPardon())
+	return digest(append(append(tail[:0], v.Block...), v.Roster...), uint64(v.Member), v.Epoch, v.Term, v.Height, v.LockTerm, s.GetIncarnation(), s.GetCounter(), s.GetPardon())
 }
 
 func batchDigest(b *pb.Batch, ids []ident.Hash) ident.Hash {

@@ -37,7 +37,7 @@ func DoubleProposal(a, b *pb.Block) *evidence.Entry {
 func bareVote(v *pb.Vote) *pb.Vote {
 	return &pb.Vote{
 		Kind: v.Kind, Member: v.Member, Epoch: v.Epoch, Term: v.Term, Height: v.Height, Block: v.Block,
-		LockTerm: v.LockTerm, Stamp: bareStamp(v.Stamp), Signature: v.Signature,
+		Roster: v.Roster, LockTerm: v.LockTerm, Stamp: bareStamp(v.Stamp), Signature: v.Signature,
 	}
 }
 
@@ -67,8 +67,8 @@ func parseDoubleVote(p *pb.DoubleVoteProof) (proof, error) {
 		return nil, errors.New("the votes are not both to prepare or both to commit")
 	case a.Member != b.Member || a.Stamp.GetIncarnation() != b.Stamp.GetIncarnation():
 		return nil, errors.New("the votes are not from one incarnation of one controller")
-	case a.Epoch != b.Epoch || a.Term != b.Term || a.Height != b.Height:
-		return nil, errors.New("the votes are not of one term and height")
+	case a.Epoch != b.Epoch || !bytes.Equal(a.Roster, b.Roster) || a.Term != b.Term || a.Height != b.Height:
+		return nil, errors.New("the votes are not of one roster, term and height")
 	case bytes.Equal(a.Block, b.Block):
 		return nil, errors.New("the votes are for the same block")
 	}

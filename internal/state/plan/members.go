@@ -30,7 +30,7 @@ type Controller struct {
 func (p *Plan) NextRoster() *pb.Roster {
 	next := new(pb.Roster)
 	_ = next.UnmarshalVT(p.Roster().Raw) // It has been parsed before.
-	next.Epoch++
+	next.Epoch, next.Format = next.Epoch+1, cert.RosterFormat
 	return next
 }
 
@@ -90,8 +90,10 @@ func (p *Plan) setRoster(raw []byte) error {
 	if err != nil {
 		return err
 	}
-	if old := p.Roster(); old != nil && next.Epoch != old.Epoch+1 {
-		return fmt.Errorf("epoch %d does not follow epoch %d", next.Epoch, old.Epoch)
+	if old := p.Roster(); old != nil {
+		if err := next.Follows(old); err != nil {
+			return err
+		}
 	}
 	taken := map[string]string{}
 	for i := range next.Members {

@@ -79,7 +79,7 @@ func (w *world) allLies() []namedLie {
 			}
 			forged, header := editor.Finish(v.Header.Height+1, v.Header.Time), v.Header
 			header.Height, header.Root = forged.Version(), forged.Root()
-			certificate := &pb.Certificate{Kind: cert.Commit, Header: header.Bytes(), Votes: v.Proof.Certificate.Votes}
+			certificate := &pb.Certificate{Kind: cert.Commit, Header: header.Bytes(), Votes: v.Proof.Certificate.Votes, Roster: v.Proof.Certificate.Roster}
 			return record(&versions.Version{View: forged, Proof: &pb.VersionProof{Certificate: certificate}}, c.node.id, r.Scope)
 		})},
 	}

@@ -48,6 +48,15 @@ type Step struct {
 
 // New founds a cluster whose switches lie in a line.
 func New(switches int, seed uint64) *Chain {
+	return Found(line(switches), bootstrap.Options{Seed: seed})
+}
+
+// Earlier is New, with the founding plan that earlier releases made for the seed.
+func Earlier(switches int, seed uint64) *Chain {
+	return Found(line(switches), bootstrap.Options{Seed: seed, Earlier: true})
+}
+
+func line(switches int) *netfile.Network {
 	net := new(netfile.Network)
 	for i := range switches {
 		net.Switches = append(net.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: "r", Role: netfile.Edge})
@@ -55,7 +64,7 @@ func New(switches int, seed uint64) *Chain {
 			net.Links = append(net.Links, netfile.Link{A: fmt.Sprint("s", i-1), APort: "1", B: fmt.Sprint("s", i), BPort: "2", Cost: 1})
 		}
 	}
-	return Found(net, bootstrap.Options{Seed: seed})
+	return net
 }
 
 // Found founds a cluster on any network.
@@ -168,8 +177,8 @@ func (c *Chain) Vote(member ident.Member, kind pb.VoteKind, h *cert.Header) *pb.
 
 func vote(c *bootstrap.Cluster, roster *cert.Roster, member ident.Member, kind pb.VoteKind, h *cert.Header) *pb.Vote {
 	hash := h.Hash()
-	stamp := &pb.Stamp{Incarnation: roster.Member(member).FirstIncarnation, Counter: roster.NextCounter(2*h.Height + uint64(kind) - 1)}
-	return c.Signer(member).SignVote(&pb.Vote{Kind: kind, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Block: hash[:], Stamp: stamp})
+	stamp := &pb.Stamp{Incarnation: roster.Member(member).FirstIncarnation, Counter: 2*h.Height + uint64(kind)}
+	return c.Signer(member).SignVote(&pb.Vote{Kind: kind, Epoch: h.Epoch, Roster: roster.Hash[:], Term: h.Term, Height: h.Height, Block: hash[:], Stamp: stamp})
 }
 
 // Certify returns the lock or certificate that a roster's first members would give a header.
@@ -178,7 +187,7 @@ func Certify(c *bootstrap.Cluster, roster *cert.Roster, kind pb.VoteKind, h *cer
 	for i := range votes {
 		votes[i] = vote(c, roster, roster.Members[i].ID, kind, h)
 	}
-	return &pb.Certificate{Kind: kind, Header: h.Bytes(), Votes: cert.Endorsements(votes)}
+	return cert.Certify(h.Bytes(), votes)
 }
 
 // Records returns what a member stores for a step: the block, its prepare vote,

@@ -166,9 +166,9 @@ func TestTwoStolenKeysCannotCertifyAFalseView(t *testing.T) {
 	header := cert.Header{Epoch: 1, Term: 1, Height: 1, Time: s.Plan.Founded(), Proposer: 1, Root: v.Root()}
 	// certify passes off votes of any kind as a commit certificate.
 	certify := func(h cert.Header, kind pb.VoteKind, signers ...cert.Signer) *pb.Certificate {
-		c, hash := &pb.Certificate{Kind: cert.Commit, Header: h.Bytes()}, h.Hash()
+		c, hash := &pb.Certificate{Kind: cert.Commit, Header: h.Bytes(), Roster: s.Plan.Roster().Hash[:]}, h.Hash()
 		for _, signer := range signers {
-			vote := &pb.Vote{Kind: kind, Epoch: h.Epoch, Term: h.Term, Height: h.Height, Block: hash[:], Stamp: &pb.Stamp{Incarnation: 1, Counter: 1}}
+			vote := &pb.Vote{Kind: kind, Epoch: h.Epoch, Roster: c.Roster, Term: h.Term, Height: h.Height, Block: hash[:], Stamp: &pb.Stamp{Incarnation: 1, Counter: 1}}
 			c.Votes = append(c.Votes, cert.Endorsements([]*pb.Vote{signer.SignVote(vote)})...)
 		}
 		return c
