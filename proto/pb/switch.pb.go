@@ -142,6 +142,7 @@ type SwitchMessage struct {
 	//	*SwitchMessage_Holds
 	//	*SwitchMessage_Relayed
 	//	*SwitchMessage_Contest
+	//	*SwitchMessage_Testimony
 	Kind isSwitchMessage_Kind `protobuf_oneof:"kind"`
 	// Another home was sent the report first, and may well commit it. A home with
 	// a backlog takes such copies last.
@@ -253,6 +254,15 @@ func (x *SwitchMessage) GetContest() []byte {
 	return nil
 }
 
+func (x *SwitchMessage) GetTestimony() *Testimony {
+	if x != nil {
+		if x, ok := x.Kind.(*SwitchMessage_Testimony); ok {
+			return x.Testimony
+		}
+	}
+	return nil
+}
+
 func (x *SwitchMessage) GetCopy() bool {
 	if x != nil {
 		return x.Copy
@@ -306,6 +316,11 @@ type SwitchMessage_Contest struct {
 	Contest []byte `protobuf:"bytes,9,opt,name=contest,proto3,oneof"`
 }
 
+type SwitchMessage_Testimony struct {
+	// The answer to HomeMessage.testify_since.
+	Testimony *Testimony `protobuf:"bytes,10,opt,name=testimony,proto3,oneof"`
+}
+
 func (*SwitchMessage_Hello) isSwitchMessage_Kind() {}
 
 func (*SwitchMessage_Report) isSwitchMessage_Kind() {}
@@ -319,6 +334,8 @@ func (*SwitchMessage_Holds) isSwitchMessage_Kind() {}
 func (*SwitchMessage_Relayed) isSwitchMessage_Kind() {}
 
 func (*SwitchMessage_Contest) isSwitchMessage_Kind() {}
+
+func (*SwitchMessage_Testimony) isSwitchMessage_Kind() {}
 
 // SwitchHello opens a connection.
 type SwitchHello struct {
@@ -334,8 +351,10 @@ type SwitchHello struct {
 	Fences bool `protobuf:"varint,8,opt,name=fences,proto3" json:"fences,omitempty"`
 	// The encoded commit Certificate of the switch's newest record, if it has one.
 	// It shows a controller that its disk is old, or that the log has forked.
-	Newest        []byte    `protobuf:"bytes,9,opt,name=newest,proto3" json:"newest,omitempty"`
-	Holds         *Holdings `protobuf:"bytes,10,opt,name=holds,proto3" json:"holds,omitempty"`
+	Newest []byte    `protobuf:"bytes,9,opt,name=newest,proto3" json:"newest,omitempty"`
+	Holds  *Holdings `protobuf:"bytes,10,opt,name=holds,proto3" json:"holds,omitempty"`
+	// The hash of that epoch's roster.
+	Roster        []byte `protobuf:"bytes,11,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +427,13 @@ func (x *SwitchHello) GetNewest() []byte {
 func (x *SwitchHello) GetHolds() *Holdings {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *SwitchHello) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
 	}
 	return nil
 }
@@ -745,6 +771,7 @@ type HomeMessage struct {
 	//	*HomeMessage_Hold
 	//	*HomeMessage_Stalled
 	//	*HomeMessage_Relayed
+	//	*HomeMessage_TestifySince
 	Kind          isHomeMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -877,6 +904,15 @@ func (x *HomeMessage) GetRelayed() *RelayParcel {
 	return nil
 }
 
+func (x *HomeMessage) GetTestifySince() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*HomeMessage_TestifySince); ok {
+			return x.TestifySince
+		}
+	}
+	return 0
+}
+
 type isHomeMessage_Kind interface {
 	isHomeMessage_Kind()
 }
@@ -933,6 +969,11 @@ type HomeMessage_Relayed struct {
 	Relayed *RelayParcel `protobuf:"bytes,10,opt,name=relayed,proto3,oneof"`
 }
 
+type HomeMessage_TestifySince struct {
+	// The home does not know the switch's roster, and asks for the changes that the switch has followed since this epoch.
+	TestifySince uint64 `protobuf:"varint,11,opt,name=testify_since,json=testifySince,proto3,oneof"`
+}
+
 func (*HomeMessage_Record) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Refusal) isHomeMessage_Kind() {}
@@ -952,6 +993,8 @@ func (*HomeMessage_Hold) isHomeMessage_Kind() {}
 func (*HomeMessage_Stalled) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Relayed) isHomeMessage_Kind() {}
+
+func (*HomeMessage_TestifySince) isHomeMessage_Kind() {}
 
 // SilentPeers asks for a copy of every report that goes to one of these
 // controllers, which the home does not hear from. It lists at most f, and is
@@ -2088,7 +2131,7 @@ var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xd3\x02\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\x88\x03\n" +
 	"\rSwitchMessage\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.cairn.v1.SwitchHelloH\x00R\x05hello\x12\x18\n" +
 	"\x06report\x18\x02 \x01(\fH\x00R\x06report\x12-\n" +
@@ -2096,11 +2139,13 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04mind\x18\x04 \x01(\rH\x00R\x04mind\x12*\n" +
 	"\x05holds\x18\a \x01(\v2\x12.cairn.v1.HoldingsH\x00R\x05holds\x121\n" +
 	"\arelayed\x18\b \x01(\v2\x15.cairn.v1.RelayParcelH\x00R\arelayed\x12\x1a\n" +
-	"\acontest\x18\t \x01(\fH\x00R\acontest\x12\x12\n" +
+	"\acontest\x18\t \x01(\fH\x00R\acontest\x123\n" +
+	"\ttestimony\x18\n" +
+	" \x01(\v2\x13.cairn.v1.TestimonyH\x00R\ttestimony\x12\x12\n" +
 	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x1d\n" +
 	"\n" +
 	"waited_for\x18\x06 \x01(\rR\twaitedForB\x06\n" +
-	"\x04kind\"\xb7\x01\n" +
+	"\x04kind\"\xcf\x01\n" +
 	"\vSwitchHello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\binstalls\x18\x02 \x01(\bR\binstalls\x12\x1c\n" +
@@ -2108,7 +2153,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x06fences\x18\b \x01(\bR\x06fences\x12\x16\n" +
 	"\x06newest\x18\t \x01(\fR\x06newest\x12(\n" +
 	"\x05holds\x18\n" +
-	" \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\"T\n" +
+	" \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x16\n" +
+	"\x06roster\x18\v \x01(\fR\x06roster\"T\n" +
 	"\bHoldings\x12\x16\n" +
 	"\x06wiring\x18\x01 \x01(\fR\x06wiring\x12\x1c\n" +
 	"\tconvicted\x18\x02 \x03(\rR\tconvicted\x12\x12\n" +
@@ -2133,7 +2179,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xb6\x03\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xdd\x03\n" +
 	"\vHomeMessage\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.cairn.v1.SwitchRecordH\x00R\x06record\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.cairn.v1.ReportRefusalH\x00R\arefusal\x12\x18\n" +
@@ -2145,7 +2191,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\bH\x00R\x04hold\x12\x1a\n" +
 	"\astalled\x18\t \x01(\x04H\x00R\astalled\x121\n" +
 	"\arelayed\x18\n" +
-	" \x01(\v2\x15.cairn.v1.RelayParcelH\x00R\arelayedB\x06\n" +
+	" \x01(\v2\x15.cairn.v1.RelayParcelH\x00R\arelayed\x12%\n" +
+	"\rtestify_since\x18\v \x01(\x04H\x00R\ftestifySinceB\x06\n" +
 	"\x04kind\"'\n" +
 	"\vSilentPeers\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\"\x8b\x01\n" +
@@ -2281,46 +2328,48 @@ var file_cairn_v1_switch_proto_goTypes = []any{
 	(*SignedPoll)(nil),      // 22: cairn.v1.SignedPoll
 	(*Poll)(nil),            // 23: cairn.v1.Poll
 	(*PollAnswer)(nil),      // 24: cairn.v1.PollAnswer
-	(*EpochChange)(nil),     // 25: cairn.v1.EpochChange
-	(*Decision)(nil),        // 26: cairn.v1.Decision
-	(*LinkUp)(nil),          // 27: cairn.v1.LinkUp
-	(*End)(nil),             // 28: cairn.v1.End
+	(*Testimony)(nil),       // 25: cairn.v1.Testimony
+	(*EpochChange)(nil),     // 26: cairn.v1.EpochChange
+	(*Decision)(nil),        // 27: cairn.v1.Decision
+	(*LinkUp)(nil),          // 28: cairn.v1.LinkUp
+	(*End)(nil),             // 29: cairn.v1.End
 }
 var file_cairn_v1_switch_proto_depIdxs = []int32{
 	3,  // 0: cairn.v1.SwitchMessage.hello:type_name -> cairn.v1.SwitchHello
 	5,  // 1: cairn.v1.SwitchMessage.query:type_name -> cairn.v1.RecordQuery
 	4,  // 2: cairn.v1.SwitchMessage.holds:type_name -> cairn.v1.Holdings
 	21, // 3: cairn.v1.SwitchMessage.relayed:type_name -> cairn.v1.RelayParcel
-	4,  // 4: cairn.v1.SwitchHello.holds:type_name -> cairn.v1.Holdings
-	6,  // 5: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
-	8,  // 6: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
-	7,  // 7: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
-	11, // 8: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
-	12, // 9: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	25, // 10: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
-	26, // 11: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
-	10, // 12: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
-	21, // 13: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
-	6,  // 14: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
-	0,  // 15: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
-	14, // 16: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
-	27, // 17: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
-	17, // 18: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
-	16, // 19: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
-	19, // 20: cairn.v1.LinkFrame.relay:type_name -> cairn.v1.RelayFrame
-	28, // 21: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
-	28, // 22: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
-	18, // 23: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
-	1,  // 24: cairn.v1.LinkGreeting.fence:type_name -> cairn.v1.FenceKind
-	20, // 25: cairn.v1.RelayFrame.way:type_name -> cairn.v1.RelayWay
-	4,  // 26: cairn.v1.Poll.holds:type_name -> cairn.v1.Holdings
-	5,  // 27: cairn.v1.Poll.queries:type_name -> cairn.v1.RecordQuery
-	9,  // 28: cairn.v1.PollAnswer.messages:type_name -> cairn.v1.HomeMessage
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 4: cairn.v1.SwitchMessage.testimony:type_name -> cairn.v1.Testimony
+	4,  // 5: cairn.v1.SwitchHello.holds:type_name -> cairn.v1.Holdings
+	6,  // 6: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
+	8,  // 7: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
+	7,  // 8: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
+	11, // 9: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
+	12, // 10: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
+	26, // 11: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
+	27, // 12: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
+	10, // 13: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
+	21, // 14: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
+	6,  // 15: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
+	0,  // 16: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
+	14, // 17: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
+	28, // 18: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
+	17, // 19: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
+	16, // 20: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
+	19, // 21: cairn.v1.LinkFrame.relay:type_name -> cairn.v1.RelayFrame
+	29, // 22: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
+	29, // 23: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
+	18, // 24: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
+	1,  // 25: cairn.v1.LinkGreeting.fence:type_name -> cairn.v1.FenceKind
+	20, // 26: cairn.v1.RelayFrame.way:type_name -> cairn.v1.RelayWay
+	4,  // 27: cairn.v1.Poll.holds:type_name -> cairn.v1.Holdings
+	5,  // 28: cairn.v1.Poll.queries:type_name -> cairn.v1.RecordQuery
+	9,  // 29: cairn.v1.PollAnswer.messages:type_name -> cairn.v1.HomeMessage
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_switch_proto_init() }
@@ -2339,6 +2388,7 @@ func file_cairn_v1_switch_proto_init() {
 		(*SwitchMessage_Holds)(nil),
 		(*SwitchMessage_Relayed)(nil),
 		(*SwitchMessage_Contest)(nil),
+		(*SwitchMessage_Testimony)(nil),
 	}
 	file_cairn_v1_switch_proto_msgTypes[7].OneofWrappers = []any{
 		(*HomeMessage_Record)(nil),
@@ -2351,6 +2401,7 @@ func file_cairn_v1_switch_proto_init() {
 		(*HomeMessage_Hold)(nil),
 		(*HomeMessage_Stalled)(nil),
 		(*HomeMessage_Relayed)(nil),
+		(*HomeMessage_TestifySince)(nil),
 	}
 	file_cairn_v1_switch_proto_msgTypes[11].OneofWrappers = []any{
 		(*LinkFrame_Offer)(nil),
