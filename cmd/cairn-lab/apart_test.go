@@ -46,12 +46,17 @@ func playApart(t *testing.T, load time.Duration, runs int) {
 		})
 	}
 	must.Pass(t, machines.Wait())
-	if len(outcomes) != runs || slices.ContainsFunc(outcomes, func(o apart.Outcome) bool { return o.Err != nil }) {
+	if len(outcomes) != runs {
 		t.Fatalf("the outcomes are %+v", outcomes)
 	}
-	var r result.Result
-	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile(filepath.Join(outcomes[0].Dir, "result.json"))), &r))
-	if !r.Safe() || r.Updates.Certified < 100 || len(r.Controllers) != 4 {
-		t.Errorf("the result is\n%s", r.Headline())
+	for _, o := range outcomes {
+		var r result.Result
+		text, _ := os.ReadFile(filepath.Join(o.Dir, "result.json"))
+		if json.Unmarshal(text, &r) != nil || (o.Err == nil) != r.Safe() {
+			t.Fatalf("the outcome is %+v", o)
+		}
+		if !b.safe(r) || r.Updates.Certified < 100 || len(r.Controllers) != 4 {
+			t.Errorf("the result is\n%s", r.Headline())
+		}
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/check/result"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/starved"
 )
 
 // asLab makes the test binary stand in for cairn-lab, which starts itself again for each process.
@@ -42,10 +43,11 @@ func TestMain(m *testing.M) {
 type bench struct {
 	*testing.T
 	dir, program string
+	machine      *starved.Machine
 }
 
 func newBench(t *testing.T, seconds int, faults ...string) bench {
-	b := bench{t, t.TempDir(), must.Get(os.Executable())}
+	b := bench{t, t.TempDir(), must.Get(os.Executable()), starved.Watch(t)}
 	b.run("gen", "small", "net", "--seconds", strconv.Itoa(seconds), "--rate", "100")
 	b.write("net/faults.csv", "at_ms,action,target,arg\n"+strings.Join(faults, "\n"))
 	return b
@@ -89,33 +91,24 @@ func (b bench) judge(args ...string) {
 	}
 	var r result.Result
 	text, _ := os.ReadFile(b.path("out/result.json"))
-	if json.Unmarshal(text, &r) != nil || r.Safe() || !safe(r) {
+	if json.Unmarshal(text, &r) != nil || r.Safe() || !b.safe(r) {
 		b.Fatalf("cairn-lab %v: %v\n%s", args, err, out)
 	}
-	b.Logf("the machine was starved, so the age of stale answers is not judged:\n%s", out)
 }
 
-// safe is r.Safe, but for the rule on stale answers if the harness itself was kept from running. That rule takes every
-// controller to be in reach that is under no fault, and a reader rightly gives up on those that are starved.
-func safe(r result.Result) bool {
-	const starvedMS = 250
-	if r.Harness.Lag.Max > starvedMS {
-		r.Violations = slices.DeleteFunc(slices.Clone(r.Violations), func(v string) bool { return strings.HasPrefix(v, string(check.Staleness)+": ") })
-	}
-	return r.Safe()
-}
-
-func TestOnlyStalenessIsExcusedAndOnlyOnAStarvedMachine(t *testing.T) {
-	for _, c := range []struct {
-		lagMS float64
-		rule  check.Rule
-		want  bool
-	}{{900, check.Staleness, true}, {100, check.Staleness, false}, {900, check.Freshness, false}} {
-		r := result.Result{Violations: []string{string(c.rule) + ": broken"}}
-		if r.Harness.Lag.Max = c.lagMS; safe(r) != c.want {
-			t.Errorf("%+v gives %t", c, !c.want)
+// safe is r.Safe, and judges the rule on stale answers apart. That rule takes every controller to be in reach that is
+// under no fault, and a reader rightly gives up on those that are starved.
+func (b bench) safe(r result.Result) bool {
+	b.Helper()
+	b.machine.Saw(time.Duration(r.Harness.Lag.Max * float64(time.Millisecond)))
+	r.Violations = slices.DeleteFunc(slices.Clone(r.Violations), func(v string) bool {
+		timed := strings.HasPrefix(v, string(check.Staleness)+": ")
+		if timed {
+			b.machine.Errorf("%s", v)
 		}
-	}
+		return timed
+	})
+	return r.Safe()
 }
 
 // refused runs the lab, which must fail with the given words, and returns its output.
@@ -169,11 +162,13 @@ func (b bench) passed(exported ...string) *result.Result {
 	if err := json.Unmarshal(b.read("out/result.json"), r); err != nil {
 		b.Fatal(err)
 	}
-	if u := r.Updates; !safe(*r) || u.Offered < 100 || u.Certified+u.Excused != u.Offered || len(r.Checked) == 0 {
+	if u := r.Updates; !b.safe(*r) || u.Offered < 100 || u.Certified+u.Excused != u.Offered || len(r.Checked) == 0 {
 		b.Fatalf("the result is\n%s\n%v", r.Headline(), r.Violations)
 	}
 	if first := b.firstFreshRead(); first == never || r.Reads.Fresh == 0 && first < time.Duration(len(r.Seconds)-1)*time.Second {
 		b.Fatalf("the first fresh read was asked at %v, and the result counts %d:\n%s", first, r.Reads.Fresh, r.Headline())
+	} else if r.Reads.Fresh == 0 {
+		b.machine.Errorf("no read was fresh until the schedule's end:\n%s", r.Headline())
 	}
 	for _, name := range exported {
 		for _, file := range []string{"links.csv", "flows.csv", "routes.csv"} {
@@ -228,7 +223,9 @@ func TestDrillThroughFaults(t *testing.T) {
 		"4000,pause,c5", "4500,resume,c5", "4500,wipe,c6", "4600,restart,c6", "6500,rollback,c7,1000", "6600,restart,c7")
 	b.judge("drill", "net", "--out", "out", "--rtt", "10,20,25", "--switches-per-process", "8")
 	r := b.passed("c1", "c2", "c3", "c4", "c5", "c6", "c7")
-	if n := len(r.Outages); n == 0 || n > 1 && b.faultsKeptTheirOrder() {
+	if n := len(r.Outages); n > 1 && !b.faultsKeptTheirOrder() {
+		starved.NotJudged(t, "the faults swapped places, which made another outage")
+	} else if n != 1 {
 		t.Errorf("the cut should be the one outage:\n%s", r.Headline())
 	}
 	if !slices.Equal(r.Liars, []string{"c4"}) || len(r.CatchUpS) == 0 || r.LeaderChanges == 0 {

@@ -24,7 +24,8 @@ func TestTheLowerLimitCountsAndAContainerKeepsATenth(t *testing.T) {
 }
 
 func TestTheHeapsLimitFallsAsTheArenaGrows(t *testing.T) {
-	const total = 200 << 20
+	_, before := arena.Usage() // It never shrinks.
+	total := before + 200<<20
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(total))
 	synctest.Test(t, func(t *testing.T) {

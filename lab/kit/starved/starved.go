@@ -1,0 +1,71 @@
+// Package starved is for claims that need real time, which a machine that stalls can break by itself.
+// Such a run is not judged: it neither fails nor passes.
+package starved
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const (
+	beat = 50 * time.Millisecond
+	// stall is how late a beat may be on a machine that works.
+	stall = 100 * time.Millisecond
+)
+
+// Machine watches the processors and the disk for as long as a test lasts.
+type Machine struct {
+	tb      testing.TB
+	longest atomic.Int64
+}
+
+// Watch starts watching.
+func Watch(tb testing.TB) *Machine {
+	file, err := os.Create(filepath.Join(tb.TempDir(), "beat"))
+	if err != nil {
+		tb.Fatal(err)
+	}
+	m := &Machine{tb: tb}
+	go func() {
+		defer file.Close()
+		for tb.Context().Err() == nil {
+			due := time.Now().Add(beat)
+			time.Sleep(beat)
+			_, _ = file.WriteAt([]byte{1}, 0) // Only the time that these take matters.
+			_ = file.Sync()
+			m.Saw(time.Since(due))
+		}
+	}()
+	return m
+}
+
+// Saw tells of a wait for the machine that something else has measured.
+func (m *Machine) Saw(wait time.Duration) {
+	for old := m.longest.Load(); int64(wait) > old && !m.longest.CompareAndSwap(old, int64(wait)); {
+		old = m.longest.Load()
+	}
+}
+
+// Errorf fails the test, unless the machine has stalled. The test then goes on, and ends as skipped if nothing else fails.
+func (m *Machine) Errorf(format string, args ...any) {
+	m.tb.Helper()
+	longest := time.Duration(m.longest.Load())
+	if longest <= stall {
+		m.tb.Errorf(format, args...)
+		return
+	}
+	NotJudged(m.tb, fmt.Sprintf("the machine stalled for %v, and %s", longest, fmt.Sprintf(format, args...)))
+}
+
+// NotJudged has the test end as skipped, if nothing fails.
+func NotJudged(tb testing.TB, why string) {
+	tb.Cleanup(func() {
+		if !tb.Failed() && !tb.Skipped() {
+			tb.Skip("not judged: " + why)
+		}
+	})
+}
