@@ -3,6 +3,7 @@ package ovs_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -48,9 +49,9 @@ func (b *bridge) warm(t *testing.T, address string) {
 	}))
 }
 
-// overlapping returns a bridge whose cache has a narrow entry inside a wide one, both of service 2. The narrow one is
-// left by a flow of the operator's, whose removal calls for no sweep. Another of its flows matches the whole of both marks.
-func overlapping(t *testing.T) (*bridge, *attached) {
+// overlapping returns a bridge whose cache has a narrow entry inside a wide one, both of what forward adds for 10.2.0.0/16 and
+// 10.3.0.0/16. The narrow one is left by a flow of the operator's. Another of its flows matches the whole of both marks.
+func overlapping(t *testing.T, forward func(*bridge, *attached)) (*bridge, *attached) {
 	b, ctx := newBridge(t), t.Context()
 	// Entries stay as they would under steady traffic, however slow the machine is.
 	must.Pass(t, b.Configure(ctx, "set Open_vSwitch . other_config:max-idle=600000"))
@@ -61,16 +62,50 @@ func overlapping(t *testing.T) (*bridge, *attached) {
 	must.Pass(t, errors.Join(b.AddFlow(ctx, inner+",actions=drop"), b.AddFlow(ctx, "priority=60100,ip,nw_dst=192.0.2.0/24,actions=drop")))
 	must.Pass(t, b.AddFlow(ctx, "priority=60101,pkt_mark=7,ct_mark=7,actions=drop"))
 
-	a := attach(t, ovs.Config{Socket: b.Socket()})
-	a.Install([]*pb.Flow{door(2, "east"), door(3, "east")}, nil)
-	a.await(t, rule.Cookie|2, ":2")
-	time.Sleep(2 * ovs.SweepAgain) // A sweep that came later would spoil the overlap, but fail no test.
-	b.warm(t, "10.3.0.1")          // The datapath searches the oldest mask first, which is to be the wide one.
+	// Until the overlap stands, the agent's sweeps reach nothing.
+	c := ovs.Config{Socket: filepath.Join(t.TempDir(), "br0.mgmt"), Database: filepath.Join(filepath.Dir(b.Socket()), "db.sock")}
+	must.Pass(t, os.Symlink(b.Socket(), c.Socket))
+	l := must.Get(net.Listen("unix", controlBeside(c)))
+	t.Cleanup(func() { _ = l.Close() })
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			_, _ = conn.Write([]byte("{}{}{}"))
+			_, _ = io.Copy(io.Discard, conn)
+			_ = conn.Close()
+		}
+	}()
+	a := attach(t, c)
+	forward(b, a)
+	b.warm(t, "10.3.0.1") // The datapath searches the oldest mask first, which is to be the wide one.
 	b.warm(t, "10.2.1.1")
 	must.Pass(t, b.Exec(ctx, "ovs-ofctl --strict del-flows br0 "+inner))
 	b.cached(t)
 	b.warm(t, "10.2.9.1")
+	time.Sleep(3 * ovs.SweepAgain) // A sweep that came later would spoil the overlap, but fail no test.
+	// This name comes first.
+	must.Pass(t, os.Symlink(b.controlSocket(), filepath.Join(filepath.Dir(c.Socket), "ovs-vswitchd.0.ctl")))
 	return b, a
+}
+
+func overlappingRules(t *testing.T) (*bridge, *attached) {
+	return overlapping(t, func(_ *bridge, a *attached) {
+		a.Install([]*pb.Flow{door(2, "east"), door(3, "east")}, nil)
+		a.await(t, rule.Cookie|2, ":2")
+	})
+}
+
+func (b *bridge) controlSocket() string {
+	return must.Get(filepath.Glob(filepath.Join(filepath.Dir(b.Socket()), "ovs-vswitchd.*.ctl")))[0]
+}
+
+func TestAnOperatorsFlowThatDropsLeavesNoWayInTheCache(t *testing.T) {
+	b, _ := overlapping(t, func(b *bridge, _ *attached) {
+		for _, net := range []string{"10.2.0.0/16", "10.3.0.0/16"} {
+			must.Pass(t, b.AddFlow(t.Context(), "cookie=9,priority=100,ip,nw_dst=%s,actions=push_mpls:0x8847,output:east", net))
+		}
+	})
+	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl mod-flows br0 cookie=9/-1,actions=drop"))
+	b.stopsForwarding(t)
 }
 
 func (b *bridge) stopsForwarding(t *testing.T) {
@@ -83,19 +118,19 @@ func (b *bridge) stopsForwarding(t *testing.T) {
 }
 
 func TestAFirstRuleThatDropsLeavesNoWayInTheCache(t *testing.T) {
-	b, a := overlapping(t)
+	b, a := overlappingRules(t)
 	a.Install([]*pb.Flow{door(2, ""), door(3, "")}, nil)
 	b.stopsForwarding(t)
 }
 
 func TestAnAgentThatOnlyReportsLeavesNoRuleInTheCache(t *testing.T) {
-	b, a := overlapping(t)
+	b, a := overlappingRules(t)
 	a.stop()
 	attach(t, ovs.Config{Socket: b.Socket(), ReportOnly: true})
 	b.stopsForwarding(t)
 }
 func TestATableThatIsOverItsLimitLeavesNoWayInTheCache(t *testing.T) {
-	b, a := overlapping(t)
+	b, a := overlappingRules(t)
 	b.fill(t)
 	a.Install([]*pb.Flow{door(2, ""), door(3, "")}, nil)
 	b.stopsForwarding(t)
@@ -120,7 +155,7 @@ func (b *bridge) apart(t *testing.T) (c ovs.Config, control string) {
 	dir, home := t.TempDir(), filepath.Dir(b.Socket())
 	c = ovs.Config{Socket: filepath.Join(dir, "br0.mgmt"), Database: filepath.Join(home, "db.sock")}
 	must.Pass(t, errors.Join(os.Symlink(b.Socket(), c.Socket), os.WriteFile(filepath.Join(dir, "ovs-vswitchd.1.ctl"), nil, 0o600)))
-	return c, must.Get(filepath.Glob(filepath.Join(home, "ovs-vswitchd.*.ctl")))[0]
+	return c, b.controlSocket()
 }
 
 func controlBeside(c ovs.Config) string {

@@ -85,3 +85,14 @@ func TestAnMTUThatIsAboutToRiseIsNoError(t *testing.T) {
 		t.Errorf("the log is:\n%s", text)
 	}
 }
+
+func TestRaisingTheLinksMTULeavesTheBridgesOwn(t *testing.T) {
+	b, ctx := newBridge(t), t.Context()
+	must.Pass(t, errors.Join(testbed.Wire(ctx, b.Space, "east", b.Space, "far"), b.Plug(ctx, "east")))
+	attach(t, ovs.Config{Socket: b.Socket()}).Fence([]string{"east"})
+	must.Pass(t, b.Configure(ctx, "wait-until Interface east mtu=1504"))
+	must.Pass(t, b.Configure(ctx, "set Bridge br0 external_ids:settled=true"))
+	if own := must.Get(b.Output(ctx, "ip link show dev br0")); !strings.Contains(own, "mtu 1500") {
+		t.Errorf("the bridge's own port is %s", own)
+	}
+}

@@ -1,0 +1,53 @@
+package ovs
+
+import "testing"
+
+// circuit joins two ports, and passes frames up to an MTU.
+type circuit struct {
+	ends       [2]width
+	mtu        int
+	complaints int
+}
+
+// exchange has each end send some keep-alives.
+func (c *circuit) exchange(rounds int) {
+	for i := range 2 * rounds {
+		for _, f := range c.ends[i%2].send([]byte("alive")) {
+			if wire := f.wrap([6]byte{}); len(wire) <= ethernetHeader+c.mtu {
+				if f, _ = unwrap(wire); c.ends[1-i%2].receive(f) {
+					c.complaints++
+				}
+			}
+		}
+	}
+}
+
+func (c *circuit) want(t *testing.T, opens, stays bool, complaints int) {
+	t.Helper()
+	for _, w := range c.ends {
+		if w.passes(false) != opens || w.passes(true) != stays || c.complaints != complaints {
+			t.Fatalf("a circuit of %d has the ends %+v, after %d complaints", c.mtu, c.ends, c.complaints)
+		}
+	}
+}
+
+func TestAGateNeedsACircuitAsWideAsTheLesserPort(t *testing.T) {
+	const untilNarrow = probeEvery * (narrowAfter + 1)
+	for _, ports := range [][2]uint16{{1504, 1504}, {1500, 9000}, {9004, 9004}} {
+		need := int(min(ports[0], ports[1]))
+		c := &circuit{ends: [2]width{{own: ports[0]}, {own: ports[1]}}, mtu: need - 1}
+		c.exchange(2)
+		c.want(t, false, true, 0)
+		c.exchange(100)
+		c.want(t, false, false, 2)
+		c.mtu = need
+		c.exchange(1)
+		c.want(t, true, true, 2)
+
+		c.mtu = need - 1
+		c.exchange(probeEvery * (narrowAfter - 1))
+		c.want(t, true, true, 2)
+		c.exchange(untilNarrow)
+		c.want(t, false, false, 4)
+	}
+}
