@@ -17,7 +17,7 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		log: log, frames: make(chan openflow.Frame, maxQueuedFrames), wake: make(chan struct{}, 1), retrusted: make(chan struct{}, 1),
 		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, orphaned: true,
 		widths: map[openflow.PortNumber]width{},
-		queue:  queue{last: map[ruleKey]queuedStep{}}, cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
+		queue:  newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
 	var err error
 	if s.control, err = dial(ctx, path, func(openflow.Event) {}, setTrap); err != nil {
@@ -31,11 +31,11 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 		_, _ = s.control.Close(), s.conn.Close()
 		return nil, err
 	}
-	if !userspace {
-		return s, nil
+	if userspace {
+		err = s.checkCache(ctx, c)
 	}
-	if err = s.checkCache(ctx, c); err != nil {
-		_, _, _ = s.control.Close(), s.conn.Close(), s.monitor.Close()
+	if err != nil {
+		s.close()
 		return nil, err
 	}
 	return s, nil

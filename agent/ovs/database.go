@@ -19,17 +19,21 @@ type (
 	// condition is a column, a comparison and a value.
 	condition [3]any
 	row       struct {
-		Name       string
-		Target     string
-		Type       optionalText
-		Ofport     uint16
-		MTU        optional
-		MTURequest optional `json:"mtu_request"`
-		ID         uuids    `json:"_uuid"`
-		Controller uuids
+		Name        string
+		Target      string
+		Type        optionalText
+		Ofport      uint16
+		MTU         optional
+		MTURequest  optional `json:"mtu_request"`
+		ID          uuids    `json:"_uuid"`
+		Controller  uuids
+		OtherConfig textMap `json:"other_config"`
+		ExternalIDs textMap `json:"external_ids"`
 	}
 	// uuids is a column that names rows.
 	uuids []string
+	// textMap is a column that maps text to text.
+	textMap map[string]string
 	// optional and optionalText are columns that may have no value, which is read as zero.
 	optional     int
 	optionalText string
@@ -59,6 +63,16 @@ func (u *uuids) UnmarshalJSON(b []byte) error {
 		*u = append(*u, fmt.Sprint(id[1]))
 	}
 	return nil
+}
+
+func (m *textMap) UnmarshalJSON(b []byte) error {
+	var pairs [][2]string
+	err := json.Unmarshal(b, &[2]any{new(string), &pairs})
+	*m = textMap{}
+	for _, p := range pairs {
+		(*m)[p[0]] = p[1]
+	}
+	return err
 }
 
 func (o *optional) UnmarshalJSON(b []byte) error { return unmarshalOptional(b, (*int)(o)) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cairn-sdn/cairn/agent"
@@ -17,6 +18,8 @@ type driver struct {
 	current atomic.Pointer[session]
 	// hidden is nil until the bridge's settings have been read.
 	hidden atomic.Pointer[hidden]
+	// links has the names of the ports that have had a gate in this run.
+	links sync.Map
 	// installs is false if the agent only reports.
 	installs bool
 }
@@ -44,6 +47,9 @@ func (s *session) setGates(gates []agent.Gate) {
 }
 
 func (d *driver) SetGates(gates []agent.Gate) {
+	for _, g := range gates {
+		d.links.Store(g.Port, true)
+	}
 	s := d.current.Load()
 	s.mu.Lock()
 	defer s.mu.Unlock()

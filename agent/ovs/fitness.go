@@ -46,8 +46,11 @@ func (c *Config) checkFailMode(s settings) error {
 		return nil
 	}
 	cure := fmt.Sprintf("run 'ovs-vsctl set-fail-mode %s secure'", c.bridge())
-	if !s.hasControllers {
+	switch {
+	case !s.hasControllers:
 		cure += ", which empties its flow table, and then add your own flows again"
+	case !s.keepsFlows:
+		cure += ", which empties its flow table if Open vSwitch has refused the controller's socket"
 	}
 	return fmt.Errorf("%w: its fail mode is standalone, so %s; %s", ErrUnfit, why, cure)
 }

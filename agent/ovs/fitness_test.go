@@ -53,6 +53,25 @@ func TestAgentRefusesAnUnfitBridgeWithTheCause(t *testing.T) {
 	}
 }
 
+// What the bridge then does says whether the warning was owed.
+func TestTheAgentWarnsIfItsCureEmptiesTheTable(t *testing.T) {
+	b, ctx := newBridge(t), t.Context()
+	for controllers, unsure := range map[string]bool{
+		"ptcp:6654:127.0.0.1": false, "punix:br0.extra": false, "nonsense:1": false, "tcp:127.0.0.1:6653": false, "ptcp:6654:127.0.0.1 tcp:127.0.0.1:6653": false,
+		"tcp:127.0.0.1:6653 -- set Controller br0 type=service": false, "ptcp:6654:127.0.0.1 -- set Controller br0 type=primary": false,
+		"unix:absent": true, "unix:/refused/socket": true,
+	} {
+		must.Pass(t, b.Configure(ctx, "del-controller br0 -- del-fail-mode br0"))
+		must.Pass(t, b.Configure(ctx, "set-controller br0 %s", controllers))
+		must.Pass(t, b.AddFlow(ctx, "cookie=9,priority=5,ip,actions=drop"))
+		err := refusal(t, ovs.Config{Socket: b.Socket()})
+		must.Pass(t, b.Configure(ctx, "set-fail-mode br0 secure"))
+		if emptied := !b.cookies(t)[9]; !errors.Is(err, ovs.ErrUnfit) || strings.Contains(err.Error(), "empties") != (emptied || unsure) {
+			t.Errorf("with %s, the table was emptied: %v, after %v", controllers, emptied, err)
+		}
+	}
+}
+
 // header is the size of an OpenFlow message's.
 const header = 8
 

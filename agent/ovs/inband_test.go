@@ -33,6 +33,8 @@ func TestTheAgentTakesNoBridgeWhoseHiddenFlowsFlood(t *testing.T) {
 		{"set Manager tcp:192.0.2.1:6653 connection_mode=out-of-band", false},
 		{"set-manager tcp:192.0.2.1 -- set-controller br0 tcp:192.0.2.1", true},
 		{"set Bridge br0 other_config:disable-in-band=true", false},
+		{"set Bridge br0 other_config:disable-in-band=yes", true},
+		{"set Bridge br0 other_config:disable-in-band=True", false},
 	} {
 		must.Pass(t, b.Configure(t.Context(), "%s", c.setting))
 		must.Pass(t, testbed.Until(t.Context(), func() error {
@@ -66,5 +68,30 @@ func TestAControllerThatIsSetLaterBringsNoHiddenFlows(t *testing.T) {
 			}
 			return err
 		}))
+	}
+}
+
+func TestABridgeWhoseHiddenFlowsFloodSendsNothingOnItsLinks(t *testing.T) {
+	for _, thenReportOnly := range []bool{false, true} {
+		b, ctx := newBridge(t), t.Context()
+		b.addPort(t, "east", 5)
+		b.addPort(t, "host", 7)
+		must.Pass(t, b.Configure(ctx, "set Bridge br0 other_config:disable-in-band=false -- set-controller br0 unix:absent"))
+		a := attach(t, ovs.Config{Socket: b.Socket()})
+		a.Fence([]string{"east"})
+		b.holds(t, withOneGate)
+		a.stop()
+		must.Pass(t, b.Configure(ctx, "set-controller br0 tcp:127.0.0.1:6653"))
+		stopped := func() int { return strings.Count(must.Get(b.Output(ctx, "ovs-ofctl dump-ports-desc br0")), "NO_FWD") }
+		if err := refusal(t, ovs.Config{Socket: b.Socket()}); !errors.Is(err, ovs.ErrUnfit) || stopped() != 1 ||
+			!strings.Contains(must.Get(b.Output(ctx, "ovs-ofctl -O OpenFlow15 dump-ports-desc br0 east")), "NO_FWD") {
+			t.Fatalf("%d ports are stopped after %v", stopped(), err)
+		}
+		if !thenReportOnly {
+			must.Pass(t, b.Configure(ctx, "del-controller br0")) // It empties the table.
+		}
+		if must.Pass(t, refusal(t, ovs.Config{Socket: b.Socket(), ReportOnly: thenReportOnly})); stopped() > 0 {
+			t.Errorf("with ReportOnly %v the link stays stopped", thenReportOnly)
+		}
 	}
 }

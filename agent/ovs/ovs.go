@@ -88,11 +88,20 @@ func Run(ctx context.Context, c Config) error {
 // await connects to the bridge. It returns no session if ctx ends first, or with an error that is fatal.
 func (d *driver) await(ctx context.Context, c *Config, log *slog.Logger, fatal func(error) bool) (*session, error) {
 	var said string
+	isolated := false
 	for {
 		var s *session
 		found, err := d.checkSettings(ctx, c)
 		if err == nil {
 			s, err = connect(ctx, c, found.userspace, log)
+		} else if found.inBand && !c.ReportOnly && !isolated {
+			failure := d.isolate(ctx, c, found, log)
+			err, isolated = errors.Join(err, failure), failure == nil
+		}
+		if err == nil {
+			if err = s.rejoin(ctx, c, found); err != nil {
+				s.close()
+			}
 		}
 		pause, level := redial, slog.LevelWarn
 		switch {

@@ -14,10 +14,15 @@ const maxQueuedDecisions = 256
 // queue holds the decisions that the bridge has yet to get, in order. The controllers repeat a decision in each round until
 // they see it done, which can be faster than the bridge takes them. So a step is left out if it equals the last that
 // is queued for its rule.
+//
+// A step that stops packets may enforce a new policy. A copy of it goes ahead of all that waits, and the earlier
+// steps for its rule are cancelled. So each rule still sees its steps in order.
 type queue struct {
 	decisions []decided
-	// last has no step but a rule's last in decisions.
-	last map[ruleKey]queuedStep
+	// last has no step but a rule's last in decisions, and stops none but its last that stops packets.
+	last, stops map[ruleKey]queuedStep
+	// ahead has the copies.
+	ahead map[ruleKey]queuedStep
 }
 
 type (
@@ -32,43 +37,93 @@ type (
 	}
 )
 
+func newQueue() queue {
+	return queue{last: map[ruleKey]queuedStep{}, stops: map[ruleKey]queuedStep{}, ahead: map[ruleKey]queuedStep{}}
+}
+
 func keyOf(f *pb.Flow) ruleKey {
 	return ruleKey{f.GetTable(), f.GetPriority(), f.GetMatch().GetLabel(), string(f.GetMatch().GetPrefix())}
 }
 
 func isFirstRule(f *pb.Flow) bool { return f.GetMatch().GetLabel() == 0 }
 
+// stops reports whether a step is a drop, or removes a label's rule. Without a first rule, packets would go on by other flows.
+func (s queuedStep) stops() bool {
+	if s.remove {
+		return !isFirstRule(s.flow)
+	}
+	return len(s.flow.Actions) == 0
+}
+
+func (d *decided) add(s queuedStep) {
+	if s.remove {
+		d.remove = append(d.remove, s.flow)
+	} else {
+		d.set = append(d.set, s.flow)
+	}
+}
+
+// swaps reports whether a decision removes a first rule. That may go only together with those that
+// replace it, whose other steps may be refused or give way.
+func (d *decided) swaps() bool { return slices.ContainsFunc(d.remove, isFirstRule) }
+
 func (q *queue) push(d decided) {
 	if len(q.decisions) == maxQueuedDecisions {
-		q.pop()
+		q.oldest()
 	}
-	remove := q.admit(d.remove, true, false) // A decision's removals come first.
-	// A first rule may go only together with those that replace it, whose earlier steps may be refused or give way.
-	swaps := slices.ContainsFunc(remove, isFirstRule)
-	if set := q.admit(d.set, false, swaps); len(set)+len(remove) > 0 {
-		q.decisions = append(q.decisions, decided{set, remove})
+	var fresh decided
+	q.admit(&fresh, d.remove, true, false) // A decision's removals come first.
+	if q.admit(&fresh, d.set, false, fresh.swaps()); len(fresh.set)+len(fresh.remove) > 0 {
+		q.decisions = append(q.decisions, fresh)
 	}
 }
 
-// admit returns the flows whose steps are no repeats, with all first rules if the decision swaps some, and notes them as the last.
-func (q *queue) admit(flows []*pb.Flow, remove, swaps bool) (fresh []*pb.Flow) {
+// admit adds the steps that are no repeats, with all first rules if the decision swaps some.
+func (q *queue) admit(to *decided, flows []*pb.Flow, remove, swaps bool) {
 	for _, f := range flows {
-		key := keyOf(f)
-		if last, ok := q.last[key]; !ok || last.remove != remove || !proto.Equal(last.flow, f) || swaps && isFirstRule(f) {
-			q.last[key], fresh = queuedStep{f, remove}, append(fresh, f)
+		key, step := keyOf(f), queuedStep{f, remove}
+		last, ok := q.last[key]
+		repeat := ok && last.remove == remove && proto.Equal(last.flow, f)
+		if repeat && (!swaps || !isFirstRule(f)) {
+			continue
+		}
+		q.last[key] = step
+		if to.add(step); step.stops() && !repeat {
+			q.stops[key], q.ahead[key] = step, step
 		}
 	}
-	return fresh
 }
 
-// pop takes the oldest decision. Its steps may then be queued again, as the bridge may refuse them.
-func (q *queue) pop() decided {
+// pop takes the next work, of which there must be some.
+func (q *queue) pop() (d decided) {
+	if len(q.ahead) == 0 || len(q.decisions) == 1 {
+		clear(q.ahead)
+		return q.oldest()
+	}
+	for _, step := range q.ahead {
+		d.add(step)
+	}
+	clear(q.ahead)
+	return d
+}
+
+// oldest takes a decision, less what has been cancelled. Its steps may then be queued again, as the bridge may refuse them.
+func (q *queue) oldest() (left decided) {
 	d := q.decisions[0]
 	q.decisions = slices.Delete(q.decisions, 0, 1)
-	for _, f := range slices.Concat(d.remove, d.set) {
-		if key := keyOf(f); q.last[key].flow == f {
+	swaps := d.swaps()
+	for i, f := range slices.Concat(d.remove, d.set) {
+		key, step := keyOf(f), queuedStep{f, i < len(d.remove)}
+		if q.last[key] == step {
 			delete(q.last, key)
 		}
+		switch stop, overtaken := q.stops[key]; {
+		case !overtaken, stop == step:
+			delete(q.stops, key)
+			left.add(step)
+		case swaps && !step.remove && !stop.remove:
+			left.add(stop) // The bridge may have refused the copy.
+		}
 	}
-	return d
+	return left
 }

@@ -10,41 +10,53 @@ import (
 // settings is what the database says of a bridge, and OpenFlow does not.
 type settings struct {
 	// secure is the fail mode in which the bridge never falls back to being a learning switch.
-	secure         bool
-	hasControllers bool
-	inBandDisabled bool
+	secure bool
+	// hasControllers counts only the primary ones, as Open vSwitch does. It may refuse one on a socket, so
+	// only keepsFlows says that a change of the fail mode surely leaves the table alone.
+	hasControllers, keepsFlows bool
+	inBandDisabled             bool
 	// userspace says that ovs-vswitchd forwards the packets itself, and not the kernel.
 	userspace bool
+	// isolated has the numbers of the ports that an agent has stopped.
+	isolated []string
 	hidden
 }
 
-var noInBand = pair("disable-in-band", "true")
+const noInBand = "disable-in-band"
 
 func readSettings(ctx context.Context, db database, bridge string) (settings, error) {
 	named := condition{"name", "==", bridge}
 	inBand := condition{"connection_mode", "!=", "out-of-band"}
 	found, err := db.transact(ctx,
-		selection("Bridge", named).with("controller"),
+		selection("Bridge", named).with("controller", "other_config", "external_ids"),
 		selection("Bridge", named, condition{"fail_mode", "==", "secure"}).with("name"),
 		selection("Bridge", named, condition{"mirrors", "!=", unset}).with("name"),
-		selection("Bridge", named, condition{"other_config", "includes", noInBand}).with("name"),
+		selection("Controller", condition{"target", "!=", ""}).with("_uuid", "target", "type"),
 		selection("Bridge", named, condition{"datapath_type", "==", "netdev"}).with("name"),
 		selection("Controller", inBand).with("_uuid", "target"),
 		selection("Manager", inBand).with("target"))
 	if err != nil {
 		return settings{}, err
 	}
-	bridges, secure, mirroring, disabled, userspace, controllers, managers := found[0], found[1], found[2], found[3], found[4], found[5], found[6]
+	bridges, secure, mirroring, all, userspace, controllers, managers := found[0], found[1], found[2], found[3], found[4], found[5], found[6]
 	if len(bridges) == 0 {
 		return settings{}, fmt.Errorf("it has no bridge %q", bridge)
 	}
-	own := bridges[0].Controller
-	s := settings{secure: len(secure) > 0, hasControllers: len(own) > 0, inBandDisabled: len(disabled) > 0, userspace: len(userspace) > 0}
+	own := func(c row) bool { return len(c.ID) == 1 && slices.Contains(bridges[0].Controller, c.ID[0]) }
+	s := settings{secure: len(secure) > 0, inBandDisabled: strings.EqualFold(bridges[0].OtherConfig[noInBand], "true"), userspace: len(userspace) > 0}
+	s.isolated = strings.Fields(bridges[0].ExternalIDs[isolatedKey])
+	for _, c := range all {
+		method, _, _ := strings.Cut(c.Target, ":")
+		calls, listens := slices.Contains([]string{"tcp", "ssl", "unix"}, method), slices.Contains([]string{"ptcp", "pssl", "punix"}, method)
+		if own(c) && (calls && c.Type != "service" || listens && c.Type == "primary") {
+			s.hasControllers, s.keepsFlows = true, s.keepsFlows || !strings.HasSuffix(method, "unix")
+		}
+	}
 	if s.mirrors = len(mirroring) > 0; s.inBandDisabled {
 		return s, nil
 	}
 	for _, c := range controllers {
-		s.inBand = s.inBand || mayBeIPv4(c.Target) && slices.ContainsFunc(c.ID, func(id string) bool { return slices.Contains(own, id) })
+		s.inBand = s.inBand || mayBeIPv4(c.Target) && own(c)
 	}
 	for _, m := range managers {
 		// Open vSwitch makes this exception for a manager, and not for a controller.
@@ -56,10 +68,12 @@ func readSettings(ctx context.Context, db database, bridge string) (settings, er
 // disableInBand keeps in-band control from a bridge that has none yet, unless the operator has said otherwise. Later would
 // be too late: its flows come at once, even while no agent runs, and by then a controller may depend on them.
 func disableInBand(ctx context.Context, db database, bridge string) error {
-	_, err := db.transact(ctx, operation{
-		"op": "mutate", "table": "Bridge", "where": []condition{{"name", "==", bridge}}, "mutations": [][3]any{{"other_config", "insert", noInBand}},
-	})
+	_, err := db.transact(ctx, mutateBridge(bridge, [3]any{"other_config", "insert", pair(noInBand, "true")}))
 	return err
+}
+
+func mutateBridge(bridge string, mutations ...[3]any) operation {
+	return operation{"op": "mutate", "table": "Bridge", "where": []condition{{"name", "==", bridge}}, "mutations": mutations}
 }
 
 // mayBeIPv4 reports whether the bridge calls a target at an IPv4 address, or at a name that may come to have one.

@@ -33,6 +33,7 @@ const (
 	typePortStatus       messageType = 12
 	typePacketOut        messageType = 13
 	typeFlowMod          messageType = 14
+	typePortMod          messageType = 16
 	typeMultipartRequest messageType = 18
 	typeMultipartReply   messageType = 19
 	typeBarrierRequest   messageType = 20

@@ -1,0 +1,84 @@
+package ovs
+
+import (
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// model is a flow table that takes whole decisions.
+type model map[ruleKey]*pb.Flow
+
+func (m model) apply(d decided) {
+	for _, f := range d.remove {
+		delete(m, keyOf(f))
+	}
+	for _, f := range d.set {
+		m[keyOf(f)] = f
+	}
+}
+
+// randomDecision has up to one step for each of three first rules and three labels' rules.
+func randomDecision(random *rand.Rand) (d decided) {
+	for n := range 6 {
+		r := rule.Rule{Service: 1, Match: rule.Match{Label: rule.Label(1<<40 + n)}, Action: rule.Action{Port: "east", Next: rule.Label(1 + random.IntN(3))}}
+		if n < 3 {
+			r.Match = rule.Match{Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10}), 8+n)}
+		}
+		if n < 3 && random.IntN(3) == 0 {
+			r.Action = rule.Action{}
+		}
+		if choice := random.IntN(8); choice < 3 {
+			d.add(queuedStep{r.Flow(), choice == 0})
+		}
+	}
+	return d
+}
+
+func TestAStopWaitsForNoQueuedStepAndIsUndoneByNone(t *testing.T) {
+	same := func(a, b *pb.Flow) bool { return proto.Equal(a, b) }
+	for seed := range uint64(500) {
+		random, q, bridge, inOrder := rand.New(rand.NewPCG(seed, 0)), newQueue(), model{}, model{}
+		for range 100 {
+			if len(q.decisions) == 0 || random.IntN(5) < 3 {
+				d := randomDecision(random)
+				q.push(d)
+				inOrder.apply(d)
+				continue
+			}
+			// After any one bundle, each rule whose newest step stops packets has stopped them.
+			newest := maps.Clone(q.last)
+			bridge.apply(q.pop())
+			for key, step := range newest {
+				if step.stops() && !same(bridge[key], inOrder[key]) {
+					t.Fatalf("seed %d: the bridge has %v, and the last word was %v", seed, bridge[key], inOrder[key])
+				}
+			}
+		}
+		for len(q.decisions) > 0 {
+			bridge.apply(q.pop())
+		}
+		if !maps.EqualFunc(bridge, inOrder, same) || len(q.last)+len(q.stops)+len(q.ahead) > 0 {
+			t.Fatalf("seed %d: the bridge has %v, not %v, and the queue %+v", seed, bridge, inOrder, q)
+		}
+	}
+}
+
+func TestASwapThatIsOvertakenStillReplacesWhatItRemoves(t *testing.T) {
+	first := func(prefix, port string) *pb.Flow {
+		return rule.Rule{Service: 1, Match: rule.Match{Prefix: netip.MustParsePrefix(prefix)}, Action: rule.Action{Port: port}}.Flow()
+	}
+	q, drop := newQueue(), first("10.0.0.0/24", "")
+	q.push(decided{set: []*pb.Flow{first("10.0.0.0/24", "east")}, remove: []*pb.Flow{first("10.0.0.0/16", "")}})
+	q.push(decided{set: []*pb.Flow{drop}})
+	q.pop() // The bridge has no room for this one.
+	if swap := q.pop(); len(swap.remove) != 1 || len(swap.set) != 1 || swap.set[0] != drop {
+		t.Errorf("the swap is %v", swap)
+	}
+}
