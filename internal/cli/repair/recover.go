@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/cli/rescue"
 	"github.com/cairn-sdn/cairn/internal/cli/signlog"
-	"github.com/cairn-sdn/cairn/internal/setup/card"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
@@ -61,85 +61,15 @@ func hintAtLoss(err error) error {
 	return err
 }
 
-func draftCommand(configPath func() string) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "draft DIR EVIDENCE...",
-		Short:   "Draft a recovery from the survivors' evidence",
-		Long:    "Draft a recovery in the DIR that 'recover begin' made, from the files that 'recover seal' made.\nBackups may be given too. They lend their data, but do not count as survivors.",
-		Example: "  cairnctl recover draft recovery *.sealed --remove c1,c2,c3 --add cards/",
-		Args:    cobra.MinimumNArgs(2),
-	}
-	trust := cmd.Flags().String("trust", "", "the operators' own trust `FILE` (default the reader's)")
-	remove := cmd.Flags().StringSlice("remove", nil, "the `NAMES` of the controllers that are lost")
-	add := cmd.Flags().StringArray("add", nil, "a new controller's card, or a folder of cards (`PATH`; may be repeated)")
-	acceptLoss := acceptLossFlag(cmd)
-	until := cmd.Flags().Time("loss-until", time.Time{}, []string{time.RFC3339}, "with --accept-loss, give up versions dated up to this `TIME`, such as 2027-01-31T12:00:00Z (default now)")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dir, out := args[0], cmd.OutOrStdout()
-		name, err := readName(dir)
-		if err != nil {
-			return err
-		}
-		if err := config.RefuseExisting(filepath.Join(dir, orderFile)); err != nil {
-			return fmt.Errorf("%s already holds an order; delete it only if nobody has signed it or a copy", dir)
-		}
-		cards, err := card.Read(*add...)
-		if err != nil {
-			return err
-		}
-		trusted, err := config.ReadTrustOr(*trust, configPath())
-		if err != nil {
-			return err
-		}
-		salvage, err := gather(name, trusted, args[1:])
-		if err != nil {
-			return err
-		}
-		roster, err := change.RecoveryRoster(salvage.View.Plan(), *remove, cards.Members)
-		if err != nil {
-			return err
-		}
-		order, _, err := salvage.Draft(roster, *acceptLoss, cmp.Or(*until, time.Now()))
-		if err != nil {
-			return hintAtLoss(err)
-		}
-		if err := salvage.Source.Save(disk, filepath.Join(dir, viewFile)); err != nil {
-			return err
-		}
-		if err := saveOrder(dir, order); err != nil {
-			return err
-		}
-		for _, doubt := range salvage.Doubts {
-			fmt.Fprintf(out, "Saved updates may be lost: %s.\n", doubt)
-		}
-		if len(salvage.Doubts) == 0 {
-			fmt.Fprintf(out, "No saved update is lost, if at most %d of these %d survivors lie.\n", salvage.Liars, len(salvage.Survivors))
-		}
-		describe(out, order)
-		return nil
-	}
-	return cmd
-}
-
-func gather(name string, trusted *cert.Lineage, paths []string) (_ *rescue.Salvage, err error) {
-	backups := map[string]snapshot.Snapshot{}
-	for _, path := range paths {
-		if backups[path], err = snapshot.Load(disk, path); err != nil {
-			return nil, err
-		}
-	}
-	return rescue.Gather(name, trusted, backups)
-}
-
 func showCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "show DIR",
 		Short: "Show what a recovery order says, and who has signed it",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			order, _, err := readOrder(args[0])
+			order, start, err := readOrder(args[0])
 			if err == nil {
-				describe(cmd.OutOrStdout(), order)
+				describe(cmd.OutOrStdout(), order, start.Head.View.Plan())
 			}
 			return err
 		},
@@ -157,7 +87,7 @@ func signCommand() *cobra.Command {
 	force := cmd.Flags().Bool("force", false, "sign although this key has signed an order or a change of controllers for the epoch, which never took effect")
 	_ = cmd.MarkFlagRequired("key") // The flag exists.
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		order, _, err := readOrder(args[0])
+		order, start, err := readOrder(args[0])
 		if err != nil {
 			return err
 		}
@@ -181,7 +111,7 @@ func signCommand() *cobra.Command {
 		if err := saveOrder(args[0], order); err != nil {
 			return err
 		}
-		describe(cmd.OutOrStdout(), order)
+		describe(cmd.OutOrStdout(), order, start.Head.View.Plan())
 		return nil
 	}
 	return cmd
@@ -195,7 +125,7 @@ func applyCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	acceptLoss := acceptLossFlag(cmd)
-	force := cmd.Flags().Bool("force", false, "apply an order that only half of the operators or fewer have signed")
+	force := cmd.Flags().Bool("force", false, "apply an order that the other operators could have signed a rival of")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		order, view, err := readOrder(args[0])
 		if err != nil {
@@ -204,9 +134,12 @@ func applyCommand() *cobra.Command {
 		if _, err := order.Signed(); err != nil {
 			return err
 		}
+		if err := order.CheckTime(time.Now()); err != nil {
+			return err
+		}
 		if err := order.CheckMajority(); err != nil {
 			if !*force {
-				return fmt.Errorf("%w. Have more of them sign, or pass --force only if you know that the others have signed no order, and will sign none", err)
+				return fmt.Errorf("%w. Have more of them sign, or pass --force only if you know that the others have signed no order or change of controllers, and will sign none", err)
 			}
 			cmd.PrintErrf("Overruled: %v.\n", err)
 		}
@@ -252,15 +185,19 @@ func saveOrder(dir string, order *rescue.Order) error {
 }
 
 // describe shows all that an order changes. Its text is not trusted, so it is quoted.
-func describe(w io.Writer, o *rescue.Order) {
+func describe(w io.Writer, o *rescue.Order, kept *plan.Plan) {
 	old, next, recovery := o.Lineage.Roster(), o.Roster, o.Change.GetRecovery()
 	fmt.Fprintf(w, "Recovery %.12s of cluster %.12s\n", o.Digest(), next.Cluster)
 	fmt.Fprintf(w, "Epoch %d keeps everything up to version %d, of %s, and starts from root %.6x.\n",
 		next.Epoch, recovery.Version-1, time.UnixMicro(recovery.Time).UTC().Format(time.RFC3339), recovery.Root)
 	if o.Lossless() {
-		fmt.Fprintln(w, "It gives up nothing. Whoever has seen a later version saved will not follow it.")
+		fmt.Fprintln(w, "It accepts no loss. If anyone shows a later version that was saved, the order is void, and its controllers stop.")
 	} else {
 		fmt.Fprintf(w, "It GIVES UP whatever was saved from then until %s.\n", time.UnixMicro(next.Terms.LossUntil).UTC().Format(time.RFC3339))
+	}
+	describeLost(w, o.Lost, kept)
+	if by := next.Terms.ApplyBy; by != 0 {
+		fmt.Fprintf(w, "It expires at %s.\n", time.UnixMicro(by).UTC().Format(time.RFC3339))
 	}
 	fmt.Fprintf(w, "The operators stay as they are: any %d of these %d.\n", next.Threshold, len(next.Operators))
 	for _, key := range next.Operators {
@@ -284,9 +221,20 @@ func describe(w io.Writer, o *rescue.Order) {
 	}
 	fmt.Fprintf(w, "Controllers that may then fail or lie: %d of %d.\n", next.F(), next.N())
 	_, unsigned := o.Signed()
-	if err := cmp.Or(unsigned, o.CheckMajority()); err != nil {
+	if err := cmp.Or(unsigned, o.CheckMajority(), o.CheckTime(time.Now())); err != nil {
 		fmt.Fprintf(w, "Not ready: %v.\n", err)
 	} else {
 		fmt.Fprintln(w, "Signed, and ready to apply.")
+	}
+}
+
+// describeLost lists changes of the plan that an order loses, with the names of the plan that it keeps.
+func describeLost(w io.Writer, lost []*plan.Change, kept *plan.Plan) {
+	for _, c := range lost {
+		fmt.Fprintf(w, "It LOSES the change of the plan %.16s, %q. Make it again afterwards:\n", c.Digest(), c.Note)
+		info, _ := lookup.PlanChange(c.Bytes(), kept) // A damaged one has no edits.
+		for _, edit := range info.GetEdits() {
+			fmt.Fprintf(w, "  %q\n", edit)
+		}
 	}
 }

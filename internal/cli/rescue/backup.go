@@ -16,6 +16,9 @@ const newSuffix = ".new"
 // and only once the new one is on the disk and has been read back, so a crash or a full disk leaves a good copy.
 // The caller keeps other writers of path away.
 func SaveBackup(disk vfs.FS, path string, backup snapshot.Snapshot) error {
+	if Superseded(backup) {
+		backup.Lineage = backup.Lineage.Until(backup.Head.Header.Epoch)
+	}
 	if err := CheckBackup(backup); err != nil {
 		return err
 	}
@@ -31,6 +34,10 @@ func SaveBackup(disk vfs.FS, path string, backup snapshot.Snapshot) error {
 	}
 	return vfs.RenameDurably(disk, fresh, path)
 }
+
+// Superseded reports whether a folder holds versions that a recovery has given up. It may be their only copy, so
+// SaveBackup saves it as it was before it heard of that recovery.
+func Superseded(held snapshot.Snapshot) bool { return held.Lineage.GivenUp(held.Head.Header) }
 
 // CheckBackup returns nil if a backup can be restored by those who trust its lineage.
 func CheckBackup(backup snapshot.Snapshot) error {

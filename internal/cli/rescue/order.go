@@ -27,6 +27,12 @@ type Order struct {
 	Change  *pb.EpochChange
 	// Seals are the survivors' tokens, by member.
 	Seals map[uint32]string
+	// Promises are those that the running survivors have made so far, by member, unverified.
+	Promises map[uint32][]byte
+	// Withdrawal is nil unless a signer has withdrawn the order.
+	Withdrawal *pb.OperatorSignature
+	// Lost are the changes of the plan that the drafter says it loses.
+	Lost []*plan.Change
 }
 
 // Draft returns an unsigned order to carry on from the salvage with another
@@ -38,10 +44,13 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*O
 	founders := s.Lineage.Founders()
 	roster.LastRecovery, roster.RecoveredFrom = roster.Epoch, s.last
 	roster.Terms = &pb.RecoveryTerms{Founders: founders[:], Survivors: s.sealed}
+	if !s.ApplyBy.IsZero() {
+		roster.Terms.ApplyBy = s.ApplyBy.UnixMicro()
+	}
 	if acceptLoss {
-		if dated := time.UnixMicro(s.View.Time()); until.Before(dated) {
-			return nil, snapshot.Snapshot{}, fmt.Errorf("version %d is dated %s, so this machine's clock is behind or the controllers' were ahead; "+
-				"set this one, or pass --loss-until with what theirs show now", s.View.Version(), dated.UTC().Format(time.RFC3339))
+		if dated := time.UnixMicro(max(s.View.Time(), s.lostAt)); until.Before(dated) {
+			return nil, snapshot.Snapshot{}, fmt.Errorf("the newest version is dated %s, so this machine's clock is behind or the controllers' were ahead; "+
+				"set this one, or pass --loss-until with what theirs show now", dated.UTC().Format(time.RFC3339))
 		}
 		roster.Terms.LossUntil = until.UnixMicro()
 	}
@@ -57,9 +66,9 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*O
 		return nil, snapshot.Snapshot{}, err
 	}
 	root := v.Root()
-	order := &Order{s.Lineage, v.Plan().Roster(), &pb.EpochChange{
+	order := &Order{Lineage: s.Lineage, Roster: v.Plan().Roster(), Change: &pb.EpochChange{
 		Roster: raw, Proof: &pb.EpochChange_Recovery{Recovery: &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}},
-	}, map[uint32]string{}}
+	}, Seals: map[uint32]string{}, Lost: s.Lost}
 	for id, token := range s.Survivors {
 		order.Seals[uint32(id)] = token
 	}
@@ -97,7 +106,14 @@ func ParseOrder(raw []byte) (*Order, error) {
 	if err != nil || wire.Format != orderFormat || len(wire.Change.GetRecovery().GetRoot()) != len(ident.Hash{}) {
 		return nil, errors.New("not a recovery order, or damaged")
 	}
-	o := &Order{Change: wire.Change, Seals: wire.Seals}
+	o := &Order{Change: wire.Change, Seals: wire.Seals, Promises: wire.Promises, Withdrawal: wire.Withdrawal}
+	for _, body := range wire.LostChanges {
+		lost, err := plan.ParseChange(body)
+		if err != nil {
+			return nil, err
+		}
+		o.Lost = append(o.Lost, lost)
+	}
 	if o.Lineage, err = cert.ParseLineage(wire.Trust); err != nil {
 		return nil, err
 	}
@@ -120,7 +136,11 @@ func ParseOrder(raw []byte) (*Order, error) {
 
 // Bytes encodes the order.
 func (o *Order) Bytes() []byte {
-	b, _ := (&pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals}).MarshalVT() // It never fails.
+	wire := &pb.RecoveryOrder{Format: orderFormat, Trust: o.Lineage.Bytes(), Change: o.Change, Seals: o.Seals, Promises: o.Promises, Withdrawal: o.Withdrawal}
+	for _, lost := range o.Lost {
+		wire.LostChanges = append(wire.LostChanges, lost.Bytes())
+	}
+	b, _ := wire.MarshalVT() // It never fails.
 	return b
 }
 
@@ -135,15 +155,25 @@ func (o *Order) Digest() ident.Hash {
 // Signed returns the lineage after the order, or an error if too few have signed it.
 func (o *Order) Signed() (*cert.Lineage, error) { return o.Lineage.Follow(o.Change) }
 
-// CheckMajority objects to a signed order that lacks a majority of the operators, which a low threshold allows.
-// Only majorities are sure to share a key, whose list then stops a second order for the epoch.
+// after returns a party's own lineage with the signed order.
+func (o *Order) after(own *cert.Lineage) (*cert.Lineage, error) {
+	signed, err := o.Signed()
+	if err != nil {
+		return nil, err
+	}
+	return extend(own, signed)
+}
+
+// CheckMajority objects to a signed order with too few signers, which a low threshold allows. They must share a key with the
+// signers of any other order, and with those of any change of controllers. That key's list then stops a second start of the epoch.
 func (o *Order) CheckMajority() error {
 	roster, signers := o.Lineage.Roster(), map[string]bool{}
 	for _, s := range o.Change.GetRecovery().GetSignatures() {
 		signers[string(s.GetKey())] = true
 	}
-	if all := len(roster.Operators); 2*len(signers) <= all {
-		return fmt.Errorf("signed by %d of the %d operators, so the others could sign a rival order unseen, and split the cluster; it takes %d", len(signers), all, all/2+1)
+	all := len(roster.Operators)
+	if enough := max(all/2, all-roster.Threshold) + 1; len(signers) < enough {
+		return fmt.Errorf("signed by %d of the %d operators, so the others could sign a rival order or change of controllers unseen, and split the cluster; it takes %d", len(signers), all, enough)
 	}
 	return nil
 }

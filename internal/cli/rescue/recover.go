@@ -57,7 +57,9 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 		return err
 	}
 	anchor, _ := signed.Anchor()
-	switch {
+	switch err := order.CheckPromises(); {
+	case err != nil:
+		return err
 	case view.Head.Header != anchor:
 		return errors.New("the view is not the one that the order names")
 	case signed.Roster().Member(f.Owner.Member) == nil:
@@ -76,8 +78,11 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 		return err
 	}
 	relied, survivor := order.Seals[uint32(f.Owner.Member)]
+	if relied == Running {
+		relied = order.Token()
+	}
 
-	lineage, err := extend(state.Lineage, signed)
+	lineage, err := order.after(state.Lineage)
 	if err != nil {
 		return fmt.Errorf("the order does not follow from this folder: %w", err)
 	}

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/setup/desk"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -33,13 +36,19 @@ type Salvage struct {
 	Liars int
 	// Doubts are the reasons to fear that saved updates are missing all the same.
 	Doubts []string
+	// Lost are the changes of the plan that have receipts, and that View lacks. lostAt is the newest of those receipts' times.
+	Lost   []*plan.Change
+	lostAt int64
+	// ApplyBy, unless it is zero, is when the order that Draft makes expires.
+	ApplyBy time.Time
 }
 
 // Gather finds the highest lock in the backups, which it does not trust, and builds
 // that block's view. Every certified block was locked by a quorum, so if enough
 // survive, it is that block or one of its ancestors. A backup that was not sealed
 // for the named recovery only lends its data, since its controller may have voted on.
-func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.Snapshot) (*Salvage, error) {
+// Receipts hold no data, but show what must not be missing.
+func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.Snapshot, receipts ...desk.Receipt) (*Salvage, error) {
 	s := &Salvage{Lineage: trusted}
 	var sources []snapshot.Snapshot
 	for _, name := range slices.Sorted(maps.Keys(backups)) {
@@ -48,6 +57,12 @@ func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 		sources = append(sources, backups[name])
+	}
+	for _, r := range receipts {
+		var err error
+		if s.Lineage, err = extend(s.Lineage, r.Lineage); err != nil {
+			return nil, fmt.Errorf("the receipt of version %d: %w", r.Header.Version(), err)
+		}
 	}
 	for _, source := range sources {
 		// A survivor may have stopped between an epoch's last commit and the change that it proves.
@@ -61,11 +76,12 @@ func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.
 			return nil, fmt.Errorf("%s: %w; leave out the files and the trust file that have followed that order", name, err)
 		}
 	}
-	found := locks(s.Lineage, sources)
+	found := locks(s.Lineage, certificatesIn(sources, receipts))
 	top, err := s.rebuild(sources, found)
 	if err != nil {
 		return nil, err
 	}
+	s.account(sources, found, receipts)
 	if s.count(recovery, sources, found); len(s.Doubts) > 0 && top >= 0 {
 		// A later term, which no file shows, may have abandoned a locked block and certified others of those
 		// numbers. So the locked view is kept, but as the successor of the last version that is known to be final.
@@ -94,7 +110,9 @@ func (s *Salvage) rebuild(sources []snapshot.Snapshot, locks []lock) (int, error
 			s.Source.State = durable.State{Head: durable.Head{View: s.View, Header: l.Header}, Lineage: s.Lineage, Lock: l.certificate}
 			return i, nil
 		}
-		if doubts == nil {
+		if doubts == nil && l.final() {
+			doubts = []string{fmt.Sprintf("version %d is certified, but %s", l.Version(), why)}
+		} else if doubts == nil {
 			doubts = []string{fmt.Sprintf("block %d may have been certified, but %s", l.Height, why)}
 		}
 	}
@@ -150,16 +168,14 @@ type lock struct {
 func (l lock) final() bool { return l.certificate.GetKind() != cert.Prepare }
 
 // locks returns the true locks of the newest epoch, its anchor included, highest first.
-func locks(l *cert.Lineage, sources []snapshot.Snapshot) []lock {
+func locks(l *cert.Lineage, certificates []*pb.Certificate) []lock {
 	var found []lock
 	if anchor, known := l.Anchor(); known {
 		found = append(found, lock{Header: anchor})
 	}
-	for _, source := range sources {
-		for _, c := range []*pb.Certificate{source.Lock, source.Head.Certificate} {
-			if h, err := l.Roster().VerifyLock(c); err == nil {
-				found = append(found, lock{h, c})
-			}
+	for _, c := range certificates {
+		if h, err := l.Roster().VerifyLock(c); err == nil {
+			found = append(found, lock{h, c})
 		}
 	}
 	slices.SortFunc(found, func(a, b lock) int { return b.Mark().Compare(a.Mark()) })

@@ -13,7 +13,7 @@ import (
 // So a drafter can slip in nothing that a quorum of the old controllers has not voted for.
 func (o *Order) Start(source snapshot.Snapshot) (snapshot.Snapshot, error) {
 	s, sources := &Salvage{Lineage: o.Lineage}, []snapshot.Snapshot{source}
-	if _, err := s.rebuild(sources, locks(o.Lineage, sources)); err != nil {
+	if _, err := s.rebuild(sources, locks(o.Lineage, certificatesIn(sources, nil))); err != nil {
 		return snapshot.Snapshot{}, errors.New("the controllers did not vote for the view that comes with the order")
 	}
 	var roster pb.Roster

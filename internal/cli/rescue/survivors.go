@@ -14,7 +14,7 @@ import (
 // count finds the survivors among the sources, once the view is known.
 func (s *Salvage) count(recovery string, sources []snapshot.Snapshot, locks []lock) {
 	roster, old := s.Lineage.Roster(), []string(nil)
-	votes := votesIn(s.Lineage, locks)
+	votes := slices.Concat(votesIn(s.Lineage, locks), witnessedIn(roster, sources))
 	s.Survivors = map[ident.Member]string{}
 	for _, b := range sources {
 		switch m := roster.Member(b.Member); {
@@ -22,7 +22,7 @@ func (s *Salvage) count(recovery string, sources []snapshot.Snapshot, locks []lo
 		case s.isOldCopy(b, votes):
 			old = append(old, m.Name)
 		case s.Survivors[b.Member] == "":
-			s.sealed = append(s.sealed, &pb.Survivor{Member: uint32(b.Member), Incarnation: b.Memory.GetIncarnation(), Counter: b.Memory.GetCounter()})
+			s.sealed = append(s.sealed, &pb.Survivor{Member: uint32(b.Member), Incarnation: b.Memory.GetIncarnation(), Counter: b.Memory.GetCounter(), Running: b.Seal == Running})
 			s.Survivors[b.Member] = b.Seal
 		}
 	}

@@ -30,9 +30,19 @@ func Seal(disk vfs.FS, dir string, owner Owner, genesis Genesis) (state durable.
 			return err
 		}
 		token = rand.Text()
-		return vfs.WriteBytes(disk, f.path(sealFile), []byte(sealPrefix+token+"\n"))
+		return f.writeSeal(token)
 	})
 	return state, token, f.explain(err)
+}
+
+// SealAs seals the folder of a stopped controller under a token, in place of any other.
+func SealAs(disk vfs.FS, dir, token string) error {
+	f := folder{disk: disk, dir: dir}
+	return f.explain(f.whileLocked(func() error { return f.writeSeal(token) }))
+}
+
+func (f folder) writeSeal(token string) error {
+	return vfs.WriteBytes(f.disk, f.path(sealFile), []byte(sealPrefix+token+"\n"))
 }
 
 // SealOf returns the token of a folder's seal, or "" if it has none.

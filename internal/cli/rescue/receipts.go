@@ -1,0 +1,67 @@
+package rescue
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/setup/desk"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// certificatesIn returns all that the evidence offers as a lock or as final, unverified.
+func certificatesIn(sources []snapshot.Snapshot, receipts []desk.Receipt) (all []*pb.Certificate) {
+	for _, source := range sources {
+		fork := source.Memory.GetFork()
+		all = append(all, source.Lock, source.Head.Certificate, fork.GetOne(), fork.GetOther())
+	}
+	for _, r := range receipts {
+		all = append(all, r.Certificate)
+	}
+	return all
+}
+
+// account holds the view against what is known to be saved. The highest lock holds all of that unless more have
+// lied, or lost their memory unawares, than the cluster can bear.
+func (s *Salvage) account(sources []snapshot.Snapshot, locks []lock, receipts []desk.Receipt) {
+	kept := s.Source.Head
+	if i := slices.IndexFunc(locks, func(l lock) bool { return l.certificate != nil && l.final() && l.Version() > kept.Header.Version() }); i >= 0 && len(s.Doubts) == 0 {
+		s.Doubts = append(s.Doubts, fmt.Sprintf("version %d is certified, and the highest lock leads only to version %d", locks[i].Version(), kept.Header.Version()))
+	}
+	certified := func(c *pb.Certificate) bool {
+		_, err := s.Lineage.Roster().VerifyCommit(c)
+		return err == nil
+	}
+	if slices.ContainsFunc(sources, func(b snapshot.Snapshot) bool { return certified(b.Memory.GetFork().GetOne()) }) {
+		s.Doubts = append(s.Doubts, "a controller has seen the log fork, and an order keeps only one branch")
+	}
+	for _, r := range receipts {
+		if !s.Lineage.GivenUp(r.Header) && lacks(kept.View.Plan().Head(), r.Change) {
+			s.Lost, s.lostAt = append(s.Lost, r.Change), max(s.lostAt, r.Header.Time)
+		}
+	}
+	if len(s.Lost) > 0 {
+		s.Doubts = append(s.Doubts, fmt.Sprintf("the view lacks %d of the changes of the plan that have receipts", len(s.Lost)))
+	}
+}
+
+// lacks reports whether a plan is from before a change, or has another in its place.
+func lacks(head *plan.Head, c *plan.Change) bool {
+	tip := head.Tip(c.OnCall)
+	return tip.Serial <= c.Follows.Serial || !c.OnCall && tip.Serial == c.Follows.Serial+1 && tip.Hash != c.Digest()
+}
+
+// witnessedIn returns the true votes that the sources hold of their peers.
+func witnessedIn(roster *cert.Roster, sources []snapshot.Snapshot) (votes []*pb.Vote) {
+	for _, source := range sources {
+		witnessed := source.Memory.GetWitnessed()
+		for _, v := range witnessed[:min(len(witnessed), cert.MaxMembers)] {
+			if roster.VerifyVote(v) == nil {
+				votes = append(votes, v)
+			}
+		}
+	}
+	return votes
+}

@@ -1,0 +1,140 @@
+package rescue
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// A survivor may give its evidence while it runs, and be sealed only once the operators have signed. It then checks that it
+// has not voted since, and signs a promise not to. Nobody enters the order without all those promises. So the evidence is as
+// good as that of a folder which was sealed first, and only a signed order stops a controller.
+
+// Running stands for the seal's token in the evidence of a controller that runs.
+const Running = "running"
+
+// sealFormat is the token of a folder that is sealed for a signed order: the order's first version, and its digest.
+const sealFormat = "order %d %s"
+
+// Token returns that of a seal which was made for the order.
+func (o *Order) Token() string {
+	return fmt.Sprintf(sealFormat, o.Change.GetRecovery().GetVersion(), o.Digest())
+}
+
+// SealedFor returns the first version of the order that a seal was made for, or 0 if it was made by hand.
+func SealedFor(token string) (start uint64) {
+	_, _ = fmt.Sscanf(token, sealFormat, &start, new(string)) // Other tokens leave it 0.
+	return start
+}
+
+// Awaited lists the survivors whose promises the order needs, and lacks.
+func (o *Order) Awaited() (members []*cert.Member) {
+	old := o.Lineage.Roster()
+	for _, s := range o.Roster.Terms.GetSurvivors() {
+		if m := old.Member(ident.Member(s.Member)); s.Running && m != nil && !m.Key.Verify(keys.Promise, old.Cluster, o.Digest(), o.Promises[s.Member]) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// Promise is the word of a controller, whose seal has the order's Token, that it votes no more in the old epoch.
+func (o *Order) Promise(key keys.Private[keys.Controller]) []byte {
+	return key.Sign(keys.Promise, o.Lineage.Cluster(), o.Digest())
+}
+
+// CheckTime refuses an order that has expired. Block time stops with the cluster, so it goes by the machine's clock.
+func (o *Order) CheckTime(now time.Time) error {
+	if by := o.Roster.Terms.GetApplyBy(); by != 0 && now.UnixMicro() > by {
+		return fmt.Errorf("the order expired at %s; draft it again", time.UnixMicro(by).UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// Withdraw adds the withdrawal of an operator who has signed the order. Nobody else has a say, so an operator
+// can hold up only a recovery that the others could have signed without them.
+func (o *Order) Withdraw(key keys.Private[keys.Operator]) error {
+	o.Withdrawal = &pb.OperatorSignature{Key: key.Public().Bytes(), Signature: key.Sign(keys.Withdrawal, o.Lineage.Cluster(), o.Digest())}
+	return o.CheckWithdrawal()
+}
+
+// CheckWithdrawal returns nil if one of the order's signers has withdrawn it.
+func (o *Order) CheckWithdrawal() error {
+	signed := slices.ContainsFunc(o.Change.GetRecovery().GetSignatures(), func(s *pb.OperatorSignature) bool { return bytes.Equal(s.GetKey(), o.Withdrawal.GetKey()) })
+	key, err := keys.NewPublic[keys.Operator](o.Withdrawal.GetKey())
+	if !signed || err != nil || !key.Verify(keys.Withdrawal, o.Lineage.Cluster(), o.Digest(), o.Withdrawal.Signature) {
+		return errors.New("only an operator who has signed an order can withdraw it")
+	}
+	return nil
+}
+
+// Binds returns nil if a signed order follows from what a member holds, and nothing there makes it void.
+func (o *Order) Binds(self ident.Member, held durable.State) error {
+	lineage, err := o.after(held.Lineage)
+	if err == nil {
+		_, err = lineage.Until(o.Lineage.Roster().Epoch).FollowAs(self, held.Memory, held.Head.Header, o.Change)
+	}
+	return err
+}
+
+// SealFor seals the folder of a stopped survivor for a signed order.
+func (f Folder) SealFor(order *Order) error { return store.SealAs(f.Disk, f.Dir, order.Token()) }
+
+// ErrVotedSince reports a survivor that is not as it was when it gave its evidence.
+var ErrVotedSince = fmt.Errorf("%w: it has been withdrawn, or this controller has voted or lost its memory since it gave its evidence", cert.ErrVoid)
+
+var errLaterOrder = errors.New("this controller is sealed for a later order")
+
+// MaySeal returns why a running controller would refuse to be sealed for a signed order.
+func (o *Order) MaySeal(held snapshot.Snapshot, now time.Time) error {
+	return cmp.Or(o.MayWithdraw(held, now), o.CheckTime(now), o.Binds(held.Member, held.State))
+}
+
+// MayWithdraw returns nil if the order rests on the controller as it is. A seal passes only to a later order, so that the
+// withdrawal of one that was left behind cannot lift it.
+func (o *Order) MayWithdraw(held snapshot.Snapshot, _ time.Time) error {
+	named := slices.ContainsFunc(o.Roster.Terms.GetSurvivors(), func(s *pb.Survivor) bool {
+		return ident.Member(s.Member) == held.Member && s.Running && s.Incarnation == held.Memory.GetIncarnation() && s.Counter == held.Memory.GetCounter()
+	})
+	switch {
+	case !named || held.Memory.GetLost() != "":
+		return ErrVotedSince
+	case o.overtakenBy(held.Seal):
+		return errLaterOrder
+	}
+	return nil
+}
+
+func (o *Order) overtakenBy(seal string) bool {
+	return seal != o.Token() && SealedFor(seal) >= o.Change.GetRecovery().GetVersion()
+}
+
+// MayEnter returns why a running controller would refuse to enter a signed order. Its seal shows that it has judged the time.
+func (o *Order) MayEnter(held snapshot.Snapshot, now time.Time) error {
+	switch err := o.CheckTime(now); {
+	case o.overtakenBy(held.Seal):
+		return errLaterOrder
+	case err != nil && held.Seal != o.Token():
+		return err
+	}
+	return cmp.Or(o.CheckPromises(), o.Binds(held.Member, held.State))
+}
+
+// CheckPromises refuses an order that rests on a survivor which may still vote.
+func (o *Order) CheckPromises() error {
+	if awaited := o.Awaited(); len(awaited) > 0 {
+		return fmt.Errorf("%s has not been sealed for the order, and may still vote; run 'cairnctl recover apply DIR' on the desk first", awaited[0].Name)
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package rescue
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// running returns a signed order from survivors that are not sealed. It expires at now.
+func (s *site) running() (*Order, snapshot.Snapshot) {
+	evidence := map[string]snapshot.Snapshot{}
+	for _, id := range survivors {
+		held := must.Get(s.folders[id].Backup())
+		held.Recovery, held.Seal = recovery, Running
+		evidence[fmt.Sprint(id)] = held
+	}
+	salvage := must.Get(Gather(recovery, s.Lineage, evidence))
+	salvage.ApplyBy = now
+	order, view := s.signed(salvage)
+	order.Promises = map[uint32][]byte{}
+	return order, view
+}
+
+func (s *site) held(id ident.Member) snapshot.Snapshot { return must.Get(s.folders[id].Inspect()) }
+
+func wantError(t *testing.T, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Errorf("got %v, want an error with %q", err, text)
+	}
+}
+
+func TestNobodyEntersAnOrderUntilEverySurvivorHasPromised(t *testing.T) {
+	s := newSite(t)
+	order, view := s.running()
+	late := now.Add(time.Second)
+	wantError(t, order.MaySeal(s.held(4), late), "expired")
+	for _, id := range survivors {
+		must.Pass(t, errors.Join(order.MaySeal(s.held(id), now), s.folders[id].SealFor(order)))
+		order.Promises[uint32(id)] = order.Promise(s.Controllers[0])
+		wantError(t, order.MayEnter(s.held(4), now), "may still vote")
+		wantError(t, s.folders[4].Recover(order, view, true), "may still vote")
+		order.Promises[uint32(id)] = order.Promise(s.Controllers[id-1])
+	}
+	must.Pass(t, errors.Join(order.MayEnter(s.held(4), late), s.folders[4].Recover(order, view, false)))
+	if held := s.held(4); held.Seal != "" || held.Head.Header.Epoch != 2 {
+		t.Errorf("it is in epoch %d, with the seal %q", held.Head.Header.Epoch, held.Seal)
+	}
+	must.Pass(t, s.folders[5].Abandon())
+	if err := order.MayEnter(s.held(5), now); !errors.Is(err, cert.ErrVoid) {
+		t.Errorf("with its seal lifted: %v", err)
+	}
+}
+
+func TestASurvivorThatHasVotedOnIsNotSealed(t *testing.T) {
+	s := newSite(t)
+	order, _ := s.running()
+	s.reach(s.Next(1, 1), prepared, 4)
+	if err := order.MaySeal(s.held(4), now); !errors.Is(err, ErrVotedSince) {
+		t.Error(err)
+	}
+}
+
+func TestOnlyASignerWithdrawsAnOrder(t *testing.T) {
+	s := newSite(t)
+	order, _ := s.running()
+	wantError(t, order.CheckWithdrawal(), "who has signed")
+	wantError(t, order.Withdraw(s.Operators[2]), "who has signed")
+	order.Withdrawal.Key = s.Operators[0].Public().Bytes()
+	wantError(t, order.CheckWithdrawal(), "who has signed")
+	must.Pass(t, order.Withdraw(s.Operators[1]))
+	must.Pass(t, must.Get(ParseOrder(order.Bytes())).CheckWithdrawal())
+}
+
+func TestAPeersVoteExposesAnOldCopy(t *testing.T) {
+	s := newSite(t)
+	step := s.Next(1, 1)
+	own := s.held(7).Memory
+	s.store(7, &pb.Record{Kind: &pb.Record_Memory{Memory: &pb.Memory{
+		Incarnation: own.Incarnation, Counter: own.Counter, Witnessed: []*pb.Vote{s.Vote(4, cert.Prepare, &step.Head.Header)},
+	}}})
+	if salvage := s.gather(survivors...); salvage.Survivors[4] != "" || len(salvage.Survivors) != 3 {
+		t.Errorf("the survivors are %v", salvage.Survivors)
+	}
+}
