@@ -108,15 +108,17 @@ func parseAnswers(h head, encoded []byte, questions []*pb.RouteQuestion) (*pb.Ro
 	if err := answers.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("%w: the signed answers are malformed: %w", ErrUnavailable, err)
 	}
-	same := func(a *pb.RouteAnswer, q *pb.RouteQuestion) bool {
-		echo := a.GetQuestion()
-		return echo.GetSrc() == q.Src && echo.GetDst() == q.Dst && echo.GetAt() == q.At && echo.GetPastWaypoint() == q.PastWaypoint &&
-			(!a.Heeded || proto.Equal(echo, q))
-	}
+	same := func(a *pb.RouteAnswer, q *pb.RouteQuestion) bool { return sameQuestion(a.GetQuestion(), q) }
 	if !h.admits(answers.Version) || !slices.EqualFunc(answers.Answers, questions, same) {
 		return nil, fmt.Errorf("%w: the signed answers are to other questions", ErrUnavailable)
 	}
 	return answers, nil
+}
+
+// sameQuestion is proto.Equal, without its reflection for the usual question.
+func sameQuestion(a, b *pb.RouteQuestion) bool {
+	return a != nil && a.Src == b.Src && a.Dst == b.Dst && a.At == b.At && a.PastWaypoint == b.PastWaypoint &&
+		a.EqualCost == b.EqualCost && a.Table == b.Table && (a.Avoid == b.Avoid || proto.Equal(a.Avoid, b.Avoid))
 }
 
 func stampOf(answers *pb.RouteAnswers) stamp {

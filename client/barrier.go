@@ -32,13 +32,7 @@ func (c *Client) pollBarrier(m *members, f, _ int) (head, error) {
 	h := head{members: m, need: f + 1, began: time.Now()}
 	incoming := make(chan headReply, len(m.peers))
 	for _, p := range m.peers {
-		go func() {
-			r := c.askHead(ctx, m, p, &pb.HeadRequest{Barrier: true})
-			if r.err == nil && !r.Barrier {
-				r.err = p.failed(errors.New("its release has no linearizable reads"))
-			}
-			incoming <- r
-		}()
+		go func() { incoming <- c.askHead(ctx, m, p, &pb.HeadRequest{Barrier: true}) }()
 	}
 	var passed []*pb.HeadResponse
 	var failures []error

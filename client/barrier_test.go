@@ -50,21 +50,15 @@ func TestALinearizableReadSeesTheLastWriteWhateverTwoLiarsClaim(t *testing.T) {
 }
 
 func TestALinearizableReadFailsRatherThanGuess(t *testing.T) {
-	for cause, spoil := range map[string]func(*standin.Server){
-		"no quorum has confirmed": func(s *standin.Server) { s.SetFresh(false) },
-		"has no linearizable reads": func(s *standin.Server) {
-			s.Behave(standin.Tamper(pbconnect.ViewServiceHeadProcedure, func(h *pb.HeadResponse) { h.Barrier = false }))
-		},
-	} {
-		standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
-			for _, s := range cluster.Servers[:3] {
-				spoil(s)
-			}
-			c := open(t, cluster)
-			must.Get(c.Version(t.Context()))
-			if _, err := c.Version(t.Context(), client.Linearizable()); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), cause) {
-				t.Errorf("got %v, want %q", err, cause)
-			}
-		})
-	}
+	const cause = "no quorum has confirmed"
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[:3] {
+			s.SetFresh(false)
+		}
+		c := open(t, cluster)
+		must.Get(c.Version(t.Context()))
+		if _, err := c.Version(t.Context(), client.Linearizable()); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want %q", err, cause)
+		}
+	})
 }

@@ -120,12 +120,12 @@ func (c *Copy) Network() (Network, AsOf, error) {
 
 // Switch returns the switch with that name, at the newest version.
 func (c *Copy) Switch(name string) (*Switch, AsOf, error) {
-	return lookInCopy(c, lookup.CalledSwitch(name))
+	return lookInCopy(c, lookup.Switch(name))
 }
 
 // Link returns the link at a port, with that port as its end A, at the newest version.
 func (c *Copy) Link(sw, port string) (*Link, AsOf, error) {
-	return lookInCopy(c, lookup.CalledLink(sw, port))
+	return lookInCopy(c, lookup.Link(sw, port))
 }
 
 func lookInCopy[T any](c *Copy, query lookup.Lookup[lookup.Result[T]]) (T, AsOf, error) {

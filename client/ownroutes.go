@@ -125,7 +125,7 @@ func (c *Client) load(ctx context.Context, h head, n *provedNetwork) error {
 	}
 	planned, firstSwitch := view.Genesis(p), fact.SwitchPrefix(0)
 	tree := planned.Tree().Edit()
-	ranges := append([]merkle.Range{{From: merkle.Prefix(fact.PlanKey(nil)).To, To: firstSwitch[:]}}, rangesOf(p, lookup.StateRange)...)
+	ranges := append([]merkle.Range{merkle.Prefix(fact.RulesKey()), {From: merkle.Prefix(fact.PlanKey(nil)).To, To: firstSwitch[:]}}, rangesOf(p, lookup.StateRange)...)
 	err = scanMany(ctx, c, h, ranges, undecoded, func(e merkle.Entry) error {
 		tree.Put(e.Key, e.Value)
 		return nil

@@ -115,9 +115,6 @@ func (c *Client) answer(ctx context.Context, q *pb.RouteQuestion, options []Read
 	if err != nil {
 		return nil, asOf, err
 	}
-	if lookup.NeedsHeeding(q) && !answer.Heeded {
-		return nil, asOf, errors.New("the controllers do not know this kind of question: they need a later release")
-	}
 	return answer, asOf, asOf.lacks(lookup.UnknownIn(answer))
 }
 

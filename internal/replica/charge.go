@@ -112,7 +112,7 @@ func (r *Replica) charge(s suspicion) {
 	case !s.Certain && r.invented(s):
 		s.Err = fmt.Errorf("its batch names a false root for version %d: %w", s.Batch.Version, s.Err)
 		r.invalidEntry(owner, s.Flaw)
-		return
+		s.Certain = true // No later rules can excuse an unknown kind.
 	case early && !slices.ContainsFunc(c.waiting, func(o suspicion) bool { return o.Batch.Member == s.Batch.Member }):
 		c.waiting = append(c.waiting, s)
 		return

@@ -217,6 +217,9 @@ func (d *drill) propose(root ident.Hash, entries ...[]byte) cert.Header {
 
 // commit certifies a block of the entries, whether or not the view takes them, and gives receipts.
 func (d *drill) commit(entries ...[]byte) {
+	if d.view.Rules() < evidence.CurrentRules {
+		entries = append([][]byte{evidence.CurrentRules.Entry().Raw}, entries...)
+	}
 	editor := d.view.Edit()
 	var reporters []ident.Switch
 	for _, raw := range entries {

@@ -88,7 +88,7 @@ func (c *checker) playReport(version int, e *logged) {
 		was.chain, was.nonce = hash{}, r.Nonce
 	}
 	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time}
-	m.hear(r.Switch, r.Observations)
+	m.hear(r.Switch)
 
 	aboutFlows := false
 	for _, o := range r.Observations {

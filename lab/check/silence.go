@@ -1,11 +1,8 @@
 package check
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // Times of the roll call, in microseconds, as docs/routes.md gives them.
@@ -17,53 +14,41 @@ const pacemakers = 64
 // unvouchedWeight is added to the cost of a link between absent switches. No route costs as much.
 const unvouchedWeight = 1 << 44
 
-// rollCall is nil until a report has held a heartbeat.
+// rollCall is nil before the first report.
 type rollCall struct {
 	// steady is the end of the last long break.
-	since, last, steady int64
-	// breakAfter is 0 until a report has held a paced heartbeat.
-	breakAfter int64
-	absent     map[uint32]bool
+	since, last, steady, breakAfter int64
+	absent                          map[uint32]bool
 }
 
 // hear follows the roll call through a report, once its switch's stream has moved.
-func (m *model) hear(sw uint32, observations []*pb.Observation) {
-	var last *pb.Observation
-	if len(observations) > 0 {
-		last = observations[len(observations)-1]
-	}
-	paced := last.GetPacedHeartbeat() != nil
-	begins := m.roll == nil && (paced || last.GetHeartbeat() != nil)
+func (m *model) hear(sw uint32) {
+	begins := m.roll == nil
 	if begins {
 		m.roll = &rollCall{absent: map[uint32]bool{}}
 	}
 	roll := m.roll
-	if roll == nil {
-		return
-	}
 	delete(roll.absent, sw)
 	beyond := func(then, limit int64) bool { return m.time > then+limit || m.time < then-limit }
 	switch {
-	case begins || paced && roll.breakAfter == 0 || beyond(roll.last, longBreak):
+	case begins || beyond(roll.last, longBreak):
 		roll.since, roll.steady = m.time, m.time
-	case beyond(roll.last, cmp.Or(roll.breakAfter, longBreak)):
+	case beyond(roll.last, roll.breakAfter):
 		roll.since = m.time
 	case m.time < roll.last+callEvery:
 		return
 	}
-	if roll.last = m.time; paced || roll.breakAfter != 0 {
-		roll.breakAfter = longBreak
-	}
+	roll.last, roll.breakAfter = m.time, longBreak
 	for id, s := range m.streams {
 		if s.generation == 0 {
 			continue
 		}
-		if roll.breakAfter != 0 && id < pacemakers && !beyond(s.time, shortBreak) {
+		if id < pacemakers && !beyond(s.time, shortBreak) {
 			roll.breakAfter = shortBreak
 		}
-		lapsed := roll.breakAfter != 0 && s.time >= roll.since && m.time > s.time+silentAfter
+		lapsed := s.time >= roll.since && m.time > s.time+silentAfter
 		lost := m.time > roll.since+timeToReturn && beyond(s.time, timeToReturn)
-		if lapsed || lost || roll.breakAfter != 0 && m.time > roll.steady+lostAfter && beyond(s.time, lostAfter) {
+		if lapsed || lost || m.time > roll.steady+lostAfter && beyond(s.time, lostAfter) {
 			roll.absent[id] = true
 		}
 	}
@@ -97,10 +82,7 @@ func (r *rollCall) entries() []entry {
 	if r == nil {
 		return nil
 	}
-	entries := []entry{{key: []byte{rollCallArea}, value: numbers(uint64(r.since), uint64(r.last))}}
-	if r.breakAfter != 0 {
-		entries[0].value = numbers(uint64(r.since), uint64(r.last), uint64(r.breakAfter), uint64(r.steady))
-	}
+	entries := []entry{{key: []byte{rollCallArea}, value: numbers(uint64(r.since), uint64(r.last), uint64(r.breakAfter), uint64(r.steady))}}
 	for sw := range r.absent {
 		entries = append(entries, entry{key: numberedKey(absentArea, sw), value: []byte{1}})
 	}

@@ -7,16 +7,15 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/check/history"
-	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
 
 // hush lets minutes pass in which only every third switch is heard, with an outage among them.
 func (d *drill) hush() {
-	for _, seconds := range []int{1, 50, 50, 600, 50, 50, 40, 50, 3} {
+	for _, seconds := range []int{1, 50, 50, 600, 50, 50, 40, 50, 50, 50, 3} {
 		d.wait(time.Duration(seconds) * time.Second)
 		var reports [][]byte
 		for sw := 0; sw < len(d.positions); sw += 3 {
-			reports = append(reports, d.report(sw, viewtest.Heartbeat()))
+			reports = append(reports, d.report(sw))
 		}
 		d.commit(reports...)
 		d.ask(d.w.Queries[:20]...)
@@ -48,12 +47,12 @@ func TestCheckerCatchesRoutesThatIgnoreSilence(t *testing.T) {
 	}
 }
 
-func TestCheckerAgreesOnThePacedRollCall(t *testing.T) {
+func TestCheckerAgreesOnTheRollCall(t *testing.T) {
 	d := smallDrill(t, 1, 1)
 	d.hush()
 	for _, seconds := range slices.Concat([]int{1}, slices.Repeat([]int{9}, 12), []int{30}, slices.Repeat([]int{3, 16}, 10)) {
 		d.wait(time.Duration(seconds) * time.Second)
-		d.commit(d.report(0, viewtest.PacedHeartbeat()), d.report(1+seconds%5))
+		d.commit(d.report(0), d.report(1+seconds%5))
 		d.ask(d.w.Queries[:5]...)
 	}
 	d.expectClean(d.checkIn(d.write()))
@@ -64,7 +63,7 @@ func TestCheckerAgreesOnARollCallThatKeepsBreaking(t *testing.T) {
 	d.hush()
 	for _, seconds := range slices.Concat([]int{1, 40, 70}, slices.Repeat([]int{40}, 9)) {
 		d.wait(time.Duration(seconds) * time.Second)
-		d.commit(d.report(0, viewtest.PacedHeartbeat()))
+		d.commit(d.report(0))
 		d.ask(d.w.Queries[:5]...)
 	}
 	d.expectClean(d.checkIn(d.write()))

@@ -2441,8 +2441,7 @@ type HeadRequest struct {
 	// Answer only once the server's newest version holds everything that was saved
 	// before this request, and fail with ABORTED if no quorum confirms that.
 	Barrier bool `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	// Any number, which tells this hold from others that are made with the same key. Where there is no
-	// room, the key's oldest hold with no number makes way for its next.
+	// Any number, which tells this hold from others that are made with the same key.
 	Holder uint64 `protobuf:"varint,5,opt,name=holder,proto3" json:"holder,omitempty"`
 	// End the holder's hold of this version.
 	Release uint64 `protobuf:"varint,6,opt,name=release,proto3" json:"release,omitempty"`
@@ -2551,8 +2550,6 @@ type HeadResponse struct {
 	// For how much longer the version may pass for fresh.
 	FreshFor    *durationpb.Duration `protobuf:"bytes,5,opt,name=fresh_for,json=freshFor,proto3" json:"fresh_for,omitempty"`
 	Certificate *Certificate         `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	// The barrier that was asked for has been passed.
-	Barrier bool `protobuf:"varint,7,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// As in AsOf.
 	Epoch         uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2629,13 +2626,6 @@ func (x *HeadResponse) GetCertificate() *Certificate {
 		return x.Certificate
 	}
 	return nil
-}
-
-func (x *HeadResponse) GetBarrier() bool {
-	if x != nil {
-		return x.Barrier
-	}
-	return false
 }
 
 func (x *HeadResponse) GetEpoch() uint64 {
@@ -2749,11 +2739,8 @@ type RouteAnswer struct {
 	// The question names this switch, which the plan does not list.
 	Unknown *string `protobuf:"bytes,4,opt,name=unknown,proto3,oneof" json:"unknown,omitempty"`
 	// The question avoids a link at this port, where the plan has none.
-	UnknownLink *PortName     `protobuf:"bytes,5,opt,name=unknown_link,json=unknownLink,proto3" json:"unknown_link,omitempty"`
-	Table       []*TableEntry `protobuf:"bytes,6,rep,name=table,proto3" json:"table,omitempty"`
-	// The question has avoid, equal_cost or table, and the server knows of them.
-	// Without this, such a question's answer must be refused.
-	Heeded        bool `protobuf:"varint,7,opt,name=heeded,proto3" json:"heeded,omitempty"`
+	UnknownLink   *PortName     `protobuf:"bytes,5,opt,name=unknown_link,json=unknownLink,proto3" json:"unknown_link,omitempty"`
+	Table         []*TableEntry `protobuf:"bytes,6,rep,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2828,13 +2815,6 @@ func (x *RouteAnswer) GetTable() []*TableEntry {
 		return x.Table
 	}
 	return nil
-}
-
-func (x *RouteAnswer) GetHeeded() bool {
-	if x != nil {
-		return x.Heeded
-	}
-	return false
 }
 
 type AskRequest struct {
@@ -3049,8 +3029,6 @@ type ProveRequest struct {
 	//	*ProveRequest_Stream
 	//	*ProveRequest_Accusations
 	//	*ProveRequest_Scan
-	//	*ProveRequest_CalledSwitch
-	//	*ProveRequest_CalledLink
 	Lookup        isProveRequest_Lookup `protobuf_oneof:"lookup"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3161,24 +3139,6 @@ func (x *ProveRequest) GetScan() *KeyRanges {
 	return nil
 }
 
-func (x *ProveRequest) GetCalledSwitch() string {
-	if x != nil {
-		if x, ok := x.Lookup.(*ProveRequest_CalledSwitch); ok {
-			return x.CalledSwitch
-		}
-	}
-	return ""
-}
-
-func (x *ProveRequest) GetCalledLink() *PortName {
-	if x != nil {
-		if x, ok := x.Lookup.(*ProveRequest_CalledLink); ok {
-			return x.CalledLink
-		}
-	}
-	return nil
-}
-
 type isProveRequest_Lookup interface {
 	isProveRequest_Lookup()
 }
@@ -3211,15 +3171,6 @@ type ProveRequest_Scan struct {
 	Scan *KeyRanges `protobuf:"bytes,7,opt,name=scan,proto3,oneof"`
 }
 
-type ProveRequest_CalledSwitch struct {
-	// As switch and link, followed by the reads that fill in absent and unvouched.
-	CalledSwitch string `protobuf:"bytes,8,opt,name=called_switch,json=calledSwitch,proto3,oneof"`
-}
-
-type ProveRequest_CalledLink struct {
-	CalledLink *PortName `protobuf:"bytes,9,opt,name=called_link,json=calledLink,proto3,oneof"`
-}
-
 func (*ProveRequest_Switch) isProveRequest_Lookup() {}
 
 func (*ProveRequest_Link) isProveRequest_Lookup() {}
@@ -3231,10 +3182,6 @@ func (*ProveRequest_Stream) isProveRequest_Lookup() {}
 func (*ProveRequest_Accusations) isProveRequest_Lookup() {}
 
 func (*ProveRequest_Scan) isProveRequest_Lookup() {}
-
-func (*ProveRequest_CalledSwitch) isProveRequest_Lookup() {}
-
-func (*ProveRequest_CalledLink) isProveRequest_Lookup() {}
 
 // PortName names a port.
 type PortName struct {
@@ -3886,16 +3833,15 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06holder\x18\x05 \x01(\x04R\x06holder\x12\x18\n" +
 	"\arelease\x18\x06 \x01(\x04R\arelease\x12\x14\n" +
 	"\x05using\x18\a \x01(\x04R\x05using\x12-\n" +
-	"\x06newest\x18\b \x01(\v2\x15.cairn.v1.CertificateR\x06newest\"\xbd\x02\n" +
+	"\x06newest\x18\b \x01(\v2\x15.cairn.v1.CertificateR\x06newest\"\xa9\x02\n" +
 	"\fHeadResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12/\n" +
 	"\achanges\x18\x04 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\x126\n" +
 	"\tfresh_for\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\x127\n" +
-	"\vcertificate\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x18\n" +
-	"\abarrier\x18\a \x01(\bR\abarrier\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xc4\x01\n" +
+	"\vcertificate\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epochJ\x04\b\a\x10\b\"\xc4\x01\n" +
 	"\rRouteQuestion\x12\x10\n" +
 	"\x03src\x18\x01 \x01(\tR\x03src\x12\x10\n" +
 	"\x03dst\x18\x02 \x01(\tR\x03dst\x12\x0e\n" +
@@ -3904,17 +3850,16 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05avoid\x18\x05 \x01(\v2\x0f.cairn.v1.AvoidR\x05avoid\x12\x1d\n" +
 	"\n" +
 	"equal_cost\x18\x06 \x01(\bR\tequalCost\x12\x14\n" +
-	"\x05table\x18\a \x01(\bR\x05table\"\xb8\x02\n" +
+	"\x05table\x18\a \x01(\bR\x05table\"\xa6\x02\n" +
 	"\vRouteAnswer\x123\n" +
 	"\bquestion\x18\x01 \x01(\v2\x17.cairn.v1.RouteQuestionR\bquestion\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.cairn.v1.RouteInfoR\x05route\x12#\n" +
 	"\x03hop\x18\x03 \x01(\v2\x11.cairn.v1.HopInfoR\x03hop\x12\x1d\n" +
 	"\aunknown\x18\x04 \x01(\tH\x00R\aunknown\x88\x01\x01\x125\n" +
 	"\funknown_link\x18\x05 \x01(\v2\x12.cairn.v1.PortNameR\vunknownLink\x12*\n" +
-	"\x05table\x18\x06 \x03(\v2\x14.cairn.v1.TableEntryR\x05table\x12\x16\n" +
-	"\x06heeded\x18\a \x01(\bR\x06heededB\n" +
+	"\x05table\x18\x06 \x03(\v2\x14.cairn.v1.TableEntryR\x05tableB\n" +
 	"\n" +
-	"\b_unknown\"x\n" +
+	"\b_unknownJ\x04\b\a\x10\b\"x\n" +
 	"\n" +
 	"AskRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
@@ -3929,7 +3874,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"instead_of\x18\x05 \x01(\x04R\tinsteadOf\"G\n" +
 	"\rSignedAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf0\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9e\x02\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\bor_later\x18\n" +
@@ -3939,11 +3884,9 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05named\x18\x04 \x01(\tH\x00R\x05named\x12\x18\n" +
 	"\x06stream\x18\x05 \x01(\rH\x00R\x06stream\x12\"\n" +
 	"\vaccusations\x18\x06 \x01(\bH\x00R\vaccusations\x12)\n" +
-	"\x04scan\x18\a \x01(\v2\x13.cairn.v1.KeyRangesH\x00R\x04scan\x12%\n" +
-	"\rcalled_switch\x18\b \x01(\tH\x00R\fcalledSwitch\x125\n" +
-	"\vcalled_link\x18\t \x01(\v2\x12.cairn.v1.PortNameH\x00R\n" +
-	"calledLinkB\b\n" +
-	"\x06lookup\"6\n" +
+	"\x04scan\x18\a \x01(\v2\x13.cairn.v1.KeyRangesH\x00R\x04scanB\b\n" +
+	"\x06lookupJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"6\n" +
 	"\bPortName\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\"7\n" +
@@ -4111,46 +4054,45 @@ var file_cairn_v1_api_proto_depIdxs = []int32{
 	35, // 49: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
 	40, // 50: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
 	41, // 51: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	40, // 52: cairn.v1.ProveRequest.called_link:type_name -> cairn.v1.PortName
-	42, // 53: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	50, // 54: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	45, // 55: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	50, // 56: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	1,  // 57: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	6,  // 58: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	9,  // 59: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	12, // 60: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	15, // 61: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	18, // 62: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	21, // 63: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	25, // 64: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	29, // 65: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	32, // 66: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	36, // 67: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	39, // 68: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	46, // 69: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	53, // 70: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	54, // 71: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	2,  // 72: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	7,  // 73: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	10, // 74: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	13, // 75: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	16, // 76: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	19, // 77: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	23, // 78: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	26, // 79: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	30, // 80: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	33, // 81: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	38, // 82: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	43, // 83: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	47, // 84: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	55, // 85: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	56, // 86: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	72, // [72:87] is the sub-list for method output_type
-	57, // [57:72] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	42, // 52: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	50, // 53: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	45, // 54: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	50, // 55: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	1,  // 56: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	6,  // 57: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	9,  // 58: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	12, // 59: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	15, // 60: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	18, // 61: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	21, // 62: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	25, // 63: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	29, // 64: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	32, // 65: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	36, // 66: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	39, // 67: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	46, // 68: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	53, // 69: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	54, // 70: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	2,  // 71: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	7,  // 72: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	10, // 73: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	13, // 74: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	16, // 75: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	19, // 76: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	23, // 77: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	26, // 78: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	30, // 79: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	33, // 80: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	38, // 81: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	43, // 82: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	47, // 83: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	55, // 84: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	56, // 85: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	71, // [71:86] is the sub-list for method output_type
+	56, // [56:71] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -4170,8 +4112,6 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Stream)(nil),
 		(*ProveRequest_Accusations)(nil),
 		(*ProveRequest_Scan)(nil),
-		(*ProveRequest_CalledSwitch)(nil),
-		(*ProveRequest_CalledLink)(nil),
 	}
 	file_cairn_v1_api_proto_msgTypes[44].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),

@@ -182,7 +182,7 @@ func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadRespon
 	}
 	until := s.Ring.FreshUntil()
 	fresh, age := s.Ring.Fresh()
-	head := &pb.HeadResponse{Barrier: req.Barrier, Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}
+	head := &pb.HeadResponse{Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}
 	if v := s.Ring.Latest(); v != nil {
 		if head.Version, head.Epoch = v.View.Version(), v.Header.Epoch; req.Certificate && v.Voted() {
 			head.Certificate = v.Proof.GetCertificate()

@@ -42,13 +42,13 @@ func plain[T any, R proto.Message](ctx context.Context, s *service, version uint
 }
 
 func (s *service) Switch(ctx context.Context, req *pb.SwitchRequest) (*pb.SwitchResponse, error) {
-	return plain(ctx, s, req.Version, lookup.CalledSwitch(req.Name), func(asOf *pb.AsOf, sw *pb.SwitchInfo) *pb.SwitchResponse {
+	return plain(ctx, s, req.Version, lookup.Switch(req.Name), func(asOf *pb.AsOf, sw *pb.SwitchInfo) *pb.SwitchResponse {
 		return &pb.SwitchResponse{AsOf: asOf, Switch: sw}
 	})
 }
 
 func (s *service) Link(ctx context.Context, req *pb.LinkRequest) (*pb.LinkResponse, error) {
-	return plain(ctx, s, req.Version, lookup.CalledLink(req.Switch, req.Port), func(asOf *pb.AsOf, link *pb.LinkInfo) *pb.LinkResponse {
+	return plain(ctx, s, req.Version, lookup.Link(req.Switch, req.Port), func(asOf *pb.AsOf, link *pb.LinkInfo) *pb.LinkResponse {
 		return &pb.LinkResponse{AsOf: asOf, Link: link}
 	})
 }
@@ -112,10 +112,6 @@ func proverOf(req *pb.ProveRequest) (prover, error) {
 		return proving(lookup.Switch(l.Switch)), nil
 	case *pb.ProveRequest_Link:
 		return proving(lookup.Link(l.Link.GetSwitch(), l.Link.GetPort())), nil
-	case *pb.ProveRequest_CalledSwitch:
-		return proving(lookup.CalledSwitch(l.CalledSwitch)), nil
-	case *pb.ProveRequest_CalledLink:
-		return proving(lookup.CalledLink(l.CalledLink.GetSwitch(), l.CalledLink.GetPort())), nil
 	case *pb.ProveRequest_Named:
 		return proving(lookup.Named(l.Named)), nil
 	case *pb.ProveRequest_Stream:

@@ -37,16 +37,11 @@ type hold struct {
 	expiry  *time.Timer
 }
 
-// add holds v, or says why it cannot. It displaces nothing but the same reader's oldest hold with no number.
+// add holds v, or says why it cannot. It displaces nothing.
 func (hs *holds) add(reader string, holder uint64, v *versions.Version) error {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	h := hs.find(v.Header.Version())
-	if hs.room(reader, h) != nil {
-		if i := slices.IndexFunc(hs.list, func(old *hold) bool { return slices.Contains(old.holders[reader], 0) }); i >= 0 {
-			hs.leave(hs.list[i], reader, 0)
-		}
-	}
 	switch err := hs.room(reader, h); {
 	case err != nil:
 		return err
@@ -96,12 +91,10 @@ func noRoom(format string, limit int) error {
 func (hs *holds) release(reader string, holder, number uint64) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	if h := hs.find(number); h != nil {
-		hs.leave(h, reader, holder)
+	h := hs.find(number)
+	if h == nil {
+		return
 	}
-}
-
-func (hs *holds) leave(h *hold, reader string, holder uint64) {
 	if h.holders[reader] = slices.DeleteFunc(h.holders[reader], func(n uint64) bool { return n == holder }); len(h.holders[reader]) == 0 {
 		delete(h.holders, reader)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 )
 
-func TestOnlyAReadersOwnUnnumberedHoldsMakeWay(t *testing.T) {
+func TestNoHoldMakesWayForAnother(t *testing.T) {
 	hs := holds{ring: versions.NewRing(nil, new(cert.Lineage))}
 	for i, step := range []struct {
 		reader string
@@ -15,7 +15,7 @@ func TestOnlyAReadersOwnUnnumberedHoldsMakeWay(t *testing.T) {
 		taken  bool
 	}{
 		{"a", 7, true}, {"a", 0, true}, {"a", 0, true}, {"a", 0, true},
-		{"a", 0, true}, {"a", 7, true},
+		{"a", 0, false}, {"a", 7, false},
 		{"b", 1, true}, {"b", 1, true}, {"b", 1, true}, {"b", 1, true},
 		{"b", 0, false}, {"c", 0, false}, {"c", 1, false},
 	} {
@@ -23,7 +23,7 @@ func TestOnlyAReadersOwnUnnumberedHoldsMakeWay(t *testing.T) {
 			t.Errorf("the hold of version %d gave %v", i+1, err)
 		}
 	}
-	for number, want := range map[uint64]bool{1: true, 2: false, 3: false, 4: true, 5: true, 6: true, 7: true, 11: false} {
+	for number, want := range map[uint64]bool{1: true, 2: true, 3: true, 4: true, 5: false, 6: false, 7: true, 11: false} {
 		if held := hs.use(number) != nil; held != want {
 			t.Errorf("version %d is held: %v", number, held)
 		}

@@ -47,7 +47,7 @@ func (f *Follower) confirm(ctx context.Context) bool {
 	for _, s := range sources {
 		go func() {
 			// A later epoch may use a version's number again, after a recovery.
-			if r, err := s.api.Head(ctx, &pb.HeadRequest{Epoch: roster.Epoch, Barrier: true}); err == nil && r.Barrier && len(r.Changes) == 0 {
+			if r, err := s.api.Head(ctx, &pb.HeadRequest{Epoch: roster.Epoch, Barrier: true}); err == nil && len(r.Changes) == 0 {
 				answers <- r.Version
 			}
 		}()

@@ -42,7 +42,9 @@ func Link(name, port string) Lookup[Result[*pb.LinkInfo]] {
 		if l == nil {
 			return nil, fmt.Errorf("%w: port %.80q of %s has no link, planned or up", ErrNotFound, port, name)
 		}
-		return readerSource(r, now).describe(l), nil
+		info := readerSource(r, now).describe(l)
+		info.Unvouched = info.Usable && r.Absent(l.A.Switch) && r.Absent(l.B.Switch)
+		return info, nil
 	})
 }
 

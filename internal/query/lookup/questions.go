@@ -9,9 +9,6 @@ import (
 // MaxAvoided bounds the switches and links that one route question avoids.
 const MaxAvoided = 256
 
-// NeedsHeeding reports whether a question has parts that a server might not know, and so pass over.
-func NeedsHeeding(q *pb.RouteQuestion) bool { return q.Avoid != nil || q.EqualCost || q.Table }
-
 // UnknownIn returns the error for an answer whose question names something that the plan lacks, or nil.
 func UnknownIn(answer *pb.RouteAnswer) error {
 	if answer.Unknown != nil {

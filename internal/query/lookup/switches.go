@@ -47,8 +47,17 @@ func Switch(name string) Lookup[Result[*pb.SwitchInfo]] {
 				info.Links = append(info.Links, link)
 			}
 		}
+		info.Absent = r.Absent(sw)
+		for _, l := range info.Links {
+			l.Unvouched = info.Absent && l.Usable && absent(r, l.B)
+		}
 		return info, nil
 	})
+}
+
+func absent(r *fact.Reader, name string) bool {
+	sw, ok := r.Named(name)
+	return ok && r.Absent(sw)
 }
 
 func silent(stream fact.Stream, now int64) bool {

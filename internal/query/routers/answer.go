@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
@@ -26,7 +25,7 @@ func (c *Cache) Answerer(v *view.View) *Answerer { return &Answerer{plan: v.Plan
 
 // Answer returns the answer to a question, which the next one overwrites.
 func (a *Answerer) Answer(q *pb.RouteQuestion) *pb.RouteAnswer {
-	a.last = pb.RouteAnswer{Question: q, Heeded: lookup.NeedsHeeding(q)}
+	a.last = pb.RouteAnswer{Question: q}
 	answer := &a.last
 	src, router := a.id(q.Src), a.avoiding(q.Avoid)
 	dst, at := src, src

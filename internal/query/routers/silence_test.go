@@ -26,13 +26,13 @@ func newQuietRing(t *testing.T) *quietRing {
 	return r
 }
 
-// beat lets some time pass, in which those switches send a heartbeat every 50 s.
+// beat lets some time pass, in which those switches send a heartbeat every 10 s.
 func (r *quietRing) beat(span time.Duration, switches ...int) {
-	for ; span > 0; span -= 50 * time.Second {
-		r.Pass(min(span, 50*time.Second))
+	for ; span > 0; span -= 10 * time.Second {
+		r.Pass(min(span, 10*time.Second))
 		var reports []*evidence.Entry
 		for _, sw := range switches {
-			reports = append(reports, r.S[sw].Report(vt.Heartbeat()))
+			reports = append(reports, r.S[sw].Report())
 		}
 		r.Commit(reports...)
 	}
@@ -48,7 +48,7 @@ func (r *quietRing) want(path []uint32, unvouched int) {
 
 func TestRoutesAvoidALinkBetweenSilentSwitches(t *testing.T) {
 	r := newQuietRing(t)
-	r.beat(145*time.Second, 0, 3, 4, 5)
+	r.beat(85*time.Second, 0, 3, 4, 5)
 	r.want(direct, 0)
 	r.beat(10*time.Second, 0, 3, 4, 5)
 	r.want(roundabout, 0)

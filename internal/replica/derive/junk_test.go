@@ -45,3 +45,36 @@ func TestAnOwnerCanFillOnlyItsOwnShareOfTheQueue(t *testing.T) {
 		t.Error("a named batch is not checked, or its owner does not get its room back")
 	}
 }
+
+func TestAnUnknownKindIsNoCertainFlawInABatchFromPastTheHead(t *testing.T) {
+	n := vt.New(t, vt.Ring(2, 1)).Boot()
+	observed := evidence.SignReport(n.Plan.Cluster(), n.S[0].Key, &pb.Report{Generation: 1, Boot: 1, Seq: 1, Observations: []*pb.Observation{{}}})
+	for _, raw := range [][]byte{{0xff}, observed} {
+		for version, certain := range map[uint64]bool{n.View.Version(): true, n.View.Version() + 1: false} {
+			p := NewParcel(&pb.Batch{Member: owner, Version: version, Entries: [][]byte{raw}}, lanes.BatchLength)
+			if flaws := check(known{head: n.View}, p); len(flaws) != 1 || flaws[0].Certain != certain {
+				t.Errorf("as of version %d it finds %v", version, flaws)
+			}
+		}
+	}
+}
+
+func TestACutMovesTheViewToTheCurrentRulesAndNoBatchDoes(t *testing.T) {
+	n := vt.New(t, vt.Ring(2, 1))
+	for _, rules := range []evidence.Rules{evidence.CurrentRules, evidence.CurrentRules + 1} {
+		p := parcelOf(rules.Entry(), n.S[0].Boot())
+		if flaws := check(known{head: n.View}, p); len(flaws) != 1 || !flaws[0].Certain {
+			t.Errorf("in a batch with a move to rules %d it finds %v", rules, flaws)
+		}
+		if made := Block(n.View, []*Parcel{p}, 1, n.View.Time()); made.View.Rules() != evidence.Rules1 {
+			t.Errorf("a batch has moved the view to rules %d", made.View.Rules())
+		}
+	}
+	first := Cut(n.View, nil, 1, n.View.Time())
+	whole := Split(first.Entries, false)
+	check(known{head: n.View}, whole...)
+	second := Cut(first.View, nil, 2, n.View.Time())
+	if first.View.Rules() != evidence.CurrentRules || Block(n.View, whole, 1, n.View.Time()).View.Root() != first.View.Root() || len(second.Entries) > 0 {
+		t.Errorf("the first cut leads to rules %d, and the second has %d entries", first.View.Rules(), len(second.Entries))
+	}
+}

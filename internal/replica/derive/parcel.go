@@ -149,7 +149,8 @@ func (in *inspection) parse(head *view.View) {
 	for i, parsed := range in.parsed(head) {
 		e, err := parsed.Entry, parsed.Err
 		if err != nil {
-			in.note(i, err, true)
+			// A batch from past the head may be under later rules.
+			in.note(i, err, !errors.Is(err, evidence.ErrUnknownKind) || in.Batch.GetVersion() <= head.Version())
 			left -= lanes.MinLength
 			continue
 		}

@@ -38,6 +38,9 @@ const (
 	MaxEntrySize  = 1 << 20
 )
 
+// ErrUnknownKind is for an entry or an observation that is malformed under the rules that this program knows, but may not be under later ones.
+var ErrUnknownKind = errors.New("unknown kind")
+
 // Entry is a well-formed entry. It is immutable, and nothing in it has been verified.
 type Entry struct {
 	Raw []byte
@@ -52,6 +55,14 @@ type Entry struct {
 	// Report or Rejoin is the decoded Body.
 	Report *Report
 	Rejoin *pb.Rejoin
+}
+
+// Rules returns the rules that the entry moves the view to, or 0 if it is of another kind.
+func (e *Entry) Rules() Rules {
+	if e.Kind != KindRules {
+		return 0
+	}
+	return Rules(e.Body[0])
 }
 
 // wholeEntry holds a usual report in one object, for the caches' sake and the collector's.
@@ -81,7 +92,7 @@ func (p *parser) parse(e *wholeEntry, raw []byte) error {
 			return err
 		}
 	default:
-		return fmt.Errorf("unknown kind of entry %d", e.Kind)
+		return fmt.Errorf("%w of entry %d", ErrUnknownKind, e.Kind)
 	}
 	p.hash(&e.ID, raw)
 	return nil

@@ -68,7 +68,7 @@ type Report struct {
 	// Links holds the link-ups alone.
 	Links []Link
 	// Heartbeat says that the report ends with a pb.Heartbeat, which does not count among its observations.
-	// Paced says that this is a paced_heartbeat.
+	// Paced says that this is a paced_heartbeat. Only Rules1 heeds either.
 	Heartbeat, Paced bool
 
 	observations [][]byte
@@ -181,7 +181,7 @@ func (r *Report) check(index int, o *pb.Observation, p *parser) error {
 		}
 		return nil
 	}
-	return errors.New("unknown kind of observation")
+	return fmt.Errorf("%w of observation", ErrUnknownKind)
 }
 
 func (r *Report) addLink(up *pb.LinkUp, p *parser) error {

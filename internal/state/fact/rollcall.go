@@ -33,13 +33,13 @@ func Silent(reported, now int64) bool {
 type RollCall struct {
 	// Since is when reports began to commit without a break, and Last is the time of the newest call.
 	Since, Last int64
-	// Gap is the longest time to the next call that is no break. It is 0 until a report has held a paced heartbeat.
+	// Gap is the longest time to the next call that is no break. Only under evidence.Rules1 can a record have 0.
 	Gap int64
 	// Steady is when the last long break ended. It is 0 while Gap is.
 	Steady int64
 }
 
-// RollCallKey returns the key of the RollCall. A view has none until an agent has sent a pb.Heartbeat.
+// RollCallKey returns the key of the RollCall. A view has none before its first report.
 func RollCallKey() []byte { return []byte{areaRollCall} }
 
 // Append appends the roll call's record.

@@ -52,7 +52,7 @@ func (ed *Editor) Apply(e *evidence.Entry, time int64) error {
 	case evidence.KindRejoin:
 		return ed.applyRejoin(e.Rejoin)
 	case evidence.KindRules:
-		return ed.applyRules(evidence.Rules(e.Body[0]))
+		return ed.applyRules(e.Rules())
 	case evidence.KindProof:
 		return ed.applyProof(e, time)
 	default:

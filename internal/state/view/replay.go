@@ -53,7 +53,10 @@ func parseBlock(b *pb.Block) (p parsedBlock) {
 	}
 	p.entries = make([]*evidence.Entry, len(b.GetEntries()))
 	for i, parsed := range evidence.ParseAll(b.GetEntries()) {
-		if p.entries[i], p.err = parsed.Entry, parsed.Err; p.err != nil {
+		if p.entries[i], p.err = parsed.Entry, parsed.Err; p.err == nil {
+			p.err = parsed.Entry.Rules().Check() // What follows later rules may not parse.
+		}
+		if p.err != nil {
 			break
 		}
 	}

@@ -14,10 +14,6 @@ import (
 // it, so it stands still while no switch reaches the controllers, and after such a break every switch
 // has returnWithin to come back. Short breaks, however many, put a mark off only until lostAfter. A mark
 // lasts until the switch's next report.
-//
-// It begins with the first report that holds a pb.Heartbeat. Until one holds a paced heartbeat, it sees
-// only long breaks, and allows every switch returnWithin. Older blocks hold no such observations, and so
-// replay to the roots that they were certified with.
 
 // These are in microseconds, as block time is.
 const (
@@ -40,24 +36,25 @@ func (ed *Editor) hear(r *evidence.Report, now int64) {
 		ed.mark(r.Switch, false)
 	}
 	call := &ed.rollCall
-	paced := call.Gap != 0 || r.Paced
-	switch gap := apart(now, call.Last); {
-	case !ed.callsRoll && !r.Heartbeat:
+	if ed.rules == evidence.Rules1 && call.Gap == 0 && !r.Paced {
+		ed.hearUnpaced(r, now)
 		return
-	case !ed.callsRoll || gap > longGap || paced && call.Gap == 0:
-		if ed.callsRoll, call.Since = true, now; paced {
-			call.Steady = now
-		}
-	case paced && gap > call.Gap:
+	}
+	switch gap := apart(now, call.Last); {
+	case call.Gap == 0 || gap > longGap:
+		call.Since, call.Steady = now, now
+	case gap > call.Gap:
 		call.Since = now
 	case now-call.Last < callEvery:
 		return
 	}
 	ed.callRoll(now)
-	if call.Last = now; paced {
-		call.Gap = ed.expectedGap(now)
-	}
-	ed.key, ed.value = fact.RollCallKey(), call.Append(ed.value[:0])
+	call.Last, call.Gap = now, ed.expectedGap(now)
+	ed.putRollCall()
+}
+
+func (ed *Editor) putRollCall() {
+	ed.key, ed.value = fact.RollCallKey(), ed.rollCall.Append(ed.value[:0])
 	ed.put()
 }
 
@@ -82,11 +79,11 @@ func (ed *Editor) callRoll(now int64) {
 
 // overdue reports whether a switch that was last heard at that time is absent now.
 func overdue(call fact.RollCall, heard, now int64) bool {
-	if call.Gap != 0 && call.Since <= heard && heard <= now {
+	if call.Since <= heard && heard <= now {
 		return fact.Silent(heard, now)
 	}
 	lasted := func(limit, from int64) bool { return now-from > limit && apart(now, heard) > limit }
-	return lasted(returnWithin, call.Since) || call.Gap != 0 && lasted(lostAfter, call.Steady)
+	return lasted(returnWithin, call.Since) || lasted(lostAfter, call.Steady)
 }
 
 func (ed *Editor) mark(sw ident.Switch, absent bool) {
@@ -120,8 +117,8 @@ func (s *state) noteUnvouched(table *costs.Editor) {
 }
 
 func (s *state) deriveRollCall() {
-	s.callsRoll = fact.Read(s.tree, func(r *fact.Reader) (begun bool) {
-		s.rollCall, begun = r.RollCall()
-		return begun
+	s.rollCall = fact.Read(s.tree, func(r *fact.Reader) fact.RollCall {
+		call, _ := r.RollCall()
+		return call
 	})
 }

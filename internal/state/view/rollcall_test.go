@@ -17,14 +17,14 @@ func untilAbsent(t *testing.T, n *vt.Net, heard, silent ident.Switch) (took time
 			t.Fatalf("switch %d is never marked", silent)
 		}
 		n.Pass(fact.Heartbeat(heard))
-		n.Commit(n.S[heard].Report(vt.PacedHeartbeat()))
+		n.Commit(n.S[heard].Report())
 	}
 	return took
 }
 
 func hear(n *vt.Net, switches ...ident.Switch) {
 	for _, sw := range switches {
-		n.Commit(n.S[sw].Report(vt.PacedHeartbeat()))
+		n.Commit(n.S[sw].Report())
 	}
 }
 
@@ -57,7 +57,7 @@ func TestTheRollIsCalledWithNoPacemakerAlive(t *testing.T) {
 	}
 }
 
-// Reports come so when the controllers keep failing, or when the only live pacemakers run an earlier agent.
+// Reports come so when the controllers keep failing.
 func TestShortBreaksDoNotPutOffAMarkForEver(t *testing.T) {
 	const gap = 40 * time.Second
 	n := ring(t)
@@ -67,24 +67,5 @@ func TestShortBreaksDoNotPutOffAMarkForEver(t *testing.T) {
 		if hear(n, 0); n.View.Absent(1) != (took > 7*gap) || n.View.Absent(0) {
 			t.Fatalf("after %v, that the silent switch is absent is %v", took, n.View.Absent(1))
 		}
-	}
-}
-
-// Stored blocks hold only the plain heartbeat, and must replay to their roots.
-func TestPlainHeartbeatsKeepTheFormerRollCall(t *testing.T) {
-	n := ring(t)
-	for _, step := range []struct {
-		seconds int
-		absent  bool
-	}{{0, false}, {55, false}, {55, false}, {35, false}, {10, true}} {
-		n.Pass(time.Duration(step.seconds)*time.Second + time.Millisecond)
-		if n.Commit(n.S[0].Report(vt.Heartbeat())); n.View.Absent(1) != step.absent {
-			t.Fatalf("%+v: it is not so", step)
-		}
-	}
-	record, _ := n.View.Tree().Get(fact.RollCallKey())
-	call := fact.Read(n.View.Tree(), func(r *fact.Reader) fact.RollCall { c, _ := r.RollCall(); return c })
-	if want := (fact.RollCall{Since: call.Since, Last: call.Last}).Append(nil); string(record) != string(want) {
-		t.Errorf("the record is %x, not %x", record, want)
 	}
 }

@@ -52,7 +52,6 @@ type state struct {
 	progress  progressTable
 	standings map[ident.Member]Standing // of the roster's members; replaced, never changed
 	rollCall  fact.RollCall
-	callsRoll bool
 }
 
 // Genesis returns version 0: the founding plan, and no word from any switch.

@@ -121,7 +121,7 @@ func (s *Store) recover(genesis Genesis, segmentSize int64) (state durable.State
 		return state, err
 	}
 	s.growth, s.viewSize = c.log.growth, state.Head.View.Tree().Size()
-	return state, nil
+	return state, s.owner.save(s.disk, s.dir)
 }
 
 // rewrite replaces whatever the folder holds with a snapshot of state and an

@@ -21,7 +21,8 @@ const (
 
 // The owner file is one line of text, and then that line's CRC-32 on a second.
 const (
-	folderFormat = 1
+	// A folder of format 1 differs only in that its release may open it. It gets the present format when it is opened.
+	folderFormat = 2
 	ownerPrefix  = "cairn data folder, format %d"
 	ownerLine    = ownerPrefix + ", member %d of cluster %x"
 )
@@ -41,9 +42,13 @@ func checkedLine(line string) string {
 	return fmt.Sprintf("%s\n%08x\n", line, crc32.ChecksumIEEE([]byte(line)))
 }
 
+// save writes the owner file, unless it is right already.
 func (o Owner) save(disk vfs.FS, dir string) error {
-	line := fmt.Sprintf(ownerLine, folderFormat, o.Member, o.Cluster[:])
-	return vfs.WriteBytes(disk, filepath.Join(dir, ownerFile), []byte(checkedLine(line)))
+	path, content := filepath.Join(dir, ownerFile), checkedLine(fmt.Sprintf(ownerLine, folderFormat, o.Member, o.Cluster[:]))
+	if found, _ := vfs.ReadFile(disk, path); string(found) == content {
+		return nil
+	}
+	return vfs.WriteBytes(disk, path, []byte(content))
 }
 
 // ReadOwner returns the owner of a data folder.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -247,7 +248,7 @@ func TestUnreadableOrNewerFolderIsNotTakenForDamaged(t *testing.T) {
 		}
 	}
 	disk := s.used(t)
-	must.Pass(t, vfs.WriteBytes(disk, dir+"/"+ownerFile, []byte(checkedLine("cairn data folder, format 2, and so on"))))
+	must.Pass(t, vfs.WriteBytes(disk, dir+"/"+ownerFile, []byte(checkedLine(fmt.Sprintf(ownerPrefix+", and so on", folderFormat+1)))))
 	if _, _, err := s.open(disk); err == nil || !strings.Contains(err.Error(), "newer release") {
 		t.Fatal(err)
 	}
