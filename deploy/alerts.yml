@@ -26,6 +26,12 @@ groups:
         annotations:
           summary: The log holds a proof that {{ $labels.controller }} lied.
           description: Read the proof with `cairnctl accusations`, and evict the controller.
+      - alert: CairnControllersHalted
+        expr: count(group by (instance) (cairn_halted{job="cairn"} == 1)) > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+        labels: {severity: page}
+        annotations:
+          summary: Controllers hold proof that saved versions are missing from a log, and have stopped.
+          description: Run `cairnctl status` for the proof. Keep every data folder as it is, and recover from those that hold what was saved.
       - alert: CairnSlowCommits
         expr: >
           count(group by (instance) (rate(cairn_late_commits_total{job="cairn"}[2m]) > 0.01 * rate(cairn_commit_seconds_count{job="cairn"}[2m])))

@@ -48,6 +48,23 @@ tests:
           - {labels: '{alertname="CairnNoQuorum"}', value: 1}
           - {labels: '{alertname="CairnControllerConvicted", controller="c4"}', value: 1}
 
+  - name: a fork pages at once, but not on a liar's word
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x20}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x20}
+      - {series: 'cairn_halted{job="cairn", instance="c1"}', values: 0x9 1x10}
+      - {series: 'cairn_halted{job="cairn", instance="c4", copy="a"}', values: 1x20}
+      - {series: 'cairn_halted{job="cairn", instance="c4", copy="b"}', values: 1x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="CairnControllersHalted"}', eval_time: 9m}
+      - expr: ALERTS{alertname="CairnControllersHalted"}
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnControllersHalted", alertstate="firing", severity="page"}', value: 1}
+
   - name: a first offence is noticed, and in time forgotten
     interval: 1m
     input_series:

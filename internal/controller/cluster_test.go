@@ -84,6 +84,7 @@ func (c *cluster) useFakeDisks(names ...string) {
 		m := c.Plan.Roster().Named(name)
 		c.disks[name] = memfs.New()
 		c.must(store.Create(c.disks[name], c.config(name).DataDir, store.Owner{Cluster: c.Plan.Cluster(), Member: m.ID}, m.FirstIncarnation))
+		c.must(store.Vouch(c.disks[name], c.config(name).DataDir))
 	}
 }
 

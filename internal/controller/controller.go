@@ -40,6 +40,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/internal/storage/watermark"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -65,6 +66,8 @@ type Parts struct {
 	Machine func(time.Time, replica.Config, durable.State) replica.Machine
 	Gateway func(gateway.Config) Gateway
 	API     func(api.Config) http.Handler
+	// RuntimeDir holds the watermark. It must outlive the process, and not the machine.
+	RuntimeDir string
 	// Change is a signed change of the plan to submit, or nil.
 	Change []byte
 }
@@ -77,6 +80,8 @@ func Standard() Parts {
 		Machine: func(now time.Time, c replica.Config, s durable.State) replica.Machine { return replica.New(now, c, s) },
 		Gateway: func(c gateway.Config) Gateway { return gateway.New(c) },
 		API:     api.New,
+
+		RuntimeDir: watermark.Folder(),
 	}
 }
 
@@ -138,6 +143,8 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		return err
 	}
 	defer func() { err = cmp.Or(err, disk.Close()) }()
+	mark := c.openWatermark(parts.RuntimeDir)
+	defer func() { err = cmp.Or(err, mark.Close()) }()
 	if c.blocks, err = blocklog.Open(&c.disk, conf.DataDir, conf.Lineage.Cluster(), conf.KeptBlocks); err != nil {
 		return err
 	}
@@ -159,7 +166,7 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 	if lost := state.Memory.GetLost(); lost != "" {
 		log.Warn("this controller must rejoin before it votes", "why", lost)
 	}
-	c.assemble(parts, disk, state, files)
+	c.assemble(parts, disk, mark, state, files)
 	return c.serve(ctx, parts, sockets, files)
 }
 
@@ -185,15 +192,15 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 	return c
 }
 
-func (c *controller) assemble(parts Parts, disk *store.Store, state durable.State, files fileBudget) {
+func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.File, state durable.State, files fileBudget) {
 	c.ring = versions.NewRing(state.Head.View.Plan(), state.Lineage)
 	c.backed = versions.NewRing(state.Head.View.Plan(), state.Lineage)
 	c.feed = api.NewFeed(c.blocks.Answer)
-	c.writer = newWriter(disk, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
+	c.writer = newWriter(disk, mark, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
 	c.latency = latency{c.metrics.commit, c.metrics.late, map[ident.Switch]timed{}}
-	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.backed, Submit: c.submit, Hedged: c.hedged, Offence: c.tally.record, Connections: files.switches})
+	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.backed, Submit: c.submit, Hedged: c.hedged, Witnessed: c.witnessed, Offence: c.tally.record, Connections: files.switches})
 
-	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers)}
+	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held()}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post, c.bring)
@@ -212,6 +219,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.loop.run(running) })
 	group.Go(func() error { return c.writer.run(running, group) })
 	group.Go(func() error { return c.blocks.Run(running) })
+	group.Go(func() error { return c.heedVouchers(running, parts.Disk) })
 	group.Go(func() error { return c.keepTrust(running) })
 	group.Go(func() error { return c.seekNews(running, parts.Network) })
 	group.Go(func() error { return c.rules.Run(running) })

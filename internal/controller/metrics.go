@@ -90,6 +90,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	promise, _ := c.ring.Plan().Promise()
 	gauge("cairn_fresh", "1 if answers are fresh and writes are taken.", number(fresh))
 	gauge("cairn_voting", "1 if the controller votes.", number(s.Phase == replica.Voting))
+	gauge("cairn_halted", "1 if the controller has stopped until a recovery, as it does when the log has forked.", number(s.Phase == replica.Halted))
 	gauge("cairn_leader", "1 if the controller leads the term.", number(s.Leader == c.signer.ID))
 	gauge("cairn_epoch", "The newest known epoch.", float64(roster.Epoch))
 	gauge("cairn_term", "The current term.", float64(s.Term))

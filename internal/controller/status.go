@@ -26,9 +26,16 @@ func (s *status) fresh() bool { return s.at.Before(s.FreshUntil) }
 
 // setStatus publishes the replica's state, and logs what an operator would want to know of it.
 func (c *controller) setStatus(now time.Time, s replica.Status) {
+	if s.Unvouched {
+		s.Why += fmt.Sprintf("; start another controller or, unless this disk was put back from a copy, run 'cairnctl vouch %s' on its machine", "CONTROLLER")
+	}
 	next := &status{s, now}
 	old := c.status.Swap(next)
-	if s.Phase != old.Phase {
+	switch s.Phase {
+	case old.Phase:
+	case replica.Halted:
+		c.log.Error("halted", "why", s.Why)
+	default:
 		c.log.Info("changed phase", "phase", s.Phase, "why", s.Why)
 	}
 	if !errors.Is(old.VoidOrder, s.VoidOrder) && s.VoidOrder != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
+	"github.com/cairn-sdn/cairn/internal/storage/watermark"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -29,12 +30,16 @@ type write struct {
 	records    []*pb.Record
 	size       int64
 	sync       uint64
+	watermark  *durable.Watermark
 	checkpoint *durable.State
 }
 
 // writer owns the store. All that is asked of it during one sync shares the next.
 type writer struct {
 	store *store.Store
+	// watermark follows the log, and marked is set once this run has moved it.
+	watermark *watermark.File
+	marked    atomic.Bool
 	// keepBlocks makes the copy of the final blocks durable, before a checkpoint trims them from the log.
 	keepBlocks func() error
 	// Both pass an event to the loop. Bring may take a turn, and post never does.
@@ -51,8 +56,8 @@ type writer struct {
 	reminded time.Time
 }
 
-func newWriter(s *store.Store, keepBlocks func() error, post, bring func(replica.Event), m *metrics, log *slog.Logger) *writer {
-	return &writer{store: s, keepBlocks: keepBlocks, post: post, bring: bring, metrics: m, log: log, alarm: alarm.New()}
+func newWriter(s *store.Store, mark *watermark.File, keepBlocks func() error, post, bring func(replica.Event), m *metrics, log *slog.Logger) *writer {
+	return &writer{store: s, watermark: mark, keepBlocks: keepBlocks, post: post, bring: bring, metrics: m, log: log, alarm: alarm.New()}
 }
 
 // add queues a write. Records that nobody waits for go with the next sync.
@@ -60,7 +65,7 @@ func (w *writer) add(e *replica.Effects) {
 	if len(e.Store) == 0 && e.Sync == 0 && e.Checkpoint == nil {
 		return
 	}
-	next := write{records: e.Store, sync: e.Sync, checkpoint: e.Checkpoint}
+	next := write{records: e.Store, sync: e.Sync, watermark: e.Watermark, checkpoint: e.Checkpoint}
 	for _, r := range e.Store {
 		next.size += int64(r.SizeVT())
 	}
@@ -96,7 +101,14 @@ func (w *writer) run(ctx context.Context, background *errgroup.Group) error {
 
 func (w *writer) commit(group []write, background *errgroup.Group) error {
 	var wanted uint64
+	var mark *durable.Watermark
 	for _, next := range group {
+		if next.watermark != nil {
+			mark = next.watermark
+			if err := w.watermark.Set(w.watermark.Held().Towards(*mark)); err != nil {
+				return err
+			}
+		}
 		if err := w.store.Append(next.records); err != nil {
 			return err
 		}
@@ -115,6 +127,12 @@ func (w *writer) commit(group []write, background *errgroup.Group) error {
 	began := time.Now()
 	if err := w.store.Sync(); err != nil {
 		return err
+	}
+	if mark != nil {
+		if err := w.watermark.Set(*mark); err != nil {
+			return err
+		}
+		w.marked.Store(true)
 	}
 	w.unsynced = 0
 	w.metrics.sync.Observe(time.Since(began).Seconds())

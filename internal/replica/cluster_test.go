@@ -50,6 +50,7 @@ type member struct {
 	stored   durable.State
 	log      []*pb.Record
 	durable  int
+	mark     durable.Watermark
 	wake     time.Duration
 	last     Status
 	offences []Offence
@@ -63,7 +64,10 @@ func foundCluster(tb testing.TB, n, switches int, earlier bool) *cluster {
 	c := &cluster{tb: tb, Net: viewtest.Of(tb, must.Get(bootstrap.New(viewtest.Ring(switches, 1), bootstrap.Options{N: n, Seed: 1, Earlier: earlier})))}
 	head, lineage := durable.Founding(c.Plan)
 	for _, m := range c.Plan.Roster().Members {
-		c.members = append(c.members, &member{id: m.ID, stored: durable.State{Head: head, Lineage: lineage, Memory: &pb.Memory{Incarnation: m.FirstIncarnation}}})
+		c.members = append(c.members, &member{
+			id: m.ID, mark: durable.Watermark{Incarnation: m.FirstIncarnation},
+			stored: durable.State{Head: head, Lineage: lineage, Memory: &pb.Memory{Incarnation: m.FirstIncarnation}},
+		})
 	}
 	return c
 }
@@ -90,7 +94,7 @@ func (c *cluster) clock() time.Time { return time.UnixMicro(c.Plan.Founded()).Ad
 func (c *cluster) start(id ident.Member) {
 	m := c.member(id)
 	m.log = m.log[:m.durable]
-	m.Replica = New(c.clock(), Config{Signer: c.Signer(id), Workers: 4, Seed: ident.Sum(fmt.Append(nil, id, c.now))},
+	m.Replica = New(c.clock(), Config{Signer: c.Signer(id), Workers: 4, Seed: ident.Sum(fmt.Append(nil, id, c.now)), Watermark: m.mark},
 		must.Get(durable.Fold(m.stored, m.log)))
 	c.flush(m)
 }
@@ -153,7 +157,9 @@ func (c *cluster) flush(m *member) {
 	if m.log = append(m.log, e.Store...); e.Sync != 0 {
 		length := len(m.log)
 		c.later(m, syncTime, func() Event {
-			m.durable = length
+			if m.durable = length; e.Watermark != nil {
+				m.mark = *e.Watermark
+			}
 			return Synced{e.Sync}
 		})
 	}

@@ -97,7 +97,7 @@ func (r *Replica) persist() {
 			d.moved = r.awake
 		}
 		d.asked++
-		r.out.Sync, d.sync, d.dirty = d.asked, false, false
+		r.out.Sync, r.out.Watermark, d.sync, d.dirty = d.asked, r.watermark(), false, false
 	}
 	if (d.checkpointDue || d.unsaved) && !d.checkpointing {
 		d.checkpointDue, d.checkpointing, d.saving = false, true, d.unsaved
@@ -115,7 +115,7 @@ func (r *Replica) checkpointed() {
 }
 
 func (r *Replica) memory() *pb.Memory {
-	m := &pb.Memory{Incarnation: r.restart.incarnation, Counter: r.core.Counter(), Lost: r.restart.lost}
+	m := &pb.Memory{Incarnation: r.restart.incarnation, Counter: r.core.Counter(), Lost: r.restart.lost, Fork: r.halt.fork}
 	for _, id := range r.core.Others() {
 		if v := r.peer(id).newest; v != nil {
 			m.Witnessed = append(m.Witnessed, v)

@@ -110,6 +110,9 @@ func (r *Replica) confirm(backed durable.Place) {
 func (r *Replica) show() {
 	r.followDisk()
 	d, s, backed := &r.display, &r.status, r.backedPlace()
+	if r.halted() {
+		backed = durable.Place{}
+	}
 	r.confirm(backed)
 	if d.open = d.open || r.now.Before(s.FreshUntil) || r.startHasStalled(); !d.open {
 		d.backlog.skip(backed)

@@ -28,6 +28,8 @@ type Config struct {
 	Workers int
 	// Seed is the source of nonces. It must be secret, and new at every start.
 	Seed [32]byte
+	// Watermark is the last that the driver kept, or zero if the machine has started since.
+	Watermark durable.Watermark
 	// Wall gives the time of day at one of the driver's times. A time from the system's clock holds
 	// both, so only a driver with a made-up clock that can be stepped needs to set it.
 	Wall func(now time.Time) time.Time
@@ -60,6 +62,12 @@ type Hedged struct {
 	WaitedFor ident.Member
 }
 
+// Witnessed is the newest certificate of a switch or a reader, unverified.
+type Witnessed struct{ Certificate *pb.Certificate }
+
+// Vouched says that the data folder is no old copy, on the word of an operator or of the command that has just made it.
+type Vouched struct{}
+
 // Submitted is a report from the switch that it names, or a plan change from an operator.
 type Submitted struct{ Entry *evidence.Entry }
 
@@ -80,6 +88,8 @@ func (HungUp) event()        {}
 func (Abused) event()        {}
 func (Introduced) event()    {}
 func (Hedged) event()        {}
+func (Witnessed) event()     {}
+func (Vouched) event()       {}
 func (Insisted) event()      {}
 func (Submitted) event()     {}
 func (Synced) event()        {}
@@ -93,6 +103,8 @@ type Effects struct {
 	// Store is appended to the log, in order. If Sync is not 0 the log is then synced, and Synced follows.
 	Store []*pb.Record
 	Sync  uint64
+	// Watermark may come with a Sync. The driver moves its own Towards it before it appends Store, and to it before Synced.
+	Watermark *durable.Watermark
 	// Checkpoint starts after Store is appended and before any later records are. Checkpointed
 	// follows, and there is no other until then.
 	Checkpoint *durable.State
@@ -185,6 +197,8 @@ const (
 	CatchingUp Phase = "catching up"
 	Rejoining  Phase = "rejoining"
 	Voting     Phase = "voting"
+	// Halted means that the controller has stopped until a recovery.
+	Halted Phase = "halted"
 	// Outside means that the newest known roster does not list the controller.
 	Outside Phase = "not a member"
 )
@@ -193,10 +207,12 @@ const (
 type Status struct {
 	Phase Phase
 	// Why explains a phase other than Voting, with its progress, or warns of what hinders voting.
-	Why     string
-	Lineage *cert.Lineage
-	Term    uint64
-	Leader  ident.Member
+	Why string
+	// Unvouched is set while all that it waits for is more peers, or else a Vouched.
+	Unvouched bool
+	Lineage   *cert.Lineage
+	Term      uint64
+	Leader    ident.Member
 	// Newest is the highest commit certificate that it knows of in the epoch, or nil.
 	Newest *pb.Certificate
 	// VoidOrder says why the controller has refused a signed recovery order, if it has.

@@ -70,6 +70,9 @@ func (r *Replica) receive(from ident.Member, m *pb.PeerMessage) {
 		return
 	}
 	p.heard, p.heardAwake, p.gone = r.now, r.awake, false
+	if r.halted() && !heedsWhenHalted(m) {
+		return
+	}
 	if err := r.dispatch(from, p, m); err != nil {
 		r.offence(from, err)
 	}
@@ -109,6 +112,10 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 		r.onProbe(from, p, k.Probe)
 	case *pb.PeerMessage_ProbeReply:
 		return r.onProbeReply(from, k.ProbeReply)
+	case *pb.PeerMessage_Certificate:
+		return r.onCertificate(from, k.Certificate)
+	case *pb.PeerMessage_Fork:
+		return r.onFork(k.Fork)
 	case *pb.PeerMessage_EpochNews:
 		return r.onNews(from, k.EpochNews)
 	case *pb.PeerMessage_CatchupRequest:

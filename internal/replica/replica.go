@@ -55,6 +55,10 @@ type Replica struct {
 	recovery recovery
 	charges  charges
 	order    order
+	halt     halt
+	// spine is the certificates that others' are compared with, and compared the newest target among them.
+	spine    spine
+	compared cert.Mark
 
 	status Status
 	out    Effects
@@ -82,6 +86,8 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 	for _, v := range state.Memory.GetWitnessed() {
 		r.peer(ident.Member(v.Member)).newest = v
 	}
+	r.stop(haltFor(state.Memory.GetFork()))
+	r.judgeDisk(config.Watermark, &state)
 	r.startProbe()
 	r.display.stored, r.display.gained = r.head.Place(), r.awake
 	r.publish(Commit{Head: r.head, CaughtUp: true})
@@ -105,6 +111,10 @@ func (r *Replica) Step(now time.Time, event Event) {
 		r.offence(e.From, e.Err)
 	case Hedged:
 		r.hedged(e)
+	case Witnessed:
+		r.witnessed(e.Certificate)
+	case Vouched:
+		r.restart.current = true
 	case Submitted:
 		r.submit(e.Entry, r.now.Before(r.status.WritableUntil))
 	case Insisted:
@@ -151,6 +161,7 @@ func (r *Replica) Flush(now time.Time) Effects {
 	if r.drain() {
 		r.wakeAt(now) // The lanes have moved.
 	}
+	r.followSpine()
 	r.persist()
 	r.show()
 	r.wakeAt(r.heartbeat)
@@ -190,6 +201,7 @@ func (r *Replica) beat() {
 	r.heartbeat = r.heartbeat.Add(r.limits.Pulse)
 	r.ping()
 	r.probe()
+	r.showFork()
 	r.announceStored()
 	r.storeWitnessed()
 	r.core.Retry(r.peers.lags)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -13,10 +14,12 @@ import (
 
 // restart decides whether a controller may vote.
 //
-// A disk cannot show that it is current, so every start probes the peers. If enough of them to make
-// a quorum answer, each with its own memory, and none holds a vote that the disk does not know, the
-// controller has the highest term and lock among them and may vote. Otherwise its promises are lost,
-// and it votes again only as a new incarnation, once the others have committed its rejoin.
+// Every start probes the peers, and takes the highest term and lock among them. Enough of them to make a quorum must answer,
+// each with its own memory. If anyone shows a vote that the disk does not know, its promises are lost, and the
+// controller votes again only as a new incarnation, once the others have committed its rejoin.
+//
+// A disk cannot show that it is current, and old disks would vouch for each other. So the watermark judges it, and if a reboot has
+// taken that, more peers must answer: so many that they include a sound signer of each certificate that holds this controller's vote.
 //
 // A lost vote may have reached only one peer, so the rest get two heartbeats more to answer. Waiting longer
 // while the others commit would gain nothing: when a lost vote can do harm, liars can stop them.
@@ -24,10 +27,14 @@ type restart struct {
 	incarnation uint64
 	// lost says why the promises cannot be relied on, or is empty.
 	lost string
-	// nonce names the open probe, and answered lists the peers with memory that have answered it.
-	nonce    uint64
-	answered []ident.Member
-	open     bool
+	// current is set once the disk is taken to hold every vote of its incarnation, unless it is lost. Only then is the watermark moved.
+	current bool
+	// forgot is the counter of a lost vote that somebody has shown. The watermark goes on showing it.
+	forgot uint64
+	// nonce names the open probe. Answered lists the peers that have answered it, and remembering those of them that have their memory.
+	nonce                 uint64
+	answered, remembering []ident.Member
+	open                  bool
 	// quorate is when enough had answered.
 	quorate time.Duration
 	// shown is the highest certified block in their answers. Only a head that has reached it can show
@@ -40,13 +47,43 @@ type restart struct {
 
 func (s *restart) probing() bool { return s.open && s.lost == "" }
 
+// judgeDisk holds the disk to the watermark.
+func (r *Replica) judgeDisk(w durable.Watermark, state *durable.State) {
+	age := w.Judge(state)
+	if r.restart.current = age == durable.Current; age == durable.Old && r.restart.lost == "" {
+		r.lose(fmt.Sprintf("its disk is old: it has cast vote %d since this machine started, and the disk knows of %d", w.Synced, r.core.Counter()))
+	}
+}
+
+// watermark returns where the watermark belongs once all that has been stored is synced, or nil if it must stay.
+func (r *Replica) watermark() *durable.Watermark {
+	s := &r.restart
+	if s.forgot == 0 && (!s.current || s.lost != "") {
+		return nil
+	}
+	counter := max(r.core.Counter(), s.forgot)
+	return &durable.Watermark{Epoch: r.roster().Epoch, Incarnation: s.incarnation, Synced: counter, Written: counter}
+}
+
+// answersNeeded returns how many peers must answer the probe. Of a certificate's other signers f may lie or have old disks too.
+func (r *Replica) answersNeeded() int {
+	roster := r.roster()
+	if r.restart.current {
+		return roster.Quorum() - 1
+	}
+	return max(roster.Quorum()-1, roster.N()-roster.Quorum()+roster.F()+1)
+}
+
+func (r *Replica) quorumAnswered() bool { return len(r.restart.remembering) >= r.roster().Quorum()-1 }
+
 func (r *Replica) startProbe() {
-	r.restart.nonce, r.restart.answered, r.restart.open = r.random.Uint64(), nil, true
+	s := &r.restart
+	s.nonce, s.answered, s.remembering, s.open = r.random.Uint64(), nil, nil, true
 }
 
 func (r *Replica) probe() {
 	if s := &r.restart; s.probing() {
-		silent := slices.DeleteFunc(slices.Clone(r.core.Others()), func(m ident.Member) bool { return slices.Contains(s.answered, m) })
+		silent := slices.DeleteFunc(slices.Clone(r.core.Others()), func(m ident.Member) bool { return slices.Contains(s.remembering, m) })
 		r.send(silent, &pb.PeerMessage{Kind: &pb.PeerMessage_Probe{Probe: &pb.Probe{Nonce: s.nonce}}})
 	}
 }
@@ -63,7 +100,7 @@ func (r *Replica) onProbe(from ident.Member, p *peer, probe *pb.Probe) {
 func (r *Replica) onProbeReply(from ident.Member, reply *pb.ProbeReply) error {
 	s := &r.restart
 	// A peer in a later epoch leads the way there in answer to a ping, and is then asked again.
-	if !s.probing() || reply.GetNonce() != s.nonce || reply.Epoch > r.roster().Epoch || slices.Contains(s.answered, from) {
+	if !s.probing() || reply.GetNonce() != s.nonce || reply.Epoch > r.roster().Epoch || slices.Contains(s.remembering, from) {
 		return nil
 	}
 	yours := []*pb.Vote{reply.Yours}
@@ -71,7 +108,7 @@ func (r *Replica) onProbeReply(from ident.Member, reply *pb.ProbeReply) error {
 		if c == nil {
 			continue
 		}
-		if err := r.core.Learn(c); err != nil {
+		if err := r.onCertificate(from, c); err != nil {
 			return err
 		}
 		if h, err := cert.ParseHeader(c.Header); err == nil && len(c.Votes) <= cert.MaxMembers {
@@ -83,23 +120,32 @@ func (r *Replica) onProbeReply(from ident.Member, reply *pb.ProbeReply) error {
 			return err
 		}
 	}
-	if i := slices.IndexFunc(yours, r.forgotten); i >= 0 {
-		r.lose(fmt.Sprintf("its disk is old: %s holds its vote %d, and the disk knows of %d",
-			r.roster().Member(from).Name, yours[i].Stamp.Counter, r.core.Counter()))
-	} else if reply.Remembers {
+	r.findForgotten(r.roster().Member(from).Name, yours)
+	if !slices.Contains(s.answered, from) {
 		s.answered = append(s.answered, from)
-		if len(s.answered) == r.roster().Quorum()-1 {
+	}
+	if reply.Remembers {
+		if s.remembering = append(s.remembering, from); len(s.remembering) == r.roster().Quorum()-1 {
 			s.quorate = r.awake
 		}
-		_, s.shown = r.core.Target()
 	}
+	_, s.shown = r.core.Target()
 	return nil
 }
 
-// forgotten reports whether this incarnation signed a vote that its disk does not know.
-func (r *Replica) forgotten(v *pb.Vote) bool {
-	return ident.Member(v.GetMember()) == r.self.ID && v.Stamp.GetIncarnation() == r.restart.incarnation &&
-		v.Stamp.GetCounter() > r.core.Counter() && cert.VerifyVote(r.self.Cluster, r.roster().Key(r.self.ID), v) == nil
+// pastCounter reports whether an unverified vote claims to be one of this incarnation's that its disk does not know.
+func (r *Replica) pastCounter(e *pb.Endorsement) bool {
+	return ident.Member(e.GetMember()) == r.self.ID && e.Stamp.GetIncarnation() == r.restart.incarnation && e.Stamp.GetCounter() > r.core.Counter()
+}
+
+// findForgotten gives up the controller's promises if it did sign such a vote.
+func (r *Replica) findForgotten(holder string, votes []*pb.Vote) {
+	for _, v := range votes {
+		if r.restart.lost == "" && r.pastCounter(&pb.Endorsement{Member: v.GetMember(), Stamp: v.GetStamp()}) && cert.VerifyVote(r.self.Cluster, r.roster().Key(r.self.ID), v) == nil {
+			r.restart.forgot = v.Stamp.Counter
+			r.lose(fmt.Sprintf("its disk is old: %s holds its vote %d, and the disk knows of %d", holder, v.Stamp.Counter, r.core.Counter()))
+		}
+	}
 }
 
 func (r *Replica) belowShown() bool { return r.restart.shown.After(r.core.Base().Header.Mark()) }
@@ -113,13 +159,13 @@ func (r *Replica) lose(why string) {
 // advanceRestart lets the controller vote as soon as it may.
 func (r *Replica) advanceRestart() {
 	s := &r.restart
-	if n := len(s.answered); s.probing() && n >= r.roster().Quorum()-1 {
+	if s.probing() && r.quorumAnswered() && len(s.answered) >= r.answersNeeded() {
 		until := s.quorate + 2*r.limits.Pulse
-		if s.open = n < r.roster().N()-1 && r.awake < until; s.open {
+		if s.open = len(s.remembering) < r.roster().N()-1 && r.awake < until; s.open {
 			r.wakeWhen(until)
 		}
 	}
-	if !r.member() || !r.core.Base().Checked() || r.disk.unsaved && s.lost == "" {
+	if !r.member() || r.halted() || !r.core.Base().Checked() || r.disk.unsaved && s.lost == "" {
 		r.core.Suspend()
 		return
 	}
@@ -133,6 +179,7 @@ func (r *Replica) advanceRestart() {
 	if s.lost == "" && !s.open && !r.belowShown() && !r.core.Voting() {
 		r.peers.freshness.Forget()
 		r.core.Enfranchise(s.incarnation)
+		s.current = true
 		r.heartbeat = r.now
 	}
 }
@@ -143,7 +190,7 @@ func (r *Replica) rejoin(named uint64) {
 	s := &r.restart
 	if s.rejoin != nil && s.rejoin.Rejoin.Incarnation == named {
 		if !r.disk.unsaved {
-			s.incarnation, s.lost, s.open, s.rejoin = named, "", false, nil
+			s.incarnation, s.lost, s.open, s.rejoin, s.forgot = named, "", false, nil, 0
 			r.storeMemory()
 		}
 		return

@@ -13,6 +13,7 @@ func (r *Replica) describe() Status {
 	s := &r.status
 	s.Phase, s.Why = r.phase()
 	s.Lineage, s.VoidOrder, s.Term, s.Leader = r.lineage, r.recovery.void, r.core.Term(), r.core.Leader()
+	s.Unvouched = s.Phase == Probing && r.quorumAnswered() && len(r.restart.answered) < r.answersNeeded()
 	s.Newest, _ = r.core.Target()
 	s.Deadline, s.Pending = r.deadline(), r.home.Len()
 	return *s
@@ -29,16 +30,20 @@ func (r *Replica) phase() (Phase, string) {
 	switch {
 	case !r.member():
 		return Outside, fmt.Sprintf("the roster of epoch %d does not list it", r.roster().Epoch)
+	case r.halted():
+		return Halted, r.halt.why
 	case r.behind():
 		return CatchingUp, because(r.recovery.follower.Progress().String())
 	case r.disk.unsaved:
 		return CatchingUp, because("saving the view that it fetched")
 	case s.lost != "":
 		return Rejoining, because("waiting for the others to commit its rejoin")
-	case s.open && len(s.answered) >= r.roster().Quorum()-1:
-		return Probing, "giving the last peers a moment to confirm that its disk is current"
+	case s.open && !r.quorumAnswered():
+		return Probing, fmt.Sprintf("%d of the %d peers needed have confirmed that its disk is current", len(s.remembering), r.answersNeeded())
+	case s.open && len(s.answered) < r.answersNeeded():
+		return Probing, fmt.Sprintf("%d of the %d peers needed after a reboot have confirmed that its disk is current", len(s.answered), r.answersNeeded())
 	case s.open:
-		return Probing, fmt.Sprintf("%d of the %d peers needed have confirmed that its disk is current", len(s.answered), r.roster().Quorum()-1)
+		return Probing, "giving the last peers a moment to confirm that its disk is current"
 	case r.belowShown():
 		return CatchingUp, "fetching the blocks that its peers have certified"
 	case r.head.Header.Time > r.wall().Add(blocktime.MaxSkew).UnixMicro():

@@ -231,6 +231,7 @@ func (c *chaos) demandProgress() bool {
 	healed, began := c.Oracle.Top.View.Version(), c.now
 	defer func() { c.tally.Resumed[spanOf(c.now-began)]++ }()
 	return c.demand("a connected quorum has not saved every report", func() bool {
+		c.vouch(quorum)
 		return c.Saved() && !c.Operators.Busy() && c.all(quorum, func(n *Node) bool { return n.Fresh() && n.Head.View.Version() > healed })
 	})
 }
@@ -257,10 +258,25 @@ func (c *chaos) demandVotes() {
 	}
 	revive(honest)
 	voting := c.demand("an honest member does not vote again", func() bool {
+		c.vouch(honest)
 		return c.all(honest, func(n *Node) bool { return n.Faulty || n.Fresh() && !n.Forgetful })
 	})
 	if voting {
 		c.demand("block time stays wrong", func() bool { return c.blockTimeError().Abs() < 16*time.Second })
+	}
+}
+
+// vouch gives the operators' word for each sound disk that waits for it, but only if too few honest members are connected to end the wait.
+func (c *chaos) vouch(connected []*Node) {
+	for _, n := range connected {
+		if !n.Status.Unvouched || !sound(n) || n.vouched {
+			continue
+		}
+		roster := n.Status.Lineage.Roster()
+		if len(where(connected, func(o *Node) bool { return o != n && !o.Faulty && roster.Member(o.Signer.ID) != nil })) < answersAfterReboot(roster) {
+			c.tally.Faults["a wait for the operators' word"]++
+			n.Vouch()
+		}
 	}
 }
 

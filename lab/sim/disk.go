@@ -9,8 +9,14 @@ import (
 // Wipe ends the process, and empties its disk.
 func (n *Node) Wipe() { n.RollBack(memfs.New()) }
 
-// RollBack ends the process, and gives it a copy of an old disk of its own.
+// RollBack starts the machine afresh, with a copy of an old disk of its own.
 func (n *Node) RollBack(backup *memfs.FS) {
+	n.SwapDisk(backup)
+	n.loseMemory()
+}
+
+// SwapDisk is RollBack on a machine that stays up.
+func (n *Node) SwapDisk(backup *memfs.FS) {
 	n.Kill()
 	n.world.log("%v gets another disk", n)
 	n.Disk, n.Forgetful = backup.Clone(), true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 )
@@ -25,6 +26,8 @@ type process struct {
 	// wanted is the newest sync that was asked for, and syncing is set while one is under way.
 	wanted  uint64
 	syncing bool
+	// watermark is the newest that came with one.
+	watermark *durable.Watermark
 	// unsynced is the size of the records that no sync has begun on.
 	unsynced int
 	// refused lists the switches whose reports it has refused as stale.
@@ -103,6 +106,7 @@ func (n *Node) report(effects *replica.Effects) {
 	if s.Phase != n.Status.Phase || s.Term != n.Status.Term {
 		w.log("%v is %s in term %d %s", n, s.Phase, s.Term, s.Why)
 	}
+	w.Oracle.checkStart(n, &s)
 	n.Status = s
 	for _, o := range effects.Offences {
 		w.log("%v holds against c%d: %v", n, o.Member, o.Err)
@@ -139,6 +143,9 @@ func (n *Node) resume(p *process, effects *replica.Effects) {
 
 func (n *Node) write(p *process, effects *replica.Effects) {
 	w := n.world
+	if effects.Watermark != nil {
+		n.watermark, p.watermark = n.watermark.Towards(*effects.Watermark), effects.Watermark
+	}
 	if !n.check(p.store.Append(effects.Store)) {
 		return
 	}
@@ -177,6 +184,9 @@ func (n *Node) sync(p *process) {
 		p.syncing = false
 		if !n.check(p.store.Sync()) {
 			return
+		}
+		if p.watermark != nil {
+			n.watermark, n.vouched = *p.watermark, false
 		}
 		n.world.Oracle.synced(n)
 		n.step(p, replica.Synced{Sync: wanted})

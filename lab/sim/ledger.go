@@ -22,6 +22,8 @@ type ledger struct {
 	// sent is the stamp of the node's newest vote or handover, and proposed its newest term as leader.
 	sent     *pb.Stamp
 	proposed cert.Mark
+	// spokeSinceBoot is set if sent is from after the machine last started.
+	spokeSinceBoot bool
 	// batch is the newest that the process has put in its lane.
 	batch *sentBatch
 	// shown is the newest version that the node has given readers from its present disk.
@@ -32,6 +34,8 @@ type ledger struct {
 
 type relapse struct {
 	incarnation uint64
+	// plain is set if the machine has been up since a lost vote, and so needs no witness.
+	plain bool
 	// witnesses are the honest peers' processes that had heard a lost vote when this one started.
 	witnesses map[*Node]*process
 }
@@ -61,7 +65,7 @@ func (o *Oracle) started(n *Node, state *durable.State) {
 	case (old || lost != "") && !n.Forgetful:
 		o.world.Fail("%v's sound disk has lost what it promised %s", n, lost)
 	case old && lost == "" && o.ballots.spoken(n.Signer.ID, memory.GetIncarnation()):
-		l.relapse = &relapse{memory.GetIncarnation(), map[*Node]*process{}}
+		l.relapse = &relapse{memory.GetIncarnation(), l.spokeSinceBoot && l.sent.Incarnation == memory.GetIncarnation(), map[*Node]*process{}}
 		for _, peer := range o.world.Nodes {
 			if s := o.ledger(peer).heard[n.Signer.ID]; !peer.Faulty && peer.Running() && s.GetIncarnation() == memory.GetIncarnation() && s.GetCounter() > l.synced {
 				l.relapse.witnesses[peer] = peer.process
@@ -129,8 +133,25 @@ func (o *Oracle) delivered(n *Node, event replica.Event) {
 	}
 }
 
+// answersAfterReboot is the fewest peers that always include one of a quorum's other members, though f of those are bad.
+func answersAfterReboot(roster *cert.Roster) int {
+	sound := quorumOf(roster) - 1 - (roster.N()-1)/3
+	return max(quorumOf(roster)-1, roster.N()-sound)
+}
+
+// checkStart checks that a mere restart needs nobody's word, and that nothing halts a node while the faults are few enough.
+func (o *Oracle) checkStart(n *Node, s *replica.Status) {
+	switch {
+	case n.Faulty:
+	case s.Unvouched && o.ledger(n).spokeSinceBoot && !n.Forgetful:
+		o.world.Fail("%v waits as after a reboot, and has had none: %s", n, s.Why)
+	case s.Phase == replica.Halted:
+		o.world.Fail("%v halts: %s", n, s.Why)
+	}
+}
+
 // relapsed reports whether a node speaks as an incarnation whose promises it has forgotten. That is
-// excused, and makes the node faulty, only if its probe could be answered without asking a witness.
+// excused, and makes the node faulty, only if its machine has started since, and its probe could be answered without asking a witness.
 func (o *Oracle) relapsed(n *Node, incarnation uint64) bool {
 	r := o.ledger(n).relapse
 	if r == nil || r.incarnation != incarnation {
@@ -142,7 +163,10 @@ func (o *Oracle) relapsed(n *Node, incarnation uint64) bool {
 			witnesses++
 		}
 	}
-	if witnesses > roster.N()-quorumOf(roster) {
+	if r.plain {
+		o.world.Fail("%v votes from an old disk, though its machine has been up since its lost votes", n)
+	}
+	if witnesses > roster.N()-1-answersAfterReboot(roster) {
 		o.world.Fail("%v votes from an old disk, though %d honest peers hold its lost votes", n, witnesses)
 	}
 	o.world.log("%v's rollback goes unseen", n)
@@ -176,5 +200,6 @@ func (o *Oracle) hear(n *Node, e replica.Envelope, base *cert.Header) {
 	}
 	// A handover does not show that the cluster takes the incarnation for the node's own.
 	l.sent, n.Forgetful = v.Stamp, n.Forgetful && v.Kind == cert.Handover
+	l.spokeSinceBoot = true
 	o.checkVote(n, v, base)
 }

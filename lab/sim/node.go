@@ -53,12 +53,15 @@ type Node struct {
 	failing bool
 	// trusted is the lineage that a member which joined later was given.
 	trusted *cert.Lineage
-	process *process
+	// watermark and vouched last until the machine starts afresh.
+	watermark durable.Watermark
+	vouched   bool
+	process   *process
 }
 
 // addNode adds a machine with a founding or joining data folder. It is not started.
 func (w *World) addNode(signer cert.Signer, incarnation uint64) *Node {
-	n := &Node{Signer: signer, Disk: memfs.New(), SyncTime: time.Millisecond, JobTime: time.Millisecond, world: w, index: len(w.Nodes)}
+	n := &Node{Signer: signer, Disk: memfs.New(), SyncTime: time.Millisecond, JobTime: time.Millisecond, world: w, index: len(w.Nodes), vouched: true}
 	w.Nodes = append(w.Nodes, n)
 	w.must(store.Create(n.Disk, dataDir, n.owner(), incarnation))
 	return n
@@ -112,14 +115,29 @@ func (n *Node) Start() {
 	}
 	w.log("%v starts at version %d %s", n, state.Head.View.Version(), state.Memory.GetLost())
 	w.Oracle.started(n, &state)
-	config := replica.Config{Signer: n.Signer, Workers: cmp.Or(w.config.Workers, 1+w.Rand.IntN(4)), Wall: n.Wall}
+	config := replica.Config{Signer: n.Signer, Workers: cmp.Or(w.config.Workers, 1+w.Rand.IntN(4)), Wall: n.Wall, Watermark: n.watermark}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.Rand.Uint64())
 	p := &process{machine: replica.New(n.clock(), config, state), store: s}
 	if n.Wrap != nil {
 		p.machine = n.Wrap(p.machine, state)
 	}
 	n.process, n.Head, n.Shown, n.Status = p, state.Head, durable.Head{}, replica.Status{}
+	if n.vouched {
+		p.machine.Step(n.clock(), replica.Vouched{})
+	}
 	n.flush(p)
+}
+
+// Vouch gives an operator's word that the disk is current.
+func (n *Node) Vouch() {
+	n.world.log("%v is vouched for", n)
+	n.vouched = true
+	n.Deliver(replica.Vouched{})
+}
+
+func (n *Node) loseMemory() {
+	n.watermark, n.vouched = durable.Watermark{}, false
+	n.world.Oracle.ledger(n).spokeSinceBoot = false
 }
 
 // Kill ends the process. What it had written stays with the operating system.
@@ -135,9 +153,10 @@ func (n *Node) Crash() {
 	n.world.Network.hangUp(n)
 }
 
-// CutPower ends the process, and loses some of what it had not synced.
+// CutPower ends the process, and loses the watermark and some of what it had not synced.
 func (n *Node) CutPower() {
 	n.Kill()
+	n.loseMemory()
 	n.Disk.Crash(n.world.Rand.Uint64())
 }
 

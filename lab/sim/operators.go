@@ -142,6 +142,7 @@ func (op *Operators) RecoverFrom(backup snapshot.Snapshot, kept []*Node) error {
 		if err := n.folder().Recover(order, start, true); err != nil {
 			return fmt.Errorf("%v: %w", n, err)
 		}
+		n.Vouch()
 		n.Start()
 	}
 	return nil
@@ -168,7 +169,7 @@ func (op *Operators) Recover(survivors []*Node) error {
 	spare := len(where(members, sound)) - quorumOf(order.Roster)
 	for i, n := range members {
 		if i == 0 || !w.oneIn(3) || sound(n) && spare <= 0 {
-			err = n.folder().Recover(order, start, false)
+			err, n.vouched = n.folder().Recover(order, start, false), true
 		} else if err = n.folder().Unseal(); sound(n) {
 			spare--
 		}

@@ -22,6 +22,7 @@ func TestCommitsResumeAfterHoursWithoutAQuorum(t *testing.T) {
 	s.Nodes[2].Pause()
 	s.run(2 * time.Hour)
 	s.Network.Heal()
+	s.Nodes[1].Vouch() // It has been rebooted, and its one other possible witness stays down.
 	s.Nodes[1].Start()
 	s.Nodes[2].Resume()
 	s.save(time.Second)
@@ -53,6 +54,16 @@ func TestSplitsChangeNoLink(t *testing.T) {
 
 func TestRestartAtEachStepOfALeaderChange(t *testing.T) {
 	t.Parallel()
+	restartAtEachStep(t, (*Node).Kill)
+}
+
+func TestRebootAtEachStepOfALeaderChange(t *testing.T) {
+	t.Parallel()
+	restartAtEachStep(t, func(n *Node) { n.CutPower(); n.Vouch() })
+}
+
+// restartAtEachStep has two controllers down throughout.
+func restartAtEachStep(t *testing.T, end func(*Node)) {
 	for victim := 1; victim <= 5; victim++ {
 		for _, step := range []Kinds{Complaints, TermEnds, Handovers, Cuts, Prepares, Commits} {
 			s := stage(t, Config{Seed: uint64(step)}).boot()
@@ -63,7 +74,7 @@ func TestRestartAtEachStepOfALeaderChange(t *testing.T) {
 			s.Network.Filter = func(from, to *Node, m *pb.PeerMessage) *pb.PeerMessage {
 				if KindOf(m) == step && (from == n || to == n) && !struck {
 					struck = true
-					s.After(s.Within(time.Millisecond), func() { n.CutPower(); n.Start() })
+					s.After(s.Within(time.Millisecond), func() { end(n); n.Start() })
 				}
 				return m
 			}

@@ -77,8 +77,12 @@ func (c *chaos) demandSaved(limit time.Duration, out []*Node) {
 	}
 	s := c.Switches[i]
 	s.Report()
-	signed := s.signed
-	if ok, _ := c.RunUntil(limit, func() bool { return s.Saved.Compare(signed) >= 0 }); !ok {
+	signed, connected := s.signed, where(c.Members(), func(n *Node) bool { return !slices.Contains(out, n) })
+	saved := func() bool {
+		c.vouch(connected)
+		return s.Saved.Compare(signed) >= 0
+	}
+	if ok, _ := c.RunUntil(limit, saved); !ok {
 		c.Fail("with only %v out, a report has waited for %v: %s", out, limit, c.Summary())
 	}
 }

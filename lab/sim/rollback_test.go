@@ -5,42 +5,47 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
+	"github.com/cairn-sdn/cairn/lab/kit/memfs"
 )
 
-// rollBackBeforeOneWitness restarts a controller on a disk that lacks votes which only one peer has had, with a rule
-// on that peer's answers. It reports whether the controller found out before it voted.
-func rollBackBeforeOneWitness(t *testing.T, answers Rule) (noticed bool) {
+// rollBackBefore restarts a controller on a disk that lacks votes which only a few peers have had, with a rule
+// on those peers' answers. It reports whether the controller found out before it voted.
+func rollBackBefore(t *testing.T, count int, putBack func(*Node, *memfs.FS), answers Rule) (noticed bool) {
 	s := stage(t, Config{Seed: 3}).boot()
-	n, witness := s.Nodes[6], s.Nodes[5]
-	s.Network.Impose(Rule{Kinds: Prepares | Commits, From: []*Node{n}, To: s.Nodes[:5], For: time.Second})
-	s.Network.Impose(Rule{Kinds: Prepares | Commits, From: []*Node{witness}, For: time.Hour})
-	s.Network.Impose(Rule{Kinds: Certificates, From: []*Node{n, witness}, For: time.Hour})
+	n, others, witnesses := s.Nodes[6], s.Nodes[:6-count], s.Nodes[6-count:6]
+	s.Network.Impose(Rule{Kinds: Prepares | Commits, From: []*Node{n}, To: others, For: time.Second})
+	s.Network.Impose(Rule{Kinds: Prepares | Commits, From: witnesses[count-1:], For: time.Hour})
+	s.Network.Impose(Rule{Kinds: Certificates, From: s.Nodes[6-count:], For: time.Hour})
 	s.run(promise / 5)
 	backup := n.Disk.Clone()
 	s.run(promise / 2)
-	n.RollBack(backup)
-	answers.Kinds, answers.From, answers.For = Probes, []*Node{witness}, time.Hour
+	putBack(n, backup)
+	answers.Kinds, answers.From, answers.For = Probes, witnesses, time.Hour
 	s.Network.Impose(answers)
 	n.Start()
-	s.await("it decides", time.Second, func() bool { return n.Status.Phase == replica.Rejoining || n.Status.Phase == replica.Voting })
+	s.await("it decides", time.Second+answers.By, func() bool { return n.Status.Phase == replica.Rejoining || n.Status.Phase == replica.Voting })
 	return n.Status.Phase == replica.Rejoining
 }
 
 func TestARollbackIsNoticedThoughItsOnlyWitnessAnswersLast(t *testing.T) {
 	t.Parallel()
-	if !rollBackBeforeOneWitness(t, Rule{By: promise / 10}) {
+	if !rollBackBefore(t, 1, (*Node).RollBack, Rule{By: promise / 10}) {
 		t.Error("it votes from the old disk")
 	}
 }
 
 func TestARollbackIsNoticedThoughItsOnlyWitnessIsCutOff(t *testing.T) {
 	t.Parallel()
-	unnoticed := 0
-	if !rollBackBeforeOneWitness(t, Rule{}) {
-		unnoticed++
+	if !rollBackBefore(t, 1, (*Node).SwapDisk, Rule{}) {
+		t.Error("it votes from the old disk")
 	}
-	known.Bug(t, "unnoticed-rollback", "controllers that vote from an old disk", unnoticed, 1)
+}
+
+func TestARebootWaitsForOneOfTwoSlowWitnesses(t *testing.T) {
+	t.Parallel()
+	if !rollBackBefore(t, 2, (*Node).RollBack, Rule{By: 3 * time.Second}) {
+		t.Error("it votes from the old disk")
+	}
 }
 
 func TestAnOldDiskCatchesUpBeforeItAnswers(t *testing.T) {

@@ -4,8 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/lab/kit/memfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -47,6 +50,7 @@ var strikes = []strike{
 	{"bad network", always((*chaos).degrade)},
 	{"sieve", always((*chaos).sieve)},
 	ambush,
+	{"witness", always((*chaos).witness)},
 	{"stolen key", always((*chaos).steal)},
 	{"plan change", changing((*chaos).changePlan)},
 	{"pardon", changing((*chaos).pardon)},
@@ -141,7 +145,7 @@ func forgetting(play func(*chaos, *Node)) func(*chaos, *Node) bool {
 func (c *chaos) rollBack(n *Node) bool {
 	restore := func(c *chaos, n *Node) bool {
 		// A rejoin that is still on its way would cost the node its memory a second time, at any later moment.
-		return !n.Forgetful && forgetting(func(c *chaos, n *Node) { n.RollBack(c.backups[n]) })(c, n)
+		return !n.Forgetful && forgetting(func(c *chaos, n *Node) { pick(c.World, []func(*memfs.FS){n.RollBack, n.SwapDisk})(c.backups[n]) })(c, n)
 	}
 	if old := where(c.Nodes, func(n *Node) bool { return c.backups[n] != nil }); len(old) > 0 && c.oneIn(2) {
 		return restore(c, pick(c.World, old))
@@ -203,6 +207,20 @@ func (c *chaos) ambush(n *Node) {
 	}
 	if c.oneIn(2) {
 		impose(Cuts|Blocks|Batches&c.someKinds(), nil, c.some(0.3))
+	}
+}
+
+// witness has a reader show a node the newest certificate, now or much later, and a forgery that would conflict with it.
+func (c *chaos) witness(n *Node) {
+	genuine := c.Oracle.Top.Certificate
+	if genuine == nil {
+		return
+	}
+	forged, header := proto.CloneOf(genuine), c.Oracle.Top.Header
+	header.Root[0]++
+	forged.Header = header.Bytes()
+	for _, shown := range []*pb.Certificate{genuine, forged} {
+		pick(c.World, []func(func()){c.soon, c.later})(func() { n.Deliver(replica.Witnessed{Certificate: shown}) })
 	}
 }
 

@@ -30,9 +30,9 @@ const controllerHelp = "CONTROLLER is a controller's " + config.ControllerFile +
 
 var disk vfs.OS
 
-// Commands returns backup, restore, inspect and recover. configPath names a reader's configuration.
+// Commands returns backup, restore, inspect, vouch and recover. configPath names a reader's configuration.
 func Commands(configPath func() string) []*cobra.Command {
-	return []*cobra.Command{backupCommand(), restoreCommand(), inspectCommand(), recoverCommand(configPath)}
+	return []*cobra.Command{backupCommand(), restoreCommand(), inspectCommand(), vouchCommand(), recoverCommand(configPath)}
 }
 
 // controller is a controller's files.

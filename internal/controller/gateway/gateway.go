@@ -26,6 +26,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
@@ -52,6 +53,8 @@ type Config struct {
 	Submit func(*evidence.Entry) bool
 	// Hedged, if set, is told of each small report that a switch sends after waiting for another home.
 	Hedged func(r *evidence.Report, waitedFor ident.Member)
+	// Witnessed, if set, is given the certificate in each hello, unverified.
+	Witnessed func(*pb.Certificate)
 	// Offence records bad input against the TLS identity that sent it.
 	Offence func(who string, err error)
 	// Connections bounds the open connections. 0 means no bound.

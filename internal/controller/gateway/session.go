@@ -190,6 +190,9 @@ func (s *session) hello(h *pb.SwitchHello) error {
 	if len(h.Convicted) > cert.MaxMembers {
 		return fmt.Errorf("the hello names %d convicted controllers", len(h.Convicted))
 	}
+	if err := s.gateway.witness(h.Newest); err != nil {
+		return fmt.Errorf("the hello's certificate: %w", err)
+	}
 	s.epoch, s.told.epoch, s.fences = h.Epoch, h.Epoch, h.Fences
 	for _, id := range h.Convicted {
 		s.told.convicted = append(s.told.convicted, ident.Member(id))

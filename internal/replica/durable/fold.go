@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,7 +56,10 @@ func (f *folder) add(r *pb.Record) error {
 			f.TermEnd = t
 		}
 	case *pb.Record_Memory:
-		m := &pb.Memory{Incarnation: k.Memory.GetIncarnation(), Counter: k.Memory.GetCounter(), Lost: k.Memory.GetLost(), Witnessed: k.Memory.GetWitnessed()}
+		m := &pb.Memory{
+			Incarnation: k.Memory.GetIncarnation(), Counter: k.Memory.GetCounter(), Lost: k.Memory.GetLost(),
+			Witnessed: k.Memory.GetWitnessed(), Fork: cmp.Or(k.Memory.GetFork(), f.Memory.Fork),
+		}
 		if m.Incarnation == f.Memory.Incarnation {
 			m.Counter = max(m.Counter, f.Memory.Counter)
 		} else {

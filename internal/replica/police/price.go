@@ -37,7 +37,7 @@ func Price(m *pb.PeerMessage) (work, reserve time.Duration) {
 	case *pb.PeerMessage_Lane:
 		l := k.Lane
 		return idByte * time.Duration(len(l.GetAcks().GetHeld())+len(l.GetAcks().GetEchoed())+len(l.GetFetch())+len(l.GetCut().GetCut())+len(l.GetRival().GetCut())), 0
-	case *pb.PeerMessage_Certificate, *pb.PeerMessage_TermEnd, *pb.PeerMessage_Handover:
+	case *pb.PeerMessage_Certificate, *pb.PeerMessage_Fork, *pb.PeerMessage_TermEnd, *pb.PeerMessage_Handover:
 		reserve = 0 // They ask for nothing.
 	case *pb.PeerMessage_Fetch:
 		reserve = blockReserve

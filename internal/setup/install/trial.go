@@ -96,7 +96,10 @@ func ReadOperators(dir string) ([]keys.Private[keys.Operator], error) {
 
 func createData(dir string, cluster ident.Cluster, m *cert.Member) error {
 	owner := store.Owner{Cluster: cluster, Member: m.ID}
-	return store.Create(vfs.OS{}, dir, owner, m.FirstIncarnation)
+	if err := store.Create(vfs.OS{}, dir, owner, m.FirstIncarnation); err != nil {
+		return err
+	}
+	return store.Vouch(vfs.OS{}, dir)
 }
 
 // claim checks, before anything is written, that the names are distinct and free in dir.

@@ -1,0 +1,46 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/internal/storage/watermark"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// voucherEvery is how often the data folder is looked at for a voucher.
+const voucherEvery = 250 * time.Millisecond
+
+// openWatermark returns nil if there is nowhere to keep one. Each start is then as safe, and as slow, as one after a reboot.
+func (c *controller) openWatermark(folder string) *watermark.File {
+	f, err := watermark.Open(folder, c.config.DataDir, store.Owner{Cluster: c.signer.Cluster, Member: c.signer.ID})
+	if err != nil {
+		c.log.Warn("cannot keep a watermark, so every restart counts as a reboot; set RUNTIME_DIRECTORY to a private folder in memory", "error", err)
+	}
+	return f
+}
+
+// heedVouchers passes on the word of 'cairnctl vouch', and removes it once the watermark has taken its place.
+func (c *controller) heedVouchers(ctx context.Context, disk vfs.FS) error {
+	for wait := time.Duration(0); elapsed.Pause(ctx, wait); wait = voucherEvery {
+		if !store.Vouched(disk, c.config.DataDir) {
+			continue
+		}
+		if c.post(replica.Vouched{}); c.writer.marked.Load() {
+			if err := store.Unvouch(disk, c.config.DataDir); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// witnessed takes the newest certificate of a switch or a reader.
+func (c *controller) witnessed(newest *pb.Certificate) {
+	c.events.post(replica.Witnessed{Certificate: newest})
+	c.loop.soon()
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// spineLength is how many certificates a spine keeps after it has been thinned.
+const spineLength = 1024
+
+// certified is a commit certificate, and its block's header.
+type certified struct {
+	*pb.Certificate
+	header cert.Header
+}
+
+// conflict reports whether two certificates of one epoch show by themselves that their blocks are not of one log.
+// Terms never fall along a log, and the branches of a fork are soon in different terms.
+func conflict(a, b *certified) bool {
+	low, high := &a.header, &b.header
+	if low.Height > high.Height {
+		low, high = high, low
+	}
+	switch high.Height - low.Height {
+	case 0:
+		return *low != *high
+	case 1:
+		return high.Parent != low.Hash()
+	}
+	return low.Term > high.Term
+}
+
+// spine holds verified certificates of one epoch, by height: the newest, and the first and last of each earlier term.
+type spine []*certified
+
+// find returns where a certificate belongs, and whether its height is taken.
+func (s spine) find(c *certified) (int, bool) {
+	return slices.BinarySearchFunc(s, c.header.Height, func(held *certified, height uint64) int { return cmp.Compare(held.header.Height, height) })
+}
+
+// rival returns a certificate that conflicts with c, or nil.
+func (s spine) rival(c *certified) *certified {
+	i, _ := s.find(c)
+	for _, held := range s[max(i-1, 0):min(i+1, len(s))] {
+		if conflict(held, c) {
+			return held
+		}
+	}
+	return nil
+}
+
+// add takes a certificate that has no rival.
+func (s *spine) add(c *certified) {
+	if i, held := s.find(c); !held {
+		*s = slices.Insert(*s, i, c)
+	}
+	if len(*s) == 2*spineLength {
+		s.thin()
+	}
+}
+
+func (s *spine) thin() {
+	all, recent := *s, len(*s)-spineLength/2
+	var kept spine
+	for i, c := range all {
+		if i == 0 || i >= recent || all[i-1].header.Term != all[i+1].header.Term {
+			kept = append(kept, c)
+		}
+	}
+	*s = kept[max(len(kept)-spineLength, 0):]
+}

@@ -1,0 +1,101 @@
+// Package watermark keeps a controller's [durable.Watermark] in a file that is in memory. It outlives the process,
+// but not the machine, and no copy of the data folder or of its volume holds it.
+package watermark
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
+)
+
+// Folder returns where this user's watermarks are kept: in the runtime directory that systemd gives a service, or else in shared memory.
+func Folder() string {
+	return cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), fmt.Sprint("/dev/shm/cairn-", os.Geteuid()))
+}
+
+// File is an open watermark. Whoever has the data folder's lock may use it. A nil File keeps nothing.
+type File struct {
+	file *os.File
+	held durable.Watermark
+}
+
+// Open opens the watermark of a data folder, and makes it if it is missing. It goes by the data folder's path as well as its
+// owner, so that copies of a cluster can run side by side.
+func Open(folder, dataDir string, owner store.Owner) (*File, error) {
+	dataDir, err := filepath.Abs(dataDir)
+	if err := cmp.Or(err, makePrivate(folder)); err != nil {
+		return nil, err
+	}
+	name := sha256.Sum256(fmt.Appendf(nil, "%x %d %s", owner.Cluster[:], owner.Member, dataDir))
+	file, err := os.OpenFile(filepath.Join(folder, fmt.Sprintf("watermark-%x", name[:12])), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{file: file}
+	if err = binary.Read(file, binary.BigEndian, &f.held); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = f.write(durable.Watermark{}) // This takes the room, so no later write can lack it.
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return f, nil
+}
+
+// makePrivate makes a folder, and refuses one in which another user could put a watermark.
+func makePrivate(folder string) error {
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	info, err := os.Lstat(folder)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() || info.Mode()&0o022 != 0 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return fmt.Errorf("%s is not a folder that only this user can write", folder)
+	}
+	return nil
+}
+
+// Held returns the watermark, which is zero if the controller has not voted since the machine started.
+func (f *File) Held() durable.Watermark {
+	if f == nil {
+		return durable.Watermark{}
+	}
+	return f.held
+}
+
+// Set replaces the watermark.
+func (f *File) Set(w durable.Watermark) error {
+	if f == nil || w == f.held {
+		return nil
+	}
+	return f.write(w)
+}
+
+// write is one write within one page, which a kill cannot tear.
+func (f *File) write(w durable.Watermark) error {
+	raw := make([]byte, 0, 32)
+	for _, n := range [...]uint64{w.Epoch, w.Incarnation, w.Synced, w.Written} {
+		raw = binary.BigEndian.AppendUint64(raw, n)
+	}
+	f.held = w
+	_, err := f.file.WriteAt(raw, 0)
+	return err
+}
+
+// Close leaves the watermark for the next start.
+func (f *File) Close() error {
+	if f == nil {
+		return nil
+	}
+	return f.file.Close()
+}
