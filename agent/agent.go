@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// maxQueuedFrames bounds the frames that wait on one port. More are lost, as on a busy link.
-	maxQueuedFrames = 16
+	// maxQueuedFrames bounds the frames that wait on one port. More are lost, as on a busy link. Relaying takes up to 26.
+	maxQueuedFrames = 48
 	// flowEventsPerTurn bounds the changes of flows that a keep-alive may have to wait for.
 	flowEventsPerTurn = 2048
 )

@@ -54,5 +54,8 @@ var ErrStolenKey = reporter.ErrStolenKey
 // the key is not at fault. The agent boots again, and shows its proof to each controller that it connects to.
 var ErrLostReceipt = reporter.ErrLostReceipt
 
+// ErrRelayed goes to Observer.Problem when the agent begins to be served through its neighbours, for want of a controller in reach.
+var ErrRelayed = reporter.ErrRelayed
+
 // PrefixBytes encodes a destination for a flow's pb.Match.
 func PrefixBytes(p netip.Prefix) []byte { return evidence.PrefixBytes(p) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -111,8 +112,8 @@ func (h *home) serve(ctx context.Context, c *connection) error {
 			<-ctx.Done() // The wait would outlast its deadline.
 			return err
 		}
-		message, err := decodeHomeMessage(frame)
-		if err != nil {
+		message := new(pb.HomeMessage)
+		if err := decode(frame, message); err != nil {
 			return fmt.Errorf("malformed message: %w", err)
 		}
 		// One message for each turn, so that a home that floods cannot keep another's receipt waiting.
@@ -135,12 +136,17 @@ func (h *home) serve(ctx context.Context, c *connection) error {
 	}
 }
 
-func decodeHomeMessage(frame []byte) (*pb.HomeMessage, error) {
-	message := new(pb.HomeMessage)
+type decodable interface {
+	proto.Message
+	UnmarshalVTUnsafe([]byte) error
+}
+
+// decode refuses a message that would take too much memory.
+func decode(frame []byte, message decodable) error {
 	if len(frame) > lightMessage {
 		if _, err := transport.Weigh(frame, message.ProtoReflect().Descriptor(), 2*receipt.MaxHomeMessage); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return message, message.UnmarshalVTUnsafe(frame)
+	return message.UnmarshalVTUnsafe(frame)
 }

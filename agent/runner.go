@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
@@ -24,6 +26,8 @@ type runner struct {
 	timer     *time.Timer
 	alarm     time.Time
 	ended     bool
+	// lies paces the complaints of false answers.
+	lies rate.Sometimes
 
 	// aside counts the goroutines that do slow work, which must hold up no keep-alive.
 	aside sync.WaitGroup
@@ -33,7 +37,7 @@ type runner struct {
 }
 
 func newRunner(ctx context.Context, a *Agent, m *reporter.Machine) *runner {
-	r := &runner{agent: a, ctx: ctx, machine: m}
+	r := &runner{agent: a, ctx: ctx, machine: m, lies: rate.Sometimes{Interval: time.Minute}}
 	r.homes = newHomes(r)
 	r.timer = time.AfterFunc(time.Hour, a.poke)
 	return r
@@ -63,8 +67,14 @@ func (r *runner) turn(own event) bool {
 			return false
 		}
 		effects := m.Flush(now)
-		if r.carryOut(effects); effects.List {
+		r.carryOut(effects)
+		for _, answer := range effects.Answers {
+			r.receiveAnswer(now, answer)
+		}
+		if effects.List {
 			r.list()
+		}
+		if effects.List || len(effects.Answers) > 0 {
 			continue
 		}
 		status := m.Status()

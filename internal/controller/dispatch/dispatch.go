@@ -38,6 +38,8 @@ type Config struct {
 
 // Dispatcher is one controller's part in deciding rules.
 type Dispatcher struct {
+	Recent Recent
+
 	config Config
 	wake   chan struct{}
 

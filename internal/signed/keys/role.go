@@ -48,6 +48,7 @@ const (
 	Report        Purpose[Switch]     = "cairn/1 report"
 	LinkStatement Purpose[Switch]     = "cairn/1 link statement"
 	LinkFrame     Purpose[Switch]     = "cairn/1 link frame"
+	Poll          Purpose[Switch]     = "cairn/1 poll"
 	Proposal      Purpose[Controller] = "cairn/1 proposal"
 	Prepare       Purpose[Controller] = "cairn/1 prepare"
 	Commit        Purpose[Controller] = "cairn/1 commit"

@@ -18,8 +18,15 @@ import (
 // Limits of the connection between a switch and a home.
 const (
 	// MaxSwitchMessage and MaxHomeMessage bound a frame in each direction.
-	MaxSwitchMessage = evidence.MaxReportSize + 64
+	MaxSwitchMessage = MaxPoll + relayFraming
 	MaxHomeMessage   = 1 << 20
+	// MaxPoll and MaxAnswer bound what neighbours carry for a switch, over MaxRelayHops links at most. A poll has room for
+	// the largest report and MaxPollQueries.
+	MaxPoll        = evidence.MaxReportSize + 8<<10
+	MaxAnswer      = MaxHomeMessage - relayFraming
+	MaxRelayHops   = 128
+	MaxPollQueries = 8
+	relayFraming   = 1 << 10
 	// MaxEnrolments bounds the keys in one record.
 	MaxEnrolments = 128
 

@@ -18,6 +18,11 @@
 // [Chooser] holds these rules. Only proofs move the machine. A refusal, which has none, holds back only
 // what is sent to the home that gave it.
 //
+// # Relaying
+//
+// A switch that no home serves polls a controller through its neighbours, and one that is served carries theirs: see
+// package relay. What comes back is checked as a home's messages are.
+//
 // # Overload
 //
 // While a receipt is late, or the favourite in a crowded cluster says to hold, changes wait unsigned. Only a
@@ -39,7 +44,7 @@
 // A handshake makes a bond, which ends when light or keep-alives fail. A restart at either end puts it in doubt,
 // and it then needs signed greetings until the next handshake. A port with no bond takes back its "up".
 //
-// Homes prove each change of the switch's links or neighbours unasked. From that and from the greetings
+// The switch tells its homes what it holds of its links and neighbours, and they prove any difference. From that and from the greetings
 // the machine tells a driver that fences which ports may bring labels, and with which tokens: see [Gate].
 //
 // # Surveys

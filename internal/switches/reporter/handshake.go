@@ -37,6 +37,8 @@ func (m *Machine) handleFrame(p *port, data []byte) {
 	case err != nil:
 	case frame.GetKeepAlive() != nil:
 		err = m.keepAliveSeen(p, frame.GetKeepAlive())
+	case frame.GetRelay() != nil:
+		m.relaying.node.Deliver(m.now, p.name, frame.GetRelay())
 	case !m.stream.shakesHands() || m.health(p) != working:
 	case frame.GetOffer() != nil:
 		err = m.offerSeen(p, frame.GetOffer(), data)

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -26,9 +27,11 @@ type conn struct {
 	node            *node
 	home            ident.Member
 	closed, refused bool
+	deafToPolls     bool
 	epoch           uint64
 	plan            string
 	awaited         []*evidence.Report
+	holds           *pb.Holdings
 	minds           ident.Member
 	messages        int
 	copies          int
@@ -56,7 +59,13 @@ func (c *conn) receive(message *pb.SwitchMessage) {
 	switch kind := message.Kind.(type) {
 	case *pb.SwitchMessage_Mind:
 		c.minds = ident.Member(kind.Mind)
+	case *pb.SwitchMessage_Relayed:
+		c.relayed(kind.Relayed)
+	case *pb.SwitchMessage_Holds:
+		c.holds = kind.Holds
+		c.proveWiring()
 	case *pb.SwitchMessage_Hello:
+		c.holds = kind.Hello.Holds
 		c.epoch = kind.Hello.Epoch
 		c.prove(&pb.RecordScope{Standings: true, Enrolments: []uint32{uint32(c.node.id)}})
 	case *pb.SwitchMessage_Query:
@@ -104,10 +113,24 @@ func (c *conn) committed() {
 	if plan := fmt.Sprint(w.View().Plan().Hash(), len(slices.Collect(w.View().Convictions()))); plan != c.plan && c.epoch > 0 {
 		c.plan = plan
 		c.prove(&pb.RecordScope{Standings: true})
-		if w.fences {
-			c.prove(&pb.RecordScope{Floors: true})
-			c.proveNeighbours()
-		}
+		c.proveWiring()
+	}
+}
+
+func (c *conn) proveWiring() {
+	for _, scope := range poll.Wiring(c.node.world.View().Plan(), c.node.id, c.holds) {
+		c.prove(scope)
+	}
+}
+
+// relayed answers a poll as a controller does.
+func (c *conn) relayed(parcel *pb.RelayParcel) {
+	w := c.node.world
+	if w.polls++; w.desk == nil || c.deafToPolls || w.stale || w.lies[c.home] != nil {
+		return
+	}
+	if answer := w.desk.Answer(w.now, c.node.id, parcel); answer != nil {
+		c.send(&pb.HomeMessage{Kind: &pb.HomeMessage_Relayed{Relayed: answer}})
 	}
 }
 

@@ -103,10 +103,7 @@ func (m *Machine) Connected(now time.Time, id ident.Member) {
 	m.homes.all = append(m.homes.all, h)
 	m.homes.choice.Connected(id)
 	m.homes.lonelySince, m.homes.joinedAt = time.Time{}, now
-	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Installs: m.config.Installs, Fences: m.config.Fences, Newest: m.stream.witness.show()}
-	for _, id := range m.homes.choice.convicted {
-		hello.Convicted = append(hello.Convicted, uint32(id))
-	}
+	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Installs: m.config.Installs, Fences: m.config.Fences, Convicted: m.holds().Convicted, Holds: m.holds(), Newest: m.stream.witness.show()}
 	m.out.Send = append(m.out.Send, Envelope{id, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Hello{Hello: hello}}})
 	m.survey.askAgain(now)
 	m.remeasureSoon()
@@ -224,6 +221,7 @@ func (m *Machine) heldElsewhere(h *home) bool {
 // resend sends the oldest report again, as the others may only be queued behind it, and asks
 // for proof of how far the stream has come.
 func (m *Machine) resend() {
+	m.relaying.ask(&pb.RecordQuery{})
 	for _, h := range m.homes.all {
 		if h.sent, h.limit = 0, 1; !h.stale {
 			m.ask(h, &pb.RecordQuery{})
@@ -260,11 +258,16 @@ func (h *home) resume(now time.Time) {
 }
 
 func (m *Machine) ask(h *home, q *pb.RecordQuery) {
+	if h.id == 0 { // What the neighbours bring has no connection.
+		m.relaying.ask(q)
+		return
+	}
 	m.out.Send = append(m.out.Send, Envelope{h.id, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Query{Query: q}}})
 }
 
 // askAll is for answers that something waits for: the first good one counts.
 func (m *Machine) askAll(q *pb.RecordQuery) {
+	m.relaying.ask(q)
 	for _, h := range m.homes.all {
 		m.ask(h, q)
 	}
@@ -273,6 +276,7 @@ func (m *Machine) askAll(q *pb.RecordQuery) {
 // askOne asks the favourite about some ports. If one of them has been asked about before, that home may
 // be silent, behind or lying. All are then asked if a tag waits, and otherwise one at random.
 func (m *Machine) askOne(q *pb.RecordQuery) {
+	m.relaying.ask(q)
 	favourite := m.homes.find(m.homes.choice.favourite)
 	again := func(p *port) bool { return p.phase == checking && p.tries > 1 }
 	if favourite != nil && !favourite.stale && !slices.ContainsFunc(m.ports.all, again) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/internal/switches/relay"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -47,6 +48,8 @@ type Effects struct {
 	Lineage *cert.Lineage
 	// Gates, if not nil, has all that are to be open, in the order of their ports.
 	Gates []Gate
+	// Answers has encoded pb.PollAnswers from the neighbours, for Machine.ReceiveAnswer. They may be anything.
+	Answers [][]byte
 	// List asks for a call of Machine.ListPorts, and then for one of ListFlows, which may come much later.
 	// The first Flush does.
 	List bool
@@ -83,6 +86,9 @@ type Machine struct {
 	flows  flowTable
 	survey survey
 	wiring wiringWatch
+
+	holdings holdings
+	relaying relaying
 }
 
 // New returns a machine that knows nothing of its switch yet.
@@ -96,6 +102,7 @@ func New(now time.Time, config Config) *Machine {
 	m.ports.named, m.peers.keys = map[string]*port{}, map[ident.Switch]peerKey{}
 	m.flows.index, m.flows.queued = map[string]int{}, map[string]*flowChange{}
 	m.homes.lonelySince = now
+	m.relaying = relaying{m: m, node: relay.New(&m.relaying, m.random)}
 	m.chooseHomes()
 	m.flows.listing.wanted = true
 	return m
@@ -104,11 +111,13 @@ func New(now time.Time, config Config) *Machine {
 // Flush runs the timers, signs what it may, and returns the effects of all calls since the last Flush.
 func (m *Machine) Flush(now time.Time) Effects {
 	m.now = now
+	role, roleWake := m.relaying.role()
 	m.remeasure()
 	m.tickPorts()
 	m.askAboutPeers()
 	m.tickSurvey()
 	listingWake := m.tickListing()
+	m.tellHoldings()
 	wiringWake := m.tickWiring()
 	if m.flows.listing.complete {
 		m.tickStream()
@@ -116,8 +125,9 @@ func (m *Machine) Flush(now time.Time) Effects {
 	m.signReports()
 	m.sendReports()
 	m.tickScout()
+	relayWake := m.relaying.flush(role)
 	out := m.out
-	out.Wake = earliest(m.homesWake(), m.ports.wake, m.surveyWake(), m.streamWake(), listingWake, wiringWake)
+	out.Wake = earliest(m.homesWake(), m.ports.wake, m.surveyWake(), m.streamWake(), listingWake, wiringWake, roleWake, relayWake)
 	m.out = Effects{Send: out.Send[:0], Frames: out.Frames[:0]}
 	return out
 }

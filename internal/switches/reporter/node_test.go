@@ -49,6 +49,10 @@ type node struct {
 	reportOnly bool
 	// offline switches reach no home.
 	offline bool
+	// reachesOnly is the one controller in reach, or 0.
+	reachesOnly ident.Member
+	// withholds says which of its frames a lying switch keeps back.
+	withholds func(reporter.Frame) bool
 	// listingTakes is how old a listing of the flows is when the machine gets it.
 	listingTakes time.Duration
 }
@@ -159,6 +163,11 @@ func (n *node) do(call func(*reporter.Machine)) {
 		}
 		n.trusted, n.gates, n.tokens = append(n.trusted, ports), ports, e.Gates
 	}
+	for _, raw := range e.Answers {
+		if answer := new(pb.PollAnswer); answer.UnmarshalVT(raw) == nil {
+			n.do(func(*reporter.Machine) { _ = m.ReceiveAnswer(w.now, answer) })
+		}
+	}
 	if e.Lineage != nil {
 		n.lineage = e.Lineage
 	}
@@ -181,7 +190,7 @@ func (n *node) send(frames []reporter.Frame) {
 			n.world.Fatalf("a frame has %d bytes", len(frame.Data))
 		}
 		n.eachFibre(func(f *fibre, end int) {
-			if f.port[end] == frame.Port {
+			if f.port[end] == frame.Port && (n.withholds == nil || !n.withholds(frame)) {
 				f.carry(1-end, frame.Data)
 			}
 		})
@@ -221,7 +230,7 @@ func (n *node) connect() {
 	w := n.world
 	for _, member := range w.Plan.Roster().Members {
 		id := member.ID
-		wanted := !w.down[id] && !n.offline && !n.barred && slices.ContainsFunc(n.homes, func(m *cert.Member) bool { return m.ID == id })
+		wanted := !w.down[id] && !n.offline && !n.barred && (n.reachesOnly == 0 || n.reachesOnly == id) && slices.ContainsFunc(n.homes, func(m *cert.Member) bool { return m.ID == id })
 		if c := n.conn(id); c != nil && !wanted {
 			c.close()
 		} else if c == nil && wanted {

@@ -28,6 +28,8 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		return m.receiveRecord(h, kind.Record)
 	case *pb.HomeMessage_Refusal:
 		m.refused(h, kind.Refusal)
+	case *pb.HomeMessage_Relayed:
+		m.relaying.node.HandBack(kind.Relayed)
 	case *pb.HomeMessage_Resume:
 		h.resume(now)
 	case *pb.HomeMessage_Hold:

@@ -43,7 +43,7 @@ func (m *Machine) waitingSince() time.Time {
 
 // blocked reports whether the switch would sign a report, if only a home would take it.
 func (m *Machine) blocked() bool {
-	return !m.stream.enrolled || (len(m.ports.queue) > 0 || !m.flows.idle()) && m.homes.room(m.now) == 0
+	return !m.stream.enrolled || (len(m.ports.queue) > 0 || !m.flows.idle()) && m.room() == 0
 }
 
 // scoutAt returns when to try the next scout, or zero.

@@ -143,7 +143,7 @@ func (m *Machine) signReports() {
 	s := &m.stream
 	late := m.late()
 	wait := late || m.held()
-	for s.booted && len(s.window) < m.homes.room(m.now) {
+	for s.booted && len(s.window) < m.room() {
 		d := m.newDraft()
 		switch {
 		case !wait:
@@ -168,9 +168,7 @@ func (m *Machine) signReports() {
 
 func (m *Machine) signDraft(d *draft) {
 	d.quiet = len(d.observations) == 0
-	if m.stream.last.at.Seq++; m.stream.last.at.Seq == 1 || len(d.observations) == 0 {
-		d.add(&pb.Observation{Kind: &pb.Observation_PacedHeartbeat{PacedHeartbeat: &pb.Heartbeat{}}})
-	}
+	m.stream.last.at.Seq++
 	r := d.report
 	m.sign(&pb.Report{Observations: d.observations}, &r)
 }

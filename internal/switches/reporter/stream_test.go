@@ -8,7 +8,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -84,15 +83,6 @@ func TestQuietSwitchReportsEveryMinuteAndMendsWhatItsDriverMissed(t *testing.T) 
 		}
 	}
 	w.settle()
-}
-
-func TestASwitchThatIsNeverQuietStillBeginsTheRollCall(t *testing.T) {
-	w := started(t, 1, 1)
-	w.nodes[0].setFlow(1, "east")
-	w.settle()
-	if _, begun := w.View().Tree().Get(fact.RollCallKey()); !begun {
-		t.Error("the view has no roll call")
-	}
 }
 
 func TestAHeartbeatUnderWayLeavesASwitchSettled(t *testing.T) {

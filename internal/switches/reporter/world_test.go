@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -56,6 +57,9 @@ type world struct {
 	// onGates sees each list of trusted ports before it takes effect.
 	onGates func(*node, []reporter.Gate)
 	cache   receipt.Cache
+	// desk answers the polls that neighbours carry, which are lost if there is none. polls counts them.
+	desk  *poll.Desk
+	polls int
 	// onCommit sees every version.
 	onCommit  func(*view.View)
 	lastTag   reporter.Tag

@@ -1,0 +1,227 @@
+package reporter
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/internal/switches/relay"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// A switch is cut off once it has had no connection for aloneAfter, or has waited for unservedAfter with too
+	// few to be sure of an honest one. Until its first boot it allows unservedAfter for either.
+	aloneAfter, unservedAfter = time.Second, 5 * time.Second
+	// A carrier has been proved a new version within proofHolds. While it is asked for a way, it signs a heartbeat
+	// to have another after proofRenewal. So nobody offers a way for long while there is no quorum.
+	proofRenewal, proofHolds = 8 * time.Second, 12 * time.Second
+	// A switch that has had no connection carries nothing for a time that grows with its number, and thus with
+	// the network: up to a minute, in which its neighbours' own calls are likely to get through.
+	settlePerSwitch, settleLimit = 500 * time.Microsecond, time.Minute
+	// A switch polls every pollSoon while it waits, and for busyFor after a decision. Otherwise it polls every pollForRules
+	// if it takes decisions, and else every pollIdle.
+	pollSoon, busyFor, pollForRules, pollIdle = 100 * time.Millisecond, 2 * time.Second, 500 * time.Millisecond, 4 * time.Second
+	// answerHolds is how long after an answer changes are signed. With no way they wait, and merge.
+	answerHolds = 20 * time.Second
+)
+
+// ErrRelayed says that the switch is served only through its neighbours.
+var ErrRelayed = errors.New("no controller serves this switch, so it polls one through its neighbours")
+
+// relaying joins the machine to its relay.Node. It is the node's relay.Switch.
+type relaying struct {
+	m    *Machine
+	node *relay.Node
+
+	cutOff bool
+	// known is the newest version that the machine had at the last look. provedAt is when a home, and not a neighbour,
+	// last brought a newer one, and steadySince since when there has been a connection.
+	known                 stamp
+	provedAt, steadySince time.Time
+	// answeredAt is when a poll was last answered, and decidedAt when a decision was last taken.
+	answeredAt, decidedAt time.Time
+	decided               stamp
+	// signed is the newest report at the last look.
+	signed link
+	// queries go in each poll until an answer has a record. The first asked of them have been in one.
+	queries []*pb.RecordQuery
+	asked   int
+}
+
+// role works out the switch's part, and returns when time alone may change it.
+func (r *relaying) role() (relay.Role, time.Time) {
+	m, hs, s := r.m, &r.m.homes, &r.m.stream
+	proved := r.known != s.newest
+	if r.known = s.newest; proved {
+		r.provedAt = m.now
+	}
+	if !hs.lonelySince.IsZero() {
+		r.steadySince = time.Time{}
+	} else if r.steadySince.IsZero() {
+		r.steadySince = m.now
+	}
+	cutAt := r.cutOffAt()
+	if r.cutOff = m.due(cutAt) || r.cutOff && !proved && hs.connected() <= m.lineage.Roster().F(); r.cutOff {
+		return relay.CutOff, time.Time{}
+	}
+	if r.queries, r.asked, r.answeredAt = nil, 0, (time.Time{}); !s.booted || r.steadySince.IsZero() || !r.node.Asked(m.now) {
+		return relay.Bystander, cutAt
+	}
+	if settled := r.steadySince.Add(min(time.Duration(s.id)*settlePerSwitch, settleLimit)); m.now.Before(settled) {
+		return relay.Bystander, earliest(cutAt, settled)
+	}
+	s.heartbeatAt = earliest(s.heartbeatAt, latest(r.provedAt, s.signedAt).Add(proofRenewal))
+	if lapses := r.provedAt.Add(proofHolds); m.now.Before(lapses) {
+		return relay.Carrier, earliest(cutAt, lapses)
+	}
+	return relay.Bystander, cutAt
+}
+
+// cutOffAt returns when the switch is cut off if nothing changes, or zero.
+func (r *relaying) cutOffAt() time.Time {
+	m, hs := r.m, &r.m.homes
+	switch since := m.waitingSince(); {
+	case hs.connected() == 0 && m.stream.bootedAt.IsZero():
+		return hs.lonelySince.Add(unservedAfter)
+	case hs.connected() == 0:
+		return hs.lonelySince.Add(aloneAfter)
+	case hs.connected() <= m.lineage.Roster().F() && !since.IsZero():
+		return since.Add(unservedAfter)
+	}
+	return time.Time{}
+}
+
+// room returns how many unconfirmed reports some home, or else the neighbours, would take.
+func (m *Machine) room() int {
+	if r := &m.relaying; r.cutOff && m.now.Sub(r.answeredAt) < answerHolds {
+		return evidence.Window
+	}
+	return m.homes.room(m.now)
+}
+
+// flush has the node send what is due, and returns when to call it again.
+func (r *relaying) flush(role relay.Role) time.Time {
+	m, every := r.m, pollIdle
+	if r.signed != m.stream.last {
+		r.signed = m.stream.last
+		r.node.Hurry()
+	}
+	switch {
+	case !r.cutOff:
+	case len(m.stream.window) > 0 || m.blocked() || len(r.queries) > 0 || m.now.Sub(r.decidedAt) < busyFor:
+		every = pollSoon
+	case m.config.Installs:
+		every = pollForRules
+	}
+	return r.node.Flush(m.now, role, every)
+}
+
+// ask has a query go in the next polls, if the switch is cut off.
+func (r *relaying) ask(q *pb.RecordQuery) {
+	if !r.cutOff || slices.ContainsFunc(r.queries, func(o *pb.RecordQuery) bool { return proto.Equal(o, q) }) {
+		return
+	}
+	if r.queries = append(r.queries, q); len(r.queries) > receipt.MaxPollQueries {
+		r.queries, r.asked = r.queries[1:], max(r.asked-1, 0)
+	}
+}
+
+// Ports implements relay.Switch.
+func (r *relaying) Ports() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, p := range r.m.ports.all {
+			if r.open(p) && !yield(p.name) {
+				return
+			}
+		}
+	}
+}
+
+// Open implements relay.Switch.
+func (r *relaying) Open(name string) bool {
+	p := r.m.ports.named[name]
+	return p != nil && r.open(p)
+}
+
+// open needs no handshake, which a switch that starts while it is cut off cannot have yet.
+func (r *relaying) open(p *port) bool {
+	_, planned := r.m.wiring.wires[p.name]
+	return r.m.health(p) == working && (planned || r.m.wiring.wires == nil)
+}
+
+// Poll implements relay.Switch.
+func (r *relaying) Poll() []byte {
+	m := r.m
+	poll := &pb.Poll{Epoch: m.lineage.Roster().Epoch, Holds: m.holds(), Unenrolled: !m.stream.enrolled, Queries: r.queries}
+	if r.asked = len(r.queries); m.config.Installs && m.stream.booted {
+		if poll.Decided = new(uint64); r.decided.epoch == poll.Epoch {
+			*poll.Decided = r.decided.version
+		}
+	}
+	room := evidence.MaxReportSize
+	for _, report := range m.stream.window {
+		entry := report.message.GetReport()
+		if room -= len(entry); room < 0 {
+			break
+		}
+		poll.Entries = append(poll.Entries, entry)
+	}
+	body, _ := poll.MarshalVT() // It never fails.
+	signed := &pb.SignedPoll{Key: m.config.Key.Public().Bytes(), Signature: m.config.Key.Sign(keys.Poll, m.lineage.Cluster(), ident.Sum(body)), Poll: body}
+	raw, _ := signed.MarshalVT() // It never fails.
+	return raw
+}
+
+// Send implements relay.Switch.
+func (r *relaying) Send(port string, frame *pb.RelayFrame) {
+	r.m.out.Frames = append(r.m.out.Frames, Frame{port, encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Relay{Relay: frame}})})
+}
+
+// Hand implements relay.Switch. Successive polls go to each home in turn, as any may lie.
+func (r *relaying) Hand(p *pb.RelayParcel) {
+	if all := r.m.homes.all; len(all) > 0 {
+		r.m.out.Send = append(r.m.out.Send, Envelope{all[p.Turn%uint32(len(all))].id, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Relayed{Relayed: p}}})
+	}
+}
+
+// Answered implements relay.Switch.
+func (r *relaying) Answered(content []byte) { r.m.out.Answers = append(r.m.out.Answers, content) }
+
+// ReceiveAnswer takes one of Effects.Answers, decoded, but for its decision. An error means that someone on the way has lied.
+func (m *Machine) ReceiveAnswer(now time.Time, answer *pb.PollAnswer) (err error) {
+	r, via := &m.relaying, new(home)
+	if m.now = now; !r.cutOff {
+		return nil
+	}
+	if r.answeredAt.IsZero() {
+		m.observer.Problem(0, ErrRelayed)
+	}
+	r.answeredAt = now
+	asked, direct := r.asked, r.known != m.stream.newest
+	for i := 0; i < len(answer.Messages) && err == nil; i++ {
+		switch kind := answer.Messages[i].GetKind().(type) {
+		case *pb.HomeMessage_EpochChange:
+			err = m.receiveChange(via, kind.EpochChange)
+		case *pb.HomeMessage_Record:
+			r.queries, r.asked, asked = r.queries[asked:], r.asked-asked, 0
+			err = m.receiveRecord(via, kind.Record)
+		}
+	}
+	if !direct {
+		r.known = m.stream.newest
+	}
+	return err
+}
+
+// Decided says that the driver has taken the decision with that seal.
+func (m *Machine) Decided(now time.Time, seal *pb.DecisionSeal) {
+	m.relaying.decided, m.relaying.decidedAt = stamp{seal.Epoch, seal.Version}, now
+}
