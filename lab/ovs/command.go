@@ -85,6 +85,10 @@ func run(ctx context.Context, o testbed.Options, out string, cuts int, progress 
 	if len(r.Violations) > 0 {
 		return errors.New(strings.Join(r.Violations, "; "))
 	}
+	if len(r.NotJudged) > 0 {
+		fmt.Fprintf(progress, "Safe, but the repairs are NOT JUDGED: %s. The figures are in %s\n", strings.Join(r.NotJudged, "; "), path)
+		return nil
+	}
 	fmt.Fprintln(progress, "Passed. The figures are in", path)
 	return nil
 }

@@ -117,6 +117,7 @@ func (d *drill) cut(ctx context.Context, path []string, port netfile.Port, fault
 		return err
 	}
 	c.repaired = time.Now()
+	c.WithheldMS = d.starvation.Withheld(c.began, c.repaired.Add(-calm)).Milliseconds()
 	if err := d.mend(ctx, repair); err != nil {
 		return err
 	}

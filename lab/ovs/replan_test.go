@@ -23,6 +23,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/starved"
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
@@ -35,6 +36,8 @@ type worksite struct {
 	forged int
 	// tokens has the last that b was seen to admit at each port, which the neighbour there knows.
 	tokens map[string]string
+	// paused says that the test itself holds packets up.
+	paused bool
 }
 
 // newWorksite adds links to the small network. At the test's end no packet may have gone astray.
@@ -167,7 +170,33 @@ func (w *worksite) step(name string, path []string, work func()) []census.Loss {
 	journeys := sent()
 	c := census.Count(journeys, firewall)
 	t.Logf("%s: %d packets sent, %d lost, %d bypassed", name, c.Sent, c.Sent-c.Delivered, c.Bypassed)
+	// Deep queues keep a bridge that stands still from losing packets, so it shows only in their delay.
+	var slowest census.Journey
+	for _, j := range journeys {
+		if !w.paused && j.Arrived() && j.Delivered.Sub(j.Sent) > slowest.Delivered.Sub(slowest.Sent) {
+			slowest = j
+		}
+	}
+	w.inTime(name+": the slowest packet", slowest.Sent, slowest.Delivered, longestDelay)
 	return census.Losses(journeys)
+}
+
+// A packet may take longestDelay, and a gate gateShuts after a change of the plan.
+const longestDelay, gateShuts = 600 * time.Millisecond, time.Second
+
+// inTime fails the test if a span is too long, or has it skipped if the machine may be to blame.
+func (w *worksite) inTime(what string, from, to time.Time, limit time.Duration) {
+	w.t.Helper()
+	took := to.Sub(from)
+	if took <= limit {
+		return
+	}
+	withheld := w.starvation.Withheld(from, to)
+	if text := fmt.Sprintf("%s took %v, of which the machine withheld %v", what, took, withheld); testbed.Judge(took, withheld, limit) == testbed.Late {
+		w.t.Error(text)
+	} else {
+		starved.NotJudged(w.t, text)
+	}
 }
 
 func (w *worksite) losslessStep(name string, path []string, work func()) {
@@ -212,6 +241,26 @@ func (w *worksite) awaitFence(port string, fenced bool) {
 	}))
 }
 
+// shutBy changes the plan, and demands that b's gate at a port shuts in time. Only a look that began late and found it
+// open counts, so slow looks fail nothing.
+func (w *worksite) shutBy(port string, flags ...string) {
+	w.t.Helper()
+	w.awaitFence(port, false)
+	file, _ := w.draft(flags...)
+	_, err := w.cairnctl("plan", "apply", file)
+	certified := time.Now()
+	lastOpen := certified
+	must.Pass(w.t, cmp.Or(err, testbed.Until(w.t.Context(), func() error {
+		if began := time.Now(); tokenAt(w.t, w.Bridges["b"], port) != "" {
+			lastOpen = began
+			return errors.New("the gate is open")
+		}
+		return nil
+	})))
+	w.inTime("shutting the gate", certified, lastOpen, gateShuts)
+	w.forge(port)
+}
+
 // forge hands b such a frame from a port that is to be fenced. If it reached the host, the census would count a bypass.
 func (w *worksite) forge(port string) {
 	w.t.Helper()
@@ -235,6 +284,7 @@ func (w *worksite) awaitAudit(passes bool, text string) {
 // A pause of a bridge is the machine's doing, and must not read as a loss by the step that it falls in.
 func TestAPausedBridgeLosesNoPacket(t *testing.T) {
 	w := newWorksite(t, 0, "")
+	w.paused = true
 	w.losslessStep("pause the firewall", direct, func() {
 		resume, err := w.Bridges[firewall].Pause()
 		must.Pass(t, err)
@@ -291,6 +341,13 @@ func TestUnwiredPortIsFenced(t *testing.T) {
 	w.step("unwire a busy link", []string{"a", firewall, "c", "b"}, func() { w.replan("--unwire", "b,fw") })
 	w.forge(firewall)
 	w.awaitAudit(true, "0 bypasses")
+}
+
+func TestAGateShutsWithinASecondOfThePlan(t *testing.T) {
+	w := newWorksite(t, 100, "c-b")
+	w.shutBy("c", "--unwire", "b,c")
+	w.replan("--wire", "b,c,c,b,100")
+	w.shutBy("c", "--revoke", "c")
 }
 
 func TestPlannedPortIsFencedUntilItFacesItsPlannedNeighbour(t *testing.T) {

@@ -14,8 +14,9 @@ type Result struct {
 	Run
 	// Unchecked is the same drill on agents that take any decision, signed or not.
 	Unchecked Run `json:"unchecked"`
-	// Violations is empty if the drill passed.
+	// The drill passed if both are empty. NotJudged has the cuts that were slow while the machine was starved.
 	Violations []string `json:"violations"`
+	NotJudged  []string `json:"not_judged"`
 }
 
 // Run is the outcome of one drill.
@@ -48,6 +49,8 @@ type Cut struct {
 	Detour []string `json:"detour"`
 	// RestoredMS runs from the sending of the last probe that got through to the arrival of the next.
 	RestoredMS float64 `json:"restored_ms,omitempty"`
+	// WithheldMS is how much time the machine withheld from the lab meanwhile.
+	WithheldMS int64 `json:"withheld_ms"`
 	// Returned is whether traffic went back to the repaired link, and LostAtRepair counts the probes
 	// that were lost meanwhile.
 	Returned     bool `json:"returned"`
@@ -85,7 +88,7 @@ func (r *Run) timeCuts(probes []census.Journey) {
 
 // judge lists the promises that were broken, and the attacks that did not really take place.
 func (r *Result) judge() {
-	r.Violations = []string{}
+	r.Violations, r.NotJudged = []string{}, []string{}
 	must := func(holds bool, format string, args ...any) {
 		if !holds {
 			r.Violations = append(r.Violations, fmt.Sprintf(format, args...))
@@ -95,15 +98,14 @@ func (r *Result) judge() {
 	must(r.Packets.Looped == 0, "%d packets looped", r.Packets.Looped)
 	must(r.Packets.TCP > 0, "no TCP packet was delivered")
 	must(!r.Stalled, "traffic stood still for %v with every link up", stall)
-	slow := 0
 	for _, c := range r.Cuts {
 		must(c.Detour != nil, "traffic found no way round the cut of %s-%s in %v", c.From, c.To, outage)
-		if c.RestoredMS > float64(outage.Milliseconds()) {
-			slow++
+		text := fmt.Sprintf("traffic stood still for %.0f ms at the cut of %s-%s, and the machine withheld %d ms", c.RestoredMS, c.From, c.To, c.WithheldMS)
+		verdict := testbed.Judge(time.Duration(c.RestoredMS)*time.Millisecond, time.Duration(c.WithheldMS)*time.Millisecond, outage)
+		if must(verdict != testbed.Late, "%s", text); verdict == testbed.NotJudged {
+			r.NotJudged = append(r.NotJudged, text)
 		}
 	}
-	// A cut's deadline stretches with every stall, so on a busy machine it would excuse a delay that is always there.
-	must(slow <= len(r.Cuts)/2, "traffic stood still for over %v at %d of %d cuts", outage, slow, len(r.Cuts))
 	for _, name := range r.Convicted {
 		must(slices.Contains(r.Liars, name), "%s is honest, and was convicted", name)
 	}

@@ -6,20 +6,25 @@ import (
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
 )
 
-func TestStallsExcuseNoMoreThanHalfOfADrillsCuts(t *testing.T) {
-	for slow, violations := range []int{0, 0, 0, 1, 1} {
+func TestOneSlowCutKeepsADrillFromPassing(t *testing.T) {
+	for _, c := range []struct {
+		Cut
+		violations, unjudged int
+	}{
+		{Cut{RestoredMS: 2000}, 0, 0},
+		{Cut{RestoredMS: 2000, WithheldMS: 1500}, 0, 0},
+		{Cut{RestoredMS: 2001}, 1, 0},
+		{Cut{RestoredMS: 2600, WithheldMS: 200}, 1, 0},
+		{Cut{RestoredMS: 2600, WithheldMS: 400}, 0, 1},
+	} {
+		c.Detour = detour
+		quick := Cut{Detour: detour, RestoredMS: 50}
 		r := Result{
-			Run:       Run{Packets: census.Counts{TCP: 1}, Liars: []string{"c1"}, Convicted: []string{"c1"}, RulesRefused: 1},
+			Run:       Run{Packets: census.Counts{TCP: 1}, Liars: []string{"c1"}, Convicted: []string{"c1"}, RulesRefused: 1, Cuts: []Cut{quick, c.Cut, quick}},
 			Unchecked: Run{Packets: census.Counts{Bypassed: 1}},
 		}
-		for i := range 4 {
-			r.Cuts = append(r.Cuts, Cut{Detour: detour, RestoredMS: 1999})
-			if i < slow {
-				r.Cuts[i].RestoredMS = 2001
-			}
-		}
-		if r.judge(); len(r.Violations) != violations {
-			t.Errorf("%d slow cuts of 4 give %q", slow, r.Violations)
+		if r.judge(); len(r.Violations) != c.violations || len(r.NotJudged) != c.unjudged {
+			t.Errorf("%+v gives %q, and leaves %q", c.Cut, r.Violations, r.NotJudged)
 		}
 	}
 }

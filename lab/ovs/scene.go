@@ -15,8 +15,9 @@ import (
 // scene is a testbed with traffic on it, under a census.
 type scene struct {
 	*testbed.Testbed
-	census  *census.Census
-	traffic *traffic
+	census     *census.Census
+	traffic    *traffic
+	starvation *testbed.Starvation
 }
 
 // newScene returns once the hosts of each pair of switches talk, by probes and over TCP.
@@ -29,6 +30,7 @@ func newScene(ctx context.Context, o testbed.Options, pairs [][2]string) (*scene
 	if s.census, err = census.Start(bed); err != nil {
 		return nil, errors.Join(err, s.traffic.stop(), bed.Close())
 	}
+	s.starvation = bed.WatchStarvation()
 	for _, pair := range pairs {
 		if err := s.converse(ctx, pair[0], pair[1]); err != nil {
 			return nil, errors.Join(err, s.close())
@@ -89,4 +91,7 @@ func (s *scene) probes(all []census.Journey, to string) []census.Journey {
 	return slices.DeleteFunc(slices.Clone(all), func(j census.Journey) bool { return j.TCP || j.To != s.Hosts[to].Address })
 }
 
-func (s *scene) close() error { return errors.Join(s.traffic.stop(), s.census.Stop(), s.Close()) }
+func (s *scene) close() error {
+	s.starvation.Stop()
+	return errors.Join(s.traffic.stop(), s.census.Stop(), s.Close())
+}

@@ -22,5 +22,8 @@ func (*Space) Start(*exec.Cmd) error { return errNotLinux }
 // DeepenQueues fails.
 func DeepenQueues(*os.Process, int) error { return errNotLinux }
 
+// AwaitDeviceLock fails.
+func AwaitDeviceLock() error { return errNotLinux }
+
 // Tap fails.
 func (*Space) Tap(bool, func(Sighting)) (func() (int, error), error) { return nil, errNotLinux }
