@@ -27,7 +27,7 @@ type Coverage struct {
 	Packets int
 	// Unfollowed counts the ways that ended as Unknown, the kinds with too many parts to try all, the flows that
 	// outrank a fence, and the bypasses and gates that are faults only if a link that is down in the view
-	// carries packets or has a host in its place, or a table passes its misses on.
+	// carries packets or has a host in its place, or a table whose setting cannot be read passes its misses on.
 	Unfollowed int
 }
 

@@ -60,9 +60,10 @@ func TestAuditCountsWhatMayGoRoundTheFlowsThatItFollows(t *testing.T) {
 		"a drop above the fence":            {flows: []string{"w 65535 eth_type=0x8847,in=host"}},
 		"another type above the fence":      {flows: []string{"w 65535 eth_type=0x88cc,in=host hub", "hub 1 any"}},
 		"a flow above the lease":            {[]string{"e 65535 table=253 host"}, true},
-		"a bypass in a table after a miss":  {append([]string{"w 5 table=2,dst=10.9.0.0/16,in=host hub"}, onward...), true},
-		"the same after a flow that drops":  {flows: append([]string{"w 5 table=2,dst=10.9.0.0/16,in=host hub", "w 0 any"}, onward...)},
-		"no bypass in a table after a miss": {flows: []string{"w 5 table=1,dst=10.9.0.0/16 host"}},
+		"a bypass in a table after a miss":  {append([]string{"w 5 table=2,dst=10.9.0.0/16,in=host hub", "w 180000 miss"}, onward...), true},
+		"the same where misses are dropped": {flows: append([]string{"w 5 table=2,dst=10.9.0.0/16,in=host hub"}, onward...)},
+		"the same after a flow that drops":  {flows: append([]string{"w 180000 miss", "w 5 table=2,dst=10.9.0.0/16,in=host hub", "w 0 any"}, onward...)},
+		"no bypass in a table after a miss": {flows: []string{"w 180000 miss", "w 5 table=1,dst=10.9.0.0/16 host"}},
 	} {
 		if got, coverage := audit(t, slices.Concat(c.flows, sound)...); len(got) > 0 || (coverage.Unfollowed > 0) != c.counted {
 			t.Errorf("%s: found %q with %+v", name, got, coverage)

@@ -50,7 +50,9 @@ func (f *follower) end(steps []Step, fate Fate) {
 // look goes on from a look-up. Branches share the memory of steps, as each ends before the next starts.
 func (f *follower) look(steps []Step, at Step) {
 	switch {
-	case slices.ContainsFunc(steps, func(s Step) bool { return s.End == at.End && s.table == at.table && slices.Equal(s.labels, at.labels) }):
+	case slices.ContainsFunc(steps, func(s Step) bool {
+		return s.End == at.End && s.table == at.table && s.aside == at.aside && slices.Equal(s.labels, at.labels)
+	}):
 		f.end(append(steps, at), Looped)
 		return
 	case len(f.ways) >= maxWays || len(steps) == maxSteps || len(at.labels) > maxLabels, at.unknown && len(at.labels) == 0:
@@ -58,16 +60,28 @@ func (f *follower) look(steps []Step, at Step) {
 		return
 	}
 	table := f.Table(at.Switch)
-	if f.auditing && at.table == 0 && !at.addressed && table.ruleTails[top(at.labels)] {
+	switch {
+	case at.table == 0 && at.marked && !at.again && table.fenced:
+		f.end(append(steps, at), Dropped)
+		return
+	case at.table == rule.FilterTable && !table.trapped: // Only a bridge has flows for these two steps.
+		f.toFilter(steps, at)
+		return
+	case at.table == rule.PassTable && !table.trapped && at.aside != 0:
+		f.fromFilter(steps, at)
+		return
+	}
+	if f.auditing && at.table == 0 && !at.addressed && !at.again && table.ruleTails[top(at.labels)] {
 		f.end(append(steps, at), Unknown) // The sender can make that rule's label of it.
 	}
-	found, sure := table.matching(at.table, at.Port, top(at.labels), &f.packet), false
+	found, sure := table.matching(&at, &f.packet), false
 	var followed []*entry
 	for i, e := range found {
 		if sure && e.priority < found[i-1].priority {
 			break
 		}
-		sure = sure || e.certain(top(at.labels))
+		_, known := at.meets(e.other)
+		sure = sure || known || e.certain(top(at.labels))
 		if f.auditing && slices.ContainsFunc(followed, e.actsAs) {
 			continue
 		}
@@ -79,17 +93,31 @@ func (f *follower) look(steps []Step, at Step) {
 			followed = append(followed, e)
 		}
 	}
-	if sure {
+	if !sure {
+		f.miss(steps, at, table)
+	}
+}
+
+// miss goes on from a look-up that no entry takes.
+func (f *follower) miss(steps []Step, at Step, table *Table) {
+	filtering := at.table == rule.LocalTable && at.aside != 0 // A bridge heeds no setting in that look-up.
+	if at.entry = table.continues[at.table]; at.entry != nil && !filtering {
+		f.act(append(steps, at))
 		return
 	}
 	at.entry = nil
 	way := Way{append(steps, at), Unmatched}
-	if way.handedOver() && !table.trapped {
+	switch {
+	case filtering && !table.trapped:
+		f.fromFilter(way.Steps, at)
+		return
+	case at.aside != 0:
+		way.Fate = Filtered
+	case way.handedOver() && !table.trapped:
 		way.Fate = Delivered
 	}
 	f.end(way.Steps, way.Fate)
-	// A bridge's table can be set to pass a miss on to the next, and OpenFlow 1.4 does not show that setting.
-	if next, ok := table.tableAfter(at.table); ok && f.auditing && table.trapped {
+	if next, ok := table.tableAfter(at.table); ok && f.auditing && table.missesUnknown && !filtering {
 		f.look(way.Steps, Step{End: at.End, table: next, wrapping: at.wrapping, doubtful: true})
 	}
 }
@@ -104,7 +132,10 @@ func top(labels []uint64) uint64 {
 // act carries out the actions of the last step.
 func (f *follower) act(steps []Step) {
 	at := steps[len(steps)-1]
-	w, ways, fate := at.wrapping, len(f.ways), Dropped
+	w, ways, fate, toAppliance := at.wrapping, len(f.ways), Dropped, false
+	if at.aside != 0 {
+		fate = Filtered
+	}
 	below := func() []uint64 { return slices.Clip(w.labels[:max(len(w.labels)-1, 0)]) }
 	for _, a := range at.entry.actions {
 		switch kind := a.Kind.(type) {
@@ -117,6 +148,9 @@ func (f *follower) act(steps []Step) {
 		case *pb.Action_GotoTable:
 			f.look(steps, Step{End: at.End, table: kind.GotoTable, wrapping: w, doubtful: at.doubtful})
 		case *pb.Action_Output:
+			if toAppliance {
+				break
+			}
 			if kind.Output != at.Port || at.entry.isRule() {
 				f.send(steps, kind.Output, w)
 			} else if fate != Unknown {
@@ -124,12 +158,19 @@ func (f *follower) act(steps []Step) {
 			}
 		default:
 			switch text := a.GetOther(); {
+			case text == rule.ToFilter:
+				f.toFilter(steps, at)
+			case text == rule.ToAppliance:
+				f.toAppliance(steps, at)
+				toAppliance = true
+			case text == rule.FromFilter:
+				f.fromFilter(steps, at)
 			case text == rule.ClearInPort:
 				at.Port = ""
 			case text == outputInPort && at.Port != "":
 				f.send(steps, at.Port, w)
 			case setsAddress(text) && len(w.labels) == 0:
-				w.addressed = true
+				w.addressed, w.marked = true, false
 			case text == popVLAN:
 				w.unknown = w.unknown || f.packet.hasTwoTags()
 			case strings.HasPrefix(text, pushVLAN):
@@ -157,7 +198,7 @@ func (f *follower) send(steps []Step, port string, w wrapping) {
 		if w.tagged && f.auditing && !f.packet.hasTwoTags() && f.carriesTwoTags(far) {
 			f.end(steps, Unknown)
 		}
-		w.tagged = false
+		w.tagged, w.aside = false, 0
 		f.look(steps, Step{End: far, wrapping: w, doubtful: at.doubtful || !up})
 	}
 }

@@ -78,14 +78,14 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 	switch {
 	case w.Fate == Looped:
 		return Loop
-	case w.Fate == Unknown:
+	case w.Fate == Unknown, w.Fate == Filtered:
 		return ""
 	case w.handedOver() && j.misses(w, from, last):
 		return Bypass
 	case p.EthType != "": // Few networks mean to carry such frames everywhere.
 		return ""
 	case served && (w.Fate != Delivered || last != service.To), w.Fate == LinkDown,
-		(w.Fate == Unmatched || w.Fate == TurnedBack) && slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.table == 0 }):
+		(w.Fate == Unmatched || w.Fate == TurnedBack) && slices.ContainsFunc(w.Steps[1:], func(s Step) bool { return s.table == 0 && !s.again }):
 		return BlackHole
 	}
 	return ""
@@ -93,7 +93,7 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 
 func (j *Judge) misses(w Way, from, to ident.Switch) bool {
 	via, covered := j.policies[[2]string{j.plan.Switch(from).Region, j.plan.Switch(to).Region}]
-	return covered && !slices.ContainsFunc(w.Steps, func(s Step) bool { return j.plan.Switch(j.id(s.Switch)).Role == via })
+	return covered && !slices.ContainsFunc(w.Steps, func(s Step) bool { return s.inspects() && j.plan.Switch(j.id(s.Switch)).Role == via })
 }
 
 // FaultFrom is Fault for a packet that may be on its way already. One that a link brings may have passed its firewall.

@@ -66,6 +66,12 @@ type Table struct {
 	// trapped says that the switch is a bridge with an agent, and fenced that it has some of a fence.
 	trapped, fenced bool
 	unsurveyed      bool
+	// applianceIn is the port by which an appliance gives packets back, and filters says that the switch has some filter.
+	applianceIn string
+	filters     bool
+	// continues has a stand-in for each table that sends its misses on to the next. MissesUnknown says that any may.
+	continues     map[uint32]*entry
+	missesUnknown bool
 	// shapes lists the kinds of prefix in use, and tables the tables.
 	shapes []shape
 	tables []uint32
@@ -89,6 +95,20 @@ func (t *Table) Add(f *pb.Flow) {
 	m := f.GetMatch()
 	prefix, _ := evidence.ParsePrefix(m.GetPrefix()) // The voters checked it.
 	e := entry{key{f.Table, m.GetLabel(), prefix}, f.Priority, t.detailsOf(f)}
+	if f.Cookie == rule.MissCookie {
+		if t.continues == nil {
+			t.continues = map[uint32]*entry{}
+		}
+		if len(f.Actions) == 0 {
+			t.missesUnknown = true
+		} else {
+			t.continues[f.Table] = &entry{e.key, e.priority, e.details}
+		}
+		return
+	}
+	if t.filters = t.filters || rule.Filters(f); f.Cookie == rule.FilterCookie && e.other == rule.GivenBack {
+		t.applianceIn = e.inPort
+	}
 	if s := (shape{prefix.Bits(), prefix.Addr().BitLen()}); !slices.Contains(t.shapes, s) {
 		t.shapes = append(t.shapes, s)
 	}
@@ -107,6 +127,9 @@ func (t *Table) Add(f *pb.Flow) {
 
 // Unsurveyed reports whether the switch's agent has said that the flows may still be a backup's.
 func (t *Table) Unsurveyed() bool { return t.unsurveyed }
+
+// Filters reports whether the switch has a filter, as [rule.Filters] tells one.
+func (t *Table) Filters() bool { return t.filters }
 
 func (t *Table) detailsOf(f *pb.Flow) *details {
 	m, port := f.GetMatch(), ""
@@ -147,18 +170,19 @@ func (t *Table) from(k key) []entry {
 }
 
 // matching returns the entries that may take a packet, by falling priority, and of equals the most
-// specific first. Label is the packet's outermost, or 0.
-func (t *Table) matching(table uint32, inPort string, label uint64, p *Packet) (found []*entry) {
+// specific first.
+func (t *Table) matching(at *Step, p *Packet) (found []*entry) {
+	table, inPort, label := at.table, at.Port, top(at.labels)
 	ethType, dst := p.typeUnder(label), p.Dst
 	look := func(label uint64, prefix netip.Prefix) {
 		k := key{table, label, prefix}
 		for rest := t.from(k); len(rest) > 0 && rest[0].key == k; rest = rest[1:] {
-			if e := &rest[0]; (e.inPort == "" || e.inPort == inPort) && e.takesType(ethType) {
+			if e := &rest[0]; (e.inPort == "" || e.inPort == inPort) && e.takesType(ethType) && !e.excludes(at) {
 				found = append(found, e)
 			}
 		}
 	}
-	if rule.Label(label).Service() != 0 && inPort != "" {
+	if rule.Label(label).Service() != 0 && inPort != "" && !at.again {
 		if look(rule.AnyLabel, netip.Prefix{}); slices.ContainsFunc(found, (*entry).isGate) {
 			found = nil // The gate has the table look again, as if there were no fence.
 		}

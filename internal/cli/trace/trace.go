@@ -65,6 +65,8 @@ const (
 	// switch that, unlike a bridge, needs no flow for its hosts.
 	Delivered Fate = "delivered"
 	Dropped   Fate = "dropped"
+	// Filtered packets were not passed by a waypoint's filter, which is no fault.
+	Filtered  Fate = "dropped by the filter"
 	Unmatched Fate = "no flow matches"
 	LinkDown  Fate = "sent to a link that is down"
 	Looped    Fate = "loops"
@@ -82,13 +84,19 @@ type Step struct {
 	wrapping
 	entry *entry
 	// doubtful says that the packet has crossed a link that is down in the view, which may yet carry it, or
-	// has gone on from a table in which no flow matched.
+	// has gone on from a table whose setting for a miss is not known.
 	doubtful bool
+	// again says that the packet has not left the switch, but for its filter, since the last look in table 0.
+	again bool
 }
 
 // wrapping is what the way so far has put round a packet, or taken off it.
 type wrapping struct {
 	labels []uint64
+	// aside is the label that a waypoint has taken off while its filter has the packet. Marked says that the
+	// destination address still holds a part of it.
+	aside  uint64
+	marked bool
 	// tagged says that this switch has pushed a VLAN tag, which may be the packet's second.
 	tagged bool
 	// unknown says that a label or a tag has come off a frame that may hold anything.
@@ -130,7 +138,7 @@ func (w Way) handedOver() bool {
 // Switches returns the switches that the packet comes to, in order.
 func (w Way) Switches() (names []string) {
 	for _, s := range w.Steps {
-		if s.table == 0 {
+		if s.table == 0 && !s.again {
 			names = append(names, s.Switch)
 		}
 	}

@@ -41,11 +41,12 @@ func audit(t *testing.T, flows ...string) (findings []string, coverage trace.Cov
 	for _, l := range network.Links {
 		s.AddLink(&pb.LinkInfo{A: l.A, APort: l.APort, B: l.B, BPort: l.BPort, Up: l.B != "dark"})
 	}
-	path, match := []string{"w", "hub", "fw", "hub", "e"}, rule.Match{Prefix: prefix}
+	path, match := []string{"w", "hub", "fw", "fw", "hub", "e"}, rule.Match{Prefix: prefix}
 	for i, sw := range path {
 		action := rule.Action{Deliver: true}
 		if i+1 < len(path) {
 			action = rule.Action{Port: path[i+1], Next: rule.NewLabel(1, false, rule.Cleared, uint32(9-i), 0)}
+			action.Filter = action.Port == sw
 		}
 		s.Table(sw).Add(rule.Rule{Service: 1, Match: match, Action: action}.Flow())
 		match = rule.Match{Label: action.Next}
@@ -78,11 +79,15 @@ func parseFlow(words []string) *pb.Flow {
 			f.Match.Label, f.Match.Other, f.Cookie = rule.AnyLabel, "any service's label", rule.FenceCookie
 		case "lease":
 			f.Table, f.Match.Label, f.Match.Other, f.Cookie = rule.LeaseTable, rule.AnyLabel, "any service's label", rule.LeaseCookie
+		case "miss":
+			f.Match.Other, f.Cookie = "no flow matches", rule.MissCookie
+		case "filter":
+			f.Match.Other, f.Cookie = strings.ReplaceAll(value, "_", " "), rule.FilterCookie
 		case "frames":
 			f.Match.Other, f.Cookie = "eth_type=0x88b5", rule.TrapCookie
 		case "mpls":
 			f.Match.Other, f.Cookie = "eth_type=0x8847", rule.FenceCookie
-		case "tcp", "eth_type":
+		case "tcp", "eth_type", "reg13":
 			f.Match.Other = part
 		}
 	}
@@ -90,7 +95,9 @@ func parseFlow(words []string) *pb.Flow {
 		a := &pb.Action{Kind: &pb.Action_Output{Output: word}}
 		if label, ok := strings.CutPrefix(word, "push="); ok {
 			a.Kind = &pb.Action_PushLabel{PushLabel: number(label)}
-		} else if word == "NORMAL" || word == rule.Admit || word == rule.ClearInPort || strings.Contains(word, ":") {
+		} else if table, ok := strings.CutPrefix(word, "goto="); ok {
+			a.Kind = &pb.Action_GotoTable{GotoTable: uint32(number(table))}
+		} else if word == "NORMAL" || strings.Contains(word, "_") || word == rule.Admit || strings.Contains(word, ":") {
 			a.Kind = &pb.Action_Other{Other: word}
 		}
 		f.Actions = append(f.Actions, a)
@@ -178,8 +185,8 @@ func TestAuditFindsAMissingFence(t *testing.T) {
 		"a drop for each known port":        {flows: []string{host, "e 65534 mpls,in=host"}},
 		"and a bridge that may grow":        {[]string{host, trap, "e 65534 mpls,in=host"}, []string{bypass}},
 		"no gate for a link":                {[]string{host, fence}, []string{"web black hole 10.1.0.0 [w hub fw hub e]"}},
-		"a gate for a bridge with no fence": {[]string{host, fence, gate, "hub 65535 frames"}, []string{bypass, "web bypass 10.1.0.0 [hub e]", "web missing fence 10.1.0.0 [fw hub e]"}},
-		"an open port that skips none":      {[]string{"fw 1 table=1,dst=10.7.0.0/16 host"}, []string{"web missing fence 10.1.0.0 [fw hub e]"}},
+		"a gate for a bridge with no fence": {[]string{host, fence, gate, "hub 65535 frames"}, []string{bypass, "web bypass 10.1.0.0 [fw hub e]", "web bypass 10.1.0.0 [hub e]"}},
+		"an open port beside the filter":    {[]string{"fw 1 table=1,dst=10.7.0.0/16 host"}, []string{"web bypass 10.1.0.0 [fw hub e]"}},
 	} {
 		if got, coverage := audit(t, c.flows...); !slices.Equal(got, c.want) || coverage.Unfollowed > 0 {
 			t.Errorf("%s: found %q with %+v; want %q", name, got, coverage, c.want)

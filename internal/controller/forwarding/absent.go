@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 // maxShunnings bounds the searches for a route without deaf switches.
@@ -27,7 +28,7 @@ func (w *work) routeFor(s *service, without []uint32) (route.Route, bool) {
 				shunned = append(shunned, sw)
 			}
 		}
-		if len(shunned) == known || s.arrives && slices.Equal(r.Links, s.links) {
+		if len(shunned) == known || s.arrives && s.crosses(r.Links) {
 			return r, true
 		}
 		var found bool
@@ -44,7 +45,8 @@ func (w *work) openRoute(s *service, shunned []uint32) (route.Route, bool) {
 		if len(shunned) > 0 {
 			router = router.Avoiding(shunned, nil)
 		}
-		return router.Route(uint32(s.From), uint32(s.To))
+		r, ok := router.Route(uint32(s.From), uint32(s.To))
+		return r, ok && (s.role == "" || w.waypointOn(s, r.Switches) != rule.NoWaypoint)
 	}
 	if r, ok := by(w.router); !ok || !w.barred(r) {
 		return r, ok

@@ -55,7 +55,7 @@ func (a *agenda) followCosts(table costs.Table) {
 // moved takes in that a service's path was over the former links. A link may be in a path twice.
 func (a *agenda) moved(s *service, former []uint32) {
 	for _, link := range former {
-		if slices.Contains(s.links, link) {
+		if link == noLink || slices.Contains(s.links, link) {
 			continue
 		}
 		if a.byLink[link] = slices.DeleteFunc(a.byLink[link], func(o *service) bool { return o == s }); len(a.byLink[link]) == 0 {
@@ -63,7 +63,7 @@ func (a *agenda) moved(s *service, former []uint32) {
 		}
 	}
 	for _, link := range s.links {
-		if !slices.Contains(former, link) {
+		if link != noLink && !slices.Contains(former, link) {
 			a.byLink[link] = append(a.byLink[link], s)
 		}
 	}

@@ -20,8 +20,6 @@ const (
 
 	// A cycle has at least minCycle ticks, and more if over reviewsPerTick would start in one.
 	minCycle, reviewsPerTick = 64, 20
-	// sparedPerTick bounds those of a tick's reviews that also do work which can wait.
-	sparedPerTick = 4
 	// A move that starts at tick 0 may go on every followEvery ticks, up to lastFollow.
 	followEvery, lastFollow = 6, 18
 	// At the next tick, new labels change colour. A second later, the spare rules of the other colour
@@ -63,13 +61,6 @@ func cycleOf(p *plan.Plan) uint64 { return uint64(max(minCycle, len(p.Services()
 // colourOf returns the lowest bit of the labels that a service is given in this round.
 func (r Round) colourOf(service uint32) uint32 {
 	return uint32((r.Tick + uint64(service) + r.cycle() - recolour) / r.cycle() % 2)
-}
-
-// spares reports whether there is time in this cycle for work on a service that can wait. Of the services that are reviewed
-// in one tick, a few take turns.
-func (r Round) spares(service uint32) bool {
-	turns := 1 + uint64(len(r.View.Plan().Services()))/r.cycle()/sparedPerTick
-	return (r.Tick+uint64(service))/r.cycle()%turns == 0
 }
 
 // doomed reports whether a sweep is under a second away that takes a label, should it find it off the path.

@@ -34,7 +34,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	}
 	var broken, pathless []*service
 	for _, s := range due {
-		works, evades := w.works(s, 0, len(s.path)), w.mayEvade(s) || w.spills(s)
+		works, evades := w.works(s, 0, len(s.path)), s.evades || w.spills(s)
 		if outlaws := !evades && w.removeOutlaws(s); outlaws || !works || s.oldDoors() {
 			x.agenda.flag(s)
 		}
@@ -84,7 +84,7 @@ type work struct {
 func (w *work) follow(s *service) {
 	if s.stale {
 		former := slices.Clone(s.links)
-		s.follow(w.plan)
+		s.walk(w.index)
 		w.agenda.moved(s, former)
 	}
 	if len(s.path) == 0 {
@@ -163,7 +163,7 @@ func (w *work) repairs(s *service) ([]detour, bool) {
 		if !routed {
 			return nil, false
 		}
-		stops = s.stopsOf(w.plan, r)
+		stops = w.stopsOf(s, r)
 	}
 	return w.roundGaps(s, stops), true
 }
@@ -186,26 +186,22 @@ func (w *work) layRivals(s *service, awaited []ident.Switch) {
 		if !ok {
 			return
 		}
-		awaited = w.steer(s, w.roundGaps(s, s.stopsOf(w.plan, r)))
+		awaited = w.steer(s, w.roundGaps(s, w.stopsOf(s, r)))
 	}
 }
 
 // ontoRoute returns the detours that move a working path onto its route.
 func (w *work) ontoRoute(s *service) []detour {
 	r, ok := w.routeFor(s, nil)
-	if !ok || slices.Equal(r.Links, s.links) && !w.renames(s) {
+	if !ok || s.crosses(r.Links) {
 		return nil
 	}
-	stops := s.stopsOf(w.plan, r)
-	return s.fitted(stops, w.detours(s, stops, waypointOf(stops)))
+	stops := w.stopsOf(s, r)
+	return s.fitted(stops, w.detours(s, stops))
 }
 
 func (w *work) roundGaps(s *service, stops []stop) []detour {
-	via := waypointOf(stops)
-	if s.inherited() { // A repair must not wait for the ends, as naming the waypoint would.
-		via = rule.NoWaypoint
-	}
-	return s.fitted(stops, slices.DeleteFunc(w.detours(s, stops, via), func(d detour) bool { return w.works(s, d.fork, d.join) }))
+	return s.fitted(stops, slices.DeleteFunc(w.detours(s, stops), func(d detour) bool { return w.works(s, d.fork, d.join) }))
 }
 
 // steer builds detours, and returns the switches that it has work for.

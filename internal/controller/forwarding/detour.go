@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/route"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
@@ -18,22 +17,32 @@ const rankGap = 1 << 12
 // maxSalts bounds the labels that are tried for a new rule before it takes a spare one's.
 const maxSalts = 4
 
-// stop is a switch on a route. A route may stop at a switch twice, but in different stages.
+// stop is a rule on a route. A route may stop at a switch again, but in another stage, as it does at its waypoint.
 type stop struct {
 	sw ident.Switch
-	// stage is the one that packets arrive in. Port is where they leave, unless they are delivered.
+	// stage is the one that packets arrive in. Port is where they leave, unless they are filtered or delivered.
 	stage rule.Stage
 	port  string
+	// filter is the switch's name, if they are filtered.
+	filter rule.Waypoint
 }
 
-func (s *service) stopsOf(p *plan.Plan, r route.Route) []stop {
-	stops, stage, via := make([]stop, len(r.Switches)), s.stage, s.waypointOn(p, r.Switches)
+func (at stop) action(next rule.Label) rule.Action {
+	filter := at.filter != rule.NoWaypoint
+	return rule.Action{Port: at.port, Next: next, Filter: filter, Deliver: at.port == "" && !filter}
+}
+
+func (x *index) stopsOf(s *service, r route.Route) []stop {
+	stops, stage, via := make([]stop, 0, len(r.Switches)+1), s.stage(), x.waypointOn(s, r.Switches)
 	for i, id := range r.Switches {
-		sw := ident.Switch(id)
-		stops[i], stage = stop{sw: sw, stage: stage}, pass(p, sw, via, stage)
-		if i < len(r.Links) {
-			stops[i].port = p.Link(r.Links[i]).From(sw).Port
+		at := stop{sw: ident.Switch(id), stage: stage}
+		if stage == rule.Awaiting && via != rule.NoWaypoint && via == x.names.of[id] {
+			stops, at.stage = append(stops, stop{sw: at.sw, stage: stage, filter: via}), rule.Filtering
 		}
+		if i < len(r.Links) {
+			at.port = x.plan.Link(r.Links[i]).From(at.sw).Port
+		}
+		stops, stage = append(stops, at), at.stage.After(false)
 	}
 	return stops
 }
@@ -56,7 +65,8 @@ func (s *service) whole(stops []stop) []detour {
 // The sweep spares what a rule of the new colour leads to. A turn straight back into the path has no such rule, and
 // an earlier turn that the view has yet to show may leave its target to be swept. So until the sweep is past, such
 // a detour goes on for a stop.
-func (w *work) detours(s *service, stops []stop, via rule.Waypoint) []detour {
+func (w *work) detours(s *service, stops []stop) []detour {
+	via := waypointOf(stops)
 	if via != s.waypoint() {
 		return s.whole(stops)
 	}
@@ -68,7 +78,7 @@ func (w *work) detours(s *service, stops []stop, via rule.Waypoint) []detour {
 			continue
 		}
 		d := detour{stops[start:i], fork, fork + 1 + ahead, via}
-		straight := len(d.stops) == 1 && s.rules[s.path[fork]] != rule.Action{Port: d.stops[0].port, Next: s.end(d)}
+		straight := len(d.stops) == 1 && s.rules[s.path[fork]] != d.stops[0].action(s.end(d))
 		if !straight || !w.doomed(s.ID, s.end(d)) {
 			all, start, fork = append(all, d), i, d.join
 		}
@@ -104,7 +114,7 @@ func (s *service) rulesOf(d detour, colour uint32) iter.Seq2[place, rule.Action]
 	return func(yield func(place, rule.Action) bool) {
 		next, rank, fall := s.end(d), s.end(d).Rank(), s.fall(d)
 		for i, stop := range slices.Backward(d.stops) {
-			action, at := rule.Action{Port: stop.port, Next: next, Deliver: stop.port == ""}, s.path[d.fork]
+			action, at := stop.action(next), s.path[d.fork]
 			if rank += fall; i > 0 {
 				at = s.newPlace(stop, d.via, rank, colour, action)
 			}
@@ -133,9 +143,6 @@ func (s *service) newPlace(stop stop, via rule.Waypoint, rank, colour uint32, ac
 	salt := saltOf(action, colour)
 	for tries := uint32(0); ; tries++ {
 		at := place{stop.sw, rule.Match{Label: via.Label(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt+2*tries)}}
-		if via == rule.NoWaypoint && s.inherited() {
-			at.Label = at.Label.Unbound()
-		}
 		// A turn into a spare rule may be on its way, so that is left alone too, unless a switch claims to have
 		// every label. Ranks fall along the path, so at most one of its rules can be in the way.
 		if have, taken := s.rules[at]; !taken || have == action || tries >= maxSalts && !slices.Contains(s.path, at) {

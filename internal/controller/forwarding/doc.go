@@ -23,9 +23,9 @@
 //
 // # Withdrawals
 //
-// Under a policy, every label of a path names the switch that clears it. So one test serves for each rule that is not
-// part of a path which is seen to arrive: it stays only while the switch that it names has the role. That needs no knowledge of
-// the other switches, nor of the plan that the rule was laid under, which a recovery may have lost.
+// Under a policy, every label of a path names the switch whose filter its packets pass. So one test serves for each
+// rule: it stays only while the switch that it names has the role. That needs no knowledge of the other switches, nor of
+// the plan that the rule was laid under, which a recovery may have lost. An earlier release's label under a policy fails it.
 //
 // A path that fails the test, or is seen to evade its policy, is taken away at every hop at once. So are a first rule
 // that the plan has dropped, and a removed service's rules. A service that moves takes a new number, so its old rules are a

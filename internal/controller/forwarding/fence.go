@@ -29,7 +29,8 @@ func (x *index) shut(from ident.Switch, link uint32) bool {
 // spills reports whether a path ends at a bridge with neither its rule nor a fence, whose other flows may send the labels anywhere.
 func (x *index) spills(s *service) bool {
 	last := len(s.path) - 1
-	return last >= 0 && len(s.links) > last && x.switches[x.plan.Link(s.links[last]).From(s.path[last].sw).Peer].ReportsOnly()
+	return last >= 0 && len(s.links) > last && s.links[last] != noLink &&
+		x.switches[x.plan.Link(s.links[last]).From(s.path[last].sw).Peer].ReportsOnly()
 }
 
 // barred reports whether a route comes to a shut gate.
@@ -44,7 +45,7 @@ func (x *index) barred(r route.Route) bool {
 
 // carries reports whether a service's packets get over the i'th link of its path.
 func (w *work) carries(s *service, i int) bool {
-	return w.View.Costs().At(s.links[i]) != costs.Unusable && !w.shut(s.path[i].sw, s.links[i])
+	return s.links[i] == noLink || w.View.Costs().At(s.links[i]) != costs.Unusable && !w.shut(s.path[i].sw, s.links[i])
 }
 
 // gated returns a router that takes no link which is shut at either end.

@@ -34,6 +34,7 @@ type index struct {
 	// strays has the rules of the services that the plan lacks.
 	strays   map[place]stray
 	switches []holder
+	names    names
 	agenda   agenda
 }
 
@@ -198,9 +199,10 @@ func (x *index) put(id uint32, at place, action rule.Action) {
 }
 
 func (x *index) replan(p *plan.Plan) {
-	via := policies{}
+	x.names.extend(p)
+	via := map[[2]string]plan.Role{}
 	for _, policy := range p.Policies() {
-		via[[2]string{policy.FromRegion, policy.ToRegion}] = rule.Awaiting(policy.Via)
+		via[[2]string{policy.FromRegion, policy.ToRegion}] = policy.Via
 	}
 	// With no flows yet, a switch has none to read again.
 	for len(x.switches) < p.NumSwitches() {
@@ -217,9 +219,8 @@ func (x *index) replan(p *plan.Plan) {
 		if delete(former, planned.ID); s == nil {
 			s = &service{rules: map[place]rule.Action{}}
 		}
-		s.Service, s.stale, s.place, s.via = planned, true, len(x.planned), via
-		s.stage = via.between(p, s.From, s.To)
-		s.leaves = s.stage.After(p.Switch(s.From).Role)
+		s.Service, s.stale, s.place = planned, true, len(x.planned)
+		s.role = via[[2]string{p.Switch(s.From).Region, p.Switch(s.To).Region}]
 		x.planned, x.byID[s.ID], x.doors[s.door()] = append(x.planned, s), s, s
 	}
 	for id, s := range former {

@@ -56,11 +56,17 @@ func TestANewClusterTakesUpNoPathOfTheOld(t *testing.T) {
 
 // The enrolment of the firewall x is lost. The operators enrol a new firewall, which takes x's number, and then x as a core switch.
 func TestALostFirewallIsNotTakenForTheNextToBeEnrolled(t *testing.T) {
-	t.Run("that has yet to report", func(t *testing.T) { loseFirewall(t, false) })
-	t.Run("that is at work", func(t *testing.T) { loseFirewall(t, true) })
+	for name, next := range map[string]func(*world){
+		"that has yet to report":   func(*world) {},
+		"that is at work":          func(w *world) { w.follow("y") },
+		"that has yet to survey":   func(w *world) { w.bootAgain("y") },
+		"through another recovery": func(w *world) { w.follow("y"); w.restore(w.View) },
+	} {
+		t.Run(name, func(t *testing.T) { loseFirewall(t, next) })
+	}
 }
 
-func loseFirewall(t *testing.T, nextReports bool) {
+func loseFirewall(t *testing.T, next func(*world)) {
 	w := wired(t, "w-fw:5 fw-e:5")
 	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
 	backup, x, xDevice := w.View, *w.S[0], &device{flows: map[string]*pb.Flow{}}
@@ -88,9 +94,7 @@ func loseFirewall(t *testing.T, nextReports bool) {
 	w.Commit(w.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "y", Region: "west", Role: "firewall", Key: y.Key.Public().Bytes()}}}))
 	x.ID, w.S[3], w.devices[3] = 4, &y, &device{flows: map[string]*pb.Flow{}}
 	enrol("core")
-	if nextReports {
-		w.follow("y")
-	}
+	next(w)
 	w.follow("w")
 	if w.run(3 * 64); w.fromWest().Fate == trace.Delivered && !slices.Contains(w.fromWest().Switches(), "fw") {
 		t.Errorf("a packet is delivered by %v", w.fromWest().Switches())

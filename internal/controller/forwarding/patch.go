@@ -5,7 +5,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/route"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 // gap is a run of links that carry nothing, by the switches at its ends.
@@ -25,7 +24,9 @@ func (w *work) patched(s *service) ([]stop, bool) {
 			end++
 		}
 		if end == i {
-			r.Links, r.Switches = append(r.Links, s.links[i]), append(r.Switches, uint32(s.path[i+1].sw))
+			if s.links[i] != noLink {
+				r.Links, r.Switches = append(r.Links, s.links[i]), append(r.Switches, uint32(s.path[i+1].sw))
+			}
 			i++
 			continue
 		}
@@ -35,10 +36,7 @@ func (w *work) patched(s *service) ([]stop, bool) {
 		}
 		r.Links, r.Switches, i = append(r.Links, way.Links...), append(r.Switches, way.Switches[1:]...), end
 	}
-	p := w.View.Plan()
-	stops := s.stopsOf(p, r)
-	cleared := stops[len(stops)-1].stage.After(p.Switch(s.To).Role) == rule.Cleared // A gap may have held the waypoint.
-	return straighten(stops), cleared
+	return straighten(w.stopsOf(s, r)), true
 }
 
 func (w *work) wayRound(g gap) route.Route {

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -28,35 +29,34 @@ func (p place) rank() uint32 {
 	return p.Label.Rank()
 }
 
+// noLink stands for the way through a switch's filter, from one of its rules to the next.
+const noLink = math.MaxUint32
+
 // onward returns the link that a rule sends packets over and the place that they come to, if it is planned and the rank falls.
 func (p place) onward(planned *plan.Plan, action rule.Action) (link uint32, far place, ok bool) {
-	if link, ok = planned.LinkAt(p.sw, action.Port); !ok || action.Next.Rank() >= p.rank() {
-		return 0, place{}, false
+	link, far = noLink, place{p.sw, rule.Match{Label: action.Next}}
+	if !action.Filter {
+		if link, ok = planned.LinkAt(p.sw, action.Port); !ok {
+			return 0, place{}, false
+		}
+		far.sw = planned.Link(link).From(p.sw).Peer
 	}
-	return link, place{planned.Link(link).From(p.sw).Peer, rule.Match{Label: action.Next}}, true
-}
-
-// policies has the stage in which a packet starts, by the regions that it goes from and to.
-type policies map[[2]string]rule.Stage
-
-func (via policies) between(p *plan.Plan, from, to ident.Switch) rule.Stage {
-	return via[[2]string{p.Switch(from).Region, p.Switch(to).Region}]
+	return link, far, action.Next.Rank() < p.rank()
 }
 
 // service is a planned service and its certified rules.
 type service struct {
 	plan.Service
-	via policies
+	// role is the one that its policy asks for, or empty.
+	role plan.Role
 	// place is its index among the planned services, and flagged says that it is on the agenda.
 	place   int
 	flagged bool
-	// stage is that of a packet as it comes to the first switch, and leaves that in which it goes on from there.
-	stage, leaves rule.Stage
-	rules         map[place]rule.Action
+	rules   map[place]rule.Action
 	// doors counts the rules that take unlabelled packets.
 	doors int
 
-	// The rest is worked out by follow, which must run again while stale is set.
+	// The rest is worked out by walk, which must run again while stale is set.
 	stale bool
 	// path holds the rules that a packet meets, and links[i] is the link that path[i] sends it over.
 	path  []place
@@ -67,6 +67,14 @@ type service struct {
 }
 
 func (s *service) door() place { return place{s.From, rule.Match{Prefix: s.Prefix}} }
+
+// stage returns that of a packet as it comes to the first switch.
+func (s *service) stage() rule.Stage {
+	if s.role == "" {
+		return rule.Cleared
+	}
+	return rule.Awaiting
+}
 
 func (s *service) put(at place, action rule.Action) {
 	if s.rules[at], s.stale = action, true; at.Label == 0 {
@@ -81,46 +89,42 @@ func (s *service) delete(at place) {
 	}
 }
 
-// follow finds the path, and judges it.
-func (s *service) follow(p *plan.Plan) {
-	if s.walk(p); s.shared() {
-		s.arrives, s.evades = false, true
-	}
-}
-
-// walk goes on over links that are down, so that a detour can rejoin the path.
-func (s *service) walk(p *plan.Plan) {
+// walk finds the path, and judges it. It goes on over links that are down, so that a detour can rejoin the path.
+func (s *service) walk(x *index) {
 	s.stale, s.path, s.links, s.arrives, s.evades = false, s.path[:0], s.links[:0], false, false
-	for at, stage := s.door(), s.stage; ; {
+	for at := s.door(); ; {
 		action, ok := s.rules[at]
 		if !ok {
 			return
 		}
-		s.path, stage = append(s.path, at), pass(p, at.sw, at.Label.Waypoint(), stage)
+		s.path = append(s.path, at)
+		next, kept := action.Next, x.keepsStage(s, at, action)
 		if action.Deliver {
-			s.evades = !s.obeys(p, at.sw) || stage != rule.Cleared
-			s.arrives = at.sw == s.To && !s.evades
+			s.arrives, s.evades = kept, !kept
 			return
 		}
-		next := action.Next
-		s.evades = action.Port != "" && action != foreign && stage != rule.Cleared && next.Stage() != stage
-		link, far, ok := at.onward(p, action)
-		if !ok || next.Service() != s.ID || next.IPv6() != s.Prefix.Addr().Is6() || next.Stage() != stage ||
-			at.Label != 0 && next.Waypoint() != at.Label.Waypoint() {
+		// A path that still has a filter which its policy no longer asks for works until it is laid again.
+		s.evades = next != 0 && (!x.vouches(s, next) || !kept && s.role != "")
+		link, far, ok := at.onward(x.plan, action)
+		if !ok || !kept || s.evades || next.Service() != s.ID || next.IPv6() != s.Prefix.Addr().Is6() {
 			return
 		}
 		s.links, at = append(s.links, link), far
 	}
 }
 
-// obeys reports whether the path meets the policy for the switch that it delivers at, which may be a
-// former end of the service.
-func (s *service) obeys(p *plan.Plan, last ident.Switch) bool {
-	stage := s.via.between(p, s.From, last)
-	for _, at := range s.path {
-		stage = stage.After(p.Switch(at.sw).Role)
+// crosses reports whether the path is over those links.
+func (s *service) crosses(links []uint32) bool {
+	for _, link := range s.links {
+		if link == noLink {
+			continue
+		}
+		if len(links) == 0 || links[0] != link {
+			return false
+		}
+		links = links[1:]
 	}
-	return stage == rule.Cleared
+	return len(links) == 0
 }
 
 // drops reports whether the first switch is known to drop the service's packets.
@@ -131,13 +135,6 @@ func (s *service) drops() bool {
 
 // oldDoors reports whether packets can enter by a rule that the plan no longer asks for.
 func (s *service) oldDoors() bool { return s.doors > min(len(s.path), 1) }
-
-// shared reports whether an old door may be feeding the path, under a policy of its own.
-func (s *service) shared() bool { return s.oldDoors() && unbound(s.path) }
-
-func unbound(path []place) bool {
-	return slices.ContainsFunc(path, func(at place) bool { return at.Label != 0 && !at.Label.Bound() })
-}
 
 // spare returns the rules that are off the path, in order.
 func (s *service) spare() []place {

@@ -4,35 +4,9 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
-
-// inheritFirewalled gives w, fw and e the rules of a path that the fourth release laid.
-func (w *world) inheritFirewalled() {
-	inherited := func(stage rule.Stage, rank uint32) rule.Label { return rule.NewLabel(1, false, stage, rank, 0) | 1<<10 }
-	before, after := inherited(rule.Awaiting(netfile.Firewall), 8192), inherited(rule.Cleared, 4096)
-	for sw, r := range map[string]rule.Rule{
-		"w":  {Service: 1, Match: rule.Match{Prefix: prefix}, Action: rule.Action{Port: "fw", Next: before}},
-		"fw": {Service: 1, Match: rule.Match{Label: before}, Action: rule.Action{Port: "e", Next: after}},
-		"e":  {Service: 1, Match: rule.Match{Label: after}, Action: rule.Action{Deliver: true}},
-	} {
-		w.write(sw, &pb.RuleChange{Set: []*pb.Flow{r.Flow()}})
-	}
-}
-
-// The fourth release laid the path, through the firewall. Its last switch is the first to be back.
-func TestARecoveryKeepsAnInheritedPathThatMeetsItsPolicy(t *testing.T) {
-	w := wired(t, "w-fw:1 fw-e:1")
-	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
-	w.inheritFirewalled()
-	w.carry(2 * 64)
-	w.restore(w.View)
-	w.bootAgain("e")
-	w.survey("e")
-	w.carry(2 * 64)
-}
 
 // Every switch is back but x, which then stops being a firewall. The backup may be older than the path through x.
 func TestAPathLeavesAFormerFirewallThatIsNotBackFromARecovery(t *testing.T) {

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -8,81 +9,79 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
-// pass returns the stage in which a packet leaves a switch. If its label names a waypoint, no other switch clears it.
-func pass(p *plan.Plan, sw ident.Switch, via rule.Waypoint, stage rule.Stage) rule.Stage {
-	if via != rule.NoWaypoint && via != rule.WaypointAt(sw) {
-		return stage
+// names has what labels call each switch. A switch's number would not do, since a recovery that loses an enrolment gives
+// that out again. So a name comes from the first key, and is the next free one if an older switch has it: no two share one.
+type names struct {
+	of      []rule.Waypoint
+	bearers map[rule.Waypoint]ident.Switch
+}
+
+// extend names the switches that a plan has gained. Any beyond the last name has none, and no packet passes it as a waypoint.
+func (n *names) extend(p *plan.Plan) {
+	if n.bearers == nil {
+		n.bearers = make(map[rule.Waypoint]ident.Switch, p.NumSwitches())
 	}
-	return stage.After(p.Switch(sw).Role)
+	for sw := ident.Switch(len(n.of)); int(sw) < p.NumSwitches(); sw++ {
+		name := rule.NoWaypoint
+		if len(n.bearers) < int(rule.MaxWaypoint) {
+			name = rule.Waypoint(binary.LittleEndian.Uint32(p.SwitchKey(sw, 1).Public().Bytes()))
+			for taken := true; taken; _, taken = n.bearers[name] {
+				name = name%rule.MaxWaypoint + 1
+			}
+			n.bearers[name] = sw
+		}
+		n.of = append(n.of, name)
+	}
 }
 
 // waypoint returns the one that the path's labels name.
 func (s *service) waypoint() rule.Waypoint { return s.rules[s.door()].Next.Waypoint() }
 
-// waypointOn returns the path's waypoint if a route can keep it, since another takes a whole new path.
-func (s *service) waypointOn(p *plan.Plan, switches []uint32) rule.Waypoint {
-	via := s.waypoint()
-	clears := func(sw uint32) bool { return pass(p, ident.Switch(sw), via, s.leaves) == rule.Cleared }
-	if s.leaves != rule.Cleared && slices.ContainsFunc(switches, clears) {
-		return via
-	}
-	return rule.NoWaypoint
+// serves reports whether a waypoint has the role that a service's policy asks for.
+func (x *index) serves(s *service, via rule.Waypoint) bool {
+	sw, named := x.names.bearers[via]
+	return named && x.plan.Switch(sw) != nil && x.plan.Switch(sw).Role == s.role
 }
 
-// waypointOf returns the stop past the first at which a route is cleared.
+// waypointOn returns the waypoint for a route: the path's own if the route passes it, since another takes a whole new path.
+func (x *index) waypointOn(s *service, switches []uint32) rule.Waypoint {
+	if s.role == "" {
+		return rule.NoWaypoint
+	}
+	own, first := s.waypoint(), rule.NoWaypoint
+	for _, sw := range slices.Backward(switches) {
+		if via := x.names.of[sw]; x.serves(s, via) {
+			if first = via; via == own {
+				break
+			}
+		}
+	}
+	return first
+}
+
 func waypointOf(stops []stop) rule.Waypoint {
-	for _, at := range slices.Backward(stops[1:]) {
-		if at.stage != rule.Cleared {
-			return rule.WaypointAt(at.sw)
+	for _, at := range stops {
+		if at.filter != rule.NoWaypoint {
+			return at.filter
 		}
 	}
 	return rule.NoWaypoint
 }
 
-// vouches reports whether a label shows that its packets pass the role that they owe, whatever the other rules on their way are.
-func (w *work) vouches(s *service, l rule.Label, owed rule.Stage) bool {
-	if owed == rule.Cleared {
-		return true
-	}
-	found, unseen := false, w.leadsOutOfSight(s)
-	for sw := range l.Waypoint().Switches(w.plan.NumSwitches()) {
-		switch {
-		case unseen && !w.mayCarry(sw, s): // The label means a namesake, or one whose number a recovery has given out again.
-		case owed.After(w.plan.Switch(sw).Role) == rule.Cleared:
-			found = true
-		case unseen && w.restored(sw):
-			return false // Of those with the name, this may be the one that was meant.
-		}
-	}
-	return found
+// vouches reports whether a label shows that its packets meet their policy, whatever the other rules on their way are.
+func (x *index) vouches(s *service, l rule.Label) bool {
+	return l.WellFormed() && (s.role == "" || x.serves(s, l.Waypoint()))
 }
 
-// mayCarry reports whether a switch holds a rule of a service, or was at work before a recovery and has yet to say.
-func (w *work) mayCarry(sw ident.Switch, s *service) bool {
-	if w.restored(sw) {
-		return w.View.LastReport(sw) != 0
+// keepsStage reports whether a rule treats a packet as its stage and its waypoint require.
+func (x *index) keepsStage(s *service, at place, action rule.Action) bool {
+	stage, via := at.Label.Stage(), at.Label.Waypoint()
+	if at.Label == 0 {
+		stage, via = s.stage(), action.Next.Waypoint()
 	}
-	for at := range s.rules {
-		if at.sw == sw {
-			return true
-		}
+	if action.Deliver {
+		return at.sw == s.To && stage != rule.Awaiting
 	}
-	return false
+	filter := stage == rule.Awaiting && x.names.of[at.sw] == via
+	return action.Filter == filter && action.Next.Stage() == stage.After(filter) && action.Next.Waypoint() == via && action.Next.WellFormed()
 }
-
-// mayEvade reports whether a path is seen to evade its policy, or is not seen to its end and has no label that vouches for the rest.
-func (w *work) mayEvade(s *service) bool {
-	if s.evades || s.arrives || len(s.path) == 0 {
-		return s.evades
-	}
-	next := s.rules[s.path[len(s.path)-1]].Next
-	return next != 0 && !w.vouches(s, next, s.leaves)
-}
-
-// inherited reports whether a path meets its policy under the fourth release's labels, which name no waypoint.
-func (s *service) inherited() bool {
-	return s.arrives && s.leaves != rule.Cleared && s.waypoint() == rule.NoWaypoint
-}
-
-// renames reports whether an inherited path is due to be laid again.
-func (w *work) renames(s *service) bool { return s.inherited() && w.spares(s.ID) }

@@ -1,14 +1,15 @@
 package forwarding_test
 
 import (
+	"encoding/binary"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -111,33 +112,6 @@ func TestARevokedFormerFirewallIsLeftAtOnce(t *testing.T) {
 	w.watch(3 * 64)
 }
 
-func TestAnInheritedPathComesToNameItsFirewallWithNoLoss(t *testing.T) {
-	w := wired(t, "w-fw:1 fw-e:1")
-	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
-	w.inheritFirewalled()
-	w.carry(3 * 64)
-	w.checkSettled()
-	for _, f := range w.devices[w.id("e")].flows {
-		if via := rule.Label(f.Match.Label).Waypoint(); via != rule.WaypointAt(w.id("fw")) {
-			t.Errorf("e delivers under a label that names %d", via)
-		}
-	}
-}
-
-// The cluster is recovered before any review, so no label says which switch clears it.
-func TestAnInheritedPathUnderAPolicyIsDroppedWhileItIsOutOfSight(t *testing.T) {
-	w := wired(t, "w-fw:1 fw-e:1")
-	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
-	w.inheritFirewalled()
-	w.restore(w.View)
-	w.follow("w")
-	w.step()
-	w.want("w", trace.Dropped)
-	w.follow("fw e")
-	w.run(4)
-	w.want("w fw e", trace.Delivered)
-}
-
 // The way round the cut passes a second firewall. The path keeps its own, and so needs nothing of its ends.
 func TestARepairKeepsItsFirewall(t *testing.T) {
 	w := wired(t, "w-m:1 m-fw:1 fw-e:1 m-x:2 x-fw:2")
@@ -150,52 +124,51 @@ func TestARepairKeepsItsFirewall(t *testing.T) {
 	w.want("w m x fw e", trace.Delivered)
 }
 
-// Labels have one name for fw and x, so that of a path through x seems to be right.
+// The keys of fw and x ask for one name, and their numbers are 16,383 apart. Nobody hears from x, nor from the
+// first switch, which has turned into the path without saying so.
 func TestAFormerFirewallHidesBehindNoNamesake(t *testing.T) {
-	net := wiring(t, "fw-w:5 fw-e:5")
-	for rule.WaypointAt(ident.Switch(len(net.Switches))) != rule.WaypointAt(0) {
-		net.Switches = append(net.Switches, netfile.Switch{Name: fmt.Sprint("s", len(net.Switches)), Region: "west", Role: netfile.Core})
+	w := wired(t, "fw-w:5 fw-e:5")
+	twins, edit := namesakes(), &pb.PlanEdit{Policies: firewalled}
+	enrol := func(name, role string, key keys.Private[keys.Switch]) {
+		edit.Switches = append(edit.Switches, &pb.PlanSwitchEdit{Name: name, Region: "west", Role: role, Key: key.Public().Bytes()})
 	}
-	net.Switches = append(net.Switches, netfile.Switch{Name: "x", Region: "west", Role: netfile.Firewall})
-	net.Links = append(net.Links, wiring(t, "w-x:1 x-e:1").Links...)
-	w := newWorld(t, net)
-	w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
-	w.run(6)
+	enrol("twin", "firewall", twins[0])
+	for i := range 16_382 {
+		enrol(fmt.Sprint("s", i), "core", keyOf(1<<31+uint32(i)))
+	}
+	enrol("x", "firewall", twins[1])
+	x := *w.S[0]
+	x.ID, x.Key, x.At = ident.Switch(len(w.S)+16_383), twins[1], evidence.Position{}
+	for _, end := range []string{"w", "e"} {
+		edit.Wire = append(edit.Wire, &pb.PlanLink{A: uint32(w.id(end)), APort: "x", B: uint32(x.ID), BPort: end, Floor: 1})
+	}
+	w.Commit(w.Change(edit))
+	for len(w.S) <= int(x.ID) {
+		w.S, w.devices = append(w.S, &x), append(w.devices, &device{flows: map[string]*pb.Flow{}})
+	}
+	w.Commit(x.Boot())
+	w.raise(w.linkAt("w", "x"), 0)
+	w.raise(w.linkAt("e", "x"), 0)
+	w.run(2)
+	w.turnUnseen()
 	w.want("w x e", trace.Delivered)
-	w.restore(w.View)
-	w.follow("w fw e")
-	w.carry(4)
-	w.cast("x", "core")
+	w.devices[x.ID].deaf = true
+	w.Commit(w.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "x", Region: "west", Role: "core", Revoke: true}}}))
 	w.watch(8)
-	w.want("w fw e", trace.Delivered)
 }
 
-// Neither end takes a rule, so the path cannot be laid again under labels that name the firewall.
-func TestAnInheritedPathUnderAPolicyIsMendedWithoutItsEnds(t *testing.T) {
-	for cut, want := range map[[2]string]string{{"m", "fw"}: "w m x fw n e", {"fw", "n"}: "w m fw y n e"} {
-		w := wired(t, "w-m:1 m-fw:1 fw-n:1 n-e:1 m-x:2 x-fw:2 fw-y:2 y-n:2")
-		w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
-		path, next := strings.Fields("w m fw n e"), rule.Action{Deliver: true}
-		for i, sw := range slices.Backward(path) {
-			match, stage := rule.Match{Prefix: prefix}, rule.Cleared
-			if i <= slices.Index(path, "fw") {
-				stage = rule.Awaiting(netfile.Firewall)
-			}
-			if i > 0 {
-				match = rule.Match{Label: rule.NewLabel(1, false, stage, uint32(len(path)-i)*4096, 0).Unbound()}
-			}
-			w.write(sw, &pb.RuleChange{Set: []*pb.Flow{rule.Rule{Service: 1, Match: match, Action: next}.Flow()}})
-			next = rule.Action{Port: sw, Next: match.Label}
+func keyOf(seed uint32) keys.Private[keys.Switch] {
+	return keys.FromSeed[keys.Switch](ident.Sum(binary.BigEndian.AppendUint32(nil, seed)))
+}
+
+// namesakes returns two keys that ask for the same name in labels.
+func namesakes() [2]keys.Private[keys.Switch] {
+	seen := map[rule.Waypoint]uint32{}
+	for seed := uint32(0); ; seed++ {
+		name := rule.Waypoint(binary.LittleEndian.Uint32(keyOf(seed).Public().Bytes())) % rule.MaxWaypoint
+		if other, taken := seen[name]; taken {
+			return [2]keys.Private[keys.Switch]{keyOf(other), keyOf(seed)}
 		}
-		first, last := w.devices[w.id("w")], w.devices[w.id("e")]
-		first.deaf, last.deaf = true, true
-		w.carry(64)
-		w.cut(w.linkAt(cut[0], cut[1]))
-		w.watch(4)
-		w.carry(2 * 64)
-		w.want(want, trace.Delivered)
-		first.deaf, last.deaf = false, false
-		w.carry(4 * 64)
-		w.checkSettled()
+		seen[name] = seed
 	}
 }

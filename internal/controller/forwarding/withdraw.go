@@ -26,7 +26,6 @@ func (w *work) removeOutlaws(s *service) bool {
 	if len(s.rules) == len(s.path) {
 		return false
 	}
-	// Labels that are not bound to their ends are left to the sweep, unless something may be wrong with their way.
 	suspect := s.oldDoors()
 	for at, action := range s.rules {
 		suspect = suspect || at.Label != 0 && !w.lawful(s, at, action) && !slices.Contains(s.path, at)
@@ -37,22 +36,16 @@ func (w *work) removeOutlaws(s *service) bool {
 	// Nothing is laid for a door until it is in, so until then every label is an old one.
 	doorless := len(s.path) == 0 && !w.restored(s.From)
 	for _, at := range s.spare() {
-		if at.Label != 0 && (doorless || !at.Label.Bound() || !w.lawful(s, at, s.rules[at])) {
+		if at.Label != 0 && (doorless || !w.lawful(s, at, s.rules[at])) {
 			w.out.remove(urgent, s.ID, at)
 		}
 	}
 	return true
 }
 
-// lawful reports whether a label's rule fits its switch's role, and its label the policy that now holds.
+// lawful reports whether a label's rule fits its stage, and its label the policy that now holds.
 func (w *work) lawful(s *service, at place, action rule.Action) bool {
-	owed := s.leaves
-	if action.Deliver && at.sw != s.To {
-		owed = s.via.between(w.plan, s.From, at.sw).After(w.plan.Switch(s.From).Role)
-	}
-	// Beside a path that is seen to arrive, the fourth release's labels are its repairs, or carry the last packets from before it was renamed.
-	harmless := s.arrives && owed == s.leaves && !at.Label.Bound()
-	return action.Next.Stage() == pass(w.plan, at.sw, at.Label.Waypoint(), at.Label.Stage()) && (harmless || w.vouches(s, at.Label, owed))
+	return w.vouches(s, at.Label) && (action.Next == 0 && !action.Deliver || w.keepsStage(s, at, action))
 }
 
 // shutDoor takes away a way in that the plan has dropped. While a service lacks its own door for some of

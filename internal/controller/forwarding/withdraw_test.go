@@ -57,12 +57,20 @@ func (w *world) fromWest() trace.Way {
 	return trace.Follow(w, trace.Packet{End: trace.End{Switch: "w"}, Dst: prefix.Addr()})[0]
 }
 
+// filtered reports whether a packet was handed to the filter of a switch that is now a firewall.
+func (w *world) filtered(way trace.Way) bool {
+	return slices.ContainsFunc(way.Steps, func(s trace.Step) bool {
+		r, _ := rule.Parse(s.Flow())
+		return r.Filter && w.View.Plan().Switch(w.id(s.Switch)).Role == netfile.Firewall
+	})
+}
+
 // watch runs some rounds, and fails the test if after any a packet from w for the prefix skips the firewall.
 func (w *world) watch(rounds int) {
 	w.t.Helper()
 	for round := range rounds {
 		w.step()
-		if way := w.fromWest(); way.Fate == trace.Delivered && !slices.Contains(way.Switches(), "fw") {
+		if way := w.fromWest(); way.Fate == trace.Delivered && !w.filtered(way) {
 			w.t.Fatalf("after round %d a packet is delivered by %v", round, way.Switches())
 		}
 	}

@@ -234,6 +234,11 @@ func (w *world) forbid(faults ...trace.Fault) {
 	}
 }
 
+func (w *world) underPolicy(s plan.Service) bool {
+	_, covered := w.routers.Graph(w.View.Plan()).Policy(uint32(s.From), uint32(s.To))
+	return covered
+}
+
 // checkSettled checks that each service is on its route, or dropped if it has none, and that the
 // switches hold nothing else.
 func (w *world) checkSettled() {
@@ -253,7 +258,9 @@ func (w *world) checkSettled() {
 		if way, _ := w.send(s); way.Fate != fate || !slices.Equal(way.Switches(), want) {
 			w.t.Fatalf("%s is %s after %v; want %s after %v", s.Name, way.Fate, way.Switches(), fate, want)
 		}
-		spare -= len(want)
+		if spare -= len(want); fate == trace.Delivered && w.underPolicy(s) {
+			spare-- // The waypoint has a rule on each side of its filter.
+		}
 	}
 	if spare != 0 {
 		w.t.Fatalf("%d rules are left over", spare)

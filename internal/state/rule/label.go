@@ -1,28 +1,21 @@
 package rule
 
-import (
-	"slices"
-
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
-)
-
-// Label is what a service's packet carries from one switch to the next. From the top, its bits are:
+// Label is what a service's packet carries from one rule to the next. From the top, its bits are:
 //
 //	27  the service
 //	 1  whether the packet is IPv6
 //	 3  the stage
-//	22  the rank, which falls at every hop
-//	 2  the form, which keeps the low 20 bits from being one of MPLS's reserved labels
+//	22  the rank, which falls at every rule
+//	 2  the form, 1, which keeps the low 20 bits from being one of MPLS's reserved labels
 //	 9  a salt, which tells a service's detours apart. Its lowest bit is a colour that times its removal.
 //
-// One that names a [Waypoint] takes the bits for that from the rank and the salt.
+// In any stage but Cleared, the bits below the stage are laid out to name a [Waypoint].
 type Label uint64
 
 const (
 	saltBits, formBits, rankBits, stageBits = 9, 2, 22, 3
 
-	// Switches may still hold the fourth release's labels, which have the forms 2 and 3.
-	namingForm, plainForm = 0, 1
+	plainForm = 1
 
 	rankShift    = saltBits + formBits
 	stageShift   = rankShift + rankBits
@@ -33,24 +26,41 @@ const (
 	MaxService = 1<<(64-serviceShift) - 1
 	// TopRank is above the rank of every label.
 	TopRank = 1 << rankBits
+
+	// FamilyBit is set in the label of an IPv6 packet.
+	FamilyBit Label = 1 << familyShift
+	// StageMask selects a label's stage.
+	StageMask Label = (1<<stageBits - 1) << stageShift
 )
 
-// Stage is the role that a packet has yet to pass through, if any.
+// Stage says where a packet is in relation to its waypoint's filter.
 type Stage uint8
 
-// Cleared is the stage of a packet that has met its policy, or has none.
-const Cleared Stage = 0
+// The stages. Rules that an earlier release left may have the values between.
+const (
+	// Cleared is that of a packet under no policy.
+	Cleared Stage = 0
+	// Awaiting is that of a packet on its way to the waypoint.
+	Awaiting Stage = 5
+	// Filtering is that of a packet which the waypoint has handed to its filter. No link carries such a label.
+	Filtering Stage = 6
+	// Passed is that of a packet which the filter has given back.
+	Passed Stage = 7
+)
 
-// Awaiting returns the stage of a packet that has yet to pass a switch of that role.
-func Awaiting(role netfile.Role) Stage { return Stage(1 + slices.Index(netfile.Roles, role)) }
-
-// After returns the stage in which a packet leaves a switch of that role.
-func (s Stage) After(role netfile.Role) Stage {
-	if s == Awaiting(role) {
-		return Cleared
+// After returns the stage in which a rule gives a packet on, to the filter or else to a link.
+func (s Stage) After(filter bool) Stage {
+	switch {
+	case filter:
+		return Filtering
+	case s == Filtering:
+		return Passed
 	}
 	return s
 }
+
+// Bits returns the stage in its place in a label.
+func (s Stage) Bits() Label { return Label(s) << stageShift }
 
 // NewLabel puts a label together that names no waypoint. It keeps only the low bits of the salt.
 func NewLabel(service uint32, ipv6 bool, stage Stage, rank, salt uint32) Label {
@@ -58,9 +68,9 @@ func NewLabel(service uint32, ipv6 bool, stage Stage, rank, salt uint32) Label {
 }
 
 func upperBits(service uint32, ipv6 bool, stage Stage) Label {
-	l := Label(service)<<serviceShift | Label(stage)<<stageShift
+	l := Label(service)<<serviceShift | stage.Bits()
 	if ipv6 {
-		l |= 1 << familyShift
+		l |= FamilyBit
 	}
 	return l
 }
@@ -69,23 +79,22 @@ func upperBits(service uint32, ipv6 bool, stage Stage) Label {
 func (l Label) Service() uint32 { return uint32(l >> serviceShift) }
 
 // IPv6 reports whether the packet under the label is IPv6, and not IPv4.
-func (l Label) IPv6() bool { return l>>familyShift&1 == 1 }
+func (l Label) IPv6() bool { return l&FamilyBit != 0 }
 
-// Stage returns what the packet has yet to pass through.
-func (l Label) Stage() Stage { return Stage(l >> stageShift % (1 << stageBits)) }
+// Stage returns where the packet is in relation to its filter.
+func (l Label) Stage() Stage { return Stage(l & StageMask >> stageShift) }
 
-// Rank returns a number that falls at every hop.
+// Rank returns a number that falls at every rule.
 func (l Label) Rank() uint32 {
-	if l.form() == namingForm {
-		return l.shortRank()
+	if l.named() {
+		return uint32(l >> shortSaltBits % (1 << shortRankBits))
 	}
 	return uint32(l >> rankShift % TopRank)
 }
 
-// Bound reports whether the label's number stands for one pair of ends. That of the fourth release's labels may not.
-func (l Label) Bound() bool { return l.form() <= plainForm }
+// WellFormed reports whether a label has one of the two layouts. Nothing is known of where any other leads.
+func (l Label) WellFormed() bool {
+	return l.named() || l.Stage() == Cleared && l>>saltBits%(1<<formBits) == plainForm
+}
 
-// Unbound returns a label that names no waypoint in a form of the fourth release.
-func (l Label) Unbound() Label { return l | 2<<saltBits }
-
-func (l Label) form() Label { return l >> saltBits % (1 << formBits) }
+func (l Label) named() bool { return l.Stage() >= Awaiting }

@@ -4,15 +4,15 @@
 //
 //	first switch   prefix  ->  push_label, output   (or nothing, which drops; or goto_table 1)
 //	on the way     label   ->  set_label, output
+//	waypoint       either  ->  push_label or set_label, goto_table 250; and then one more rule for that label
 //	last switch    label   ->  pop_label, goto_table 1
 //
-// Table 1 is the switch's own, and hands packets to its hosts.
+// Table 1 is the operator's. It hands packets to hosts, and at a waypoint it filters them. See [FilterTable].
 //
 // Two things hold for every rule that is ever derived, at whatever version. It gives a packet a label
-// of lower rank than the one that it came with. And it clears the label's stage only on a switch of the
-// awaited role, and pops only a cleared label. So no mixture of old and new rules can make a packet
-// loop, or deliver one that missed its firewall. Roles change, so a label also names the switch that
-// clears it, and a rule gives that name on. See [Waypoint].
+// of lower rank than the one that it came with. And under a policy it gives on the name of the label's [Waypoint], and
+// neither delivers a packet nor changes its stage until that switch's filter has had it. So no mixture of old and
+// new rules can make a packet loop, or deliver one that missed its firewall.
 package rule
 
 import (
@@ -52,6 +52,8 @@ type Action struct {
 	Next Label
 	// Deliver hands the packet to LocalTable instead.
 	Deliver bool
+	// Filter hands it to the switch's filter instead, from which it comes back under the label Next, if at all.
+	Filter bool
 }
 
 // Rule is one of a service's flow entries.
@@ -66,13 +68,16 @@ func (r Rule) Flow() *pb.Flow {
 	f := &pb.Flow{Priority: r.priority(), Cookie: Cookie | uint64(r.Service)}
 	f.Match = &pb.Match{Prefix: evidence.PrefixBytes(r.Prefix), Label: uint64(r.Label)}
 	output := &pb.Action{Kind: &pb.Action_Output{Output: r.Port}}
+	if r.Filter {
+		output.Kind = &pb.Action_GotoTable{GotoTable: FilterTable}
+	}
 	switch labelled := r.Label != 0; {
 	case r.Deliver:
 		if labelled {
 			f.Actions = []*pb.Action{{Kind: &pb.Action_PopLabel{PopLabel: true}}}
 		}
 		f.Actions = append(f.Actions, &pb.Action{Kind: &pb.Action_GotoTable{GotoTable: LocalTable}})
-	case r.Port == "":
+	case r.Port == "" && !r.Filter:
 	case labelled:
 		f.Actions = []*pb.Action{{Kind: &pb.Action_SetLabel{SetLabel: uint64(r.Next)}}, output}
 	default:
@@ -106,7 +111,7 @@ func Parse(f *pb.Flow) (Rule, bool) {
 	}
 	if len(f.Actions) > 0 {
 		first, last := f.Actions[0], f.Actions[len(f.Actions)-1]
-		r.Action = Action{last.GetOutput(), Label(first.GetPushLabel() | first.GetSetLabel()), last.GetGotoTable() != 0}
+		r.Action = Action{last.GetOutput(), Label(first.GetPushLabel() | first.GetSetLabel()), last.GetGotoTable() == LocalTable, last.GetGotoTable() == FilterTable}
 	}
 	return r, slices.EqualFunc(f.Actions, r.Flow().Actions, sameAction)
 }

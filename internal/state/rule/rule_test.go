@@ -7,15 +7,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 func samples() (all []rule.Rule) {
-	label := rule.NewLabel(7, false, rule.Awaiting(netfile.Firewall), 4096, 1)
+	label := rule.Waypoint(3).Label(7, false, rule.Awaiting, 256, 1)
 	for _, match := range []rule.Match{{Prefix: netip.MustParsePrefix("0.0.0.0/0")}, {Prefix: netip.MustParsePrefix("2001:db8::1/128")}, {Label: label}} {
-		for _, action := range []rule.Action{{}, {Deliver: true}, {Port: "xe-0/0/1", Next: label - 1}} {
+		for _, action := range []rule.Action{{}, {Deliver: true}, {Port: "xe-0/0/1", Next: label - 1}, {Filter: true, Next: label - 1}} {
 			all = append(all, rule.Rule{Service: 7, Match: match, Action: action})
 		}
 	}
@@ -32,7 +31,7 @@ func TestARuleSurvivesAsAFlow(t *testing.T) {
 
 // Switches keep their rules through an upgrade, so the layout cannot change.
 func TestLabelsKeepTheirLayout(t *testing.T) {
-	if l := rule.NewLabel(5, true, rule.Awaiting(netfile.Firewall), 3, 2); l != 5<<37|1<<36|4<<33|3<<11|1<<9|2 || !l.Bound() || (l | 1<<10).Bound() {
+	if l := rule.NewLabel(5, true, rule.Cleared, 3, 2); l != 5<<37|1<<36|3<<11|1<<9|2 || !l.WellFormed() || (l | 1<<10).WellFormed() {
 		t.Errorf("the label is %#x", l)
 	}
 	l := rule.NewLabel(rule.MaxService, false, rule.Cleared, rule.TopRank-1, 1<<32-1)

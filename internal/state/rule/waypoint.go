@@ -1,42 +1,24 @@
 package rule
 
-import (
-	"iter"
-
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
-)
-
-// Waypoint names the one switch that may clear a label's stage. All the labels of a path name the same, so any
-// one rule tells where its packets meet their policy. In a network of over 16,383 switches, some share a name.
+// Waypoint names the one switch whose filter a packet must pass. All the labels of a path name the same, so any
+// one rule tells where its packets meet their policy.
 type Waypoint uint32
 
-// NoWaypoint is that of a path whose packets leave the first switch cleared, and of all the fourth release's labels.
-const NoWaypoint Waypoint = 0
-
-// A label that names a waypoint has the form 0. Its other low bits are, from the top:
+// A label that names a waypoint has these bits below its stage, from the top:
 //
-//	14  the waypoint
-//	11  the rank, on both sides of the form. It is never 0, so the low 20 bits are none of MPLS's reserved labels.
-//	 6  the salt
+//	20  the waypoint
+//	 9  the rank. It is never 0, so the low 20 bits are none of MPLS's reserved labels.
+//	 4  the salt
 const (
-	shortSaltBits, shortRankBits, waypointBits = 6, 11, 14
+	shortSaltBits, shortRankBits, waypointBits = 4, 9, 20
 
-	lowRankBits   = saltBits - shortSaltBits
-	waypointShift = stageShift - waypointBits
-	waypoints     = 1<<waypointBits - 1
+	waypointShift = shortSaltBits + shortRankBits
+
+	// NoWaypoint is that of a path under no policy.
+	NoWaypoint Waypoint = 0
+	// MaxWaypoint is the highest name.
+	MaxWaypoint Waypoint = 1<<waypointBits - 1
 )
-
-// WaypointAt returns a switch's name.
-func WaypointAt(sw ident.Switch) Waypoint { return Waypoint(sw%waypoints) + 1 }
-
-// Switches yields those of so many switches that have the name.
-func (w Waypoint) Switches(of int) iter.Seq[ident.Switch] {
-	return func(yield func(ident.Switch) bool) {
-		for sw := int(w) - 1; w != NoWaypoint && sw < of && yield(ident.Switch(sw)); {
-			sw += waypoints
-		}
-	}
-}
 
 // TopRank returns what is above the rank of every label that names w.
 func (w Waypoint) TopRank() uint32 {
@@ -51,18 +33,13 @@ func (w Waypoint) Label(service uint32, ipv6 bool, stage Stage, rank, salt uint3
 	if w == NoWaypoint {
 		return NewLabel(service, ipv6, stage, rank, salt)
 	}
-	return upperBits(service, ipv6, stage) | Label(w)<<waypointShift |
-		Label(rank>>lowRankBits)<<rankShift | Label(rank%(1<<lowRankBits))<<shortSaltBits | Label(salt%(1<<shortSaltBits))
+	return upperBits(service, ipv6, stage) | Label(w)<<waypointShift | Label(rank)<<shortSaltBits | Label(salt%(1<<shortSaltBits))
 }
 
 // Waypoint returns what the label names.
 func (l Label) Waypoint() Waypoint {
-	if l.form() != namingForm {
+	if !l.named() {
 		return NoWaypoint
 	}
-	return Waypoint(l >> waypointShift % (1 << waypointBits))
-}
-
-func (l Label) shortRank() uint32 {
-	return uint32(l%(1<<waypointShift)>>rankShift<<lowRankBits | l%(1<<saltBits)>>shortSaltBits)
+	return Waypoint(l>>waypointShift) & MaxWaypoint
 }

@@ -1,38 +1,35 @@
 package rule_test
 
 import (
-	"slices"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 func TestALabelThatNamesAWaypointKeepsItsFields(t *testing.T) {
-	if l := rule.WaypointAt(6).Label(5, true, 4, 0b101_011, 2); l != 5<<37|1<<36|4<<33|7<<19|0b101<<11|0b011<<6|2 {
+	if l := rule.Waypoint(6).Label(5, true, rule.Filtering, 43, 2); l != 5<<37|1<<36|6<<33|6<<13|43<<4|2 {
 		t.Errorf("the label is %#x", l)
 	}
-	for _, sw := range []ident.Switch{0, 1, 16_382, 16_383, 119_999} {
-		via := rule.WaypointAt(sw)
-		if !slices.Contains(slices.Collect(via.Switches(120_000)), sw) || slices.Contains(slices.Collect(via.Switches(int(sw))), sw) {
-			t.Errorf("the name of %d is that of %v", sw, slices.Collect(via.Switches(120_000)))
-		}
+	for _, via := range []rule.Waypoint{1, 16_384, rule.MaxWaypoint} {
 		for rank := uint32(1); rank < via.TopRank(); rank++ {
 			for _, salt := range []uint32{0, 1<<32 - 1} {
-				l := via.Label(1, false, rule.Cleared, rank, salt)
-				if l.Service() != 1 || l.IPv6() || l.Stage() != rule.Cleared || l.Rank() != rank || l.Waypoint() != via || !l.Bound() || l%(1<<20) < 16 {
-					t.Fatalf("the switch %d and the rank %d give %#x", sw, rank, l)
+				l := via.Label(1, false, rule.Passed, rank, salt)
+				if l.Service() != 1 || l.IPv6() || l.Stage() != rule.Passed || l.Rank() != rank || l.Waypoint() != via || !l.WellFormed() || l%(1<<20) < 16 {
+					t.Fatalf("the waypoint %d and the rank %d give %#x", via, rank, l)
 				}
 			}
 		}
 	}
 }
 
-func TestOtherLabelsNameNoWaypoint(t *testing.T) {
-	plain := rule.NewLabel(1, false, rule.Cleared, rule.TopRank-1, 0)
-	for _, l := range []rule.Label{0, plain, plain | 1<<10, plain ^ 3<<9} {
-		if named := slices.Collect(l.Waypoint().Switches(120_000)); len(named) > 0 {
-			t.Errorf("%#x names %v", l, named)
+// Earlier releases had the stages 0 to 4, and four forms.
+func TestNoEarlierLabelNamesAWaypoint(t *testing.T) {
+	for stage := range rule.Label(5) {
+		for form := range rule.Label(4) {
+			l := 1<<37 | stage<<33 | 7<<19 | 5<<11 | form<<9
+			if l.Waypoint() != rule.NoWaypoint || l.WellFormed() != (stage == 0 && form == 1) {
+				t.Errorf("%#x names %d", l, l.Waypoint())
+			}
 		}
 	}
 }

@@ -205,8 +205,12 @@ func (r *replay) follow(s *service) {
 func (r *replay) send(s *service) (works bool, fault string) {
 	passed := s.via == ""
 	for at := (place{s.from, rule.Match{Prefix: s.Prefix}}); !slices.Contains(s.met, at); {
-		s.met, passed = append(s.met, at), passed || r.network.Switches[at.sw].Role == s.via
+		s.met = append(s.met, at)
 		action := r.rules[at.sw][at.Match]
+		if action.Filter {
+			at.Match, passed = rule.Match{Label: action.Next}, passed || r.network.Switches[at.sw].Role == s.via
+			continue
+		}
 		if action.Deliver && !passed {
 			return false, "delivered packets that had passed no " + string(s.via)
 		}

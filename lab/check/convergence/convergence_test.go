@@ -19,7 +19,7 @@ func TestOutagesAreTimedByCause(t *testing.T) {
 	n.Switches[1].Role = netfile.Firewall
 	n.Policies = []netfile.Policy{{FromRegion: "r", ToRegion: "r", Via: netfile.Firewall}}
 	n.Services = []netfile.Service{{Name: "web", Prefix: prefix, From: "s0", To: "s2"}}
-	first, last := rule.NewLabel(1, false, 0, 2, 0), rule.NewLabel(1, false, 0, 1, 0)
+	first, filtered, last := rule.NewLabel(1, false, 0, 3, 0), rule.NewLabel(1, false, 0, 2, 0), rule.NewLabel(1, false, 0, 1, 0)
 	set := func(at time.Duration, sw int, match rule.Match, action rule.Action) convergence.Report {
 		return convergence.Report{At: at, Switch: sw, Observations: []*pb.Observation{viewtest.Set(rule.Rule{Service: 1, Match: match, Action: action}.Flow())}}
 	}
@@ -36,7 +36,8 @@ func TestOutagesAreTimedByCause(t *testing.T) {
 		{At: 30, Kind: workload.SwitchDown, Switch: "s2"},
 		{At: 31, Kind: workload.SwitchUp, Switch: "s2"},
 	}, []convergence.Report{
-		exit(-3), set(-2, 1, rule.Match{Label: first}, rule.Action{Port: "e0", Next: last}), door(-1, "e0", first),
+		exit(-3), set(-2, 1, rule.Match{Label: filtered}, rule.Action{Port: "e0", Next: last}),
+		set(-2, 1, rule.Match{Label: first}, rule.Action{Filter: true, Next: filtered}), door(-1, "e0", first),
 		door(17, "e1", first), exit(35),
 		door(40, "", 0), door(41, "e1", first),
 		{At: 45, Switch: 1, Boot: true}, // It has kept its power, and so its table.

@@ -1,0 +1,70 @@
+package trace
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+)
+
+// handOver takes a packet's label off and puts it aside, as a waypoint does for its filter.
+func (w wrapping) handOver() wrapping {
+	if last := len(w.labels) - 1; last >= 0 {
+		w.labels, w.aside, w.marked = slices.Clip(w.labels[:last]), w.labels[last], true
+	}
+	return w
+}
+
+// toFilter goes on in the operator's table.
+func (f *follower) toFilter(steps []Step, at Step) {
+	at.table, at.wrapping, at.entry, at.again = rule.LocalTable, at.handOver(), nil, false
+	f.look(steps, at)
+}
+
+// toAppliance follows a packet that the appliance gives back. No flow says which those are.
+func (f *follower) toAppliance(steps []Step, at Step) {
+	if port := f.Table(at.Switch).applianceIn; port != "" {
+		f.look(steps, Step{End: End{at.Switch, port}, wrapping: at.handOver(), doubtful: at.doubtful, again: true})
+	}
+}
+
+// fromFilter gives a packet its label back.
+func (f *follower) fromFilter(steps []Step, at Step) {
+	w := at.wrapping
+	w.labels, w.aside, w.marked = append(slices.Clip(w.labels), w.aside), 0, false
+	f.look(steps, Step{End: at.End, wrapping: w, doubtful: at.doubtful, again: true})
+}
+
+// excludes reports whether an entry has a condition about the filter that a packet does not meet.
+func (e *entry) excludes(at *Step) bool {
+	if e.other == "" {
+		return false
+	}
+	for condition := range strings.SplitSeq(e.other, ",") {
+		if met, known := at.meets(condition); known && !met {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Step) meets(condition string) (met, known bool) {
+	switch condition {
+	case rule.BeingFiltered:
+		return s.aside != 0, true
+	case rule.BeingDelivered:
+		return s.aside == 0, true
+	case rule.OverIPv4, rule.OverIPv6:
+		return len(s.labels) > 0 && rule.Label(top(s.labels)).IPv6() == (condition == rule.OverIPv6), true
+	case rule.GivenBack:
+		return s.again && s.aside != 0, true
+	case rule.NotPassed:
+		return !s.again, true
+	}
+	return false, false
+}
+
+// inspects reports whether a step lets its switch decide on the packet, as a rule that only sends it on does not.
+func (s *Step) inspects() bool {
+	return s.aside != 0 || s.table == 0 && (s.entry == nil || !s.entry.isRule())
+}
