@@ -1,0 +1,233 @@
+package ovs
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/switches/openflow"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// While the operator's table has a packet, its label is on the packet's stack, where no flow can match or set it. While an
+// appliance has it, the label is in its two Ethernet addresses, and only a label in the stage Filtering is taken back. Either
+// way the destination address keeps a label's mark, so every fence drops a packet that strays. See rule.FilterTable.
+
+// Filter says how a bridge filters the packets that it is the waypoint of. The operator's flows in table 1 always see them.
+type Filter struct {
+	// ToAppliance and FromAppliance name the ports of a transparent appliance that gets the packets first, or are both empty.
+	ToAppliance, FromAppliance string
+	// DropMisses drops the packets that no flow of table 1 takes, also while a restart has left that empty. Otherwise they pass.
+	DropMisses bool
+}
+
+func (f Filter) check() error {
+	if (f.ToAppliance == "") != (f.FromAppliance == "") || f.ToAppliance != "" && f.ToAppliance == f.FromAppliance {
+		return errors.New("an appliance needs two ports")
+	}
+	return nil
+}
+
+var (
+	filtering     = openflow.RegisterBit(openflow.Register13, 0)
+	beingFiltered = openflow.Exactly(openflow.Register13, uint32(1))
+	isAdmitted    = openflow.RegisterBit(openflow.LastRegister, admitted)
+	// lowLabel is where an appliance sees the part of a label that was in the MPLS header.
+	lowLabel  = openflow.EthSrcBits.Low(mplsBits)
+	anySource = openflow.SetField(openflow.Exactly(openflow.EthSrc, [6]byte{0x02, 0xca, 0x12}))
+	toFilter  = []openflow.Action{isAdmitted.Load(0), filtering.Load(1), openflow.Resubmit(rule.LocalTable)}
+)
+
+// filterPart is one of the flows that a waypoint needs, and its form in the view.
+type filterPart struct {
+	openflow.Flow
+	shown *pb.Flow
+}
+
+func newPart(table uint8, priority uint16, match openflow.Match, shown *pb.Match) filterPart {
+	return filterPart{
+		openflow.Flow{Table: table, Priority: priority, Cookie: rule.FilterCookie, Match: match},
+		&pb.Flow{Table: uint32(table), Priority: uint32(priority), Cookie: rule.FilterCookie, Match: shown},
+	}
+}
+
+func (p filterPart) does(shown string, actions ...openflow.Action) filterPart {
+	p.Actions, p.shown.Actions = actions, []*pb.Action{otherAction(shown)}
+	return p
+}
+
+// filteringAddress is the condition that a destination address hold a part of a label in the stage Filtering, for one family.
+func filteringAddress(ipv6 bool) openflow.Field {
+	value := rule.Filtering.Bits()
+	if ipv6 {
+		value |= rule.FamilyBit
+	}
+	field := openflow.Field{ID: openflow.EthDst, Masked: true, Data: slices.Concat(labelFields(uint64(value))[1].Data, labelFields(uint64(rule.StageMask | rule.FamilyBit))[1].Data)}
+	field.Data[6] = markMask
+	return field
+}
+
+// entrance is the flow that a waypoint's rules send the packets of one family to.
+func entrance(ipv6 bool) filterPart {
+	family := rule.OverIPv4
+	if ipv6 {
+		family = rule.OverIPv6
+	}
+	return newPart(rule.FilterTable, trap.Priority, openflow.Match{filteringAddress(ipv6), isMPLS}, &pb.Match{Other: family})
+}
+
+func toTable(ipv6 bool) filterPart {
+	unwrap := []openflow.Action{anySource, openflow.EthDstBits.Push(), openflow.MPLSLabelBits.Push(), openflow.PopMPLS(ipType(ipv6))}
+	return entrance(ipv6).does(rule.ToFilter, append(unwrap, toFilter...)...)
+}
+
+func toAppliance(ipv6 bool, port openflow.Port) filterPart {
+	p := entrance(ipv6).does(rule.ToAppliance, anySource, openflow.MPLSLabelBits.Push(), lowLabel.Pop(), openflow.PopMPLS(ipType(ipv6)), openflow.Output(port.Number))
+	p.shown.Actions = append(p.shown.Actions, &pb.Action{Kind: &pb.Action_Output{Output: port.Name}})
+	return p
+}
+
+func fromAppliance(ipv6 bool, port openflow.Port) filterPart {
+	everywhere := netip.IPv4Unspecified()
+	if ipv6 {
+		everywhere = netip.IPv6Unspecified()
+	}
+	match := openflow.Match{
+		openflow.Exactly(openflow.InPort, port.Number), filteringAddress(ipv6), openflow.Exactly(openflow.EthType, ipType(ipv6)), openflow.BitClear(openflow.Register13, 0),
+	}
+	shown := &pb.Match{InPort: port.Name, Prefix: evidence.PrefixBytes(netip.PrefixFrom(everywhere, 0)), Other: rule.GivenBack}
+	return newPart(0, fence.Priority, match, shown).does(rule.ToFilter, append([]openflow.Action{openflow.EthDstBits.Push(), lowLabel.Push()}, toFilter...)...)
+}
+
+// nothingElse drops an appliance's other frames, which a service's first rule might take.
+func nothingElse(port openflow.Port) filterPart {
+	return newPart(0, addressed.Priority-1, openflow.Match{openflow.Exactly(openflow.InPort, port.Number), notAdmitted}, &pb.Match{InPort: port.Name, Other: rule.NotPassed})
+}
+
+func passed() filterPart {
+	return newPart(rule.PassTable, trap.Priority, openflow.Match{beingFiltered}, &pb.Match{Other: rule.BeingFiltered}).does(rule.FromFilter,
+		openflow.PushMPLS(typeMPLS), openflow.MPLSLabelBits.Pop(), openflow.EthDstBits.Pop(), filtering.Load(0), isAdmitted.Load(1), openflow.Resubmit(0))
+}
+
+func passMisses() filterPart {
+	p := newPart(rule.LocalTable, 0, openflow.Match{beingFiltered}, &pb.Match{Other: rule.BeingFiltered})
+	p.Goto, p.shown.Actions = rule.PassTable, []*pb.Action{{Kind: &pb.Action_GotoTable{GotoTable: rule.PassTable}}}
+	return p
+}
+
+// describeFilter returns the view's form of a flow that is exactly one of a waypoint's, or else nil.
+func (ports portTable) describeFilter(f openflow.Flow) *pb.Flow {
+	if f.Cookie != rule.FilterCookie {
+		return nil
+	}
+	n, _ := f.Match.Number(openflow.InPort)
+	number := openflow.PortNumber(n)
+	if last := len(f.Actions) - 1; n == 0 && last >= 0 {
+		number, _ = f.Actions[last].Output()
+	}
+	parts := []filterPart{toTable(false), toTable(true), passed(), passMisses()}
+	if port, ok := ports.numbered[number]; ok {
+		parts = append(parts, toAppliance(false, port), toAppliance(true, port), fromAppliance(false, port), fromAppliance(true, port), nothingElse(port))
+	}
+	for _, p := range parts {
+		if p.Key() == f.Key() && sameEffect(p.Flow, f) {
+			return p.shown
+		}
+	}
+	return nil
+}
+
+// waypoint is what a session knows of the bridge's filter. The session's lock guards it.
+type waypoint struct {
+	Filter
+	// parts has the flows under the filter's cookie, by key. Defaults has the operator's at priority 0 of table 1.
+	parts, defaults map[string]openflow.Flow
+	// used says that the bridge has been a waypoint, and stale that its flows for that may be wrong.
+	used, stale bool
+}
+
+func newWaypoint(f Filter) waypoint {
+	return waypoint{Filter: f, parts: map[string]openflow.Flow{}, defaults: map[string]openflow.Flow{}, used: f != Filter{}, stale: true}
+}
+
+// noteForFilter takes in any change of a flow.
+func (s *session) noteForFilter(key string, e openflow.Change) {
+	w := &s.waypoint
+	_, was := w.parts[key]
+	is, isDefault := e.Cookie == rule.FilterCookie, e.Table == rule.LocalTable && e.Priority == 0
+	needed := is || isRule(e.Flow) && e.Goto == rule.FilterTable
+	if !was && !is && !isDefault && (w.used || !needed) {
+		return
+	}
+	delete(w.parts, key)
+	switch delete(w.defaults, key); {
+	case e.Remove:
+	case is:
+		w.parts[key] = e.Flow
+	case isDefault:
+		w.defaults[key] = e.Flow
+	}
+	w.used, w.stale = w.used || needed, true
+	s.signal()
+}
+
+// wantedFilter returns the flows that a waypoint needs. While its appliance lacks a port, it passes nothing.
+func (s *session) wantedFilter() []filterPart {
+	w, parts := &s.waypoint, []filterPart{passed()}
+	// Nothing says which of two flows with one priority takes a packet, so the operator's default has it alone.
+	if !w.DropMisses && !w.hasDefault() {
+		parts = append(parts, passMisses())
+	}
+	if w.ToAppliance == "" {
+		return append(parts, toTable(false), toTable(true))
+	}
+	to, hasTo := s.ports.named[w.ToAppliance]
+	from, hasFrom := s.ports.named[w.FromAppliance]
+	if hasTo {
+		parts = append(parts, nothingElse(to))
+	}
+	if hasFrom {
+		parts = append(parts, nothingElse(from))
+	}
+	if !hasTo || !hasFrom {
+		s.log.Error("the bridge lacks a port of its appliance, so it drops what it is to filter", "to", w.ToAppliance, "from", w.FromAppliance)
+		return parts
+	}
+	return append(parts, toAppliance(false, to), toAppliance(true, to), fromAppliance(false, from), fromAppliance(true, from))
+}
+
+// hasDefault reports whether the operator has a flow at priority 0 that may take a packet which is being filtered.
+func (w *waypoint) hasDefault() bool {
+	for _, f := range w.defaults {
+		if n, named := f.Match.Number(openflow.Register13); !named || n == 1 {
+			return true
+		}
+	}
+	return false
+}
+
+// mendFilter returns the way to the wanted flows. If a table is full, each change is tried by itself: any part passes no more than the whole.
+func (s *session) mendFilter(installs bool) (j job) {
+	wanted := map[string]openflow.Flow{}
+	if installs && s.waypoint.used {
+		for _, p := range s.wantedFilter() {
+			wanted[p.Key()] = p.Flow
+		}
+	}
+	for key, f := range s.waypoint.parts {
+		if want, right := wanted[key]; !right {
+			j.changes = append(j.changes, openflow.Change{Flow: f, Remove: true})
+		} else if sameEffect(f, want) && f.HardTimeout == 0 {
+			delete(wanted, key)
+		}
+	}
+	for _, f := range wanted {
+		j.changes = append(j.changes, openflow.Change{Flow: f})
+	}
+	for _, c := range j.changes {
+		j.fallbacks = append(j.fallbacks, []openflow.Change{c})
+	}
+	return j
+}
