@@ -4,6 +4,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -27,6 +28,8 @@ const (
 	Failed
 	// Misused means that the command line was wrong, and nothing was tried.
 	Misused
+	// InDoubt means that an audit found no fault, but could not follow everything.
+	InDoubt
 )
 
 // Root returns the cairnctl command.
@@ -72,6 +75,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return OK
 	}
 	fmt.Fprintln(stderr, "cairnctl:", err)
+	if errors.Is(err, read.ErrInDoubt) {
+		return InDoubt
+	}
 	if begun {
 		return Failed
 	}

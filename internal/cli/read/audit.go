@@ -13,6 +13,9 @@ import (
 
 var errAudit = errors.New("the flows have faults")
 
+// ErrInDoubt ends an audit that found no fault, but may have missed one.
+var ErrInDoubt = errors.New("no fault was found, but not everything could be followed")
+
 type auditReport struct {
 	tag
 	Packets       int             `json:"packets"`
@@ -22,6 +25,8 @@ type auditReport struct {
 	Loops         int             `json:"loops"`
 	BlackHoles    int             `json:"black_holes"`
 	Findings      []findingReport `json:"findings"`
+	// Unfiltered has the waypoints that have no filter.
+	Unfiltered []string `json:"unfiltered_waypoints"`
 	// Each caveat counts as unfollowed.
 	caveats
 }
@@ -42,7 +47,8 @@ func (a app) audit() *cobra.Command {
 		Use:   "audit",
 		Short: "List the firewall bypasses, missing fences, loops and black holes in the certified flows",
 		Long: "Audit follows packets for every service and every flow, whoever installed it. It lists the worst faults\n" +
-			"first, each with a packet that `cairnctl trace` can show, and exits with status 1 if there are any.",
+			"first, each with a packet that `cairnctl trace` can show, and exits with status 1 if there are any.\n" +
+			"If there are none but it could not follow everything, the status is 3. It also names the waypoints that have no filter.",
 		Example: "  cairnctl audit\n  cairnctl audit --limit 1000 --json",
 		Args:    cobra.NoArgs,
 	}
@@ -70,9 +76,15 @@ func (a app) audit() *cobra.Command {
 			Bypasses: tally.counts[trace.Bypass], Loops: tally.counts[trace.Loop], BlackHoles: tally.counts[trace.BlackHole],
 			MissingFences: tally.counts[trace.MissingFence],
 		}
+		if r.Unfiltered, _, err = c.Unfiltered(c.ctx, c.options...); err != nil {
+			return nil, err
+		}
 		r.note(network.Switches, network.Links, snapshot)
 		if r.Unfollowed += len(r.Full) + len(r.Unheard); len(tally.counts) > 0 {
 			return r, errAudit
+		}
+		if r.Unfollowed > 0 {
+			return r, ErrInDoubt
 		}
 		return r, nil
 	})
@@ -104,12 +116,23 @@ func (t *auditTally) worst() []findingReport {
 	return all[:min(uint(len(all)), t.limit)]
 }
 
+// printUnfiltered names at most so many.
+func printUnfiltered(p *printer, names []string, most int) {
+	if more := len(names) - most; more > 0 {
+		names = append(names[:most:most], fmt.Sprintf("and %d more (see cairnctl audit)", more))
+	}
+	if len(names) > 0 {
+		p.line("NO FILTER at %s: a policy sends traffic there, but no appliance and no flow of table 1 judges it", strings.Join(names, ", "))
+	}
+}
+
 func (r auditReport) print(p *printer) {
 	r.tag.print(p)
 	p.line("%d packets followed: %d bypasses, %d loops, %d black holes, %d missing fences", r.Packets, r.Bypasses, r.Loops, r.BlackHoles, r.MissingFences)
 	if r.Unfollowed > 0 {
 		p.line("%d could not be followed to the end", r.Unfollowed)
 	}
+	printUnfiltered(p, r.Unfiltered, len(r.Unfiltered))
 	if r.caveats.print(p); len(r.Findings) > 0 {
 		p.row("FAULT", "SERVICE", "PACKET", "IN", "END", "PATH")
 	}

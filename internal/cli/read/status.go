@@ -37,6 +37,8 @@ type statusReport struct {
 	SilentNames []string `json:"silent_switch_names"`
 	// Cuts are the pairs of voting controllers that are out of touch. Spare counts at most one of each.
 	Cuts [][2]string `json:"cuts"`
+	// Unfiltered has the waypoints that have no filter.
+	Unfiltered []string `json:"unfiltered_waypoints"`
 	// Drains are those in force, the first to end first. They are null if they could not be read.
 	Drains      []drainReport      `json:"drains"`
 	Controllers []controllerReport `json:"controllers"`
@@ -72,7 +74,8 @@ func (a app) status() *cobra.Command {
 		Use:   "status",
 		Short: "Show the newest version, and how each controller is doing",
 		Long: `Status shows the newest certified version, whether it is fresh, who is convicted, how
-many more failures the cluster can take, the silent switches, and the drains with their ends.
+many more failures the cluster can take, the silent switches, the waypoints that have no
+filter, and the drains with their ends.
 Each row of the controllers' table is that controller's own word, unless more than f of the
 others say that its votes do not reach them.`,
 		Args: cobra.NoArgs,
@@ -82,7 +85,9 @@ others say that its votes do not reach them.`,
 		known := c.Membership().Epoch
 		asking.Go(func() { controllers = c.Controllers(c.ctx) })
 		var drains []drainReport
-		var drainsErr error
+		var unfiltered []string
+		var drainsErr, filtersErr error
+		asking.Go(func() { unfiltered, _, filtersErr = c.Unfiltered(c.ctx, c.options...) })
 		asking.Go(func() { drains, drainsErr = c.drains() })
 		accusations, asOf, err := c.Accusations(c.ctx, c.options...)
 		asking.Wait()
@@ -90,7 +95,7 @@ others say that its votes do not reach them.`,
 		if m.Epoch != known {
 			controllers = c.Controllers(c.ctx)
 		}
-		r := statusReport{tag: tagOf(asOf), Cluster: m.Cluster, Epoch: m.Epoch, Quorum: m.Quorum, Drains: drains}
+		r := statusReport{tag: tagOf(asOf), Cluster: m.Cluster, Epoch: m.Epoch, Quorum: m.Quorum, Drains: drains, Unfiltered: unfiltered}
 		r.Stale = r.Stale || err != nil
 		var members []health.Member
 		for _, c := range controllers {
@@ -104,7 +109,7 @@ others say that its votes do not reach them.`,
 		r.FatalSites, r.Cuts, r.Silent, r.SilentNames = sum.FatalSites, sum.Cuts, sum.Silent, sum.SilentNames
 		r.Leader, r.Term, r.Spare, r.Convicted, r.Quarantined = sum.Leader, sum.Term, sum.Well-m.Quorum, sum.Convicted, sum.Quarantined
 		r.SpareKnown = health.Known(members, sum.Well, m.Quorum)
-		return r, cmp.Or(err, drainsErr)
+		return r, cmp.Or(err, drainsErr, filtersErr)
 	})
 }
 
@@ -170,6 +175,7 @@ func (r statusReport) print(p *printer) {
 	if r.Silent > 0 {
 		p.line("SILENT switches: %d (%s)", r.Silent, r.someSilent())
 	}
+	printUnfiltered(p, r.Unfiltered, 8)
 	p.row()
 	p.row("CONTROLLER", "SITE", "RELEASE", "VERSION", "TERM", "PENDING", "STATE")
 	for _, c := range r.Controllers {

@@ -40,7 +40,8 @@ func TestAuditDoubtsAPushedLabelThatAHostCanComplete(t *testing.T) {
 	for push, want := range map[string]error{
 		"push=12800": nil, "push=12801": errClean, "set_field:eth_dst=02:00:00:00:00:01 push=12800": errClean,
 	} {
-		got := doubts(t, "w 5 dst=10.9.0.0/16,in=host "+push+" hub", "hub 5 label=12800,in=w fw", "fw 5 label=12800,in=hub host", "e 1 table=1,dst=10.0.0.0/8 host")
+		got := doubts(t, "w 5 dst=10.9.0.0/16,in=host "+push+" hub", "hub 5 label=12800,in=w fw", "fw 5 label=12800,in=hub host", "e 1 table=1,dst=10.0.0.0/8 host",
+			"fw 65533 labels", "fw 65534 labels,in=hub admit")
 		if !errors.Is(got, want) {
 			t.Errorf("with %s: %v; want %v", push, got, want)
 		}

@@ -66,9 +66,8 @@ type Table struct {
 	// trapped says that the switch is a bridge with an agent, and fenced that it has some of a fence.
 	trapped, fenced bool
 	unsurveyed      bool
-	// applianceIn is the port by which an appliance gives packets back, and filters says that the switch has some filter.
+	// applianceIn is the port by which an appliance gives packets back.
 	applianceIn string
-	filters     bool
 	// continues has a stand-in for each table that sends its misses on to the next. MissesUnknown says that any may.
 	continues     map[uint32]*entry
 	missesUnknown bool
@@ -106,7 +105,7 @@ func (t *Table) Add(f *pb.Flow) {
 		}
 		return
 	}
-	if t.filters = t.filters || rule.Filters(f); f.Cookie == rule.FilterCookie && e.other == rule.GivenBack {
+	if f.Cookie == rule.FilterCookie && e.other == rule.GivenBack {
 		t.applianceIn = e.inPort
 	}
 	if s := (shape{prefix.Bits(), prefix.Addr().BitLen()}); !slices.Contains(t.shapes, s) {
@@ -127,9 +126,6 @@ func (t *Table) Add(f *pb.Flow) {
 
 // Unsurveyed reports whether the switch's agent has said that the flows may still be a backup's.
 func (t *Table) Unsurveyed() bool { return t.unsurveyed }
-
-// Filters reports whether the switch has a filter, as [rule.Filters] tells one.
-func (t *Table) Filters() bool { return t.filters }
 
 func (t *Table) detailsOf(f *pb.Flow) *details {
 	m, port := f.GetMatch(), ""

@@ -59,6 +59,14 @@ type Agent struct {
 	ReportOnly bool
 	// KeepAlive is the time between keep-alives on each link, or 0 for the driver's choice.
 	KeepAlive time.Duration
+	Filter    Filter
+}
+
+// Filter is the part of an agent's configuration that concerns a waypoint.
+type Filter struct {
+	ToAppliance   string `toml:"to_appliance"`
+	FromAppliance string `toml:"from_appliance"`
+	DropMisses    bool   `toml:"drop_filter_misses"`
 }
 
 // A bridge's socket is in this folder unless a configuration says otherwise.
@@ -130,6 +138,7 @@ func LoadClient(path string) (*Client, error) {
 func LoadAgent(path string) (*Agent, error) {
 	var f struct {
 		partyFile
+		Filter
 		Name        string `toml:"name"`
 		Bridge      string `toml:"bridge"`
 		Socket      string `toml:"socket"`
@@ -151,7 +160,7 @@ func LoadAgent(path string) (*Agent, error) {
 	if f.Database != "" {
 		f.Database = beside(path, f.Database, "")
 	}
-	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, time.Duration(f.KeepAliveMS) * time.Millisecond}, nil
+	return &Agent{party, f.Name, beside(path, socket, ""), f.Database, f.ReportOnly, time.Duration(f.KeepAliveMS) * time.Millisecond, f.Filter}, nil
 }
 
 // LoadController reads a controller's configuration.

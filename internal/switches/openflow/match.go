@@ -40,8 +40,11 @@ func (id FieldID) String() string {
 	if n := int(id ^ basic); n < len(basicNames) {
 		return basicNames[n]
 	}
-	if id == vlanTCI {
+	switch id {
+	case vlanTCI:
 		return "vlan_tci"
+	case Register13:
+		return "reg13"
 	}
 	return fmt.Sprintf("oxm_%04x_%d", uint32(id>>7), uint32(id&0x7f))
 }
@@ -95,7 +98,7 @@ func (id FieldID) format(value []byte) string {
 		if addr, ok := netip.AddrFromSlice(value); ok {
 			return addr.String()
 		}
-	case "in_port", "ip_proto", "tcp_src", "tcp_dst", "udp_src", "udp_dst", "mpls_label":
+	case "in_port", "ip_proto", "tcp_src", "tcp_dst", "udp_src", "udp_dst", "mpls_label", "reg13":
 		if n, ok := (Field{Data: value}).Number(); ok {
 			return fmt.Sprint(n)
 		}

@@ -165,7 +165,7 @@ func (t *Testbed) StartAgent(sw string) error {
 			Key: t.Cluster.Switches[id], Trust: t.Cluster.Lineage(), KeepAlive: t.KeepAlive, Seals: t.Seals,
 			Dial: sites.Dialer(roster().Members[int(id)%roster().N()].Site), Observer: &t.problems,
 		},
-		Socket: t.Bridges[sw].Socket(), ReportOnly: t.ReportOnly,
+		Socket: t.Bridges[sw].Socket(), ReportOnly: t.ReportOnly, Filter: t.Filters[sw],
 		Log: slog.New(slog.NewTextHandler(file, &slog.HandlerOptions{Level: slog.LevelDebug})),
 	}
 	t.agents[sw] = background(func(ctx context.Context) error { return ovs.Run(ctx, c) })

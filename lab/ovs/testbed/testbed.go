@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/agent"
+	"github.com/cairn-sdn/cairn/agent/ovs"
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -36,6 +37,8 @@ type Options struct {
 	KeepAlive  time.Duration
 	ReportOnly bool
 	Seals      agent.SealChecker
+	// Filters are by the name of their switch.
+	Filters map[string]ovs.Filter
 }
 
 // Testbed is a running network. One goroutine at a time may change it.
