@@ -17,6 +17,9 @@ import (
 // describe turns any flow of a bridge into one for the view. What the view has no words for becomes
 // text, so that flows which differ in the bridge differ in the view.
 func (ports portTable) describe(f openflow.Flow) *pb.Flow {
+	if flow := ports.describeFilter(f); flow != nil {
+		return flow
+	}
 	if isFencePart(f) {
 		f = withoutTokens(f)
 		if flow := ports.describeFence(f); flow != nil {

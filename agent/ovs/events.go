@@ -65,7 +65,7 @@ func (s *session) settle(name string) {
 	if same {
 		return
 	}
-	s.unfenced = true
+	s.unfenced, s.waypoint.stale = true, true
 	s.signal()
 	if s.sink != nil {
 		// The flows that name this number now mean another port, or none.
@@ -91,6 +91,7 @@ func (s *session) flowChanged(e openflow.Change) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noteForCache(key, e.Flow)
+	s.noteForFilter(key, e)
 	if _, was := s.fences[key]; was {
 		delete(s.fences, key)
 		s.unfenced = true

@@ -80,6 +80,9 @@ func (s *session) nextJob(installs bool) (j job, err error) {
 		s.untrapped, j = false, job{changes: []openflow.Change{{Flow: trap}}, owed: &s.untrapped}
 	case !installs && s.uncleared:
 		s.uncleared, j = false, job{changes: s.leftovers(), owed: &s.uncleared}
+	case s.waypoint.stale:
+		j = s.mendFilter(installs)
+		s.waypoint.stale, j.owed = false, &s.waypoint.stale
 	case s.gates == nil:
 		return j, nil
 	case s.unfenced:

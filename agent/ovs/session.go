@@ -41,6 +41,7 @@ type session struct {
 	// rules and fences have, by key, the flows of Cairn's tables that bear a service's cookie, and the parts of the fence.
 	rules, fences map[string]openflow.Flow
 	cache         cache
+	waypoint      waypoint
 	// gates is nil until the agent's first word, which never comes if it only reports.
 	gates  []agent.Gate
 	widths map[openflow.PortNumber]width

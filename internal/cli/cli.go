@@ -51,10 +51,10 @@ func Root() *cobra.Command {
 			root.AddCommand(c)
 		}
 	}
-	mount("setup", "Setting up:", append(operate.Setup(), importer.Command())...)
+	mount("setup", "Setting up:", refuseSecondValues(append(operate.Setup(), importer.Command()))...)
 	mount("read", "Reading:", read.Commands(configPath)...)
-	mount("change", "Changing the plan:", operate.Commands(operate.Dial(configPath))...)
-	mount("repair", "Data folders:", repair.Commands(configPath)...)
+	mount("change", "Changing the plan:", refuseSecondValues(operate.Commands(operate.Dial(configPath)))...)
+	mount("repair", "Data folders:", refuseSecondValues(repair.Commands(configPath))...)
 	return root
 }
 

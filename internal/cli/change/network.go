@@ -18,6 +18,15 @@ import (
 // The draft keeps n, and may modify it.
 func (d *Draft) SetNetwork(n *netfile.Network) { d.network = n }
 
+// CheckNames is [CheckNames] for the finished change.
+func (d *Draft) CheckNames(p *Proposal) error {
+	next := p.Next.Network()
+	if d.network != nil {
+		next.Exempt = d.network.Exempt
+	}
+	return CheckNames(d.base.Network(), next)
+}
+
 func (d *Draft) target() *netfile.Network {
 	if d.network == nil {
 		d.network = d.base.Network()

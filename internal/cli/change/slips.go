@@ -3,6 +3,7 @@ package change
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 )
@@ -17,10 +18,63 @@ func CheckNames(earlier, n *netfile.Network) error {
 			doubts = append(doubts, objectf("switch %s is in the region %q, so the policies for %q would not apply to it; that looks like a typing error", slip.Switch, slip.Region, slip.Like))
 		}
 	}
-	if ports := newlyFormatted(earlier, n); len(ports) > 0 {
+	had := map[string]bool{}
+	for _, s := range earlier.Switches {
+		had[s.Region] = true
+	}
+	for _, slip := range n.Slips() {
+		had[slip.Region] = true
+	}
+	var lone []string
+	example := ""
+	for _, s := range n.Loners() {
+		if !had[s.Region] {
+			lone, example = append(lone, fmt.Sprintf("%s in %q", s.Name, s.Region)), s.Region
+		}
+	}
+	if len(lone) > 0 {
+		doubts = append(doubts, objectf("no policy covers these switches, each alone in its region as after a typing error: %s; in %s, a row such as %s,%[3]s,none says that it is meant",
+			some(lone, ", "), netfile.PoliciesFile, example))
+	}
+	if ports := slices.Concat(newlyFormatted(earlier, n), respelt(earlier, n)); len(ports) > 0 {
 		doubts = append(doubts, objectf("a spreadsheet may have rewritten %s; a port's name must be just as its switch has it", some(ports, ", ")))
 	}
 	return Together(doubts...)
+}
+
+// CheckColumns objects to the columns that were not read, and may have been meant to limit a service or a policy.
+func CheckColumns(n *netfile.Network) error {
+	var columns []string
+	for _, c := range n.Unread {
+		if c.MayNarrow() {
+			columns = append(columns, c.String())
+		}
+	}
+	if len(columns) == 0 {
+		return nil
+	}
+	return objectf("Cairn does not read %s, so each row would apply to all of its traffic; start the heading of a column of notes with #", some(columns, ", "))
+}
+
+// respelt describes the newly wired ports that are named like 7, where the switch has or had a link at 07, or has just lost one at 7.0.
+func respelt(earlier, n *netfile.Network) (ports []string) {
+	known, wired, longer := earlier.Wired(), n.Wired(), map[netfile.Port]string{}
+	for _, l := range slices.Concat(earlier.Links, n.Links) {
+		for _, end := range l.Ends() {
+			// The ports 1.1 and 1.10 may well stand side by side.
+			if plain, is := end.Number(); is && plain != end && (!wired[end] || !strings.Contains(end.Name, ".")) {
+				longer[plain] = end.Name
+			}
+		}
+	}
+	for _, l := range n.Links {
+		for _, end := range l.Ends() {
+			if name := longer[end]; name != "" && (!known[end] || !known[netfile.Port{Switch: end.Switch, Name: name}]) {
+				ports = append(ports, fmt.Sprintf("port %s of %s as %q", name, end.Switch, end.Name))
+			}
+		}
+	}
+	return ports
 }
 
 // newlyFormatted describes the newly wired ports that are named like 12.0, unless the port 12 has a link too.

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -77,13 +78,42 @@ var wishes = []wish{
 
 func role(text string) netfile.Role { return netfile.Role(strings.ToLower(text)) }
 
-func (w wish) grant(d *change.Draft, value string) error {
+// settles returns the things that a flag decides, and what it makes of them. Removing a link decides nothing, since it frees the ports.
+func settles(flag string, c []string) (things []string, outcome string) {
+	switch kind := strings.TrimPrefix(strings.TrimPrefix(flag, "remove-"), "move-"); kind {
+	case "policy":
+		return []string{fmt.Sprintf("the policy from %s to %s", c[0], c[1])}, string(role(strings.Join(c[2:], "")))
+	case "switch":
+		return []string{"the switch " + c[0]}, fmt.Sprint(c[1], " ", role(c[2]))
+	case "service", "controller":
+		return []string{fmt.Sprintf("the %s %s", kind, c[0])}, fmt.Sprintf("%q", c[1:])
+	case "wire":
+		things = []string{fmt.Sprintf("port %s of %s", c[1], c[0]), fmt.Sprintf("port %s of %s", c[3], c[2])}
+		slices.Sort(things)
+		return things, fmt.Sprintf("%q %s", things, c[4])
+	}
+	return nil, ""
+}
+
+// settled has, for each thing that a flag has decided, that flag and its outcome.
+type settled map[string]struct{ flag, outcome string }
+
+func (w wish) grant(d *change.Draft, value string, earlier settled) error {
 	cells, err := csv.NewReader(strings.NewReader(value)).ReadAll()
 	if err != nil || len(cells) != 1 || len(cells[0]) != strings.Count(w.columns, ",")+1 {
 		return fmt.Errorf("--%s takes %s, not %q", w.flag, w.columns, value)
 	}
 	for i, cell := range cells[0] {
 		cells[0][i] = strings.TrimSpace(cell)
+	}
+	things, outcome := settles(w.flag, cells[0])
+	for _, thing := range things {
+		first, known := earlier[thing]
+		if known && first.outcome != outcome {
+			return fmt.Errorf("%s and --%s %s both set %s; keep one", first.flag, w.flag, value, thing)
+		}
+		first.flag, first.outcome = fmt.Sprintf("--%s %s", w.flag, value), outcome
+		earlier[thing] = first
 	}
 	if err := w.apply(d, cells[0]); err != nil {
 		return fmt.Errorf("--%s: %w", w.flag, err)
@@ -110,7 +140,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 	rate := flags.Int("rate", 0, "the updates a second up to which the promise holds")
 	note := flags.String("note", "", "a line of `TEXT` for the signers and the log")
 	life := flags.Duration("expires", 24*time.Hour, "how long the change may wait to be signed and applied")
-	overrule := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, a region looks mistyped, or a port is named like 12.0")
+	overrule := forcing(cmd, "draft it even if a folder may undo newer changes, the new wiring ends a drain, a region looks mistyped, a port is named like 12.0, or a column of the services or policies is not read")
 	values := make([]*[]string, len(wishes))
 	for i, w := range wishes {
 		values[i] = flags.StringArray(w.flag, nil, w.usage+": `"+w.columns+"`")
@@ -132,13 +162,14 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 		}
 		base, now := from.plan, from.now
 		d := change.NewDraft(base)
-		checkFolder, err := setNetwork(d, base, *network)
+		checkFolder, err := setNetwork(cmd, d, base, *network)
 		if err != nil {
 			return err
 		}
+		earlier := settled{}
 		for i, w := range wishes {
 			for _, value := range *values[i] {
-				if err := w.grant(d, value); err != nil {
+				if err := w.grant(d, value, earlier); err != nil {
 					return err
 				}
 			}
@@ -161,7 +192,7 @@ be repeated. A change may add, remove, replace or move one controller at most.`,
 		if err != nil { // An objection may explain it, as that to an old folder does.
 			return errors.Join(err, change.Together(objections...))
 		}
-		objections = append(objections, change.CheckRewiring(p, now), change.CheckNames(base.Network(), p.Next.Network()))
+		objections = append(objections, change.CheckRewiring(p, now), d.CheckNames(p))
 		if err := overrule(change.Together(objections...)); err != nil {
 			return err
 		}

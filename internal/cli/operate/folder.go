@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/spf13/cobra"
+
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
@@ -45,16 +47,30 @@ func recordOrigin(dir string, p *plan.Plan, n *netfile.Network) error {
 	return config.ReplaceFile(filepath.Join(origin, originFile), fmt.Appendln(nil, planName(p), p.Head().Base.Serial))
 }
 
+// readNetwork reads a folder, and names the columns that it passes over.
+func readNetwork(cmd *cobra.Command, dir string) (*netfile.Network, error) {
+	n, err := netfile.Read(dir)
+	if err != nil || len(n.Unread) == 0 {
+		return n, err
+	}
+	var columns []string
+	for _, c := range n.Unread {
+		columns = append(columns, c.String())
+	}
+	cmd.PrintErrf("Not read: the columns %s.\n", strings.Join(columns, ", "))
+	return n, nil
+}
+
 // setNetwork drafts the network in dir. It returns a check, for when the draft is complete, that objects
 // if the folder is behind the plan, and otherwise counts it as an export of that plan from now on.
 //
 // It keeps the policies and services if the folder has no file for them. A freshly imported
 // folder has none, and must not take every firewall out of the routes.
-func setNetwork(d *change.Draft, base *plan.Plan, dir string) (check func() error, err error) {
+func setNetwork(cmd *cobra.Command, d *change.Draft, base *plan.Plan, dir string) (check func() error, err error) {
 	if dir == "" {
 		return func() error { return nil }, nil
 	}
-	n, err := netfile.Read(dir)
+	n, err := readNetwork(cmd, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +82,7 @@ func setNetwork(d *change.Draft, base *plan.Plan, dir string) (check func() erro
 		n.Services = present.Services
 	}
 	d.SetNetwork(n)
-	floors := change.CheckFloors(present, n)
+	rows := change.Together(change.CheckFloors(present, n), change.CheckColumns(n))
 
 	origin := filepath.Join(dir, originDir)
 	stamp, err := os.ReadFile(filepath.Join(origin, originFile))
@@ -78,7 +94,7 @@ func setNetwork(d *change.Draft, base *plan.Plan, dir string) (check func() erro
 	case err != nil:
 		return nil, err
 	case name == planName(base):
-		return func() error { return floors }, nil
+		return func() error { return rows }, nil
 	default:
 		exported, err := netfile.Read(origin)
 		if err != nil {
@@ -103,7 +119,7 @@ func setNetwork(d *change.Draft, base *plan.Plan, dir string) (check func() erro
 		if redoing != nil {
 			redoing = fmt.Errorf("the plan has changed more than once since %s was exported, and %w. %s", dir, redoing, again)
 		}
-		err := change.Together(undoing, lifting, redoing, floors)
+		err := change.Together(undoing, lifting, redoing, rows)
 		if err == nil {
 			followed()
 		}

@@ -86,14 +86,14 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 		Example: "  cairnctl init net trial\n  cairnctl init net founding --keys cards",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			network, err := netfile.Read(args[0])
+			network, err := readNetwork(cmd, args[0])
 			if err != nil {
 				return err
 			}
 			if err := change.CheckUnrevoked(network); err != nil {
 				return err
 			}
-			if err := overrule(change.CheckNames(new(netfile.Network), network)); err != nil {
+			if err := overrule(change.Together(change.CheckNames(new(netfile.Network), network), change.CheckColumns(network))); err != nil {
 				return err
 			}
 			write := f.trial
@@ -113,7 +113,7 @@ ready to start, which suits a trial: whoever holds DIR can speak for everyone.`,
 			})
 		},
 	}
-	overrule = forcing(cmd, "found it even if a region looks mistyped, or a port is named like 12.0")
+	overrule = forcing(cmd, "found it even if a region looks mistyped, a port is named like 12.0, or a column of the services or policies is not read")
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.cards, "keys", nil, "a card, or a folder of cards, at `PATH` (may be repeated)")
 	flags.IntVar(&f.N, "controllers", 7, "how many controllers, from 4 to 31, to put on this machine")

@@ -188,7 +188,7 @@ func TestSignersSeePoliciesAndTheRegionsThatNoneCovers(t *testing.T) {
 	s := founded(t)
 	s.says("cairnctl plan check run/plan", "policy from west to east via firewall", `region "middle" (fw) is covered by no policy`)
 	s.says("cairnctl plan check run/plan --json", `"via_role": "firewall"`, `"region": "middle"`)
-	s.says("cairnctl plan check "+s.signed("--switch e1,north,edge"), `region "north" (e1) is covered by no policy`)
+	s.says("cairnctl plan check "+s.signed("--switch e1,north,edge --force"), `region "north" (e1) is covered by no policy`)
 	s.says("cairnctl plan check "+s.signed("--remove-policy west,east"), `region "west" (w1 w2) is covered by no policy`)
 }
 

@@ -39,7 +39,7 @@ func (e *entry) kinds() []kind {
 
 // isAgents reports whether the entry is one that an agent keeps for itself.
 func (e *entry) isAgents() bool {
-	return e.cookie == rule.TrapCookie || e.cookie == rule.FilterCookie || e.cookie == rule.FenceCookie || e.cookie == rule.LeaseCookie
+	return e.cookie == rule.TrapCookie || e.cookie == rule.FilterCookie || e.cookie == rule.FenceCookie || e.cookie == rule.StampCookie
 }
 
 func isIP(ethType string) bool { return ethType == typeIPv4 || ethType == typeIPv6 }

@@ -78,7 +78,7 @@ func parseFlow(words []string) *pb.Flow {
 		case "labels":
 			f.Match.Label, f.Match.Other, f.Cookie = rule.AnyLabel, "any service's label", rule.FenceCookie
 		case "lease":
-			f.Table, f.Match.Label, f.Match.Other, f.Cookie = rule.LeaseTable, rule.AnyLabel, "any service's label", rule.LeaseCookie
+			f.Table, f.Match.Label, f.Match.Other, f.Cookie = rule.StampTable, rule.AnyLabel, "any service's label", rule.StampCookie
 		case "miss":
 			f.Match.Other, f.Cookie = "no flow matches", rule.MissCookie
 		case "filter":

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -57,6 +58,10 @@ type Network struct {
 	Revoked map[string]bool
 	// AboveFloor has the links of an export whose cost is above the floor that it gives them.
 	AboveFloor []Link
+	// Exempt has the regions that a row of policies.csv names with the role "none", and is nil if there are none.
+	Exempt map[string]bool
+	// Unread has the columns that were passed over.
+	Unread []Column
 }
 
 // MarkRevoked adds a switch to n.Revoked.
@@ -89,6 +94,12 @@ type Port struct{ Switch, Name string }
 func (p Port) Unformatted() (plain Port, is bool) {
 	digits, is := unformat(p.Name)
 	return Port{p.Switch, digits}, is
+}
+
+// Number returns the port's name as a spreadsheet would save it if it took that for a number: 7 for 07, and 1.1 for 1.10.
+func (p Port) Number() (plain Port, is bool) {
+	x, err := strconv.ParseFloat(p.Name, 64)
+	return Port{p.Switch, FormatFloat(x)}, err == nil && strings.Trim(p.Name, "0123456789.") == ""
 }
 
 // Ends returns the link's two ports, A's first.

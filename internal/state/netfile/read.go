@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -53,7 +54,7 @@ func (seen firstLines[K]) claim(r *Row, key K) (line int, taken bool) {
 func (n *Network) readSwitches(path string) error {
 	const name, region, role, lat, lon, revoked = 0, 1, 2, 3, 4, 5
 	seen := firstLines[string]{}
-	err := ReadTable(path, switchesSchema, func(r *Row) {
+	err := ReadTable(path, switchesSchema, n.notingUnread(SwitchesFile, func(r *Row) {
 		s := Switch{Name: r.Name(name), Region: r.Label(region), Role: Keyword(r, role, Roles)}
 		if r.Text(lat) != "" || r.Text(lon) != "" {
 			s.Position = &Position{r.Float(lat, -90, 90), r.Float(lon, -180, 180)}
@@ -65,7 +66,7 @@ func (n *Network) readSwitches(path string) error {
 			n.MarkRevoked(s.Name)
 		}
 		n.Switches = append(n.Switches, s)
-	})
+	}))
 	if err == nil && len(n.Switches) == 0 {
 		return fmt.Errorf("%s lists no switches", path)
 	}
@@ -78,7 +79,7 @@ func IsQuarantined(why string) bool { return strings.HasPrefix(why, "quarantined
 func (n *Network) readLinks(path string) error {
 	const a, aPort, b, bPort, cost, why, floor = 0, 1, 2, 3, 4, 5, 6
 	index, seen := n.Index(), firstLines[Port]{}
-	return ReadTable(path, linksSchema, func(r *Row) {
+	return ReadTable(path, linksSchema, n.notingUnread(LinksFile, func(r *Row) {
 		if IsQuarantined(r.Text(why)) {
 			r.Failf("the export marks this link as %q, and this row would put it to use; delete the row, or to accept the link at this cost, empty its cell under why", r.Text(why))
 		}
@@ -92,11 +93,11 @@ func (n *Network) readLinks(path string) error {
 			n.AboveFloor = append(n.AboveFloor, l)
 		}
 		n.Links = append(n.Links, l)
-	})
+	}))
 }
 
 func (n *Network) readPolicies(path string) error {
-	return ReadOptionalTable(path, policiesSchema, n.policyReader())
+	return readWhole(path, policiesSchema, n.notingUnread(PoliciesFile, n.policyReader()))
 }
 
 // ScanPolicies adds to n, which has its switches, the policies in the text of a policies.csv. Errors call it by name.
@@ -119,25 +120,39 @@ func (n *Network) policyReader() func(*Row) {
 	}
 	roles := map[[2]string]Role{}
 	return func(r *Row) {
-		p := Policy{region(r, from), region(r, to), Keyword(r, via, Roles)}
+		p := Policy{region(r, from), region(r, to), Keyword(r, via, append(slices.Clip(Roles), noRole))}
 		pair := [2]string{p.FromRegion, p.ToRegion}
 		if role, ok := roles[pair]; !ok {
 			roles[pair] = p.Via
-			n.Policies = append(n.Policies, p)
+			n.addPolicy(p)
 		} else if role != p.Via {
 			r.Failf("an earlier row sends routes from %s to %s via %s", p.FromRegion, p.ToRegion, role)
 		}
 	}
 }
 
+// noRole, in a row of policies.csv, says that the lack of a policy is meant.
+const noRole Role = "none"
+
+func (n *Network) addPolicy(p Policy) {
+	if p.Via != noRole {
+		n.Policies = append(n.Policies, p)
+		return
+	}
+	if n.Exempt == nil {
+		n.Exempt = map[string]bool{}
+	}
+	n.Exempt[p.FromRegion], n.Exempt[p.ToRegion] = true, true
+}
+
 func (n *Network) readServices(path string) error {
 	const name, prefix, from, to = 0, 1, 2, 3
 	index, seen := n.Index(), firstLines[string]{}
-	return ReadOptionalTable(path, servicesSchema, func(r *Row) {
+	return readWhole(path, servicesSchema, n.notingUnread(ServicesFile, func(r *Row) {
 		s := Service{r.Name(name), r.Prefix(prefix), r.Switch(from, index), r.Switch(to, index)}
 		if line, taken := seen.claim(r, s.Name); taken {
 			r.Failf("service %s is already on line %d", s.Name, line)
 		}
 		n.Services = append(n.Services, s)
-	})
+	}))
 }

@@ -14,7 +14,7 @@ type Slip struct {
 	Switch, Region, Like string
 }
 
-// Slips lists the regions that differ from a region in a policy by one letter, by a digit for a letter, or only in the order of their letters.
+// Slips lists the regions that differ from a region in a policy by one letter, by a digit for a letter, or only in the order and the number of their letters.
 // Otherwise numbers and words of one or two letters must agree, since they are what tells dc1 from dc2, and zone-a from zone-b.
 func (n *Network) Slips() (slips []Slip) {
 	named := map[string]bool{}
@@ -27,7 +27,7 @@ func (n *Network) Slips() (slips []Slip) {
 		spellings[i] = spell(region)
 	}
 	for _, s := range n.Switches {
-		if seen[s.Region] {
+		if seen[s.Region] || n.Exempt[s.Region] {
 			continue
 		}
 		seen[s.Region] = true
@@ -39,6 +39,28 @@ func (n *Network) Slips() (slips []Slip) {
 		}
 	}
 	return slips
+}
+
+// Loners returns the switches that are alone in a region which no row of the policies names, if there are policies. That is what
+// any mistyped region looks like. A firewall may well stand between regions, so it is never one.
+func (n *Network) Loners() (loners []Switch) {
+	if len(n.Policies) == 0 {
+		return nil
+	}
+	mentions := map[string]int{}
+	for _, p := range n.Policies {
+		mentions[Skeleton(p.FromRegion)]++
+		mentions[Skeleton(p.ToRegion)]++
+	}
+	for _, s := range n.Switches {
+		mentions[Skeleton(s.Region)]++
+	}
+	for _, s := range n.Switches {
+		if mentions[Skeleton(s.Region)] == 1 && !n.Exempt[s.Region] && s.Role != Firewall {
+			loners = append(loners, s)
+		}
+	}
+	return loners
 }
 
 // spelling is the skeleton of a label's longer words, that of the rest, and that of the whole.
@@ -64,12 +86,15 @@ func digitForLetter(a, b []rune) bool {
 }
 
 func oneSlipApart(a, b []rune) bool {
+	alphabet := func(word []rune) []rune { return slices.Compact(slices.Sorted(slices.Values(word))) }
+	if !slices.Equal(a, b) && slices.Equal(alphabet(a), alphabet(b)) {
+		return true
+	}
 	for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
 		a, b = a[1:], b[1:]
 	}
 	for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
 		a, b = a[:len(a)-1], b[:len(b)-1]
 	}
-	jumbled := len(a) > 0 && slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
-	return max(len(a), len(b)) == 1 || jumbled
+	return max(len(a), len(b)) == 1
 }

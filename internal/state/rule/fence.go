@@ -16,12 +16,10 @@ const (
 	FenceCookie = Cookie | 2<<32
 	// StampCookie marks the flows that put a neighbour's token on the frames that are sent to it.
 	StampCookie = Cookie | 3<<32
-	LeaseCookie = StampCookie
 	// FencePriority is that of the fence, just below its gates and the trap.
 	FencePriority = math.MaxUint16 - 2
 	// StampTable has those flows.
 	StampTable = 253
-	LeaseTable = StampTable
 	// AnyLabel is the label in the match of a fence or a gate, and stands for every label of a service.
 	// No packet bears it, as no service has so high a number.
 	AnyLabel = math.MaxUint64
