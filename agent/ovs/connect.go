@@ -16,8 +16,8 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 	s := &session{
 		log: log, frames: make(chan openflow.Frame, maxQueuedFrames), wake: make(chan struct{}, 1), retrusted: make(chan struct{}, 1),
 		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, orphaned: true,
-		widths: map[openflow.PortNumber]width{},
-		queue:  newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
+		waypoint: newWaypoint(c.Filter), widths: map[openflow.PortNumber]width{},
+		queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
 	var err error
 	if s.control, err = dial(ctx, path, func(openflow.Event) {}, setTrap); err != nil {

@@ -29,6 +29,11 @@ func (d *driver) checkSettings(ctx context.Context, c *Config) (settings, error)
 	if err != nil {
 		return s, fmt.Errorf("reading the bridge's settings from %s: %w", c.Database, err)
 	}
+	asking, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	if last := cmp.Or(d.hidden.Load(), &hidden{missesHidden: true}); s.readMisses(asking, c.Socket) != nil {
+		s.continuing, s.missesHidden = last.continuing, last.missesHidden // The bridge is away, or slow.
+	}
 	d.setHidden(s.hidden)
 	return s, cmp.Or(c.checkFailMode(s), c.checkInBand(s))
 }

@@ -35,6 +35,8 @@ type Config struct {
 	// ReportOnly installs no rule. The only flow written is the one that traps link frames, and any rules
 	// and fence that an earlier agent left are removed.
 	ReportOnly bool
+	// Filter matters only on a waypoint.
+	Filter Filter
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -43,6 +45,9 @@ type Config struct {
 // is not there yet, and for one that restarts. It gives ErrUnfit for a bridge that it cannot use. If
 // the bridge turns unfit later, its links are reported down until that is put right.
 func Run(ctx context.Context, c Config) error {
+	if err := c.Filter.check(); err != nil {
+		return err
+	}
 	d, log := &driver{installs: !c.ReportOnly}, cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Agent.Driver, c.Agent.Installer = d, d
 	c.Database = cmp.Or(c.Database, filepath.Join(filepath.Dir(c.Socket), "db.sock"))

@@ -23,7 +23,7 @@ func TestTwoFlagsCannotSetOneThingDifferently(t *testing.T) {
 func TestASwitchAloneInARegionThatNoPolicyCoversMustBeMeant(t *testing.T) {
 	s := founded(t)
 	s.refuses("cairnctl plan draft x --switch e1,orient,edge", `e1 in "orient"`, "--force")
-	s.change("--switch e1,orient,edge --switch e2,orient,core")
+	s.change("--switch e1,middle,edge")
 	s.change("--switch w1,north,edge --force")
 	s.change("--wire w2,3,e2,3,6")
 
@@ -31,7 +31,7 @@ func TestASwitchAloneInARegionThatNoPolicyCoversMustBeMeant(t *testing.T) {
 	s.refuses("cairnctl init net other", `e1 in "orient"`, "orient,orient,none")
 	s.says("write net/policies.csv from_region,to_region,via_role west,east,firewall orient,orient,none")
 	s.says("cairnctl init net other", "policies 1,")
-	s.says("cairnctl plan draft y --after run/plan --network net")
+	s.says("cairnctl plan draft y --after run/plan --network net --switch e1,orient,edge")
 	s.says("write net/policies.csv from_region,to_region,via_role west,east,none west,east,firewall")
 	s.refuses("cairnctl init net third", "line 3", "an earlier row")
 

@@ -2,11 +2,10 @@ package operate
 
 import "testing"
 
-// The fourth release took such a region, and so scripts that found or extend a network may have one.
 func TestARegionThatRightlyHasNoPolicyNeedsNoForce(t *testing.T) {
 	s := founded(t)
 	s.change("--switch fw,transit,firewall --switch w2,transit,core")
-	s.says("write net/switches.csv " + sampleSwitches + "e1,north,edge")
+	s.says("write net/switches.csv " + sampleSwitches + "e1,north,edge e3,north,edge")
 	s.says("cairnctl init net other")
 }
 

@@ -26,7 +26,7 @@ func TestAuditFollowsAPacketThroughItsFilter(t *testing.T) {
 		"a part is passed":                 {append(table, dropAtTheEnd, "fw 5 table=1,dst=10.1.7.0/24 goto=251"), []string{"web black hole 10.1.7.0 [w hub fw hub e]"}},
 		"a flow for hosts takes it":        {append(table, passMisses, "fw 5 table=1 host"), []string{"web black hole 10.1.0.0 [w hub fw]"}},
 		"a flow for hosts only":            {flows: append(table, passMisses, "fw 5 table=1,reg13=0 host")},
-		"an output to a link":              {append(table, "fw 5 table=1 output:in_port", "hub 5 dst=10.1.0.0/16,in=fw e"), []string{"web black hole 10.1.0.0 [w hub fw hub]"}},
+		"an output to a link":              {append(table, "fw 5 table=1 output:in_port", "hub 5 dst=10.1.0.0/16,in=fw host"), []string{"web black hole 10.1.0.0 [w hub fw hub]"}},
 		"the bridge lacks its flows":       {want: []string{"web black hole 10.1.0.0 [w hub fw]"}},
 		"an appliance":                     {append(appliance, dropAtTheEnd), []string{lost}},
 		"the table comes after it":         {flows: append(appliance, dropAtTheEnd, "fw 5 table=1")},

@@ -28,10 +28,12 @@ const (
 
 // These are the conditions of those flows.
 const (
-	// OverIPv4 and OverIPv6 ask what is under a label.
-	OverIPv4, OverIPv6 = "labelled IPv4", "labelled IPv6"
+	// OverIPv4 asks what is under a label.
+	OverIPv4 = "labelled IPv4"
+	OverIPv6 = "labelled IPv6"
 	// GivenBack takes the packets from an appliance that it was handed, and NotPassed all else at its ports.
-	GivenBack, NotPassed = "given back", "not passed"
+	GivenBack = "given back"
+	NotPassed = "not passed"
 )
 
 // These conditions tell in LocalTable a packet that is to be filtered from one that is to be delivered.

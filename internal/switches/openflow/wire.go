@@ -139,7 +139,9 @@ func (e Error) Error() string {
 }
 
 // speaksOurs reports whether a greeting offers this package's version.
-func speaksOurs(hello message) bool {
+func speaksOurs(hello message) bool { return offers(hello, version) }
+
+func offers(hello message, version uint8) bool {
 	const versionBitmap = 1
 	for b := hello.body; len(b) >= 4; {
 		size := int(be.Uint16(b[2:]))
