@@ -367,7 +367,8 @@ func TestRevokedNeighbourIsFenced(t *testing.T) {
 	must.Pass(t, errors.Join(w.StopAgent("b"), w.StartAgent("b")))
 	w.losslessStep("change a cost", direct, func() { w.replan("--wire", "fw,b,b,fw,12") })
 	w.forge("c")
-	w.awaitAudit(true, "0 bypasses")
+	// The one doubt is of c's own flows, which it can no longer report.
+	w.awaitAudit(false, "0 bypasses, 0 loops, 0 black holes, 0 missing fences\n1 could not be followed")
 }
 
 func TestDrainingALinkFirstMakesUnwiringItLossless(t *testing.T) {
