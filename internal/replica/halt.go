@@ -9,6 +9,8 @@ type halt struct {
 	epoch uint64
 	// fork is the proof, if that is the reason. It is stored, and shown to the peers.
 	fork *pb.Fork
+	// untilBegun says that the reason holds only while the epoch has no block.
+	untilBegun bool
 }
 
 func (r *Replica) halted() bool { return r.halt.why != "" && r.halt.epoch >= r.roster().LastRecovery }

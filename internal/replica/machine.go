@@ -30,6 +30,8 @@ type Config struct {
 	Seed [32]byte
 	// Watermark is the last that the driver kept, or zero if the machine has started since.
 	Watermark durable.Watermark
+	// Held, unless it is empty, says why the controller must not vote in its present epoch. It starts halted.
+	Held string
 	// Wall gives the time of day at one of the driver's times. A time from the system's clock holds
 	// both, so only a driver with a made-up clock that can be stepped needs to set it.
 	Wall func(now time.Time) time.Time

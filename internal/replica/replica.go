@@ -56,6 +56,8 @@ type Replica struct {
 	charges  charges
 	order    order
 	halt     halt
+	// beginning is the first version that the controller has seen of an epoch, if it saw that begin.
+	beginning cert.Header
 	// spine is the certificates that others' are compared with, and compared the newest target among them.
 	spine    spine
 	compared cert.Mark
@@ -86,7 +88,12 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 	for _, v := range state.Memory.GetWitnessed() {
 		r.peer(ident.Member(v.Member)).newest = v
 	}
-	r.stop(haltFor(state.Memory.GetFork()))
+	fork := state.Memory.GetFork()
+	for _, h := range []halt{haltFor(fork), r.haltForVoid(r.lineage.Judge(fork.GetVoids())), {why: config.Held, epoch: r.roster().Epoch}} {
+		if !r.halted() {
+			r.stop(h)
+		}
+	}
 	r.judgeDisk(config.Watermark, &state)
 	r.startProbe()
 	r.display.stored, r.display.gained = r.head.Place(), r.awake
@@ -113,6 +120,8 @@ func (r *Replica) Step(now time.Time, event Event) {
 		r.hedged(e)
 	case Witnessed:
 		r.witnessed(e.Certificate)
+	case Testified:
+		r.testified(e.Testimony)
 	case Vouched:
 		r.restart.current = true
 	case Submitted:

@@ -176,7 +176,7 @@ func (r *Replica) advanceRestart() {
 	if s.lost != "" {
 		r.rejoin(named)
 	}
-	if s.lost == "" && !s.open && !r.belowShown() && !r.core.Voting() {
+	if s.lost == "" && !s.open && !r.belowShown() && !r.core.Voting() && !r.canvassing() {
 		r.peers.freshness.Forget()
 		r.core.Enfranchise(s.incarnation)
 		s.current = true

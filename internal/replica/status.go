@@ -44,6 +44,8 @@ func (r *Replica) phase() (Phase, string) {
 		return Probing, fmt.Sprintf("%d of the %d peers needed after a reboot have confirmed that its disk is current", len(s.answered), r.answersNeeded())
 	case s.open:
 		return Probing, "giving the last peers a moment to confirm that its disk is current"
+	case r.awake < CanvassTime && r.unbegun():
+		return Probing, "asking the old controllers whether the recovery order still holds"
 	case r.belowShown():
 		return CatchingUp, "fetching the blocks that its peers have certified"
 	case r.head.Header.Time > r.wall().Add(blocktime.MaxSkew).UnixMicro():

@@ -28,7 +28,14 @@ func (r *Replica) ofThisEpoch(c *pb.Certificate) *certified {
 // witnessed takes a certificate from outside the cluster. Nearly all tell nothing new, and cost no check. The rest are checked by a job.
 func (r *Replica) witnessed(shown *pb.Certificate) {
 	c := r.ofThisEpoch(shown)
-	if c == nil || r.halted() {
+	switch {
+	case c == nil:
+		r.testified(&pb.Testimony{Newest: shown})
+		return
+	case r.halted():
+		if r.halt.untilBegun {
+			r.heedBeginning(shown)
+		}
 		return
 	}
 	_, known := r.ownSpine().find(c)
@@ -79,6 +86,7 @@ func (r *Replica) onCertificate(from ident.Member, shown *pb.Certificate) error 
 
 // onFork takes the proof that has halted a peer.
 func (r *Replica) onFork(fork *pb.Fork) error {
+	r.testified(fork.GetVoids())
 	one, other := r.ofThisEpoch(fork.GetOne()), r.ofThisEpoch(fork.GetOther())
 	if one == nil || other == nil {
 		return nil // The peer may be in another epoch.
@@ -99,6 +107,7 @@ func (r *Replica) onFork(fork *pb.Fork) error {
 func (r *Replica) followSpine() {
 	for _, commit := range r.out.Commits {
 		r.compare(r.ofThisEpoch(commit.Head.Certificate))
+		r.noteBeginning(commit.Head.Header)
 	}
 	if target, mark := r.core.Target(); mark != r.compared {
 		r.compared = mark
@@ -133,7 +142,7 @@ func (r *Replica) forked(fork *pb.Fork) {
 
 // haltFor describes a fork that has been verified. A nil one halts nothing.
 func haltFor(fork *pb.Fork) halt {
-	if fork == nil {
+	if fork.GetOne() == nil {
 		return halt{}
 	}
 	one, _ := cert.ParseHeader(fork.One.GetHeader())

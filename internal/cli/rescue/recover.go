@@ -112,5 +112,8 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 	if err := write(); err != nil {
 		return err
 	}
+	if err := store.Vouch(f.Disk, f.Dir); err != nil { // Nobody has voted in the new epoch on this folder.
+		return err
+	}
 	return f.Unseal()
 }

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// A controller halts if a witness proves that its epoch's recovery order is void; see cert.Lineage.Judge. So that this
+// comes before the first vote if it can, the driver asks the old controllers, and the replica waits for their answers.
+//
+// Controllers that an order gives up, with a loss, may be a quorum and come back later. What they certify after the new
+// epoch's first block does not count, or a site that returned would stop the cluster that had replaced it.
+
+const (
+	// CanvassTime is how long after its start a controller waits for witnesses, if its order has no block yet.
+	CanvassTime = 3 * time.Second
+	// firstBlocks is how far past the anchor a controller's first version may be, and still tell when the epoch began.
+	firstBlocks = 8
+)
+
+// Testified is what an old controller or a switch knows of the membership that this epoch's order ends, unverified.
+type Testified struct{ Testimony *pb.Testimony }
+
+func (Testified) event() {}
+
+// unbegun reports whether the epoch is an order under which this controller knows of no certified block.
+func (r *Replica) unbegun() bool {
+	target, _ := r.core.Target()
+	return len(target.GetVotes()) == 0 && r.lineage.BeforeOrder() != nil
+}
+
+func (r *Replica) canvassing() bool {
+	if r.awake >= CanvassTime || !r.unbegun() {
+		return false
+	}
+	r.wakeWhen(CanvassTime)
+	return true
+}
+
+// noteBeginning keeps the time of an epoch's first version. A controller that has not seen it leaves late versions to those that have.
+func (r *Replica) noteBeginning(h cert.Header) {
+	if anchor, _ := r.lineage.Anchor(); h.Epoch == anchor.Epoch && r.beginning.Epoch != h.Epoch && h.Height > anchor.Height && h.Height <= anchor.Height+firstBlocks {
+		r.beginning = h
+	}
+}
+
+func (r *Replica) testified(t *pb.Testimony) {
+	lineage := r.lineage
+	if r.halted() || !lineage.Suspects(t) {
+		return
+	}
+	r.start(Normal, func() finished {
+		verdict := lineage.Judge(t)
+		return func(r *Replica) {
+			if verdict != nil && r.lineage == lineage && !r.halted() && r.inTime(verdict) {
+				r.stop(r.haltForVoid(verdict))
+				r.storeMemory()
+				r.showFork()
+			}
+		}
+	})
+}
+
+func (r *Replica) inTime(v *cert.Verdict) bool {
+	return v.Late == 0 || r.unbegun() || r.beginning.Epoch == r.roster().Epoch && v.Late <= r.beginning.Time
+}
+
+func (r *Replica) haltForVoid(v *cert.Verdict) halt {
+	if v == nil {
+		return halt{}
+	}
+	return halt{
+		epoch: r.roster().Epoch, fork: &pb.Fork{Voids: v.Proof}, untilBegun: v.Late != 0 && r.unbegun(),
+		why: v.Err.Error() + "; only another recovery ends this",
+	}
+}
+
+// heedBeginning ends the halt of a controller that had started late, and took an epoch that had begun for one that had not.
+func (r *Replica) heedBeginning(shown *pb.Certificate) {
+	roster := r.roster()
+	r.start(Normal, func() finished {
+		_, err := roster.VerifyCommit(shown)
+		return func(r *Replica) {
+			if err == nil && roster == r.roster() && r.halt.untilBegun {
+				r.halt = halt{fork: new(pb.Fork)} // An empty proof takes the stored one's place.
+				r.storeMemory()
+				_ = r.core.Learn(cert.Bare(shown)) // It has been verified.
+			}
+		}
+	})
+}
