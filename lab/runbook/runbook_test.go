@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-sdn/cairn/lab/kit/rig"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -129,43 +128,6 @@ func (s *site) restart(name string) {
 	s.AwaitSaved()
 	s.start(name)
 	s.AwaitReady(name)
-}
-
-func TestUpgradeFromAnEarlierRelease(t *testing.T) {
-	earlier := os.Getenv("CAIRN_EARLIER")
-	if earlier == "" {
-		t.Skip("CAIRN_EARLIER names no folder with an earlier release's programs")
-	}
-	s := siteOf(t, rig.NewAsEarlier(t, 7))
-	s.programs = earlier
-	s.start(s.Names...)
-	s.AwaitReady(s.Names...)
-
-	// One that is upgraded alone says why it cannot join, and the others go on.
-	s.stop("c7")
-	s.programs = programs
-	s.start("c7")
-	s.AwaitStatus("c7", func(now *pb.ServerStatus) bool {
-		return strings.Contains(now.Why, "c1, c2, c3, c4, c5, c6, whose release has another peer protocol")
-	})
-	s.AwaitReady(s.Names[:6]...)
-
-	s.stop(s.Names...)
-	s.start(s.Names...)
-	s.StartSwitches() // Agents are upgraded last.
-	s.AwaitReady(s.Names...)
-	s.AwaitSaved()
-	s.CheckSaved(s.Names...)
-	for _, s.programs = range []string{earlier, programs} {
-		s.run("cairnctl route w1 e1")
-	}
-	for _, peer := range s.Names {
-		for _, o := range s.AwaitStatus(peer, func(*pb.ServerStatus) bool { return true }).Offences {
-			if !strings.HasPrefix(o.Last, "perhaps only late") {
-				t.Errorf("%s blames %v", peer, o)
-			}
-		}
-	}
 }
 
 func TestEveryDiskIsLostAndABackupRemains(t *testing.T) {

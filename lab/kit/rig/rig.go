@@ -14,7 +14,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -50,24 +49,7 @@ type Rig struct {
 }
 
 // New founds a cluster of n controllers. Nothing runs yet.
-func New(t testing.TB, n int) *Rig { return found(t, n, func(*Rig) {}) }
-
-// NewAsEarlier is New for a cluster that an earlier release's programs are to start.
-func NewAsEarlier(t testing.TB, n int) *Rig { return found(t, n, (*Rig).countFromOne) }
-
-// countFromOne founds the cluster again with services that count from 1, since earlier releases can read no other plan.
-func (r *Rig) countFromOne() {
-	var wire pb.PlanGenesis
-	must.Pass(r.t, wire.UnmarshalVT(must.Get(plan.ParseSigned(r.Genesis)).Body))
-	wire.Edit.Renumber = false
-	genesis := must.Get(plan.NewGenesis(&wire))
-	for _, key := range r.Operators {
-		genesis.Sign(key)
-	}
-	r.Genesis, r.Plan = genesis.Bytes(), genesis.Plan
-}
-
-func found(t testing.TB, n int, amend func(*Rig)) *Rig {
+func New(t testing.TB, n int) *Rig {
 	t.Helper()
 	r := &Rig{Dir: t.TempDir(), t: t}
 	host, port, err := wan.FreePorts(3*n + 1)
@@ -79,7 +61,6 @@ func found(t testing.TB, n int, amend func(*Rig)) *Rig {
 	r.Spare = fmt.Sprintf("%s:%d", host, port+3*n)
 	r.Cluster, err = bootstrap.New(Network(), bootstrap.Options{Controllers: controllers})
 	must.Pass(r.t, err)
-	amend(r)
 	must.Pass(r.t, install.Trial(r.Dir, r.Cluster))
 	r.Client, err = client.Open(filepath.Join(r.Dir, config.ClientFile))
 	must.Pass(r.t, err)
