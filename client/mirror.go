@@ -26,7 +26,7 @@ var (
 // and differences are the mirror's word, so it should be one that you run. Another cluster's refuses.
 func WithMirror(address string) Option {
 	return func(c *Client) {
-		c.mirror = &peer{Member: cert.Member{Name: "the mirror"}, api: remote.Mirror(address, c.cluster)}
+		c.mirror = &peer{Member: cert.Member{Name: "the mirror"}, api: remote.Mirror(address, c.cluster, c.key)}
 	}
 }
 

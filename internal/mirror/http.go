@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/query/api"
+	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
@@ -35,20 +36,22 @@ const (
 
 func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
 	server := web.NewServer(handler, connections, m.log)
-	server.Protocols = new(http.Protocols)
+	server.ConnContext, server.Protocols = noteOwner, new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	return web.Serve(ctx, server, l)
 }
 
 func (m *Mirror) handler() http.Handler {
-	mux := m.monitor()
+	mux := http.NewServeMux()
 	mux.Handle("/"+pbconnect.ViewServiceName+"/", api.New(api.Config{Ring: m.ring, Routers: &m.routers, Anonymous: true, Past: m.past, Barrier: m.follower.Barrier, Status: m.status}))
 	path, calls := pbconnect.NewMirrorServiceHandler(&service{Mirror: m, watchers: make(limit, maxWatchers), searches: make(limit, maxSearches), listings: make(limit, maxListings)},
 		web.CallOptions(maxRequest))
 	mux.Handle(path, impatiently(calls))
 	mux.Handle("/", console.New(console.Config{Ring: m.ring, Controllers: m.controllers}))
-	return web.Speaking(guard(m.config.Hosts, only(m.config.Lineage.Cluster().String(), mux)))
+	open := m.monitor()
+	open.Handle("/", (&access{Mirror: m, grants: map[string]token.Grant{}}).guard(mux))
+	return web.Speaking(guard(m.config.Hosts, only(m.config.Lineage.Cluster().String(), open)))
 }
 
 // only refuses the calls that name another cluster. Routes, watches and differences have no proof that would show the mistake.

@@ -35,7 +35,7 @@ func TestTheHistoryOfALargeChangeFitsAMessageOfGRPC(t *testing.T) {
 	cluster.Change(edit)
 	m.await(2, false)
 
-	server := remote.Mirror(m.address, cluster.Lineage.Cluster())
+	server := remote.Mirror(m.address, cluster.Lineage.Cluster(), cluster.Reader)
 	defer server.Close()
 	page := must.Get(server.History(t.Context(), &pb.HistoryRequest{Plan: true}))
 	if len(page.Events) != 1 || page.SizeVT() > grpcLimit {
@@ -65,7 +65,7 @@ func fill(cluster *standin.Cluster, sw string) (flows int) {
 func TestPagesOfLongFlowsFitAMessageOfGRPC(t *testing.T) {
 	cluster := sample(t)
 	flows, next := fill(cluster, "hub"), 0
-	server := remote.Mirror(follow(t, cluster, false).address, cluster.Lineage.Cluster())
+	server := remote.Mirror(follow(t, cluster, false).address, cluster.Lineage.Cluster(), cluster.Reader)
 	defer server.Close()
 	for request := (&pb.FlowsRequest{Switch: "hub"}); next == 0 || len(request.Page) > 0; {
 		page := must.Get(server.Flows(t.Context(), request))

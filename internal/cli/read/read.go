@@ -25,7 +25,7 @@ func Commands(configPath func() string, options ...client.Option) []*cobra.Comma
 	a := app{configPath, options}
 	return []*cobra.Command{
 		a.status(), a.oneSwitch(), a.link(), a.links(), a.flows(), a.route(), a.nextHop(), a.nextHops(), a.trace(), a.audit(),
-		a.accusations(), a.receipt(), a.verify(), a.export(), a.credentials(),
+		a.accusations(), a.receipt(), a.verify(), a.export(), a.credentials(), a.token(),
 		a.watch(), a.history(), a.why(), a.diff(),
 	}
 }

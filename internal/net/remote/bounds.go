@@ -37,14 +37,17 @@ func (b bounded) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, err
 }
 
-// weighing is Connect's binary codec, but it weighs a message before it decodes it.
-type weighing struct{}
+// Weighing is Connect's binary codec, but it weighs a message before it decodes it.
+type Weighing struct{}
 
-func (weighing) Name() string { return "proto" }
+// Name implements connect.Codec.
+func (Weighing) Name() string { return "proto" }
 
-func (weighing) Marshal(message any) ([]byte, error) { return proto.Marshal(message.(proto.Message)) }
+// Marshal implements connect.Codec.
+func (Weighing) Marshal(message any) ([]byte, error) { return proto.Marshal(message.(proto.Message)) }
 
-func (weighing) Unmarshal(encoded []byte, into any) error {
+// Unmarshal implements connect.Codec.
+func (Weighing) Unmarshal(encoded []byte, into any) error {
 	message := into.(proto.Message)
 	if _, err := transport.Weigh(encoded, message.ProtoReflect().Descriptor(), len(encoded)+maxPartsWeight); err != nil {
 		return err

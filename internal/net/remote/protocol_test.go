@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
@@ -41,10 +42,10 @@ func TestOverHTTPAMismatchNamesBothProtocolsAndPlainCallersAreServed(t *testing.
 		client pbconnect.ViewServiceClient
 		other  string
 	}{
-		"the same":        {Mirror(present.URL, ident.Cluster{}), ""},
+		"the same":        {Mirror(present.URL, ident.Cluster{}, keys.Generate[keys.Reader]()), ""},
 		"a plain caller":  {pbconnect.NewViewServiceClient(uncompressed, present.URL), ""},
 		"gRPC-Web":        {pbconnect.NewViewServiceClient(uncompressed, present.URL, connect.WithGRPCWeb(), limits(maxResponse)), ""},
-		"an older mirror": {Mirror(first.URL, ident.Cluster{}), "protocol 1"},
+		"an older mirror": {Mirror(first.URL, ident.Cluster{}, keys.Generate[keys.Reader]()), "protocol 1"},
 		"an older client": {pbconnect.NewViewServiceClient(uncompressed, present.URL, limits(maxResponse)), "protocol 1"},
 		"a later client":  {pbconnect.NewViewServiceClient(&http.Client{Transport: later{}}, present.URL), "protocol 9"},
 	} {

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,6 +17,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/signed/token"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
 
@@ -33,6 +36,8 @@ type Server struct {
 	pbconnect.ViewServiceClient
 	// MirrorServiceClient is nil for a controller.
 	pbconnect.MirrorServiceClient
+	// ArchiveServiceClient is nil for a mirror.
+	pbconnect.ArchiveServiceClient
 	// Brisk suits a steady stream of small calls that are seldom abandoned. To a controller it speaks
 	// HTTP/1.1 on a few connections of its own, which costs a third less a call, and fewer packets.
 	Brisk      pbconnect.ViewServiceClient
@@ -54,10 +59,13 @@ func Controller(self *transport.Identity, dial transport.DialFunc, m *cert.Membe
 	shared.ForceAttemptHTTP2, shared.MaxConnsPerHost, shared.IdleConnTimeout = true, 1, time.Minute
 	shared.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: dialTimeout}
 	brisk.MaxConnsPerHost, brisk.MaxIdleConnsPerHost, brisk.IdleConnTimeout = briskConnections, briskConnections, briskIdle
-	over := func(t *http.Transport) pbconnect.ViewServiceClient {
-		return pbconnect.NewViewServiceClient(direct(stating{RoundTripper: bounded{t}}), URL(m), limits(maxResponse), connect.WithCodec(weighing{}))
+	over := func(t *http.Transport) (connect.HTTPClient, string, connect.ClientOption, connect.ClientOption) {
+		return direct(stating{RoundTripper: bounded{t}}), URL(m), limits(maxResponse), connect.WithCodec(Weighing{})
 	}
-	return &Server{ViewServiceClient: over(shared), Brisk: over(brisk), transports: []*http.Transport{shared, brisk}}
+	return &Server{
+		ViewServiceClient: pbconnect.NewViewServiceClient(over(shared)), ArchiveServiceClient: pbconnect.NewArchiveServiceClient(over(shared)),
+		Brisk: pbconnect.NewViewServiceClient(over(brisk)), transports: []*http.Transport{shared, brisk},
+	}
 }
 
 // URL returns the base address of a controller's API.
@@ -66,10 +74,17 @@ func URL(m *cert.Member) string { return (&url.URL{Scheme: "https", Host: m.APIA
 // ClusterHeader names the cluster that a call to a mirror is about. The mirror of another refuses the call.
 const ClusterHeader = "Cairn-Cluster"
 
-// stating puts the client's protocol on each request, and for a mirror the cluster too.
+// TokenHeader carries a token to a mirror, and leaves Authorization to any proxy in between.
+const TokenHeader = "Cairn-Token"
+
+// tokenLife allows for a clock that is some minutes behind the mirror's.
+const tokenLife = 15 * time.Minute
+
+// stating puts the client's protocol on each request, and for a mirror the cluster and a token too.
 type stating struct {
 	http.RoundTripper
 	cluster string
+	token   func() string
 }
 
 func (s stating) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -79,6 +94,7 @@ func (s stating) RoundTrip(r *http.Request) (*http.Response, error) {
 		return s.RoundTripper.RoundTrip(r) // The controller's certificate has stated its protocol.
 	}
 	r.Header.Set(ClusterHeader, s.cluster)
+	r.Header.Set(TokenHeader, s.token())
 	response, err := s.RoundTripper.RoundTrip(r)
 	// A mirror that knows the header refuses the call itself. An error without it may be a proxy's.
 	if err == nil && response.StatusCode == http.StatusOK && response.Header.Get(transport.ProtocolHeader) == "" {
@@ -89,14 +105,29 @@ func (s stating) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // Mirror reaches a cluster's mirror at a URL, or over plain HTTP at a host and port.
-func Mirror(address string, cluster ident.Cluster) *Server {
+func Mirror(address string, cluster ident.Cluster, key keys.Private[keys.Reader]) *Server {
 	if !strings.Contains(address, "://") {
 		address = (&url.URL{Scheme: "http", Host: address}).String()
 	}
 	plain := &http.Transport{DialContext: dialer(transport.TCP{}.Dial), DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
-	calls := direct(stating{plain, cluster.String()})
+	calls := direct(stating{plain, cluster.String(), tokens(key, cluster)})
 	view := pbconnect.NewViewServiceClient(calls, address, limits(maxResponse))
-	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), view, []*http.Transport{plain}}
+	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), nil, view, []*http.Transport{plain}}
+}
+
+// tokens returns a source of tokens, which signs a new one each minute.
+func tokens(key keys.Private[keys.Reader], cluster ident.Cluster) func() string {
+	var mu sync.Mutex
+	var minute time.Time
+	var text string
+	return func() string {
+		mu.Lock()
+		defer mu.Unlock()
+		if now := time.Now().Truncate(time.Minute); !now.Equal(minute) {
+			minute, text = now, token.New(key, cluster, now.Add(tokenLife))
+		}
+		return text
+	}
 }
 
 // Close closes the connections that are not in use.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -33,7 +34,7 @@ func TestACallIntoACutEndsWithItsCause(t *testing.T) {
 	server.Config.ConnState = func(c net.Conn, _ http.ConnState) { cut.Add(c) }
 	server.Start()
 	defer server.Close()
-	mirror := Mirror(server.URL, ident.Cluster{})
+	mirror := Mirror(server.URL, ident.Cluster{}, keys.Generate[keys.Reader]())
 	defer mirror.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
