@@ -18,11 +18,15 @@ func mirrorCommand() *cobra.Command {
 	}
 	path := cmd.Flags().String("config", config.MirrorFile, "the configuration `FILE` that cairnctl wrote")
 	listen := cmd.Flags().String("listen", "", "serve at this `ADDRESS` instead of the configuration's")
+	retire := cmd.Flags().Bool("retire", false, "tell the controllers to keep no more blocks for this key's archive, and exit")
 	openLog := program.LogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		conf, err := config.LoadMirror(*path)
 		if err != nil {
 			return err
+		}
+		if *retire {
+			return mirror.Retire(cmd.Context(), conf)
 		}
 		if *listen != "" {
 			conf.Listen = *listen

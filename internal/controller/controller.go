@@ -22,6 +22,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/dispatch"
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
+	"github.com/cairn-sdn/cairn/internal/controller/keeper"
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
@@ -114,6 +115,7 @@ type controller struct {
 	feed      *api.Feed
 	unfed     []replica.Commit
 	blocks    *blocklog.Log
+	keeper    *keeper.Keeper
 	rules     *dispatch.Dispatcher
 	status    atomic.Pointer[status]
 	tally     *tally
@@ -205,7 +207,8 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post, c.bring)
 	c.rules = c.newDispatcher()
-	c.metrics.registry.MustRegister(collector{c})
+	c.keeper = c.newKeeper()
+	c.metrics.registry.MustRegister(collector{c}, c.keeper)
 }
 
 func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners, files fileBudget) error {
@@ -219,6 +222,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.loop.run(running) })
 	group.Go(func() error { return c.writer.run(running, group) })
 	group.Go(func() error { return c.blocks.Run(running) })
+	group.Go(func() error { return c.keeper.Run(running) })
 	group.Go(func() error { return c.heedVouchers(running, parts.Disk) })
 	group.Go(func() error { return c.keepTrust(running) })
 	group.Go(func() error { return c.seekNews(running, parts.Network) })

@@ -22,7 +22,10 @@ var errNotReader = errors.New("the plan does not let this key read")
 // serveAPI serves HTTP/2 and HTTP/1.1 to the plan's readers.
 func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections int, handler http.Handler) error {
 	go c.routers.KeepReady(ctx, c.ring) // It holds nothing that a stop must wait for.
-	server := web.NewServer(handler, connections, c.log)
+	mux := http.NewServeMux()
+	mux.Handle("/", handler)
+	mux.Handle(c.keeper.Handler())
+	server := web.NewServer(mux, connections, c.log)
 	server.TLSConfig = c.identity.Server(func(key transport.Key) error {
 		if !c.ring.Plan().MayRead(key) {
 			c.tally.record("stranger at the API", errNotReader)

@@ -36,8 +36,9 @@ func TestTheManualAndTheAlertsNameTheMetricsThatAreServed(t *testing.T) {
 	if left := matches(`cairn_drain_remaining_seconds{.*} (\d{3,4})\b`, page); len(left) != 1 {
 		t.Errorf("a drain of 1,000 s has %v left", left)
 	}
-	// These appear with their first count.
-	served := matches(`# TYPE (cairn_\w+)`, page+"# TYPE cairn_refusals_total # TYPE cairn_offences_total # TYPE cairn_doubts_total")
+	// These appear with their first count, or the first archive.
+	served := matches(`# TYPE (cairn_\w+)`, page+"# TYPE cairn_refusals_total # TYPE cairn_offences_total # TYPE cairn_doubts_total"+
+		"# TYPE cairn_archive_backlog_bytes # TYPE cairn_archive_silent_seconds")
 	documented := matches("`(cairn_\\w+)", string(must.Get(os.ReadFile("../../docs/monitoring.md"))))
 	if !slices.Equal(served, documented) {
 		t.Errorf("served:\n%v\ndocumented:\n%v", served, documented)

@@ -89,6 +89,10 @@ func (c *controller) gather(now time.Time) int {
 			c.rules.Receive(from, share)
 			return
 		}
+		if kept := message.GetKept(); kept != nil {
+			c.keeper.Receive(from, kept)
+			return
+		}
 		c.observe(now, from, message)
 		c.machine.Step(now, replica.Received{From: from, Message: message})
 	})

@@ -83,6 +83,7 @@ func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
 	}
 	cluster.Certify()
 	m.await(7, false)
+	m.awaitGaps(0)
 	m.stop()
 	m = start(t, m.dir, true) // The old client may not yet have seen its connections close.
 	for version := uint64(2); version <= lost.Version; version++ {
@@ -93,8 +94,5 @@ func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
 	h, err := m.History(t.Context(), "hub", "1", 0, 10)
 	if err != nil || len(h.Events) != 1 || h.Events[0].Version != 1 {
 		t.Fatalf("the history is %v, %v", h, err)
-	}
-	if len(h.Missing) > 0 {
-		t.Errorf("the controllers hold every block of the new epoch, and it lacks %v", h.Missing)
 	}
 }

@@ -2,30 +2,207 @@ package mirror
 
 import (
 	"context"
-	"maps"
+	"errors"
+	"fmt"
 	"slices"
+	"time"
 
+	"github.com/cairn-sdn/cairn/internal/mirror/archive"
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
-	"github.com/cairn-sdn/cairn/internal/query/follow"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// sources returns the controllers.
-func (m *Mirror) sources() (sources []backfill.Source) {
-	for name, controller := range m.follower.Controllers() {
+// The controllers are asked again for what the archive lacks after fillEvery, and fillEach more for each gap.
+const fillEvery, fillEach = time.Second, 100 * time.Millisecond
+
+// filler fills the archive's gaps, beside the follower and at its own pace.
+type filler struct {
+	*Mirror
+	fetcher backfill.Fetcher
+	// lineage is that of the present pass.
+	lineage *cert.Lineage
+	// stuck has the work that has failed for a reason of the archive's own, such as the lack of a view to start
+	// from. It is tried again once something else has been filled.
+	stuck map[any]bool
+}
+
+// fill runs until ctx ends.
+func (m *Mirror) fill(ctx context.Context) {
+	f := filler{Mirror: m, fetcher: backfill.Fetcher{Caught: m.caught}, stuck: map[any]bool{}}
+	for rest := time.Duration(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.leapt:
+		case <-time.After(rest):
+		}
+		f.lineage = m.ring.Lineage()
+		gaps, err := m.archive.Gaps(f.lineage)
+		if rest = fillEvery + fillEach*time.Duration(len(gaps.Blocks)); err != nil {
+			m.log.Warn("cannot tell what the archive lacks", "error", err)
+		} else if f.pass(ctx, gaps) {
+			clear(f.stuck)
+			rest = 0
+		}
+	}
+}
+
+// pass tries each gap once, and reports whether it filled anything.
+func (f *filler) pass(ctx context.Context, gaps archive.Gaps) (gained bool) {
+	try := func(key any, work func() (bool, error)) {
+		if f.stuck[key] || ctx.Err() != nil {
+			return
+		}
+		done, err := work()
+		if gained = gained || done; err != nil && ctx.Err() == nil {
+			f.stuck[key] = true
+			f.log.Warn("cannot fill a gap in the archive", "error", err)
+		}
+	}
+	for _, version := range gaps.Views {
+		try(version, func() (bool, error) { return f.mend(ctx, version) })
+	}
+	// A gap may have to start from a recovery's version, and that from the end of a gap.
+	for _, r := range gaps.Recoveries {
+		if !slices.ContainsFunc(gaps.Blocks, func(gap backfill.Span) bool { return gap.Epoch < r.Anchor.Epoch && gap.Last == r.Kept }) {
+			try(r, func() (bool, error) { return f.cross(ctx, r) })
+		}
+	}
+	for _, gap := range gaps.Blocks {
+		if !slices.ContainsFunc(gaps.Recoveries, func(r backfill.Recovery) bool { return r.Anchor.Epoch == gap.Epoch && r.Anchor.Height == gap.After }) {
+			try(gap, func() (bool, error) { return f.patch(ctx, gap) })
+		}
+	}
+	for _, gap := range gaps.Blocks {
+		if !gained {
+			try(gap.End(), func() (bool, error) { return false, f.keepChanges(ctx, gap) })
+		}
+	}
+	return gained
+}
+
+// sources returns the controllers, and the archive itself, which may have sound blocks beyond damage.
+func (f *filler) sources() []backfill.Source {
+	sources := []backfill.Source{{Name: "this archive", Ask: func(_ context.Context, r *pb.CatchupRequest) (*pb.CatchupReply, error) {
+		return f.archive.Answer(f.lineage, r)
+	}}}
+	for name, controller := range f.follower.Controllers() {
 		sources = append(sources, backfill.Source{Name: name, Ask: controller.Catchup})
 	}
 	return sources
 }
 
-// keepChanges saves the changes of the plan that a leap passed over.
-func (m *Mirror) keepChanges(leap follow.Step) error {
-	var runs []*pb.CertifiedRun
-	for _, gap := range backfill.Extents(m.ring.Lineage()).Between(leap.From.Place(), leap.To.Place()) {
-		found := new(backfill.Fetcher).Changes(context.Background(), m.sources(), m.ring.Lineage(), gap)
-		for _, version := range slices.Sorted(maps.Keys(found)) {
-			runs = append(runs, found[version])
+// patch fills as much of a gap as anyone has the blocks for.
+func (f *filler) patch(ctx context.Context, gap backfill.Span) (gained bool, err error) {
+	run := f.fetcher.Fetch(ctx, f.sources(), f.lineage, gap)
+	if run == nil {
+		return false, nil
+	}
+	head, err := f.archive.At(ctx, gap.After)
+	if err != nil {
+		return false, fmt.Errorf("version %d: %w", gap.After, err)
+	}
+	patch, err := f.archive.Patch(gap.Start())
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, patch.Close()) }()
+	first := gap.After + 1
+	for head = head.Enter(f.lineage.Until(gap.Epoch)); run != nil; gained = true {
+		step, err := f.replay(head, run)
+		if err == nil {
+			err = patch.Append(step)
+		}
+		if err != nil {
+			return gained, err
+		}
+		if head, gap.After, run = step.To, step.To.Header.Height, nil; gap.After < gap.Last {
+			run = f.fetcher.Fetch(ctx, f.sources(), f.lineage, gap)
 		}
 	}
-	return m.archive.KeepChanges(runs)
+	f.log.Info("filled a gap in the archive", "first", first, "last", min(gap.After, gap.Last))
+	return true, nil
+}
+
+// replay applies a checked run.
+func (f *filler) replay(from durable.Head, run *pb.CertifiedRun) (_ archive.Step, err error) {
+	step := archive.Step{From: from, To: from, Lineage: f.lineage, Run: run}
+	var series lookup.Series
+	for _, b := range run.Blocks {
+		next := durable.Head{Certificate: run.Certificate}
+		next.Header, _ = cert.ParseHeader(b.Header) // It has been checked.
+		if next.Header.Parent != step.To.Header.Hash() {
+			return step, fmt.Errorf("block %d does not follow the archive's", next.Header.Height)
+		}
+		if next.View, err = view.Replay(step.To.View, []*pb.Block{b}); err != nil {
+			return step, err
+		}
+		if next.Header.Closing == 0 {
+			step.Links = append(step.Links, linksIn(next.Header.Version(), slices.Collect(series.Next(step.To.View, next.View, false)))...)
+		}
+		step.To = next
+	}
+	return step, nil
+}
+
+// cross makes a recovery's version from the last one that it kept, and the blocks that it folded in.
+func (f *filler) cross(ctx context.Context, r backfill.Recovery) (gained bool, err error) {
+	var folded *pb.CertifiedRun
+	if r.Folded.Last > 0 {
+		if folded = f.fetcher.Fetch(ctx, f.sources(), f.lineage, r.Folded); folded == nil {
+			return false, nil
+		}
+	}
+	head, err := f.archive.At(ctx, r.Kept)
+	if err != nil {
+		return false, fmt.Errorf("version %d: %w", r.Kept, err)
+	}
+	step := archive.Step{To: head, Lineage: f.lineage}
+	if folded != nil {
+		if step, err = f.replay(head.Enter(f.lineage.Until(r.Folded.Epoch)), folded); err != nil {
+			return false, err
+		}
+	}
+	step.To.View = step.To.View.At(r.Kept, step.To.View.Time())
+	if step.To = step.To.Enter(f.lineage.Until(r.Anchor.Epoch)); step.To.Header != r.Anchor {
+		return false, fmt.Errorf("the view that epoch %d was recovered from is not the archive's", r.Anchor.Epoch)
+	}
+	patch, err := f.archive.Patch(durable.Place{Epoch: r.Anchor.Epoch, Height: r.Anchor.Height - 1})
+	if err != nil {
+		return false, err
+	}
+	err = errors.Join(patch.AppendRecovery(step), patch.Close())
+	return err == nil, err
+}
+
+// keepChanges saves the changes of the plan in a gap whose other blocks nobody has.
+func (f *filler) keepChanges(ctx context.Context, gap backfill.Span) error {
+	changes := f.fetcher.Changes(ctx, f.sources(), f.lineage, gap)
+	if len(changes) == 0 {
+		return nil
+	}
+	patch, err := f.archive.Patch(gap.Start())
+	if err != nil {
+		return err
+	}
+	return errors.Join(patch.KeepChanges(changes), patch.Close())
+}
+
+// mend makes a damaged view again, from an earlier one or the founding plan.
+func (f *filler) mend(ctx context.Context, version uint64) (bool, error) {
+	head, err := f.archive.At(ctx, version)
+	if version == 0 {
+		head, err = f.founding()
+	}
+	if err == nil {
+		err = f.archive.MendView(head, f.lineage)
+	}
+	if err != nil {
+		return false, fmt.Errorf("the damaged view of version %d: %w", version, err)
+	}
+	return true, nil
 }

@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -44,15 +45,32 @@ func keepOnDisk(t *testing.T, cluster *standin.Cluster, certified bool, steps ..
 
 func (m *running) mustHavePlanHistory(changes []uint64, missing int) {
 	m.t.Helper()
-	h, err := m.PlanHistory(m.t.Context(), 0, 10)
-	must.Pass(m.t, err)
-	var got []uint64
-	for _, e := range h.Events {
-		got = append(got, e.Version)
-	}
-	if !slices.Equal(got, changes) || len(h.Missing) != missing {
-		m.t.Errorf("the plan changed at %v, and the archive lacks %v; want %v, and %d ranges", got, h.Missing, changes, missing)
-	}
+	must.Eventually(m.t, func() error {
+		h, err := m.PlanHistory(m.t.Context(), 0, 10)
+		if err != nil {
+			return err
+		}
+		var got []uint64
+		for _, e := range h.Events {
+			got = append(got, e.Version)
+		}
+		if !slices.Equal(got, changes) || len(h.Missing) != missing {
+			return fmt.Errorf("the plan changed at %v, and the archive lacks %v; want %v, and %d ranges", got, h.Missing, changes, missing)
+		}
+		return nil
+	})
+}
+
+// awaitGaps waits until the archive lacks so many ranges of versions.
+func (m *running) awaitGaps(n int) {
+	m.t.Helper()
+	must.Eventually(m.t, func() error {
+		h, err := m.PlanHistory(m.t.Context(), 0, 100)
+		if err == nil && len(h.Missing) != n {
+			err = fmt.Errorf("the archive lacks %v, want %d ranges", h.Missing, n)
+		}
+		return err
+	})
 }
 
 func TestAnArchiveFollowsARecoveryThroughBlocksThatWereOnlyLocked(t *testing.T) {

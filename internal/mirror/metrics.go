@@ -11,6 +11,7 @@ import (
 type metrics struct {
 	registry               *prometheus.Registry
 	blocks, entries, leaps prometheus.Counter
+	missing                prometheus.Gauge
 	offences               *prometheus.CounterVec
 }
 
@@ -50,7 +51,8 @@ func newMetrics(ring *versions.Ring) *metrics {
 		registry: registry,
 		blocks:   counter("blocks_total", "Blocks that were checked and applied."),
 		entries:  counter("entries_total", "Reports and other entries in those blocks."),
-		leaps:    counter("leaps_total", "Times that the view was fetched without its blocks, which leaves a gap in the archive."),
+		leaps:    counter("leaps_total", "Times that the view was fetched without its blocks."),
+		missing:  auto.NewGauge(prometheus.GaugeOpts{Name: "missing_versions", Help: "Versions that the archive lacks, and is asking for."}),
 		offences: auto.NewCounterVec(prometheus.CounterOpts{Name: "offences_total", Help: "False answers, by controller."}, []string{"from"}),
 	}
 }

@@ -28,9 +28,9 @@ import (
 const (
 	// flushEvery is how much of the archive a crash may lose. The controllers still hold that much.
 	flushEvery = time.Second
-	// archivePatience is how long an archive waits for controllers that may hold the blocks that others
-	// lack. It is long enough for them to restart.
-	archivePatience = time.Minute
+	// archivePatience is how long an archive waits for the controllers that may hold the blocks that others lack. It then
+	// leaps, and goes on asking for them.
+	archivePatience = time.Second
 	// feedBytes is the bytes of differences kept for watchers: a minute of a storm, or six of an ordinary day.
 	feedBytes = 128 << 20
 )
@@ -44,6 +44,8 @@ type Mirror struct {
 	archive  *archive.Archive // nil unless it is configured
 	follower *follow.Follower
 	metrics  *metrics
+	// leapt wakes the filler.
+	leapt chan struct{}
 
 	listener, monitoring net.Listener
 	connections          int
@@ -51,7 +53,7 @@ type Mirror struct {
 
 // Open reads the archive, if there is one, and takes the mirror's addresses. The caller must call Run.
 func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
-	m := &Mirror{config: conf, log: log}
+	m := &Mirror{config: conf, log: log, leapt: make(chan struct{}, 1)}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.close())
@@ -79,7 +81,7 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 		Routes: true, Flows: true, FeedBytes: feedBytes, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
 	}
 	if m.archive != nil {
-		following.Patience, following.Rewind = archivePatience, m.archive.At
+		following.Patience = archivePatience
 	}
 	m.follower = follow.New(following)
 	m.ring, m.metrics = m.follower.Ring, newMetrics(m.follower.Ring)
@@ -92,7 +94,11 @@ func (m *Mirror) firstHead(lineage *cert.Lineage) (head durable.Head, err error)
 			return head, err
 		}
 	}
-	founding, err := config.ReadGenesis(m.config.Genesis, lineage)
+	return m.founding()
+}
+
+func (m *Mirror) founding() (head durable.Head, _ error) {
+	founding, err := config.ReadGenesis(m.config.Genesis, m.config.Lineage)
 	if err != nil {
 		return head, err
 	}
@@ -108,7 +114,7 @@ func (m *Mirror) Address() string { return m.listener.Addr().String() }
 func (m *Mirror) Run(ctx context.Context) error {
 	m.log.Info("started", "cluster", m.config.Lineage.Cluster(), "console", "http://"+m.Address()+"/", "archive", m.config.Archive)
 	if address, ok := m.listener.Addr().(*net.TCPAddr); ok && !address.IP.IsLoopback() {
-		m.log.Warn("anyone who can reach this address can read the whole view, in plain HTTP", "listen", m.Address())
+		m.log.Warn("the view and the tokens cross the network in plain HTTP; put a proxy with TLS in front", "listen", m.Address())
 	}
 	group, running := errgroup.WithContext(ctx)
 	go m.routers.KeepReady(running, m.ring) // It holds nothing that a stop must wait for.
@@ -119,8 +125,18 @@ func (m *Mirror) Run(ctx context.Context) error {
 	}
 	if m.archive != nil {
 		group.Go(func() error { return m.flush(running) })
+		for _, tend := range []func(context.Context){m.fill, m.claim, m.scrub} {
+			group.Go(func() error {
+				tend(running)
+				return nil
+			})
+		}
 	}
 	return cmp.Or(group.Wait(), m.close())
+}
+
+func (m *Mirror) scrub(ctx context.Context) {
+	m.archive.Scrub(ctx, func(err error) { m.log.Warn("a file of the archive cannot be read", "error", err) })
 }
 
 func (m *Mirror) flush(ctx context.Context) error {

@@ -13,16 +13,17 @@ import (
 
 // advanced counts what the follower has checked, and gives it to the archive.
 func (m *Mirror) advanced(step follow.Step) error {
-	if lineage := m.ring.Lineage(); lineage.IsOrdered(step.To.Header) { // Only a follower that can rewind steps to one.
-		return m.archive.AppendRecovery(step.To, lineage)
-	}
 	if step.Run == nil {
 		m.metrics.leaps.Inc()
 		m.log.Info("fetched the view without the blocks that led to it", "from", step.From.Header.Version(), "to", step.To.Header.Version())
-		if m.archive == nil {
-			return nil
+		if m.archive != nil {
+			m.archive.Leap(step.To, m.ring.Lineage())
+			select {
+			case m.leapt <- struct{}{}:
+			default:
+			}
 		}
-		return m.keepChanges(step)
+		return nil
 	}
 	for _, b := range step.Run.Blocks {
 		m.metrics.blocks.Inc()
@@ -33,13 +34,19 @@ func (m *Mirror) advanced(step follow.Step) error {
 	}
 	var links []*pb.ArchivedLink
 	for i, differences := range step.Differences {
-		for _, d := range differences {
-			if l := d.GetLink(); l != nil {
-				links = append(links, &pb.ArchivedLink{Version: step.From.Header.Version() + 1 + uint64(i), Link: linkAfter(l)})
-			}
-		}
+		links = append(links, linksIn(step.From.Header.Version()+1+uint64(i), differences)...)
 	}
 	return m.archive.Append(archive.Step{From: step.From, To: step.To, Lineage: m.ring.Lineage(), Run: step.Run, Links: links})
+}
+
+// linksIn returns the links among a version's differences.
+func linksIn(version uint64, differences []*pb.Difference) (links []*pb.ArchivedLink) {
+	for _, d := range differences {
+		if l := d.GetLink(); l != nil {
+			links = append(links, &pb.ArchivedLink{Version: version, Link: linkAfter(l)})
+		}
+	}
+	return links
 }
 
 func linkAfter(l *pb.LinkDifference) *pb.LinkInfo {

@@ -22,6 +22,7 @@ func recoverAfter(cluster *standin.Cluster, final uint64) {
 func (m *running) restartAt(version uint64) {
 	m.t.Helper()
 	m.await(version, false)
+	m.awaitGaps(0)
 	m.stop()
 	m.start()
 	m.await(version, false)
@@ -128,6 +129,7 @@ func TestARoutesHistoryExplainsWhatARecoveryKept(t *testing.T) {
 	}
 	m.start()
 	m.await(6, false)
+	m.awaitGaps(0)
 
 	var kinds []pb.RouteEvent_Kind
 	for e, err := range m.RouteHistory(t.Context(), "w", "e", since, time.UnixMicro(cluster.Head.Header.Time)) {

@@ -58,15 +58,15 @@ type Archive struct {
 	queued   int
 	// tip is the last version appended, and sinceView the bytes of log since a view.
 	tip       mark
+	tipPlace  durable.Place
 	sinceView int64
 
 	writing sync.Mutex
-	number  uint64 // of the newest file
-	log     vfs.File
-	offset  int64
+	end     writer
 	failure error
 
-	past past
+	survey *survey
+	past   past
 }
 
 // mark names a version.
@@ -79,10 +79,15 @@ func markOf(h durable.Head) mark { return mark{h.Header.Version(), h.Header.Root
 
 // queued is a step that waits for the disk. It keeps no view alive but the one to be saved before it.
 type queued struct {
-	view        *snapshot.Snapshot
-	after, last uint64
-	run         *pb.CertifiedRun
-	links       []*pb.ArchivedLink
+	view               *snapshot.Snapshot
+	epoch, after, last uint64
+	run                *pb.CertifiedRun
+	links              []*pb.ArchivedLink
+}
+
+func (s Step) queued() (_ queued, size int) {
+	q := queued{epoch: s.To.Header.Epoch, after: s.From.Header.Version(), last: s.To.Header.Version(), run: s.Run, links: s.Links}
+	return q, (&pb.ArchiveFrame{Runs: []*pb.CertifiedRun{s.Run}, Links: s.Links}).SizeVT()
 }
 
 // snapshotOf leaves out the later epochs, since a snapshot that is loaded moves on to the newest if it can.
@@ -100,7 +105,8 @@ func Open(disk vfs.FS, dir string, lineage *cert.Lineage, stretch int64) (*Archi
 	if err != nil {
 		return nil, durable.Head{}, fmt.Errorf("the archive in %s: %w", dir, err)
 	}
-	a := &Archive{disk: disk, dir: dir, stretch: stretch, lock: lock, past: past{rebuilding: semaphore.NewWeighted(1)}}
+	a := &Archive{disk: disk, dir: dir, stretch: stretch, lock: lock, survey: newSurvey(), past: past{rebuilding: semaphore.NewWeighted(1)}}
+	a.end.Archive = a
 	head, err := a.reopen(lineage)
 	if err != nil {
 		return nil, durable.Head{}, errors.Join(fmt.Errorf("the archive in %s: %w", dir, err), lock.Close())
@@ -126,7 +132,7 @@ func (a *Archive) reopen(lineage *cert.Lineage) (durable.Head, error) {
 // Newest returns the newest version in the archive in dir, with its certificate, which the lineage vouches for. Its View is
 // nil if there is none, and a recovery may have given it up. It changes nothing, so a mirror may be using the folder.
 func Newest(disk vfs.FS, dir string, lineage *cert.Lineage) (durable.Head, error) {
-	head, err := (&Archive{disk: disk, dir: dir}).load(lineage)
+	head, err := (&Archive{disk: disk, dir: dir, survey: newSurvey()}).load(lineage)
 	if err != nil {
 		return durable.Head{}, fmt.Errorf("the archive in %s: %w", dir, err)
 	}
@@ -138,7 +144,7 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 	if err != nil || len(files) == 0 {
 		return durable.Head{}, err
 	}
-	a.number = files[len(files)-1].number
+	a.end.newest.number = files[len(files)-1].number
 	head, first, err := a.newestView(files, newest)
 	if errors.Is(err, ErrMissing) {
 		return durable.Head{}, nil
@@ -151,7 +157,7 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 	if head, a.sinceView, err = a.replay(context.Background(), head, files[first:], newest); err != nil {
 		return head, err
 	}
-	a.tip = markOf(head)
+	a.tip, a.tipPlace = markOf(head), head.Place()
 	if head.Certificate != nil && !lineage.GivenUp(head.Header) {
 		if certified, err := lineage.VerifyCommit(head.Certificate); err != nil || certified != head.Header {
 			return head, fmt.Errorf("the trust file does not vouch for its version %d: %w", head.Header.Version(), cmp.Or(err, errDamaged))
@@ -160,16 +166,14 @@ func (a *Archive) load(lineage *cert.Lineage) (durable.Head, error) {
 	return head, nil
 }
 
-// Append queues a step for the next Flush. If the step does not follow the one before, the versions
-// between are missing for good.
+// Append queues a step for the next Flush. If the step does not follow the one before, the versions between are a gap.
 func (a *Archive) Append(s Step) error {
-	q := queued{after: s.From.Header.Version(), last: s.To.Header.Version(), run: s.Run, links: s.Links}
-	size := (&pb.ArchiveFrame{Runs: []*pb.CertifiedRun{s.Run}, Links: s.Links}).SizeVT()
+	q, size := s.queued()
 	a.queueing.Lock()
 	if a.tip != markOf(s.From) || a.sinceView >= max(a.stretch, s.From.View.Tree().Size()) {
 		q.view, a.sinceView = snapshotOf(s.From, s.Lineage), 0
 	}
-	a.queue, a.tip = append(a.queue, q), markOf(s.To)
+	a.queue, a.tip, a.tipPlace = append(a.queue, q), markOf(s.To), s.To.Place()
 	a.queued, a.sinceView = a.queued+size, a.sinceView+int64(size)
 	full := a.queued > maxQueued
 	a.queueing.Unlock()
@@ -179,27 +183,13 @@ func (a *Archive) Append(s Step) error {
 	return nil
 }
 
-// KeepChanges saves changes of the plan that the mirror is about to leap over. Each is a checked run, oldest
-// first, of the block that made the change and the headers that prove it.
-func (a *Archive) KeepChanges(changes []*pb.CertifiedRun) error {
-	if err := a.Flush(); err != nil {
-		return err
-	}
-	a.writing.Lock()
-	defer a.writing.Unlock()
-	for _, run := range changes {
-		h, _ := cert.ParseHeader(run.Blocks[0].Header) // It has been checked.
-		if err := a.writeAlone(planKind, h.Version(), &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{run}}); err != nil {
-			return a.explain(err)
-		}
-	}
-	return nil
-}
-
-// writeAlone writes a file that has only one version's frame.
-func (a *Archive) writeAlone(kind string, version uint64, body *pb.ArchiveFrame) error {
-	a.number++
-	return vfs.WriteBytes(a.disk, a.path(file{a.number, version - 1, kind}), append(preface(), encodeFrame(version, version, body)...))
+// Leap queues a version that the mirror has fetched without the blocks that led to it.
+func (a *Archive) Leap(head durable.Head, l *cert.Lineage) {
+	version := head.Header.Version()
+	a.queueing.Lock()
+	defer a.queueing.Unlock()
+	a.queue = append(a.queue, queued{view: snapshotOf(head, l), after: version, last: version})
+	a.tip, a.tipPlace, a.sinceView = markOf(head), head.Place(), 0
 }
 
 func (a *Archive) explain(err error) error {
@@ -222,61 +212,9 @@ func (a *Archive) Flush() error {
 		for ; n < len(queue) && queue[n].view == nil && size < fullFrame; n++ {
 			size += queue[n].run.SizeVT()
 		}
-		a.failure, queue = a.explain(a.write(queue[:n])), queue[n:]
+		a.failure, queue = a.explain(a.end.write(queue[:n])), queue[n:]
 	}
 	return a.failure
-}
-
-// write writes steps as one frame. Only the first may have a view.
-func (a *Archive) write(steps []queued) error {
-	if first := steps[0]; first.view != nil || a.log == nil {
-		if err := a.startLog(first); err != nil {
-			return err
-		}
-	}
-	body := new(pb.ArchiveFrame)
-	for _, s := range steps {
-		body.Runs, body.Links = append(body.Runs, s.run), append(body.Links, s.links...)
-	}
-	raw := encodeFrame(steps[0].after+1, steps[len(steps)-1].last, body)
-	if _, err := a.log.WriteAt(raw, a.offset); err != nil {
-		return err
-	}
-	a.offset += int64(len(raw))
-	return a.log.Sync()
-}
-
-// writeView also ends the log, so that the blocks after the view come in a later file.
-func (a *Archive) writeView(view *snapshot.Snapshot) error {
-	if err := a.closeLog(); err != nil {
-		return err
-	}
-	a.number++
-	return view.Save(a.disk, a.path(file{a.number, view.Head.Header.Version(), viewKind}))
-}
-
-func (a *Archive) startLog(first queued) (err error) {
-	if first.view != nil {
-		if err := a.writeView(first.view); err != nil {
-			return err
-		}
-	}
-	a.number++
-	path := a.path(file{a.number, first.after, logKind})
-	if err := vfs.WriteBytes(a.disk, path, preface()); err != nil {
-		return err
-	}
-	a.offset = int64(prefaceSize)
-	a.log, err = a.disk.Edit(path)
-	return err
-}
-
-func (a *Archive) closeLog() error {
-	log := a.log
-	if a.log = nil; log == nil {
-		return nil
-	}
-	return log.Close()
 }
 
 // Close flushes and closes the archive.
@@ -285,36 +223,5 @@ func (a *Archive) Close() error {
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	a.failure = errors.New("the archive is closed")
-	return errors.Join(err, a.closeLog(), a.lock.Close())
-}
-
-// file is a view of a version, a log of the blocks after it, or what made the next version alone.
-type file struct {
-	number, version uint64
-	kind            string
-}
-
-func (f file) name() string { return fmt.Sprintf("%08d-%012d%s", f.number, f.version, f.kind) }
-
-func (a *Archive) path(f file) string { return filepath.Join(a.dir, f.name()) }
-
-// files lists the folder each time, since an operator may delete old files while it is open.
-func (a *Archive) files() (files []file, err error) {
-	names, err := a.disk.List(a.dir)
-	for _, name := range names {
-		var f file
-		if _, err := fmt.Sscanf(name, "%d-%d%s", &f.number, &f.version, &f.kind); err == nil && slices.Contains(kinds, f.kind) && f.name() == name {
-			files = append(files, f)
-		}
-	}
-	slices.SortFunc(files, func(a, b file) int { return cmp.Compare(a.number, b.number) })
-	return files, err
-}
-
-// flushed lists the files once all that was appended is in them.
-func (a *Archive) flushed() ([]file, error) {
-	if err := a.Flush(); err != nil {
-		return nil, err
-	}
-	return a.files()
+	return errors.Join(err, a.end.closeLog(), a.lock.Close())
 }

@@ -167,7 +167,7 @@ func TestLeapsAndDeletedFilesAreGaps(t *testing.T) {
 	if missing := s.lacking(t, a); !slices.Equal(missing, []uint64{5, 6, 7}) || s.unsearched(t, a) != 4 {
 		t.Errorf("after a leap from 4 to 8 it lacks %v", missing)
 	}
-	must.Pass(t, errors.Join(disk.Remove(a.path(file{1, 0, viewKind})), disk.Remove(a.path(file{2, 0, logKind}))))
+	must.Pass(t, errors.Join(disk.Remove(a.path(file{number: 1, version: 0, kind: viewKind})), disk.Remove(a.path(file{number: 2, version: 0, kind: logKind}))))
 	if missing := s.lacking(t, a); len(missing) != 7 || s.unsearched(t, a) != 8 {
 		t.Errorf("without its oldest files it lacks %v", missing)
 	}
@@ -184,7 +184,7 @@ func TestWhatIsRefused(t *testing.T) {
 	if _, _, err := Open(disk, dir, chain.New(4, 2).Lineage, stretch); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("another cluster's mirror: %v", err)
 	}
-	must.Pass(t, vfs.WriteBytes(disk, a.path(file{99, last, logKind}), append(le.AppendUint32([]byte(magic), format+1), "frames of another kind"...)))
+	must.Pass(t, vfs.WriteBytes(disk, a.path(file{number: 99, version: last, kind: logKind}), append(le.AppendUint32([]byte(magic), format+1), "frames of another kind"...)))
 	if _, _, err := Open(disk, dir, s.Lineage, stretch); err == nil || !strings.Contains(err.Error(), "newer release") {
 		t.Errorf("a newer format: %v", err)
 	}

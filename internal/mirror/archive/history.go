@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -28,57 +29,85 @@ func (a *Archive) History(ctx context.Context, p *plan.Plan, l *cert.Lineage, re
 	if err != nil {
 		return nil, err
 	}
-	s := search{plan: p, req: req, below: min(cmp.Or(req.Before, end), end), page: new(pb.HistoryResponse)}
-	limit := int(min(cmp.Or(req.Limit, maxEvents), maxEvents))
-	start := s.below
-	for _, f := range slices.Backward(files) {
-		if searched := f.kind == logKind || f.kind == recoveryKind || f.kind == planKind && req.Plan; !searched || f.version+1 >= s.below {
-			continue
-		}
-		err := readLog(a.disk, a.path(f), func(r logReader) error {
-			kept, err := r.lastKept(l)
-			if err != nil {
-				return err
-			}
-			for _, f := range slices.Backward(r.frames) {
-				if s.below < start && ctx.Err() != nil {
-					s.page.Next = s.below
-				} else if err := unlessDamaged(s.visit(r, f, min(f.Last, kept), limit)); err != nil {
-					return err
-				}
-				if s.page.Next != 0 {
-					break
-				}
-			}
-			return nil
-		})
-		if err != nil || s.page.Next != 0 {
-			return s.page, err
+	s := search{archive: a, plan: p, lineage: l, req: req, below: min(cmp.Or(req.Before, end), end), page: new(pb.HistoryResponse)}
+	s.start, s.limit = s.below, int(min(cmp.Or(req.Limit, maxEvents), maxEvents))
+	for _, f := range files {
+		if f.kind == planKind && req.Plan {
+			s.changes = append(s.changes, f)
 		}
 	}
-	s.skipTo(0)
-	return s.page, nil
+	slices.SortStableFunc(s.changes, func(a, b file) int { return cmp.Compare(a.version, b.version) })
+	for _, f := range slices.Backward(files) {
+		if f.kind == logKind || f.kind == recoveryKind {
+			if err := s.search(ctx, f); err != nil || s.page.Next != 0 {
+				return s.page, err
+			}
+		}
+	}
+	return s.page, s.skipTo(ctx, 0)
 }
 
 // search goes back through the archive. It has dealt with every version from below on.
 type search struct {
-	plan  *plan.Plan
-	req   *pb.HistoryRequest
-	below uint64
-	page  *pb.HistoryResponse
-	size  int
+	archive *Archive
+	plan    *plan.Plan
+	lineage *cert.Lineage
+	req     *pb.HistoryRequest
+	limit   int
+	// changes are the files that hold single changes of the plan, by version. They count only in a gap.
+	changes []file
+
+	start, below uint64
+	page         *pb.HistoryResponse
+	size         int
 }
 
-// skipTo notes that the versions after last are missing.
-func (s *search) skipTo(last uint64) {
-	if last+1 < s.below {
-		s.page.Missing = append(s.page.Missing, &pb.VersionRange{First: last + 1, Last: s.below - 1})
-		s.below = last + 1
+// search searches a file, until the page is full.
+func (s *search) search(ctx context.Context, in file) error {
+	if in.version+1 >= s.below {
+		return nil
 	}
+	return s.archive.readLog(in, func(r logReader) error {
+		h, _ := s.archive.survey.of(in)
+		for _, f := range slices.Backward(r.frames) {
+			if s.below < s.start && ctx.Err() != nil {
+				s.page.Next = s.below
+			} else if err := unlessDamaged(s.visit(ctx, r, f, min(f.Last, s.lineage.LastKept(h.epoch)))); err != nil {
+				return err
+			}
+			if s.page.Next != 0 {
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// skipTo deals with the versions after last, which no log has.
+func (s *search) skipTo(ctx context.Context, last uint64) error {
+	for n := len(s.changes); n > 0 && s.changes[n-1].version >= last; n = len(s.changes) {
+		change := s.changes[n-1]
+		s.changes = s.changes[:n-1]
+		if err := s.search(ctx, change); err != nil || s.page.Next != 0 {
+			return err
+		}
+	}
+	if last+1 >= s.below {
+		return nil
+	}
+	var givenUp []backfill.Span
+	for _, r := range backfill.Recoveries(s.lineage) {
+		givenUp = append(givenUp, backfill.Span{After: r.Kept, Last: r.Anchor.Height - 1})
+	}
+	for _, gap := range slices.Backward(backfill.Spans{{After: last, Last: s.below - 1}}.Minus(backfill.Union(givenUp...))) {
+		s.page.Missing = append(s.page.Missing, &pb.VersionRange{First: gap.After + 1, Last: gap.Last})
+	}
+	s.below = last + 1
+	return nil
 }
 
 // visit searches a frame, up to a version.
-func (s *search) visit(r logReader, f frame, last uint64, limit int) error {
+func (s *search) visit(ctx context.Context, r logReader, f frame, last uint64) error {
 	if f.First >= s.below || f.First > last {
 		return nil
 	}
@@ -86,14 +115,16 @@ func (s *search) visit(r logReader, f frame, last uint64, limit int) error {
 	if err != nil {
 		return err
 	}
-	s.skipTo(last)
+	if err := s.skipTo(ctx, last); err != nil || s.page.Next != 0 {
+		return err
+	}
 	for _, change := range slices.Backward(changes) {
 		b, found := c.find(change.Version)
 		if !found || b.made >= s.below {
 			continue
 		}
 		// A page never ends between two changes of one version.
-		if n := len(s.page.Events); n > 0 && s.page.Events[n-1].Version > b.made && (n >= limit || s.size > fullPage) {
+		if n := len(s.page.Events); n > 0 && s.page.Events[n-1].Version > b.made && (n >= s.limit || s.size > fullPage) {
 			s.page.Next = b.made + 1
 			return nil
 		}

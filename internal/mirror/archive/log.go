@@ -64,6 +64,8 @@ func encodeFrame(first, last uint64, content *pb.ArchiveFrame) []byte {
 type logReader struct {
 	file   io.ReaderAt
 	frames []frame
+	// lose hears of the version before each frame that is found damaged.
+	lose func(after uint64)
 }
 
 // readLog calls visit with the log at path.
@@ -85,7 +87,7 @@ func readLog(disk vfs.FS, path string, visit func(logReader) error) error {
 }
 
 func newLogReader(file io.ReaderAt, size int64) (logReader, error) {
-	r := logReader{file: file}
+	r := logReader{file: file, lose: func(uint64) {}}
 	if size < int64(prefaceSize) {
 		return r, nil
 	}
@@ -112,12 +114,13 @@ func newLogReader(file io.ReaderAt, size int64) (logReader, error) {
 	return r, nil
 }
 
-func (r logReader) read(offset int64, size, checksum uint32) ([]byte, error) {
+func (r logReader) read(f frame, offset int64, size, checksum uint32) ([]byte, error) {
 	raw := make([]byte, size)
 	if _, err := io.ReadFull(io.NewSectionReader(r.file, offset, int64(size)), raw); err != nil {
 		return nil, err
 	}
 	if crc32.ChecksumIEEE(raw) != checksum {
+		r.lose(f.First - 1)
 		return nil, errDamaged
 	}
 	return raw, nil
@@ -125,7 +128,7 @@ func (r logReader) read(offset int64, size, checksum uint32) ([]byte, error) {
 
 // index returns the tags of the ports whose links a frame changes. Two ports may share a tag.
 func (r logReader) index(f frame) (tags []uint32, _ error) {
-	index, err := r.read(f.offset, f.IndexSize, f.IndexChecksum)
+	index, err := r.read(f, f.offset, f.IndexSize, f.IndexChecksum)
 	for ; len(index) >= 4; index = index[4:] {
 		tags = append(tags, le.Uint32(index))
 	}
@@ -148,8 +151,20 @@ type block struct {
 	place int
 }
 
+// certificate returns the block's own, or nil if it is final through a later one.
+func (b block) certificate() *pb.Certificate {
+	if b.place < len(b.run.Blocks)-1 {
+		return nil
+	}
+	return b.run.Certificate
+}
+
+func (r logReader) body(f frame) ([]byte, error) {
+	return r.read(f, f.offset+int64(f.IndexSize), f.BodySize, f.BodyChecksum)
+}
+
 func (r logReader) content(f frame) (c content, err error) {
-	raw, err := r.read(f.offset+int64(f.IndexSize), f.BodySize, f.BodyChecksum)
+	raw, err := r.body(f)
 	if err != nil {
 		return c, err
 	}
@@ -163,7 +178,11 @@ func (r logReader) content(f frame) (c content, err error) {
 			if err != nil {
 				return content{}, fmt.Errorf("%w: %w", errDamaged, err)
 			}
-			c.blocks = append(c.blocks, block{b, h, min(h.Version(), f.Last), run, i})
+			made := h.Version()
+			if made < f.First || made > f.Last {
+				made = f.Last
+			}
+			c.blocks = append(c.blocks, block{b, h, made, run, i})
 		}
 	}
 	c.links = body.Links
@@ -177,4 +196,16 @@ func (c content) find(version uint64) (block, bool) {
 		return block{}, false
 	}
 	return c.blocks[i], true
+}
+
+// epoch returns that of the last block in the first frame that can be read, or 0. A recovery's frame ends in its own header.
+func (r logReader) epoch() (uint64, error) {
+	for _, f := range r.frames {
+		if c, err := r.content(f); len(c.blocks) > 0 {
+			return c.blocks[len(c.blocks)-1].header.Epoch, nil
+		} else if err := unlessDamaged(err); err != nil {
+			return 0, err
+		}
+	}
+	return 0, nil
 }

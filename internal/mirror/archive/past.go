@@ -184,7 +184,7 @@ func (a *Archive) findFrame(files []file, number uint64) (c content, in int, err
 		if f.kind != logKind || f.version >= number {
 			continue
 		}
-		err := readLog(a.disk, a.path(f), func(r logReader) (err error) {
+		err := a.readLog(f, func(r logReader) (err error) {
 			if i := slices.IndexFunc(r.frames, func(f frame) bool { return f.First <= number && number <= f.Last }); i >= 0 {
 				c, err = r.content(r.frames[i])
 			}
@@ -201,7 +201,7 @@ func (a *Archive) findFrame(files []file, number uint64) (c content, in int, err
 func (a *Archive) newestView(files []file, limit uint64) (durable.Head, int, error) {
 	for i, f := range slices.Backward(files) {
 		if f.kind == viewKind && f.version <= limit {
-			if s, err := snapshot.Load(a.disk, a.path(f)); !errors.Is(err, snapshot.ErrDamaged) {
+			if s, err := a.loadView(f); !errors.Is(err, snapshot.ErrDamaged) {
 				return s.Head, i, err
 			}
 		}
@@ -217,7 +217,7 @@ func (a *Archive) replay(ctx context.Context, head durable.Head, files []file, l
 		if f.kind != logKind {
 			continue
 		}
-		err := readLog(a.disk, a.path(f), func(r logReader) error {
+		err := a.readLog(f, func(r logReader) error {
 			for _, f := range r.frames {
 				if have := p.head.Header.Version(); f.First > have+1 || have == limit {
 					break
@@ -261,10 +261,7 @@ func (p *replayer) add(blocks []block) error {
 		if !follows || h.Version() > p.limit {
 			continue
 		}
-		p.pending, p.size, p.head.Header, p.head.Certificate = append(p.pending, b.Block), p.size+b.SizeVT(), b.header, nil
-		if b.place == len(b.run.Blocks)-1 {
-			p.head.Certificate = b.run.Certificate
-		}
+		p.pending, p.size, p.head.Header, p.head.Certificate = append(p.pending, b.Block), p.size+b.SizeVT(), b.header, b.certificate()
 	}
 	if p.size < replayLot {
 		return nil

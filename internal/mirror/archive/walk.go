@@ -66,7 +66,7 @@ func (a *Archive) versionBefore(files []file, time int64) (version uint64, in in
 	before := func(i int) (version uint64, found bool) {
 		for known := false; i < len(files) && !known && err == nil; i++ {
 			if files[i].kind == logKind {
-				err = readLog(a.disk, a.path(files[i]), func(r logReader) (err error) {
+				err = a.readLog(files[i], func(r logReader) (err error) {
 					version, known, err = r.versionBefore(time)
 					return err
 				})
@@ -124,7 +124,7 @@ func (w *walk) arrive(head durable.Head) error {
 		return nil
 	}
 	blocks := w.recovery.blocks
-	if n := len(blocks); n > 0 && blocks[n-1].header == head.Header && w.begun && w.shown+1 == head.Header.Version() {
+	if n := len(blocks); n > 0 && blocks[n-1].header == head.Header && w.begun && w.shown == w.lineage.LastKept(head.Header.Epoch-1) {
 		return w.show(Stop{head, true, blocks})
 	}
 	return w.show(Stop{Head: head})
@@ -147,7 +147,7 @@ func (a *Archive) walkFile(ctx context.Context, w *walk, f file) error {
 		return nil
 	}
 	if f.kind == recoveryKind {
-		return readLog(a.disk, a.path(f), func(r logReader) (err error) {
+		return a.readLog(f, func(r logReader) (err error) {
 			for _, f := range r.frames {
 				w.recovery, err = r.content(f)
 			}
@@ -155,10 +155,10 @@ func (a *Archive) walkFile(ctx context.Context, w *walk, f file) error {
 		})
 	}
 	if f.kind == viewKind {
-		if w.head.View != nil && f.version == w.head.Header.Version() && !w.lineage.GivenUp(w.head.Header) {
+		if w.head.View != nil && f.version <= w.head.Header.Version() && !w.lineage.GivenUp(w.head.Header) {
 			return nil
 		}
-		s, err := snapshot.Load(a.disk, a.path(f))
+		s, err := a.loadView(f)
 		if errors.Is(err, snapshot.ErrDamaged) {
 			return nil
 		} else if err != nil {
@@ -166,7 +166,7 @@ func (a *Archive) walkFile(ctx context.Context, w *walk, f file) error {
 		}
 		return w.arrive(s.Head)
 	}
-	return readLog(a.disk, a.path(f), func(r logReader) error {
+	return a.readLog(f, func(r logReader) error {
 		for _, f := range r.frames {
 			if have := w.head.Header.Version(); w.head.View == nil || f.First > have+1 || f.Last < have {
 				continue

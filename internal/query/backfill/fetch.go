@@ -125,7 +125,7 @@ func (s Source) ask(ctx context.Context, request *pb.CatchupRequest) (*pb.Certif
 
 // run asks for a gap's first run. That comes in parts if its certificate is too far on for one reply.
 func (s Source) run(ctx context.Context, l *cert.Lineage, gap Span, skip bool) outcome {
-	o, c := outcome{source: s}, chain{lineage: l, gap: gap, skip: skip}
+	o, c := outcome{source: s}, parts{lineage: l, gap: gap, skip: skip}
 	// The parts prove nothing until the last has come, so a liar gets only so long for them all.
 	ctx, cancel := context.WithTimeout(ctx, 6*askTimeout)
 	defer cancel()

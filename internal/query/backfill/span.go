@@ -98,13 +98,13 @@ func (s Spans) Blocks() (n uint64) {
 // Extents returns the blocks that make up a cluster's history, and those that are yet to come. Only these can be
 // a gap. What a recovery gave up is not among them, nor are the numbers that it passed over.
 func Extents(l *cert.Lineage) Spans {
-	var spans []Span
-	for epoch, end := l.Roster().Epoch, uint64(Endless); l.At(epoch) != nil; epoch-- {
-		span := Span{Epoch: epoch, Last: min(end, l.LastKept(epoch))}
-		if l.At(epoch-1) != nil {
-			span.After = l.AnchorOf(epoch).Height
+	epochs := epochsOf(l)
+	spans := make([]Span, len(epochs))
+	for i, epoch := range epochs {
+		if spans[i] = (Span{Epoch: epoch, Last: l.LastKept(epoch)}); i > 0 {
+			spans[i].After = l.AnchorOf(epoch).Height
+			spans[i-1].Last = min(spans[i-1].Last, spans[i].After)
 		}
-		spans, end = append(spans, span), span.After
 	}
 	return Union(spans...)
 }

@@ -15,7 +15,7 @@ import (
 // Step leads from one final version to a later one.
 type Step struct {
 	From, To durable.Head
-	// Run is nil after a leap, and if To is the version that a recovery made.
+	// Run is nil after a leap.
 	Run *pb.CertifiedRun
 	// Differences has those of each version after From.
 	Differences [][]*pb.Difference

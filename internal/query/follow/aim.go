@@ -8,26 +8,11 @@ import (
 )
 
 // aim sets the catch-up's target. Blocks cannot cross from one epoch to the next, so it goes to the
-// end of each epoch in turn, unless those blocks are gone.
-func (f *Follower) aim(now time.Time) error {
+// end of each epoch in turn, unless those blocks are gone. It leaps over a recovery.
+func (f *Follower) aim(now time.Time) {
 	lineage, target := f.Ring.Lineage(), f.target
 	for _, change := range lineage.Since(f.have.Header.Epoch) {
-		if f.have.View.Plan() == nil {
-			break
-		}
-		if change.GetRecovery() != nil {
-			if f.config.Rewind == nil {
-				break
-			}
-			if crossed, err := f.crossRecovery(lineage); err != nil {
-				return err
-			} else if crossed {
-				continue
-			}
-			if last, named := lineage.RecoveredFrom(f.have.Header.Epoch); named && f.have.Header.Height < last.Height && !f.catchup.Leaping() {
-				f.catchup.WantRecovered(now, lineage.Roster(), lineage.At(last.Epoch), last)
-				return nil
-			}
+		if f.have.View.Plan() == nil || change.GetRecovery() != nil {
 			break
 		}
 		last, _ := cert.ParseHeader(change.GetCertificate().GetHeader()) // The lineage has checked it.
@@ -45,5 +30,4 @@ func (f *Follower) aim(now time.Time) error {
 	if target.Certificate != nil && durable.Compare(&target.Header, &f.have.Header) > 0 && !lineage.GivenUp(target.Header) {
 		f.catchup.WantFrom(now, lineage.Roster(), lineage.At(target.Header.Epoch), target.Header, target.Certificate)
 	}
-	return nil
 }

@@ -44,9 +44,6 @@ type Config struct {
 	// Patience, unless 0, makes it want every block after Head, and wait so long for the controllers that may
 	// hold what the others lack.
 	Patience time.Duration
-	// Rewind, unless nil, returns an earlier version that it has passed through, or one with no View. It is
-	// asked for the version that a recovery went back to. Without it the follower leaps there, since its watches end anyway.
-	Rewind func(version uint64) (durable.Head, error)
 	// Routes makes it keep the link costs that routes are found from.
 	Routes bool
 	// Flows makes it list the flows among each version's differences.
@@ -83,8 +80,6 @@ type Follower struct {
 	target  durable.Head // the highest certificate seen, without its view
 	series  lookup.Series
 	fresh   bool
-	// rewound is the newest recovery's epoch for which it has stepped back, and crossing the newest that it has tried to enter.
-	rewound, crossing uint64
 
 	// These are also read by others.
 	sources  atomic.Pointer[[]*source]
@@ -234,9 +229,7 @@ func (f *Follower) turn(ctx context.Context) (sleep time.Duration, err error) {
 	now := time.Now()
 	if sleep = f.tailDue(now); sleep <= 0 {
 		sleep = maxSleep
-		if err := f.aim(now); err != nil {
-			return 0, err
-		}
+		f.aim(now)
 	}
 	out := f.catchup.Poll(now, f.have)
 	for _, r := range out.Requests {

@@ -40,7 +40,6 @@ type Follower struct {
 	servers *cert.Roster
 	peers   []*peer
 	target  durable.Head // without its view
-	final   bool         // the target is the last block that a recovery kept of its epoch
 	have    cert.Header
 	active  bool
 
@@ -117,15 +116,7 @@ func (f *Follower) WantFrom(now time.Time, servers, roster *cert.Roster, target 
 		f.active, f.stall = true, minStall
 		f.restart(now)
 	}
-	f.target, f.final = durable.Head{Header: target, Certificate: c}, false
-}
-
-// WantRecovered sets the target to the block that a recovery's order names as its epoch's last, even if a later
-// one is set. No block after it is taken.
-func (f *Follower) WantRecovered(now time.Time, servers, roster *cert.Roster, last cert.Header) {
-	f.target = durable.Head{}
-	f.WantFrom(now, servers, roster, last, cert.Ordered(last))
-	f.final = true
+	f.target = durable.Head{Header: target, Certificate: c}
 }
 
 // meet takes on an epoch's peers, and drops all that was under way in the last.

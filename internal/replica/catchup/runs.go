@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,10 +46,7 @@ func above(blocks []*pb.Block, last, height uint64) []*pb.Block {
 	return blocks[len(blocks)-int(min(last-height, uint64(len(blocks)))):]
 }
 
-var (
-	errTooLarge = errors.New("the run is too large")
-	errAstray   = errors.New("it does not follow the one before it")
-)
+var errTooLarge = errors.New("the run is too large")
 
 func tooLarge(run *pb.CertifiedRun) bool {
 	return run.SizeVT() > MaxReply || len(run.Blocks) > MaxRunBlocks
@@ -71,11 +67,6 @@ func Replay(roster *cert.Roster, have durable.Head, run *pb.CertifiedRun, each b
 	if lie != nil {
 		return nil, lie, nil
 	}
-	return replayTo(end, have, run, each)
-}
-
-// replayTo is Replay, for a run whose end is known to be final.
-func replayTo(end cert.Header, have durable.Head, run *pb.CertifiedRun, each bool) (_ *Advance, lie, failure error) {
 	blocks, lie := checkBlocks(&have.Header, above(run.Blocks, end.Height, have.Header.Height), &end)
 	if lie != nil {
 		return nil, lie, nil
@@ -97,7 +88,7 @@ func (f *Follower) receiveRun(now time.Time, p *peer, r *request, part *pb.Certi
 		return
 	}
 	run := &pb.CertifiedRun{Blocks: slices.Concat(r.earlier.blocks, part.Blocks), Certificate: part.Certificate}
-	if f.final && !cutAt(run, r.earlier.after, &f.target.Header) || len(run.Blocks) > MaxRunBlocks {
+	if len(run.Blocks) > MaxRunBlocks {
 		p.lacks(now, r, gone)
 		return
 	}
@@ -112,20 +103,6 @@ func (f *Follower) receiveRun(now time.Time, p *peer, r *request, part *pb.Certi
 		return
 	}
 	f.runs.offers = append(f.runs.offers, &offer{p, r, run, end, now.Sub(r.sent)})
-}
-
-// cutAt ends a run, which starts after a height, at the last block that a recovery kept. It reports false if
-// the run has another block in that place, as an honest peer's may if the recovery gave those up.
-func cutAt(run *pb.CertifiedRun, after uint64, last *cert.Header) bool {
-	n := last.Height - after
-	if n == 0 || n > uint64(len(run.Blocks)) {
-		return true
-	}
-	header := last.Bytes()
-	if run.Blocks = run.Blocks[:n]; !bytes.Equal(run.Certificate.GetHeader(), header) {
-		run.Certificate = cert.Ordered(*last)
-	}
-	return bytes.Equal(run.Blocks[n-1].GetHeader(), header)
 }
 
 func (f *Follower) fetchRuns(now time.Time, have durable.Head) {
@@ -186,19 +163,11 @@ func (f *Follower) askRun(now time.Time, p *peer, have durable.Head) {
 
 func (f *Follower) applyRun(o *offer, have durable.Head) {
 	f.runs.applying = o
-	roster, each, final := f.roster, f.EachView, f.final
-	ordered := final && o.end == f.target.Header && len(o.run.Certificate.Votes) == 0
+	roster, each := f.roster, f.EachView
 	f.out.Jobs = append(f.out.Jobs, func() Result {
-		var advance *Advance
-		var lie, failure error
-		if ordered {
-			advance, lie, failure = replayTo(o.end, have, &pb.CertifiedRun{Blocks: o.run.Blocks, Certificate: cert.Ordered(o.end)}, each)
-		} else {
-			advance, lie, failure = Replay(roster, have, o.run, each)
-		}
-		astray := final && errors.Is(lie, errAstray) // The follower may be on a branch that the recovery gave up.
+		advance, lie, failure := Replay(roster, have, o.run, each)
 		return Result{func(f *Follower, now time.Time) {
-			if lie != nil && !astray {
+			if lie != nil {
 				f.blame(now, o.from, lie)
 			}
 			if f.runs.applying != o {
@@ -207,8 +176,6 @@ func (f *Follower) applyRun(o *offer, have durable.Head) {
 			o.from.close(o.request)
 			f.runs.applying, f.runs.asked = nil, time.Time{}
 			switch {
-			case astray:
-				o.from.lacks(now, o.request, gone)
 			case failure != nil:
 				f.refuseRun(now, failure)
 			case lie == nil:
@@ -264,7 +231,7 @@ func checkBlocks(from *cert.Header, blocks []*pb.Block, to *cert.Header) ([]*pb.
 			return nil, err
 		}
 		if h.Parent != parent {
-			return nil, fmt.Errorf("block %d: %w", h.Height, errAstray)
+			return nil, fmt.Errorf("block %d does not follow the one before it", h.Height)
 		}
 		if err := durable.CheckBody(b, &h); err != nil {
 			return nil, err

@@ -1,6 +1,5 @@
-// Package blocklog keeps a controller's newest final blocks on disk, up to a number of bytes, so that a
-// mirror that has been away can fetch every version that it missed. The controller itself never needs
-// them, and no commit waits for them.
+// Package blocklog keeps a controller's final blocks on disk for mirrors: the newest, up to a number of bytes,
+// and the older ones that an archive lacks. The controller itself never needs them, and no commit waits for them.
 //
 // # Format, version 1
 //
@@ -10,8 +9,11 @@
 //	segment: "CAIRNBLK" format:4 cluster:32, frames
 //	frame:   epoch:8 height:8 block-size:4 certificate-size:4, block, certificate, checksum:4
 //
-// Frames are in the order of the log, with a gap wherever the controller fetched a view without its
-// blocks. Whatever is torn, damaged or deleted is one more gap, which another controller may fill.
+// A segment's frames are in the order of the log, with a gap wherever the controller fetched a view without its
+// blocks. Whatever is torn, damaged or deleted is one more gap. Blocks that fill a gap get a segment of their own.
+//
+// The file blocks.index is a segment of one frame, whose block is a pb.KeptIndex. It says how much of each segment was
+// synced at the last checkpoint, so that a cut can be told from a gap, and what each archive last claimed to lack.
 //
 // The blocks that changed the plan are also kept in segments named EPOCH-HEIGHT.changes, which last far longer.
 // There a frame's block is a pb.CertifiedRun: that block, and the headers that lead on to a certificate.
@@ -21,6 +23,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,7 +47,10 @@ var errStuck = errors.New("the disk does not finish with the blocks kept for mir
 
 // Log is an open log. It is safe for concurrent use.
 type Log struct {
+	cluster         ident.Cluster
 	blocks, changes *series
+	claims          atomic.Pointer[[]*pb.ArchiveClaim]
+	recording       sync.Mutex
 	// abandoned counts the work on the disk that has outlasted its caller's patience.
 	abandoned atomic.Int32
 
@@ -59,16 +65,23 @@ type change struct {
 }
 
 // Open opens a cluster's log in a folder that the caller has locked. The newest blocks take up to budget bytes,
-// and one segment more. With no budget, the changes of the plan are not kept either.
-func Open(disk vfs.FS, dir string, cluster ident.Cluster, budget int64) (_ *Log, err error) {
-	l := new(Log)
-	if l.blocks, err = openSeries(disk, dir, allBlocks, cluster, budget); err != nil {
+// and one segment more. With no budget, nothing at all is kept. If the log has Claims, it deletes nothing until Retain is called.
+func Open(disk vfs.FS, dir string, cluster ident.Cluster, budget int64) (*Log, error) {
+	index, err := readIndex(disk, dir, cluster)
+	if err != nil && !errors.Is(err, errIndex) { // The archives and the peers tell the claims again.
 		return nil, err
 	}
-	if l.changes, err = openSeries(disk, dir, planChanges, cluster, min(budget, 1)*changesBudget); err != nil {
+	l, synced := &Log{cluster: cluster}, syncedSizes(index)
+	if l.blocks, err = openSeries(disk, dir, allBlocks, cluster, budget, synced); err != nil {
+		return nil, err
+	}
+	if l.changes, err = openSeries(disk, dir, planChanges, cluster, min(budget, 1)*changesBudget, synced); err != nil {
 		return nil, errors.Join(err, l.blocks.close())
 	}
-	return l, nil
+	if l.claims.Store(new(index.GetClaims())); len(l.Claims()) > 0 {
+		l.blocks.retention = nil
+	}
+	return l, vfs.RemoveSpare(disk, filepath.Join(dir, indexName))
 }
 
 // Add queues those of the blocks that are newer than all before them. It never waits for the disk.
@@ -111,7 +124,7 @@ func (l *Log) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticks:
-			if err := l.Flush(); err != nil {
+			if err := errors.Join(l.Flush(), l.blocks.scrub()); err != nil {
 				return err
 			}
 		}
@@ -121,9 +134,9 @@ func (l *Log) Run(ctx context.Context) error {
 // Flush makes all that was added durable, and deletes what is past the budget. After one failure it always fails.
 func (l *Log) Flush() error { return errors.Join(l.changes.flush(), l.blocks.flush()) }
 
-// Settle is Flush, but does without a disk that is stuck on these files. Other controllers keep the blocks too.
+// Settle flushes the log and writes its index, but does without a disk that is stuck on these files. Other controllers keep the blocks too.
 func (l *Log) Settle() error {
-	_, err := patiently(l, func() (struct{}, error) { return struct{}{}, l.Flush() })
+	_, err := patiently(l, func() (struct{}, error) { return struct{}{}, errors.Join(l.Flush(), l.record()) })
 	if errors.Is(err, errStuck) {
 		return nil
 	}
@@ -131,7 +144,7 @@ func (l *Log) Settle() error {
 }
 
 // Close flushes and closes the log.
-func (l *Log) Close() error { return errors.Join(l.changes.close(), l.blocks.close()) }
+func (l *Log) Close() error { return errors.Join(l.changes.close(), l.blocks.close(), l.record()) }
 
 // After returns the run of blocks that follows a place and goes no further than last, or nil if the log lacks it.
 func (l *Log) After(at, last durable.Place) (run catchup.Run, err error) {
@@ -148,6 +161,12 @@ func (l *Log) Answer(request *pb.CatchupRequest, last durable.Place) (*pb.Catchu
 	at := durable.Place{Epoch: request.Epoch, Height: request.Height}
 	return patiently(l, func() (reply *pb.CatchupReply, err error) {
 		if request.GetChange() == nil {
+			if found, start, _ := l.blocks.find(at, nil); found != nil && start != at {
+				if !request.GetRun().GetSkip() {
+					return nil, nil
+				}
+				at = start
+			}
 			run, err := l.After(at, last)
 			if !run.Answers(request.GetRun()) {
 				return nil, err

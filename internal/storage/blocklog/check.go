@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // sectorSize is the most that a disk is trusted to write whole or not at all.
@@ -19,16 +20,18 @@ const sectorSize = 512
 // Check reads a cluster's log without changing it, and names each segment that is damaged. The log may be open.
 // The blocks up to settled were synced before the call, so no crash explains a tear in one of them.
 func Check(disk vfs.FS, dir string, cluster ident.Cluster, settled durable.Place) error {
-	return errors.Join(check(disk, dir, cluster, allBlocks, settled), check(disk, dir, cluster, planChanges, settled))
+	index, err := readIndex(disk, dir, cluster)
+	return errors.Join(err, check(disk, dir, cluster, allBlocks, settled, index), check(disk, dir, cluster, planChanges, settled, index))
 }
 
-func check(disk vfs.FS, dir string, cluster ident.Cluster, k kind, settled durable.Place) error {
+func check(disk vfs.FS, dir string, cluster ident.Cluster, k kind, settled durable.Place, index *pb.KeptIndex) error {
 	names, err := disk.List(dir)
 	if err != nil {
 		return err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { _, ok := k.parse(name); return !ok })
 	var damage []error
+	sizes := syncedSizes(index)
 	for i, name := range names {
 		path := filepath.Join(dir, name)
 		content, err := vfs.ReadFile(disk, path)
@@ -44,12 +47,13 @@ func check(disk vfs.FS, dir string, cluster ident.Cluster, k kind, settled durab
 				sound = end
 			}
 		}
-		whole := sound >= segmentSize && blank(content[sound:])
+		cut := int64(sound) < sizes[name]
+		whole := !cut && blank(content[sound:]) && (sound >= segmentSize || index != nil && sound > 0) // With no index, only the last is short.
 		first, _ := k.parse(name)
 		lost, known := placeAfter(content, sound, first)
-		synced := sound == 0 || known && lost.Compare(settled) <= 0
+		synced := cut || sound == 0 || known && lost.Compare(settled) <= 0
 		if newest := i == len(names)-1; !whole && (!newest || synced || !torn(content, sound)) {
-			damage = append(damage, fmt.Errorf("%s is damaged from byte %d; only mirrors that have been away need it, so it may be deleted", path, sound))
+			damage = append(damage, fmt.Errorf("%s is damaged from byte %d; the controller fetches those blocks again from its peers, and the file may then be deleted", path, sound))
 		}
 	}
 	return errors.Join(damage...)

@@ -92,9 +92,14 @@ func TestCheckFindsTheOnlySegmentZeroedOrCutShort(t *testing.T) {
 	must.Pass(t, l.Close())
 	path := l.blocks.path(at(1))
 	whole := must.Get(vfs.ReadFile(disk, path))
+	first := len(whole)
+	for _, end := range frames(whole, l.blocks.preface) {
+		first = min(first, end)
+	}
 	for name, c := range map[string]struct {
 		content []byte
 		settled uint64
+		// damaged is the verdict on a log with no index, as earlier releases left. With one, only the whole file passes.
 		damaged bool
 	}{
 		"zeroed":                        {make([]byte, len(whole)), 0, true},
@@ -102,11 +107,18 @@ func TestCheckFindsTheOnlySegmentZeroedOrCutShort(t *testing.T) {
 		"cut in its first block":        {whole[:50], 1, true},
 		"cut in a checkpointed block":   {whole[:len(whole)-9], 2, true},
 		"cut in one that a start mends": {whole[:len(whole)-9], 1, false},
+		"cut between two blocks":        {whole[:first], 2, false},
+		"zeroed from a block on":        {append(whole[:first:first], make([]byte, len(whole)-first)...), 2, false},
 		"whole":                         {whole, 2, false},
 	} {
+		disk := disk.Clone()
 		must.Pass(t, vfs.WriteBytes(disk, path, c.content))
-		if err := Check(disk, "data", ident.Cluster{1}, at(c.settled)); (err != nil) != c.damaged {
+		if err := Check(disk, "data", ident.Cluster{1}, at(c.settled)); (err == nil) != (name == "whole") {
 			t.Errorf("%s: %v", name, err)
+		}
+		must.Pass(t, disk.Remove(filepath.Join("data", indexName)))
+		if err := Check(disk, "data", ident.Cluster{1}, at(c.settled)); (err != nil) != c.damaged {
+			t.Errorf("%s, with no index: %v", name, err)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -39,27 +40,38 @@ type series struct {
 	queue    []catchup.Kept
 	queued   int
 	last     durable.Place
-	segments []segment // oldest first
+	segments []*segment // in order of their first blocks
+	// retention is nil while it is not known what the archives lack.
+	retention *Retention
+	dropped   int64
+	scrubs    int
 
 	writing sync.Mutex
-	file    vfs.File // of the newest segment, unless nil
+	open    *segment // the last one, unless nil
+	file    vfs.File
 	offset  int64
 	buffer  []byte
 	failure error
 }
 
+// segment describes a file. Its fields change only under both of the series' locks, but for suspect and lackedBy.
 type segment struct {
 	first durable.Place
-	size  int64
+	// synced is how many of its bytes are known to have been sound.
+	size, synced int64
+	// spans are the blocks that it holds. They are presumed until it has been surveyed, and suspect if a read has missed one.
+	spans             backfill.Spans
+	surveyed, suspect bool
+	lackedBy          int
 }
 
-// openSeries opens a series that takes up to budget bytes, and one segment more.
-func openSeries(disk vfs.FS, dir string, k kind, cluster ident.Cluster, budget int64) (*series, error) {
-	l := &series{kind: k, disk: disk, dir: dir, preface: preface(cluster), budget: budget}
-	return l, l.explain(l.reopen())
+// openSeries opens a series whose newest blocks take up to budget bytes, and one segment more.
+func openSeries(disk vfs.FS, dir string, k kind, cluster ident.Cluster, budget int64, synced map[string]int64) (*series, error) {
+	l := &series{kind: k, disk: disk, dir: dir, preface: preface(cluster), budget: budget, retention: new(Retention)}
+	return l, l.explain(l.reopen(synced))
 }
 
-func (l *series) reopen() error {
+func (l *series) reopen(synced map[string]int64) error {
 	names, err := l.disk.List(l.dir)
 	if err != nil {
 		return err
@@ -76,12 +88,12 @@ func (l *series) reopen() error {
 			}
 			continue
 		}
-		size, err := l.measure(first)
-		if err != nil {
+		s := &segment{first: first, synced: synced[name]}
+		if err := l.measure(s); err != nil {
 			return err
 		}
-		if size > 0 {
-			l.segments = append(l.segments, segment{first, size})
+		if s.size > 0 {
+			l.segments = append(l.segments, s)
 		} else if err := l.disk.Remove(l.path(first)); err != nil {
 			return err
 		}
@@ -90,7 +102,8 @@ func (l *series) reopen() error {
 	if len(l.segments) == 0 {
 		return nil
 	}
-	if l.file, err = l.disk.Edit(l.path(l.segments[len(l.segments)-1].first)); err != nil {
+	l.open = l.segments[len(l.segments)-1]
+	if l.file, err = l.disk.Edit(l.path(l.open.first)); err != nil {
 		return err
 	}
 	// What a crash left, once partly written over, would look like damage.
@@ -101,21 +114,24 @@ func (l *series) reopen() error {
 	return err
 }
 
-// measure returns a segment's size. Until it has found the newest block, it counts only what is sound.
-func (l *series) measure(first durable.Place) (int64, error) {
-	if len(l.segments) > 0 {
-		file, err := l.disk.Open(l.path(first))
+// measure finds a segment's size, given the later ones, newest first. Until it has found the newest block, it counts only what is sound.
+func (l *series) measure(s *segment) error {
+	if n := len(l.segments); n > 0 {
+		file, err := l.disk.Open(l.path(s.first))
 		if err != nil {
-			return 0, err
+			return err
 		}
 		defer file.Close()
-		return file.Size()
+		s.spans = presumed(s.first, l.segments[n-1].first)
+		s.size, err = file.Size()
+		return err
 	}
-	content, err := vfs.ReadFile(l.disk, l.path(first))
+	content, err := vfs.ReadFile(l.disk, l.path(s.first))
 	for k, end := range frames(content, l.preface) {
-		l.last, l.offset = k.Place, int64(end)
+		l.last, l.offset, s.spans = k.Place, int64(end), extend(s.spans, k.Place)
 	}
-	return l.offset, err
+	s.size, s.synced, s.surveyed = l.offset, l.offset, true
+	return err
 }
 
 func (l *series) path(first durable.Place) string { return filepath.Join(l.dir, l.kind.name(first)) }
@@ -153,6 +169,7 @@ func (l *series) flush() error {
 }
 
 func (l *series) write(queue []catchup.Kept) error {
+	written := 0
 	for i, f := range queue {
 		if l.file == nil || l.offset >= segmentSize {
 			if err := l.startSegment(f.Place); err != nil {
@@ -167,12 +184,14 @@ func (l *series) write(queue []catchup.Kept) error {
 			return err
 		}
 		l.offset, l.buffer = l.offset+int64(len(l.buffer)), l.buffer[:0]
-		l.mu.Lock()
-		l.segments[len(l.segments)-1].size = l.offset
-		l.mu.Unlock()
 		if err := l.file.Sync(); err != nil {
 			return err
 		}
+		l.mu.Lock()
+		for l.open.size, l.open.synced = l.offset, l.offset; written <= i; written++ {
+			l.open.spans = extend(l.open.spans, queue[written].Place)
+		}
+		l.mu.Unlock()
 	}
 	return l.trim()
 }
@@ -187,34 +206,14 @@ func (l *series) startSegment(first durable.Place) (err error) {
 	if l.file, err = l.disk.Edit(l.path(first)); err != nil {
 		return err
 	}
-	l.offset = int64(len(l.preface))
-	l.mu.Lock()
-	l.segments = append(l.segments, segment{first: first})
-	l.mu.Unlock()
-	return nil
-}
-
-// trim deletes the oldest segments that the newer ones can do without, and still fill the budget.
-func (l *series) trim() error {
-	l.mu.Lock()
-	keep := len(l.segments)
-	for size := int64(0); keep > 0 && size < l.budget; size += l.segments[keep].size {
-		keep--
-	}
-	old := l.segments[:keep]
-	l.segments = l.segments[keep:]
-	l.mu.Unlock()
-	for _, s := range old {
-		if err := l.disk.Remove(l.path(s.first)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
+	l.offset, l.open = int64(len(l.preface)), &segment{first: first, surveyed: true}
+	l.insert(l.open)
 	return nil
 }
 
 func (l *series) closeFile() error {
 	file := l.file
-	if l.file = nil; file == nil {
+	if l.file, l.open = nil, nil; file == nil {
 		return nil
 	}
 	return file.Close()
@@ -231,38 +230,53 @@ func (l *series) close() error {
 
 // after gives use the frames after a place, in order and with any gaps.
 func (l *series) after(at durable.Place, use func(iter.Seq[catchup.Kept])) (err error) {
-	next := durable.Place{Epoch: at.Epoch, Height: at.Height + 1}
-	if _, newest := l.from(next); newest {
+	if _, _, newest := l.find(at, nil); newest { // The queue may hold them.
 		if err := l.flush(); err != nil {
 			return err
 		}
 	}
-	segments, _ := l.from(next)
 	use(func(yield func(catchup.Kept) bool) {
-		for _, s := range segments {
+		var barren []*segment
+		for s, _, _ := l.find(at, barren); s != nil; s, _, _ = l.find(at, barren) {
 			var content []byte
 			if content, err = vfs.ReadFile(l.disk, l.path(s.first)); errors.Is(err, fs.ErrNotExist) {
 				err = nil
 			} else if err != nil {
 				return
 			}
+			from := at
 			for k := range frames(content, l.preface) {
-				if k.Compare(at) > 0 && !yield(k) {
+				if k.Compare(at) <= 0 {
+					continue
+				} else if at != from && k.Height != at.Height+1 { // Another segment may fill this one's gap.
+					break
+				}
+				if at = k.Place; !yield(k) {
 					return
 				}
+			}
+			if at == from {
+				l.mu.Lock()
+				s.suspect, barren = true, append(barren, s)
+				l.mu.Unlock()
 			}
 		}
 	})
 	return l.explain(err)
 }
 
-// from returns the segments from the one that would hold a place, and whether the queue may hold it instead.
-func (l *series) from(place durable.Place) (_ []segment, newest bool) {
+// find returns the segment with the first block after a place, or nil, and the place which that block follows. It also reports
+// whether no segment is later.
+func (l *series) find(at durable.Place, except []*segment) (found *segment, start durable.Place, newest bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	after, found := slices.BinarySearchFunc(l.segments, place, func(s segment, p durable.Place) int { return s.first.Compare(p) })
-	if found {
-		after++
+	for _, s := range l.segments {
+		if later := s.spans.From(at); len(later) > 0 && !slices.Contains(except, s) {
+			next := slices.MaxFunc([]durable.Place{later[0].Start(), at}, durable.Place.Compare)
+			if found == nil || next.Compare(start) <= 0 {
+				found, start = s, next
+			}
+		}
 	}
-	return slices.Clone(l.segments[max(after-1, 0):]), after == len(l.segments)
+	return found, start, found == nil || found == l.segments[len(l.segments)-1]
 }

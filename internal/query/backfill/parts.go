@@ -14,8 +14,8 @@ import (
 // errUseless is of blocks that an honest source may send, and that do not help.
 var errUseless = errors.New("the blocks do not fill the gap")
 
-// chain gathers the parts of one source's run.
-type chain struct {
+// parts gathers one source's run.
+type parts struct {
 	lineage *cert.Lineage
 	gap     Span
 	skip    bool
@@ -26,7 +26,7 @@ type chain struct {
 }
 
 // extend adds a part. It returns the run once that is proved final, without whatever else its sender attached.
-func (c *chain) extend(part *pb.CertifiedRun) (*pb.CertifiedRun, error) {
+func (c *parts) extend(part *pb.CertifiedRun) (*pb.CertifiedRun, error) {
 	named, isNamed := c.lineage.RecoveredFrom(c.gap.Epoch)
 	if c.size += catchup.Weight(part.Blocks); c.size > catchup.MaxStretch || len(c.blocks)+len(part.Blocks) > catchup.MaxRunBlocks {
 		return nil, errUseless
@@ -45,7 +45,7 @@ func (c *chain) extend(part *pb.CertifiedRun) (*pb.CertifiedRun, error) {
 	return c.prove(cert.Bare(part.Certificate))
 }
 
-func (c *chain) add(b *pb.Block) error {
+func (c *parts) add(b *pb.Block) error {
 	h, err := cert.ParseHeader(b.GetHeader())
 	switch {
 	case err != nil:
@@ -59,12 +59,16 @@ func (c *chain) add(b *pb.Block) error {
 	return durable.CheckBody(b, &h)
 }
 
-func (c *chain) prove(certificate *pb.Certificate) (*pb.CertifiedRun, error) {
+func (c *parts) prove(certificate *pb.Certificate) (*pb.CertifiedRun, error) {
 	run := &pb.CertifiedRun{Blocks: c.blocks, Certificate: certificate}
 	if top, err := cert.ParseHeader(certificate.Header); err != nil || top != c.last {
 		return nil, errors.New("the certificate is not for the last block")
 	}
-	if _, err := c.lineage.VerifyVersion(versions.Proofs(run)[0]); err != nil {
+	first, _ := cert.ParseHeader(run.Blocks[0].Header) // It has been checked.
+	if named, _ := c.lineage.RecoveredFrom(first.Epoch); c.lineage.GivenUp(first) && c.last != named {
+		return nil, errUseless // A lost quorum may have certified other blocks than those that a recovery folded in.
+	}
+	if _, _, err := c.lineage.VerifyWork(versions.Proofs(run)[0]); err != nil {
 		return nil, err
 	}
 	return run, nil

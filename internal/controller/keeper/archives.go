@@ -1,0 +1,96 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/net/web"
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
+	"github.com/cairn-sdn/cairn/proto/pb"
+	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
+)
+
+const (
+	// A call is held for holdFor, in case there is something to ask. It counts against maxCalls for leastCall at least.
+	holdFor, leastCall = time.Second, 100 * time.Millisecond
+	maxCalls           = 2
+	callTimeout        = 10 * time.Second
+)
+
+type callerKey struct{}
+
+// Handler returns the ArchiveService, and its path. It must be served over mutual TLS.
+func (k *Keeper) Handler() (string, http.Handler) {
+	path, calls := pbconnect.NewArchiveServiceHandler(service{k}, web.CallOptions(catchup.MaxReply+64<<10), connect.WithCodec(remote.Weighing{}))
+	refusals := connect.NewErrorWriter()
+	return path, web.Speaking(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller, leave, err := k.admit(r)
+		if err != nil {
+			_ = refusals.Write(w, r, err) // It fails only if the caller has gone.
+			return
+		}
+		began, control := time.Now(), http.NewResponseController(w)
+		defer func() { time.AfterFunc(leastCall-time.Since(began), leave) }()
+		_, _ = control.SetReadDeadline(began.Add(callTimeout)), control.SetWriteDeadline(began.Add(callTimeout)) // A connection has both.
+		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+	}))
+}
+
+// admit runs before a call's body is read.
+func (k *Keeper) admit(r *http.Request) (caller key, leave func(), err error) {
+	if caller, err = transport.PeerKey(*r.TLS); err != nil || !k.Ring.Plan().MayRead(caller) {
+		return caller, nil, connect.NewError(connect.CodePermissionDenied, errors.New("the plan does not list this key as a reader's"))
+	}
+	if r.Header.Get("Content-Type") != "application/proto" { // No other encoding is weighed before it is decoded.
+		return caller, nil, connect.NewError(connect.CodeInvalidArgument, errors.New("only mirrors call this"))
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	l := k.archives[caller]
+	if l == nil {
+		l = newLine(fmt.Sprintf("archive %x", caller[:4]))
+		k.archives[caller] = l
+	}
+	if l.calls == maxCalls {
+		return caller, nil, connect.NewError(connect.CodeResourceExhausted, errors.New("give each archive a key of its own"))
+	}
+	l.calls++
+	return caller, func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		l.calls--
+	}, nil
+}
+
+type service struct{ *Keeper }
+
+func (s service) Exchange(ctx context.Context, m *pb.KeptMessage) (*pb.KeptMessage, error) {
+	caller := ctx.Value(callerKey{}).(key)
+	if len(m.Claims) != 1 || string(m.Claims[0].Key) != string(caller[:]) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("an archive must send its own claim, and no other"))
+	}
+	if err := s.take(m.Claims[0], true); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	s.mu.Lock()
+	l := s.archives[caller]
+	l.heard = time.Now()
+	s.mu.Unlock()
+	if m.Reply != nil {
+		offer(l.replies, m.Reply)
+	}
+	select {
+	case request := <-l.queue:
+		return request, nil
+	case <-time.After(holdFor):
+	case <-ctx.Done():
+	}
+	return new(pb.KeptMessage), nil
+}

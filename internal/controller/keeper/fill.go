@@ -1,0 +1,71 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/query/backfill"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// fillRate is in bytes a second. The blocks share the links between sites with the commits.
+	fillRate = 4 << 20
+	// The gaps are looked for every lookEvery. One that nobody can fill is asked for less and less often, down to once in askEvery.
+	lookEvery, askEvery = 250 * time.Millisecond, 5 * time.Second
+)
+
+// retry is when a gap is next asked for.
+type retry struct {
+	due  time.Time
+	wait time.Duration
+}
+
+// fill fetches the blocks that the log lacks, newest gap first, until ctx ends or the disk fails.
+func (k *Keeper) fill(ctx context.Context) error {
+	fetcher, retries := backfill.Fetcher{Skip: true, Caught: k.Offence}, map[backfill.Span]retry{}
+	for rest := lookEvery; elapsed.Pause(ctx, rest); {
+		lineage := k.Ring.Lineage()
+		history := backfill.Extents(lineage)
+		for _, r := range backfill.Recoveries(lineage) {
+			history = backfill.Union(append(history, r.Folded)...)
+		}
+		newest, forArchives := k.Blocks.Missing(history)
+		earlier, run := retries, (*pb.CertifiedRun)(nil)
+		retries = map[backfill.Span]retry{}
+		for _, gap := range slices.Backward(slices.Concat(forArchives, newest.Minus(forArchives))) {
+			r := earlier[gap]
+			if run == nil && !time.Now().Before(r.due) {
+				run = fetcher.Fetch(ctx, k.sources(ctx, gap, forArchives.Overlaps(gap)), lineage, gap)
+				r.wait = min(2*r.wait+lookEvery, askEvery)
+				r.due = time.Now().Add(r.wait)
+			}
+			retries[gap] = r
+		}
+		if rest = lookEvery; run != nil {
+			if err := k.Blocks.Fill(run); err != nil {
+				return err
+			}
+			rest = time.Duration(run.SizeVT()) * time.Second / fillRate
+		}
+	}
+	return nil
+}
+
+// sources returns whom to ask for a gap. Archives are asked only on each other's behalf, since they hold far more than is worth keeping here.
+func (k *Keeper) sources(ctx context.Context, gap backfill.Span, archives bool) (sources []backfill.Source) {
+	for peer, l := range k.meet(ctx) {
+		sources = append(sources, l.source(func(m *pb.KeptMessage) { k.Send(peer, m) }))
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for key, l := range k.archives {
+		c := k.claims[key]
+		if archives && time.Since(l.heard) < 3*holdFor && c.GetEpoch() != 0 && len(backfill.Spans{gap}.Minus(backfill.Lacks(c, k.Ring.Lineage()))) > 0 {
+			sources = append(sources, l.source(func(m *pb.KeptMessage) { offer(l.queue, m) }))
+		}
+	}
+	return sources
+}

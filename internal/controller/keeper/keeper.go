@@ -1,0 +1,150 @@
+// Package keeper keeps a controller's old blocks until the archives have them.
+//
+// An archive is any of the plan's readers that has signed a claim, which says what it lacks. Controllers pass the
+// claims on, so one with a new disk learns of an archive that is away. No controller can forge one, and each claim holds
+// blocks only for its own key, so nobody can make a controller drop what another lacks.
+//
+// A keeper also fills the gaps in its own blocks, from its peers and from the archives. That is how one archive's
+// blocks reach another. None of this passes through the replica, and no commit waits for it.
+package keeper
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/query/backfill"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// reviewEvery is how often the claims are passed on, and the free disk is measured.
+	reviewEvery = time.Second
+	// firstHandFor is how long an archive's own call outranks a later-dated claim that a peer passes on. Its clock may have been set back.
+	firstHandFor = time.Minute
+)
+
+// Config is what a keeper needs.
+type Config struct {
+	Blocks *blocklog.Log
+	Ring   *versions.Ring
+	// Free returns the free bytes of the disk that holds the blocks.
+	Free func() (int64, error)
+	// Peers lists the controllers that are connected, and Send sends them a message. It may be lost.
+	Peers   func() []cert.Member
+	Send    func(ident.Member, *pb.KeptMessage)
+	Offence func(who string, err error)
+	Log     *slog.Logger
+}
+
+type key = [keys.PublicSize]byte
+
+// Keeper is a controller's keeper. It is safe for concurrent use.
+type Keeper struct {
+	Config
+	report  atomic.Pointer[report]
+	serving sync.WaitGroup
+
+	mu     sync.Mutex
+	claims map[key]*pb.ArchiveClaim
+	// news says that the claims should not wait for a checkpoint to be saved.
+	news     bool
+	archives map[key]*line
+	lines    map[ident.Member]*line
+}
+
+// New returns a keeper. The caller must call Run.
+func New(config Config) *Keeper {
+	k := &Keeper{Config: config, claims: map[key]*pb.ArchiveClaim{}, archives: map[key]*line{}, lines: map[ident.Member]*line{}}
+	for _, c := range config.Blocks.Claims() {
+		k.claims[key(c.Key)] = c
+	}
+	k.report.Store(new(report))
+	return k
+}
+
+// Run works until ctx ends or the disk fails.
+func (k *Keeper) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	defer k.serving.Wait()
+	group.Go(func() error { return k.fill(ctx) })
+	group.Go(func() error {
+		for rest := time.Duration(0); elapsed.Pause(ctx, rest); rest = reviewEvery {
+			if err := k.review(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// take keeps a claim if it is a reader's own, and newer than the one that is held. It returns what is false in it.
+func (k *Keeper) take(c *pb.ArchiveClaim, firstHand bool) error {
+	if len(c.Key) != keys.PublicSize || !k.Ring.Plan().MayRead(key(c.Key)) { // The sender may have a later plan.
+		return nil
+	}
+	k.mu.Lock()
+	held, archive := k.claims[key(c.Key)], k.archives[key(c.Key)]
+	outranked := held != nil && !firstHand && (c.Time <= held.Time || archive != nil && time.Since(archive.heard) < firstHandFor)
+	k.mu.Unlock()
+	if outranked {
+		return nil
+	}
+	c, err := backfill.VerifyClaim(k.Ring.Lineage().Cluster(), c)
+	if err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.claims[key(c.Key)] == held || firstHand {
+		k.claims[key(c.Key)], k.news = c, k.news || held == nil || (held.Epoch == 0) != (c.Epoch == 0)
+	}
+	return nil
+}
+
+// review tells the log what to keep, and the peers who the archives are.
+func (k *Keeper) review(ctx context.Context) error {
+	plan, lineage := k.Ring.Plan(), k.Ring.Lineage()
+	var claims []*pb.ArchiveClaim
+	var retention blocklog.Retention
+	next := new(report)
+	k.mu.Lock()
+	for _, reader := range plan.Access() {
+		if c := k.claims[reader.Key]; c != nil {
+			if claims = append(claims, c); c.Epoch != 0 {
+				retention.Lacks, next.archives = append(retention.Lacks, backfill.Lacks(c, lineage)), append(next.archives, archive{reader, c.Time})
+			}
+		}
+	}
+	news := k.news
+	k.news = false
+	k.mu.Unlock()
+
+	last := k.report.Load()
+	free, err := k.Free()
+	if retention.Free = free; err != nil { // A disk that fails for real stops the controller at its next write.
+		retention.Free = math.MaxInt64 / 2
+	}
+	next.Usage = k.Blocks.Retain(retention)
+	if k.report.Store(next); next.Dropped > last.Dropped {
+		k.Log.Error("out of room for blocks that an archive lacks; deleting some", "limit", next.Limit)
+	}
+	for peer := range k.meet(ctx) {
+		if len(claims) > 0 {
+			k.Send(peer, &pb.KeptMessage{Claims: claims})
+		}
+	}
+	return k.Blocks.SetClaims(claims, news)
+}

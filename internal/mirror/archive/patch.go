@@ -1,0 +1,130 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// At returns the last version with that number that the mirror passed through, or fails with ErrMissing.
+func (a *Archive) At(ctx context.Context, number uint64) (durable.Head, error) {
+	files, err := a.flushed()
+	if err != nil {
+		return durable.Head{}, err
+	}
+	head, err := a.headAt(ctx, files, number)
+	if err == nil && head.Header.Version() != number {
+		err = ErrMissing
+	}
+	return head, err
+}
+
+// Patch writes in a gap. One may be open at a time. A failure to write it stops the whole archive.
+type Patch struct {
+	writer
+	sinceView int64
+}
+
+// Patch returns a patch for the gap after a place. The caller must close it.
+func (a *Archive) Patch(at durable.Place) (*Patch, error) {
+	files, err := a.flushed()
+	if err != nil || len(files) == 0 {
+		return nil, cmp.Or(err, ErrMissing)
+	}
+	p := &Patch{writer: writer{Archive: a, newest: file{number: files[0].number, epoch: at.Epoch}}}
+	// Only a log tells its epoch. Any other file is before the gap if its version is, and the log before it.
+	before := true
+	for _, f := range files {
+		var h holding
+		if f.kind == logKind {
+			if h, err = a.holding(f); err != nil {
+				return nil, err
+			}
+		}
+		if h.epoch != 0 {
+			before = durable.Place{Epoch: h.epoch, Height: f.version}.Compare(at) <= 0
+		}
+		if before = before && (h.epoch != 0 || f.version <= at.Height); before {
+			p.newest.number = f.number
+		}
+		p.newest.part = max(p.newest.part, f.part)
+	}
+	return p, nil
+}
+
+// Append writes the step that follows the patch's place, or its last step.
+func (p *Patch) Append(s Step) error {
+	q, size := s.queued()
+	if p.sinceView >= max(p.stretch, s.From.View.Tree().Size()) {
+		q.view, p.sinceView = snapshotOf(s.From, s.Lineage), 0
+	}
+	p.sinceView += int64(size)
+	return p.fail(p.write([]queued{q}))
+}
+
+// AppendRecovery writes the version that a recovery made, s.To. The step's run, if any, has the blocks that were folded into it.
+func (p *Patch) AppendRecovery(s Step) error {
+	anchor := s.To.Header
+	body := &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{{Blocks: []*pb.Block{{Header: anchor.Bytes()}}, Certificate: cert.Ordered(anchor)}}, Links: s.Links}
+	if s.Run != nil {
+		body.Runs = slices.Insert(body.Runs, 0, s.Run)
+	}
+	if err := p.writeView(snapshotOf(s.To, s.Lineage)); err != nil {
+		return p.fail(err)
+	}
+	return p.fail(p.writeAlone(recoveryKind, anchor.Version(), body))
+}
+
+// KeepChanges saves those changes of the plan in the gap that the archive lacks. Each is a checked run, under
+// its version, of the block that made the change and the headers that prove it.
+func (p *Patch) KeepChanges(changes map[uint64]*pb.CertifiedRun) error {
+	files, err := p.files()
+	if err != nil {
+		return err
+	}
+	for version, run := range changes {
+		if !slices.ContainsFunc(files, func(f file) bool { return f.kind == planKind && f.version == version-1 && p.isSound(f) }) {
+			if err := p.writeAlone(planKind, version, &pb.ArchiveFrame{Runs: []*pb.CertifiedRun{run}}); err != nil {
+				return p.fail(err)
+			}
+		}
+	}
+	return nil
+}
+
+// isSound reports whether a file of one frame can be read.
+func (a *Archive) isSound(f file) bool {
+	h, err := a.holding(f)
+	return err == nil && h.epoch != 0 && h.sound > f.version
+}
+
+// Close ends the patch.
+func (p *Patch) Close() error { return p.fail(p.closeLog()) }
+
+// MendView replaces the damaged views of a head's version.
+func (a *Archive) MendView(head durable.Head, l *cert.Lineage) error {
+	files, err := a.files()
+	for _, f := range files {
+		if f.kind == viewKind && f.version == head.Header.Version() && a.survey.isSpoilt(f) {
+			err = errors.Join(err, a.fail(snapshotOf(head, l).Save(a.disk, a.path(f))))
+			a.survey.setSpoilt(f, false)
+		}
+	}
+	return err
+}
+
+// fail makes a failure to write the archive's last.
+func (a *Archive) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	a.failure = cmp.Or(a.failure, a.explain(err))
+	return a.failure
+}

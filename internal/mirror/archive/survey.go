@@ -1,0 +1,156 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+)
+
+const (
+	// A scrub rests for so many times as long as each file took to read, and for scrubRest after them all.
+	scrubEase = 50
+	scrubRest = 5 * time.Second
+)
+
+// holding is what a log holds after the version in its name.
+type holding struct {
+	// epoch is that of a block near its start, or 0 if none can be read. No log spans a recovery.
+	epoch uint64
+	// sound is the last version before any damage that has been met, and end the last of all.
+	sound, end uint64
+}
+
+// survey remembers what has been seen of the files. Every read adds to it.
+type survey struct {
+	mu   sync.Mutex
+	logs map[file]holding
+	// spoilt has the views that are damaged.
+	spoilt map[file]bool
+}
+
+func newSurvey() *survey { return &survey{logs: map[file]holding{}, spoilt: map[file]bool{}} }
+
+func (s *survey) of(f file) (holding, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h, known := s.logs[f]
+	return h, known
+}
+
+func (s *survey) set(f file, h holding) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.logs[f] = h
+}
+
+// extend notes a frame that has been added to a log.
+func (s *survey) extend(f file, after, last uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.logs[f]
+	if h.end = last; h.sound == after {
+		h.sound = last
+	}
+	s.logs[f] = h
+}
+
+// lose notes that a log cannot be read past a version.
+func (s *survey) lose(f file, after uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h, known := s.logs[f]; known {
+		h.sound = min(h.sound, after)
+		s.logs[f] = h
+	}
+}
+
+func (s *survey) isSpoilt(view file) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.spoilt[view]
+}
+
+func (s *survey) setSpoilt(view file, spoilt bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spoilt[view] = spoilt
+}
+
+// readLog calls visit with a log, and notes the damage that it meets.
+func (a *Archive) readLog(f file, visit func(logReader) error) error {
+	before, known := a.survey.of(f)
+	return readLog(a.disk, a.path(f), func(r logReader) error {
+		r.lose = func(after uint64) { a.survey.lose(f, after) }
+		end := f.version
+		if n := len(r.frames); n > 0 {
+			end = r.frames[n-1].Last
+		}
+		if _, since := a.survey.of(f); !known && !since {
+			epoch, err := r.epoch()
+			if err != nil {
+				return err
+			}
+			a.survey.set(f, holding{epoch, end, end})
+		} else if end < before.end {
+			r.lose(end)
+		}
+		return visit(r)
+	})
+}
+
+// holding returns what a log holds. The first call reads the headers of its frames.
+func (a *Archive) holding(f file) (h holding, err error) {
+	if h, known := a.survey.of(f); known {
+		return h, nil
+	}
+	err = a.readLog(f, func(logReader) error { return nil })
+	h, _ = a.survey.of(f)
+	return h, err
+}
+
+// loadView reads a view, and notes if it is damaged.
+func (a *Archive) loadView(f file) (snapshot.Snapshot, error) {
+	s, err := snapshot.Load(a.disk, a.path(f))
+	a.survey.setSpoilt(f, errors.Is(err, snapshot.ErrDamaged))
+	return s, err
+}
+
+// Scrub reads the whole archive again and again, newest first, until ctx ends. So damage is found while others still
+// have the blocks. It tells failed of each file that the disk would not give.
+func (a *Archive) Scrub(ctx context.Context, failed func(error)) {
+	for rest := time.Duration(0); elapsed.Pause(ctx, rest); rest = scrubRest {
+		files, _ := a.files() // Gaps meets the same failure.
+		for _, f := range slices.Backward(files) {
+			began := time.Now()
+			if err := a.scrub(ctx, f); err != nil && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) {
+				failed(err)
+			}
+			if !elapsed.Pause(ctx, scrubEase*time.Since(began)) {
+				return
+			}
+		}
+	}
+}
+
+func (a *Archive) scrub(ctx context.Context, f file) error {
+	if f.kind == viewKind {
+		_, err := a.loadView(f)
+		return err
+	}
+	return a.readLog(f, func(r logReader) error {
+		for _, f := range r.frames {
+			_, indexErr := r.index(f)
+			_, bodyErr := r.body(f)
+			if err := errors.Join(ctx.Err(), unlessDamaged(indexErr), unlessDamaged(bodyErr)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,147 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// file is a view of a version, a log of the blocks after it, or what made the next version alone.
+type file struct {
+	number, version uint64
+	kind            string
+	// One that fills a gap takes the number of the file before the gap. Epoch and part are 0 for all others.
+	epoch, part uint64
+}
+
+func (f file) name() string {
+	if f.part == 0 {
+		return fmt.Sprintf("%08d-%012d%s", f.number, f.version, f.kind)
+	}
+	return fmt.Sprintf("%08d-%012d-%d-%d%s", f.number, f.version, f.epoch, f.part, f.kind)
+}
+
+func parseName(name string) (f file, ok bool) {
+	_, _ = fmt.Sscanf(name, "%d-%d-%d-%d", &f.number, &f.version, &f.epoch, &f.part) // The last two may be missing.
+	f.kind = filepath.Ext(name)
+	return f, slices.Contains(kinds, f.kind) && f.name() == name
+}
+
+func (a *Archive) path(f file) string { return filepath.Join(a.dir, f.name()) }
+
+// files lists the folder in the order of history. It does so each time, since an operator may delete old files while it is open.
+func (a *Archive) files() (files []file, err error) {
+	names, err := a.disk.List(a.dir)
+	for _, name := range names {
+		if f, ok := parseName(name); ok {
+			files = append(files, f)
+		}
+	}
+	slices.SortFunc(files, func(a, b file) int {
+		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.version, b.version), cmp.Compare(a.part, b.part))
+	})
+	return files, err
+}
+
+// flushed lists the files once all that was appended is in them.
+func (a *Archive) flushed() ([]file, error) {
+	if err := a.Flush(); err != nil {
+		return nil, err
+	}
+	return a.files()
+}
+
+// writer writes one file after another: at the archive's end, or in a gap.
+type writer struct {
+	*Archive
+	newest file
+	log    vfs.File // of newest, unless nil
+	offset int64
+}
+
+// next ends the log, so that what follows comes in a later file, and names that.
+func (w *writer) next(kind string, version uint64) (string, error) {
+	if w.newest.kind, w.newest.version = kind, version; w.newest.epoch == 0 {
+		w.newest.number++
+	} else {
+		w.newest.part++
+	}
+	return w.path(w.newest), w.closeLog()
+}
+
+// write writes steps as one frame. Only the first may have a view, and then it need not have blocks.
+func (w *writer) write(steps []queued) error {
+	if view := steps[0].view; view != nil {
+		if err := w.writeView(view); err != nil {
+			return err
+		}
+	}
+	body, after, last := new(pb.ArchiveFrame), steps[0].after, steps[len(steps)-1].last
+	for _, s := range steps {
+		if s.run != nil {
+			body.Runs, body.Links = append(body.Runs, s.run), append(body.Links, s.links...)
+		}
+	}
+	if body.Runs == nil {
+		return nil
+	}
+	if known, _ := w.survey.of(w.newest); w.log == nil || known.sound != after { // No replay gets past damage.
+		if err := w.startLog(after, steps[len(steps)-1].epoch); err != nil {
+			return err
+		}
+	}
+	raw := encodeFrame(after+1, last, body)
+	if _, err := w.log.WriteAt(raw, w.offset); err != nil {
+		return err
+	}
+	w.offset += int64(len(raw))
+	if err := w.log.Sync(); err != nil {
+		return err
+	}
+	w.survey.extend(w.newest, after, last)
+	return nil
+}
+
+func (w *writer) writeView(view *snapshot.Snapshot) error {
+	path, err := w.next(viewKind, view.Head.Header.Version())
+	if err != nil {
+		return err
+	}
+	return view.Save(w.disk, path)
+}
+
+// writeAlone writes a file that has only one version's frame.
+func (w *writer) writeAlone(kind string, version uint64, body *pb.ArchiveFrame) error {
+	path, err := w.next(kind, version-1)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteBytes(w.disk, path, append(preface(), encodeFrame(version, version, body)...))
+}
+
+func (w *writer) startLog(after, epoch uint64) error {
+	path, err := w.next(logKind, after)
+	if err != nil {
+		return err
+	}
+	w.survey.set(w.newest, holding{epoch, after, after})
+	if err := vfs.WriteBytes(w.disk, path, preface()); err != nil {
+		return err
+	}
+	w.offset = int64(prefaceSize)
+	w.log, err = w.disk.Edit(path)
+	return err
+}
+
+func (w *writer) closeLog() error {
+	log := w.log
+	if w.log = nil; log == nil {
+		return nil
+	}
+	return log.Close()
+}

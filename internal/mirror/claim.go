@@ -1,0 +1,94 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/remote"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
+	"github.com/cairn-sdn/cairn/internal/query/backfill"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	claimEvery      = time.Second
+	exchangeTimeout = 10 * time.Second
+)
+
+// claim tells the controllers which blocks to keep for the archive, until ctx ends. It also gives them the blocks that they ask for.
+func (m *Mirror) claim(ctx context.Context) {
+	var (
+		calls  sync.WaitGroup
+		latest atomic.Pointer[pb.ArchiveClaim]
+		busy   sync.Map // by controller
+	)
+	defer calls.Wait()
+	for rest := time.Duration(0); elapsed.Pause(ctx, rest); rest = claimEvery {
+		lineage := m.ring.Lineage()
+		gaps, err := m.archive.Gaps(lineage)
+		if err != nil { // The filler says so, and the controllers go by the last claim.
+			continue
+		}
+		m.metrics.missing.Set(float64(gaps.Blocks.Blocks() + uint64(len(gaps.Recoveries))))
+		if gaps.Newest.Epoch == 0 { // It is yet to begin, and a claim with no epoch would retire it.
+			gaps.Newest.Epoch = lineage.Roster().Epoch
+		}
+		latest.Store(backfill.Claim(m.config.Key, lineage.Cluster(), time.Now(), gaps.Newest, gaps.Wanted()))
+		for name, controller := range m.follower.Controllers() {
+			if _, calling := busy.LoadOrStore(name, true); !calling {
+				calls.Go(func() {
+					defer busy.Delete(name)
+					m.exchange(ctx, controller, latest.Load)
+				})
+			}
+		}
+	}
+}
+
+// exchange calls a controller again and again, until it fails to answer.
+func (m *Mirror) exchange(ctx context.Context, controller *remote.Server, claim func() *pb.ArchiveClaim) {
+	// A controller asks for no more than one run a turn, so a liar cannot keep the archive's disk busy.
+	const turn = 250 * time.Millisecond
+	for reply, began := (*pb.CatchupReply)(nil), (time.Time{}); elapsed.Pause(ctx, turn-time.Since(began)); {
+		began = time.Now()
+		limited, cancel := context.WithTimeout(ctx, exchangeTimeout)
+		asked, err := controller.Exchange(limited, &pb.KeptMessage{Claims: []*pb.ArchiveClaim{claim()}, Reply: reply})
+		if cancel(); err != nil {
+			return
+		}
+		if reply = nil; asked.Request != nil {
+			reply, _ = m.archive.Answer(m.ring.Lineage(), asked.Request) // The scrub reports what cannot be read.
+		}
+	}
+}
+
+// Retire tells the controllers to keep no more blocks for the archive that has a mirror's key. They tell each other.
+func Retire(ctx context.Context, conf *config.Mirror) error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	roster := conf.Lineage.Roster()
+	message := &pb.KeptMessage{Claims: []*pb.ArchiveClaim{backfill.Claim(conf.Key, roster.Cluster, time.Now(), durable.Place{}, nil)}}
+	var calls sync.WaitGroup
+	var told atomic.Int32
+	failures := make([]error, roster.N())
+	for i := range roster.Members {
+		calls.Go(func() {
+			controller := remote.Controller(transport.NewIdentity(conf.Key), transport.TCP{}.Dial, &roster.Members[i])
+			defer controller.Close()
+			if _, failures[i] = controller.Exchange(ctx, message); failures[i] == nil {
+				told.Add(1)
+			}
+		})
+	}
+	if calls.Wait(); int(told.Load()) <= roster.F() {
+		return fmt.Errorf("only %d controllers were told: %w", told.Load(), errors.Join(failures...))
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package blocklog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const indexName = "blocks.index"
+
+var errIndex = errors.New("is damaged; the controller writes it again at its next checkpoint")
+
+// readIndex returns nil if there is none.
+func readIndex(disk vfs.FS, dir string, cluster ident.Cluster) (*pb.KeptIndex, error) {
+	path := filepath.Join(dir, indexName)
+	content, err := vfs.ReadFile(disk, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for k := range frames(content, preface(cluster)) {
+		if index := new(pb.KeptIndex); index.UnmarshalVT(k.Block) == nil {
+			return index, nil
+		}
+	}
+	return new(pb.KeptIndex), fmt.Errorf("%s %w", path, errIndex)
+}
+
+// syncedSizes returns the bytes of each segment that an index vouches for, by name.
+func syncedSizes(index *pb.KeptIndex) map[string]int64 {
+	sizes := map[string]int64{}
+	for _, f := range index.GetFiles() {
+		sizes[f.Name] = f.Size
+	}
+	return sizes
+}
+
+// Claims returns the archives' claims, as they were last set.
+func (l *Log) Claims() []*pb.ArchiveClaim { return *l.claims.Load() }
+
+// SetClaims sets what the index holds from the next checkpoint on, or with now from the call's end.
+func (l *Log) SetClaims(claims []*pb.ArchiveClaim, now bool) error {
+	if l.claims.Store(&claims); now {
+		return l.record()
+	}
+	return nil
+}
+
+// record writes the index.
+func (l *Log) record() error {
+	l.recording.Lock()
+	defer l.recording.Unlock()
+	index := &pb.KeptIndex{Claims: l.Claims()}
+	for _, s := range []*series{l.blocks, l.changes} {
+		s.mu.Lock()
+		for _, segment := range s.segments {
+			index.Files = append(index.Files, &pb.KeptFile{Name: s.kind.name(segment.first), Size: segment.synced})
+		}
+		s.mu.Unlock()
+	}
+	raw, _ := index.MarshalVT() // It never fails.
+	s := l.blocks
+	return s.explain(vfs.WriteBytes(s.disk, filepath.Join(s.dir, indexName), appendFrame(preface(l.cluster), catchup.Kept{Block: raw})))
+}
