@@ -84,6 +84,19 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Links are up against the plan, and carry no routes.
+      - alert: CairnContestedSwitches
+        expr: quantile(0.5, max by (instance) (cairn_contested_switches{job="cairn"})) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Two agents hold one switch's key, so no route or service uses that switch.
+          description: "`cairnctl status` names it. Find the thief or the cloned machine, and give the switch a new key."
+      - alert: CairnRelayedSwitches
+        expr: max(cairn_relayed_switches{job="cairn"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Switches have lost the management network, and report through their neighbours.
+          description: They are served more slowly, and not at all if their neighbours lose it too. The controllers' logs name them.
       - alert: CairnSilentSwitches
         expr: quantile(0.5, max by (instance) (cairn_silent_switches{job="cairn"})) > 0
         for: 1m

@@ -97,6 +97,22 @@ tests:
         exp_samples:
           - {labels: '{alertstate="firing"}', value: 1}
 
+  - name: a contested switch pages, which a liar can neither hide nor invent, and a relayed one is noticed
+    interval: 1m
+    input_series:
+      - {series: 'cairn_contested_switches{job="cairn", instance="c1"}', values: 0x4 1x15}
+      - {series: 'cairn_contested_switches{job="cairn", instance="c2"}', values: 0x4 1x15}
+      - {series: 'cairn_contested_switches{job="cairn", instance="c3"}', values: 0x4 1x15}
+      - {series: 'cairn_contested_switches{job="cairn", instance="c4"}', values: 9x4 0x15}
+      - {series: 'cairn_relayed_switches{job="cairn", instance="c1"}', values: 2x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"CairnContestedSwitches|CairnRelayedSwitches", alertstate="firing"}', eval_time: 3m}
+      - expr: ALERTS{alertname=~"CairnContestedSwitches|CairnRelayedSwitches"}
+        eval_time: 6m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnContestedSwitches", alertstate="firing", severity="page"}', value: 1}
+          - {labels: 'ALERTS{alertname="CairnRelayedSwitches", alertstate="firing", severity="ticket"}', value: 1}
+
   - name: a drain that is about to end raises an alert, which a liar can neither hide nor invent
     interval: 1m
     input_series:

@@ -163,6 +163,7 @@ var doctored = []struct {
 		d.Switches[ends[1]] = d.Switches[ends[0]]
 		d.commit(d.reportUp(0, 1))
 	}},
+	{"contest by another switch", check.Evidence, "did not sign the contest", func(d *drill) { d.commit(d.contest(1, 0)) }},
 	{"revoked switch", check.Evidence, "may not speak", func(d *drill) {
 		s := d.w.Network.Switches[0]
 		d.commit(d.change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: s.Name, Region: s.Region, Role: string(s.Role), Revoke: true}}}))

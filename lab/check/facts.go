@@ -59,7 +59,11 @@ func (m *model) switchEntries(sw uint32, ports []port) []entry {
 			room += len(scratch)
 		}
 		counts := numbers(s.boot, s.seq, uint64(s.generation), uint64(s.time), uint64(len(flows)), uint64(room))
-		entries = append(entries, entry{key: numberedKey(switchArea, sw, streamPart), value: slices.Concat(counts, s.nonce, s.chain[:])})
+		value := slices.Concat(counts, s.nonce, s.chain[:])
+		if m.plan.switches[sw].isContested() {
+			value = append(value, 1)
+		}
+		entries = append(entries, entry{key: numberedKey(switchArea, sw, streamPart), value: value})
 	}
 	for _, at := range ports {
 		entries = append(entries, entry{key: append(numberedKey(switchArea, sw, portPart), at.name...), value: m.portValue(at, m.ports[at])})

@@ -120,7 +120,7 @@ func (m *model) usableCost(link int) uint32 {
 	l := m.plan.links[link]
 	cost := m.upCost(l.ends[0], l.ends[1])
 	for _, end := range l.ends {
-		if m.plan.switches[end.sw].revoked || m.plan.drains[end].GetUntil() > m.time || m.plan.drains[port{sw: end.sw}].GetUntil() > m.time {
+		if s := m.plan.switches[end.sw]; s.revoked || s.isContested() || m.plan.drains[end].GetUntil() > m.time || m.plan.drains[port{sw: end.sw}].GetUntil() > m.time {
 			return 0
 		}
 	}

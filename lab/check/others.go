@@ -13,7 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// others plays the entries that are not reports: plan changes, proofs, rejoins and the move to new rules.
+// others plays the entries that are not reports: plan changes, proofs, rejoins, contests and the move to new rules.
 type others struct {
 	*checker
 	changes map[hash]bool
@@ -37,6 +37,9 @@ func (o *others) play(b *block, entry []byte) {
 	case rejoinEntry:
 		o.count("rejoins", 1)
 		err = o.playRejoin(b, entry)
+	case contestEntry:
+		o.count("contested keys", 1)
+		err = o.playContest(entry)
 	case rulesEntry:
 		err = o.playRules(entry)
 	default:
@@ -115,6 +118,27 @@ func (o *others) playRejoin(b *block, entry []byte) error {
 	if !slices.ContainsFunc([]workload.Action{workload.Wipe, workload.Rollback, workload.StartLie}, harmed) {
 		o.violate(Memory, "%s rejoined at version %d, so it had lost its memory, but its disk was neither wiped nor rolled back", member.Name, b.version())
 	}
+	return nil
+}
+
+func (o *others) playContest(entry []byte) error {
+	var contest pb.Contest
+	signature, body, err := splitSigned(entry)
+	if err = cmp.Or(err, contest.UnmarshalVT(body)); err != nil {
+		return err
+	}
+	if o.model.streams[contest.Switch].generation == 0 {
+		return errors.New("it contests a switch that has never reported")
+	}
+	switch sw := o.model.plan.switches[contest.Switch]; {
+	case sw.revoked || sw.isContested() || contest.Generation != sw.generation():
+		return fmt.Errorf("it contests a key of %s that is retired, or contested already", sw.name)
+	case !o.signedBy(o.model.plan.key(contest.Switch, contest.Generation), "contest", sha256.Sum256(body), signature):
+		return fmt.Errorf("%s did not sign the contest of its key", sw.name)
+	default:
+		sw.contested = contest.Generation
+	}
+	o.model.replan()
 	return nil
 }
 

@@ -31,7 +31,11 @@ type plannedSwitch struct {
 	// keys holds the key of each generation, from the first.
 	keys    []key
 	revoked bool
+	// contested is the generation of the newest key that a holder has contested, or 0.
+	contested uint32
 }
+
+func (s *plannedSwitch) isContested() bool { return s.contested == s.generation() }
 
 func (s *plannedSwitch) generation() uint32 { return uint32(len(s.keys)) }
 

@@ -15,6 +15,7 @@ const (
 	proofEntry
 	rejoinEntry
 	rulesEntry
+	contestEntry
 )
 
 const signatureSize = 64
@@ -58,7 +59,7 @@ func (c *checker) replay(at func(version uint64)) {
 	c.count("reports in the log", reports)
 }
 
-// splitSigned returns the parts of a report or a rejoin.
+// splitSigned returns the parts of a report, a rejoin or a contest.
 func splitSigned(entry []byte) (signature, body []byte, err error) {
 	if len(entry) < 1+signatureSize {
 		return nil, nil, errors.New("it is too short to be signed")

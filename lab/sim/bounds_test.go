@@ -99,23 +99,30 @@ func TestANewKeyEndsAThiefsHoldOnASwitch(t *testing.T) {
 	s.await("its report is saved", promise, func() bool { return s.Oracle.Top.View.Position(sw.ID) == sw.signed })
 }
 
-// The thief's boots are just those of an agent that has restarted, which must end the stream of the run before.
-func TestAThiefCannotSilenceASwitch(t *testing.T) {
+// The thief's boots are just those of an agent that has restarted, and end the switch's stream. They do not end its contest.
+func TestAThiefCannotSilenceASwitchUnmarked(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1}).boot()
-	sw, saved := s.Switches[0], 0
+	sw := s.Switches[0]
+	marked := func() bool { return s.Oracle.Top.View.IsContested(sw.ID) }
 	s.rob(sw)
+	s.run(promise)
+	contest := sw.Contest()
+	sw.submit(contest)
+	s.await("the switch is marked", promise, marked)
 	for range 5 {
-		s.run(promise)
 		sw.boot(s.Oracle.Top.View.Position(sw.ID).Boot + 1)
 		s.await("its boot is saved", promise, func() bool { return sw.Pending() == 0 })
-		s.run(50 * time.Millisecond) // Its next change.
-		reports := s.Oracle.Reports
-		sw.Report()
-		s.run(promise)
-		saved += s.Oracle.Reports - reports
+		if s.run(promise); !marked() {
+			t.Fatal("a boot has ended the mark")
+		}
 	}
-	known.Bug(t, "stolen-key-silences-switch", "boots after which the switch's report does not commit", 5-saved, 5)
+	s.Operators.Rekey(sw)
+	s.await("a new key ends the mark", promise, func() bool { return !marked() })
+	sw.submit(contest)
+	if s.run(promise); marked() {
+		t.Fatal("a replay has restored the mark")
+	}
 }
 
 // Each liar leads in turn, and uses up its deadline.

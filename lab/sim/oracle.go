@@ -197,6 +197,8 @@ func (o *Oracle) checkEntries(b *pb.Block, epoch uint64) {
 			continue
 		}
 		switch knew, signed := o.signed[e.ID]; {
+		case e.Contest != nil && !signed:
+			o.world.Fail("a contest of switch %d is final that no holder of its key signed", e.Contest.Switch)
 		case e.Report == nil:
 		case !signed:
 			o.world.Fail("a report of switch %d is final that its switches did not sign", e.Report.Switch)

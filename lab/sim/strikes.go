@@ -224,12 +224,15 @@ func (c *chaos) witness(n *Node) {
 	}
 }
 
-// steal has a thief of a switch's key send reports of its own to any controllers.
+// steal has a thief of a switch's key send reports of its own to any controllers, and one of the two holders contest the key.
 func (c *chaos) steal(*Node) {
 	s := pick(c.World, c.Switches)
-	for range 6 {
+	for i := range 6 {
 		c.later(func() {
 			e := s.Rival()
+			if i == 5 && s.generation > 0 {
+				e = s.Contest()
+			}
 			for _, n := range c.some(0.4) {
 				n.Deliver(replica.Submitted{Entry: e})
 			}

@@ -175,6 +175,13 @@ func (s *Switch) Rival() *evidence.Entry {
 	return e
 }
 
+// Contest returns the word of a holder of the switch's present key that there is another.
+func (s *Switch) Contest() *evidence.Entry {
+	e, _ := evidence.Parse(evidence.SignContest(s.world.Cluster.Plan.Cluster(), s.key, s.ID, s.generation)) // It is well-formed.
+	s.world.Oracle.Signed(e)
+	return e
+}
+
 func (s *Switch) send(r *pb.Report) {
 	w, e := s.world, s.sign(r, s.signed)
 	w.Oracle.Signed(e)

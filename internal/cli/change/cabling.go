@@ -30,9 +30,13 @@ func CablingOf(p *plan.Plan, network client.Network, fences client.Fences, versi
 	for _, port := range fences.Shut {
 		shut[netfile.Port{Switch: port.Switch, Name: port.Port}] = true
 	}
+	contested := map[string]bool{}
+	for _, s := range network.Switches {
+		contested[s.Name] = s.Contested
+	}
 	for _, l := range network.Links {
 		a, aKnown := p.Named(l.A)
-		if b, bKnown := p.Named(l.B); l.Up && aKnown && bKnown {
+		if b, bKnown := p.Named(l.B); l.Up && aKnown && bKnown && !contested[l.A] && !contested[l.B] {
 			up := &pb.PlanLink{A: uint32(a), APort: l.APort, B: uint32(b), BPort: l.BPort, Floor: l.Cost}
 			if wire.Up = append(wire.Up, up); l.PlanCost {
 				up.Floor = evidence.PlanCost

@@ -14,6 +14,8 @@ type caveats struct {
 	// Full has those that have reached the view's limit on flows.
 	Full    []string `json:"full_switches,omitempty"`
 	Unheard []string `json:"unheard_switches,omitempty"`
+	// Contested has those whose keys have two holders.
+	Contested []string `json:"contested_switches,omitempty"`
 }
 
 // note takes as unheard the silent switches, those not heard since a recovery, and the revoked ones that are still cabled to
@@ -32,6 +34,9 @@ func (c *caveats) note(switches []*client.Switch, links []*pb.LinkInfo, flows tr
 		if sw.FlowsFull {
 			c.Full = append(c.Full, sw.Name)
 		}
+		if sw.Contested {
+			c.Contested = append(c.Contested, sw.Name)
+		}
 		restored := evidence.Position{Boot: sw.Boot, Seq: sw.Seq}.Restored() || flows.Table(sw.Name).Unsurveyed()
 		if sw.Silent || !sw.Revoked && restored || sw.Revoked && cabled[sw.Name] {
 			c.Unheard = append(c.Unheard, sw.Name)
@@ -42,6 +47,9 @@ func (c *caveats) note(switches []*client.Switch, links []*pb.LinkInfo, flows tr
 func (c caveats) print(p *printer) {
 	for _, name := range c.Full {
 		p.line("%s has reached the view's limit on flows, so it may have others that were not followed", name)
+	}
+	if len(c.Contested) > 0 {
+		p.line("contested, so their flows may be another agent's: %s", strings.Join(c.Contested, " "))
 	}
 	if len(c.Unheard) > 0 {
 		p.line("silent, revoked or not heard since the recovery, so their flows may not be as reported: %s", strings.Join(c.Unheard, " "))

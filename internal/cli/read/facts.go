@@ -31,6 +31,8 @@ func (a app) oneSwitch() *cobra.Command {
 
 const fullLine = "FULL: its flows have reached the view's limit, so it may have others that are not shown"
 
+const contestedLine = "CONTESTED: two agents hold its key, so its flows are in doubt, and no route uses it until it has a new key"
+
 func (r switchReport) print(p *printer) {
 	sw := r.Switch.of
 	r.tag.print(p)
@@ -38,6 +40,9 @@ func (r switchReport) print(p *printer) {
 	p.line("last report: %s (boot %d, seq %d)", when(sw.LastReport), sw.Boot, sw.Seq)
 	if sw.Silent {
 		p.line("SILENT: it has missed its heartbeats, so what the view says of it may be out of date")
+	}
+	if sw.Contested {
+		p.line(contestedLine)
 	}
 	if sw.FlowsFull {
 		p.line(fullLine)
@@ -147,9 +152,10 @@ func (r linksReport) print(p *printer) {
 
 type flowsReport struct {
 	tag
-	Switch string                  `json:"switch"`
-	Flows  []message[*client.Flow] `json:"flows"`
-	Full   bool                    `json:"flows_full"`
+	Switch    string                  `json:"switch"`
+	Flows     []message[*client.Flow] `json:"flows"`
+	Full      bool                    `json:"flows_full"`
+	Contested bool                    `json:"contested,omitempty"`
 }
 
 func (a app) flows() *cobra.Command {
@@ -166,12 +172,15 @@ func (a app) flows() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return flowsReport{tagOf(asOf), c.args[0], messages(flows), sw.FlowsFull}, nil
+		return flowsReport{tagOf(asOf), c.args[0], messages(flows), sw.FlowsFull, sw.Contested}, nil
 	})
 }
 
 func (r flowsReport) print(p *printer) {
 	r.tag.print(p)
+	if r.Contested {
+		p.line(contestedLine)
+	}
 	if r.Full {
 		p.line(fullLine)
 	}

@@ -52,9 +52,9 @@ func switchState(s *client.Switch) string {
 		return "not in the plan"
 	}
 	text := fmt.Sprintf("%s in %s with key %d", s.Role, s.Region, s.KeyGeneration)
-	for i, holds := range []bool{s.Revoked, s.Drained, s.Silent, s.Absent, s.FlowsFull} {
+	for i, holds := range []bool{s.Revoked, s.Drained, s.Silent, s.Absent, s.FlowsFull, s.Contested} {
 		if holds {
-			text += []string{" (revoked)", " (drained)", " (silent)", " (absent)", " (flows full)"}[i]
+			text += []string{" (revoked)", " (drained)", " (silent)", " (absent)", " (flows full)", " (contested)"}[i]
 		}
 	}
 	return text

@@ -102,7 +102,7 @@ func (l *links) fill(v *view.View) {
 			}
 			cutAt[link.A.Switch]++
 			cutAt[link.B.Switch]++
-		case fact.Drained, fact.Revoked:
+		case fact.Drained, fact.Revoked, fact.Contested:
 			l.NumHeld++
 			mark(l.Held)
 		case fact.BelowFloor:

@@ -23,6 +23,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
 )
@@ -149,7 +150,7 @@ func (s *service) identify(r *http.Request) (string, error) {
 	return string(key[:]), nil
 }
 
-const maxSilentNames = 100
+const maxNames = 100
 
 func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, error) {
 	status := new(pb.ServerStatus)
@@ -160,11 +161,14 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 	status.Stale, status.Age, status.Epoch = !fresh, durationpb.New(age), s.Ring.Lineage().Roster().Epoch
 	if v := s.Ring.Latest(); v != nil {
 		status.Version, status.Proof, status.Quarantined = v.View.Version(), v.Proof, uint32(v.View.NumQuarantined())
-		silent := v.View.Silent()
-		status.SilentSwitches = uint32(len(silent))
-		for _, sw := range silent[:min(len(silent), maxSilentNames)] {
-			status.SilentSwitchNames = append(status.SilentSwitchNames, v.View.Plan().Switch(sw).Name)
+		count := func(switches []ident.Switch) (_ uint32, names []string) {
+			for _, sw := range switches[:min(len(switches), maxNames)] {
+				names = append(names, v.View.Plan().Switch(sw).Name)
+			}
+			return uint32(len(switches)), names
 		}
+		status.SilentSwitches, status.SilentSwitchNames = count(v.View.Silent())
+		status.ContestedSwitches, status.ContestedSwitchNames = count(v.View.Contested())
 	}
 	return status, nil
 }

@@ -57,8 +57,16 @@ func (s *service) Flows(ctx context.Context, req *pb.FlowsRequest) (*pb.FlowsRes
 	if len(req.Page) > merkle.MaxKey {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the page is not one that an answer named"))
 	}
-	return plain(ctx, s, req.Version, lookup.Flows(req.Switch, req.Page, int(req.Limit)), func(asOf *pb.AsOf, page fact.Page[*pb.FlowInfo]) *pb.FlowsResponse {
-		return &pb.FlowsResponse{AsOf: asOf, Flows: page.Items, NextPage: page.Next}
+	var contested bool
+	flows := func(now int64) fact.Query[lookup.Result[fact.Page[*pb.FlowInfo]]] {
+		return func(r *fact.Reader) lookup.Result[fact.Page[*pb.FlowInfo]] {
+			sw := lookup.Named(req.Switch)(now)(r)
+			contested = sw.Err == nil && r.Stream(sw.Value).Contested
+			return lookup.Flows(req.Switch, req.Page, int(req.Limit))(now)(r)
+		}
+	}
+	return plain(ctx, s, req.Version, flows, func(asOf *pb.AsOf, page fact.Page[*pb.FlowInfo]) *pb.FlowsResponse {
+		return &pb.FlowsResponse{AsOf: asOf, Flows: page.Items, NextPage: page.Next, Contested: contested}
 	})
 }
 

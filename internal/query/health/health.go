@@ -38,11 +38,11 @@ type Summary struct {
 	// Unheard has the controllers that claim to vote, each with the more than f that miss its votes.
 	Unheard   map[string][]string
 	Convicted []string
-	// Quarantined counts links, and Silent switches. Each is the median of what the controllers say.
-	Quarantined, Silent uint32
-	// SilentNames lists the switches that more than f controllers name as silent, in order.
-	SilentNames []string
-	Speed       Speed
+	// Quarantined counts links, and Silent and Contested switches. Each is the median of what the controllers say.
+	Quarantined, Silent, Contested uint32
+	// SilentNames and ContestedNames list the switches that more than f controllers name as such, in order.
+	SilentNames, ContestedNames []string
+	Speed                       Speed
 
 	well []Member
 }
@@ -60,13 +60,13 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 		leader string
 	}
 	backers := map[office]int{}
-	var quarantined, silent []uint32
+	var quarantined, silent, contested []uint32
 	for _, m := range members {
 		s := m.Status
 		if s == nil {
 			continue
 		}
-		quarantined, silent = append(quarantined, s.Quarantined), append(silent, s.SilentSwitches)
+		quarantined, silent, contested = append(quarantined, s.Quarantined), append(silent, s.SilentSwitches), append(contested, s.ContestedSwitches)
 		if s.Phase == Voting && !s.Stale {
 			if missing := missedBy(members, m.Name); len(missing) > f {
 				sum.Unheard[m.Name] = missing
@@ -80,17 +80,19 @@ func Sum(members []Member, accusations []*pb.AccusationInfo, f, quorum int) Summ
 			}
 		}
 	}
-	sum.Quarantined, sum.Silent = median(quarantined), median(silent)
-	sum.SilentNames, sum.Speed = namedSilent(members, f), speedOf(members, f, quorum)
+	sum.Quarantined, sum.Silent, sum.Contested = median(quarantined), median(silent), median(contested)
+	sum.SilentNames = named(members, f, (*pb.ServerStatus).GetSilentSwitchNames)
+	sum.ContestedNames = named(members, f, (*pb.ServerStatus).GetContestedSwitchNames)
+	sum.Speed = speedOf(members, f, quorum)
 	touch := touchOf(sum.well)
 	sum.Well, sum.Cuts, sum.FatalSites = touch.largest(1<<len(sum.well)-1), touch.cuts(), touch.fatalSites(quorum)
 	return sum
 }
 
-func namedSilent(members []Member, f int) []string {
+func named(members []Member, f int, list func(*pb.ServerStatus) []string) []string {
 	names, witnesses := []string{}, map[string]int{}
 	for _, m := range members {
-		for _, name := range slices.Compact(slices.Sorted(slices.Values(m.Status.GetSilentSwitchNames()))) {
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(list(m.Status)))) {
 			if witnesses[name]++; witnesses[name] == f+1 {
 				names = append(names, name)
 			}

@@ -23,6 +23,7 @@ type Whole interface {
 	Port(ident.Switch, string) fact.Port
 	Ports(ident.Switch) iter.Seq[fact.Port]
 	LastReport(ident.Switch) int64
+	IsContested(ident.Switch) bool
 }
 
 // Differences yields what differs between two versions: the plan and its policies, new convictions, flows
@@ -56,8 +57,12 @@ func (s *Series) Next(before, after Whole, flows bool) iter.Seq[*pb.Difference] 
 		touched := suspects{[2]Whole{before, after}, map[ends]bool{}, map[ident.Switch]bool{}}
 		for c := range merkle.Diff(before.Tree(), after.Tree(), merkle.Range{From: fact.AppendStreamKey(nil, 0)}) {
 			switch sw, part, _ := fact.Owner(c.Key); {
-			case part == fact.PartStream && conditionAt(c.Old, before.Time()) != conditionAt(c.New, after.Time()):
-				touched.switches[sw] = true
+			case part == fact.PartStream:
+				if was, is := conditionAt(c.Old, before.Time()), conditionAt(c.New, after.Time()); was.contested != is.contested {
+					touched.addSwitch(sw)
+				} else if was != is {
+					touched.switches[sw] = true
+				}
 			case part == fact.PartPort:
 				touched.addChange(c)
 			case part == fact.PartFlow && flows:
@@ -106,11 +111,11 @@ func switchDifference(before, after Whole, id ident.Switch) *pb.SwitchDifference
 }
 
 // condition is what a switch's stream says of it, besides its position.
-type condition struct{ silent, flowsFull bool }
+type condition struct{ silent, flowsFull, contested bool }
 
 func conditionAt(stream []byte, now int64) condition {
 	s, _ := fact.DecodeStream(stream) // A switch with no record has never reported.
-	return condition{silent(s, now), s.FlowsFull()}
+	return condition{silent(s, now), s.FlowsFull(), s.Contested}
 }
 
 func switchAt(v Whole, id ident.Switch) *pb.SwitchInfo {
@@ -127,7 +132,7 @@ func absentAt(v Whole, id ident.Switch) bool {
 }
 
 func sourceOf(v Whole) source {
-	return source{enrolment: v.Plan().Switch, port: v.Port, drains: v.Plan().Drains(), now: v.Time()}
+	return source{enrolment: v.Plan().Switch, port: v.Port, contested: v.IsContested, drains: v.Plan().Drains(), now: v.Time()}
 }
 
 func flowAt(key, value []byte) *pb.FlowInfo {

@@ -17,6 +17,7 @@ type source struct {
 	// enrolment never gives nil. After a failed proof it may give an empty one.
 	enrolment func(ident.Switch) *plan.Switch
 	port      func(ident.Switch, string) fact.Port
+	contested func(ident.Switch) bool
 	drains    []plan.Drain
 	now       int64
 }
@@ -29,6 +30,13 @@ func readerSource(r *fact.Reader, now int64) source {
 		}
 		return enrolments[id]
 	}}
+	contested := map[ident.Switch]bool{}
+	s.contested = func(id ident.Switch) bool {
+		if _, read := contested[id]; !read {
+			contested[id] = r.Stream(id).Contested
+		}
+		return contested[id]
+	}
 	if head := r.Head(); head != nil {
 		s.drains = head.Drains
 	}
@@ -51,7 +59,7 @@ func Link(name, port string) Lookup[Result[*pb.LinkInfo]] {
 // wire describes the link between a port and the far end of w, whose floor is 0 if it is not planned.
 func (s source) wire(a fact.Port, w plan.Wire) *pb.LinkInfo {
 	terms := fact.TermsOf(w.Link(a.Switch), s.enrolment(a.Switch), s.enrolment(w.Peer), s.drains, s.now)
-	return s.describe(&fact.Link{A: a, B: s.port(w.Peer, w.PeerPort), Terms: terms})
+	return s.describe(&fact.Link{A: a, B: s.port(w.Peer, w.PeerPort), Terms: terms, Contested: s.contested(a.Switch) || s.contested(w.Peer)})
 }
 
 // unplanned describes the link that is up at a port, unless it is the planned one. Otherwise it gives nil.
@@ -90,6 +98,12 @@ func (s source) why(l *fact.Link) string {
 			revoked = s.enrolment(l.B.Switch)
 		}
 		return fmt.Sprintf("%v: %s", status, revoked.Name)
+	case fact.Contested:
+		end := l.A.Switch
+		if !s.contested(end) {
+			end = l.B.Switch
+		}
+		return fmt.Sprintf("%v: %s", status, s.enrolment(end).Name)
 	case fact.Drained:
 		link := plan.Wire{Port: l.A.Name, Peer: l.B.Switch, PeerPort: l.B.Name}.Link(l.A.Switch)
 		var last plan.Drain

@@ -33,6 +33,7 @@ type Network struct {
 func NewNetwork(p *plan.Plan, now int64) *Network {
 	n := &Network{plan: p, absent: make([]bool, p.NumSwitches()), streams: make([]fact.Stream, p.NumSwitches()), ports: make([][]fact.Port, p.NumSwitches())}
 	n.source = source{enrolment: p.Switch, port: n.findPort, drains: p.Drains(), now: now}
+	n.contested = func(sw ident.Switch) bool { return n.streams[sw].Contested }
 	return n
 }
 

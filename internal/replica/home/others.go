@@ -1,15 +1,15 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/accuse"
 )
 
-// submitOther takes a plan change, a proof or a rejoin. They have room of their own, so that no backlog keeps them out.
+// submitOther takes a plan change, a proof, a rejoin or a contest. They have room of their own, so that no backlog keeps them out.
 func (h *Home) submitOther(it item) error {
 	switch {
 	case slices.ContainsFunc(h.others, func(o item) bool { return o.ID == it.ID }) || h.hasRival(it.Entry):
@@ -39,17 +39,18 @@ func (h *Home) endWaits(now time.Duration) {
 }
 
 // hasRival reports whether a verified entry has the place of another. There is one place for a plan change,
-// and one for a proof and one for a rejoin of each member.
+// one for a proof and one for a rejoin of each member, and one for a contest of each switch.
 func (h *Home) hasRival(e *evidence.Entry) bool {
 	return slices.ContainsFunc(h.others, func(o item) bool {
 		return o.stage != unverified && o.Kind == e.Kind && subject(o.Entry) == subject(e)
 	})
 }
 
-func subject(e *evidence.Entry) ident.Member {
+// subject returns the number of the member or the switch that an entry is about, or 0.
+func subject(e *evidence.Entry) uint32 {
 	if e.Kind == evidence.KindProof {
 		accused, _ := accuse.Accused(e) // It has been screened.
-		return accused
+		return uint32(accused)
 	}
-	return ident.Member(e.Rejoin.GetMember())
+	return cmp.Or(e.Rejoin.GetMember(), e.Contest.GetSwitch())
 }

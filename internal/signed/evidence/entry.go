@@ -1,7 +1,7 @@
 // Package evidence defines the entries of the log and checks their form. Whether an entry is true,
 // and in its turn, is for the view to judge.
 //
-// An entry is one byte that gives its kind, and then a payload. The payload of a report or a rejoin
+// An entry is one byte that gives its kind, and then a payload. The payload of a report, a rejoin or a contest
 // is a 64-byte signature followed by the signed message. Entries are stored and relayed as they
 // were signed, and never encoded again.
 package evidence
@@ -30,6 +30,8 @@ const (
 	KindRejoin
 	// KindRules moves the view to later rules. Its payload is one byte: see Rules.Entry.
 	KindRules
+	// KindContest says that a switch's key has two holders.
+	KindContest
 )
 
 // Limits on the size of an entry, in bytes.
@@ -47,14 +49,15 @@ type Entry struct {
 	// ID is the hash of Raw.
 	ID   ident.Hash
 	Kind Kind
-	// Body is the signed message of a report or rejoin, and the whole payload of other kinds.
+	// Body is the signed message of a report, rejoin or contest, and the whole payload of other kinds.
 	Body []byte
-	// Signature and Digest, the hash of Body, are set for reports and rejoins.
+	// Signature and Digest, the hash of Body, are set for those three.
 	Signature []byte
 	Digest    ident.Hash
-	// Report or Rejoin is the decoded Body.
-	Report *Report
-	Rejoin *pb.Rejoin
+	// Report, Rejoin or Contest is the decoded Body.
+	Report  *Report
+	Rejoin  *pb.Rejoin
+	Contest *pb.Contest
 }
 
 // Rules returns the rules that the entry moves the view to, or 0 if it is of another kind.
@@ -87,7 +90,7 @@ func (p *parser) parse(e *wholeEntry, raw []byte) error {
 		if len(e.Body) != 1 {
 			return fmt.Errorf("a version of the rules has one byte, not %d", len(e.Body))
 		}
-	case KindReport, KindRejoin:
+	case KindReport, KindRejoin, KindContest:
 		if err := p.parseSigned(e); err != nil {
 			return err
 		}
@@ -110,6 +113,9 @@ func (p *parser) parseSigned(e *wholeEntry) error {
 	if e.Kind == KindReport {
 		e.Report, e.report.Statements, e.report.observations = &e.report, e.statement[:0], e.observation[:0]
 		return e.report.parse(e.Body, p)
+	}
+	if e.Kind == KindContest {
+		return e.parseContest()
 	}
 	e.Rejoin = new(pb.Rejoin)
 	if err := e.Rejoin.UnmarshalVT(e.Body); err != nil {

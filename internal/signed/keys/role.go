@@ -49,6 +49,7 @@ const (
 	LinkStatement Purpose[Switch]     = "cairn/1 link statement"
 	LinkFrame     Purpose[Switch]     = "cairn/1 link frame"
 	Poll          Purpose[Switch]     = "cairn/1 poll"
+	Contest       Purpose[Switch]     = "cairn/1 contest"
 	Proposal      Purpose[Controller] = "cairn/1 proposal"
 	Prepare       Purpose[Controller] = "cairn/1 prepare"
 	Commit        Purpose[Controller] = "cairn/1 commit"

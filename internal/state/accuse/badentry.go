@@ -74,10 +74,7 @@ func pardonOf(m ident.Member) fact.Query[uint64] {
 
 // findLie fills in the first signer of e that shows a lie, and the facts about it.
 func findLie(at Prover, e *evidence.Entry, p *pb.BadEntryProof) bool {
-	if e.Report == nil {
-		return false
-	}
-	for signer := range uint32(1 + len(e.Report.Links)) {
+	for signer := range signers(e) {
 		if found, facts := fact.Prove(at.Tree(), examine(at.Plan().Cluster(), e, signer)); found.lie != "" {
 			p.Signer, p.Facts = signer, facts
 			return true
@@ -86,18 +83,33 @@ func findLie(at Prover, e *evidence.Entry, p *pb.BadEntryProof) bool {
 	return false
 }
 
+// signers counts the switches' signatures in an entry.
+func signers(e *evidence.Entry) uint32 {
+	switch {
+	case e.Report != nil:
+		return uint32(1 + len(e.Report.Links))
+	case e.Contest != nil:
+		return 1
+	}
+	return 0
+}
+
 // A finding is empty if there is no lie.
 type finding struct {
 	lie    Lie
 	detail string
 }
 
-// examine asks whether one signer's part of a report is a lie. A true signature
+// examine asks whether one signer's part of a report or a contest is a lie. A true signature
 // by a key since retired or revoked is none.
 func examine(cluster ident.Cluster, e *evidence.Entry, signer uint32) fact.Query[finding] {
 	report := e.Report
-	sw, generation, purpose, digest, signature := report.Switch, report.Generation, keys.Report, e.Digest, e.Signature
-	what := fmt.Sprintf("report %d of boot %d", report.Seq, report.Boot)
+	sw, generation, purpose, digest, signature := ident.Switch(e.Contest.GetSwitch()), e.Contest.GetGeneration(), keys.Contest, e.Digest, e.Signature
+	what := "a contest of the key"
+	if report != nil {
+		sw, generation, purpose = report.Switch, report.Generation, keys.Report
+		what = fmt.Sprintf("report %d of boot %d", report.Seq, report.Boot)
+	}
 	if signer > 0 {
 		l := report.Links[signer-1]
 		sw, generation, purpose, digest, signature = ident.Switch(l.Peer.Switch), l.Peer.Generation, keys.LinkStatement, l.Digest, l.Countersignature
@@ -110,7 +122,7 @@ func examine(cluster ident.Cluster, e *evidence.Entry, signer uint32) fact.Query
 			return finding{Forged, fmt.Sprintf("%s of switch number %d, which is not enrolled", what, sw)}
 		case !enrolled.Key(generation).LibraryOnly().Verify(purpose, cluster, digest, signature):
 			return finding{Forged, fmt.Sprintf("%s of switch %s, which that switch did not sign", what, enrolled.Name)}
-		case signer == 0 && report.Compare(r.Stream(sw).Position) <= 0:
+		case signer == 0 && report != nil && report.Compare(r.Stream(sw).Position) <= 0:
 			return finding{Replayed, fmt.Sprintf("%s of switch %s, whose stream had already passed it", what, enrolled.Name)}
 		}
 		return finding{}
@@ -177,7 +189,7 @@ func (p badEntry) verify(cluster ident.Cluster, key *keys.Verifier[keys.Controll
 	if flaw != nil {
 		return Malformed, fmt.Sprintf("%s an entry that is malformed: %v", sent, flaw), nil
 	}
-	if e.Report == nil || uint64(p.Signer) > uint64(len(e.Report.Links)) {
+	if p.Signer >= signers(e) {
 		return "", "", ErrNoLie
 	}
 	found, err := fact.Verify(root, p.Facts, examine(cluster, e, p.Signer))

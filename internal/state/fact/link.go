@@ -14,6 +14,8 @@ const (
 	// Revoked links are up, but the plan has revoked an end. If it has revoked both, neither can report the
 	// link down, so it has this status whatever else applies.
 	Revoked
+	// Contested links are up, but the key of an end has two holders.
+	Contested
 	// Drained links are up, but they or an end are drained.
 	Drained
 	Usable
@@ -24,6 +26,7 @@ var statusText = [...]string{
 	Unplanned:  "quarantined: not in the planned wiring",
 	BelowFloor: "quarantined: below its cost floor",
 	Revoked:    "an end is revoked",
+	Contested:  "an end's key is contested",
 	Drained:    "drained",
 	Usable:     "usable",
 }
@@ -46,6 +49,8 @@ type Terms struct {
 type Link struct {
 	A, B Port
 	Terms
+	// Contested is whether either end's Stream is.
+	Contested bool
 }
 
 // Status is the one rule for whether a link is usable.
@@ -61,6 +66,8 @@ func (l *Link) Status() Status {
 		return BelowFloor
 	case l.Revoked:
 		return Revoked
+	case l.Contested:
+		return Contested
 	case l.Drained:
 		return Drained
 	}

@@ -97,6 +97,6 @@ func LinkAt(sw ident.Switch, port string, time int64) Query[*Link] {
 			return nil
 		}
 		terms := TermsOf(wire.Link(sw), r.Enrolment(sw), r.Enrolment(wire.Peer), head.Drains, time)
-		return &Link{a.Port, r.Port(wire.Peer, wire.PeerPort), terms}
+		return &Link{a.Port, r.Port(wire.Peer, wire.PeerPort), terms, r.Stream(sw).Contested || r.Stream(wire.Peer).Contested}
 	}
 }

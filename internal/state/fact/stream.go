@@ -28,6 +28,8 @@ type Stream struct {
 	Time int64
 	// Flows counts the switch's flows, and FlowBytes the room that they take in the view.
 	Flows, FlowBytes int64
+	// Contested says that the switch's present key has two holders, so that either may have reported all this.
+	Contested bool
 }
 
 // FlowsFull reports whether the view would pass over a further flow.
@@ -36,7 +38,10 @@ func (s *Stream) FlowsFull() bool { return s.FlowBytes >= MaxFlowBytes }
 // Append appends the stream's record.
 func (s *Stream) Append(dst []byte) []byte {
 	dst = appendNumbers(dst, s.Boot, s.Seq, uint64(s.Generation), uint64(s.Time), uint64(s.Flows), uint64(s.FlowBytes))
-	return append(append(dst, s.Nonce[:]...), s.Hash[:]...)
+	if dst = append(append(dst, s.Nonce[:]...), s.Hash[:]...); s.Contested {
+		dst = append(dst, 1)
+	}
+	return dst
 }
 
 // DecodeStream reads a stream's record.
@@ -46,6 +51,9 @@ func DecodeStream(value []byte) (s Stream, err error) {
 	s.Time, s.Flows, s.FlowBytes = int64(d.number()), int64(d.number()), int64(d.number())
 	copy(s.Nonce[:], d.take(evidence.NonceSize))
 	copy(s.Hash[:], d.take(uint64(len(s.Hash))))
+	if s.Contested = len(d.rest) == 1 && d.rest[0] == 1; s.Contested {
+		d.take(1)
+	}
 	return s, d.end()
 }
 

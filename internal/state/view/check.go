@@ -33,6 +33,8 @@ func (s *state) Screen(e *evidence.Entry) error {
 		return s.screenReport(e.Report, s.progress.at(e.Report.Switch))
 	case evidence.KindRejoin:
 		return s.screenRejoin(e.Rejoin)
+	case evidence.KindContest:
+		return s.screenContest(e.Contest)
 	case evidence.KindRules:
 		return ErrRulesSent
 	case evidence.KindProof:
@@ -153,6 +155,8 @@ func (v *View) verify(entries []*evidence.Entry, verdicts []error) {
 
 func (v *View) verifyOther(e *evidence.Entry) error {
 	switch e.Kind {
+	case evidence.KindContest:
+		return v.verifyContest(e)
 	case evidence.KindRejoin:
 		if !v.plan.ControllerKey(ident.Member(e.Rejoin.Member)).Verify(keys.Rejoin, v.plan.Cluster(), e.Digest, e.Signature) {
 			return fmt.Errorf("rejoin of controller %d: %w", e.Rejoin.Member, ErrForged)

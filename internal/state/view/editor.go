@@ -51,6 +51,8 @@ func (ed *Editor) Apply(e *evidence.Entry, time int64) error {
 	switch e.Kind {
 	case evidence.KindRejoin:
 		return ed.applyRejoin(e.Rejoin)
+	case evidence.KindContest:
+		return ed.applyContest(e.Contest)
 	case evidence.KindRules:
 		return ed.applyRules(e.Rules())
 	case evidence.KindProof:

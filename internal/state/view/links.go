@@ -36,7 +36,7 @@ func (s *state) judge(a, b *fact.Port, w wire) fact.Link {
 		}
 	}
 	terms := fact.TermsOf(wanted, s.plan.Switch(a.Switch), s.plan.Switch(b.Switch), s.plan.Drains(), s.time)
-	return fact.Link{A: *a, B: *b, Terms: terms}
+	return fact.Link{A: *a, B: *b, Terms: terms, Contested: s.IsContested(a.Switch) || s.IsContested(b.Switch)}
 }
 
 // judgeUp is judge for a port that says "up", and the port that it names.

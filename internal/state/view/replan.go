@@ -51,13 +51,17 @@ func (ed *Editor) replan(next *plan.Plan) {
 	if !old.SameWiring(next) {
 		ed.rewire(old)
 	}
-	if !ed.keepsLinks() {
-		return
-	}
 	for sw := range ident.Switch(old.NumSwitches()) {
-		if was, is := old.Switch(sw), next.Switch(sw); was != is && was.Revoked != is.Revoked {
+		switch was, is := old.Switch(sw), next.Switch(sw); {
+		case was == is:
+		case was.Generation != is.Generation && ed.IsContested(sw):
+			ed.setContested(sw, false)
+		case was.Revoked != is.Revoked && ed.keepsLinks():
 			ed.reassessSwitch(sw)
 		}
+	}
+	if !ed.keepsLinks() {
+		return
 	}
 	for _, d := range slices.Concat(old.Drains(), next.Drains()) {
 		if slices.Contains(old.Drains(), d) != slices.Contains(next.Drains(), d) {

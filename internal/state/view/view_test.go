@@ -60,7 +60,11 @@ func (h *history) sign() {
 func (h *history) step() {
 	a, b := h.pair()
 	p := h.View.Plan()
-	switch h.rng.IntN(15) {
+	switch h.rng.IntN(16) {
+	case 15:
+		if e := contest(h.Net, a, a); h.View.Screen(e) == nil {
+			h.Commit(e)
+		}
 	case 14:
 		// Minutes pass in which at most one switch is heard.
 		for range 5 {
@@ -122,7 +126,7 @@ func derived(v *view.View) string {
 		fmt.Fprintln(&text, v.Standing(m.ID))
 	}
 	for sw := range ident.Switch(v.Plan().NumSwitches()) {
-		fmt.Fprintln(&text, v.Position(sw), v.Absent(sw))
+		fmt.Fprintln(&text, v.Position(sw), v.Absent(sw), v.IsContested(sw))
 	}
 	fmt.Fprintln(&text, v.Version(), v.Time(), v.NumSilent(), v.Root(), v.Plan().Hash(), slices.Collect(v.Quarantined()))
 	return text.String()
