@@ -1,5 +1,7 @@
 # Bonds: what a link and a gate rest on
 
+**Superseded for gates** by [tokens](link-tokens.md). A link's "up" still rests on its bond.
+
 A dozen bugs had one cause. A port's "up" and its gate each rested on something remembered: an old record, or the last handshake since the light came. Keep-alives showed
 only that something answered. Now a port has one *bond*, and both end with it.
 

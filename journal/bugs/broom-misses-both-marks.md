@@ -49,3 +49,6 @@ writing it would outlast the second sweep; that is by reading, and was never see
 - An agent with no capabilities and a read-only folder of sockets, though not under systemd. A control socket that was taken away and put back.
 - An idle agent swept nothing in 10 s. One that only reports swept twice after it removed the rules, and not after an operator's change.
 - Two bridges and agents on one daemon with four revalidators, and 3,000 cached flows: 469 sweeps in 25 s lost none of 200,000 packets. A run of 90 s that shared its four cores with a second cluster lost 12%, and had no control. The daemon never crashed.
+
+**Later.** Changes of the operator's own flows are swept too, at most once a second, since a sweep holds up keep-alives. `TestAnOperatorsFlowThatDropsLeavesNoWayInTheCache` fails without that. The other tests made their overlap by such a change, so their sweeps now
+reach nothing until it stands.

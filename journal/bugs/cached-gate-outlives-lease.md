@@ -1,5 +1,7 @@
 # cached-gate-outlives-lease
 
+**Superseded** by [tokens](../link-tokens.md): gates have no leases now.
+
 **Found by** the tester of the last fixes (a model), from what [broom-misses-both-marks](broom-misses-both-marks.md) lists as not covered.
 
 **How it showed.** Seven real controllers and two bridges of Open vSwitch 3.1.0 carried a service. A sender on the link sent the service's label about 2,000 times a second. For every ten of those it sent a frame with the same address

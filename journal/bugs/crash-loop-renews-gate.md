@@ -1,5 +1,7 @@
 # crash-loop-renews-gate
 
+**Superseded** by [tokens](../link-tokens.md): gates have no leases now.
+
 **Found by** the tester of the last fixes (a model), on real bridges, from a lead of the tester of gates.
 
 **How it showed.** With no quorum, an agent was killed, and a trusted port's cable was moved to a host. The agent was then started and killed every 5 s. After 35 s the gate was still open, and 20 of 20

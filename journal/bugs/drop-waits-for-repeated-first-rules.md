@@ -24,3 +24,5 @@ With two other clusters on the same four cores, the 10,000 services were not all
 
 **Tried since** by the tester of the last fixes (a model), with 2,000 services on real bridges. Two moves onto a repaired link lost none of 56,000 packets. With the first bridge slowed to a third and a policy certified during such a move,
 no packet that was sent over 0.2 s later missed the firewall, in two runs. With 8d4d74e some did for 4.5 s, in one run. On that slowed bridge the policy's drops lost packets for about 20 s or more, with either. Swaps of first rules were only read.
+
+**Later.** Drops now [overtake](drop-waits-behind-turns.md).

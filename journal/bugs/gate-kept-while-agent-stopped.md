@@ -1,5 +1,7 @@
 # gate-kept-while-agent-stopped
 
+**Superseded** by [tokens](../link-tokens.md): gates have no leases now.
+
 **Found by** the reader of the documents (a model), since docs/ovs.md stated it.
 
 **How it showed.** A port that was unwired, or whose number was reused, kept its gate until the agent returned.

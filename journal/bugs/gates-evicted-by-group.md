@@ -1,5 +1,7 @@
 # gates-evicted-by-group
 
+**Superseded** by [tokens](../link-tokens.md): gates have no leases now.
+
 **Found by** the tester of the fixes to links and gates (a model), on real bridges, by trying other settings of eviction against the fix of gates-evicted.
 
 **How it showed.** Table 0 of a service's last switch evicted by `groups`, and was filled with flows that had timeouts. In two runs 0 and 45 of 200 packets arrived. With no groups and a table

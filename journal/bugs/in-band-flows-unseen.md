@@ -33,3 +33,6 @@ A bridge that had in-band control before, or whose operator sets the key to `fal
 
 **Tried since** by the tester of labels (a model): of 14 settings of controllers and managers, the agent missed hidden flows only for an IPv4 address in brackets, such as `tcp:[127.0.0.2]:6653`, which it took for IPv6.
 It now goes by the host inside the brackets, and `TestTheAgentTakesNoBridgeWhoseHiddenFlowsFlood` has that row. A port mirror showed in `trace` and `audit`.
+
+**Later.** An agent that finds in-band control now sets its links' ports to `no-forward`, so the floods stay on that bridge: see `TestABridgeWhoseHiddenFlowsFloodSendsNothingOnItsLinks`. It knows a link by a stamp in the table, or by a gate in this run,
+so it stops nothing on a bridge that has never carried services. The first version also found the ports to restore by their stamps. But adding the first controller, or deleting the last, empties the table, so they are listed in the database.

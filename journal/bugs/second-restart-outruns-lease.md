@@ -1,5 +1,7 @@
 # second-restart-outruns-lease
 
+**Superseded** by [tokens](../link-tokens.md): gates have no leases now.
+
 **Found by** the tester of fences and forwarding (a model), by reading the fix for [crash-loop-renews-gate](crash-loop-renews-gate.md), and then on real bridges.
 
 **How it showed.** One agent was stopped for 7 s. Its neighbour was restarted at the beginning of that, was stopped again at 4 s, and was back at 13 s. Every stop was orderly and shorter than 10 s.
