@@ -39,7 +39,8 @@ type Fencer interface {
 // TokenFencer is an Installer that takes a labelled frame only if it bears its link's secret token, so its gates can
 // outlast the agent. It exchanges labels only with other TokenFencers.
 type TokenFencer interface {
-	// Gates returns those that the switch has from an earlier run, just as they were set. It is called once, first.
+	// Gates returns those that the switch has from an earlier run, just as they were set. One whose port may have
+	// lost its light since then is to have zero tokens. It is called once, first.
 	Gates() []Gate
 	// SetGates replaces all the gates. A labelled frame is to be dropped unless it comes by a gate's port and has its In for
 	// a source address, which must then be overwritten. One that a rule sends by that port gets Out. Neither may

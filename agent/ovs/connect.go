@@ -16,7 +16,7 @@ func connect(ctx context.Context, c *Config, userspace bool, log *slog.Logger) (
 	s := &session{
 		log: log, frames: make(chan openflow.Frame, maxQueuedFrames), wake: make(chan struct{}, 1), retrusted: make(chan struct{}, 1),
 		ports: newPortTable(), rules: map[string]openflow.Flow{}, fences: map[string]openflow.Flow{}, orphaned: true,
-		waypoint: newWaypoint(c.Filter), widths: map[openflow.PortNumber]width{},
+		waypoint: newWaypoint(c.Filter), widths: map[openflow.PortNumber]width{}, resets: map[openflow.PortNumber]uint32{},
 		queue: newQueue(), cache: cache{stale: make(chan struct{}, 1), aged: make(chan struct{}, 1)},
 	}
 	var err error

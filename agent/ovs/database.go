@@ -25,6 +25,7 @@ type (
 		Ofport      uint16
 		MTU         optional
 		MTURequest  optional `json:"mtu_request"`
+		LinkResets  optional `json:"link_resets"`
 		ID          uuids    `json:"_uuid"`
 		Controller  uuids
 		OtherConfig textMap `json:"other_config"`

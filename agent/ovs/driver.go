@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"cmp"
+	"context"
 	"iter"
 	"maps"
 	"sync"
@@ -17,7 +18,8 @@ import (
 type driver struct {
 	current atomic.Pointer[session]
 	// hidden is nil until the bridge's settings have been read.
-	hidden atomic.Pointer[hidden]
+	hidden   atomic.Pointer[hidden]
+	database database
 	// links has the names of the ports that have had a gate in this run.
 	links sync.Map
 	// installs is false if the agent only reports.
@@ -58,6 +60,10 @@ func (d *driver) SetGates(gates []agent.Gate) {
 
 func (d *driver) Gates() []agent.Gate {
 	s := d.current.Load()
+	if _, _, err := s.readInterfaces(context.Background(), d.database); err != nil {
+		s.log.Warn("the gates shut until the plan has been read, since their ports' past is not known", "error", err)
+		return nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.standingGates()

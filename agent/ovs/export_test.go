@@ -24,7 +24,7 @@ func Attach(c Config, to sink) (d *Driver, stop func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	d = &driver{installs: !c.ReportOnly}
+	d = &driver{installs: !c.ReportOnly, database: database(c.Database)}
 	d.adopt(s, to)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})

@@ -43,12 +43,12 @@ func setSource(t agent.Token) openflow.Action {
 	return openflow.SetField(openflow.Exactly(openflow.EthSrc, t))
 }
 
-// gate also keeps a note of the neighbour, for the agent's next run.
-func gate(n openflow.PortNumber, g agent.Gate) openflow.Flow {
+// gate also keeps a note for the agent's next run: how often the port's carrier has changed, and the neighbour.
+func gate(n openflow.PortNumber, g agent.Gate, resets uint32) openflow.Flow {
 	return openflow.Flow{
 		Priority: trap.Priority - 1, Cookie: rule.FenceCookie,
 		Match:   append(openflow.Match{openflow.Exactly(openflow.InPort, n), openflow.Exactly(openflow.EthSrc, g.In)}, unadmitted...),
-		Actions: append([]openflow.Action{openflow.Note([]byte(g.Neighbour))}, admit...),
+		Actions: append([]openflow.Action{openflow.Note(append(binary.BigEndian.AppendUint32(nil, resets), g.Neighbour...))}, admit...),
 	}
 }
 
@@ -105,7 +105,7 @@ func (ports portTable) describeFence(f openflow.Flow) *pb.Flow {
 	port, number := ports.describeMatch(f.Match.Without(openflow.EthSrc)), openflow.PortNumber(n)
 	flow := &pb.Flow{Table: uint32(f.Table), Priority: uint32(f.Priority), Cookie: f.Cookie, Match: port}
 	switch {
-	case port.Label == rule.AnyLabel && f.Match.Equal(gate(number, agent.Gate{In: noToken}).Match) && admits(f):
+	case port.Label == rule.AnyLabel && f.Match.Equal(gate(number, agent.Gate{In: noToken}, 0).Match) && admits(f):
 		flow.Match.Other, flow.Actions = rule.WithToken, []*pb.Action{otherAction(rule.Admit)}
 	case f.Key() == stamp(number, noToken).Key() && sameEffect(f, stamp(number, noToken)):
 		flow.Actions = []*pb.Action{otherAction("set the neighbour's token")}
@@ -125,7 +125,8 @@ func tokenOf(address uint64) agent.Token {
 	return agent.Token(binary.BigEndian.AppendUint64(nil, address)[2:])
 }
 
-// standingGates returns the gates that the bridge has, each with its stamp.
+// standingGates returns the gates that the bridge has, each with its stamp. If the carrier has changed with no agent to
+// see it, a host may have been on the cable and heard a token, so the tokens are left out.
 func (s *session) standingGates() (gates []agent.Gate) {
 	for _, f := range s.fences {
 		n, _ := f.Match.Number(openflow.InPort)
@@ -135,11 +136,18 @@ func (s *session) standingGates() (gates []agent.Gate) {
 		if !named || !admits(f) || len(stamped) != 1 {
 			continue
 		}
-		neighbour, _ := f.Actions[0].Noted()
+		note, _ := f.Actions[0].Noted()
+		if len(note) < 4 {
+			continue
+		}
+		resets := binary.BigEndian.Uint32(note)
 		out, _ := stamped[0].Sets(openflow.EthSrc)
-		g := agent.Gate{Port: port.Name, In: tokenOf(in), Out: tokenOf(out), Neighbour: string(neighbour)}
-		if s.has(gate(port.Number, g)) && s.has(stamp(port.Number, g.Out)) {
+		switch g := (agent.Gate{Port: port.Name, In: tokenOf(in), Out: tokenOf(out), Neighbour: string(note[4:])}); {
+		case !s.has(gate(port.Number, g, resets)) || !s.has(stamp(port.Number, g.Out)):
+		case resets == s.resets[port.Number]:
 			gates = append(gates, g)
+		default:
+			gates = append(gates, agent.Gate{Port: g.Port, Neighbour: g.Neighbour})
 		}
 	}
 	return gates
@@ -153,7 +161,7 @@ func (s *session) wantedFence() map[string]openflow.Flow {
 		if !present {
 			continue
 		}
-		in, out := gate(p.Number, g), stamp(p.Number, g.Out)
+		in, out := gate(p.Number, g, s.resets[p.Number]), stamp(p.Number, g.Out)
 		parts[out.Key()] = out
 		if _, open := s.fences[in.Key()]; s.widths[p.Number].passes(open) {
 			parts[in.Key()] = in

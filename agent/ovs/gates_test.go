@@ -1,6 +1,7 @@
 package ovs_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,21 +27,36 @@ func TestAGateWithNoAgentAdmitsOnlyItsTokenAtItsPort(t *testing.T) {
 	}
 }
 
-func TestTheNextRunFindsAGateJustAsItWasSet(t *testing.T) {
-	b := gatedBridge(t)
-	found := func() string {
+func TestTheNextRunFindsAGateAsItWasSetUnlessTheCarrierHasChanged(t *testing.T) {
+	b, ctx := newBridge(t), t.Context()
+	must.Pass(t, errors.Join(testbed.Wire(ctx, b.Space, "east", b.Space, "far"), b.Exec(ctx, "ip link set dev far up"), b.Plug(ctx, "east")))
+	must.Pass(t, b.Configure(ctx, "wait-until Interface east link_state=up"))
+	run := func(work func(*ovs.Driver)) {
 		d, stop, err := ovs.Attach(ovs.Config{Socket: b.Socket()}, &attached{flows: map[string]*pb.Flow{}})
 		must.Pass(t, err)
 		defer stop()
-		return fmt.Sprintf("%x", d.Gates())
+		work(d)
 	}
-	if got, want := found(), fmt.Sprintf("[{%x 061111111111 062222222222 %x}]", "east", "of east\x00"); got != want {
-		t.Errorf("the gates are %s, not %s", got, want)
+	run(func(d *ovs.Driver) {
+		d.Gates()
+		d.Fence([]string{"east"})
+		b.holds(t, withOneGate)
+	})
+	want := func(format string) {
+		t.Helper()
+		run(func(d *ovs.Driver) {
+			if got, want := fmt.Sprintf("%x", d.Gates()), fmt.Sprintf(format, "east", "of east\x00"); got != want {
+				t.Errorf("the gates are %s, not %s", got, want)
+			}
+		})
 	}
-	must.Pass(t, b.Exec(t.Context(), "ovs-ofctl del-flows br0 table=%d", rule.StampTable))
-	if got := found(); got != "[]" {
-		t.Errorf("with no stamp the gates are %s", got)
+	want("[{%x 061111111111 062222222222 %x}]")
+	for _, state := range []string{"down", "up"} {
+		must.Pass(t, errors.Join(b.Exec(ctx, "ip link set dev far %s", state), b.Configure(ctx, "wait-until Interface east link_state=%s", state)))
 	}
+	want("[{%x 000000000000 000000000000 %x}]")
+	must.Pass(t, b.Exec(ctx, "ovs-ofctl del-flows br0 table=%d", rule.StampTable))
+	want("[%.0s%.0s]")
 }
 
 func TestNoTokenIsReportedEvenOfAFlowThatWasTamperedWith(t *testing.T) {

@@ -18,25 +18,33 @@ const (
 	shownName = 15
 )
 
-// noteMTUs takes the ports' MTUs from the interfaces of all bridges. It returns this bridge's internal
-// ones, and those that have a gate.
-func (s *session) noteMTUs(interfaces []row) (internal, links []row) {
+// readInterfaces takes what only the database says of the ports. It returns the bridge's internal interfaces, and those that have a gate.
+func (s *session) readInterfaces(ctx context.Context, db database) (internal, links []row, _ error) {
+	found, err := db.transact(ctx, selection("Interface", condition{"ofport", ">", 0}, condition{"mtu", ">", 0}).
+		with("name", "ofport", "type", "mtu", "mtu_request", "link_resets"))
+	if err != nil {
+		return nil, nil, err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, r := range interfaces {
+	for _, r := range found[0] {
 		n := openflow.FromShort(r.Ofport)
 		p, ours := s.ports.all[n]
 		if !ours || p.Name != r.Name[:min(len(r.Name), shownName)] {
 			continue
 		}
 		s.measure(n, func(w *width) { w.own = uint16(min(r.MTU, maxProbe)) })
+		if s.resets[n] != uint32(r.LinkResets) {
+			s.resets[n], s.unfenced = uint32(r.LinkResets), true
+			s.signal()
+		}
 		if slices.ContainsFunc(s.gates, func(g agent.Gate) bool { return g.Port == p.Name }) {
 			links = append(links, r)
 		} else if r.Type == "internal" {
 			internal = append(internal, r)
 		}
 	}
-	return internal, links
+	return internal, links, nil
 }
 
 func requestMTU(name string, mtu optional) operation {
@@ -46,11 +54,10 @@ func requestMTU(name string, mtu optional) operation {
 // widenLinks asks for linkMTU on each link that has less, where nobody has asked for another.
 // Such a port would lose every full-size packet of a service, and pass the small ones.
 func (s *session) widenLinks(ctx context.Context, db database) error {
-	found, err := db.transact(ctx, selection("Interface", condition{"ofport", ">", 0}, condition{"mtu", ">", 0}).with("name", "ofport", "type", "mtu", "mtu_request"))
+	internal, links, err := s.readInterfaces(ctx, db)
 	if err != nil {
 		return err
 	}
-	internal, links := s.noteMTUs(found[0])
 	var updates []operation
 	var raised, stuck []string
 	for _, r := range links {

@@ -51,6 +51,7 @@ func Run(ctx context.Context, c Config) error {
 	d, log := &driver{installs: !c.ReportOnly}, cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Agent.Driver, c.Agent.Installer = d, d
 	c.Database = cmp.Or(c.Database, filepath.Join(filepath.Dir(c.Socket), "db.sock"))
+	d.database = database(c.Database)
 	if c.ReportOnly {
 		c.Agent.Installer = nil
 	}

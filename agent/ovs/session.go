@@ -43,7 +43,9 @@ type session struct {
 	cache         cache
 	waypoint      waypoint
 	// gates is nil until the agent's first word, which never comes if it only reports.
-	gates  []agent.Gate
+	gates []agent.Gate
+	// resets has how often each port's carrier has changed, by the database.
+	resets map[openflow.PortNumber]uint32
 	widths map[openflow.PortNumber]width
 	// What is yet to be written to the bridge: decisions, rules to take off port numbers that have
 	// lost their ports, the trap, and the fence with its gates. Uncleared says that Cairn's

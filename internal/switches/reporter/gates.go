@@ -55,7 +55,9 @@ func (m *Machine) restoreGate(p *port) {
 	raw := []byte(left.Neighbour)
 	if key, err := keys.NewPublic[keys.Switch](raw[:keyEnd]); err == nil {
 		far := farEnd{ident.Switch(binary.BigEndian.Uint32(raw[keyEnd:])), string(raw[switchEnd:])}
-		p.gate = gate{far: far, key: key, in: left.In, out: left.Out, until: m.now.Add(restartGrace)}
+		if p.gate = (gate{far: far, key: key}); left.In != (Token{}) {
+			p.gate.in, p.gate.out, p.gate.until = left.In, left.Out, m.now.Add(restartGrace)
+		}
 	}
 }
 

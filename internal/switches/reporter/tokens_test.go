@@ -106,6 +106,25 @@ func TestGatesReturnWithNoQuorum(t *testing.T) {
 	w.firstLinksTokens()
 }
 
+func TestGatesWhoseTokensAreInDoubtReturnWithNewOnes(t *testing.T) {
+	w := fencedRow(t, 2, 1).start()
+	w.run(time.Second)
+	before := w.firstLinksTokens()
+	w.loseQuorum(true, true)
+	for _, n := range w.nodes {
+		n.stop()
+		n.tokens = []reporter.Gate{{Port: n.tokens[0].Port, Neighbour: n.tokens[0].Neighbour}}
+	}
+	for _, n := range w.nodes {
+		n.start()
+		w.wantGates(n)
+	}
+	w.run(lapse)
+	if after := w.firstLinksTokens(); after[0] == before[0] || after[1] == before[1] {
+		t.Errorf("the tokens went from %x to %x", before, after)
+	}
+}
+
 func TestAgentsThatNeverRunTogetherKeepTheirGates(t *testing.T) {
 	w := fencedRow(t, 2, 1).start()
 	w.run(time.Second)
