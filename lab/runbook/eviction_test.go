@@ -14,10 +14,10 @@ import (
 )
 
 // startForger runs a controller that forges links. It runs in this process, since cairn cannot lie.
-func (s *site) startForger(name string) {
+func (s *site) startForger(name string) (stop func() error) {
 	orders, end := io.Pipe()
 	s.t.Cleanup(func() { _ = end.Close() })
-	s.Go(func(ctx context.Context) error {
+	return s.Go(func(ctx context.Context) error {
 		return node.Run(ctx, node.Options{
 			Config: s.Config(name), Orders: []wire.Order{{Action: wire.Lie, Arg: "forge", Group: []string{name}}},
 			Adapt: func(p *controller.Parts) { p.Network = transport.TCP{} },
@@ -57,4 +57,40 @@ func TestAForgerIsEvictedFromTheAlarmToItsReplacement(t *testing.T) {
 	s.start("c1")
 	s.AwaitReady("c1")
 	s.CheckSaved("c1", "c3", "c4", "c5")
+}
+
+func TestAPardonedForgerVotesUnderItsNextKey(t *testing.T) {
+	s := newSite(t, 4)
+	s.start("c1", "c3", "c4")
+	stopForger := s.startForger("c2")
+	s.StartSwitches()
+	s.AwaitSaved()
+	s.Until(func() error {
+		if status := s.run("cairnctl status"); !strings.Contains(status, "CONVICTED: c2 ") {
+			return errors.New(status)
+		}
+		return nil
+	})
+	s.must(stopForger())
+	s.start("c2")
+
+	s.refused("cairnctl plan draft change --pardon c2", "cairnctl rekey")
+	s.run("cairnctl rekey c2")
+	s.refused("cairnctl join c2 plan trust", "apply the change that adds it")
+	s.AwaitReady("c2")
+	s.change("--pardon c2 --add c2/c2.pub")
+	s.stop("c2")
+	s.refused("cairnctl join c2 plan trust", "move that away")
+	s.remove("c2/data")
+	s.run("cairnctl join c2 plan trust")
+	s.refused("cairnctl join c2 plan trust", "has joined before")
+	s.start("c2")
+	s.AwaitRoute()
+	s.AwaitReady(s.Names...)
+	if status, list := s.run("cairnctl status"), s.run("cairnctl accusations"); strings.Contains(status, "CONVICTED") || !strings.Contains(list, "c2 (since removed)") {
+		t.Errorf("after the pardon:\n%s%s", status, list)
+	}
+	s.kill("c1") // Nothing commits now without the vote of c2.
+	s.AwaitSaved()
+	s.CheckSaved("c2", "c3", "c4")
 }

@@ -105,7 +105,7 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	for _, table := range []string{"links.csv", "flows.csv"} {
 		u.wantSameRows("before/"+table, "after/"+table)
 	}
-	u.await("cairnctl history a 1 --mirror "+u.mirror, "a signed, in boot 1,|b signed, in boot 1,")
+	u.await("cairnctl history a 1 --mirror "+u.mirror, "[ab] signed, in boot 1,")
 	u.await("cairnctl accusations", "c2 +pardoned .*forged report")
 	u.run("cairnctl verify proofs/c2-1.json --trust trust")
 	u.run("cairnctl inspect founders")
@@ -165,6 +165,7 @@ func (u *upgrade) convictAndPardon() {
 	u.launch("c2", `cairn-lab controller --config c2/cairn.toml --order {"action":"lie","arg":"forge","group":["c2"]}`)
 	u.saveFlow()
 	u.await("cairnctl accusations --export proofs", "c2 +CONVICTED")
+	u.await("cairnctl history a 1 --mirror "+u.mirror, "[ab] signed, in boot 1,")
 	u.kill("c1", "c2", "c3", "c4")
 	u.controllers("c1", "c2", "c3", "c4")
 	u.awaitVoting()
@@ -193,11 +194,10 @@ func (u *upgrade) recoverFromALoss() {
 	u.awaitVoting()
 }
 
-// launch starts a program with a new log, and returns its standard input.
-func (u *upgrade) launch(name, line string) io.Writer {
-	return u.launchCommand(name, u.command(line))
-}
+// launch starts a program with a new log.
+func (u *upgrade) launch(name, line string) { u.launchCommand(name, u.command(line)) }
 
+// launchCommand returns the program's standard input.
 func (u *upgrade) launchCommand(name string, cmd *exec.Cmd) io.Writer {
 	log := must.Get(os.Create(filepath.Join(u.Dir, name+".log")))
 	defer log.Close()

@@ -96,7 +96,9 @@ func TestAReplayUnderAnInventedRootIsAnOffence(t *testing.T) {
 			under := d.Oracle.Top.Header
 			invent(&under)
 			d.send(under, lanes.BatchLength, d.replay)
-			if d.run(promise); d.blamed != 1 || !d.shunned() {
+			d.run(promise)
+			// A true root proves the replay, whatever version the batch gives it.
+			if convicted := d.witness.Head.View.Standing(d.sender.Signer.ID).Convicted; d.blamed != 1 || !convicted && !d.shunned() {
 				t.Errorf("it is blamed %d times, and doubted %d times", d.blamed, d.doubted)
 			}
 		})

@@ -96,7 +96,7 @@ func TestGuardsAreAskedBeforeEachSending(t *testing.T) {
 		c := &cluster{plan: f.Plan, submit: func([]byte) {}}
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		_, err := change.Apply(ctx, c, pardon(f, f.Plan, "c1"), func(_ context.Context, p *change.Proposal) error {
+		_, err := change.Apply(ctx, c, setRate(f, f.Plan, 1000), func(_ context.Context, p *change.Proposal) error {
 			if c.submitted < 2 {
 				return nil
 			}

@@ -36,9 +36,9 @@ func line(size int) *netfile.Network {
 	return n
 }
 
-func pardon(c *bootstrap.Cluster, base *plan.Plan, who string) *change.Proposal {
+func setRate(c *bootstrap.Cluster, base *plan.Plan, rate int) *change.Proposal {
 	d := change.NewDraft(base)
-	d.Pardon(who)
+	d.SetPromise(0, rate)
 	p := must.Get(d.Finish(""))
 	for _, key := range c.Operators {
 		p.Change.Sign(key)
@@ -97,7 +97,7 @@ func (c *cluster) Membership() client.Membership {
 
 func TestApplyBelievesOnlyTheCertifiedPlan(t *testing.T) {
 	f := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1}))
-	mine, rival := pardon(f, f.Plan, "c1"), pardon(f, f.Plan, "c2")
+	mine, rival := setRate(f, f.Plan, 1000), setRate(f, f.Plan, 2000)
 	for title, test := range map[string]struct {
 		submit func(c *cluster, body []byte)
 		want   error
@@ -111,12 +111,12 @@ func TestApplyBelievesOnlyTheCertifiedPlan(t *testing.T) {
 		"overtaken":                 {func(c *cluster, _ []byte) { c.commit(rival.Change.Bytes()) }, plan.ErrSpent},
 		"overtaken twice": {func(c *cluster, _ []byte) {
 			c.commit(rival.Change.Bytes())
-			c.commit(pardon(f, c.plan, "c3").Change.Bytes())
+			c.commit(setRate(f, c.plan, 3000).Change.Bytes())
 		}, plan.ErrSpent},
 		"committed and followed twice": {func(c *cluster, body []byte) {
 			c.commit(body)
-			c.commit(pardon(f, c.plan, "c2").Change.Bytes())
-			c.commit(pardon(f, c.plan, "c3").Change.Bytes())
+			c.commit(setRate(f, c.plan, 2000).Change.Bytes())
+			c.commit(setRate(f, c.plan, 3000).Change.Bytes())
 		}, nil},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -124,7 +124,7 @@ func TestApplyBelievesOnlyTheCertifiedPlan(t *testing.T) {
 			c.submit = func(body []byte) { test.submit(c, body) }
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			if _, err := change.Apply(ctx, c, mine); !errors.Is(err, test.want) || (err == nil) != (c.plan.Pardon(1) != 0) {
+			if _, err := change.Apply(ctx, c, mine); !errors.Is(err, test.want) || (err == nil) != slices.ContainsFunc(append(c.past, c.plan), func(p *plan.Plan) bool { return p.Hash() == mine.Next.Hash() }) {
 				t.Errorf("%s: got %v, want %v", title, err, test.want)
 			}
 		})
@@ -236,7 +236,7 @@ func TestEffectOnALargeNetworkNamesEverySwitchCutOff(t *testing.T) {
 func TestProposalWithAnAlteredPlanIsRefused(t *testing.T) {
 	f := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1}))
 	var wire pb.PlanProposal
-	if err := wire.UnmarshalVT(pardon(f, f.Plan, "c1").Bytes()); err != nil {
+	if err := wire.UnmarshalVT(setRate(f, f.Plan, 1000).Bytes()); err != nil {
 		t.Fatal(err)
 	}
 	for _, r := range wire.Records {
@@ -249,7 +249,7 @@ func TestProposalWithAnAlteredPlanIsRefused(t *testing.T) {
 
 func FuzzParseProposal(f *testing.F) {
 	c := must.Get(bootstrap.New(line(3), bootstrap.Options{Seed: 1, N: 4}))
-	valid := pardon(c, c.Plan, "c1")
+	valid := setRate(c, c.Plan, 1000)
 	f.Add(valid.Bytes())
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		p, err := change.ParseProposal(raw)

@@ -26,7 +26,7 @@ const (
 // Line is one difference between two plans.
 type Line struct {
 	Op Op `json:"op"`
-	// Kind is controller, operator, threshold, pardon, promise, reader, on-call, switch, link,
+	// Kind is controller, operator, threshold, promise, reader, on-call, switch, link,
 	// policy, service, region or drain.
 	Kind string `json:"kind"`
 	Text string `json:"text"`
@@ -89,11 +89,6 @@ func (d *describer) roster() {
 	compare(d, old.Operators, next.Operators, itself, func(k keys.Public[keys.Operator]) (string, string) { return "operator", k.String() })
 	if old.Threshold != next.Threshold || len(old.Operators) != len(next.Operators) {
 		d.add(Altered, "threshold", "%d of %d -> %d of %d", old.Threshold, len(old.Operators), next.Threshold, len(next.Operators))
-	}
-	for _, m := range next.Members {
-		if d.old.Pardon(m.ID) != d.next.Pardon(m.ID) {
-			d.add(Added, "pardon", "%s", m.Name)
-		}
 	}
 	if was, is := d.old.Head(), d.next.Head(); was.Latency != is.Latency || was.Rate != is.Rate {
 		d.add(Altered, "promise", "%v at %d/s -> %v at %d/s", was.Latency, was.Rate, is.Latency, is.Rate)

@@ -2,6 +2,7 @@ package change
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
@@ -11,10 +12,11 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Pardon lifts a controller's conviction, and voids the proofs against it so far.
+// Pardon replaces a controller by a new member of its name, whose key must be Added afterwards. What the old key has
+// signed then counts for nothing, and any lie under the new one convicts.
 func (d *Draft) Pardon(name string) {
 	if m := d.member(name); m != nil {
-		d.edit.Pardons = append(d.edit.Pardons, m.Id)
+		m.Key = nil
 	}
 }
 
@@ -49,12 +51,16 @@ func (d *Draft) addController(add bootstrap.Member) {
 		if bytes.Equal(m.Key, add.Key.Bytes()) {
 			return
 		}
-		if m.Name == add.Name {
-			d.failf("there is already a controller %s; to replace it, remove it in the same change", m.Name)
-		}
 		id = max(id, ident.Member(m.Id)+1)
 	}
-	d.roster.Members = append(d.roster.Members, add.Wire(id))
+	switch i := slices.IndexFunc(d.roster.Members, func(m *pb.Member) bool { return m.Name == add.Name }); {
+	case i < 0:
+		d.roster.Members = append(d.roster.Members, add.Wire(id))
+	case d.roster.Members[i].Key == nil:
+		d.roster.Members = append(slices.Delete(d.roster.Members, i, i+1), add.Wire(id))
+	default:
+		d.failf("there is already a controller %s; to replace it, remove it in the same change", add.Name)
+	}
 }
 
 func (d *Draft) operatorIndex(text string) int {
@@ -64,6 +70,11 @@ func (d *Draft) operatorIndex(text string) int {
 
 // compareRoster leaves an unchanged roster out, since a new one ends the epoch.
 func (d *Draft) compareRoster(edit *pb.PlanEdit) error {
+	for _, m := range d.roster.Members {
+		if m.Key == nil {
+			return fmt.Errorf("a pardon gives %s a new key: run 'cairnctl rekey' on its machine, and --add the card", m.Name)
+		}
+	}
 	same, err := d.base.NextRoster().MarshalVT()
 	if err != nil {
 		return err

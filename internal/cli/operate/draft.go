@@ -36,7 +36,7 @@ var wishes = []wish{
 	named("remove-key", "remove a reader's or on-call key by name, or any such key or an operator's by its text", (*change.Draft).RemoveKey),
 	named("remove-service", "remove a service", (*change.Draft).RemoveService),
 	named("revoke", "revoke a switch, until --add gives it a new key", (*change.Draft).Revoke),
-	named("pardon", "pardon a convicted controller", (*change.Draft).Pardon),
+	named("pardon", "replace a controller by its next key, which 'rekey' makes and --add gives", (*change.Draft).Pardon),
 	{"remove-policy", "FROM_REGION,TO_REGION", "remove a policy", func(d *change.Draft, c []string) error {
 		d.RemovePolicy(c[0], c[1])
 		return nil

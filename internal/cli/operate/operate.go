@@ -57,7 +57,9 @@ func Dial(configPath func() string) Connect {
 }
 
 // Setup returns the commands that need no running cluster.
-func Setup() []*cobra.Command { return []*cobra.Command{keygenCommand(), initCommand(), joinCommand()} }
+func Setup() []*cobra.Command {
+	return []*cobra.Command{keygenCommand(), rekeyCommand(), initCommand(), joinCommand()}
+}
 
 // Commands returns the commands that change a running cluster.
 func Commands(connect Connect) []*cobra.Command {

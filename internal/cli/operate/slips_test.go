@@ -92,7 +92,7 @@ func TestAStaleExportCannotUndoNewerChanges(t *testing.T) {
 func TestAnExportServesForChangeAfterChange(t *testing.T) {
 	s := founded(t)
 	s.says("cairnctl plan export edited")
-	s.change("--pardon c1")
+	s.change("--rate 4000")
 	s.says(fmt.Sprintf(linksWithFloor, 2, 1))
 	s.change("--network edited")
 	s.says(fmt.Sprintf(linksWithFloor, 2, 3))
@@ -113,7 +113,7 @@ func TestAFolderOfUnknownAgeCannotLiftAPolicy(t *testing.T) {
 
 func TestAPolicyThatCameBackIsNotRemovedAgainUnasked(t *testing.T) {
 	s := founded(t)
-	s.change("--pardon c1")
+	s.change("--rate 4000")
 	s.says("cairnctl plan export edited")
 	s.says("write edited/policies.csv from_region,to_region,via_role")
 	s.change("--network edited", "- policy from west to east")

@@ -36,7 +36,8 @@ const (
 
 // Party is what every configuration gives: who this is, and whom it trusts.
 type Party[R keys.Role] struct {
-	Key keys.Private[R]
+	Key     keys.Private[R]
+	KeyPath string
 	// Trust is the path of the trust file, and Lineage what it holds. Call SaveTrust after following
 	// a change of epoch.
 	Trust   string
@@ -234,7 +235,8 @@ func loadKey[R keys.Role](path string, whole any, part *partyFile) (p Party[R], 
 	if strings.HasPrefix(part.Key, "secret-") && strings.Contains(part.Key, ":") {
 		return p, fmt.Errorf("%s holds a private key; give the path of the key's file instead", path)
 	}
-	if p.Key, err = ReadKey[R](beside(path, part.Key, KeyFile)); err != nil {
+	p.KeyPath = beside(path, part.Key, KeyFile)
+	if p.Key, err = ReadKey[R](p.KeyPath); err != nil {
 		return p, err
 	}
 	p.Trust = beside(path, part.Trust, TrustFile)

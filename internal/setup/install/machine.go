@@ -65,7 +65,11 @@ func NewController(dir string, c bootstrap.Controller) (bootstrap.Member, error)
 	key := keys.Generate[keys.Controller]()
 	m := bootstrap.Member{Controller: c, Key: key.Public(), Incarnation: binary.BigEndian.Uint64(random[:]) | 1}
 	return m, createHome(dir, c.Name, config.KeyText(key), card.OfMember(m),
-		file{config.ControllerFile, config.ControllerText(c.Name)}, file{ticketFile, []byte(card.FormatIncarnation(m.Incarnation) + "\n")})
+		file{config.ControllerFile, config.ControllerText(c.Name)}, ticket(m))
+}
+
+func ticket(m bootstrap.Member) file {
+	return file{ticketFile, []byte(card.FormatIncarnation(m.Incarnation) + "\n")}
 }
 
 type file struct {
@@ -97,7 +101,7 @@ func Founding(dir string, g *plan.Genesis) error {
 	return w.err
 }
 
-// Join completes a folder that NewController made. It copies in the signed founding plan and a
+// Join completes a folder that NewController made, or Rekey. It copies in the signed founding plan and a
 // trust file that lists the controller, and makes the first data folder, each where its configuration says. It works only once.
 func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) {
 	conf, err := config.LoadNewController(filepath.Join(dir, config.ControllerFile))
@@ -107,7 +111,7 @@ func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) 
 	if err := cmp.Or(CheckUser(dir), CheckUser(conf.DataDir)); err != nil {
 		return nil, err
 	}
-	ticket, err := config.ReadFile(filepath.Join(dir, ticketFile), 64)
+	incarnation, err := config.ReadFile(filepath.Join(dir, ticketFile), 64)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has joined before; if its data is lost, start it with an empty data folder and it will rejoin", dir)
 	} else if err != nil {
@@ -116,12 +120,20 @@ func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) 
 	if _, err := config.ReadGenesis(genesisPath, lineage); err != nil {
 		return nil, err
 	}
-	m := lineage.Roster().WithKey(conf.Key.Public().Array())
+	keyPath := conf.KeyPath
+	if Rekeying(dir) {
+		keyPath += nextSuffix
+	}
+	key, err := config.ReadKey[keys.Controller](keyPath)
+	if err != nil {
+		return nil, err
+	}
+	m := lineage.Roster().WithKey(key.Public().Array())
 	if m == nil {
 		return nil, fmt.Errorf("epoch %d, the newest in the trust file, does not list the key in %s; "+
 			"apply the change that adds it, and copy the trust file after that", lineage.Roster().Epoch, dir)
 	}
-	if strings.TrimSpace(string(ticket)) != card.FormatIncarnation(m.FirstIncarnation) {
+	if strings.TrimSpace(string(incarnation)) != card.FormatIncarnation(m.FirstIncarnation) {
 		return nil, fmt.Errorf("the plan gives %s another incarnation than its card did", m.Name)
 	}
 	genesis, err := config.ReadFile(genesisPath, config.MaxGenesis)
@@ -129,6 +141,8 @@ func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) 
 	w.do(func() error { return firstData(conf.DataDir, lineage.Cluster(), m, Genesis(genesisPath, lineage)) })
 	w.do(func() error { return vfs.WriteBytes(vfs.OS{}, conf.Genesis, genesis) })
 	w.do(func() error { return config.SaveTrust(conf.Trust, lineage) })
+	w.do(func() error { return os.Rename(keyPath, conf.KeyPath) })
+	w.do(func() error { return vfs.OS{}.SyncDir(filepath.Dir(keyPath)) })
 	w.do(func() error { return os.Remove(filepath.Join(dir, ticketFile)) })
 	w.do(func() error { return vfs.OS{}.SyncDir(dir) })
 	return m, w.err
@@ -143,7 +157,7 @@ func firstData(dir string, cluster ident.Cluster, m *cert.Member, genesis store.
 	state, unread := store.Inspect(vfs.OS{}, dir, store.Owner{Cluster: cluster, Member: m.ID}, genesis)
 	switch {
 	case unread != nil:
-		return fmt.Errorf("%w, which is not %s's; move that away, and join again", err, m.Name)
+		return fmt.Errorf("%w, which is not that of this key of %s; stop it if it runs, move that away, and join again", err, m.Name)
 	case state.Memory.GetLost() != "":
 		return fmt.Errorf("%w, from a join that was cut short or a start before joining; stop %s if it runs, move that away, and join again", err, m.Name)
 	}

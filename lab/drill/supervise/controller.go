@@ -39,6 +39,8 @@ type controller struct {
 
 	// Only jobs touch these.
 	process *child.Process
+	// orders holds all that it has been told since the schedule last started it.
+	orders []wire.Order
 	// crashed says that the process only stands for a dead machine, and holds its sockets.
 	paused, crashed bool
 	// profileUntil is the end of the schedule, if each life is to be profiled.
@@ -128,31 +130,43 @@ func (c *controller) note(row int, action workload.Action, arg string) {
 }
 
 func (c *controller) start(orders []wire.Order, paused bool) {
+	c.do(func() error {
+		c.orders = orders
+		own, err := config.ReadTrust(c.path(config.TrustFile))
+		if err == nil {
+			err = c.takeNextKey(own) // It may have heard of its pardon before it stopped.
+		}
+		if err != nil {
+			return err
+		}
+		return c.launch(paused)
+	})
+}
+
+func (c *controller) launch(paused bool) (err error) {
 	args := []string{
 		"controller", "--config", c.path(config.ControllerFile), "--rtt", c.s.folder.RoundTrips.String(),
 		"--history", c.s.History, "--profiles", c.s.Profiles, fmt.Sprint("--shared-connections=", c.s.folder.SharedConnections),
 		fmt.Sprint("--fragile=", workload.Crashes(c.s.folder.Faults)),
 	}
-	for _, order := range orders {
+	for _, order := range c.orders {
 		args = append(args, "--order", order.String())
 	}
-	c.do(func() (err error) {
-		c.last.Store(new(wire.Event))
-		c.process, err = child.Start(child.Spec{
-			Args: args, Env: []string{"RUNTIME_DIRECTORY=" + c.path(runtimeFolder)},
-			Log: filepath.Join(c.s.Logs, c.name+".log"), CPUs: c.cpus, Hear: c.hear,
-		})
-		if err != nil {
-			return err
-		}
-		if c.running.Store(true); time.Now().Before(c.profileUntil) {
-			c.process.Profile(time.Now(), c.profileUntil)
-		}
-		return os.WriteFile(c.path(pidFile), fmt.Appendln(nil, c.process.Pid), 0o644)
+	c.last.Store(new(wire.Event))
+	c.process, err = child.Start(child.Spec{
+		Args: args, Env: []string{"RUNTIME_DIRECTORY=" + c.path(runtimeFolder)},
+		Log: filepath.Join(c.s.Logs, c.name+".log"), CPUs: c.cpus, Hear: c.hear,
 	})
-	if paused {
-		c.pause(true)
+	if err != nil {
+		return err
 	}
+	if c.running.Store(true); time.Now().Before(c.profileUntil) {
+		c.process.Profile(time.Now(), c.profileUntil)
+	}
+	if c.paused = paused; paused {
+		c.signal(syscall.SIGSTOP)
+	}
+	return os.WriteFile(c.path(pidFile), fmt.Appendln(nil, c.process.Pid), 0o644)
 }
 
 func (c *controller) profile(from, to time.Time) {
@@ -181,13 +195,17 @@ func (c *controller) hear(line []byte) {
 
 func (c *controller) kill() {
 	c.do(func() error {
-		if c.process != nil {
-			c.signal(syscall.SIGKILL)
-			<-c.process.Done()
-			c.forget()
-		}
+		c.end()
 		return nil
 	})
+}
+
+func (c *controller) end() {
+	if c.process != nil {
+		c.signal(syscall.SIGKILL)
+		<-c.process.Done()
+		c.forget()
+	}
 }
 
 func (c *controller) crash() {
@@ -223,7 +241,7 @@ func (c *controller) pause(paused bool) {
 
 func (c *controller) tell(order wire.Order) {
 	c.do(func() error {
-		if c.process != nil {
+		if c.orders = append(c.orders, order); c.process != nil {
 			c.process.Tell(order.String())
 		}
 		return nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strconv"
 	"time"
 
@@ -57,14 +56,6 @@ func (s *Supervisor) change(record *history.Writer, what string, due time.Time, 
 			s.Say(fmt.Sprintf("the operators will try again to %s: %v", what, err))
 		}
 		return err == nil || errors.Is(err, change.ErrEmpty)
-	})
-}
-
-func (s *Supervisor) pardon(c *controller) {
-	s.change(c.record, "pardon "+c.name, time.Time{}, func(d *change.Draft) {
-		if slices.Contains(s.client.Membership().Names, c.name) {
-			d.Pardon(c.name)
-		}
 	})
 }
 

@@ -93,6 +93,7 @@ func (s *Supervisor) leaderAt(ctx context.Context, at time.Time) string {
 	events := s.termsBefore(at.Add(-askAhead))
 	asking, cancel := context.WithDeadline(ctx, at.Add(-skewAllowed))
 	defer cancel()
+	go func() { _, _ = s.client.Version(asking) }() // any read follows a change of members
 	for _, c := range s.client.Controllers(asking) {
 		events = append(events, wire.Event{Epoch: c.Status.GetEpoch(), Term: c.Status.GetTerm(), Leader: c.Status.GetLeader()})
 	}
@@ -127,6 +128,9 @@ func highestTerm(events []wire.Event) (newest wire.Event) {
 func (s *Supervisor) targets(t workload.Target, leader string) []*member {
 	if t == workload.Next {
 		serving := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return m.Evicted })
+		order := s.client.Membership().Names                                       // A pardon puts a controller last.
+		place := func(m *member) uint { return uint(slices.Index(order, m.Name)) } //nolint:gosec // One that has yet to join comes last.
+		slices.SortStableFunc(serving, func(a, b *member) int { return cmp.Compare(place(a), place(b)) })
 		if i := slices.IndexFunc(serving, func(m *member) bool { return m.Name == leader }); i >= 0 {
 			leader = serving[(i+1)%len(serving)].Name
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
+	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/drill/node/wire"
@@ -44,6 +45,8 @@ type Supervisor struct {
 	// signing lets the operators draft one change at a time, and errands counts their work and the copying of disks.
 	signing sync.Mutex
 	errands sync.WaitGroup
+	// pardoning is held while a pardon has a controller out of service.
+	pardoning sync.Mutex
 
 	mu      sync.Mutex // guards the slices, which only grow
 	members []*member
@@ -99,6 +102,9 @@ func (s *Supervisor) Start() {
 	for _, m := range s.members {
 		if m.own != nil && !m.Down && !m.Evicted {
 			m.own.start(s.orders(m), m.Paused)
+		}
+		if m.own != nil && install.Rekeying(m.own.path("")) { // A power cut has come in the middle.
+			s.errands.Go(func() { s.pardon(m.own) })
 		}
 	}
 }
