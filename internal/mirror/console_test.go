@@ -1,9 +1,11 @@
 package mirror_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -20,6 +22,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/lab/kit/starved"
 )
 
 // open shows a page of the console, and waits for its first state.
@@ -218,37 +221,70 @@ func TestALinkThatIsOnlyCrowdedOutOfTheListIsNotStruckOut(t *testing.T) {
 	})
 }
 
+// state returns the mirror's first state for the page that is stale or not.
+func (m *running) state(stale bool) (state map[string]any) {
+	must.Await(m.t, "the mirror's freshness changes", func() bool {
+		_, body := m.get("/console/state")
+		state = nil
+		must.Pass(m.t, json.Unmarshal([]byte(body), &state))
+		return state["stale"] == stale
+	})
+	return state
+}
+
+// The page gets the mirror's real states, but one at a time and on a clock that stands still. So no stall can add a reason.
 func TestTheConsolesBannerNeitherFlickersNorMovesThePage(t *testing.T) {
-	cluster, b := sample(t), newBrowser(t)
-	b.open(follow(t, cluster, false).address, "")
-	b.sees("banner", "hidden")
-	const boxes = `JSON.stringify(["canvas", "cards", "troubles", "margin", "search"].map(id => document.getElementById(id).getBoundingClientRect()).map(r => [r.x, r.y]))`
-	before := b.await(boxes)
-	// The page's clock stands still, so that the test's speed does not matter.
-	b.await(`(window.now = performance.now(), performance.now = () => window.now)`)
-	setFresh := func(fresh bool) {
+	const why = "too few controllers are in touch with a quorum"
+	cluster, b, machine := sample(t), newBrowser(t), starved.Watch(t)
+	m := follow(t, cluster, false)
+	p, polls := newProxy(t, m), new(atomic.Int64)
+	give := func(state map[string]any) {
+		p.behave(altering(func(given map[string]any) {
+			maps.Copy(given, state)
+			polls.Add(1)
+		}))
+	}
+	setFresh := func(fresh bool) map[string]any {
 		for _, s := range cluster.Servers {
 			s.SetFresh(fresh)
 		}
+		return m.state(!fresh)
 	}
-	for range 2 {
-		// A stall of the machine may add a later reason, which the page then rightly gives.
-		must.Await(t, "the banner keeps its reason", func() bool {
-			setFresh(false)
-			b.sees("banner", "Stale. This is version", ": too few controllers are in touch with a quorum.")
-			b.await(boxes, before)
-			setFresh(true)
-			return strings.Contains(b.await(`document.getElementById("banner").innerText`, "Unsteady"), "a moment ago: too few")
-		})
+	// after moves the page's clock, and returns the banner once the page has shown a state at the new time.
+	after := func(ms int) string {
+		b.await(fmt.Sprint("window.now += ", ms))
+		asked := polls.Load()
+		must.Await(t, "the page polls", func() bool { return polls.Load() > asked+1 })
+		return b.await(`(e => e.hidden ? "" : e.innerText)(document.getElementById("banner"))`)
 	}
-	// It gets 5 s, and again after any stall that makes it stale once more.
-	b.await(`(banner => {
-		new MutationObserver(() => banner.innerText.startsWith("Unsteady") && (window.now += 5000))
-			.observe(banner, {childList: true, characterData: true, subtree: true})
-		window.now += 5000
-	})(document.getElementById("banner"))`)
+	give(m.state(false))
+	b.open(p.address, "")
+	b.await(`(AbortSignal.timeout = () => undefined, window.now = 1e9, performance.now = () => window.now)`)
 	b.sees("banner", "hidden")
+	const boxes = `JSON.stringify(["canvas", "cards", "troubles", "margin", "search"].map(id => document.getElementById(id).getBoundingClientRect()).map(r => [r.x, r.y]))`
+	before := b.await(boxes)
+	for range 2 {
+		stale := setFresh(false)
+		if stale["why"] != why {
+			machine.Errorf("the mirror's reason is %q", stale["why"])
+			return
+		}
+		give(stale)
+		if text := after(0); !strings.HasPrefix(text, "Stale. This is version") || !strings.HasSuffix(text, ": "+why+".") || b.await(boxes) != before {
+			t.Fatalf("the banner says %q, or has moved the page from %s to %s", text, before, b.await(boxes))
+		}
+		give(setFresh(true))
+		for _, ms := range []int{0, 4999} {
+			if text := after(ms); text != "Unsteady. The view is fresh now, but was stale a moment ago: "+why+"." {
+				t.Fatalf("after %d ms the banner says %q", ms, text)
+			}
+		}
+	}
+	if text := after(1); text != "" {
+		t.Errorf("after 5 s the banner says %q", text)
+	}
 
+	p.behave(nil)
 	for _, s := range cluster.Servers {
 		s.Stop()
 	}

@@ -94,6 +94,24 @@ func TestACardThatCannotBeRenewedSaysSo(t *testing.T) {
 	}
 }
 
+func TestNoCallThatHangsKeepsAnOldRouteOnItsCard(t *testing.T) {
+	cluster := sample(t)
+	p, b := newProxy(t, follow(t, cluster, false)), newBrowser(t)
+	ask := func(fault standin.Behaviour) {
+		p.behave(nil)
+		must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("about:blank")))
+		b.open(p.address, "#from=w&to=e")
+		b.sees("route", "Cost 8")
+		b.await(`AbortSignal.timeout = () => undefined`) // So the page cannot pass by waiting for a call to fail.
+		p.behave(fault)
+	}
+	ask(standin.Hang(pbconnect.ViewServiceRouteProcedure))
+	b.sees("route-old", "Out of date")
+	ask(standin.Hang(pbconnect.ViewServiceNextHopProcedure))
+	cluster.PortDown("fw", "1")
+	b.sees("route", "[There is no route.]")
+}
+
 func TestTheCardsDropTheAnswersOfAnotherCluster(t *testing.T) {
 	cluster := sample(t)
 	p, b := newProxy(t, follow(t, cluster, false)), newBrowser(t)

@@ -81,11 +81,17 @@ func TestASlowWatcherIsToldThatItsUpdatesAreStale(t *testing.T) {
 				cluster.LinkUp("w", "1", "hub", "1", 2+cost)
 				m.await(cluster.Head.Header.Version(), false)
 			}
-			time.Sleep(1200 * time.Millisecond)
+			// Once the mirror has been stale, the time for which it called those versions fresh is over.
+			for _, fresh := range []bool{false, true} {
+				for _, s := range cluster.Servers {
+					s.SetFresh(fresh)
+				}
+				m.await(6, !fresh)
+			}
 		case u.Version > last+1 || len(u.Differences) != int(u.Version-last):
 			t.Fatalf("after version %d came %+v", last, u)
 		case u.Version < 6 && (!u.Stale || u.Age < time.Second):
-			t.Errorf("a second after version 6, the watch gave %+v", u.AsOf)
+			t.Errorf("long after version 6, the watch gave %+v", u.AsOf)
 		case u.Version == 6 && !u.Stale:
 			return
 		}

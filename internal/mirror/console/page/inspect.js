@@ -4,6 +4,9 @@ import { button, byId, call, count, element, several, show, showRows } from "./d
 import { matching } from "./search.js";
 
 const maxSuggestions = 20;
+const noRoute = "There is no route";
+/** A card is asked for twice a second. Its answer is out of date after this many milliseconds, whichever call is slow. */
+const cardLife = 1500;
 
 /** As on the map, a switch is dead if it has planned links, and all of those are down. @param {SwitchInfo} info */
 function isDead({ links = [] }) {
@@ -27,9 +30,9 @@ async function whyNoRoute(src, dst, version) {
   const [free, ...ends] = await Promise.all([
     call("NextHop", { version, src, dst, pastWaypoint: true }), ...[src, dst].map((name) => call("Switch", { version, name })),
   ]);
-  if (free.hop) return "There is no route that the plan's policies allow: no switch that they require is in reach.";
+  if (free.hop) return `${noRoute} that the plan's policies allow: no switch that they require is in reach.`;
   const causes = ends.map((end) => whyCutOff(end.switch));
-  return `There is no route: ${causes.filter(Boolean).join(", and ") || `no path of usable links joins ${src} and ${dst}`}.`;
+  return `${noRoute}: ${causes.filter(Boolean).join(", and ") || `no path of usable links joins ${src} and ${dst}`}.`;
 }
 
 export class Inspector {
@@ -39,6 +42,8 @@ export class Inspector {
   #travel = true;
   /** The question that each card has an answer to, if it has one. @type {{route?: string, switch?: string}} */
   #answered = {};
+  /** Each card's timer for cardLife. @type {{route?: number, switch?: number}} */
+  #expiry = {};
   #boxes = ["src", "dst"].map((id) => /** @type {HTMLInputElement} */ (byId(id)));
   /** The newest state that goes with the map's chart. @type {State | undefined} */
   state;
@@ -134,19 +139,31 @@ export class Inspector {
     map.selected = map.ids.get(name);
     map.redraw();
 
-    const [routed, found] = await Promise.all([
-      askable(wanted.route) && call("Route", { src: from, dst: to }).catch(() => false),
-      askable(wanted.switch) && call("Switch", { name }).catch(() => false),
-    ]);
-    const why = routed && !routed.route && await whyNoRoute(from, to, routed.asOf.version).catch(() => "There is no route.");
-    if (asked !== this.#asked || chart !== map.chart) return;
-    const path = routed?.route?.path.map((/** @type {string} */ hop) => map.ids.get(hop));
-    map.route = path && !path.includes(undefined) ? { path, waypoint: routed.route.waypoint } : undefined;
-    if (routed) show("route", ...routed.route ? this.#route(routed.route) : [element("p", "toned warn", why)]);
-    if (found) this.#switch(found.switch);
-    for (const [card, answer] of /** @type {const} */ ([["route", routed], ["switch", found]])) {
-      this.#date(card, answer ? questions[card] : this.#answered[card], !answer);
-    }
+    const current = () => asked === this.#asked && chart === map.chart;
+    /** @param {"route" | "switch"} card @param {unknown} answer */
+    const date = (card, answer) => this.#date(card, answer ? questions[card] : this.#answered[card], !answer);
+    const renewRoute = async () => {
+      const routed = askable(wanted.route) && await call("Route", { src: from, dst: to }).catch(() => false);
+      if (!current()) return;
+      const path = routed?.route?.path.map((/** @type {string} */ hop) => map.ids.get(hop));
+      map.route = path && !path.includes(undefined) ? { path, waypoint: routed.route.waypoint } : undefined;
+      map.redraw();
+      date("route", routed);
+      if (!routed) return;
+      if (routed.route) return show("route", ...this.#route(routed.route));
+      // The old route goes at once. The reason follows, and replaces only another reason.
+      if (!byId("route").innerText.startsWith(noRoute)) show("route", element("p", "toned warn", `${noRoute}.`));
+      const why = await whyNoRoute(from, to, routed.asOf.version).catch(() => `${noRoute}.`);
+      if (current()) show("route", element("p", "toned warn", why));
+    };
+    const renewSwitch = async () => {
+      const found = askable(wanted.switch) && await call("Switch", { name }).catch(() => false);
+      if (!current()) return;
+      if (found) this.#switch(found.switch);
+      date("switch", found);
+    };
+    await Promise.all([renewRoute(), renewSwitch()]);
+    if (!current()) return;
     const shown = map.route?.path ?? (map.selected === undefined ? undefined : [map.selected]);
     if (Array.isArray(this.#travel)) map.fit(this.#travel);
     else if (this.#travel && shown) map.fit(shown);
@@ -160,6 +177,8 @@ export class Inspector {
    */
   #date(card, question, failed = false) {
     this.#answered[card] = question;
+    clearTimeout(this.#expiry[card]);
+    if (question && !failed) this.#expiry[card] = setTimeout(() => this.#date(card, question, true), cardLife);
     byId(`${card}-old`).hidden = !byId(card).classList.toggle("old", failed && !!question);
   }
 
