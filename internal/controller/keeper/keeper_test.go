@@ -1,0 +1,139 @@
+package keeper
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/query/backfill"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
+	"github.com/cairn-sdn/cairn/lab/kit/chain"
+	"github.com/cairn-sdn/cairn/lab/kit/memfs"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// world is three keepers on a fake clock. The fourth member is played by the test.
+type world struct {
+	*chain.Chain
+	keepers  map[ident.Member]*Keeper
+	offences atomic.Int64
+	// liar answers the requests that the fourth member gets.
+	liar func(*pb.CatchupRequest) *pb.CatchupReply
+}
+
+const liar = 4
+
+func simulate(t *testing.T, test func(*testing.T, *world)) {
+	c := chain.New(4, 1)
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{Chain: c, keepers: map[ident.Member]*Keeper{}, liar: func(*pb.CatchupRequest) *pb.CatchupReply { return nil }}
+		for id := ident.Member(1); id < liar; id++ {
+			disk := memfs.New()
+			must.Pass(t, disk.MkdirAll("data"))
+			w.keepers[id] = New(Config{
+				Blocks: must.Get(blocklog.Open(disk, "data", c.Plan.Cluster(), 1<<20)), Ring: versions.NewRing(c.Plan, c.Lineage),
+				Free: func() (int64, error) { return 1 << 40, nil }, Log: slog.New(slog.DiscardHandler),
+				Offence: func(string, error) { w.offences.Add(1) },
+				Peers: func() []cert.Member {
+					return slices.DeleteFunc(slices.Clone(c.Lineage.Roster().Members[:liar]), func(m cert.Member) bool { return m.ID == id })
+				},
+				Send: func(to ident.Member, m *pb.KeptMessage) {
+					if to != liar {
+						w.keepers[to].Receive(id, m)
+					} else if m.Request != nil {
+						w.keepers[id].Receive(liar, &pb.KeptMessage{Reply: w.liar(m.Request)})
+					}
+				},
+			})
+		}
+		test(t, w)
+	})
+}
+
+// run runs the keepers for a while, and calls meanwhile once they have met.
+func (w *world) run(t *testing.T, meanwhile func()) {
+	ctx, stop := context.WithCancel(t.Context())
+	results := make(chan error)
+	for _, k := range w.keepers {
+		go func() { results <- k.Run(ctx) }()
+	}
+	synctest.Wait()
+	meanwhile()
+	time.Sleep(time.Minute)
+	stop()
+	for range w.keepers {
+		must.Pass(t, <-results)
+	}
+}
+
+func (w *world) claim(key keys.Private[keys.Reader], at time.Duration, height uint64) *pb.ArchiveClaim {
+	return backfill.Claim(key, w.Plan.Cluster(), time.Now().Add(at), durable.Place{Epoch: 1, Height: height}, nil)
+}
+
+func TestALiarCannotSpeakForAnArchive(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		forged := w.claim(w.Reader, time.Hour, 5)
+		forged.Height = 1000
+		w.run(t, func() {
+			must.Pass(t, w.keepers[1].take(w.claim(w.Reader, 0, 5), true))
+			time.Sleep(2 * firstHandFor)
+			for _, k := range w.keepers {
+				for _, lie := range []*pb.ArchiveClaim{forged, w.claim(w.Reader, -time.Hour, 1000), w.claim(keys.Generate[keys.Reader](), 0, 1000)} {
+					k.Receive(liar, &pb.KeptMessage{Claims: []*pb.ArchiveClaim{lie}})
+				}
+			}
+		})
+		for id, k := range w.keepers {
+			if claims := k.Blocks.Claims(); len(claims) != 1 || claims[0].Height != 5 || w.offences.Load() != 3 {
+				t.Errorf("member %d holds %v, after %d offences", id, claims, w.offences.Load())
+			}
+		}
+	})
+}
+
+func TestAnArchiveEndsWithItsKey(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		k, next := w.keepers[1], keys.Generate[keys.Reader]()
+		must.Pass(t, k.take(w.claim(w.Reader, 0, 5), true))
+		edit := &pb.PlanEdit{Access: []*pb.PlanAccess{{Key: w.Reader.Public().Bytes()}, {Key: next.Public().Bytes(), Role: plan.Reader, Name: "next"}}}
+		k.Ring.Add(time.Now(), w.Commit(must.Get(w.Sign(w.Plan, edit)).Entry()).Version())
+		if w.run(t, func() {}); len(k.Blocks.Claims()) > 0 {
+			t.Errorf("it holds %v", k.Blocks.Claims())
+		}
+	})
+}
+
+func TestAControllerFillsItsGapsFromWhoeverHasEachPart(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		var blocks []catchup.Kept
+		for range 9 {
+			step := w.Next(1, 1)
+			blocks = append(blocks, catchup.Keep(step.Head.Finals([]*pb.Block{step.Block}))...)
+		}
+		w.liar = func(r *pb.CatchupRequest) *pb.CatchupReply {
+			reply := catchup.Run(blocks[r.Height:][:1]).Reply(r.Id)
+			reply.GetRun().Blocks[0].Entries = nil
+			return reply
+		}
+		for id, held := range map[ident.Member][]catchup.Kept{1: blocks[8:], 2: blocks[1:4], 3: blocks[4:]} {
+			w.keepers[id].Blocks.Add(held)
+			must.Pass(t, w.keepers[id].Blocks.Flush())
+		}
+		w.run(t, func() {})
+		if missing, _ := w.keepers[1].Blocks.Missing(backfill.Extents(w.Lineage)); !slices.Equal(missing, backfill.Spans{{Epoch: 1, Last: 1}}) || w.offences.Load() == 0 {
+			t.Errorf("only the first block is lost, and it lacks %v, after %d offences", missing, w.offences.Load())
+		}
+	})
+}
