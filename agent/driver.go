@@ -31,7 +31,7 @@ const MaxFrame = reporter.MaxFrame
 
 type (
 	// Port is the state of a port: its Name, whether it has Light, and a Cost for its link (0 for no
-	// change) with the time CostSet at which that was chosen. A Leaser's listing also says if it is Gated.
+	// change) with the time CostSet at which that was chosen.
 	Port = reporter.Port
 	// Tag is a driver's name for one change. Observer.Certified gives it back once the switch holds
 	// proof that the change is saved. 0 asks for no word.

@@ -178,3 +178,18 @@ These are still less strict than they were. I found no way to mend them that a s
 
 These were only read, and demand what they did: the longer patience of `TestDrillFailsWhenUpdatesAreLost`, the restart of an agent, a full switch's flows on the fake clock, the driver's first listing, and the tests of a late turn.
 The console's banner test repeats a round until the reason is right, so it would pass a reason that is wrong only at times.
+
+## The tests on bridges, strict again
+
+Three rows above are mended. `testbed.Starvation` records what the machine withholds: a thread's wait for a core, stolen time, the disk, and the kernel's lock on devices. It asks nothing of a bridge, which is why `Patience` could not serve: it excuses whatever
+an agent does to one. What is over its limit fails, unless twice the withheld time explains the excess. It is then not judged, and the test ends as skipped.
+
+| Claim | Now held by | Planted bug | Result |
+|---|---|---|---|
+| No bridge stands still in a lossless step | Each step's slowest packet, within 0.6 s. With no bug it took 3 to 37 ms. | The agent stops the bridge for 1 s at each decision | Failed, at 1.05 and 1.22 s |
+| A gate shuts in time | `TestAGateShutsAsSoonAsItsAgentCanKnow`, on the fake clock, for five causes | The machine keeps an unwired gate for some seconds | Failed |
+| | `TestAGateShutsWithinASecondOfThePlan`, on bridges. Only a look that began late counts, so slow looks fail nothing. | The driver shuts it 3 s late | Failed, twice in two |
+| Every cut of the drill is repaired in 2 s | Each cut by itself, in `TestOneSlowCutKeepsADrillFromPassing` | The agents pause for 2.1 s at one cut | The drill failed, but by its older deadline. The new rule was seen to fail only in that test. |
+
+The first version summed the waits of all of a process's threads. With four testbeds on three cores that came to over 200 ms for a packet that took 5, so nothing would ever have been judged. It now takes the worst thread, and only beats that were mostly lost.
+A first plant for the drill went by the clock, missed every cut, and passed.

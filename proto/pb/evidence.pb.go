@@ -445,7 +445,7 @@ type LinkStatement struct {
 	High *End `protobuf:"bytes,2,opt,name=high,proto3" json:"high,omitempty"`
 	// 0 gives the link whatever cost the plan does, at each version.
 	Cost uint32 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
-	// The end that countersigns has no fence. This is for the other end; the view ignores it.
+	// Only stored blocks have this, and the view ignores it.
 	Unfenced      bool `protobuf:"varint,4,opt,name=unfenced,proto3" json:"unfenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

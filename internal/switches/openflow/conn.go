@@ -39,7 +39,7 @@ type Conn struct {
 
 // answer is what a switch has said to the messages before a barrier.
 type answer struct {
-	entries  []Entry
+	entries  []Flow
 	software software
 	refusal  error
 }
@@ -168,7 +168,7 @@ func (c *Conn) call(build func(xid uint32) []byte) error {
 }
 
 // List returns a table's flows that have at least the conditions of a match. The switch does nothing else meanwhile.
-func (c *Conn) List(table uint8, within Match) ([]Entry, error) {
+func (c *Conn) List(table uint8, within Match) ([]Flow, error) {
 	a, err := c.query(listRequest(table, within))
 	return a.entries, err
 }

@@ -18,7 +18,7 @@ type (
 	// pause is the start or the end of a time in which the switch tells of few changes.
 	pause struct{ starts bool }
 	// listed is a part of a listing of flows.
-	listed []Entry
+	listed []Flow
 	// sizes has the number of flows in each table.
 	sizes map[uint8]int
 )

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 )
 
 // Flow is an entry of a flow table.
@@ -33,13 +32,6 @@ func (f Flow) Key() string {
 // doesAs reports whether two flows have the same cookie, timeout and instructions.
 func (f Flow) doesAs(g Flow) bool {
 	return f.Cookie == g.Cookie && f.HardTimeout == g.HardTimeout && bytes.Equal(f.instructions(), g.instructions())
-}
-
-// Entry is a flow as a switch lists it.
-type Entry struct {
-	Flow
-	// Age is the time since the flow was last added.
-	Age time.Duration
 }
 
 // Change adds a flow in place of any with its table, priority and match, or removes that one.
@@ -146,7 +138,7 @@ func parseListing(b []byte) ([]Event, error) {
 	err := each(b, 0, fixedSize, func(entry []byte) error {
 		f := Flow{Table: entry[2], Priority: be.Uint16(entry[12:]), HardTimeout: be.Uint16(entry[16:]), Cookie: be.Uint64(entry[24:])}
 		err := f.parse(entry[fixedSize:])
-		flows = append(flows, Entry{f, time.Duration(be.Uint32(entry[4:]))*time.Second + time.Duration(be.Uint32(entry[8:]))})
+		flows = append(flows, f)
 		return err
 	})
 	return []Event{flows}, err

@@ -76,8 +76,8 @@ func (m *Monitor) reread(in scope, within Match, stems map[string]bool) error {
 	flows, err := readExactly(in.plain, func(p tagPriority) (flows []Flow, _ error) {
 		entries, err := m.all.List(in.table, p.narrow(within))
 		for _, e := range entries {
-			if stems == nil || stems[stemOf(e.Flow).Key()] {
-				flows = append(flows, e.Flow)
+			if stems == nil || stems[stemOf(e).Key()] {
+				flows = append(flows, e)
 			}
 		}
 		return flows, err

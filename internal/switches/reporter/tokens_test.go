@@ -213,3 +213,27 @@ func TestNoLateKeepAliveUndoesAFarewell(t *testing.T) {
 		})
 	}
 }
+
+// The seeds are a true neighbour's frames, so what is made of them gets past the nonces.
+func FuzzFrameAtAGate(f *testing.F) {
+	start := func(t testing.TB) *world {
+		w := newWorld(t, 2, 1)
+		w.fences, w.keepAlive = true, 100*time.Millisecond
+		w.start().run(time.Second)
+		return w
+	}
+	for _, frame := range start(f).nodes[1].frames {
+		f.Add(frame)
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		w := start(t)
+		n := w.nodes[0]
+		before := n.gateAt("east")
+		n.do(func(m *reporter.Machine) { m.Deliver(w.now, "east", frame) })
+		if after := n.gateAt("east"); after != before {
+			t.Errorf("the gate went from %v to %v", before, after)
+		}
+		w.run(2 * grace)
+		w.firstLinksTokens()
+	})
+}
