@@ -3,8 +3,11 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"net/http"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -12,6 +15,21 @@ import (
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+// offering passes off the order that ends a lineage as carried out, with a certificate or none.
+func offering(order *cert.Lineage, first *pb.Certificate) standin.Behaviour {
+	change := proto.CloneOf(order.Since(1)[0])
+	change.GetRecovery().First = first
+	return head(func(h *pb.HeadResponse) { h.Changes = []*pb.EpochChange{change} })(nil)
+}
+
+func hearFirst(cluster *standin.Cluster, liars int) {
+	for _, s := range cluster.Servers[liars:] {
+		s.Behave(after(20 * time.Millisecond))
+	}
+}
+
+func trusted(c *client.Client) *cert.Roster { return must.Get(cert.ParseLineage(c.Trust())).Roster() }
 
 func TestOneLiarLeadsNoReaderOffWithAnOrderThatWasNeverCarriedOut(t *testing.T) {
 	for name, trial := range map[string]struct{ loss, hasRead bool }{
@@ -30,10 +48,8 @@ func TestOneLiarLeadsNoReaderOffWithAnOrderThatWasNeverCarriedOut(t *testing.T) 
 				if trial.hasRead {
 					wantRoute(t, c, 9, 2, false)
 				}
-				cluster.Servers[0].Ring.SetLineage(order)
-				for _, s := range cluster.Servers[1:] { // The liar is heard first.
-					s.Behave(after(20 * time.Millisecond))
-				}
+				cluster.Servers[0].Behave(offering(order, nil))
+				hearFirst(cluster, 1)
 				_, _ = c.Version(t.Context(), client.From("c1"))
 				if !bytes.Equal(c.Trust(), trust) {
 					t.Fatal("the client has followed the order")
@@ -49,7 +65,40 @@ func TestOneLiarLeadsNoReaderOffWithAnOrderThatWasNeverCarriedOut(t *testing.T) 
 	}
 }
 
-// Only a removed controller tells of the recovery, and it has no certificate of the new epoch.
+// An order for four was abandoned, and another began its epoch. A liar shows the first with three votes from that epoch.
+func TestNoReaderFollowsAnAbandonedOrderOnceAnotherHasBegun(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		c, kept := open(t, cluster), cluster.Head
+		abandoned, carriedOut := cluster.Drafted(kept.View, 0, 5, 6, 7), cluster.Drafted(kept.View, 0)
+		cluster.Lineage, cluster.Head = carriedOut, kept.Enter(carriedOut)
+		cluster.Certify()
+		borrowed := proto.CloneOf(cluster.Head.Certificate)
+		borrowed.Votes, borrowed.Roster = borrowed.Votes[:abandoned.Roster().Quorum()], abandoned.Roster().Hash[:]
+		cluster.Servers[0].Behave(offering(abandoned, borrowed))
+		hearFirst(cluster, 1)
+		if _, _ = c.Version(t.Context()); trusted(c).Hash != carriedOut.Roster().Hash {
+			t.Error("the client has not followed the order that was carried out")
+		}
+	})
+}
+
+// The order is for four, who would tolerate one liar. But it has not begun, so there may still be two.
+func TestTwoLiarsSignNoRouteUnderAnOrderThatHasNotBegun(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		offer := offering(cluster.Drafted(cluster.Head.View, 0, 5, 6, 7), nil)
+		for _, s := range cluster.Servers[:2] {
+			s.Behave(func(honest http.Handler) http.Handler { return offer(bypass(s)(honest)) })
+		}
+		hearFirst(cluster, 2)
+		c := open(t, cluster)
+		for range 10 {
+			wantRoute(t, c, 8, 1, false)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+// Only a removed controller tells of the recovery. It has no certificate of the new epoch but the one that came with the order.
 func TestAReaderLeavesLostSitesThatCameBackOnceTheRecoveryHasBegun(t *testing.T) {
 	for name, read := range map[string]func(context.Context, *client.Client){
 		"a client": func(ctx context.Context, c *client.Client) { _, _ = c.Version(ctx) },
@@ -60,23 +109,23 @@ func TestAReaderLeavesLostSitesThatCameBackOnceTheRecoveryHasBegun(t *testing.T)
 		},
 	} {
 		standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
-			kept, removed := cluster.Head, cluster.Servers[0]
+			kept, removed, before := cluster.Head, cluster.Servers[0], cluster.Lineage
 			order := cluster.Drafted(kept.View, kept.Header.Time, 1)
 			cluster.PortDown("w", "1")
 			c := open(t, cluster)
 			wantRoute(t, c, 9, 2, false)
 			removed.Frozen = true
-			removed.Ring.SetLineage(order)
 			for _, s := range cluster.Servers[1:] {
 				s.Behave(head(func(h *pb.HeadResponse) { h.Changes = nil })(s))
 			}
 			cluster.Lineage, cluster.Head = order, kept.Enter(order)
 			cluster.Certify()
+			removed.Ring.SetLineage(must.Get(before.Advance(0, order.News(1, cluster.Head.Certificate))))
 			time.Sleep(time.Second)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			read(ctx, c)
-			if time.Sleep(time.Second); must.Get(cert.ParseLineage(c.Trust())).Roster().Epoch != 2 {
+			if time.Sleep(time.Second); trusted(c).Epoch != 2 {
 				t.Errorf("%s has not followed the order", name)
 			}
 		})

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -144,7 +143,7 @@ func newClient(key keys.Private[keys.Reader], lineage *cert.Lineage, options []O
 }
 
 // Trust returns the trust file, with every change of membership that is known to be in effect.
-func (c *Client) Trust() []byte { return c.members.Load().settled().lineage.Bytes() }
+func (c *Client) Trust() []byte { return c.members.Load().lineage.Bytes() }
 
 // untilClosed returns a context that also ends at Close.
 func (c *Client) untilClosed(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -162,8 +161,7 @@ func (c *Client) Close() {
 	if c.mirror != nil {
 		c.mirror.api.Close()
 	}
-	m := c.members.Load()
-	for _, p := range slices.Concat(m.peers, m.settled().peers) {
+	for _, p := range c.members.Load().peers {
 		p.api.Close()
 	}
 }

@@ -45,7 +45,7 @@ func (c *Client) Copy(ctx context.Context) (*Copy, error) {
 		return nil, errors.New("a copy follows the controllers; through a mirror, use Network and Watch")
 	}
 	local := &Copy{client: c, done: make(chan struct{}), follower: follow.New(follow.Config{
-		Identity: c.identity, Dial: c.dial, Lineage: c.members.Load().settled().lineage, FeedBytes: copyFeedBytes, Log: slog.New(slog.DiscardHandler),
+		Identity: c.identity, Dial: c.dial, Lineage: c.members.Load().lineage, FeedBytes: copyFeedBytes, Log: slog.New(slog.DiscardHandler),
 		Caught:   func(name string, err error) { c.alarm(&LieError{Controller: name, Err: err}) },
 		Advanced: func(follow.Step) error { return nil },
 		Entered: func(lineage *cert.Lineage) error {
@@ -98,7 +98,7 @@ func (c *Copy) newest() (*versions.Version, AsOf) {
 	fresh, _ := ring.Fresh()
 	v := ring.Latest()
 	of := stamp{v.View.Version(), v.Header.Root, v.Header.Time}
-	c.client.gave(v.Header.Epoch, of.version, of.time)
+	c.client.floor.raise(of.version)
 	return v, of.tag(!fresh, ring.Age(of.version, of.time))
 }
 

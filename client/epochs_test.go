@@ -38,9 +38,11 @@ func TestNothingFromBeforeARecoveryHoldsAClientBack(t *testing.T) {
 				c := open(t, cluster)
 				wantRoute(t, c, 9, 21, false)
 				cluster.RecoverFrom(kept)
+				first := cluster.Commit()
+				begun := must.Get(cluster.Lineage.Until(1).Advance(0, cluster.Lineage.News(1, first.Head.Certificate)))
 				for i, s := range cluster.Servers {
 					if s.SetFresh(false); told || i == 0 {
-						s.Ring.SetLineage(cluster.Lineage)
+						s.Ring.SetLineage(begun)
 					}
 				}
 				time.Sleep(time.Second)
@@ -52,7 +54,7 @@ func TestNothingFromBeforeARecoveryHoldsAClientBack(t *testing.T) {
 				}
 				cluster.Certify()
 				time.Sleep(time.Second)
-				wantRoute(t, c, 8, 3, false)
+				wantRoute(t, c, 8, cluster.Head.Header.Version(), false)
 			})
 		})
 	}
@@ -68,7 +70,9 @@ func TestAHeldVersionGoesWithARecoveryThatGivesItUp(t *testing.T) {
 		cluster.RecoverFrom(kept)
 		cluster.Certify()
 		time.Sleep(time.Second)
-		wantRoute(t, c, 8, lost.Version, false, client.At(lost.Version))
+		if r, err := c.Route(t.Context(), "w", "e", client.At(lost.Version)); err == nil {
+			t.Errorf("its number is no gap: %+v", r)
+		}
 	})
 }
 
@@ -158,7 +162,7 @@ func TestNoReaderIsLedOffByAnAbandonedOrder(t *testing.T) {
 		wantRoute(t, c, 9, 2, false)
 		trust, local := c.Trust(), must.Get(c.Copy(t.Context()))
 		defer local.Close()
-		cluster.Servers[0].Ring.SetLineage(cluster.Abandoned(sealed))
+		cluster.Servers[0].Behave(offering(cluster.Abandoned(sealed), nil))
 		_, _ = c.Version(t.Context(), client.From("c1")) // So it has surely heard from that one.
 		time.Sleep(time.Second)
 		cluster.Certify()

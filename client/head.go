@@ -156,7 +156,7 @@ func (c *Client) pollNewestMembers(from string, poll poller) (head, error) {
 	for {
 		m := c.members.Load()
 		roster := m.lineage.Roster()
-		asked, f, quorum := m, max(roster.F(), m.settled().lineage.Roster().F()), roster.Quorum() // An order that is only supposed removes no liar.
+		asked, f, quorum := m, roster.F(), roster.Quorum()
 		if from != "" {
 			p, err := m.named(from)
 			if err != nil {
@@ -282,14 +282,14 @@ func (h *head) collect(incoming <-chan headReply, owing map[*peer]time.Time, f, 
 }
 
 func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadRequest) headReply {
-	req.Epoch = m.settled().lineage.Roster().Epoch
+	req.Epoch = m.lineage.Roster().Epoch
 	began := time.Now()
 	reply, err := p.api.Head(ctx, req)
 	if err != nil {
 		return headReply{from: p, err: p.failed(err)}
 	}
 	if len(reply.Changes) > 0 {
-		c.follow(ctx, p, m.settled().lineage, reply.Changes)
+		c.follow(p, reply.Changes)
 		reply.Changes = nil
 	}
 	// A server that has not caught up with a recovery may be at a version that it gave up.

@@ -22,7 +22,7 @@ func TestAMirrorCannotPassOffAbandonedWorkAsKept(t *testing.T) {
 	locked := last.Head
 	locked.View = locked.View.At(final.Head.Header.Version(), locked.View.Time())
 	cluster.RecoverFrom(locked)
-	own, ordered := cluster.Head.Header.Version(), cert.Ordered(last.Head.Header)
+	own, kept, ordered := cluster.Head.Header.Version(), final.Head.Header.Version(), cert.Ordered(last.Head.Header)
 
 	accepted := func(l *cert.Lineage, s chain.Step, version uint64, c *pb.Certificate, ancestors ...chain.Step) bool {
 		event := &LinkEvent{Version: version, Time: timestamppb.New(time.UnixMicro(s.Head.Header.Time)), Proof: &pb.VersionProof{Certificate: c}}
@@ -32,12 +32,12 @@ func TestAMirrorCannotPassOffAbandonedWorkAsKept(t *testing.T) {
 		return checkEvent(l, event) == nil
 	}
 	l := cluster.Lineage
-	if !accepted(l, last, own, ordered) || !accepted(l, folded, own, ordered, folded) || !accepted(l, final, own-1, ordered, folded, final) {
+	if !accepted(l, last, own, ordered) || !accepted(l, folded, own, ordered, folded) || !accepted(l, final, kept, ordered, folded, final) {
 		t.Error("a block that the recovery kept is refused")
 	}
-	cluster.Recover(cluster.Head.View.At(own-1, cluster.Head.Header.Time))
+	cluster.Recover(cluster.Head.View.At(kept, cluster.Head.Header.Time))
 	for lie, believed := range map[string]bool{
-		"a kept block under its old number":       accepted(l, last, own+1, ordered),
+		"a kept block under its old number":       accepted(l, last, last.Head.Header.Version(), ordered),
 		"an earlier block as the recovery's":      accepted(l, final, own, ordered, folded, final),
 		"a block after the last":                  accepted(l, lost, own, lost.Head.Certificate),
 		"the same with no votes":                  accepted(l, lost, own, cert.Ordered(lost.Head.Header)),

@@ -87,7 +87,7 @@ var lies = []struct {
 	{"no certificate", true, func(s *standin.Server) standin.Behaviour {
 		return oldProof(s, func(r, _ *pb.ProveResponse) { r.Version = nil })
 	}},
-	{"a forged change of membership", true, head(func(h *pb.HeadResponse) { h.Changes = []*pb.EpochChange{{Roster: []byte{8, 1}}} })},
+	{"a forged change of membership", true, head(func(h *pb.HeadResponse) { h.Changes = []*pb.EpochChange{{Roster: []byte{8, 2}}} })},
 	{"an old version called fresh", false, head(func(h *pb.HeadResponse) { h.Version = 1 })},
 	{"a version from the future", false, head(func(h *pb.HeadResponse) { h.Version = math.MaxUint64 })},
 	{"a claim to be stale", false, head(func(h *pb.HeadResponse) { h.Stale = true })},

@@ -91,6 +91,6 @@ func (c *Client) Diff(ctx context.Context, from, to uint64, flows bool) (diff Di
 
 // relay passes on the tag that a mirror or a copy gave, which the caller is about to see.
 func (c *Client) relay(a *pb.AsOf, root [32]byte, late bool) AsOf {
-	c.gave(a.GetEpoch(), a.GetVersion(), a.GetTime().AsTime().UnixMicro())
+	c.floor.raise(a.GetVersion())
 	return stamp{a.GetVersion(), root, a.GetTime().AsTime().UnixMicro()}.tag(a.GetStale() || late, a.GetAge().AsDuration())
 }

@@ -24,7 +24,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 	if !ok || h.backlog(questions) > 0 {
 		return nil, AsOf{}, false
 	}
-	h.version, h.brisk = max(h.version, c.oldestAllowed(), atLeast), true
+	h.version, h.brisk = max(h.version, c.floor.Load(), atLeast), true
 	order := h.inOrder(quickQueue, timeFor(questions))
 	lead := c.askLead(ctx, h, order, questions)
 	if version := lead.version(); lead != nil && version >= h.version {
@@ -45,7 +45,7 @@ func (c *Client) askNearby(ctx context.Context, questions []*pb.RouteQuestion, a
 		}
 		return nil, AsOf{}, false
 	}
-	c.gave(h.lineage.Roster().Epoch, agreed.Version, agreed.Time)
+	c.floor.raise(agreed.Version)
 	return agreed.Answers, h.asOf(stampOf(agreed)), true
 }
 

@@ -32,15 +32,10 @@ const (
 type members struct {
 	lineage *cert.Lineage
 	peers   []*peer
-	// before is set while the newest epoch is only supposed, and is what the client goes back to if that never begins.
-	before *members
 }
 
-// settled returns the members of the newest epoch that is in effect.
-func (m *members) settled() *members { return cmp.Or(m.before, m) }
-
 // only returns m with other servers to ask.
-func (m *members) only(peers ...*peer) *members { return &members{m.lineage, peers, m.before} }
+func (m *members) only(peers ...*peer) *members { return &members{m.lineage, peers} }
 
 func (m *members) named(name string) (*peer, error) {
 	i := slices.IndexFunc(m.peers, func(p *peer) bool { return p.Name == name })
@@ -66,9 +61,7 @@ type peer struct {
 	boastedTil time.Time
 	// unbackedTil is until when it gets little time to prove a version that only it claims.
 	unbackedTil time.Time
-	// inquired is when a recovery that it offered was last inquired into.
-	inquired  time.Time
-	roundTrip time.Duration
+	roundTrip   time.Duration
 	// queuedTil is when each of its queues is expected to be free.
 	queuedTil [bulkQueue + 1]time.Time
 }

@@ -109,7 +109,7 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 		}
 		if err == nil || errors.Is(err, ErrNotFound) {
 			if o.from == "" {
-				c.gave(h.lineage.Roster().Epoch, of.version, of.time)
+				c.floor.raise(of.version)
 			}
 			asOf := h.asOf(of)
 			return asOf, asOf.lacks(err)
@@ -144,7 +144,7 @@ func (c *Client) choose(ctx context.Context, o readOptions) (h head, err error) 
 	case o.from != "":
 		h.oldest = o.atLeast
 	default:
-		h.oldest = max(o.atLeast, c.oldestAllowed())
+		h.oldest = max(o.atLeast, c.floor.Load())
 	}
 	if h.version = max(h.version, h.oldest); h.version > 0 {
 		return h, nil

@@ -102,7 +102,7 @@ func (c *Client) answer(ctx context.Context, q *pb.RouteQuestion, options []Read
 	}
 	ask := c.askTogether
 	// A question that may take long shares no request.
-	if o := gatherOptions(options); q.Table || q.Avoid != nil || o.special() || o.atLeast > c.oldestAllowed() {
+	if o := gatherOptions(options); q.Table || q.Avoid != nil || o.special() || o.atLeast > c.floor.Load() {
 		ask = func(ctx context.Context, q *pb.RouteQuestion) (*pb.RouteAnswer, AsOf, error) {
 			answers, asOf, err := c.askAll(ctx, []*pb.RouteQuestion{q}, o)
 			if err != nil {

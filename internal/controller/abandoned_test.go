@@ -62,15 +62,15 @@ func TestNoStrangerWithAnAbandonedOrderLeadsAnEmptyControllerOff(t *testing.T) {
 	c.start("c1")
 	c.herald(6, history, nil, history.Lineage.Roster())
 	s := c.AwaitStatus("c1", func(s *pb.ServerStatus) bool {
-		return s.Epoch > 1 || strings.Contains(s.String(), cert.ErrNotBegun.Error())
+		return s.Epoch > 1 || strings.Contains(s.String(), "not that of a controller")
 	})
 	if s.Epoch != 1 {
 		t.Errorf("it is %s in epoch %d", s.Phase, s.Epoch)
 	}
 }
 
-// The one peer that it knows has no certificate to show. The newcomer has, but does not call a controller that was removed.
-func TestARemovedControllerAsksThoseThatAnOrderNames(t *testing.T) {
+// Nobody calls a controller that was removed.
+func TestARemovedControllerAsksThoseThatItKnows(t *testing.T) {
 	for name, goOn := range map[string]func(*chain.Chain){
 		"the epoch has a block":     func(*chain.Chain) {},
 		"another recovery followed": func(h *chain.Chain) { h.Recover(h.Head.View) },
@@ -85,10 +85,8 @@ func TestARemovedControllerAsksThoseThatAnOrderNames(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 5)
 			history := c.orderedHistory()
-			first := *history
-			c.herald(1, &first, nil, new(cert.Roster))
 			goOn(history)
-			c.herald(6, history, history.Commit().Head.Certificate, new(cert.Roster))
+			c.herald(1, history, history.Commit().Head.Certificate, new(cert.Roster))
 			c.start("c5")
 			c.Until(func() error {
 				if got := c.config("c5").Lineage.Roster().Epoch; got != history.Lineage.Roster().Epoch {

@@ -49,48 +49,25 @@ func (c *controller) moves(from, to *cert.Lineage) bool {
 }
 
 // askPeers returns the newest lineage that any peer proves, but for those that are connected, which tell it unasked.
-//
-// A peer that a recovery has removed knows the order, but holds no certificate of the new epoch. So the
-// controllers that such an order brings in are asked too.
 func (c *controller) askPeers(ctx context.Context, network transport.Network, known *cert.Lineage, links []mesh.Link) *cert.Lineage {
-	absent := slices.DeleteFunc(slices.Clone(known.Roster().Members), func(m cert.Member) bool {
-		return slices.ContainsFunc(links, func(l mesh.Link) bool { return l.Name == m.Name && l.Connected })
-	})
-	newest, named := c.ask(ctx, network, known, absent)
-	if newest.Roster() == known.Roster() {
-		newest, _ = c.ask(ctx, network, known, named)
-	}
-	return newest
-}
-
-// ask returns the newest lineage that some controllers prove, and the members, new or moved, of the orders that they only offer.
-func (c *controller) ask(ctx context.Context, network transport.Network, known *cert.Lineage, whom []cert.Member) (newest *cert.Lineage, named []cert.Member) {
 	var asking sync.WaitGroup
 	var mu sync.Mutex
-	newest = known
-	for _, m := range whom {
-		if m.ID == c.signer.ID {
+	newest := known
+	for _, m := range known.Roster().Members {
+		if m.ID == c.signer.ID || slices.ContainsFunc(links, func(l mesh.Link) bool { return l.Name == m.Name && l.Connected }) {
 			continue
 		}
 		asking.Go(func() {
-			proven, offered := mesh.News(ctx, c.identity, network.Dial, m, known)
+			proven := mesh.News(ctx, c.identity, network.Dial, m, known)
 			mu.Lock()
 			defer mu.Unlock()
 			if proven.Roster().Epoch > newest.Roster().Epoch {
 				newest = proven
 			}
-			for _, next := range offered.Roster().Members {
-				same := func(o cert.Member) bool {
-					return o.Key.Public() == next.Key.Public() && o.PeerAddress == next.PeerAddress
-				}
-				if !slices.ContainsFunc(known.Roster().Members, same) && !slices.ContainsFunc(named, same) {
-					named = append(named, next)
-				}
-			}
 		})
 	}
 	asking.Wait()
-	return newest, named
+	return newest
 }
 
 // unlessMoved returns a failure to listen, unless the peers show that the controller belongs elsewhere now.

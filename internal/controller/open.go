@@ -45,26 +45,23 @@ func open(disk vfs.FS, conf *config.Controller, self ident.Member) (*store.Store
 
 func reconcile(s *store.Store, state durable.State, conf *config.Controller, self ident.Member) (durable.State, error) {
 	stored, trusted := state.Lineage.Roster().Epoch, conf.Lineage.Roster().Epoch
-	shared := min(stored, trusted)
-	if a, b := state.Lineage.At(shared), conf.Lineage.At(shared); a == nil || b == nil || a.Hash != b.Hash {
-		return state, fmt.Errorf("%s and %s list different controllers for epoch %d", conf.Trust, conf.DataDir, shared)
-	}
+	lineage, err := state.Lineage.Join(conf.Lineage)
 	switch {
+	case err != nil:
+		return state, fmt.Errorf("%s and %s list different controllers: %w", conf.Trust, conf.DataDir, err)
 	case stored > trusted:
 		return state, config.SaveTrust(conf.Trust, state.Lineage)
 	case stored == trusted:
 		return state, nil
 	}
+	if err := lineage.Binds(state.Lineage, self, state.Memory, state.Head.Header); err != nil {
+		return state, fmt.Errorf("%s: %w; put back the trust file of the running cluster, or run 'cairnctl recover apply' with --accept-loss", conf.Trust, err)
+	}
 	var records []*pb.Record
-	lineage := state.Lineage
-	for _, change := range conf.Lineage.Since(stored) {
-		var err error
-		if lineage, err = lineage.FollowAs(self, state.Memory, state.Head.Header, change); err != nil {
-			return state, fmt.Errorf("%s: %w; put back the trust file of the running cluster, or run 'cairnctl recover apply' with --accept-loss", conf.Trust, err)
-		}
+	for _, change := range lineage.Since(stored) {
 		records = append(records, &pb.Record{Kind: &pb.Record_Epoch{Epoch: change}})
 	}
-	state, err := durable.Fold(state, records)
+	state, err = durable.Fold(state, records)
 	if err != nil {
 		return state, fmt.Errorf("%s: %w", conf.Trust, err)
 	}

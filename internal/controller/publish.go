@@ -7,7 +7,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -42,9 +41,9 @@ func (c *controller) publish(now time.Time, e *replica.Effects) {
 		c.metrics.count(commit.Blocks)
 	}
 	c.feedShown(now, e)
-	extend(c.ring, now, e.Shown, e.Recovered)
+	c.ring.Add(now, prove(e.Shown)...)
 	c.ring.SetFreshUntil(e.Status.FreshUntil)
-	extend(c.backed, now, e.Backed, e.Recovered)
+	c.backed.Add(now, prove(e.Backed)...)
 	c.backed.SetFreshUntil(e.Status.WritableUntil)
 	if len(e.Backed) == 0 {
 		return
@@ -62,14 +61,6 @@ func (c *controller) publish(now time.Time, e *replica.Effects) {
 	}
 	c.gateway.Committed(latest, switches)
 	c.latency.stop(now, latest.View, switches)
-}
-
-// extend adds commits to a ring, and the version that a recovery starts from, if there is one.
-func extend(ring *versions.Ring, now time.Time, commits []replica.Commit, recovered *durable.Head) {
-	ring.Add(now, prove(commits)...)
-	if head, latest := recovered, ring.Latest(); head != nil && (latest == nil || latest.Header.Epoch < head.Header.Epoch) {
-		ring.Add(now, &versions.Version{View: head.View, Header: head.Header, Proof: &pb.VersionProof{Certificate: cert.Ordered(head.Header)}})
-	}
 }
 
 // prove gives each commit a proof: its own certificate, or a later one and the headers between.

@@ -82,11 +82,17 @@ func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
 		}
 	}
 	cluster.Certify()
-	m.await(7, false)
+	m.await(cluster.Head.Header.Version(), false)
 	m.awaitGaps(0)
 	m.stop()
 	m = start(t, m.dir, true) // The old client may not yet have seen its connections close.
 	for version := uint64(2); version <= lost.Version; version++ {
+		if link, _, err := m.Link(t.Context(), "hub", "1", client.At(version)); err == nil {
+			t.Errorf("version %d was lost, and has %v", version, link)
+		}
+	}
+	anchor, _ := cluster.Lineage.Anchor()
+	for version := anchor.Height; version <= cluster.Head.Header.Version(); version++ {
 		if link, _, err := m.Link(t.Context(), "hub", "1", client.At(version)); err != nil || !link.Up {
 			t.Errorf("the port was down only in the lost versions, and version %d has %v, %v", version, link, err)
 		}

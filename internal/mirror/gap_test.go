@@ -80,11 +80,12 @@ func TestAnArchiveFollowsARecoveryThroughBlocksThatWereOnlyLocked(t *testing.T) 
 	cluster.PortDown("hub", "1")
 	keepOnDisk(t, cluster, false, unseen(cluster), cluster.Commit())
 	cluster.RecoverFrom(cluster.Head)
+	own := cluster.Head.Header.Version()
 	cluster.Publish(unseen(cluster))
 	cluster.Certify()
 	m.start()
-	m.await(7, false)
-	m.mustHavePlanHistory([]uint64{6, 3}, 0)
+	m.await(own+2, false)
+	m.mustHavePlanHistory([]uint64{own + 1, 3}, 0)
 	if _, _, err := m.Link(t.Context(), "hub", "1", client.At(4)); err != nil {
 		t.Errorf("the last version that was kept: %v", err)
 	}
@@ -103,7 +104,7 @@ func TestKeptVersionsCanBeReadThoughTheirCertificateWasGivenUp(t *testing.T) {
 	for range 3 {
 		cluster.Certify()
 	}
-	m.await(6, false)
+	m.await(cluster.Head.Header.Version(), false)
 	m.mustHavePlanHistory([]uint64{2}, 0)
 	if _, _, err := m.Link(t.Context(), "hub", "1", client.At(2)); err != nil {
 		t.Errorf("the version that was kept: %v", err)
@@ -119,7 +120,7 @@ func TestAnArchiveTakesNoBlockThatARecoveryGaveUp(t *testing.T) {
 	cluster.RecoverFrom(kept.Head)
 	cluster.Certify()
 	m.start()
-	m.await(4, false)
+	m.await(cluster.Head.Header.Version(), false)
 	m.mustHavePlanHistory([]uint64{2}, 0)
 }
 
@@ -131,10 +132,11 @@ func TestAnArchiveFollowsARecoveryThatKeptALockedViewUnderAnEarlierNumber(t *tes
 	locked := cluster.Head
 	locked.View = locked.View.At(1, locked.View.Time())
 	cluster.RecoverFrom(locked)
+	own := cluster.Head.Header.Version()
 	cluster.Publish(unseen(cluster))
 	m.start()
-	m.await(3, false)
-	m.mustHavePlanHistory([]uint64{3, 2}, 0) // The recovery's own version holds what the locked blocks did.
+	m.await(own+1, false)
+	m.mustHavePlanHistory([]uint64{own + 1, own}, 0) // The recovery's own version holds what the locked blocks did.
 }
 
 func TestChangesOfThePlanOutliveALeap(t *testing.T) {

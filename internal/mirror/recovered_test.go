@@ -37,19 +37,20 @@ func (m *running) mustRead(versions ...uint64) {
 	}
 }
 
-func TestHistoryShowsAChangeThatARecoveryKeptUnderAnEarlierNumber(t *testing.T) {
+func TestHistoryShowsAChangeThatARecoveryKeptUnderItsOwnNumber(t *testing.T) {
 	cluster := sample(t)
 	m := follow(t, cluster, true)
 	m.stop()
 	keepOnDisk(t, cluster, false, cluster.Commit(), unseen(cluster), cluster.Commit())
 	recoverAfter(cluster, 1)
+	own := cluster.Head.Header.Version()
 	cluster.Certify()
 	m.start()
-	m.await(3, false)
+	m.await(own+1, false)
 	if p, _, err := m.Plan(t.Context()); err != nil || len(p.Drains()) != 1 {
 		t.Fatalf("the recovery should have kept the drain: %v, %v", p, err)
 	}
-	m.mustHavePlanHistory([]uint64{2}, 0)
+	m.mustHavePlanHistory([]uint64{own}, 0)
 }
 
 func TestARecoverysOwnVersionCanBeReadFromTheArchive(t *testing.T) {
@@ -58,23 +59,26 @@ func TestARecoverysOwnVersionCanBeReadFromTheArchive(t *testing.T) {
 	cluster.PortDown("hub", "1")
 	m.await(2, false)
 	cluster.RecoverFrom(cluster.Head)
+	own := cluster.Head.Header.Version()
 	cluster.Certify()
-	m.await(4, false)
+	m.await(own+1, false)
 	cluster.Certify()
-	m.restartAt(5)
-	m.mustRead(2, 3, 4)
+	m.restartAt(own + 2)
+	m.mustRead(2, own, own+1)
 }
 
 func TestTwoRecoveriesInARowLeaveNoGap(t *testing.T) {
 	cluster := sample(t)
 	m := follow(t, cluster, true)
 	cluster.RecoverFrom(cluster.Head)
+	first := cluster.Head.Header.Version()
 	cluster.RecoverFrom(cluster.Head)
+	own := cluster.Head.Header.Version()
 	cluster.Publish(unseen(cluster))
 	cluster.Certify()
-	m.restartAt(5)
-	m.mustRead(1, 2, 3, 4)
-	m.mustHavePlanHistory([]uint64{4}, 0)
+	m.restartAt(own + 2)
+	m.mustRead(1, first, own, own+1)
+	m.mustHavePlanHistory([]uint64{own + 1}, 0)
 }
 
 func TestAnArchiveStepsBackForAnOrderThatNamesNoBlock(t *testing.T) {
@@ -83,10 +87,11 @@ func TestAnArchiveStepsBackForAnOrderThatNamesNoBlock(t *testing.T) {
 	cluster.Publish(unseen(cluster))
 	m.await(2, false)
 	cluster.Recover(kept)
+	own := cluster.Head.Header.Version()
 	cluster.Certify()
 	cluster.Certify()
-	m.restartAt(4)
-	m.mustRead(1, 2, 3)
+	m.restartAt(own + 2)
+	m.mustRead(1, own, own+1)
 	m.mustHavePlanHistory(nil, 0)
 }
 
@@ -102,11 +107,12 @@ func TestAnArchiveTakesTheLockedBlocksInPlaceOfThoseThatItSawCertified(t *testin
 	cluster.Servers[6].Frozen = false
 	keepOnDisk(t, cluster, false, cluster.Commit(), unseen(cluster))
 	recoverAfter(cluster, 1)
+	own := cluster.Head.Header.Version()
 	cluster.Certify()
 	cluster.Certify()
 	m.start()
-	m.await(4, false)
-	m.mustHavePlanHistory([]uint64{2}, 0)
+	m.await(own+2, false)
+	m.mustHavePlanHistory([]uint64{own}, 0)
 	if h, err := m.History(t.Context(), "hub", "1", 0, 10); err != nil || len(h.Events) > 0 && !h.Events[0].Link.Up {
 		t.Errorf("the port went down only in a block that was given up, and its history is %v, %v", h, err)
 	}
@@ -124,17 +130,18 @@ func TestARoutesHistoryExplainsWhatARecoveryKept(t *testing.T) {
 	m.stop()
 	cluster.Head = locked
 	recoverAfter(cluster, 1)
+	own := cluster.Head.Header.Version()
 	for range 4 {
 		cluster.Certify()
 	}
 	m.start()
-	m.await(6, false)
+	m.await(own+4, false)
 	m.awaitGaps(0)
 
 	var kinds []pb.RouteEvent_Kind
 	for e, err := range m.RouteHistory(t.Context(), "w", "e", since, time.UnixMicro(cluster.Head.Header.Time)) {
 		must.Pass(t, err)
-		if kinds = append(kinds, e.Kind); e.Kind == pb.RouteEvent_KIND_CHANGED && (e.Version != 2 || len(e.Evidence) != 1) {
+		if kinds = append(kinds, e.Kind); e.Kind == pb.RouteEvent_KIND_CHANGED && (e.Version != own || len(e.Evidence) != 1) {
 			t.Errorf("the change is %v", e)
 		}
 	}
@@ -142,7 +149,7 @@ func TestARoutesHistoryExplainsWhatARecoveryKept(t *testing.T) {
 		t.Errorf("the route's history has %v, want %v", kinds, want)
 	}
 	h, err := m.History(t.Context(), "w", "1", 0, 10)
-	if err != nil || len(h.Missing) > 0 || len(h.Events) != 2 || h.Events[0].Version != 2 || h.Events[0].Link.Up {
+	if err != nil || len(h.Missing) > 0 || len(h.Events) != 2 || h.Events[0].Version != own || h.Events[0].Link.Up {
 		t.Errorf("the link's history is %v, %v", h, err)
 	}
 }

@@ -24,8 +24,6 @@ type recovery struct {
 	// void says why the order with voidRoster was refused. Those who follow it offer it again and again.
 	void       error
 	voidRoster []byte
-	// unbegun is the roster of the last sound order that came without a certificate. It need not be checked again until it has one.
-	unbegun *cert.Roster
 }
 
 // behind reports whether the controller is too far back to follow the log block by block.

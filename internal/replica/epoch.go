@@ -14,13 +14,8 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// epochsAtOnce is how many epoch changes answer one ping, unless the last is a recovery.
+// epochsAtOnce is how many epoch changes answer one ping, unless it takes more to show the last in effect.
 const epochsAtOnce = 8
-
-var (
-	errDisordered     = errors.New("its changes of epoch do not follow one another")
-	errFalseBeginning = errors.New("its certificate is not of the epoch that its recovery order begins")
-)
 
 // startEpoch makes the core and the judge for the newest roster.
 func (r *Replica) startEpoch(memory consensus.Memory) {
@@ -71,9 +66,7 @@ func (r *Replica) enterEpoch() {
 	for _, change := range changes {
 		r.store(&pb.Record{Kind: &pb.Record_Epoch{Epoch: change}})
 	}
-	if proven := next.InEffect(r.roster().Epoch, nil); proven.Roster().Epoch > r.roster().Epoch {
-		r.send(old.Others(), r.news(proven, r.roster().Epoch))
-	}
+	r.sendNews(old.Others(), next.News(r.roster().Epoch, nil))
 	r.disk.sync, r.lineage, r.recovery.next = true, next, nil
 	r.display.backlog = slices.DeleteFunc(r.display.backlog, func(w waiting) bool { return next.GivenUp(w.Head.Header) })
 
@@ -93,71 +86,42 @@ func (r *Replica) enterEpoch() {
 	r.advanceRestart()
 }
 
-// onNews takes a peer's changes as far as they are in effect. An order alone is never enough, whatever this controller has seen:
-// the operators may have abandoned it. One that they carry out reaches the first quorum from them, by 'recover apply'.
-func (r *Replica) onNews(from ident.Member, news *pb.EpochNews) error {
-	c, changes := &r.recovery, news.GetChanges()
-	if n := len(changes); n > 0 && news.Begun == nil && c.unbegun != nil && bytes.Equal(changes[n-1].GetRoster(), c.unbegun.Raw) {
-		r.doubt(from, cert.ErrNotBegun)
+// onNews takes a peer's changes. It sends what is missing before them in answer to a ping.
+func (r *Replica) onNews(changes []*pb.EpochChange) error {
+	c := &r.recovery
+	if c.void != nil && slices.ContainsFunc(changes, func(change *pb.EpochChange) bool { return bytes.Equal(change.GetRoster(), c.voidRoster) }) {
+		return c.void
+	}
+	next, err := r.newestKnown().Advance(0, changes)
+	if errors.Is(err, cert.ErrGap) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	known := r.newestKnown()
-	offered := known
-	for _, change := range changes {
-		next, err := r.extend(offered, change)
-		switch {
-		case err != nil:
-			return err
-		case next == offered && offered != known:
-			return errDisordered
-		}
-		offered = next
-	}
-	proven := offered.InEffect(known.Roster().Epoch, news.GetBegun())
-	if proven != offered {
-		if news.Begun != nil {
-			return errFalseBeginning
-		}
-		c.unbegun = offered.Roster()
-		r.doubt(from, cert.ErrNotBegun)
-	}
-	return r.headFor(proven)
+	return r.headFor(next)
 }
 
 // introduced takes a change that the mesh has found to be in effect. There is no peer to blame for a void one.
 func (r *Replica) introduced(change *pb.EpochChange) {
-	if next, err := r.extend(r.newestKnown(), change); err == nil {
-		_ = r.headFor(next) // The certificate has been verified.
+	if next, err := r.newestKnown().Follow(change); err == nil {
+		_ = r.headFor(next)
 	}
 }
 
 func (r *Replica) newestKnown() *cert.Lineage { return cmp.Or(r.recovery.next, r.lineage) }
 
-// extend returns a lineage with a change, once that is verified. A change of any epoch but
-// the next is dropped: an honest peer sends what is missing in answer to a ping.
-func (r *Replica) extend(known *cert.Lineage, change *pb.EpochChange) (*cert.Lineage, error) {
-	c := &r.recovery
-	var claimed pb.Roster
-	if err := claimed.UnmarshalVT(change.GetRoster()); err != nil || claimed.Epoch != known.Roster().Epoch+1 {
-		return known, err
-	}
-	if c.void != nil && bytes.Equal(change.Roster, c.voidRoster) {
-		return nil, c.void
-	}
-	next, err := known.FollowAs(r.self.ID, r.memory(), r.head.Header, change)
-	if errors.Is(err, cert.ErrVoid) {
-		c.void, c.voidRoster = err, change.Roster
-	}
-	return next, err
-}
-
-// headFor takes note of a lineage that is in effect, if it is news. A controller that is only a few
+// headFor takes note of a lineage that is in effect, if it is news and is not void. A controller that is only a few
 // blocks short of the epoch's last gets a moment to fetch them, which is quicker than a transfer.
 func (r *Replica) headFor(next *cert.Lineage) error {
-	if next.Roster().Epoch <= r.newestKnown().Roster().Epoch {
+	c, known := &r.recovery, r.newestKnown()
+	if next == known {
 		return nil
 	}
-	c, changes := &r.recovery, next.Since(r.roster().Epoch)
+	if err := next.Binds(known, r.self.ID, r.memory(), r.head.Header); err != nil {
+		c.void, c.voidRoster = err, next.Roster().Raw
+		return err
+	}
+	changes := next.Since(r.roster().Epoch)
 	c.next, c.nextBy = next, r.awake
 	last := changes[0].GetCertificate()
 	if last == nil {
@@ -170,13 +134,12 @@ func (r *Replica) headFor(next *cert.Lineage) error {
 }
 
 func (r *Replica) showEpochs(to ident.Member, theirs uint64) {
-	r.sendTo(to, r.news(r.lineage.Through(theirs+epochsAtOnce), theirs))
+	newest, _ := r.core.Target()
+	r.sendNews([]ident.Member{to}, r.lineage.Through(theirs+epochsAtOnce).News(theirs, newest))
 }
 
-func (r *Replica) news(l *cert.Lineage, since uint64) *pb.PeerMessage {
-	news := &pb.EpochNews{Changes: l.Since(since)}
-	if !l.Begun(since, nil) {
-		news.Begun, _ = r.core.Target()
+func (r *Replica) sendNews(to []ident.Member, changes []*pb.EpochChange) {
+	if len(changes) > 0 {
+		r.send(to, &pb.PeerMessage{Kind: &pb.PeerMessage_EpochNews{EpochNews: &pb.EpochNews{Changes: changes}}})
 	}
-	return &pb.PeerMessage{Kind: &pb.PeerMessage_EpochNews{EpochNews: news}}
 }

@@ -117,7 +117,7 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	case *pb.PeerMessage_Fork:
 		return r.onFork(k.Fork)
 	case *pb.PeerMessage_EpochNews:
-		return r.onNews(from, k.EpochNews)
+		return r.onNews(k.EpochNews.GetChanges())
 	case *pb.PeerMessage_CatchupRequest:
 		r.serve(from, k.CatchupRequest)
 	case *pb.PeerMessage_Fetch:

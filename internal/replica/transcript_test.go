@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	history "github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -214,4 +215,25 @@ func TestTranscriptOfAChangeOfMembers(t *testing.T) {
 	c.await("c5 is out", func() bool { return c.member(5).last.Phase == Outside })
 	c.member(5).Replica = nil
 	c.finish()
+}
+
+func TestTranscriptOfARecovery(t *testing.T) {
+	c := record(t, "recovery", 5, "c5 is lost. The operators give an order that removes it to c1, c2 and c3. c4 hears of it only after the first block.")
+	c.member(5).Replica = nil
+	signers, kept := history.Of(c.Cluster), c.member(1).head
+	roster := c.Plan.NextRoster()
+	roster.Members, roster.Terms = roster.Members[:4], &pb.RecoveryTerms{LossUntil: c.clock().UnixMicro()}
+	order, _ := signers.Order(kept.View, roster)
+	for _, m := range c.members[:3] {
+		c.say("c%d starts with the order", m.id)
+		m.log = append(m.log[:m.durable], &pb.Record{Kind: &pb.Record_Epoch{Epoch: order}})
+		m.durable++
+		c.start(m.id)
+	}
+	c.say("they wait %v for witnesses against the order, which is left out", CanvassTime)
+	script := c.script
+	c.script = nil
+	c.run(CanvassTime - ms)
+	c.script = script
+	c.await("c4 votes in the new epoch", func() bool { return c.member(4).head.Header.Epoch == 2 && c.member(4).last.Phase == Voting })
 }

@@ -93,7 +93,7 @@ func (c *checker) run(dir string) (err error) {
 
 	copies := c.gatherCopies()
 	c.replay(func(version uint64) {
-		c.checkCopies(version, copies[version])
+		c.checkCopies(version, copies[c.index(version)])
 		routes.at(version)
 		var whole sync.WaitGroup
 		defer whole.Wait()
@@ -101,7 +101,7 @@ func (c *checker) run(dir string) (err error) {
 			whole.Go(func() { c.checkWorkload(version) })
 			whole.Go(func() { c.checkExports(exports, routes) })
 		}
-		c.checkRoot(int(version))
+		c.checkRoot(c.index(version))
 	})
 	beside.Go(c.checkRefusals)
 	beside.Go(c.checkRejections)

@@ -38,8 +38,7 @@ func (d *drill) expectClean(report *check.Report) {
 // recover starts an epoch on the operators' word, from the tip.
 func (d *drill) recover(signers int) {
 	next := d.view.Plan().NextRoster()
-	founders := d.Plan.Roster().Hash
-	next.LastRecovery, next.Terms = next.Epoch, &pb.RecoveryTerms{Founders: founders[:]}
+	must.Pass(d, cert.NewLineage(d.view.Plan().Roster()).Order(next, d.view.Version(), time.UnixMicro(d.now)))
 	roster := must.Get(next.MarshalVT())
 	d.view = must.Get(d.view.Recover(roster))
 	for sw := range d.positions {

@@ -20,13 +20,13 @@ func (c *checker) gatherCopies() [][]*history.Copied {
 				if f.Name == history.MirrorReader && !recovered {
 					c.violate(Watch, "the archiving mirror has a gap after version %d: %s", newest[copied.Reader], copied.Error)
 				}
-			case copied.Version >= uint64(len(c.log)):
+			case c.index(copied.Version) == len(c.log):
 				c.violate(Watch, "a watcher was told of version %d, which the log never reaches", copied.Version)
 			default:
 				if copied.Version < newest[copied.Reader] {
 					c.violate(Watch, "a watcher was told of version %d after version %d", copied.Version, newest[copied.Reader])
 				}
-				newest[copied.Reader], copies[copied.Version] = copied.Version, append(copies[copied.Version], copied)
+				newest[copied.Reader], copies[c.index(copied.Version)] = copied.Version, append(copies[c.index(copied.Version)], copied)
 			}
 		}
 	}
@@ -37,7 +37,7 @@ func (c *checker) gatherCopies() [][]*history.Copied {
 // watcher missed spoils its sum at every later version.
 func (c *checker) checkCopies(version uint64, copies []*history.Copied) {
 	for _, copied := range copies {
-		if c.count("versions told to watchers", 1); hashOf(copied.Root) != c.log[version].Root {
+		if c.count("versions told to watchers", 1); hashOf(copied.Root) != c.log[c.index(version)].Root {
 			c.violate(Equal, "a local copy has another root than the log's at version %d", version)
 		} else if copied.UsableCost != c.model.usable {
 			c.violate(Watch, "by what a watcher was told, the usable links of version %d cost %d in all, but by the log %d", version, copied.UsableCost, c.model.usable)

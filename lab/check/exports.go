@@ -81,7 +81,7 @@ func (c *checker) listExports() (*exports, error) {
 
 // place settles the exports' version: the one that they name, or else the log's last.
 func (c *checker) place(e *exports) {
-	if last := uint64(max(len(c.log), 1) - 1); !e.named {
+	if last := c.last(); !e.named {
 		e.version = last
 	} else if e.version > last {
 		c.violate(Export, "the exports are of version %d, but the log ends at %d", e.version, last)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/lab/check/history"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // claim is an honest party's word that a block is final.
@@ -68,7 +68,7 @@ func (c *checker) buildLog(claims []claim) {
 	for r := c.model.plan.roster; r != nil; r = c.rosters[r.Epoch+1] {
 		top := tops[r.Epoch]
 		if next := c.rosters[r.Epoch+1]; next != nil && next.recovery != nil {
-			top = c.recoveredFrom(r.Epoch, next.recovery, top)
+			top = c.recoveredFrom(r.Epoch, next.kept(), top)
 		}
 		if err := c.addEpoch(r, top, claims); err != nil {
 			c.violate(Chain, "%v", err)
@@ -81,7 +81,7 @@ func (c *checker) buildLog(claims []claim) {
 	for _, claim := range claims {
 		if b := c.final[claim.hash]; b == nil {
 			c.violate(Agreement, "%s holds %v as final, but the log goes another way or ends before it", claim.who, claim.Mark)
-		} else if v := b.version(); v < uint64(len(c.log)) {
+		} else if v := c.index(b.version()); v < len(c.log) {
 			c.log[v].saved = min(c.log[v].saved, claim.when)
 		}
 	}
@@ -91,11 +91,30 @@ func (c *checker) buildLog(claims []claim) {
 	c.count("versions", max(len(c.log)-1, 0))
 }
 
+// leastGap is how many numbers a recovery passes over, at least.
+const leastGap = 1e12
+
+// index returns a version's place in the log, or the log's length if it has none.
+func (c *checker) index(version uint64) int {
+	if i, found := slices.BinarySearchFunc(c.log, version, func(b *block, v uint64) int { return cmp.Compare(b.version(), v) }); found {
+		return i
+	}
+	return len(c.log)
+}
+
+// last returns the log's last version.
+func (c *checker) last() uint64 {
+	if len(c.log) == 0 {
+		return 0
+	}
+	return c.log[len(c.log)-1].version()
+}
+
 // recoveredFrom returns the block that a recovery went on from, which may have been only locked.
-func (c *checker) recoveredFrom(epoch uint64, recovery *pb.Recovery, top *block) *block {
+func (c *checker) recoveredFrom(epoch, kept uint64, top *block) *block {
 	c.record.each(history.Controller, func(_ *file, rec *history.Record) {
 		b, err := parseBlock(rec.GetLock().GetHeader())
-		if err == nil && b.Mark.Epoch == epoch && b.version()+1 == recovery.Version && (top == nil || b.Mark.compare(top.Mark) > 0) {
+		if err == nil && b.Mark.Epoch == epoch && b.version() == kept && (top == nil || b.Mark.compare(top.Mark) > 0) {
 			top = b
 		}
 	}, history.OfLock)
@@ -118,7 +137,7 @@ func (c *checker) addEpoch(r *roster, top *block, claims []claim) error {
 		return err
 	}
 	c.final[parent.hash] = parent
-	if parent.version() == uint64(len(c.log)) {
+	if len(c.log) == 0 || parent.version() > c.last() {
 		c.log = append(c.log, parent)
 	}
 	for _, b := range chain {
@@ -126,7 +145,7 @@ func (c *checker) addEpoch(r *roster, top *block, claims []claim) error {
 			return fmt.Errorf("%v does not follow %v", b.Mark, parent.Mark)
 		}
 		c.checkBlock(r, parent, b)
-		if c.final[b.hash] = b; b.version() == uint64(len(c.log)) {
+		if c.final[b.hash] = b; b.version() > c.last() {
 			c.log = append(c.log, b)
 		}
 		parent = b
@@ -148,8 +167,8 @@ func (c *checker) anchorOf(r *roster, chain []*block, claims []claim) (*block, e
 	}
 	last := c.log[len(c.log)-1]
 	if rec := r.recovery; rec != nil {
-		if rec.Version != last.version()+1 {
-			return nil, fmt.Errorf("epoch %d is recovered as version %d, but the log had reached %d", r.Epoch, rec.Version, last.version())
+		if r.kept() != last.version() || rec.Version < last.version()+leastGap {
+			return nil, fmt.Errorf("epoch %d keeps version %d and starts at %d, but the log had reached %d", r.Epoch, r.kept(), rec.Version, last.version())
 		}
 		return anchor(r.Epoch, rec.Version, rec.Time, hashOf(rec.Root)), nil
 	}

@@ -31,14 +31,15 @@ func (c *checker) checkReads() {
 			if read == nil || read.Error != "" {
 				continue
 			}
-			if read.Version < uint64(len(c.log)) && len(read.Root) > 0 && hashOf(read.Root) != c.log[read.Version].Root {
+			at := c.index(read.Version)
+			if at < len(c.log) && len(read.Root) > 0 && hashOf(read.Root) != c.log[at].Root {
 				c.violate(Equal, "%s names another root than the log's", describe(read))
 			}
-			if read.Version < uint64(len(c.log)) && rec.Time < reached[read.Version]-clockSkew.Microseconds() {
+			if at < len(c.log) && rec.Time < reached[at]-clockSkew.Microseconds() {
 				c.violate(Saved, "%s was given before any controller held that version as final", describe(read))
 			}
-			if next := read.Version + 1; read.Linearizable {
-				if c.count("linearizable answers", 1); read.Stale || next < uint64(len(c.log)) && reached[next] < read.Asked-clockSkew.Microseconds() {
+			if next := at + 1; read.Linearizable {
+				if c.count("linearizable answers", 1); read.Stale || next < len(c.log) && reached[next] < read.Asked-clockSkew.Microseconds() {
 					c.violate(Freshness, "%s is not linearizable: a later version was final before it was asked", describe(read))
 				}
 			}
@@ -65,8 +66,9 @@ func (c *checker) commitTimes() (applied, reached []int64) {
 	c.record.each(history.Controller, func(_ *file, rec *history.Record) {
 		if commit := rec.GetCommit(); commit != nil {
 			applied = append(applied, rec.Time)
-			if b, err := c.record.header(commit.Header); err == nil && c.final[b.hash] != nil && b.version() < uint64(len(reached)) {
-				reached[b.version()] = min(reached[b.version()], rec.Time)
+			if b, err := c.record.header(commit.Header); err == nil && c.final[b.hash] != nil && c.index(b.version()) < len(reached) {
+				at := c.index(b.version())
+				reached[at] = min(reached[at], rec.Time)
 			}
 		}
 	}, history.OfCommit)
@@ -82,9 +84,9 @@ func (c *checker) commitTimes() (applied, reached []int64) {
 func (c *checker) checkFresh(read *history.Read, returned int64, applied []int64) {
 	c.count("fresh answers", 1)
 	promise := c.model.plan.promise.Microseconds()
-	if next := read.Version + 1; next < uint64(len(c.log)) && c.log[next].saved < read.Asked-promise {
+	if next := c.index(read.Version) + 1; next < len(c.log) && c.log[next].saved < read.Asked-promise {
 		c.violate(Freshness, "%s is not tagged stale, but version %d was saved %d ms before it was asked",
-			describe(read), next, (read.Asked-c.log[next].saved)/1000)
+			describe(read), c.log[next].version(), (read.Asked-c.log[next].saved)/1000)
 		return
 	}
 	// The fifth more allows for the last records of a killed controller, which may be missing.

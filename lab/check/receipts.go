@@ -11,14 +11,15 @@ func (c *checker) gatherReceipts() [][]history.Raw {
 			if r == nil {
 				continue
 			}
-			if r.Version >= uint64(len(c.log)) {
+			at := c.index(r.Version)
+			if at == len(c.log) {
 				c.violate(Saved, "switch number %d has a receipt at version %d, which the log never reaches", r.Switch, r.Version)
 				continue
 			}
 			if r.Version > f.certified && f.ended {
 				c.violate(Saved, "switch number %d has a receipt at version %d, but no certificate for it", r.Switch, r.Version)
 			}
-			receipts[r.Version] = append(receipts[r.Version], raw)
+			receipts[at] = append(receipts[at], raw)
 		}
 	}
 	return receipts

@@ -28,20 +28,20 @@ func (c *checker) checkRefusals() {
 		}
 		// A controller that wakes from a pause records afterwards when it had turned stale.
 		slices.SortStableFunc(moments, func(a, b moment) int { return cmp.Compare(a.time, b.time) })
-		fresh, committed, next := false, int64(0), uint64(0)
+		fresh, committed, next := false, int64(0), 0
 		for _, m := range moments {
 			if fresh && m.time-committed > promise && !c.record.lying(f.Name, m.time) {
 				c.violate(Refusal, "%s still took writes %d ms after its last commit", f.Name, (m.time-committed)/1000)
 				fresh = false
 			}
-			if fresh && next < uint64(len(c.log)) && c.log[next].saved < m.time-promise-clockSkew.Microseconds() && !c.record.lying(f.Name, m.time) {
-				c.violate(Freshness, "%s called itself fresh without version %d, which was saved %d ms before", f.Name, next, (m.time-c.log[next].saved)/1000)
+			if fresh && next < len(c.log) && c.log[next].saved < m.time-promise-clockSkew.Microseconds() && !c.record.lying(f.Name, m.time) {
+				c.violate(Freshness, "%s called itself fresh without version %d, which was saved %d ms before", f.Name, c.log[next].version(), (m.time-c.log[next].saved)/1000)
 				fresh = false
 			}
 			if m.kind == history.OfCommit {
 				committed = m.time
 				if b, err := c.record.header(c.record.decode(m.raw).GetCommit().GetHeader()); err == nil {
-					next = b.version() + 1
+					next = c.index(b.version()) + 1
 				}
 			} else if was := fresh; m.kind == history.OfStatus {
 				if fresh = c.record.decode(m.raw).GetStatus().GetFresh(); was && !fresh {

@@ -24,7 +24,8 @@ const signatureSize = 64
 func (c *checker) replay(at func(version uint64)) {
 	ahead, receipts, others := c.readAhead(), c.gatherReceipts(), newOthers(c)
 	reports := 0
-	for version, b := range c.log {
+	for index, b := range c.log {
+		version := b.version()
 		c.model.advance(b.Time)
 		if r := c.rosters[b.Mark.Epoch]; b.body == nil {
 			c.model.plan.roster = r
@@ -53,8 +54,8 @@ func (c *checker) replay(at func(version uint64)) {
 				c.violate(Evidence, "version %d holds the report %x, which no switch signed", version, e.id)
 			}
 		}
-		c.checkReceipts(b, receipts[version])
-		at(uint64(version))
+		c.checkReceipts(b, receipts[index])
+		at(version)
 	}
 	c.count("reports in the log", reports)
 }
@@ -67,7 +68,7 @@ func splitSigned(entry []byte) (signature, body []byte, err error) {
 	return entry[1 : 1+signatureSize], entry[1+signatureSize:], nil
 }
 
-func (c *checker) playReport(version int, e *logged) {
+func (c *checker) playReport(version uint64, e *logged) {
 	m, r, digest := c.model, &e.report, e.digest
 	if e.err != nil || int(r.Switch) >= len(m.plan.switches) {
 		c.violate(Evidence, "version %d holds a report that is malformed, or by no enrolled switch", version)

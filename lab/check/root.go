@@ -28,9 +28,9 @@ type node struct {
 }
 
 // checkRoot builds the tree from nothing at a sample of versions, and compares its root with the log's.
-func (c *checker) checkRoot(version int) {
+func (c *checker) checkRoot(index int) {
 	m, last := c.model, len(c.log)-1
-	if every := 1 + last*len(m.plan.links)/rootBudget; version%every != 0 && version != last {
+	if every := 1 + last*len(m.plan.links)/rootBudget; index%every != 0 && index != last {
 		return
 	}
 	c.count("roots", 1)
@@ -39,8 +39,8 @@ func (c *checker) checkRoot(version int) {
 		ports[at.sw] = append(ports[at.sw], at)
 	}
 	m.eachSwitch(func(sw uint32) { switches[sw] = condense(sorted(m.switchEntries(sw, ports[sw]))) })
-	if root := subtree(append(sorted(m.commonEntries()), slices.Concat(switches...)...)).hash; root != c.log[version].Root {
-		c.violate(Root, "version %d has the root %x, but the facts of the log so far hash to %x", version, c.log[version].Root, root)
+	if root := subtree(append(sorted(m.commonEntries()), slices.Concat(switches...)...)).hash; root != c.log[index].Root {
+		c.violate(Root, "version %d has the root %x, but the facts of the log so far hash to %x", c.log[index].version(), c.log[index].Root, root)
 	}
 }
 

@@ -63,6 +63,14 @@ func parseRoster(raw []byte) (*roster, error) {
 	return r, nil
 }
 
+// kept returns the last version that the order which began the epoch keeps.
+func (r *roster) kept() uint64 {
+	if follows := r.Terms.GetFollows(); len(follows) > 0 {
+		return follows[0].Kept
+	}
+	return 0
+}
+
 // quorum is the least number of which any two sets share more than the f who may lie.
 func (r *roster) quorum() int {
 	n := len(r.Members)

@@ -60,11 +60,12 @@ func startRoutes(c *checker) *routes {
 				}
 				c.violate(Equal, "%s has two answers, %v and %v", describe(read), other.Path, read.Path)
 			}
-			if read.Version >= uint64(len(c.log)) {
+			at := c.index(read.Version)
+			if at == len(c.log) {
 				c.violate(Route, "%s is of a version that the log never reaches", describe(read))
 				continue
 			}
-			first[q], r.answers[read.Version] = raw, append(r.answers[read.Version], raw)
+			first[q], r.answers[at] = raw, append(r.answers[at], raw)
 		}
 	}
 	r.sample = newSampler(len(first), len(c.model.plan.links))
@@ -81,8 +82,8 @@ func describe(a *history.Read) string {
 
 // at checks the readers' answers of the version that the model is at.
 func (r *routes) at(version uint64) {
-	answers := make([]*history.Read, len(r.answers[version]))
-	for i, raw := range r.answers[version] {
+	answers := make([]*history.Read, len(r.answers[r.index(version)]))
+	for i, raw := range r.answers[r.index(version)] {
 		answers[i] = r.record.decode(raw).GetRead()
 	}
 	r.check(Route, "", answers, &r.sample)

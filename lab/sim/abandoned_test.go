@@ -99,7 +99,8 @@ func TestAnOrderWithACertificateOfTheOldEpochIsAnOffence(t *testing.T) {
 			fined = fined || !o.Doubtful
 		}
 	}
-	news := &pb.EpochNews{Changes: chain.Of(s.Cluster).Drafted(top.View, top.Header.Time, 7).Since(1), Begun: top.Certificate}
+	news := &pb.EpochNews{Changes: chain.Of(s.Cluster).Drafted(top.View, top.Header.Time, 7).Since(1)}
+	news.Changes[0].GetRecovery().First = top.Certificate
 	victim.Deliver(replica.Received{From: 1, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_EpochNews{EpochNews: news}}})
 	if s.run(200 * time.Millisecond); !fined || !victim.Voting() {
 		t.Errorf("fined: %v%s", fined, s.Summary())

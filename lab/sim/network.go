@@ -165,7 +165,7 @@ func introduce(from, to *Node) {
 	if from.Faulty || theirs == nil || known == nil || known.Roster().Member(from.Signer.ID) != nil {
 		return
 	}
-	for _, change := range theirs.InEffect(known.Roster().Epoch, from.Status.Newest).Since(known.Roster().Epoch) {
+	for _, change := range theirs.News(known.Roster().Epoch, from.Status.Newest) {
 		to.Deliver(replica.Introduced{Change: change})
 	}
 }

@@ -26,6 +26,8 @@ type Oracle struct {
 	world   *World
 	lineage *cert.Lineage
 	final   map[place]ident.Hash
+	// numbered gives the epoch that certified each version.
+	numbered map[uint64]uint64
 	// reached lists when each version was first committed.
 	reached []milestone
 	// evidence lists the reports that switches signed, and signed gives each the recovery that they then knew of.
@@ -55,7 +57,7 @@ type milestone struct {
 func newOracle(w *World) Oracle {
 	head, lineage := durable.Founding(w.Cluster.Plan)
 	return Oracle{
-		Top: head, world: w, lineage: lineage, final: map[place]ident.Hash{}, signed: map[ident.Hash]uint64{},
+		Top: head, world: w, lineage: lineage, final: map[place]ident.Hash{}, numbered: map[uint64]uint64{}, signed: map[ident.Hash]uint64{},
 		streams: map[ident.Switch]evidence.Position{}, views: map[ident.Hash]*view.View{}, ballots: newBallots(), ledgers: map[*Node]*ledger{},
 		batches: map[ident.Hash]*sentBatch{},
 	}
@@ -156,7 +158,7 @@ func (o *Oracle) shows(n *Node, effects *replica.Effects) {
 	l := o.ledger(n)
 	if len(effects.Shown) > 0 {
 		// An epoch's closing blocks repeat its last version.
-		if h := &n.Shown.Header; durable.Compare(h, &l.shown) < 0 && h.Version() < l.shown.Version() && !o.lineage.GivenUp(l.shown) {
+		if h := &n.Shown.Header; durable.Compare(h, &l.shown) < 0 && h.Version() < l.shown.Version() {
 			o.world.Fail("%v shows version %d after %d", n, h.Version(), l.shown.Version())
 		}
 		l.shown = n.Shown.Header
@@ -182,8 +184,11 @@ func (o *Oracle) agree(n *Node, h *cert.Header) {
 	if seen && known != hash || linked && parent != h.Parent {
 		o.world.Fail("%v commits a rival block at height %d", n, h.Height)
 	}
+	if epoch, used := o.numbered[h.Version()]; used && epoch != h.Epoch {
+		o.world.Fail("%v commits version %d, whose number epoch %d has used", n, h.Version(), epoch)
+	}
 	if !seen {
-		o.final[at] = hash
+		o.final[at], o.numbered[h.Version()] = hash, h.Epoch
 		o.Blocks++
 	}
 }

@@ -1264,6 +1264,51 @@ func (*EpochChange_Certificate) isEpochChange_Proof() {}
 
 func (*EpochChange_Recovery) isEpochChange_Proof() {}
 
+// EpochNews leads another party to a later epoch. Its last change, if a recovery, has its first certificate.
+type EpochNews struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*EpochChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochNews) Reset() {
+	*x = EpochNews{}
+	mi := &file_cairn_v1_cert_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochNews) ProtoMessage() {}
+
+func (x *EpochNews) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_cert_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochNews.ProtoReflect.Descriptor instead.
+func (*EpochNews) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *EpochNews) GetChanges() []*EpochChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // Recovery is the operators' order to start a new epoch from a given view.
 type Recovery struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1280,7 +1325,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[15]
+	mi := &file_cairn_v1_cert_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1337,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[15]
+	mi := &file_cairn_v1_cert_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1350,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recovery) GetVersion() uint64 {
@@ -1354,7 +1399,7 @@ type OperatorSignature struct {
 
 func (x *OperatorSignature) Reset() {
 	*x = OperatorSignature{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[16]
+	mi := &file_cairn_v1_cert_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1411,7 @@ func (x *OperatorSignature) String() string {
 func (*OperatorSignature) ProtoMessage() {}
 
 func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[16]
+	mi := &file_cairn_v1_cert_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1424,7 @@ func (x *OperatorSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorSignature.ProtoReflect.Descriptor instead.
 func (*OperatorSignature) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OperatorSignature) GetKey() []byte {
@@ -1410,7 +1455,7 @@ type Trust struct {
 
 func (x *Trust) Reset() {
 	*x = Trust{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[17]
+	mi := &file_cairn_v1_cert_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1467,7 @@ func (x *Trust) String() string {
 func (*Trust) ProtoMessage() {}
 
 func (x *Trust) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[17]
+	mi := &file_cairn_v1_cert_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1480,7 @@ func (x *Trust) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trust.ProtoReflect.Descriptor instead.
 func (*Trust) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Trust) GetFormat() uint32 {
@@ -1479,7 +1524,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_cairn_v1_cert_proto_msgTypes[18]
+	mi := &file_cairn_v1_cert_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1536,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_cert_proto_msgTypes[18]
+	mi := &file_cairn_v1_cert_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1549,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_cert_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Testimony) GetNewest() *Certificate {
@@ -1614,7 +1659,9 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x129\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x15.cairn.v1.CertificateH\x00R\vcertificate\x120\n" +
 	"\brecovery\x18\x03 \x01(\v2\x12.cairn.v1.RecoveryH\x00R\brecoveryB\a\n" +
-	"\x05proof\"\xb6\x01\n" +
+	"\x05proof\"<\n" +
+	"\tEpochNews\x12/\n" +
+	"\achanges\x18\x01 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\"\xb6\x01\n" +
 	"\bRecovery\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x12\n" +
@@ -1654,7 +1701,7 @@ func file_cairn_v1_cert_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_cert_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_cert_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_cairn_v1_cert_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_cairn_v1_cert_proto_goTypes = []any{
 	(VoteKind)(0),             // 0: cairn.v1.VoteKind
 	(*Roster)(nil),            // 1: cairn.v1.Roster
@@ -1672,10 +1719,11 @@ var file_cairn_v1_cert_proto_goTypes = []any{
 	(*Opening)(nil),           // 13: cairn.v1.Opening
 	(*Batch)(nil),             // 14: cairn.v1.Batch
 	(*EpochChange)(nil),       // 15: cairn.v1.EpochChange
-	(*Recovery)(nil),          // 16: cairn.v1.Recovery
-	(*OperatorSignature)(nil), // 17: cairn.v1.OperatorSignature
-	(*Trust)(nil),             // 18: cairn.v1.Trust
-	(*Testimony)(nil),         // 19: cairn.v1.Testimony
+	(*EpochNews)(nil),         // 16: cairn.v1.EpochNews
+	(*Recovery)(nil),          // 17: cairn.v1.Recovery
+	(*OperatorSignature)(nil), // 18: cairn.v1.OperatorSignature
+	(*Trust)(nil),             // 19: cairn.v1.Trust
+	(*Testimony)(nil),         // 20: cairn.v1.Testimony
 }
 var file_cairn_v1_cert_proto_depIdxs = []int32{
 	5,  // 0: cairn.v1.Roster.members:type_name -> cairn.v1.Member
@@ -1693,17 +1741,18 @@ var file_cairn_v1_cert_proto_depIdxs = []int32{
 	9,  // 12: cairn.v1.Opening.lock:type_name -> cairn.v1.Certificate
 	6,  // 13: cairn.v1.Batch.stamp:type_name -> cairn.v1.Stamp
 	9,  // 14: cairn.v1.EpochChange.certificate:type_name -> cairn.v1.Certificate
-	16, // 15: cairn.v1.EpochChange.recovery:type_name -> cairn.v1.Recovery
-	17, // 16: cairn.v1.Recovery.signatures:type_name -> cairn.v1.OperatorSignature
-	9,  // 17: cairn.v1.Recovery.first:type_name -> cairn.v1.Certificate
-	15, // 18: cairn.v1.Trust.changes:type_name -> cairn.v1.EpochChange
-	9,  // 19: cairn.v1.Testimony.newest:type_name -> cairn.v1.Certificate
-	15, // 20: cairn.v1.Testimony.changes:type_name -> cairn.v1.EpochChange
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 15: cairn.v1.EpochChange.recovery:type_name -> cairn.v1.Recovery
+	15, // 16: cairn.v1.EpochNews.changes:type_name -> cairn.v1.EpochChange
+	18, // 17: cairn.v1.Recovery.signatures:type_name -> cairn.v1.OperatorSignature
+	9,  // 18: cairn.v1.Recovery.first:type_name -> cairn.v1.Certificate
+	15, // 19: cairn.v1.Trust.changes:type_name -> cairn.v1.EpochChange
+	9,  // 20: cairn.v1.Testimony.newest:type_name -> cairn.v1.Certificate
+	15, // 21: cairn.v1.Testimony.changes:type_name -> cairn.v1.EpochChange
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_cert_proto_init() }
@@ -1721,7 +1770,7 @@ func file_cairn_v1_cert_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_cert_proto_rawDesc), len(file_cairn_v1_cert_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -366,61 +366,6 @@ func (*PeerMessage_Kept) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Fork) isPeerMessage_Kind() {}
 
-// EpochNews leads a peer to a later epoch.
-type EpochNews struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Changes []*EpochChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	// The sender's newest commit certificate, if the last change is a recovery and its epoch has one. A recovery
-	// is followed only once a quorum has certified something after it.
-	Begun         *Certificate `protobuf:"bytes,2,opt,name=begun,proto3" json:"begun,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EpochNews) Reset() {
-	*x = EpochNews{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EpochNews) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EpochNews) ProtoMessage() {}
-
-func (x *EpochNews) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EpochNews.ProtoReflect.Descriptor instead.
-func (*EpochNews) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *EpochNews) GetChanges() []*EpochChange {
-	if x != nil {
-		return x.Changes
-	}
-	return nil
-}
-
-func (x *EpochNews) GetBegun() *Certificate {
-	if x != nil {
-		return x.Begun
-	}
-	return nil
-}
-
 // Handover goes to the leader of a new term.
 type Handover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -433,7 +378,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[2]
+	mi := &file_cairn_v1_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +390,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[2]
+	mi := &file_cairn_v1_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +403,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Handover) GetVote() *Vote {
@@ -486,7 +431,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[3]
+	mi := &file_cairn_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +443,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[3]
+	mi := &file_cairn_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +456,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Fetch) GetBlock() []byte {
@@ -540,7 +485,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[4]
+	mi := &file_cairn_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +497,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[4]
+	mi := &file_cairn_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +510,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mark) GetEpoch() uint64 {
@@ -600,7 +545,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[5]
+	mi := &file_cairn_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +557,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[5]
+	mi := &file_cairn_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +570,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stored) GetEpoch() uint64 {
@@ -654,7 +599,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[6]
+	mi := &file_cairn_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +611,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[6]
+	mi := &file_cairn_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +624,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -718,7 +663,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[7]
+	mi := &file_cairn_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +675,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[7]
+	mi := &file_cairn_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +688,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pong) GetNonce() uint64 {
@@ -784,7 +729,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[8]
+	mi := &file_cairn_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +741,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[8]
+	mi := &file_cairn_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +754,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -837,7 +782,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_cairn_v1_peer_proto_msgTypes[9]
+	mi := &file_cairn_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +794,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_peer_proto_msgTypes[9]
+	mi := &file_cairn_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +807,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProbeReply) GetNonce() uint64 {
@@ -941,10 +886,7 @@ const file_cairn_v1_peer_proto_rawDesc = "" +
 	"\x06stored\x18\x11 \x01(\v2\x10.cairn.v1.StoredH\x00R\x06stored\x12+\n" +
 	"\x04kept\x18\x1e \x01(\v2\x15.cairn.v1.KeptMessageH\x00R\x04kept\x12$\n" +
 	"\x04fork\x18\x12 \x01(\v2\x0e.cairn.v1.ForkH\x00R\x04forkB\x06\n" +
-	"\x04kindJ\x04\b\b\x10\t\"i\n" +
-	"\tEpochNews\x12/\n" +
-	"\achanges\x18\x01 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\x12+\n" +
-	"\x05begun\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x05begun\"_\n" +
+	"\x04kindJ\x04\b\b\x10\t\"_\n" +
 	"\bHandover\x12\"\n" +
 	"\x04vote\x18\x01 \x01(\v2\x0e.cairn.v1.VoteR\x04vote\x12)\n" +
 	"\x04lock\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x04lockJ\x04\b\x03\x10\x04\"3\n" +
@@ -992,64 +934,61 @@ func file_cairn_v1_peer_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_peer_proto_rawDescData
 }
 
-var file_cairn_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cairn_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cairn_v1_peer_proto_goTypes = []any{
 	(*PeerMessage)(nil),    // 0: cairn.v1.PeerMessage
-	(*EpochNews)(nil),      // 1: cairn.v1.EpochNews
-	(*Handover)(nil),       // 2: cairn.v1.Handover
-	(*Fetch)(nil),          // 3: cairn.v1.Fetch
-	(*Mark)(nil),           // 4: cairn.v1.Mark
-	(*Stored)(nil),         // 5: cairn.v1.Stored
-	(*Ping)(nil),           // 6: cairn.v1.Ping
-	(*Pong)(nil),           // 7: cairn.v1.Pong
-	(*Probe)(nil),          // 8: cairn.v1.Probe
-	(*ProbeReply)(nil),     // 9: cairn.v1.ProbeReply
-	(*Block)(nil),          // 10: cairn.v1.Block
-	(*Vote)(nil),           // 11: cairn.v1.Vote
-	(*Certificate)(nil),    // 12: cairn.v1.Certificate
-	(*TermEnd)(nil),        // 13: cairn.v1.TermEnd
+	(*Handover)(nil),       // 1: cairn.v1.Handover
+	(*Fetch)(nil),          // 2: cairn.v1.Fetch
+	(*Mark)(nil),           // 3: cairn.v1.Mark
+	(*Stored)(nil),         // 4: cairn.v1.Stored
+	(*Ping)(nil),           // 5: cairn.v1.Ping
+	(*Pong)(nil),           // 6: cairn.v1.Pong
+	(*Probe)(nil),          // 7: cairn.v1.Probe
+	(*ProbeReply)(nil),     // 8: cairn.v1.ProbeReply
+	(*Block)(nil),          // 9: cairn.v1.Block
+	(*Vote)(nil),           // 10: cairn.v1.Vote
+	(*Certificate)(nil),    // 11: cairn.v1.Certificate
+	(*TermEnd)(nil),        // 12: cairn.v1.TermEnd
+	(*EpochNews)(nil),      // 13: cairn.v1.EpochNews
 	(*CatchupRequest)(nil), // 14: cairn.v1.CatchupRequest
 	(*CatchupReply)(nil),   // 15: cairn.v1.CatchupReply
 	(*DecisionSeal)(nil),   // 16: cairn.v1.DecisionSeal
 	(*LaneMessage)(nil),    // 17: cairn.v1.LaneMessage
 	(*KeptMessage)(nil),    // 18: cairn.v1.KeptMessage
 	(*Fork)(nil),           // 19: cairn.v1.Fork
-	(*EpochChange)(nil),    // 20: cairn.v1.EpochChange
 }
 var file_cairn_v1_peer_proto_depIdxs = []int32{
-	10, // 0: cairn.v1.PeerMessage.block:type_name -> cairn.v1.Block
-	11, // 1: cairn.v1.PeerMessage.vote:type_name -> cairn.v1.Vote
-	2,  // 2: cairn.v1.PeerMessage.handover:type_name -> cairn.v1.Handover
-	12, // 3: cairn.v1.PeerMessage.certificate:type_name -> cairn.v1.Certificate
-	13, // 4: cairn.v1.PeerMessage.term_end:type_name -> cairn.v1.TermEnd
-	1,  // 5: cairn.v1.PeerMessage.epoch_news:type_name -> cairn.v1.EpochNews
-	3,  // 6: cairn.v1.PeerMessage.fetch:type_name -> cairn.v1.Fetch
-	6,  // 7: cairn.v1.PeerMessage.ping:type_name -> cairn.v1.Ping
-	7,  // 8: cairn.v1.PeerMessage.pong:type_name -> cairn.v1.Pong
-	8,  // 9: cairn.v1.PeerMessage.probe:type_name -> cairn.v1.Probe
-	9,  // 10: cairn.v1.PeerMessage.probe_reply:type_name -> cairn.v1.ProbeReply
+	9,  // 0: cairn.v1.PeerMessage.block:type_name -> cairn.v1.Block
+	10, // 1: cairn.v1.PeerMessage.vote:type_name -> cairn.v1.Vote
+	1,  // 2: cairn.v1.PeerMessage.handover:type_name -> cairn.v1.Handover
+	11, // 3: cairn.v1.PeerMessage.certificate:type_name -> cairn.v1.Certificate
+	12, // 4: cairn.v1.PeerMessage.term_end:type_name -> cairn.v1.TermEnd
+	13, // 5: cairn.v1.PeerMessage.epoch_news:type_name -> cairn.v1.EpochNews
+	2,  // 6: cairn.v1.PeerMessage.fetch:type_name -> cairn.v1.Fetch
+	5,  // 7: cairn.v1.PeerMessage.ping:type_name -> cairn.v1.Ping
+	6,  // 8: cairn.v1.PeerMessage.pong:type_name -> cairn.v1.Pong
+	7,  // 9: cairn.v1.PeerMessage.probe:type_name -> cairn.v1.Probe
+	8,  // 10: cairn.v1.PeerMessage.probe_reply:type_name -> cairn.v1.ProbeReply
 	14, // 11: cairn.v1.PeerMessage.catchup_request:type_name -> cairn.v1.CatchupRequest
 	15, // 12: cairn.v1.PeerMessage.catchup_reply:type_name -> cairn.v1.CatchupReply
 	16, // 13: cairn.v1.PeerMessage.decision_seal:type_name -> cairn.v1.DecisionSeal
 	17, // 14: cairn.v1.PeerMessage.lane:type_name -> cairn.v1.LaneMessage
-	5,  // 15: cairn.v1.PeerMessage.stored:type_name -> cairn.v1.Stored
+	4,  // 15: cairn.v1.PeerMessage.stored:type_name -> cairn.v1.Stored
 	18, // 16: cairn.v1.PeerMessage.kept:type_name -> cairn.v1.KeptMessage
 	19, // 17: cairn.v1.PeerMessage.fork:type_name -> cairn.v1.Fork
-	20, // 18: cairn.v1.EpochNews.changes:type_name -> cairn.v1.EpochChange
-	12, // 19: cairn.v1.EpochNews.begun:type_name -> cairn.v1.Certificate
-	11, // 20: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
-	12, // 21: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
-	4,  // 22: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
-	4,  // 23: cairn.v1.Pong.lock:type_name -> cairn.v1.Mark
-	13, // 24: cairn.v1.ProbeReply.term_end:type_name -> cairn.v1.TermEnd
-	12, // 25: cairn.v1.ProbeReply.lock:type_name -> cairn.v1.Certificate
-	12, // 26: cairn.v1.ProbeReply.commit:type_name -> cairn.v1.Certificate
-	11, // 27: cairn.v1.ProbeReply.yours:type_name -> cairn.v1.Vote
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	10, // 18: cairn.v1.Handover.vote:type_name -> cairn.v1.Vote
+	11, // 19: cairn.v1.Handover.lock:type_name -> cairn.v1.Certificate
+	3,  // 20: cairn.v1.Ping.committed:type_name -> cairn.v1.Mark
+	3,  // 21: cairn.v1.Pong.lock:type_name -> cairn.v1.Mark
+	12, // 22: cairn.v1.ProbeReply.term_end:type_name -> cairn.v1.TermEnd
+	11, // 23: cairn.v1.ProbeReply.lock:type_name -> cairn.v1.Certificate
+	11, // 24: cairn.v1.ProbeReply.commit:type_name -> cairn.v1.Certificate
+	10, // 25: cairn.v1.ProbeReply.yours:type_name -> cairn.v1.Vote
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_peer_proto_init() }
@@ -1089,7 +1028,7 @@ func file_cairn_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_peer_proto_rawDesc), len(file_cairn_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

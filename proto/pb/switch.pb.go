@@ -764,7 +764,7 @@ type HomeMessage struct {
 	//	*HomeMessage_Record
 	//	*HomeMessage_Refusal
 	//	*HomeMessage_Resume
-	//	*HomeMessage_EpochChange
+	//	*HomeMessage_EpochNews
 	//	*HomeMessage_Decision
 	//	*HomeMessage_Crowded
 	//	*HomeMessage_Silent
@@ -841,10 +841,10 @@ func (x *HomeMessage) GetResume() bool {
 	return false
 }
 
-func (x *HomeMessage) GetEpochChange() *EpochChange {
+func (x *HomeMessage) GetEpochNews() *EpochNews {
 	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_EpochChange); ok {
-			return x.EpochChange
+		if x, ok := x.Kind.(*HomeMessage_EpochNews); ok {
+			return x.EpochNews
 		}
 	}
 	return nil
@@ -930,9 +930,9 @@ type HomeMessage_Resume struct {
 	Resume bool `protobuf:"varint,3,opt,name=resume,proto3,oneof"`
 }
 
-type HomeMessage_EpochChange struct {
-	// Comes before any record of the epoch that it starts.
-	EpochChange *EpochChange `protobuf:"bytes,4,opt,name=epoch_change,json=epochChange,proto3,oneof"`
+type HomeMessage_EpochNews struct {
+	// Comes before any record of the epochs that it starts.
+	EpochNews *EpochNews `protobuf:"bytes,4,opt,name=epoch_news,json=epochNews,proto3,oneof"`
 }
 
 type HomeMessage_Decision struct {
@@ -980,7 +980,7 @@ func (*HomeMessage_Refusal) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Resume) isHomeMessage_Kind() {}
 
-func (*HomeMessage_EpochChange) isHomeMessage_Kind() {}
+func (*HomeMessage_EpochNews) isHomeMessage_Kind() {}
 
 func (*HomeMessage_Decision) isHomeMessage_Kind() {}
 
@@ -2179,12 +2179,13 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xdd\x03\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xd7\x03\n" +
 	"\vHomeMessage\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x16.cairn.v1.SwitchRecordH\x00R\x06record\x123\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.cairn.v1.ReportRefusalH\x00R\arefusal\x12\x18\n" +
-	"\x06resume\x18\x03 \x01(\bH\x00R\x06resume\x12:\n" +
-	"\fepoch_change\x18\x04 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\vepochChange\x120\n" +
+	"\x06resume\x18\x03 \x01(\bH\x00R\x06resume\x124\n" +
+	"\n" +
+	"epoch_news\x18\x04 \x01(\v2\x13.cairn.v1.EpochNewsH\x00R\tepochNews\x120\n" +
 	"\bdecision\x18\x05 \x01(\v2\x12.cairn.v1.DecisionH\x00R\bdecision\x12\x1a\n" +
 	"\acrowded\x18\x06 \x01(\bH\x00R\acrowded\x12/\n" +
 	"\x06silent\x18\a \x01(\v2\x15.cairn.v1.SilentPeersH\x00R\x06silent\x12\x14\n" +
@@ -2329,7 +2330,7 @@ var file_cairn_v1_switch_proto_goTypes = []any{
 	(*Poll)(nil),            // 23: cairn.v1.Poll
 	(*PollAnswer)(nil),      // 24: cairn.v1.PollAnswer
 	(*Testimony)(nil),       // 25: cairn.v1.Testimony
-	(*EpochChange)(nil),     // 26: cairn.v1.EpochChange
+	(*EpochNews)(nil),       // 26: cairn.v1.EpochNews
 	(*Decision)(nil),        // 27: cairn.v1.Decision
 	(*LinkUp)(nil),          // 28: cairn.v1.LinkUp
 	(*End)(nil),             // 29: cairn.v1.End
@@ -2346,7 +2347,7 @@ var file_cairn_v1_switch_proto_depIdxs = []int32{
 	7,  // 8: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
 	11, // 9: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
 	12, // 10: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	26, // 11: cairn.v1.HomeMessage.epoch_change:type_name -> cairn.v1.EpochChange
+	26, // 11: cairn.v1.HomeMessage.epoch_news:type_name -> cairn.v1.EpochNews
 	27, // 12: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
 	10, // 13: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
 	21, // 14: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
@@ -2394,7 +2395,7 @@ func file_cairn_v1_switch_proto_init() {
 		(*HomeMessage_Record)(nil),
 		(*HomeMessage_Refusal)(nil),
 		(*HomeMessage_Resume)(nil),
-		(*HomeMessage_EpochChange)(nil),
+		(*HomeMessage_EpochNews)(nil),
 		(*HomeMessage_Decision)(nil),
 		(*HomeMessage_Crowded)(nil),
 		(*HomeMessage_Silent)(nil),

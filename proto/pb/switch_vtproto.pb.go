@@ -719,15 +719,15 @@ func (m *HomeMessage_Resume) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x18
 	return len(dAtA) - i, nil
 }
-func (m *HomeMessage_EpochChange) MarshalToVT(dAtA []byte) (int, error) {
+func (m *HomeMessage_EpochNews) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *HomeMessage_EpochChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *HomeMessage_EpochNews) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.EpochChange != nil {
-		size, err := m.EpochChange.MarshalToSizedBufferVT(dAtA[:i])
+	if m.EpochNews != nil {
+		size, err := m.EpochNews.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2168,14 +2168,14 @@ func (m *HomeMessage_Resume) SizeVT() (n int) {
 	n += 2
 	return n
 }
-func (m *HomeMessage_EpochChange) SizeVT() (n int) {
+func (m *HomeMessage_EpochNews) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.EpochChange != nil {
-		l = m.EpochChange.SizeVT()
+	if m.EpochNews != nil {
+		l = m.EpochNews.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4234,7 +4234,7 @@ func (m *HomeMessage) UnmarshalVT(dAtA []byte) error {
 			m.Kind = &HomeMessage_Resume{Resume: b}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EpochChange", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochNews", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4261,16 +4261,16 @@ func (m *HomeMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*HomeMessage_EpochChange); ok {
-				if err := oneof.EpochChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*HomeMessage_EpochNews); ok {
+				if err := oneof.EpochNews.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &EpochChange{}
+				v := &EpochNews{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &HomeMessage_EpochChange{EpochChange: v}
+				m.Kind = &HomeMessage_EpochNews{EpochNews: v}
 			}
 			iNdEx = postIndex
 		case 5:
@@ -8492,7 +8492,7 @@ func (m *HomeMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Kind = &HomeMessage_Resume{Resume: b}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EpochChange", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochNews", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8519,16 +8519,16 @@ func (m *HomeMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*HomeMessage_EpochChange); ok {
-				if err := oneof.EpochChange.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*HomeMessage_EpochNews); ok {
+				if err := oneof.EpochNews.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &EpochChange{}
+				v := &EpochNews{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &HomeMessage_EpochChange{EpochChange: v}
+				m.Kind = &HomeMessage_EpochNews{EpochNews: v}
 			}
 			iNdEx = postIndex
 		case 5:

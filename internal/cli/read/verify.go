@@ -145,7 +145,7 @@ func checkAccusation(lineage *cert.Lineage, raw []byte) (report, error) {
 	// Verify found the member's key, so some roster lists it.
 	roster := lineage.Roster()
 	for roster.Member(verdict.Member) == nil {
-		roster = lineage.At(roster.Epoch - 1)
+		roster = lineage.Until(roster.Epoch - 1).Roster()
 	}
 	return lieVerdict{true, "accusation", accused{roster.Member(verdict.Member).Name, roster.Epoch != lineage.Roster().Epoch}, verdict.String()}, nil
 }

@@ -55,7 +55,7 @@ func locate(path string) (controller, error) {
 		return controller{}, err
 	}
 	genesis := install.Genesis(c.Genesis, c.Lineage)
-	for r := c.Lineage.Roster(); r != nil; r = c.Lineage.At(r.Epoch - 1) {
+	for r := range c.Lineage.Rosters() {
 		if m := r.WithKey(c.Key.Public().Array()); m != nil {
 			owner := store.Owner{Cluster: r.Cluster, Member: m.ID}
 			return controller{c, rescue.Folder{Disk: disk, Dir: c.DataDir, Owner: owner, Genesis: genesis}}, nil

@@ -188,8 +188,8 @@ func saveOrder(dir string, order *rescue.Order) error {
 func describe(w io.Writer, o *rescue.Order, kept *plan.Plan) {
 	old, next, recovery := o.Lineage.Roster(), o.Roster, o.Change.GetRecovery()
 	fmt.Fprintf(w, "Recovery %.12s of cluster %.12s\n", o.Digest(), next.Cluster)
-	fmt.Fprintf(w, "Epoch %d keeps everything up to version %d, of %s, and starts from root %.6x.\n",
-		next.Epoch, recovery.Version-1, time.UnixMicro(recovery.Time).UTC().Format(time.RFC3339), recovery.Root)
+	fmt.Fprintf(w, "Epoch %d keeps everything up to version %d, of %s, and starts as version %d from root %.6x.\n",
+		next.Epoch, next.Kept(), time.UnixMicro(recovery.Time).UTC().Format(time.RFC3339), recovery.Version, recovery.Root)
 	if o.Lossless() {
 		fmt.Fprintln(w, "It accepts no loss. If anyone shows a later version that was saved, the order is void, and its controllers stop.")
 	} else {

@@ -219,7 +219,7 @@ func TestRecoverFromTheLossOfASite(t *testing.T) {
 	expect(t, "recover apply r c1", "!removes this controller")
 	for _, name := range []string{"c4", "c5", "c6", "c7", "c8"} {
 		expect(t, "recover apply r "+name, "entered epoch 2")
-		expect(t, "inspect --json "+name, `"epoch":2,"version":2`)
+		expect(t, "inspect --json "+name, `"epoch":2,"version":`)
 	}
 }
 

@@ -20,12 +20,16 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+// begun returns an order as it is passed on once the new controllers have certified a block, as they can by themselves if they are a quorum.
+func (s *site) begun(change *pb.EpochChange) []*pb.EpochChange {
+	next := must.Get(s.Lineage.Follow(change))
+	first := cert.Header{Epoch: next.Roster().Epoch, Term: 1, Height: change.GetRecovery().Version + 1}
+	return next.News(s.Lineage.Roster().Epoch, chain.Certify(s.Cluster, next.Roster(), cert.Commit, &first))
+}
+
 // follows reports whether a running controller enters the epoch that it hears of, from a member or from a stranger.
-// The new controllers have certified a block, as they can by themselves if they are a quorum.
 func (s *site) follows(id ident.Member, change *pb.EpochChange) bool {
-	next := must.Get(s.Lineage.Follow(change)).Roster()
-	first := cert.Header{Epoch: next.Epoch, Term: 1, Height: change.GetRecovery().Version + 1}
-	news := &pb.EpochNews{Changes: []*pb.EpochChange{change}, Begun: chain.Certify(s.Cluster, next, cert.Commit, &first)}
+	news := &pb.EpochNews{Changes: s.begun(change)}
 	var entered []bool
 	for _, news := range []replica.Event{
 		replica.Received{From: 1, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_EpochNews{EpochNews: news}}},
@@ -98,7 +102,7 @@ func TestLostSitesThatComeBackKeepNobodyFromTheRecovery(t *testing.T) {
 	must.Pass(t, err)
 	must.Pass(t, errors.Join(order.Sign(s.Operators[0]), order.Sign(s.Operators[1])))
 	s.reach(s.Next(1, 1), committed, 4, 5)
-	if _, err := s.Lineage.FollowFrom(s.Head.Header, order.Change); err != nil {
+	if _, err := s.Lineage.Advance(s.Head.Header.Version(), s.begun(order.Change)); err != nil {
 		t.Errorf("a switch or reader stays with the removed controllers: %v", err)
 	}
 	if !s.follows(5, order.Change) {

@@ -73,7 +73,7 @@ func extend(trusted, other *cert.Lineage) (_ *cert.Lineage, err error) {
 
 // recoveryOf returns the digest of the order that started an epoch, or zero if none did.
 func recoveryOf(l *cert.Lineage, epoch uint64) ident.Hash {
-	if l.At(epoch-1) != nil {
+	if l.AnchorOf(epoch) != (cert.Header{}) {
 		if r := l.Since(epoch - 1)[0].GetRecovery(); r != nil {
 			return cert.RecoveryDigest(l.At(epoch).Hash, r)
 		}

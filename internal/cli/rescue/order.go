@@ -41,9 +41,10 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*O
 	if len(s.Doubts) > 0 && !acceptLoss {
 		return nil, snapshot.Snapshot{}, fmt.Errorf("%w: %s", ErrLoss, strings.Join(s.Doubts, "; "))
 	}
-	founders := s.Lineage.Founders()
-	roster.LastRecovery, roster.RecoveredFrom = roster.Epoch, s.last
-	roster.Terms = &pb.RecoveryTerms{Founders: founders[:], Survivors: s.sealed}
+	roster.RecoveredFrom, roster.Terms = s.last, &pb.RecoveryTerms{Survivors: s.sealed}
+	if err := s.Lineage.Order(roster, s.View.Version(), until); err != nil {
+		return nil, snapshot.Snapshot{}, err
+	}
 	if !s.ApplyBy.IsZero() {
 		roster.Terms.ApplyBy = s.ApplyBy.UnixMicro()
 	}
@@ -124,7 +125,7 @@ func ParseOrder(raw []byte) (*Order, error) {
 	if old := o.Lineage.Roster(); o.Roster.Threshold != old.Threshold || !slices.Equal(o.Roster.Operators, old.Operators) {
 		return nil, errors.New("a recovery order may not change the operators")
 	}
-	if o.Roster.LastRecovery != o.Roster.Epoch || o.Roster.Terms == nil {
+	if o.Roster.LastRecovery != o.Roster.Epoch || o.Roster.Terms.GetFollows() == nil {
 		return nil, errors.New("the order is of an earlier release; draft it again with this one")
 	}
 	// What they are shown rests on the order's own trust file. If that is false, nobody follows the order.

@@ -88,8 +88,8 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 	}
 	switch held := state.Head.Header.Version(); {
 	case state.Lineage.Roster().Epoch < anchor.Epoch:
-		if held >= anchor.Height && !acceptLoss {
-			return fmt.Errorf("%w: this folder holds version %d, and the order keeps only up to %d", ErrLoss, held, anchor.Height-1)
+		if held > order.Roster.Kept() && !acceptLoss {
+			return fmt.Errorf("%w: this folder holds version %d, and the order keeps only up to %d", ErrLoss, held, order.Roster.Kept())
 		}
 		if survivor && seal != relied && !acceptLoss {
 			return fmt.Errorf("%w: this folder's seal was lifted after it gave its evidence, so it may have voted since", ErrLoss)

@@ -190,7 +190,7 @@ func TestPossibleLossMustBeAccepted(t *testing.T) {
 		if _, _, err := salvage.Draft(withoutDC1(salvage), false, now); !errors.Is(err, ErrLoss) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", want, err)
 		}
-		if _, view, err := salvage.Draft(withoutDC1(salvage), true, now); err != nil || view.Head.Header.Height != 2 {
+		if order, _, err := salvage.Draft(withoutDC1(salvage), true, now); err != nil || order.Roster.Kept() != 1 {
 			t.Errorf("%s, accepted: %v", want, err)
 		}
 	}
@@ -204,7 +204,7 @@ func TestRecoveryFollowsAFinalChangeOfMembers(t *testing.T) {
 	salvage := s.gather(survivors...)
 	order, view := s.signed(salvage)
 	must.Pass(t, s.folders[4].Recover(order, view, false))
-	if got := must.Get(s.folders[4].Backup()).Head.Header; got.Epoch != s.Head.Header.Epoch+1 || got.Height != last.Head.Header.Height+1 {
+	if got := must.Get(s.folders[4].Backup()).Head.Header; got.Epoch != s.Head.Header.Epoch+1 || order.Roster.Kept() != last.Head.Header.Height {
 		t.Fatalf("got %+v", got)
 	}
 }

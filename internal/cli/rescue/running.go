@@ -83,7 +83,7 @@ func (o *Order) CheckWithdrawal() error {
 func (o *Order) Binds(self ident.Member, held durable.State) error {
 	lineage, err := o.after(held.Lineage)
 	if err == nil {
-		_, err = lineage.Until(o.Lineage.Roster().Epoch).FollowAs(self, held.Memory, held.Head.Header, o.Change)
+		err = lineage.Until(o.Roster.Epoch).Binds(lineage.Until(o.Roster.Epoch-1), self, held.Memory, held.Head.Header)
 	}
 	return err
 }

@@ -136,7 +136,7 @@ func (s *Salvage) fallBack(sources []snapshot.Snapshot) error {
 		if err != nil {
 			return err
 		}
-		s.View = next.At(s.View.Version(), s.View.Time()) // The next number is that of a lost version.
+		s.View = next.At(s.View.Version(), s.View.Time())
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ func (o *Order) Start(source snapshot.Snapshot) (snapshot.Snapshot, error) {
 	var roster pb.Roster
 	_ = roster.UnmarshalVT(o.Roster.Raw) // It has been parsed before.
 	recovery := o.Change.GetRecovery()
-	kept, proved := recovery.Version-1, s.View.Version()
+	kept, proved := o.Roster.Kept(), s.View.Version()
 	if !bytes.Equal(roster.RecoveredFrom, s.last) || kept > proved || o.Lossless() && kept < proved || recovery.Time != s.View.Time() {
 		return snapshot.Snapshot{}, fmt.Errorf("the order was not drafted from the view that comes with it, which is version %d", proved)
 	}

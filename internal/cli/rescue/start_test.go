@@ -84,9 +84,9 @@ func TestAnOrderWithAFalseTrustFileIsFollowedByNobody(t *testing.T) {
 		t.Error("signers are shown another trust file than the order names")
 	}
 
-	salvage.Lineage = forged
-	order, _, err = salvage.Draft(next, false, now)
-	must.Pass(t, err)
+	must.Pass(t, forged.Order(next, 1, now))
+	next.Terms.Follows[0].Roster = s.Lineage.Roster().Hash[:]
+	order.Change.Roster = must.Get(next.MarshalVT())
 	order = must.Get(ParseOrder(order.Bytes()))
 	must.Pass(t, errors.Join(order.Sign(s.Operators[0]), order.Sign(s.Operators[1])))
 	if _, err := s.Lineage.Follow(order.Change); err == nil {

@@ -14,7 +14,7 @@ func TestAReportUnderANumberFromBeforeARecoveryEndsNoConnection(t *testing.T) {
 	homes.Recover(time.Now(), homes.View())
 	c := &caller{t, homes, dial(t, homes, homes.Switches[0]), 0}
 	c.send(append(hello(), entry(report(homes, 0, 1, 0))...))
-	if c.next().GetEpochChange() == nil || c.next().GetRecord() == nil {
+	if c.next().GetEpochNews() == nil || c.next().GetRecord() == nil {
 		t.Fatal("it is not told of the recovery")
 	}
 	c.send(query(&pb.RecordQuery{Scope: &pb.RecordScope{Enrolments: []uint32{1}}}))

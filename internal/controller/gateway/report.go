@@ -111,7 +111,7 @@ func (s *session) answeredAtOnce(at evidence.Position) bool {
 	ring := s.gateway.config.Ring
 	fresh, _ := ring.Fresh()
 	switch v := ring.Latest(); {
-	case v != nil && v.Voted() && at.Compare(v.View.Position(s.sw)) <= 0:
+	case v != nil && at.Compare(v.View.Position(s.sw)) <= 0:
 		s.nudge()
 	case !fresh:
 		s.refuse(at, ErrStale)

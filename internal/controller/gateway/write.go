@@ -43,7 +43,7 @@ func (n news) equal(o news) bool { return n.epoch == o.epoch && slices.Equal(n.c
 // latest returns the newest version, or nil before the first.
 func (g *Gateway) latest() *provedVersion {
 	v := g.config.Ring.Latest()
-	if v == nil || !v.Voted() {
+	if v == nil {
 		return nil
 	}
 	p := g.proved.Load()
@@ -87,11 +87,15 @@ func (s *session) appendOwed(b []byte) []byte {
 	newsDue := s.takeNewsDue()
 	v := g.latest()
 	// The lineage is read after the version, so that it reaches the version's epoch.
-	if lineage := g.config.Ring.Lineage(); lineage.Roster().Epoch > s.epoch {
-		for _, change := range lineage.Since(s.epoch) {
-			b = transport.AppendMessage(b, &pb.HomeMessage{Kind: &pb.HomeMessage_EpochChange{EpochChange: change}})
+	for s.epoch < g.config.Ring.Lineage().Roster().Epoch {
+		changes := g.config.Ring.News(s.epoch)
+		if len(changes) == 0 {
+			break
 		}
-		s.epoch = lineage.Roster().Epoch
+		b = transport.AppendMessage(b, &pb.HomeMessage{Kind: &pb.HomeMessage_EpochNews{EpochNews: &pb.EpochNews{Changes: changes}}})
+		for range changes {
+			s.epoch = g.config.Ring.Lineage().After(s.epoch).Epoch
+		}
 	}
 	for _, notice := range s.takeNotices() {
 		b = transport.AppendMessage(b, notice)

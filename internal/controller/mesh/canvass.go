@@ -27,7 +27,7 @@ func Canvass(ctx context.Context, self *transport.Identity, dial transport.DialF
 	config.NextProtos = []string{canvassProtocol}
 	conn, answer := tls.Client(raw, config), new(pb.Testimony)
 	_, _ = conn.Write(transport.AppendMessage(nil, lineage.Since(lineage.Roster().Epoch - 1)[0])) // A failure is met again in reading.
-	if readPart(conn, answer) != nil {
+	if readPart(conn, answer, cert.MaxChangeSize) != nil {
 		return nil
 	}
 	return answer
@@ -37,7 +37,7 @@ func Canvass(ctx context.Context, self *transport.Identity, dial transport.DialF
 func (m *Mesh) testify(ctx context.Context, conn *tls.Conn, caller transport.Key) {
 	defer closeWith(ctx, conn.NetConn())()
 	order, known := new(pb.EpochChange), m.config.Lineage()
-	if readPart(conn, order) != nil {
+	if readPart(conn, order, cert.MaxChangeSize) != nil {
 		return
 	}
 	ended, next := known.Ended(order)

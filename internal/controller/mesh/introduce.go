@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -17,8 +16,8 @@ import (
 )
 
 // A controller may sleep through the replacement of every peer that it knew. Their successors call it, and are
-// strangers to it. So a stranger is told the controller's epoch in place of the greeting, and may answer with its newest
-// certificate and the changes since then. The connection serves nothing else, and the caller calls again.
+// strangers to it. So a stranger is told the controller's epoch in place of the greeting, and may answer with
+// the changes since then. The connection serves nothing else, and the caller calls again.
 
 // whoAreYou stands where the greeting would. The callee's epoch follows it.
 const whoAreYou = 1
@@ -34,44 +33,36 @@ func (m *Mesh) hearStranger(ctx context.Context, conn *tls.Conn) {
 	defer closeWith(ctx, conn.NetConn())()
 	known := m.config.Lineage()
 	_, _ = conn.Write(binary.BigEndian.AppendUint64([]byte{whoAreYou}, known.Roster().Epoch)) // A failure is met again in reading.
-	switch proven, offered := hear(conn, known); {
-	case offered == known:
+	changes := hear(conn, known).Since(known.Roster().Epoch)
+	if len(changes) == 0 {
 		m.config.Offence(transport.Stranger(conn.RemoteAddr()), errStranger)
-	case proven.Roster() == known.Roster():
-		m.config.Offence(transport.Stranger(conn.RemoteAddr()), cert.ErrNotBegun)
-	default:
-		for _, change := range proven.Since(known.Roster().Epoch) {
-			m.config.Introduced(change)
-		}
+	}
+	for _, change := range changes {
+		m.config.Introduced(change)
 	}
 }
 
-// hear reads an introduction. It returns the lineage with all its sound changes, and with those of them that are in effect.
-func hear(r io.Reader, known *cert.Lineage) (proven, offered *cert.Lineage) {
-	offered, newest := known, new(pb.Certificate)
-	for err := readPart(r, newest); err == nil; {
-		change := new(pb.EpochChange)
-		if err = readPart(r, change); err == nil {
-			var next *cert.Lineage
-			next, err = offered.Follow(change)
-			offered = cmp.Or(next, offered)
-		}
+// hear reads an introduction, and returns the lineage that it proves.
+func hear(r io.Reader, known *cert.Lineage) *cert.Lineage {
+	var news pb.EpochNews
+	if readPart(r, &news, cert.MaxNewsSize) == nil {
+		known, _ = known.Advance(0, news.Changes) // What comes before a flaw holds.
 	}
-	return offered.InEffect(known.Roster().Epoch, newest), offered
+	return known
 }
 
-// part is a certificate or a change.
+// part is a message of an exchange that is no peer's connection.
 type part interface {
 	proto.Message
 	UnmarshalVT([]byte) error
 }
 
-func readPart(r io.Reader, into part) error {
-	frame, err := transport.ReadFrame(r, cert.MaxChangeSize)
+func readPart(r io.Reader, into part, limit int) error {
+	frame, err := transport.ReadFrame(r, limit)
 	if err != nil {
 		return err
 	}
-	if _, err := transport.Weigh(frame, into.ProtoReflect().Descriptor(), 4*cert.MaxChangeSize); err != nil {
+	if _, err := transport.Weigh(frame, into.ProtoReflect().Descriptor(), 4*limit); err != nil {
 		return err
 	}
 	return into.UnmarshalVT(frame)
@@ -83,15 +74,11 @@ func (m *Mesh) introduce(conn *tls.Conn, lineage *cert.Lineage) error {
 	if err := binary.Read(conn, binary.BigEndian, &epoch); err != nil {
 		return err
 	}
-	newest := new(pb.Certificate)
-	if m.config.Newest != nil && !lineage.Begun(epoch, nil) {
-		newest = cmp.Or(m.config.Newest(), newest)
+	var newest *pb.Certificate
+	if m.config.Newest != nil {
+		newest = m.config.Newest()
 	}
-	frames := transport.AppendMessage(nil, newest)
-	for _, change := range lineage.Since(epoch) {
-		frames = transport.AppendMessage(frames, change)
-	}
-	if _, err := conn.Write(frames); err != nil {
+	if _, err := conn.Write(transport.AppendMessage(nil, &pb.EpochNews{Changes: lineage.News(epoch, newest)})); err != nil {
 		return err
 	}
 	return fmt.Errorf("%w of epoch %d", errUnknown, epoch)

@@ -13,14 +13,13 @@ import (
 // listener of the caller's, and displaces none of the peers' connections.
 const newsProtocol = "cairn-news"
 
-// News returns a lineage with the changes that a peer proves to be in effect, if the peer answers in time. Offered
-// also has any recovery that the peer cannot show to have begun.
-func News(ctx context.Context, self *transport.Identity, dial transport.DialFunc, peer cert.Member, lineage *cert.Lineage) (proven, offered *cert.Lineage) {
+// News returns a lineage with the changes that a peer proves to be in effect, if the peer answers in time.
+func News(ctx context.Context, self *transport.Identity, dial transport.DialFunc, peer cert.Member, lineage *cert.Lineage) *cert.Lineage {
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
 	defer cancel()
 	raw, err := dial(ctx, peer.PeerAddress)
 	if err != nil {
-		return lineage, lineage
+		return lineage
 	}
 	defer closeWith(ctx, raw)()
 	config := self.Client(peer.Key.Public().Array())

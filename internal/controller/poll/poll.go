@@ -68,7 +68,7 @@ func (d *Desk) Answer(now time.Time, carrier ident.Switch, parcel *pb.RelayParce
 	v := d.config.Ring.Latest()
 	fresh, _ := d.config.Ring.Fresh()
 	allowance := d.allowance(carrier)
-	if !fresh || v == nil || !v.Voted() || allowance.TokensAt(now) <= 0 || d.all.TokensAt(now) <= 0 {
+	if !fresh || v == nil || allowance.TokensAt(now) <= 0 || d.all.TokensAt(now) <= 0 {
 		return nil
 	}
 	if len(parcel.GetPath()) > receipt.MaxRelayHops || len(parcel.GetContent()) > receipt.MaxPoll {
@@ -88,10 +88,11 @@ func (d *Desk) Answer(now time.Time, carrier ident.Switch, parcel *pb.RelayParce
 	d.mu.Unlock()
 
 	// The lineage is read after the version, so that it reaches the version's epoch.
-	if lineage := d.config.Ring.Lineage(); lineage.Roster().Epoch > poll.Epoch {
-		for _, change := range lineage.Since(poll.Epoch) {
-			a.add(&pb.HomeMessage{Kind: &pb.HomeMessage_EpochChange{EpochChange: change}})
+	if news := (&pb.EpochNews{Changes: d.config.Ring.News(poll.Epoch)}); len(news.Changes) > 0 {
+		for len(news.Changes) > 1 && news.SizeVT() > receipt.MaxAnswer/2 { // The next poll gets the rest.
+			news.Changes = news.Changes[:len(news.Changes)-1]
 		}
+		a.add(&pb.HomeMessage{Kind: &pb.HomeMessage_EpochNews{EpochNews: news}})
 	}
 	a.news(poll)
 	a.take(poll.Entries, d.config.Submit)

@@ -188,13 +188,11 @@ func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadRespon
 	fresh, age := s.Ring.Fresh()
 	head := &pb.HeadResponse{Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}
 	if v := s.Ring.Latest(); v != nil {
-		if head.Version, head.Epoch = v.View.Version(), v.Header.Epoch; req.Certificate && v.Voted() {
+		if head.Version, head.Epoch = v.View.Version(), v.Header.Epoch; req.Certificate {
 			head.Certificate = v.Proof.GetCertificate()
 		}
 	}
-	if lineage := s.Ring.Lineage(); req.Epoch < lineage.Roster().Epoch {
-		head.Changes = lineage.Since(req.Epoch)
-	}
+	head.Changes = s.Ring.News(req.Epoch)
 	return head, s.tendHolds(ctx, req)
 }
 

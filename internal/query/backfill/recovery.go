@@ -1,6 +1,8 @@
 package backfill
 
 import (
+	"slices"
+
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 )
 
@@ -32,10 +34,9 @@ func Recoveries(l *cert.Lineage) (all []Recovery) {
 
 // epochsOf lists a lineage's epochs, oldest first.
 func epochsOf(l *cert.Lineage) (epochs []uint64) {
-	for epoch := range l.Roster().Epoch + 1 {
-		if l.At(epoch) != nil {
-			epochs = append(epochs, epoch)
-		}
+	for r := range l.Rosters() {
+		epochs = append(epochs, r.Epoch)
 	}
+	slices.Reverse(epochs)
 	return epochs
 }

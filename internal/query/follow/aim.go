@@ -22,7 +22,7 @@ func (f *Follower) aim(now time.Time) {
 			}
 			break
 		}
-		f.have = durable.Head{View: f.have.View, Header: cert.Anchor(last.Epoch+1, last.Version(), last.Time, last.Root)}
+		f.have = durable.Head{View: f.have.View, Header: lineage.AnchorOf(last.Epoch + 1)}
 	}
 	if lineage.GivenUp(target.Header) {
 		target = f.target

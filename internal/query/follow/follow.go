@@ -155,11 +155,8 @@ func (f *Follower) post(ctx context.Context, event func() error) {
 // meet makes the members of a roster the sources.
 func (f *Follower) meet(roster *cert.Roster) {
 	var sources []*source
-	hasBegun := func(ctx context.Context, l *cert.Lineage) bool {
-		return HasBegun(ctx, f.config.Identity, f.config.Dial, l)
-	}
 	for _, m := range roster.Members {
-		sources = append(sources, &source{Member: m, roster: roster, api: remote.Controller(f.config.Identity, f.config.Dial, &m), fetches: make(chan struct{}, maxFetches), hasBegun: hasBegun})
+		sources = append(sources, &source{Member: m, roster: roster, api: remote.Controller(f.config.Identity, f.config.Dial, &m), fetches: make(chan struct{}, maxFetches)})
 	}
 	f.sources.Store(&sources)
 }

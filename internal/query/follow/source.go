@@ -35,10 +35,6 @@ type source struct {
 	stop    context.CancelFunc
 	fetches chan struct{}
 
-	// Only its polls touch these.
-	hasBegun func(context.Context, *cert.Lineage) bool
-	inquired time.Time
-
 	// Only the follower's loop touches these.
 	leases  []lease
 	failure error
@@ -80,16 +76,8 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 		return o
 	}
 	o.took, o.stale = time.Since(sent), reply.Stale
-	for _, change := range reply.Changes {
-		next, err := o.lineage.FollowFrom(*known(), change)
-		if err != nil {
-			o.lineage, o.lie = lineage, fmt.Errorf("a change of membership: %w", err)
-			return o
-		}
-		o.lineage = next
-	}
-	if !o.lineage.Begun(lineage.Roster().Epoch, reply.Certificate) && !s.inquire(ctx, o.lineage) {
-		o.lineage, o.failure = lineage, cert.ErrNotBegun
+	if o.lineage, err = lineage.Advance(known().Version(), reply.Changes); err != nil {
+		o.lie = fmt.Errorf("a change of membership: %w", err)
 		return o
 	}
 	if reply.Certificate == nil {
@@ -110,15 +98,6 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 		o.lease = lease{claimed.Version(), sent.Add(min(reply.FreshFor.AsDuration(), promise))}
 	}
 	return o
-}
-
-// inquire asks others whether a recovery that the controller offers has begun, unless it has had them asked lately.
-func (s *source) inquire(ctx context.Context, l *cert.Lineage) bool {
-	if time.Since(s.inquired) < InquireEvery {
-		return false
-	}
-	s.inquired = time.Now()
-	return s.hasBegun(ctx, l)
 }
 
 // note records the outcome of a poll, and forgets the leases that have run out.

@@ -47,10 +47,6 @@ type Version struct {
 	Proof *pb.VersionProof
 }
 
-// Voted reports whether controllers have certified the version. A recovery's first has only the operators' order,
-// which is enough for a read. Switches and followers wait for the next.
-func (v *Version) Voted() bool { return len(v.Proof.GetCertificate().GetVotes()) > 0 }
-
 type slot struct {
 	*Version
 	number uint64
@@ -211,6 +207,15 @@ func (r *Ring) Age(version uint64, proposed int64) time.Duration {
 
 // Lineage returns the known rosters.
 func (r *Ring) Lineage() *cert.Lineage { return r.lineage.Load() }
+
+// News returns the changes of members since an epoch that can be shown to be in effect.
+func (r *Ring) News(since uint64) []*pb.EpochChange {
+	var newest *pb.Certificate
+	if v := r.Latest(); v != nil {
+		newest = v.Proof.GetCertificate()
+	}
+	return r.Lineage().News(since, newest)
+}
 
 // Plan returns the latest version's plan, or before the first version the one that NewRing was given.
 func (r *Ring) Plan() *plan.Plan {

@@ -64,7 +64,7 @@ func (p Pool) Enter(h Head, l *cert.Lineage) Head {
 		if h.Header.Epoch >= anchor.Epoch {
 			break
 		}
-		if b.header.Version()+1 != anchor.Height {
+		if !recoveredFrom(l, &b.header) {
 			continue
 		}
 		if locked, blocks := p.replay(h, hash); blocks != nil {

@@ -38,15 +38,22 @@ func (h Head) Enter(l *cert.Lineage) Head {
 		return h
 	}
 	v := h.View
-	if v.Version()+1 == anchor.Height && l.Since(anchor.Epoch - 1)[0].GetRecovery() != nil {
+	if recoveredFrom(l, &h.Header) {
 		if recovered, err := v.Recover(l.Roster().Raw); err == nil {
-			v = recovered
+			v = recovered.At(anchor.Height, anchor.Time)
 		}
 	}
 	if v.Version() != anchor.Height || v.Root() != anchor.Root {
 		return h
 	}
 	return Head{View: v.At(anchor.Height, anchor.Time), Header: anchor}
+}
+
+// recoveredFrom reports whether the newest epoch's order may have been made from a block's view.
+func recoveredFrom(l *cert.Lineage, h *cert.Header) bool {
+	anchor, _ := l.Anchor()
+	last, _ := l.RecoveredFrom(h.Epoch)
+	return l.IsOrdered(anchor) && (*h == last || h.Version() == l.LastKept(anchor.Epoch-1))
 }
 
 // Certified returns the head in a form that has a certificate, if there is one. The anchor that follows a

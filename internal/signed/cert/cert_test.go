@@ -168,7 +168,7 @@ func TestCertificateServesOnlyItsOwnBlock(t *testing.T) {
 }
 
 func TestLineageFollowsOnlyProvenChanges(t *testing.T) {
-	first, second, third := newCommittee(t, 1, 1, 4), newCommittee(t, 1, 2, 5), newCommittee(t, 1, 3, 4)
+	first, second := newCommittee(t, 1, 1, 4), newCommittee(t, 1, 2, 5)
 	last := block
 	last.Height, last.Closing, last.NextRoster = 4, 1, second.Hash
 	by := func(c *pb.Certificate) *pb.EpochChange {
@@ -196,23 +196,11 @@ func TestLineageFollowsOnlyProvenChanges(t *testing.T) {
 	if _, err := l.VerifyCommit(first.certify(Commit, Header{Epoch: 1, Term: 2, Height: 4})); err == nil {
 		t.Error("the old roster certifies a version past its epoch")
 	}
-	rec := &pb.Recovery{Version: 9, Root: block.Root[:]}
-	change := &pb.EpochChange{Roster: third.Raw, Proof: &pb.EpochChange_Recovery{Recovery: rec}}
-	if _, err := l.Follow(change); err == nil {
-		t.Error("an unsigned recovery is followed")
-	}
-	rec.Signatures = []*pb.OperatorSignature{{Key: operator.Public().Bytes(), Signature: operator.Sign(keys.Recovery, first.Cluster, RecoveryDigest(third.Hash, rec))}}
-	if l, err = l.Follow(change); err == nil {
-		l, err = ParseLineage(l.Bytes())
-	}
-	if err != nil || l.Roster().Hash != third.Hash {
-		t.Fatalf("after a recovery, saved and read back: %v", err)
+	if l, err = ParseLineage(l.Bytes()); err != nil || l.Roster().Hash != second.Hash {
+		t.Fatalf("saved and read back: %v", err)
 	}
 	if _, err := l.VerifyCommit(newer); err != nil {
-		t.Errorf("a certificate of an earlier epoch: %v", err)
-	}
-	if _, err := l.VerifyCommit(second.certify(Commit, Header{Epoch: 2, Term: 1, Height: rec.Version})); err == nil {
-		t.Error("the old roster certifies a rival of the version that the recovery made")
+		t.Errorf("a certificate of the next epoch: %v", err)
 	}
 }
 

@@ -10,29 +10,27 @@ import (
 func (l *Lineage) LastKept(epoch uint64) uint64 {
 	last := uint64(math.MaxUint64)
 	for i := range l.epochs {
-		if e := &l.epochs[i]; e.roster.Epoch > epoch && e.change.GetRecovery() != nil {
-			last = min(last, e.inherited())
+		if e := &l.epochs[i]; e.roster.Epoch > epoch && e.ordered() {
+			last = min(last, e.kept)
 		}
 	}
 	return last
 }
 
 // GivenUp reports whether a block came after the version that its epoch was recovered from. It is then
-// no part of the cluster's history, and a later epoch has another block of its number.
+// no part of the cluster's history, and its number is a gap, unless an earlier release's order used that again.
 func (l *Lineage) GivenUp(h Header) bool { return h.Version() > l.LastKept(h.Epoch) }
 
 // RecoveredFrom returns the last block of an epoch that a recovery ended, if the order names it. The next epoch's
 // first view is made from that block's. After a loss, the block itself may count as given up.
 func (l *Lineage) RecoveredFrom(epoch uint64) (last Header, named bool) {
-	i := l.index(epoch + 1)
-	if i < 0 || l.epochs[i].change.GetRecovery() == nil {
-		return Header{}, false
+	if next := l.After(epoch); next != nil {
+		last = l.epochs[l.index(next.Epoch)].last
 	}
-	last, err := ParseHeader(l.epochs[i].roster.recoveredFrom)
-	return last, err == nil && last.Epoch == epoch
+	return last, last.Epoch == epoch && epoch != 0
 }
 
-// AnchorOf returns the anchor of a known epoch, other than the founding one.
+// AnchorOf returns the anchor of a known epoch. It is zero for the founding one.
 func (l *Lineage) AnchorOf(epoch uint64) Header { return l.epochs[l.index(epoch)].anchor }
 
 // Ordered returns the certificate of a block that a recovery's order names. It needs no votes.
@@ -40,7 +38,7 @@ func Ordered(last Header) *pb.Certificate { return &pb.Certificate{Kind: Commit,
 
 // IsOrdered reports whether a header is the anchor of an epoch that a recovery began. The operators have signed it.
 func (l *Lineage) IsOrdered(h Header) bool {
-	return l.IsAnchor(h) && l.epochs[l.index(h.Epoch)].change.GetRecovery() != nil
+	return l.IsAnchor(h) && l.epochs[l.index(h.Epoch)].ordered()
 }
 
 // VerifyWork checks that what a block did is part of the cluster's history. It returns the block's header, and the first
@@ -49,14 +47,11 @@ func (l *Lineage) IsOrdered(h Header) bool {
 func (l *Lineage) VerifyWork(p *pb.VersionProof) (_ Header, version uint64, _ error) {
 	top, _ := ParseHeader(p.GetCertificate().GetHeader()) // VerifyVersion refuses a malformed one.
 	if last, named := l.RecoveredFrom(top.Epoch); named && last == top {
-		anchor := l.AnchorOf(top.Epoch + 1)
-		if h, err := Descend(top, p.Ancestors); err == nil && h.Version() >= anchor.Height && !l.GivenUp(anchor) {
-			return h, anchor.Height, nil
+		next := l.epochs[l.index(top.Epoch)+1]
+		if h, err := Descend(top, p.Ancestors); err == nil && h.Version() > next.kept && !l.GivenUp(next.anchor) {
+			return h, next.anchor.Height, nil
 		}
 	}
 	h, err := l.VerifyVersion(p)
 	return h, h.Version(), err
 }
-
-// Until returns the lineage as it was in a known epoch.
-func (l *Lineage) Until(epoch uint64) *Lineage { return &Lineage{l.epochs[:l.index(epoch)+1]} }

@@ -3,17 +3,17 @@ package cert
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 const (
 	trustFormat = 1
 	// maxProofSize bounds what a change holds besides its roster.
-	maxProofSize = 2*HeaderSize + (max(MaxMembers, MaxOperators)+1)*maxEndorsementSize
+	maxProofSize = 2*HeaderSize + (MaxMembers+MaxOperators+2)*maxEndorsementSize
 	// MaxChangeSize bounds an encoded change of epoch.
 	MaxChangeSize = maxRosterSize + maxProofSize
 	// MaxAncestors bounds the headers in a pb.VersionProof.
@@ -32,16 +32,15 @@ type epoch struct {
 	roster *Roster
 	change *pb.EpochChange // It is nil for the first.
 	anchor Header
+	// kept is the last version that it takes from the epoch before.
+	kept uint64
+	// last is the block whose view a recovery started from, if the order names it.
+	last Header
 }
 
-// inherited returns the last version that the epoch takes from the one before. A recovery's anchor is a
-// version of its own, and the old roster may have certified another under that number.
-func (e *epoch) inherited() uint64 {
-	if e.change.GetRecovery() != nil {
-		return max(e.anchor.Height, 1) - 1
-	}
-	return e.anchor.Height
-}
+func (e *epoch) ordered() bool { return e.change.GetRecovery() != nil }
+
+func (l *Lineage) newest() *epoch { return &l.epochs[len(l.epochs)-1] }
 
 // NewLineage starts a lineage at a roster that the caller trusts.
 func NewLineage(first *Roster) *Lineage { return &Lineage{[]epoch{{roster: first}}} }
@@ -84,7 +83,31 @@ func (l *Lineage) Bytes() []byte {
 func (l *Lineage) Cluster() ident.Cluster { return l.epochs[0].roster.Cluster }
 
 // Roster returns the newest roster.
-func (l *Lineage) Roster() *Roster { return l.epochs[len(l.epochs)-1].roster }
+func (l *Lineage) Roster() *Roster { return l.newest().roster }
+
+// Rosters yields every roster, newest first. An order may have skipped some epochs' numbers.
+func (l *Lineage) Rosters() iter.Seq[*Roster] {
+	return func(yield func(*Roster) bool) {
+		for _, e := range slices.Backward(l.epochs) {
+			if !yield(e.roster) {
+				return
+			}
+		}
+	}
+}
+
+// After returns the first roster after an epoch, or nil.
+func (l *Lineage) After(number uint64) *Roster {
+	if n := len(l.Since(number)); n > 0 {
+		return l.epochs[len(l.epochs)-n].roster
+	}
+	return nil
+}
+
+// Until returns the lineage as it was in an epoch.
+func (l *Lineage) Until(number uint64) *Lineage {
+	return &Lineage{l.epochs[:len(l.epochs)-len(l.Since(number))]}
+}
 
 // At returns the roster of an epoch, or nil.
 func (l *Lineage) At(epoch uint64) *Roster {
@@ -101,7 +124,7 @@ func (l *Lineage) index(number uint64) int {
 // Anchor returns the newest epoch's anchor. The founding epoch's comes from the founding plan, not
 // from here.
 func (l *Lineage) Anchor() (anchor Header, known bool) {
-	return l.epochs[len(l.epochs)-1].anchor, len(l.epochs) > 1
+	return l.newest().anchor, len(l.epochs) > 1
 }
 
 // IsAnchor reports whether a header is the anchor of any epoch but the founding one.
@@ -121,18 +144,8 @@ func (l *Lineage) Since(epoch uint64) []*pb.EpochChange {
 	return changes
 }
 
-// KnownTo returns the lineage Through the change that removed a controller's key, or all of it. It reports
-// false if no roster has the key.
-func (l *Lineage) KnownTo(key [keys.PublicSize]byte) (*Lineage, bool) {
-	for _, e := range slices.Backward(l.epochs) {
-		if e.roster.WithKey(key) != nil {
-			return l.Through(e.roster.Epoch + 1), true
-		}
-	}
-	return nil, false
-}
-
-// Follow checks that a change leads from the newest roster to the next, and returns the longer lineage.
+// Follow checks that a change leads from the newest roster to the next, and returns the longer lineage. It takes
+// an order that has yet to be carried out, and so is only for files that the caller trusts. See Advance.
 func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
 	old := l.Roster()
 	next, err := ParseRoster(old.Cluster, change.GetRoster())
@@ -145,39 +158,36 @@ func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
 	if change.SizeVT() > len(next.Raw)+maxProofSize {
 		return nil, fmt.Errorf("the change to epoch %d is padded", next.Epoch)
 	}
-	anchor, err := anchorOf(old, next, change)
+	e := epoch{roster: next, change: Bare(change)}
+	if !e.ordered() {
+		err = e.checkEnd(old)
+	} else if err = l.checkOrder(&e); err == nil && shown(change) {
+		err = e.checkFirst()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the change to epoch %d: %w", next.Epoch, err)
-	}
-	e := epoch{next, Bare(change), anchor}
-	if terms, founders := e.terms(), l.Founders(); terms != nil && !slices.Equal(terms.Founders, founders[:]) {
-		return nil, fmt.Errorf("the order for epoch %d was drafted with a false trust file", next.Epoch)
 	}
 	return &Lineage{append(slices.Clip(l.epochs), e)}, nil
 }
 
-func anchorOf(old, next *Roster, change *pb.EpochChange) (Header, error) {
-	if rec := change.GetRecovery(); rec != nil {
-		root, err := ident.HashOf(rec.Root)
-		if err != nil {
-			return Header{}, err
-		}
-		err = old.VerifyOperators(keys.Recovery, RecoveryDigest(next.Hash, rec), rec.Signatures)
-		return Anchor(next.Epoch, rec.Version, rec.Time, root), err
+// checkEnd checks the certificate that ended the epoch before, and fills in what it says.
+func (e *epoch) checkEnd(old *Roster) error {
+	h, err := old.VerifyCommit(e.change.GetCertificate())
+	if err == nil && h.NextRoster != e.roster.Hash {
+		err = errors.New("the certified block does not name this roster")
 	}
-	h, err := old.VerifyCommit(change.GetCertificate())
-	if err != nil {
-		return Header{}, err
-	}
-	if h.NextRoster != next.Hash {
-		return Header{}, errors.New("the certified block does not name this roster")
-	}
-	return Anchor(next.Epoch, h.Version(), h.Time, h.Root), nil
+	e.anchor, e.kept = Anchor(e.roster.Epoch, h.Version(), h.Time, h.Root), h.Version()
+	return err
 }
 
-// RecoveryDigest returns what operators sign to start the epoch of the roster with that hash.
-func RecoveryDigest(roster ident.Hash, rec *pb.Recovery) ident.Hash {
-	return digest(append(roster[:], rec.Root...), rec.Version, uint64(rec.Time))
+// checkFirst checks that an order was carried out. Votes that name no roster may be a rival's, even under an earlier release's order.
+func (e *epoch) checkFirst() error {
+	first := e.change.GetRecovery().First
+	if !e.roster.Names(first) {
+		return errors.New("its certificate is of another roster")
+	}
+	_, err := e.roster.VerifyCommit(first)
+	return err
 }
 
 // VerifyCommit checks a commit certificate of any known epoch, and returns its block's header.
@@ -201,9 +211,10 @@ func (l *Lineage) VerifyVersion(p *pb.VersionProof) (Header, error) {
 		return Header{}, err
 	}
 	// A recovery with a loss may go back past the start of the epoch that it fences off.
-	if slices.ContainsFunc(l.epochs[i+1:], func(later epoch) bool { return h.Version() > later.inherited() }) {
+	if slices.ContainsFunc(l.epochs[i+1:], func(later epoch) bool { return h.Version() > later.kept }) {
 		return Header{}, fmt.Errorf("epoch %d had ended before version %d", h.Epoch, h.Version())
 	}
+	// An archive may hold no other proof of the headers that an order names.
 	if last, named := l.RecoveredFrom(top.Epoch); (named && last == top || l.IsOrdered(top)) && len(p.Certificate.Votes) == 0 {
 		return h, nil
 	}

@@ -44,7 +44,7 @@ type Roster struct {
 	LastRecovery uint64
 	// recoveredFrom is for Lineage.RecoveredFrom.
 	recoveredFrom []byte
-	// Terms are those of that recovery, or nil. They must not be changed.
+	// Terms are those of the recovery that began the epoch, or nil. Earlier releases copied them to later rosters.
 	Terms *pb.RecoveryTerms
 	// Raw is the encoded roster, and Hash its hash.
 	Raw  []byte
@@ -120,9 +120,9 @@ func (r *Roster) addMember(m *pb.Member) error {
 	return nil
 }
 
-// Follows checks that the roster may come right after another.
+// Follows checks that the roster may come right after another. Only an order may skip epochs, and it follows only the rosters that it names.
 func (r *Roster) Follows(old *Roster) error {
-	if r.Epoch != old.Epoch+1 {
+	if named := predecessor(r.Terms, old) >= 0; r.Epoch <= old.Epoch || !named && (r.Epoch != old.Epoch+1 || r.Terms.GetFollows() != nil) {
 		return fmt.Errorf("epoch %d does not follow epoch %d", r.Epoch, old.Epoch)
 	}
 	if r.Format < old.Format {
@@ -180,6 +180,10 @@ func (r *Roster) Key(id ident.Member) *keys.Verifier[keys.Controller] {
 	return nil
 }
 
+func (r *Roster) operator(key []byte) int {
+	return slices.IndexFunc(r.Operators, func(k keys.Public[keys.Operator]) bool { return slices.Equal(k.Bytes(), key) })
+}
+
 // VerifyOperators checks that enough distinct operators signed the message whose hash is digest.
 func (r *Roster) VerifyOperators(purpose keys.Purpose[keys.Operator], digest ident.Hash, sigs []*pb.OperatorSignature) error {
 	if len(sigs) > len(r.Operators) {
@@ -187,7 +191,7 @@ func (r *Roster) VerifyOperators(purpose keys.Purpose[keys.Operator], digest ide
 	}
 	signed := map[int]bool{}
 	for _, s := range sigs {
-		i := slices.IndexFunc(r.Operators, func(k keys.Public[keys.Operator]) bool { return slices.Equal(k.Bytes(), s.GetKey()) })
+		i := r.operator(s.GetKey())
 		if i < 0 {
 			return errors.New("signed by a key that is not an operator's")
 		}

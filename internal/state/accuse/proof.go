@@ -81,7 +81,7 @@ func LineageKeys(l *cert.Lineage) Keys { return lineageKeys{l} }
 type lineageKeys struct{ *cert.Lineage }
 
 func (l lineageKeys) ControllerKey(m ident.Member) *keys.Verifier[keys.Controller] {
-	for r := l.Roster(); r != nil; r = l.At(r.Epoch - 1) {
+	for r := range l.Rosters() {
 		if key := r.Key(m); key != nil {
 			return key
 		}

@@ -30,7 +30,7 @@ type Controller struct {
 func (p *Plan) NextRoster() *pb.Roster {
 	next := new(pb.Roster)
 	_ = next.UnmarshalVT(p.Roster().Raw) // It has been parsed before.
-	next.Epoch, next.Format = next.Epoch+1, cert.RosterFormat
+	next.Epoch, next.Format, next.Terms, next.RecoveredFrom = next.Epoch+1, cert.RosterFormat, nil, nil
 	return next
 }
 

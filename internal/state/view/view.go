@@ -124,7 +124,7 @@ func (s *state) deriveStandings() {
 	}
 }
 
-// Recover returns the next version, under the roster that the operators have signed a recovery for.
+// Recover returns the version that an epoch starts with, under the roster that the operators have signed a recovery for.
 func (v *View) Recover(roster []byte) (*View, error) {
 	p, err := v.plan.Recover(roster)
 	if err != nil {
@@ -133,7 +133,7 @@ func (v *View) Recover(roster []byte) (*View, error) {
 	ed := v.Edit()
 	ed.replan(p)
 	ed.fenceStreams(0)
-	return ed.Finish(v.version+1, v.time), nil
+	return ed.Finish(max(v.version+1, p.Roster().Terms.GetStart()), v.time), nil
 }
 
 // At returns the same content as another version, or at another time. The root covers neither.

@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -17,7 +18,7 @@ func TestASwitchFollowsNoOrderThatWasNeverCarriedOut(t *testing.T) {
 	// The first accepts a loss, and the second seems to lose nothing.
 	for _, change := range []*pb.EpochChange{w.Drafted(sealed, sealed.Time()).Since(0)[0], w.Abandoned(w.View()).Since(0)[0]} {
 		for _, home := range w.Plan.Roster().Members {
-			_ = n.machine.Receive(w.now, home.ID, &pb.HomeMessage{Kind: &pb.HomeMessage_EpochChange{EpochChange: change}})
+			_ = n.machine.Receive(w.now, home.ID, news(change))
 		}
 		if epoch := n.machine.Roster().Epoch; epoch != 1 {
 			t.Fatalf("it is in epoch %d", epoch)
@@ -27,7 +28,7 @@ func TestASwitchFollowsNoOrderThatWasNeverCarriedOut(t *testing.T) {
 	w.timeTo(n.setFlow(2, "east"))
 }
 
-func TestASwitchAsksTheNewControllersAboutAnOrderFromARemovedHome(t *testing.T) {
+func TestASwitchTakesAnOrderFromAHomeThatItRemoves(t *testing.T) {
 	w := started(t, 1, 1)
 	key, machine := w.Switches[0].Public(), w.nodes[0].machine
 	var homes []ident.Member
@@ -35,7 +36,9 @@ func TestASwitchAsksTheNewControllersAboutAnOrderFromARemovedHome(t *testing.T) 
 		homes = append(homes, m.ID)
 	}
 	order := w.Drafted(w.View(), w.View().Time(), homes...)
-	if err := machine.Receive(w.now, homes[0], &pb.HomeMessage{Kind: &pb.HomeMessage_EpochChange{EpochChange: order.Since(0)[0]}}); err != nil {
+	anchor, _ := order.Anchor()
+	first := chain.Certify(w.Cluster, order.Roster(), cert.Commit, &cert.Header{Epoch: 2, Term: 1, Height: anchor.Height + 1})
+	if err := machine.Receive(w.now, homes[0], news(order.News(1, first)...)); err != nil {
 		t.Fatal(err)
 	}
 	dialled := machine.Flush(w.now).Homes

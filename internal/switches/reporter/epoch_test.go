@@ -18,7 +18,7 @@ func TestAChangeOfRosterIsNotReadAgainForEachHome(t *testing.T) {
 	if w.settle(); w.timeTo(n.setFlow(0, "east")) == 0 || n.machine.Roster().Epoch != 2 {
 		t.Fatalf("the switch is in epoch %d", n.machine.Roster().Epoch)
 	}
-	change := &pb.HomeMessage{Kind: &pb.HomeMessage_EpochChange{EpochChange: w.Ring.Lineage().Since(1)[0]}}
+	change := news(w.Ring.Lineage().Since(1)[0])
 	if allocs := testing.AllocsPerRun(100, func() { _ = n.machine.Receive(w.now, n.homes[0].ID, change) }); allocs > 0 {
 		t.Errorf("a change that it has followed costs %v allocations", allocs)
 	}

@@ -156,8 +156,8 @@ func (c *conn) sendReceipt() {
 
 func (c *conn) prove(scope *pb.RecordScope) {
 	ring := c.node.world.Ring
-	for _, change := range ring.Lineage().Since(c.epoch) {
-		c.send(&pb.HomeMessage{Kind: &pb.HomeMessage_EpochChange{EpochChange: change}})
+	if changes := ring.News(c.epoch); len(changes) > 0 {
+		c.send(news(changes...))
 	}
 	c.epoch = ring.Lineage().Roster().Epoch
 	c.send(record(ring.Latest(), c.node.id, scope))
@@ -197,4 +197,8 @@ func record(v *versions.Version, sw ident.Switch, scope *pb.RecordScope) *pb.Hom
 
 func refusal(at evidence.Position, reason pb.RefusalReason) *pb.HomeMessage {
 	return &pb.HomeMessage{Kind: &pb.HomeMessage_Refusal{Refusal: &pb.ReportRefusal{Reason: reason, Boot: at.Boot, Seq: at.Seq}}}
+}
+
+func news(changes ...*pb.EpochChange) *pb.HomeMessage {
+	return &pb.HomeMessage{Kind: &pb.HomeMessage_EpochNews{EpochNews: &pb.EpochNews{Changes: changes}}}
 }

@@ -54,8 +54,6 @@ type home struct {
 	busy int
 	// strainedAt is when it last refused a report as busy or stale, and staleAt when it last said that it was stale, or no longer.
 	strainedAt, staleAt time.Time
-	// offered is the lineage after the changes of membership that it has sent, or nil.
-	offered *cert.Lineage
 }
 
 // calm reports whether the home has lately taken all that it was sent. Only such a home's proofs say
@@ -140,7 +138,7 @@ func (m *Machine) chooseHomes() {
 	} else {
 		scout.member = 0
 	}
-	m.out.Homes, m.out.Scout = m.withOffered(m.out.Homes), scout.member
+	m.out.Scout = scout.member
 }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

@@ -153,7 +153,7 @@ func FuzzHomeMessage(f *testing.F) {
 	whole := &pb.RecordScope{Ports: &pb.PortSpan{}, Flows: &pb.FlowSpan{}, Enrolments: []uint32{0, 1}, Standings: true, Floors: true}
 	f.Add(must.Get(record(seeds.Ring.Latest(), 0, whole).MarshalVT()))
 	f.Add(must.Get(refusal(evidence.Position{Boot: 1, Seq: 2}, pb.RefusalReason_REFUSAL_REASON_STALE).MarshalVT()))
-	f.Add(must.Get((&pb.HomeMessage{Kind: &pb.HomeMessage_EpochChange{EpochChange: &pb.EpochChange{Roster: seeds.Plan.Roster().Raw}}}).MarshalVT()))
+	f.Add(must.Get(news(&pb.EpochChange{Roster: seeds.Plan.Roster().Raw}).MarshalVT()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		message := new(pb.HomeMessage)
 		if message.UnmarshalVTUnsafe(slices.Clone(data)) != nil {

@@ -1,8 +1,6 @@
 package reporter
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,68 +34,19 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		h.hold = kind.Hold
 	case *pb.HomeMessage_Crowded, *pb.HomeMessage_Silent, *pb.HomeMessage_Stalled:
 		m.homes.choice.Hear(from, message)
-	case *pb.HomeMessage_EpochChange:
-		return m.receiveChange(h, kind.EpochChange)
+	case *pb.HomeMessage_EpochNews:
+		return m.receiveNews(kind.EpochNews.GetChanges())
 	}
 	return nil // A later release may have more to say.
 }
 
-// receiveChange follows a change of membership. A recovery waits for the home's first record of the new epoch, which shows that it was carried out.
-func (m *Machine) receiveChange(h *home, change *pb.EpochChange) error {
-	known := m.lineage
-	if h.offered != nil && h.offered.Roster().Epoch > known.Roster().Epoch {
-		known = h.offered
+// receiveNews follows changes of membership. Every home sends them.
+func (m *Machine) receiveNews(changes []*pb.EpochChange) error {
+	next, err := m.lineage.Advance(m.stream.header.Version(), changes)
+	if next != m.lineage {
+		m.adopt(next)
 	}
-	if bytes.Equal(change.GetRoster(), known.Roster().Raw) { // Every home sends it.
-		return nil
-	}
-	next, err := cert.ParseRoster(known.Cluster(), change.GetRoster())
-	if err != nil || next.Epoch <= known.Roster().Epoch {
-		return err
-	}
-	if h.offered, err = known.FollowFrom(m.stream.header, change); err != nil {
-		return err
-	}
-	if known == m.lineage && h.offered.Begun(known.Roster().Epoch, nil) {
-		m.adopt(h.offered)
-		return nil
-	}
-	m.chooseHomes()
-	return m.followOffer(h, nil)
-}
-
-// withOffered adds the homes that the switch would have after each recovery that it has been offered. A controller
-// that the recovery removed never gets a certificate of the new epoch, so the switch must ask those that would.
-func (m *Machine) withOffered(homes []*cert.Member) []*cert.Member {
-	roster := m.lineage.Roster()
-	for _, h := range m.homes.all {
-		if h.offered == nil || h.offered.Roster().Epoch <= roster.Epoch {
-			continue
-		}
-		for _, next := range Homes(h.offered.Roster(), m.config.Key.Public(), nil) {
-			known := roster.Member(next.ID)
-			rival := known != nil && known.Key.Public() != next.Key.Public()
-			if !rival && !slices.ContainsFunc(homes, func(o *cert.Member) bool { return o.ID == next.ID }) {
-				homes = append(homes, next)
-			}
-		}
-	}
-	return homes
-}
-
-// followOffer takes up the changes that a home has sent, if they need no certificate or it has sent one.
-func (m *Machine) followOffer(h *home, c *pb.Certificate) (err error) {
-	lineage, epoch := m.lineage, m.lineage.Roster().Epoch
-	if h.offered == nil || h.offered.Roster().Epoch <= epoch || !h.offered.Begun(epoch, c) {
-		return nil
-	}
-	for _, change := range h.offered.Since(epoch) { // Another home may have brought some of them, or rivals.
-		if lineage, err = lineage.FollowFrom(m.stream.header, change); err != nil {
-			return err
-		}
-	}
-	m.adopt(lineage)
-	return nil
+	return err
 }
 
 // adopt takes a longer lineage, which has been checked against the switch's own.
@@ -123,12 +72,6 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 	c, err := receipt.Peek(record.GetCertificate())
 	if err != nil {
 		return err
-	}
-	if c.Header.Epoch > m.lineage.Roster().Epoch {
-		var votes pb.Certificate
-		if err := cmp.Or(votes.UnmarshalVT(c.Raw), m.followOffer(h, &votes)); err != nil {
-			return err
-		}
 	}
 	sw, scope, at := ident.Switch(record.Switch), record.Scope, stamp{c.Header.Epoch, c.Header.Version()}
 	switch {

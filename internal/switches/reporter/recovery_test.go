@@ -126,7 +126,7 @@ func TestASwitchFollowsNoOrderThatLosesWhatItSawSaved(t *testing.T) {
 	w := started(t, 2, 1)
 	sealed, n := w.View(), w.nodes[0]
 	w.timeTo(n.setFlow(1, "east"))
-	order := &pb.HomeMessage{Kind: &pb.HomeMessage_EpochChange{EpochChange: w.Abandoned(sealed).Since(0)[0]}}
+	order := news(w.Abandoned(sealed).Since(0)[0])
 	refusals := 0
 	for _, home := range w.Plan.Roster().Members {
 		if errors.Is(n.machine.Receive(w.now, home.ID, order), cert.ErrVoid) {

@@ -208,8 +208,8 @@ func (m *Machine) ReceiveAnswer(now time.Time, answer *pb.PollAnswer) (err error
 	asked, direct := r.asked, r.known != m.stream.newest
 	for i := 0; i < len(answer.Messages) && err == nil; i++ {
 		switch kind := answer.Messages[i].GetKind().(type) {
-		case *pb.HomeMessage_EpochChange:
-			err = m.receiveChange(via, kind.EpochChange)
+		case *pb.HomeMessage_EpochNews:
+			err = m.receiveNews(kind.EpochNews.GetChanges())
 		case *pb.HomeMessage_Record:
 			r.queries, r.asked, asked = r.queries[asked:], r.asked-asked, 0
 			err = m.receiveRecord(via, kind.Record)

@@ -227,8 +227,8 @@ func (rec *records) addToLog(r *history.Record) error {
 		rec.name(roster)
 		rec.rosters[roster.Epoch] = roster
 		keepFirst(rec.epochs, roster.Epoch, r.Time)
-		if recovery := kind.Epoch.GetRecovery(); recovery != nil {
-			keepFirst(rec.recoveries, height{roster.Epoch - 1, recovery.Version - 1}, r.Time)
+		if kind.Epoch.GetRecovery() != nil {
+			keepFirst(rec.recoveries, height{roster.Epoch - 1, roster.Kept()}, r.Time)
 		}
 	}
 	return nil

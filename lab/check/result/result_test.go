@@ -66,9 +66,11 @@ func testMeasure(t *testing.T, recovered bool) {
 		switches(signed, &history.Record_Signed{Signed: &history.Signed{Entry: entry}})
 		c2(final, &history.Record_Block{Block: history.Outline(&pb.Block{Header: head.Bytes(), Entries: [][]byte{entry}})})
 		if recovered && term == 2 {
-			roster, _ := cluster.Plan.NextRoster().MarshalVT()
+			next := cluster.Plan.NextRoster()
+			must(cluster.Lineage().Order(next, head.Height, time.Time{}))
+			roster, _ := next.MarshalVT()
 			c2(signed, &history.Record_Lock{Lock: &pb.Certificate{Header: head.Bytes()}})
-			c2(final, &history.Record_Epoch{Epoch: &pb.EpochChange{Roster: roster, Proof: &pb.EpochChange_Recovery{Recovery: &pb.Recovery{Version: head.Height + 1}}}})
+			c2(final, &history.Record_Epoch{Epoch: &pb.EpochChange{Roster: roster, Proof: &pb.EpochChange_Recovery{Recovery: &pb.Recovery{Version: next.Terms.Start}}}})
 		} else {
 			c2(final, &history.Record_Commit{Commit: &history.Commit{Header: head.Bytes()}})
 		}

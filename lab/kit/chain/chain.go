@@ -5,6 +5,7 @@ package chain
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -222,7 +223,7 @@ func (c *Chain) NextEpoch() *pb.EpochChange {
 
 // Recover starts the next epoch, with the same members, on the operators' order to go on from a view of this one.
 func (c *Chain) Recover(kept *view.View) *pb.EpochChange {
-	change, v := c.order(kept, nil, nil)
+	change, v := c.order(kept, math.MaxInt64, nil)
 	c.Lineage = must.Get(c.Lineage.Follow(change))
 	c.Head, c.Term = durable.Head{View: v, Header: cert.Anchor(v.Plan().Roster().Epoch, v.Version(), v.Time(), v.Root())}, 1
 	return change
@@ -233,21 +234,22 @@ func (c *Chain) Abandoned(kept *view.View) *cert.Lineage { return c.Drafted(kept
 
 // Drafted is Abandoned, for an order that accepts the loss of what is dated up to a time, and may remove members.
 func (c *Chain) Drafted(kept *view.View, lossUntil int64, removed ...ident.Member) *cert.Lineage {
-	founders := c.Lineage.Founders()
-	change, _ := c.order(kept, &pb.RecoveryTerms{Founders: founders[:], LossUntil: lossUntil}, removed)
+	change, _ := c.order(kept, lossUntil, removed)
 	return must.Get(c.Lineage.Follow(change))
 }
 
-func (c *Chain) order(kept *view.View, terms *pb.RecoveryTerms, removed []ident.Member) (*pb.EpochChange, *view.View) {
+func (c *Chain) order(kept *view.View, lossUntil int64, removed []ident.Member) (*pb.EpochChange, *view.View) {
 	next := kept.Plan().NextRoster()
-	next.Terms = terms
+	next.Terms = &pb.RecoveryTerms{LossUntil: lossUntil}
 	next.Members = slices.DeleteFunc(next.Members, func(m *pb.Member) bool { return slices.Contains(removed, ident.Member(m.Id)) })
 	return c.Order(kept, next)
 }
 
 // Order returns a signed order to go on from a view with a roster, and the view that it starts with.
-func (c *Chain) Order(kept *view.View, next *pb.Roster) (*pb.EpochChange, *view.View) {
-	next.LastRecovery = next.Epoch
+func (c *Chain) Order(kept *view.View, next *pb.Roster, rivals ...*cert.Lineage) (*pb.EpochChange, *view.View) {
+	if err := c.Lineage.Order(next, kept.Version(), time.UnixMicro(kept.Time()), rivals...); err != nil {
+		panic(err)
+	}
 	v := must.Get(kept.Recover(must.Get(next.MarshalVT())))
 	roster, root := v.Plan().Roster(), v.Root()
 	order := &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}
