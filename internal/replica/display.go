@@ -19,7 +19,7 @@ const startPatience = time.Second
 // a quorum's do. Only then is it shown or receipted, and only a backed version makes the controller fresh.
 //
 // The others' word may never come, and a stale reader is owed the best there is. So a stale controller shows
-// all that its own disk has, though it gives no receipt for it.
+// all that its own disk has, though it gives no receipt for it. It is fresh again only once all of that is backed.
 //
 // That disk may be an old copy. So a start shows nothing until it is fresh, or has stopped getting nearer to that.
 type display struct {
@@ -30,6 +30,8 @@ type display struct {
 	backlog backlog
 	// confirmed holds for the backed versions.
 	confirmed confirmation
+	// unbacked is the newest version that has been shown, until that is backed.
+	unbacked durable.Place
 
 	// open is set once the start is over. Until then, gained is when catch-up last moved, to reach.
 	open   bool
@@ -98,7 +100,10 @@ func (r *Replica) confirm(backed durable.Place) {
 	at := r.peers.freshness.Confirmed(r.head.Header.Mark(), r.chain.committed, r.roster().Quorum())
 	head := confirmation{at, at.Add(r.limits.Promise)}
 	d.confirmed = d.backlog.confirm(head, d.confirmed, backed)
-	if s.FreshUntil, s.WritableUntil = d.confirmed.until, head.until; r.now.Before(s.FreshUntil) {
+	if s.WritableUntil = head.until; d.unbacked.Compare(backed) <= 0 {
+		s.FreshUntil, d.unbacked = d.confirmed.until, durable.Place{}
+	}
+	if r.now.Before(s.FreshUntil) {
 		s.Confirmed = d.confirmed.at // It releases barriers. One that is too old to make the controller fresh may be of versions that are not shown.
 	}
 	if len(d.backlog) > 0 && r.now.Sub(d.backlog[0].finalAt) > 2*r.limits.Promise {
@@ -118,11 +123,12 @@ func (r *Replica) show() {
 		d.backlog.skip(backed)
 		return
 	}
-	shown := backed
-	if !r.now.Add(r.limits.Pulse).Before(s.FreshUntil) { // It may be stale before the next flush.
-		shown = d.stored
+	if r.core.Voting() && r.now.Before(d.confirmed.until) {
+		r.out.Shown = d.backlog.show(backed)
+		r.wakeAt(d.confirmed.until)
+	} else if r.out.Shown = d.backlog.show(d.stored); r.out.Shown != nil {
+		d.unbacked = r.out.Shown[len(r.out.Shown)-1].Head.Place()
 	}
-	r.out.Shown = d.backlog.show(shown)
 	r.out.Backed = d.backlog.take(backed)
 }
 

@@ -109,3 +109,22 @@ func TestAControllerWhoseDiskHangsTurnsStaleAndComesBack(t *testing.T) {
 	n.Start()
 	s.awaitVote(n, 2*promise)
 }
+
+// The oracle demands that what is fresh is on a quorum's disks. Here the others' word of that comes so late that freshness comes and goes.
+func TestAControllerThatIsBarelyFreshShowsOnlyWhatIsBacked(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 3}).boot()
+	s.Load(200)
+	n := s.Nodes[6]
+	for delay := promise * 7 / 10; delay < promise*11/10; delay += promise / 50 {
+		s.Network.Impose(Rule{Kinds: Stores, To: []*Node{n}, By: delay, For: 2 * promise})
+		s.run(2 * promise)
+	}
+	s.Network.Impose(Rule{Kinds: Stores, To: []*Node{n}, For: 2 * promise})
+	if s.run(2 * promise); n.Fresh() {
+		t.Fatal("it is fresh")
+	}
+	// While stale it has shown all that it had, and the word stays behind that.
+	s.Network.Impose(Rule{Kinds: Stores, To: []*Node{n}, By: promise / 5, For: time.Hour})
+	s.await("it is fresh again", promise, n.Fresh)
+}

@@ -28,6 +28,8 @@ type ledger struct {
 	batch *sentBatch
 	// shown is the newest version that the node has given readers from its present disk.
 	shown cert.Header
+	// backed is the newest version that the process has found a quorum to have on disk.
+	backed cert.Header
 	// relapse is set if the process started from an old disk that does not show it.
 	relapse *relapse
 }
@@ -51,7 +53,7 @@ func (o *Oracle) ledger(n *Node) *ledger {
 func (o *Oracle) started(n *Node, state *durable.State) {
 	l, memory := o.ledger(n), state.Memory
 	l.written, l.synced, l.heard, l.relapse = memory.GetCounter(), memory.GetCounter(), map[ident.Member]*pb.Stamp{}, nil
-	if l.batch = nil; n.Faulty {
+	if l.batch, l.backed = nil, (cert.Header{}); n.Faulty {
 		return
 	}
 	if n.Forgetful {
