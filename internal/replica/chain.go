@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica/blocktime"
 	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/consensus"
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
@@ -12,6 +13,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -47,6 +49,9 @@ type chain struct {
 	sweep bool
 	// committed is when the newest certificate was applied.
 	committed time.Time
+	// clock dates blocks. It holds the drains of the plan in dated.
+	clock blocktime.Clock
+	dated *plan.Plan
 }
 
 // makeBlocks goes on with the next block, and has signatures checked for those after it.

@@ -91,11 +91,21 @@ func (r *Replica) runLanes() {
 	r.wakeWhen(out.Wake)
 }
 
+// wall returns the time of day that blocks are dated and judged by.
 func (r *Replica) wall() time.Time {
-	if r.wallAt == nil {
-		return r.now
+	c, wall := &r.chain, r.now
+	if r.wallAt != nil {
+		wall = r.wallAt(r.now)
 	}
-	return r.wallAt(r.now)
+	if p := r.head.View.Plan(); p != c.dated {
+		var ends []int64
+		for _, d := range p.Drains() {
+			ends = append(ends, d.Until)
+		}
+		c.clock.SetEnds(ends)
+		c.dated = p
+	}
+	return c.clock.Read(r.now, wall, r.head.Header.Time)
 }
 
 // laneHost implements lanes.Host.
@@ -109,7 +119,10 @@ func (h laneHost) CheckOpening(c *lanes.Cut) (int64, error) {
 	return h.core.CheckOpening(&pb.Opening{Handovers: c.Wire.Handovers, Lock: c.Wire.Lock}, c.Parent, c.Wire.Height-1)
 }
 
-func (h laneHost) Timely(parent, cut int64) bool { return blocktime.Admits(h.wall(), parent, cut) }
+func (h laneHost) Timely(parent, cut int64) bool {
+	now := h.wall()
+	return blocktime.Admits(now, parent, cut) && !h.chain.clock.Early(now, parent, cut)
+}
 
 func (h laneHost) Date(parent int64) int64 { return blocktime.Next(h.wall(), parent) }
 
