@@ -2,7 +2,8 @@
  * Lost memory. Member 0 rejoins as a new incarnation, and any blocks may hold its rejoin.
  *
  * The old incarnation is a voter of its own that is never stopped, which covers losing the disk at
- * any moment, and also a copy of the old disk that is still running somewhere.
+ * any moment, a witness that shows it to be old at any moment, and also a copy of the old disk that is still
+ * running somewhere. No certificate with its votes may halt a controller.
  */
 
 #define VOTERS (HONEST + 1)

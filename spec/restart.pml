@@ -2,14 +2,20 @@
  * Restart. Member 0 starts once from an older copy of its disk, unannounced, and probes its peers.
  * A crash is the case in which no vote or handover was sent after the copy was made.
  *
- * WITNESSES is how many honest peers hold one of the forgotten votes; the model picks which. If
- * the probe shows one, the member never votes again here: rejoin.pml takes over from there.
+ * With WATERMARK only its process starts, and the watermark shows whether the disk is old. Otherwise
+ * its machine does too, and it waits for more answers. The liars answer and hide what they hold, so
+ * they also stand for peers whose own disks are old or empty.
+ *
+ * WITNESSES is how many honest peers hold one of the forgotten votes; the model picks which. Besides, a
+ * lock shows each vote in it. If the probe shows one, the member never votes again here: rejoin.pml takes over from there.
+ *
+ * With SAVED, only the blocks that were certified before the start are promised to stay on the chain.
  */
 
 #define FIRST_ALIKE 1
 
 #ifndef WITNESSES
-#define WITNESSES (F + 1)
+#define WITNESSES 0
 #endif
 
 mtype = { running, copied, restarted, lost };
@@ -22,13 +28,32 @@ mtype life = running;
 bit counter_rose;
 #define ON_SEND(v) counter_rose = counter_rose || (v) == 0 && life == copied
 
+/* The blocks that it has prepared since the copy, and those that were certified when it started. */
+byte forgotten, saved;
+#define ON_PREPARE(v, b) forgotten = forgotten | (((v) == 0 && life == copied) << (b))
+#ifdef SAVED
+#define PROMISED(b) (life != restarted || HAS(saved, b))
+#endif
+
+/* In the term of the lock that it has adopted, it prepares no rival of that. */
+byte adopted;
+#ifndef WEAK_ADOPTED
+#define MAY_PREPARE(v, b) ((v) != 0 || term[b] != term[adopted] || DESCENDS(b, adopted))
+#endif
+
 #include "rules.pml"
 
-/* The liars answer, and hide what they hold. The rest of the answers are honest. */
-#ifdef WEAK_PROBE
-#define HONEST_ANSWERS (QUORUM - 2 - LIARS)
-#else
+#if defined(WATERMARK) || defined(WEAK_PROBE) || N - QUORUM + F + 1 < QUORUM - 1
 #define HONEST_ANSWERS (QUORUM - 1 - LIARS)
+#else
+#define HONEST_ANSWERS (N - QUORUM + F + 1 - LIARS)
+#endif
+
+/* The watermark is moved before a vote is sent, unless WEAK_WATERMARK. Nor does it hold one that is sent before it is on disk. */
+#if defined(WATERMARK) && !defined(WEAK_WATERMARK) && !defined(WEAK_SYNC)
+#define SHOWN_OLD counter_rose
+#else
+#define SHOWN_OLD (counter_rose && (holders & answerers) != 0)
 #endif
 
 /* With CRASH, the disk is the member's own. It knows every vote that was sent, unless WEAK_SYNC. */
@@ -53,19 +78,24 @@ inline restart(holders, answerers) {
 	voter[0].now = disk_now;
 	voter[0].last = disk_last;
 	voter[0].lock = disk_lock;
-	life = (counter_rose && (holders & answerers) != 0 -> lost : restarted);
-	printf("> voter 0 starts from the copy, and probes; memory found lost: %d\n", life == lost);
+	life = (SHOWN_OLD -> lost : restarted);
 	/* It adopts the highest term and lock among the answers. */
 	EACH(i, 1, HONEST - 1)
 		if
 		:: HAS(answerers, i) ->
+			life = (HAS(forgotten, voter[i].lock) -> lost : life);
 			voter[0].lock = (MARK(voter[i].lock) > MARK(voter[0].lock) -> voter[i].lock : voter[0].lock);
 			voter[0].last = (voter[i].now > voter[0].now -> 0 : voter[0].last);
 			voter[0].now = (voter[i].now > voter[0].now -> voter[i].now : voter[0].now)
 		:: else
 		fi
 	END(i);
-	disk_now = 0; disk_last = 0; disk_lock = 0; counter_rose = 0
+	printf("> voter 0 starts from the copy, and probes; memory found lost: %d\n", life == lost);
+	adopted = voter[0].lock;
+#ifdef SAVED
+	saved = certified;
+#endif
+	disk_now = 0; disk_last = 0; disk_lock = 0; counter_rose = 0; forgotten = 0
 }
 
 active proctype cluster() {

@@ -38,6 +38,15 @@
 #ifndef ON_SEND
 #define ON_SEND(v) skip
 #endif
+#ifndef PROMISED
+#define PROMISED(b) true
+#endif
+#ifndef MAY_PREPARE
+#define MAY_PREPARE(v, b) true
+#endif
+#ifndef ON_PREPARE
+#define ON_PREPARE(v, b) skip
+#endif
 #ifndef HANDOVER_COUNTS
 #define HANDOVER_COUNTS(v, b) true
 #endif
@@ -205,6 +214,7 @@ inline prepare(v, b) {
 #endif
 		printf("> voter %d prepares block %d\n", v, b);
 		ON_SEND(v);
+		ON_PREPARE(v, b);
 		voter[v].prepared = voter[v].prepared | (1 << b);
 		voter[v].last = b
 	:: else
@@ -257,11 +267,19 @@ inline sort_voters() {
 	END(i)
 }
 
-/* The promise: all final blocks lie on one chain. */
+/* What a controller halts on, given the certificates of two blocks, the lower first. */
+#define CONFLICT(a, b) (height[a] == height[b] && a != b || height[a] + 1 == height[b] && parent[b] != a || height[a] < height[b] && term[a] > term[b])
+
+/* The promises: all final blocks lie on one chain, and no two certificates halt a controller unless that has failed. */
 inline check_agreement() {
 	EACH(i, 1, BLOCKS)
 		EACH(j, 1, BLOCKS)
-			assert(!HAS(certified, i) || !HAS(certified, j) || ONE_CHAIN(i, j))
+#ifdef REACH_HALT
+			assert(!HAS(certified, i) || !HAS(certified, j) || !CONFLICT(i, j));
+#else
+			assert(!HAS(certified, i) || !HAS(certified, j) || !PROMISED(i) || ONE_CHAIN(i, j));
+#endif
+			assert(!CONFLICT(i, j) || !ONE_CHAIN(i, j))
 #ifdef REACH_FORK
 			; assert(!(HAS(certified, i) && term[i] == TERMS && HAS(locked, j) && !ONE_CHAIN(i, j) && parent[i] > 0))
 #endif
@@ -282,7 +300,7 @@ inline step(v, b) {
 #else
 	:: d_step { term[b] > voter[v].now && MAY_ENTER(v) -> enter(v, term[b]) }
 #endif
-	:: d_step { IN_TERM(v, b) && MAY_VOTE(v, b) && !HAS(voter[v].prepared | locked, b) -> prepare(v, b); tally(false, locked) }
+	:: d_step { IN_TERM(v, b) && MAY_VOTE(v, b) && MAY_PREPARE(v, b) && !HAS(voter[v].prepared | locked, b) -> prepare(v, b); tally(false, locked) }
 	:: d_step { IN_TERM(v, b) && MAY_VOTE(v, b) && MAY_COMMIT(v, b) && !HAS(certified, b) -> commit(v, b); tally(true, certified); locked = locked | certified }
 	:: skip
 	fi

@@ -83,6 +83,8 @@ type Core[S State] struct {
 	committed *pb.Vote
 	// opened is the lock that the present term's first cut follows, once that is known.
 	opened proven
+	// adopted is the lock that was held when the controller began to vote. An old disk may have forgotten its own part in that.
+	adopted proven
 	// voided is the newest term whose first block was not justified.
 	voided uint64
 	// ripe is set when a checked block may have a quorum of votes that have not been counted.
@@ -189,7 +191,7 @@ func (c *Core[S]) Enfranchise(incarnation uint64) {
 	if incarnation != c.incarnation {
 		c.incarnation, c.prepared, c.committed, c.turnover.own = incarnation, nil, nil, nil
 	}
-	c.voting, c.tree.changed = true, true
+	c.voting, c.adopted, c.tree.changed = true, c.lock, true
 	c.office = office{barred: c.term}
 	c.handOver()
 }

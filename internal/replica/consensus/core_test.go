@@ -271,3 +271,16 @@ func TestARestartedVoterRepeatsItsStoredPrepareVote(t *testing.T) {
 		t.Errorf("it has sent %v, and its counter has gone from %d to %d", v.sent, before.Counter(), v.Counter())
 	}
 }
+
+// Its disk may be old, and have forgotten that it prepared the lock's ancestors.
+func TestAStartPreparesNoRivalOfTheLockThatItHasAdopted(t *testing.T) {
+	v := newVoter(t, 7)
+	v.Suspend()
+	first := v.open(v.Base())
+	rival, locked := v.add(first, []byte("a rival"), state{}), v.add(first, []byte("a cut"), state{})
+	must.Pass(t, v.Learn(lockOf(&locked.Header)))
+	v.Enfranchise(1)
+	if next := v.add(locked, []byte("the next cut"), state{}); v.voted(cert.Prepare, rival) || !v.voted(cert.Prepare, next) {
+		t.Error("it has prepared the rival, or not the lock's child")
+	}
+}

@@ -9,7 +9,8 @@
 //
 //  1. Prepare. A controller in term t votes for a block of term t if it has made or checked the block
 //     and its ancestors, the block is justified (rule 4), and the block descends from the last one that
-//     the controller prepared in t. The vote goes to everyone, once it and the blocks are on disk.
+//     the controller prepared in t, and from any lock of t that it started with. The vote goes to
+//     everyone, once it and the blocks are on disk.
 //  2. Commit. A quorum of prepare votes is a lock. A controller still in term t that has checked the
 //     block votes to commit, once the lock is on disk. A quorum of commit votes is a certificate:
 //     the block and its ancestors are final. A certificate counts as a lock.

@@ -238,6 +238,9 @@ func (c *Core[S]) prepare(n *Node[S]) {
 			return
 		}
 	}
+	if a := &c.adopted; a.mark.Term == c.term && a.mark.Height > c.tree.base.Header.Height && !n.descends(a.hash) {
+		return
+	}
 	c.prepared = c.cast(cert.Prepare, n)
 }
 
