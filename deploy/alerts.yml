@@ -5,15 +5,35 @@
 groups:
   - name: cairn
     rules:
+      - record: cairn:few_fresh
+        expr: (count(group by (instance) (cairn_fresh{job="cairn"} == 1)) or vector(0)) < count(group by (instance) (up{job="cairn"})) / 2
+      # So many say that they are stale that the rest are no quorum.
+      - record: cairn:many_stale
+        expr: count(group by (instance) (cairn_fresh{job="cairn"} == 0)) > count(group by (instance) (up{job="cairn"})) / 3
       - alert: CairnNoQuorum
-        expr: (count(group by (instance) (cairn_fresh{job="cairn"} == 1)) or vector(0)) < count(group by (instance) (up{job="cairn"})) / 2 or absent(up{job="cairn"})
+        expr: cairn:few_fresh and cairn:many_stale
         for: 10s
         labels: {severity: page}
         annotations:
           summary: Most controllers refuse writes and tag reads stale.
           description: Run `cairnctl status` to see which controllers are missing, and why.
+      - alert: CairnQuorumOutOfReach
+        expr: (cairn:few_fresh unless cairn:many_stale) or absent(up{job="cairn"})
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: No quorum answers here. Either the controllers are down, or this site is cut off from them.
+          description: Run `cairnctl status` in another site before you begin any recovery.
+      # The margin of those who hear the most, by the word of more than may lie.
+      - record: cairn:best_margin
+        expr: floor(quantile(2 / 3, max by (instance) (cairn_spare_controllers{job="cairn"})) + 0.001)
+      # A quorum must all hear each other, so each two fresh controllers that hear fewer cost one more.
       - alert: CairnNoSpareController
-        expr: quantile(0.5, max by (instance) (cairn_spare_controllers{job="cairn"})) <= 0
+        expr: >
+          quantile(0.5, max by (instance) (cairn_spare_controllers{job="cairn"})) <= 0
+          or cairn:best_margin - floor(count(
+            max by (instance) (cairn_spare_controllers{job="cairn"}) < scalar(cairn:best_margin) and on (instance) cairn_fresh{job="cairn"} == 1
+          ) / 2) <= 0
         for: 1m
         labels: {severity: page}
         annotations:

@@ -212,3 +212,64 @@ tests:
       - expr: ALERTS{alertname=~".*Mirror.*"}
         eval_time: 5m
         exp_samples: []
+
+  # For ten minutes each: c1 is cut from c4; c2 is down instead, and c7 lies; c2 is down and the pair is cut; two pairs are cut.
+  - name: cut pairs page once they use up the margin of seven controllers
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x39}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x39}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x39}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x39}
+      - {series: 'up{job="cairn", instance="c5"}', values: 1x39}
+      - {series: 'up{job="cairn", instance="c6"}', values: 1x39}
+      - {series: 'up{job="cairn", instance="c7"}', values: 1x39}
+      - {series: 'cairn_fresh{job="cairn", instance="c1"}', values: 1x39}
+      - {series: 'cairn_fresh{job="cairn", instance="c2"}', values: 1x39}
+      - {series: 'cairn_fresh{job="cairn", instance="c3"}', values: 1x39}
+      - {series: 'cairn_fresh{job="cairn", instance="c4"}', values: 1x39}
+      - {series: 'cairn_fresh{job="cairn", instance="c5"}', values: 1x39}
+      - {series: 'cairn_fresh{job="cairn", instance="c6"}', values: 1x39}
+      - {series: 'cairn_fresh{job="cairn", instance="c7"}', values: 1x39}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c1"}', values: 1x9 1x9 0x9 1x9}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c2"}', values: 2x9 stale _x19 1x9}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c3"}', values: 2x9 1x9 1x9 2x9}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c4"}', values: 1x9 1x9 0x9 1x9}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c5"}', values: 2x9 1x9 1x9 1x9}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c6"}', values: 2x9 1x9 1x9 2x9}
+      - {series: 'cairn_spare_controllers{job="cairn", instance="c7"}', values: 2x9 -5x9 1x9 2x9}
+    promql_expr_test:
+      - {expr: 'group by (alertname) (ALERTS{severity="page", alertstate="firing"})', eval_time: 9m}
+      - {expr: 'group by (alertname) (ALERTS{severity="page", alertstate="firing"})', eval_time: 19m}
+      - expr: group by (alertname) (ALERTS{severity="page", alertstate="firing"})
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="CairnNoSpareController"}', value: 1}
+      - expr: group by (alertname) (ALERTS{severity="page", alertstate="firing"})
+        eval_time: 39m
+        exp_samples:
+          - {labels: '{alertname="CairnNoSpareController"}', value: 1}
+
+  # For ten minutes each: only c1 answers, and is stale; two answer so; none answers.
+  - name: a site that is cut off is not told that the quorum is lost
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x19 0x9}
+      - {series: 'up{job="cairn", instance="c2"}', values: 0x9 1x9 0x9}
+      - {series: 'up{job="cairn", instance="c3"}', values: 0x29}
+      - {series: 'up{job="cairn", instance="c4"}', values: 0x29}
+      - {series: 'cairn_fresh{job="cairn", instance="c1"}', values: 0x19 stale}
+      - {series: 'cairn_fresh{job="cairn", instance="c2"}', values: _x10 0x9 stale}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{severity="page", alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="CairnQuorumOutOfReach"}', value: 1}
+      - expr: group by (alertname) (ALERTS{severity="page", alertstate="firing"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="CairnNoQuorum"}', value: 1}
+      - expr: group by (alertname) (ALERTS{severity="page", alertstate="firing"})
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="CairnQuorumOutOfReach"}', value: 1}

@@ -33,3 +33,5 @@ leader. Steps of under 125 ms are waited out, so an ordinary change of leader do
 
 A drain's end is an absolute time. One that is made while the clocks are wrong would keep that end, so `cairnctl drain` refuses
 when block time is over a minute from its own machine's clock. It cannot tell if that clock is wrong in the same way.
+
+[drains-and-clocks.md](drains-and-clocks.md) adds two rules that keep drains from ending early.

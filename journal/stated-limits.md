@@ -4,7 +4,7 @@ The docs state these limits of storage and recovery; [limits-of-the-promises.md]
 
 ## No fix is possible
 
-**A disk that goes back in time unnoticed, and two machines with one key.** A controller is its key and its disk. An old disk is the same bytes as an honest controller that was
+**A disk that goes back in time unnoticed, and two machines with one key.** (The first is superseded by [old-disks.md](old-disks.md): most of it could be fixed.) A controller is its key and its disk. An old disk is the same bytes as an honest controller that was
 slow, so only a peer that holds a later vote can tell. The start waits for four of six, and [100 ms more](bugs/unnoticed-rollback.md) for the rest. Waiting for all six would stop restarts whenever one is down, and a vote that reached only
 liars or the lost would still go unseen. `spec/run WITNESSES=1` shows the fork ([model.md](model.md)). Treating every start as a lost memory closes the gap, but then a power cut
 at three controllers needs a recovery. A counter in hardware would do it, and ordinary servers have none that is fast enough. Two machines with one key sign two things, which is what a liar is.

@@ -1,5 +1,7 @@
 # unnoticed-rollback
 
+Superseded by [old-disks-fork](old-disks-fork.md). "No full fix is possible" below was too strong, and its test is now an ordinary one.
+
 **Found by** the simulator's campaigns: 24 of 601 rollbacks went unseen ([simulator](../simulator.md)).
 
 **How it showed.** A controller that was started on an old copy of its disk voted as the same incarnation, and so counted as one of the faults.
