@@ -1,0 +1,103 @@
+package controller_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/controller"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// boot starts a controller on a machine that has just started, and returns what starts only its process.
+func (c *cluster) boot(name string) (restart func()) {
+	memory := filepath.Join(c.t.TempDir(), "run")
+	restart = func() { c.startWith(name, func(p *controller.Parts) { p.RuntimeDir = memory }) }
+	restart()
+	return restart
+}
+
+func (c *cluster) awaitWhy(name, why string) {
+	c.t.Helper()
+	c.AwaitStatus(name, func(s *pb.ServerStatus) bool { return strings.Contains(s.Why, why) })
+}
+
+// snapshot stops a controller, and returns what stops it again and puts back its data folder as it is now.
+func (c *cluster) snapshot(name string) (putBack func()) {
+	data, old := c.config(name).DataDir, c.t.TempDir()
+	c.stop(name)
+	c.must(os.CopyFS(old, os.DirFS(data)))
+	return func() {
+		c.stop(name)
+		c.must(os.RemoveAll(data))
+		c.must(os.CopyFS(data, os.DirFS(old)))
+	}
+}
+
+func TestWithAPeerDownARestartVotesAndARebootNamesWhatEndsItsWait(t *testing.T) {
+	c := newCluster(t, 4)
+	running := c.without("c4")
+	c.start("c2", "c3")
+	restart, data := c.boot("c1"), c.config("c1").DataDir
+	c.AwaitReady(running...)
+	c.Until(func() error {
+		if store.Vouched(vfs.OS{}, data) {
+			return os.ErrExist
+		}
+		return nil
+	})
+	c.stop("c1")
+	restart()
+	c.AwaitReady(running...)
+
+	c.stop("c1")
+	c.boot("c1")
+	c.awaitWhy("c1", "cairnctl vouch ")
+	c.must(store.Vouch(vfs.OS{}, data))
+	c.AwaitReady(running...)
+}
+
+func TestAnOldCopyIsFoundWithNoPeerToShowIt(t *testing.T) {
+	c := newCluster(t, 4)
+	c.start("c2", "c3")
+	restart := c.boot("c1")
+	c.AwaitReady("c1")
+	putBack := c.snapshot("c1")
+	restart()
+	c.AwaitReady("c1")
+	c.stop("c2", "c3")
+	putBack()
+	c.must(store.Vouch(vfs.OS{}, c.config("c1").DataDir))
+	restart()
+	c.awaitWhy("c1", "its disk is old")
+}
+
+// goBack has all controllers but c4 run on, do something, and go back to their disks of before. Then only c1 starts, after a reboot.
+func (c *cluster) goBack(meanwhile func()) {
+	running := c.without("c4")
+	c.start(running...)
+	c.AwaitReady(running...)
+	var putBack []func()
+	for _, name := range running {
+		putBack = append(putBack, c.snapshot(name))
+	}
+	c.start(running...)
+	c.AwaitReady(running...)
+	meanwhile()
+	for _, do := range putBack {
+		do()
+	}
+	c.boot("c1")
+}
+
+func TestASwitchShowsThatADiskIsOld(t *testing.T) {
+	c := newCluster(t, 4)
+	c.goBack(func() {
+		c.StartSwitches()
+		c.AwaitSaved()
+	})
+	c.awaitWhy("c1", "its disk is old")
+}
