@@ -46,3 +46,7 @@ On real bridges, an upgrade of the controllers under the fourth release's agents
 
 The tester of labels (a model) timed the drill on real bridges three times for each release, in turns on a busy machine. From a dark cut to the next probe, the medians were 101, 104 and 73 ms
 with the fourth release, and 109, 113 and 76 ms with this code. Single cuts took from 17 to 245 ms, so that shows no difference. Thirteen nested detours used up the ranks once, and lost none of 3,223 packets.
+
+## Superseded in part
+
+A label still names its firewall, but by 20 bits of its key and no longer by its number: see [waypoint-names.md](waypoint-names.md). The fourth release's labels are no longer kept.

@@ -33,6 +33,7 @@ func (f Filter) check() error {
 var (
 	filtering     = openflow.RegisterBit(openflow.Register13, 0)
 	beingFiltered = openflow.Exactly(openflow.Register13, uint32(1))
+	notFiltered   = openflow.BitClear(openflow.Register13, 0)
 	isAdmitted    = openflow.RegisterBit(openflow.LastRegister, admitted)
 	// lowLabel is where an appliance sees the part of a label that was in the MPLS header.
 	lowLabel  = openflow.EthSrcBits.Low(mplsBits)
@@ -75,7 +76,7 @@ func entrance(ipv6 bool) filterPart {
 	if ipv6 {
 		family = rule.OverIPv6
 	}
-	return newPart(rule.FilterTable, trap.Priority, openflow.Match{filteringAddress(ipv6), isMPLS}, &pb.Match{Other: family})
+	return newPart(rule.FilterTable, trap.Priority, openflow.Match{filteringAddress(ipv6), isMPLS, notFiltered}, &pb.Match{Other: family})
 }
 
 func toTable(ipv6 bool) filterPart {
@@ -95,7 +96,7 @@ func fromAppliance(ipv6 bool, port openflow.Port) filterPart {
 		everywhere = netip.IPv6Unspecified()
 	}
 	match := openflow.Match{
-		openflow.Exactly(openflow.InPort, port.Number), filteringAddress(ipv6), openflow.Exactly(openflow.EthType, ipType(ipv6)), openflow.BitClear(openflow.Register13, 0),
+		openflow.Exactly(openflow.InPort, port.Number), filteringAddress(ipv6), openflow.Exactly(openflow.EthType, ipType(ipv6)), notFiltered,
 	}
 	shown := &pb.Match{InPort: port.Name, Prefix: evidence.PrefixBytes(netip.PrefixFrom(everywhere, 0)), Other: rule.GivenBack}
 	return newPart(0, fence.Priority, match, shown).does(rule.ToFilter, append([]openflow.Action{openflow.EthDstBits.Push(), lowLabel.Push()}, toFilter...)...)

@@ -15,3 +15,5 @@ unfollowed. With a `goto_table` flow in place of the setting it reported the byp
 `trace` still ends at the miss, and a loop that needs the setting is not counted.
 
 **Not chosen.** Reporting the setting would make audit exact, but takes a second version of OpenFlow in the agent and a new record in the view.
+
+**Built since:** see [audit-exits-clean-in-doubt](audit-exits-clean-in-doubt.md).

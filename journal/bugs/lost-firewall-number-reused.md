@@ -23,3 +23,6 @@ reported before the recovery and is not back. A newcomer has never reported, and
 - Asking that the named switch holds a rule of the path. That helps only once it is back.
 
 **Tried since** by the tester of labels (a model): ten recoveries with no change of the plan, five of them under agents of earlier releases, dropped no packet on real bridges. No enrolment was lost in them.
+
+**Fixed since** by [naming a waypoint after its key](../waypoint-names.md), which deleted the test of whether a switch can be on a path. The test above now also has a newcomer that has yet to
+survey, and a second recovery. Both fail at 4f6cd8d.

@@ -18,3 +18,5 @@ A later fixer (a model) showed on the real `init` that `esta` passed, as the fir
 It refused right networks that the fourth release takes, such as one with a transit region. It broke three of the project's tests and a tester's script within the hour, and the `--force` that it asked for also
 skips the guards on drains and stale folders. A folder with a slip and one with a rightly uncovered region can be the same bytes, so the signers' list of such regions stays the last check.
 `TestARegionThatRightlyHasNoPolicyNeedsNoForce` holds to that.
+
+**Narrowed since:** see [policy-file-passed-over](policy-file-passed-over.md).

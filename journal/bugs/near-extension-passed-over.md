@@ -15,3 +15,5 @@
 **Tried and weighed.** Refusing every file with the word in its name would refuse `services.yaml` and `flows.pcap`. So `policies.json` and `policies.csv.gz` still pass, and `init` lists the regions as uncovered.
 
 **Tried again** by the tester of the last fixes (a model). Of ten stray files, `init` passed over a picture, random bytes, an empty file and copies of a table that is there; it refused five that the fourth release took, such as `policies.csv.example` and a script that holds the header, so the changelog now names that.
+
+**Narrowed since:** see [policy-file-passed-over](policy-file-passed-over.md).

@@ -14,3 +14,5 @@ The sweep now [spares the rules of a repair](late-turn-finds-rules-swept.md) in 
 **Tests.** In internal/controller/forwarding, that test is now `TestAnOldAgentsSlowSurveyCostsAPathOnItsRouteNoPacket`. `TestAnOldAgentsSlowSurveyCostsAPathOffItsRouteNoPacket` shows what is left, and is marked as expected to fail.
 
 **Weighed, and not built.** A wait after the boot would be a guess, and the view does not hold a boot's time. Never believing such an agent would leave its switch without services for good. An upgrade of the agents ends the bug.
+
+**Gone.** Agents of the fourth release can no longer connect, so the bug cannot show. Its tests were deleted in e38af280.

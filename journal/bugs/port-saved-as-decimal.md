@@ -15,3 +15,5 @@ No switch has those ports, so its real links would all be against the plan.
 **Cost.** A real port `1.0` needs `--force` once. A simulated switch can no longer start with a flow to an unwired port of such a name.
 
 **Weighed.** Reading `12.0` as `12` would rename ports that stored plans may have, and the fourth release's manual says that the two differ. `07` saved as `7`, or `1.10` as `1.1`, leaves no trace to check.
+
+**Narrowed since:** see [policy-file-passed-over](policy-file-passed-over.md).

@@ -16,3 +16,5 @@
 **What is left.** With over 16,383 switches, a former firewall may share its name with a present one. Such rules then wait for the sweep, as before.
 
 **Tried since** by the tester of labels (a model): firewalls lost their role at random during recoveries on real bridges, and in a plan of 16,386 switches beside their namesakes. No packet missed its firewall.
+
+**Fixed since.** [No two switches share a name](../waypoint-names.md). `TestAFormerFirewallHidesBehindNoNamesake` now has this case, and fails at 4f6cd8d.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -144,7 +145,12 @@ func TestAFilterThatSendsAPacketElsewhereLosesIt(t *testing.T) {
 	must.Pass(t, c.Bridges["b"].AddFlow(t.Context(), "priority=5,ip,actions=goto_table:1"))
 	cameBack := fmt.Sprintf("priority=61000,in_port=%s,udp,tp_dst=%d", firewall, barredPort)
 	must.Pass(t, c.Bridges["a"].AddFlow(t.Context(), "%s,actions=drop", cameBack))
-	for _, actions := range []string{"in_port", "output:b", "flood,in_port", "resubmit(,0)", "push_mpls:0x8847,resubmit(,0)"} {
+	// The destination address is still that of the packet's label, so these flows put the whole of it on again.
+	rules := must.Get(c.Bridges[firewall].Output(t.Context(), "ovs-ofctl -O OpenFlow14 dump-flows br0 table=0"))
+	relabel := "push_mpls:0x8847," + regexp.MustCompile(`(set_field:\d+->mpls_label),\S+goto_table:250`).FindStringSubmatch(rules)[1]
+	for _, actions := range []string{
+		"in_port", "output:b", "flood,in_port", "resubmit(,0)", relabel + ",resubmit(,0)", relabel + ",goto_table:250", relabel + ",output:b",
+	} {
 		c.filter(firewall, fmt.Sprintf("priority=900,udp,tp_dst=%d,actions=%s", barredPort, actions))
 		c.await(true, false)
 		c.filter(firewall)

@@ -44,3 +44,11 @@ func TestAuditFindsALoopThatNeedsAMissToGoOn(t *testing.T) {
 		t.Errorf("found %q", got)
 	}
 }
+
+func TestAuditDoubtsAGateAtALinkThatIsDownUnlessItAsksForAToken(t *testing.T) {
+	for gate, doubts := range map[string]int{"hub 65534 labels,in=dark admit": 1, "hub 65534 labels,token,in=dark admit": 0} {
+		if _, coverage := audit(t, append(fencedAll, gate, "fw 65535 table=250,filter=labelled_IPv4 to_filter")...); coverage.Unfollowed != doubts {
+			t.Errorf("%s: %+v", gate, coverage)
+		}
+	}
+}

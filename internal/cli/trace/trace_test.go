@@ -79,6 +79,8 @@ func parseFlow(words []string) *pb.Flow {
 			f.Match.Label, f.Match.Other, f.Cookie = rule.AnyLabel, "any service's label", rule.FenceCookie
 		case "lease":
 			f.Table, f.Match.Label, f.Match.Other, f.Cookie = rule.StampTable, rule.AnyLabel, "any service's label", rule.StampCookie
+		case "token":
+			f.Match.Other = rule.WithToken
 		case "miss":
 			f.Match.Other, f.Cookie = "no flow matches", rule.MissCookie
 		case "filter":
