@@ -25,7 +25,7 @@ A switch whose enrolment was lost can still share a name with one that is enroll
 
 ## What it costs
 
-The bits come from the form, which the stages 5 to 7 make needless, from the rank, which has 9 for 11, and from the salt, which has 4 for 6. So a path under a policy has at most 511 switches, and nested detours use up its ranks sooner, after which it is laid again whole.
+The bits come from the form, which the stages 5 to 7 make needless, from the rank, which has 9 for 11, and from the salt, which has 4 for 6. So a path under a policy has at most 510 switches, and nested detours use up its ranks sooner, after which it is laid again whole.
 Each controller keeps a map of the names, which grows only when switches are enrolled.
 
 No earlier label under a policy is kept, since none passes a filter. That deleted the code which kept and renamed the fourth release's paths. A path under no policy keeps the labels of 4f6cd8d; one that still has the fourth release's is laid again.
