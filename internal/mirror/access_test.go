@@ -41,7 +41,8 @@ func TestAStrangerNeedsATokenOfOneOfThePlansReaders(t *testing.T) {
 	status := func(path string, authorize func(*http.Request)) int {
 		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+path, nil))
 		authorize(request)
-		response := must.Get(server.Client().Do(request))
+		response, err := server.Client().Do(request)
+		must.Pass(t, err)
 		must.Get(io.Copy(io.Discard, response.Body))
 		must.Pass(t, response.Body.Close())
 		if response.StatusCode == http.StatusUnauthorized && !strings.HasPrefix(response.Header.Get("WWW-Authenticate"), "Basic") {

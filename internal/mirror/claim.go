@@ -1,12 +1,19 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -14,6 +21,8 @@ import (
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -23,13 +32,18 @@ const (
 )
 
 // claim tells the controllers which blocks to keep for the archive, until ctx ends. It also gives them the blocks that they ask for.
-func (m *Mirror) claim(ctx context.Context) {
+func (m *Mirror) claim(ctx context.Context) error {
 	var (
 		calls  sync.WaitGroup
 		latest atomic.Pointer[pb.ArchiveClaim]
 		busy   sync.Map // by controller
 	)
 	defer calls.Wait()
+	number, err := archiveNumber(m.config.DataDir)
+	if err != nil {
+		return err
+	}
+	claimant := backfill.Claimant{Key: m.config.Key, Cluster: m.config.Lineage.Cluster(), Archive: number}
 	for rest := time.Duration(0); elapsed.Pause(ctx, rest); rest = claimEvery {
 		lineage := m.ring.Lineage()
 		gaps, err := m.archive.Gaps(lineage)
@@ -40,20 +54,39 @@ func (m *Mirror) claim(ctx context.Context) {
 		if gaps.Newest.Epoch == 0 { // It is yet to begin, and a claim with no epoch would retire it.
 			gaps.Newest.Epoch = lineage.Roster().Epoch
 		}
-		latest.Store(backfill.Claim(m.config.Key, lineage.Cluster(), time.Now(), gaps.Newest, gaps.Wanted()))
+		latest.Store(claimant.Claim(time.Now(), gaps.Newest, gaps.Wanted()))
 		for name, controller := range m.follower.Controllers() {
 			if _, calling := busy.LoadOrStore(name, true); !calling {
 				calls.Go(func() {
 					defer busy.Delete(name)
-					m.exchange(ctx, controller, latest.Load)
+					if err := m.exchange(ctx, controller, latest.Load); connect.CodeOf(err) == connect.CodeFailedPrecondition {
+						m.log.Warn("a controller keeps no blocks for this archive", "controller", name, "error", err)
+						elapsed.Pause(ctx, time.Minute)
+					}
 				})
 			}
 		}
 	}
+	return nil
+}
+
+// archiveNumber names the archive in a folder. It is made from the folder's place, so that a new archive there takes over from one
+// that is lost, and then stored, so that the archive can move.
+func archiveNumber(dir string) (uint64, error) {
+	path := filepath.Join(dir, "name")
+	name, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		host, hostErr := os.Hostname()
+		place, placeErr := filepath.Abs(dir)
+		name = fmt.Appendf(nil, "%s:%s\n", host, place)
+		err = cmp.Or(hostErr, placeErr, vfs.WriteBytes(vfs.OS{}, path, name))
+	}
+	hash := ident.Sum(name)
+	return binary.BigEndian.Uint64(hash[:]) | 1, err
 }
 
 // exchange calls a controller again and again, until it fails to answer.
-func (m *Mirror) exchange(ctx context.Context, controller *remote.Server, claim func() *pb.ArchiveClaim) {
+func (m *Mirror) exchange(ctx context.Context, controller *remote.Server, claim func() *pb.ArchiveClaim) error {
 	// A controller asks for no more than one run a turn, so a liar cannot keep the archive's disk busy.
 	const turn = 250 * time.Millisecond
 	for reply, began := (*pb.CatchupReply)(nil), (time.Time{}); elapsed.Pause(ctx, turn-time.Since(began)); {
@@ -61,20 +94,21 @@ func (m *Mirror) exchange(ctx context.Context, controller *remote.Server, claim 
 		limited, cancel := context.WithTimeout(ctx, exchangeTimeout)
 		asked, err := controller.Exchange(limited, &pb.KeptMessage{Claims: []*pb.ArchiveClaim{claim()}, Reply: reply})
 		if cancel(); err != nil {
-			return
+			return err
 		}
 		if reply = nil; asked.Request != nil {
 			reply, _ = m.archive.Answer(m.ring.Lineage(), asked.Request) // The scrub reports what cannot be read.
 		}
 	}
+	return nil
 }
 
-// Retire tells the controllers to keep no more blocks for the archive that has a mirror's key. They tell each other.
+// Retire tells the controllers to keep no more blocks for the archives that have a mirror's key. One that runs claims its place again.
 func Retire(ctx context.Context, conf *config.Mirror) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	roster := conf.Lineage.Roster()
-	message := &pb.KeptMessage{Claims: []*pb.ArchiveClaim{backfill.Claim(conf.Key, roster.Cluster, time.Now(), durable.Place{}, nil)}}
+	message := &pb.KeptMessage{Claims: []*pb.ArchiveClaim{backfill.Claimant{Key: conf.Key, Cluster: roster.Cluster}.Claim(time.Now(), durable.Place{}, nil)}}
 	var calls sync.WaitGroup
 	var told atomic.Int32
 	failures := make([]error, roster.N())

@@ -125,7 +125,8 @@ func (m *Mirror) Run(ctx context.Context) error {
 	}
 	if m.archive != nil {
 		group.Go(func() error { return m.flush(running) })
-		for _, tend := range []func(context.Context){m.fill, m.claim, m.scrub} {
+		group.Go(func() error { return m.claim(running) })
+		for _, tend := range []func(context.Context){m.fill, m.scrub} {
 			group.Go(func() error {
 				tend(running)
 				return nil

@@ -89,12 +89,14 @@ type ArchiveClaim struct {
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Microseconds since 1970, by the archive's clock.
 	Time int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	// It lacks every block after this one, unless the epoch is 0: then the archive is retired.
+	// It lacks every block after this one, unless the epoch is 0. That retires all of the key's archives that claim nothing later.
 	Epoch  uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// The earlier blocks that it lacks, in order.
-	Gaps          []*BlockSpan `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	Signature     []byte       `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	Gaps      []*BlockSpan `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Signature []byte       `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Tells apart the archives that share a key. It is 0 in a claim that retires them.
+	Archive       uint64 `protobuf:"fixed64,7,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *ArchiveClaim) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *ArchiveClaim) GetArchive() uint64 {
+	if x != nil {
+		return x.Archive
+	}
+	return 0
 }
 
 // BlockSpan is the blocks of an epoch after one height and up to another.
@@ -346,14 +355,15 @@ const file_cairn_v1_archive_proto_rawDesc = "" +
 	"\vKeptMessage\x12.\n" +
 	"\x06claims\x18\x01 \x03(\v2\x16.cairn.v1.ArchiveClaimR\x06claims\x122\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.cairn.v1.CatchupRequestR\arequest\x12,\n" +
-	"\x05reply\x18\x03 \x01(\v2\x16.cairn.v1.CatchupReplyR\x05reply\"\xa9\x01\n" +
+	"\x05reply\x18\x03 \x01(\v2\x16.cairn.v1.CatchupReplyR\x05reply\"\xc3\x01\n" +
 	"\fArchiveClaim\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12'\n" +
 	"\x04gaps\x18\x05 \x03(\v2\x13.cairn.v1.BlockSpanR\x04gaps\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"K\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x18\n" +
+	"\aarchive\x18\a \x01(\x06R\aarchive\"K\n" +
 	"\tBlockSpan\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +

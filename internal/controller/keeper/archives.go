@@ -3,7 +3,6 @@ package keeper
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -20,7 +19,7 @@ import (
 const (
 	// A call is held for holdFor, in case there is something to ask. It counts against maxCalls for leastCall at least.
 	holdFor, leastCall = time.Second, 100 * time.Millisecond
-	maxCalls           = 2
+	maxCalls           = maxSharing + 1
 	callTimeout        = 10 * time.Second
 )
 
@@ -46,26 +45,21 @@ func (k *Keeper) Handler() (string, http.Handler) {
 // admit runs before a call's body is read.
 func (k *Keeper) admit(r *http.Request) (caller key, leave func(), err error) {
 	if caller, err = transport.PeerKey(*r.TLS); err != nil || !k.Ring.Plan().MayRead(caller) {
-		return caller, nil, connect.NewError(connect.CodePermissionDenied, errors.New("the plan does not list this key as a reader's"))
+		return caller, nil, connect.NewError(connect.CodePermissionDenied, errUnlisted)
 	}
 	if r.Header.Get("Content-Type") != "application/proto" { // No other encoding is weighed before it is decoded.
 		return caller, nil, connect.NewError(connect.CodeInvalidArgument, errors.New("only mirrors call this"))
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	l := k.archives[caller]
-	if l == nil {
-		l = newLine(fmt.Sprintf("archive %x", caller[:4]))
-		k.archives[caller] = l
+	if k.calls[caller] == maxCalls {
+		return caller, nil, connect.NewError(connect.CodeResourceExhausted, errShared)
 	}
-	if l.calls == maxCalls {
-		return caller, nil, connect.NewError(connect.CodeResourceExhausted, errors.New("give each archive a key of its own"))
-	}
-	l.calls++
+	k.calls[caller]++
 	return caller, func() {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		l.calls--
+		k.calls[caller]--
 	}, nil
 }
 
@@ -76,13 +70,10 @@ func (s service) Exchange(ctx context.Context, m *pb.KeptMessage) (*pb.KeptMessa
 	if len(m.Claims) != 1 || string(m.Claims[0].Key) != string(caller[:]) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("an archive must send its own claim, and no other"))
 	}
-	if err := s.take(m.Claims[0], true); err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	l, err := s.take(m.Claims[0], true)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	s.mu.Lock()
-	l := s.archives[caller]
-	l.heard = time.Now()
-	s.mu.Unlock()
 	if m.Reply != nil {
 		offer(l.replies, m.Reply)
 	}

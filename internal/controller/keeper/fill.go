@@ -61,10 +61,11 @@ func (k *Keeper) sources(ctx context.Context, gap backfill.Span, archives bool) 
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for key, l := range k.archives {
-		c := k.claims[key]
-		if archives && time.Since(l.heard) < 3*holdFor && c.GetEpoch() != 0 && len(backfill.Spans{gap}.Minus(backfill.Lacks(c, k.Ring.Lineage()))) > 0 {
-			sources = append(sources, l.source(func(m *pb.KeptMessage) { offer(l.queue, m) }))
+	for _, ofKey := range k.archives {
+		for _, a := range ofKey {
+			if archives && time.Since(a.heard) < 3*holdFor && a.claim.Epoch != 0 && len(backfill.Spans{gap}.Minus(backfill.Lacks(a.claim, k.Ring.Lineage()))) > 0 {
+				sources = append(sources, a.source(func(m *pb.KeptMessage) { offer(a.queue, m) }))
+			}
 		}
 	}
 	return sources

@@ -2,7 +2,7 @@
 //
 // An archive is any of the plan's readers that has signed a claim, which says what it lacks. Controllers pass the
 // claims on, so one with a new disk learns of an archive that is away. No controller can forge one, and each claim holds
-// blocks only for its own key, so nobody can make a controller drop what another lacks.
+// blocks only for its own archive, so nobody can make a controller drop what another lacks.
 //
 // A keeper also fills the gaps in its own blocks, from its peers and from the archives. That is how one archive's
 // blocks reach another. None of this passes through the replica, and no commit waits for it.
@@ -31,8 +31,6 @@ import (
 const (
 	// reviewEvery is how often the claims are passed on, and the free disk is measured.
 	reviewEvery = time.Second
-	// firstHandFor is how long an archive's own call outranks a later-dated claim that a peer passes on. Its clock may have been set back.
-	firstHandFor = time.Minute
 )
 
 // Config is what a keeper needs.
@@ -55,21 +53,25 @@ type Keeper struct {
 	Config
 	report  atomic.Pointer[report]
 	serving sync.WaitGroup
+	// claiming lets one claim be taken at a time. The loop never waits for it.
+	claiming sync.Mutex
 
-	mu     sync.Mutex
-	claims map[key]*pb.ArchiveClaim
+	mu       sync.Mutex
+	archives map[key]map[uint64]*archive
 	// news says that the claims should not wait for a checkpoint to be saved.
-	news     bool
-	archives map[key]*line
-	lines    map[ident.Member]*line
+	news bool
+	// calls counts each key's calls in progress.
+	calls map[key]int
+	lines map[ident.Member]*line
 }
 
 // New returns a keeper. The caller must call Run.
 func New(config Config) *Keeper {
-	k := &Keeper{Config: config, claims: map[key]*pb.ArchiveClaim{}, archives: map[key]*line{}, lines: map[ident.Member]*line{}}
+	k := &Keeper{Config: config, archives: map[key]map[uint64]*archive{}, calls: map[key]int{}, lines: map[ident.Member]*line{}}
 	for _, c := range config.Blocks.Claims() {
-		k.claims[key(c.Key)] = c
+		_, _ = k.take(c, false) // If it is refused, the archive and the peers tell it again.
 	}
+	k.news = false
 	k.report.Store(new(report))
 	return k
 }
@@ -90,30 +92,6 @@ func (k *Keeper) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// take keeps a claim if it is a reader's own, and newer than the one that is held. It returns what is false in it.
-func (k *Keeper) take(c *pb.ArchiveClaim, firstHand bool) error {
-	if len(c.Key) != keys.PublicSize || !k.Ring.Plan().MayRead(key(c.Key)) { // The sender may have a later plan.
-		return nil
-	}
-	k.mu.Lock()
-	held, archive := k.claims[key(c.Key)], k.archives[key(c.Key)]
-	outranked := held != nil && !firstHand && (c.Time <= held.Time || archive != nil && time.Since(archive.heard) < firstHandFor)
-	k.mu.Unlock()
-	if outranked {
-		return nil
-	}
-	c, err := backfill.VerifyClaim(k.Ring.Lineage().Cluster(), c)
-	if err != nil {
-		return err
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.claims[key(c.Key)] == held || firstHand {
-		k.claims[key(c.Key)], k.news = c, k.news || held == nil || (held.Epoch == 0) != (c.Epoch == 0)
-	}
-	return nil
-}
-
 // review tells the log what to keep, and the peers who the archives are.
 func (k *Keeper) review(ctx context.Context) error {
 	plan, lineage := k.Ring.Plan(), k.Ring.Lineage()
@@ -122,9 +100,9 @@ func (k *Keeper) review(ctx context.Context) error {
 	next := new(report)
 	k.mu.Lock()
 	for _, reader := range plan.Access() {
-		if c := k.claims[reader.Key]; c != nil {
-			if claims = append(claims, c); c.Epoch != 0 {
-				retention.Lacks, next.archives = append(retention.Lacks, backfill.Lacks(c, lineage)), append(next.archives, archive{reader, c.Time})
+		for _, a := range k.archives[reader.Key] {
+			if claims = append(claims, a.claim); a.claim.Epoch != 0 {
+				retention.Lacks, next.archives = append(retention.Lacks, backfill.Lacks(a.claim, lineage)), append(next.archives, claimant{reader.Name, a.claim})
 			}
 		}
 	}

@@ -79,7 +79,7 @@ func (w *world) run(t *testing.T, meanwhile func()) {
 }
 
 func (w *world) claim(key keys.Private[keys.Reader], at time.Duration, height uint64) *pb.ArchiveClaim {
-	return backfill.Claim(key, w.Plan.Cluster(), time.Now().Add(at), durable.Place{Epoch: 1, Height: height}, nil)
+	return backfill.Claimant{Key: key, Cluster: w.Plan.Cluster(), Archive: 1}.Claim(time.Now().Add(at), durable.Place{Epoch: 1, Height: height}, nil)
 }
 
 func TestALiarCannotSpeakForAnArchive(t *testing.T) {
@@ -87,7 +87,7 @@ func TestALiarCannotSpeakForAnArchive(t *testing.T) {
 		forged := w.claim(w.Reader, time.Hour, 5)
 		forged.Height = 1000
 		w.run(t, func() {
-			must.Pass(t, w.keepers[1].take(w.claim(w.Reader, 0, 5), true))
+			must.Get(w.keepers[1].take(w.claim(w.Reader, 0, 5), true))
 			time.Sleep(2 * firstHandFor)
 			for _, k := range w.keepers {
 				for _, lie := range []*pb.ArchiveClaim{forged, w.claim(w.Reader, -time.Hour, 1000), w.claim(keys.Generate[keys.Reader](), 0, 1000)} {
@@ -103,10 +103,40 @@ func TestALiarCannotSpeakForAnArchive(t *testing.T) {
 	})
 }
 
+func TestArchivesThatShareAKeyEachKeepTheirOwnBlocksUntilTheyAreRetired(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		say := func(archive uint64, newest durable.Place) error {
+			time.Sleep(3 * reviewEvery)
+			_, err := w.keepers[1].take(backfill.Claimant{Key: w.Reader, Cluster: w.Plan.Cluster(), Archive: archive}.Claim(time.Now(), newest, nil), true)
+			time.Sleep(3 * reviewEvery)
+			return err
+		}
+		mustKnow := func(archives int) {
+			for id, k := range w.keepers {
+				if got := len(k.report.Load().archives); got != archives {
+					t.Errorf("member %d keeps blocks for %d archives, want %d", id, got, archives)
+				}
+			}
+		}
+		w.run(t, func() {
+			for archive := range uint64(maxSharing + 1) {
+				if err := say(1+archive, durable.Place{Epoch: 1, Height: archive}); (err == nil) != (archive < maxSharing) {
+					t.Errorf("archive %d: %v", archive, err)
+				}
+			}
+			mustKnow(maxSharing)
+			must.Pass(t, say(0, durable.Place{}))
+			mustKnow(0)
+			must.Pass(t, say(2, durable.Place{Epoch: 1}))
+			mustKnow(1)
+		})
+	})
+}
+
 func TestAnArchiveEndsWithItsKey(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		k, next := w.keepers[1], keys.Generate[keys.Reader]()
-		must.Pass(t, k.take(w.claim(w.Reader, 0, 5), true))
+		must.Get(k.take(w.claim(w.Reader, 0, 5), true))
 		edit := &pb.PlanEdit{Access: []*pb.PlanAccess{{Key: w.Reader.Public().Bytes()}, {Key: next.Public().Bytes(), Role: plan.Reader, Name: "next"}}}
 		k.Ring.Add(time.Now(), w.Commit(must.Get(w.Sign(w.Plan, edit)).Entry()).Version())
 		if w.run(t, func() {}); len(k.Blocks.Claims()) > 0 {

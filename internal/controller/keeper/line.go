@@ -3,7 +3,6 @@ package keeper
 import (
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -15,10 +14,6 @@ type line struct {
 	replies chan *pb.CatchupReply
 	// queue has a peer's messages that wait to be served, or the request that waits for an archive's next call.
 	queue chan *pb.KeptMessage
-
-	// These are an archive's, and under the keeper's lock. calls counts those in progress.
-	calls int
-	heard time.Time
 }
 
 func newLine(name string) *line {

@@ -1,25 +1,25 @@
 package keeper
 
 import (
-	"encoding/hex"
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // report is what the last review found.
 type report struct {
 	blocklog.Usage
-	archives []archive
+	archives []claimant
 }
 
-type archive struct {
-	plan.Access
-	// claimed is the time of its newest claim.
-	claimed int64
+// claimant is an archive's claim, and the plan's name for its key.
+type claimant struct {
+	name string
+	*pb.ArchiveClaim
 }
 
 // Describe names nothing in advance, as archives come and go.
@@ -35,8 +35,8 @@ func (k *Keeper) Collect(out chan<- prometheus.Metric) {
 	emit(prometheus.GaugeValue, nil, "cairn_kept_blocks_limit_bytes", "The most that they may take.", float64(r.Limit))
 	emit(prometheus.CounterValue, nil, "cairn_kept_blocks_dropped_bytes_total", "Blocks that were deleted though an archive lacked them.", float64(r.Dropped))
 	for i, a := range r.archives {
-		labels := prometheus.Labels{"archive": a.Name, "key": hex.EncodeToString(a.Key[:8])} // Names need not be unique.
+		labels := prometheus.Labels{"archive": a.name, "id": fmt.Sprintf("%x-%x", a.Key[:8], a.Archive)} // Names need not be unique.
 		emit(prometheus.GaugeValue, labels, "cairn_archive_backlog_bytes", "The kept blocks that the archive lacks.", float64(r.Backlog[i]))
-		emit(prometheus.GaugeValue, labels, "cairn_archive_silent_seconds", "The age of the archive's last word.", time.Since(time.UnixMicro(a.claimed)).Seconds())
+		emit(prometheus.GaugeValue, labels, "cairn_archive_silent_seconds", "The age of the archive's last word.", time.Since(time.UnixMicro(a.Time)).Seconds())
 	}
 }

@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -59,7 +60,7 @@ func (k *Keeper) serve(ctx context.Context, peer ident.Member, l *line) {
 		}
 		began := time.Now()
 		for _, c := range m.Claims {
-			if err := k.take(c, false); err != nil {
+			if _, err := k.take(c, false); errors.Is(err, errFalse) {
 				k.Offence(l.name, err)
 				break
 			}

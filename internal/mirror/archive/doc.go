@@ -15,14 +15,17 @@
 // whose link the frame changes, so that a search reads few bodies. Four zero bytes may follow, which
 // say that the frame holds no change of the plan.
 //
+// A file that fills a gap is named NUMBER-VERSION-EPOCH-PART, with the number of the file before the gap. Such files come
+// after that one, in order of epoch, version and part. They may repeat blocks that the next file has.
+//
 // A NUMBER-VERSION.plan file is a log of one frame, for a change of the plan that the mirror leapt over.
 // Its run has that block, and only the headers of those that lead on to the certificate.
 //
 // A NUMBER-VERSION.recovery file is a log of one frame too, for the version that a recovery made, whose view is the next
 // file. Its last run is that version's header alone. A run before that has the blocks that the recovery folded into
-// the version. They and their links keep the numbers that they had, which later blocks use again.
+// the version. They and their links keep the numbers that they had.
 //
 // A frame is synced before the next is written, and each start opens a new log. So a crash can tear
-// only a log's last frame, and nothing that is on disk is ever written over. Whatever cannot be read,
-// because it is torn, damaged or deleted, is a range of versions that the archive says it lacks.
+// only a log's last frame, and nothing but a damaged view is ever written over. Whatever cannot be read,
+// because it is torn, damaged or deleted, is a gap, like one that a leap leaves. The files are the only record of the gaps.
 package archive

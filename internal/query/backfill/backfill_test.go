@@ -105,11 +105,12 @@ func TestOnlyProvenBlocksFillAGap(t *testing.T) {
 
 func FuzzOnlyAnArchivesOwnClaimVerifies(f *testing.F) {
 	c := chain.New(2, 1)
-	truth := Claim(c.Reader, c.Lineage.Cluster(), time.Unix(1, 0), durable.Place{Epoch: 1, Height: 9}, Spans{{1, 2, 3}})
+	truth := Claimant{c.Reader, c.Lineage.Cluster(), 1}.Claim(time.Unix(1, 0), durable.Place{Epoch: 1, Height: 9}, Spans{{1, 2, 3}})
 	for _, alter := range []func(*pb.ArchiveClaim){
 		func(*pb.ArchiveClaim) {},
 		func(c *pb.ArchiveClaim) { c.Height++ },
 		func(c *pb.ArchiveClaim) { c.Time++ },
+		func(c *pb.ArchiveClaim) { c.Archive++ },
 		func(c *pb.ArchiveClaim) { c.Epoch = 0 },
 		func(c *pb.ArchiveClaim) { c.Gaps = nil },
 		func(c *pb.ArchiveClaim) { c.Key = keys.FromSeed[keys.Reader]([32]byte{}).Public().Bytes() },
@@ -125,7 +126,7 @@ func FuzzOnlyAnArchivesOwnClaimVerifies(f *testing.F) {
 			return
 		}
 		want := slices.Equal(raw, must.Get(truth.MarshalVT()))
-		if got, err := VerifyClaim(c.Lineage.Cluster(), claim); err != nil && want || err == nil && (got.Time != truth.Time || !slices.Equal(Lacks(got, c.Lineage), Lacks(truth, c.Lineage))) {
+		if got, err := VerifyClaim(c.Lineage.Cluster(), claim); err != nil && want || err == nil && (got.Time != truth.Time || got.Archive != truth.Archive || !slices.Equal(Lacks(got, c.Lineage), Lacks(truth, c.Lineage))) {
 			t.Fatalf("%v: %v", claim, err)
 		}
 	})

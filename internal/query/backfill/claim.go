@@ -14,18 +14,27 @@ import (
 // A claim names about claimGaps gaps at most, and one with over maxClaimGaps is refused.
 const claimGaps, maxClaimGaps = 64, 1024
 
-// Claim returns an archive's signed word that it lacks the gaps, and all after its newest block. The zero place retires the archive.
-func Claim(key keys.Private[keys.Reader], cluster ident.Cluster, now time.Time, newest durable.Place, gaps Spans) *pb.ArchiveClaim {
-	c := &pb.ArchiveClaim{Key: key.Public().Bytes(), Time: now.UnixMicro(), Epoch: newest.Epoch, Height: newest.Height}
+// Claimant is an archive, as it signs.
+type Claimant struct {
+	Key     keys.Private[keys.Reader]
+	Cluster ident.Cluster
+	// Archive tells apart those that share a key.
+	Archive uint64
+}
+
+// Claim returns an archive's signed word that it lacks the gaps, and all after its newest block. The zero place and
+// number retire all of the key's archives.
+func (a Claimant) Claim(now time.Time, newest durable.Place, gaps Spans) *pb.ArchiveClaim {
+	c := &pb.ArchiveClaim{Key: a.Key.Public().Bytes(), Archive: a.Archive, Time: now.UnixMicro(), Epoch: newest.Epoch, Height: newest.Height}
 	for _, gap := range gaps.Coarsen(claimGaps) {
 		c.Gaps = append(c.Gaps, &pb.BlockSpan{Epoch: gap.Epoch, After: gap.After, Last: gap.Last})
 	}
-	c.Signature = key.Sign(keys.Claim, cluster, digestOf(c))
+	c.Signature = a.Key.Sign(keys.Claim, a.Cluster, digestOf(c))
 	return c
 }
 
 func digestOf(c *pb.ArchiveClaim) ident.Hash {
-	raw, _ := (&pb.ArchiveClaim{Time: c.Time, Epoch: c.Epoch, Height: c.Height, Gaps: c.Gaps}).MarshalVT() // It never fails.
+	raw, _ := (&pb.ArchiveClaim{Archive: c.Archive, Time: c.Time, Epoch: c.Epoch, Height: c.Height, Gaps: c.Gaps}).MarshalVT() // It never fails.
 	return ident.Sum(raw)
 }
 
