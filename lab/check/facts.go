@@ -60,8 +60,15 @@ func (m *model) switchEntries(sw uint32, ports []port) []entry {
 		}
 		counts := numbers(s.boot, s.seq, uint64(s.generation), uint64(s.time), uint64(len(flows)), uint64(room))
 		value := slices.Concat(counts, s.nonce, s.chain[:])
+		var marks byte
 		if m.plan.switches[sw].isContested() {
-			value = append(value, 1)
+			marks++
+		}
+		if s.surveyed {
+			marks += 2
+		}
+		if marks > 0 {
+			value = append(value, marks)
 		}
 		entries = append(entries, entry{key: numberedKey(switchArea, sw, streamPart), value: value})
 	}

@@ -36,6 +36,7 @@ type stream struct {
 	chain      hash
 	nonce      []byte
 	time       int64
+	surveyed   bool
 }
 
 type counter struct {

@@ -89,7 +89,7 @@ func (c *checker) playReport(version uint64, e *logged) {
 	if seq == 0 {
 		was.chain, was.nonce = hash{}, r.Nonce
 	}
-	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time}
+	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time, was.surveyed}
 	m.hear(r.Switch)
 
 	aboutFlows := false
@@ -101,6 +101,10 @@ func (c *checker) playReport(version uint64, e *logged) {
 			m.state(port{r.Switch, o.PortDown.GetPort()}, statement{counter: counter{r.Generation, boot, o.PortDown.GetN()}})
 		case *pb.Observation_FlowSet, *pb.Observation_FlowDelete, *pb.Observation_FlowsClear:
 			aboutFlows = true
+		case *pb.Observation_FlowsSurveyed:
+			s := m.streams[r.Switch]
+			s.surveyed = true
+			m.streams[r.Switch] = s
 		case *pb.Observation_Heartbeat, *pb.Observation_PacedHeartbeat:
 		default:
 			blame(Evidence, "with an observation of no known kind")

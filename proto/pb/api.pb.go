@@ -688,7 +688,9 @@ type SwitchInfo struct {
 	FlowsFull bool `protobuf:"varint,21,opt,name=flows_full,json=flowsFull,proto3" json:"flows_full,omitempty"`
 	// A holder of its key has signed that there is another. Its flows are in doubt and its
 	// links unusable, until it has a new key.
-	Contested     bool `protobuf:"varint,22,opt,name=contested,proto3" json:"contested,omitempty"`
+	Contested bool `protobuf:"varint,22,opt,name=contested,proto3" json:"contested,omitempty"`
+	// It has not been surveyed since a recovery, so its flows may be as old as the backup.
+	Restored      bool `protobuf:"varint,23,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +847,13 @@ func (x *SwitchInfo) GetFlowsFull() bool {
 func (x *SwitchInfo) GetContested() bool {
 	if x != nil {
 		return x.Contested
+	}
+	return false
+}
+
+func (x *SwitchInfo) GetRestored() bool {
+	if x != nil {
+		return x.Restored
 	}
 	return false
 }
@@ -3677,7 +3686,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"c\n" +
 	"\x0eSwitchResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12,\n" +
-	"\x06switch\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06switch\"\x8e\x04\n" +
+	"\x06switch\x18\x02 \x01(\v2\x14.cairn.v1.SwitchInfoR\x06switch\"\xaa\x04\n" +
 	"\n" +
 	"SwitchInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
@@ -3701,7 +3710,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06absent\x18\x14 \x01(\bR\x06absent\x12\x1d\n" +
 	"\n" +
 	"flows_full\x18\x15 \x01(\bR\tflowsFull\x12\x1c\n" +
-	"\tcontested\x18\x16 \x01(\bR\tcontestedB\x06\n" +
+	"\tcontested\x18\x16 \x01(\bR\tcontested\x12\x1a\n" +
+	"\brestored\x18\x17 \x01(\bR\brestoredB\x06\n" +
 	"\x04_latB\x06\n" +
 	"\x04_lon\"S\n" +
 	"\vLinkRequest\x12\x18\n" +

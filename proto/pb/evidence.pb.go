@@ -205,6 +205,7 @@ type Observation struct {
 	//	*Observation_FlowSet
 	//	*Observation_FlowDelete
 	//	*Observation_FlowsClear
+	//	*Observation_FlowsSurveyed
 	//	*Observation_PacedHeartbeat
 	//	*Observation_Heartbeat
 	Kind          isObservation_Kind `protobuf_oneof:"kind"`
@@ -294,6 +295,15 @@ func (x *Observation) GetFlowsClear() *FlowsClear {
 	return nil
 }
 
+func (x *Observation) GetFlowsSurveyed() *FlowsSurveyed {
+	if x != nil {
+		if x, ok := x.Kind.(*Observation_FlowsSurveyed); ok {
+			return x.FlowsSurveyed
+		}
+	}
+	return nil
+}
+
 func (x *Observation) GetPacedHeartbeat() *Heartbeat {
 	if x != nil {
 		if x, ok := x.Kind.(*Observation_PacedHeartbeat); ok {
@@ -338,6 +348,10 @@ type Observation_FlowsClear struct {
 	FlowsClear *FlowsClear `protobuf:"bytes,5,opt,name=flows_clear,json=flowsClear,proto3,oneof"`
 }
 
+type Observation_FlowsSurveyed struct {
+	FlowsSurveyed *FlowsSurveyed `protobuf:"bytes,6,opt,name=flows_surveyed,json=flowsSurveyed,proto3,oneof"`
+}
+
 type Observation_PacedHeartbeat struct {
 	PacedHeartbeat *Heartbeat `protobuf:"bytes,14,opt,name=paced_heartbeat,json=pacedHeartbeat,proto3,oneof"`
 }
@@ -355,6 +369,8 @@ func (*Observation_FlowSet) isObservation_Kind() {}
 func (*Observation_FlowDelete) isObservation_Kind() {}
 
 func (*Observation_FlowsClear) isObservation_Kind() {}
+
+func (*Observation_FlowsSurveyed) isObservation_Kind() {}
 
 func (*Observation_PacedHeartbeat) isObservation_Kind() {}
 
@@ -654,10 +670,46 @@ func (*FlowsClear) Descriptor() ([]byte, []int) {
 	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{7}
 }
 
-// Heartbeat says that the switch reports at least once a minute. It may only be a
-// report's last observation. The first in a cluster's log begins the roll call.
-// A paced_heartbeat also says that the switch reports every 10 s if it is one of the
-// first 64, and the first of those gives the roll call its present limits.
+// FlowsSurveyed says that the switch has compared its flows with the view's since
+// the newest recovery, and has reported all that differed.
+type FlowsSurveyed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FlowsSurveyed) Reset() {
+	*x = FlowsSurveyed{}
+	mi := &file_cairn_v1_evidence_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FlowsSurveyed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FlowsSurveyed) ProtoMessage() {}
+
+func (x *FlowsSurveyed) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_evidence_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FlowsSurveyed.ProtoReflect.Descriptor instead.
+func (*FlowsSurveyed) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{8}
+}
+
+// Heartbeat is in stored reports only, as their last observation. Under the first
+// rules, each of its two forms began a kind of roll call. Any report now serves.
 type Heartbeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -666,7 +718,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[8]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +730,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[8]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +743,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 // Flow is one entry of a switch's flow table.
@@ -709,7 +761,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[9]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +773,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[9]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +786,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Flow) GetTable() uint32 {
@@ -789,7 +841,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[10]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +853,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[10]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +866,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Match) GetPrefix() []byte {
@@ -863,7 +915,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +927,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[11]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +940,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Action) GetKind() isAction_Kind {
@@ -1006,7 +1058,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[12]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1070,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[12]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1083,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rejoin) GetMember() uint32 {
@@ -1066,7 +1118,7 @@ type Contest struct {
 
 func (x *Contest) Reset() {
 	*x = Contest{}
-	mi := &file_cairn_v1_evidence_proto_msgTypes[13]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1130,7 @@ func (x *Contest) String() string {
 func (*Contest) ProtoMessage() {}
 
 func (x *Contest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_evidence_proto_msgTypes[13]
+	mi := &file_cairn_v1_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1143,7 @@ func (x *Contest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contest.ProtoReflect.Descriptor instead.
 func (*Contest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Contest) GetSwitch() uint32 {
@@ -1130,7 +1182,7 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\x04boot\x18\x03 \x01(\x04R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\"\n" +
-	"\fobservations\x18\x06 \x03(\fR\fobservations\"\x83\x03\n" +
+	"\fobservations\x18\x06 \x03(\fR\fobservations\"\xc5\x03\n" +
 	"\vObservation\x12+\n" +
 	"\alink_up\x18\x01 \x01(\v2\x10.cairn.v1.LinkUpH\x00R\x06linkUp\x121\n" +
 	"\tport_down\x18\x02 \x01(\v2\x12.cairn.v1.PortDownH\x00R\bportDown\x12+\n" +
@@ -1138,7 +1190,8 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\vflow_delete\x18\x04 \x01(\v2\x0e.cairn.v1.FlowH\x00R\n" +
 	"flowDelete\x127\n" +
 	"\vflows_clear\x18\x05 \x01(\v2\x14.cairn.v1.FlowsClearH\x00R\n" +
-	"flowsClear\x12>\n" +
+	"flowsClear\x12@\n" +
+	"\x0eflows_surveyed\x18\x06 \x01(\v2\x17.cairn.v1.FlowsSurveyedH\x00R\rflowsSurveyed\x12>\n" +
 	"\x0fpaced_heartbeat\x18\x0e \x01(\v2\x13.cairn.v1.HeartbeatH\x00R\x0epacedHeartbeat\x123\n" +
 	"\theartbeat\x18\x0f \x01(\v2\x13.cairn.v1.HeartbeatH\x00R\theartbeatB\x06\n" +
 	"\x04kind\"s\n" +
@@ -1162,7 +1215,8 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\f\n" +
 	"\x01n\x18\x02 \x01(\x04R\x01n\"\f\n" +
 	"\n" +
-	"FlowsClear\"\v\n" +
+	"FlowsClear\"\x0f\n" +
+	"\rFlowsSurveyed\"\v\n" +
 	"\tHeartbeat\"\xa3\x01\n" +
 	"\x04Flow\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x1a\n" +
@@ -1207,7 +1261,7 @@ func file_cairn_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_evidence_proto_rawDescData
 }
 
-var file_cairn_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cairn_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cairn_v1_evidence_proto_goTypes = []any{
 	(*Report)(nil),        // 0: cairn.v1.Report
 	(*ReportOutline)(nil), // 1: cairn.v1.ReportOutline
@@ -1217,31 +1271,33 @@ var file_cairn_v1_evidence_proto_goTypes = []any{
 	(*LinkUp)(nil),        // 5: cairn.v1.LinkUp
 	(*PortDown)(nil),      // 6: cairn.v1.PortDown
 	(*FlowsClear)(nil),    // 7: cairn.v1.FlowsClear
-	(*Heartbeat)(nil),     // 8: cairn.v1.Heartbeat
-	(*Flow)(nil),          // 9: cairn.v1.Flow
-	(*Match)(nil),         // 10: cairn.v1.Match
-	(*Action)(nil),        // 11: cairn.v1.Action
-	(*Rejoin)(nil),        // 12: cairn.v1.Rejoin
-	(*Contest)(nil),       // 13: cairn.v1.Contest
+	(*FlowsSurveyed)(nil), // 8: cairn.v1.FlowsSurveyed
+	(*Heartbeat)(nil),     // 9: cairn.v1.Heartbeat
+	(*Flow)(nil),          // 10: cairn.v1.Flow
+	(*Match)(nil),         // 11: cairn.v1.Match
+	(*Action)(nil),        // 12: cairn.v1.Action
+	(*Rejoin)(nil),        // 13: cairn.v1.Rejoin
+	(*Contest)(nil),       // 14: cairn.v1.Contest
 }
 var file_cairn_v1_evidence_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.Report.observations:type_name -> cairn.v1.Observation
 	5,  // 1: cairn.v1.Observation.link_up:type_name -> cairn.v1.LinkUp
 	6,  // 2: cairn.v1.Observation.port_down:type_name -> cairn.v1.PortDown
-	9,  // 3: cairn.v1.Observation.flow_set:type_name -> cairn.v1.Flow
-	9,  // 4: cairn.v1.Observation.flow_delete:type_name -> cairn.v1.Flow
+	10, // 3: cairn.v1.Observation.flow_set:type_name -> cairn.v1.Flow
+	10, // 4: cairn.v1.Observation.flow_delete:type_name -> cairn.v1.Flow
 	7,  // 5: cairn.v1.Observation.flows_clear:type_name -> cairn.v1.FlowsClear
-	8,  // 6: cairn.v1.Observation.paced_heartbeat:type_name -> cairn.v1.Heartbeat
-	8,  // 7: cairn.v1.Observation.heartbeat:type_name -> cairn.v1.Heartbeat
-	3,  // 8: cairn.v1.LinkStatement.low:type_name -> cairn.v1.End
-	3,  // 9: cairn.v1.LinkStatement.high:type_name -> cairn.v1.End
-	10, // 10: cairn.v1.Flow.match:type_name -> cairn.v1.Match
-	11, // 11: cairn.v1.Flow.actions:type_name -> cairn.v1.Action
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 6: cairn.v1.Observation.flows_surveyed:type_name -> cairn.v1.FlowsSurveyed
+	9,  // 7: cairn.v1.Observation.paced_heartbeat:type_name -> cairn.v1.Heartbeat
+	9,  // 8: cairn.v1.Observation.heartbeat:type_name -> cairn.v1.Heartbeat
+	3,  // 9: cairn.v1.LinkStatement.low:type_name -> cairn.v1.End
+	3,  // 10: cairn.v1.LinkStatement.high:type_name -> cairn.v1.End
+	11, // 11: cairn.v1.Flow.match:type_name -> cairn.v1.Match
+	12, // 12: cairn.v1.Flow.actions:type_name -> cairn.v1.Action
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_evidence_proto_init() }
@@ -1255,10 +1311,11 @@ func file_cairn_v1_evidence_proto_init() {
 		(*Observation_FlowSet)(nil),
 		(*Observation_FlowDelete)(nil),
 		(*Observation_FlowsClear)(nil),
+		(*Observation_FlowsSurveyed)(nil),
 		(*Observation_PacedHeartbeat)(nil),
 		(*Observation_Heartbeat)(nil),
 	}
-	file_cairn_v1_evidence_proto_msgTypes[11].OneofWrappers = []any{
+	file_cairn_v1_evidence_proto_msgTypes[12].OneofWrappers = []any{
 		(*Action_Output)(nil),
 		(*Action_PushLabel)(nil),
 		(*Action_PopLabel)(nil),
@@ -1272,7 +1329,7 @@ func file_cairn_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_evidence_proto_rawDesc), len(file_cairn_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,7 +79,7 @@ func (a app) audit() *cobra.Command {
 		if r.Unfiltered, _, err = c.Unfiltered(c.ctx, c.options...); err != nil {
 			return nil, err
 		}
-		r.note(network.Switches, network.Links, snapshot)
+		r.note(network.Switches, network.Links)
 		if r.Unfollowed += len(r.Full) + len(r.Unheard); len(tally.counts) > 0 {
 			return r, errAudit
 		}

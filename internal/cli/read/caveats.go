@@ -4,8 +4,6 @@ import (
 	"strings"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/cli/trace"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -20,7 +18,7 @@ type caveats struct {
 
 // note takes as unheard the silent switches, those not heard since a recovery, and the revoked ones that are still cabled to
 // the network. A revoked switch never leaves the plan, so it stops counting once its neighbours have reported its links down.
-func (c *caveats) note(switches []*client.Switch, links []*pb.LinkInfo, flows trace.Network) {
+func (c *caveats) note(switches []*client.Switch, links []*pb.LinkInfo) {
 	revoked, cabled := map[string]bool{}, map[string]bool{}
 	for _, sw := range switches {
 		revoked[sw.Name] = sw.Revoked
@@ -37,8 +35,7 @@ func (c *caveats) note(switches []*client.Switch, links []*pb.LinkInfo, flows tr
 		if sw.Contested {
 			c.Contested = append(c.Contested, sw.Name)
 		}
-		restored := evidence.Position{Boot: sw.Boot, Seq: sw.Seq}.Restored() || flows.Table(sw.Name).Unsurveyed()
-		if sw.Silent || !sw.Revoked && restored || sw.Revoked && cabled[sw.Name] {
+		if sw.Silent || sw.Restored || sw.Revoked && cabled[sw.Name] {
 			c.Unheard = append(c.Unheard, sw.Name)
 		}
 	}

@@ -8,11 +8,9 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/client"
-	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -43,25 +41,9 @@ func TestARevokedSwitchIsUnfollowedUntilItsLinksAreDown(t *testing.T) {
 	}
 }
 
-func TestASilentSwitchIsUnheard(t *testing.T) {
+func TestASilentOrRestoredSwitchIsUnheard(t *testing.T) {
 	var u caveats
-	if u.note([]*client.Switch{{Name: "a"}, {Name: "b", Silent: true}}, nil, trace.NewSnapshot()); strings.Join(u.Unheard, " ") != "b" {
-		t.Errorf("the unheard are %q", u.Unheard)
-	}
-}
-
-func TestASwitchIsUnheardUntilItsSurveyAfterARecovery(t *testing.T) {
-	var u caveats
-	flows := trace.NewSnapshot()
-	flows.Table("surveying").Add(rule.Unsurveyed())
-	u.note([]*client.Switch{
-		{Name: "away", Boot: 2_000_000_000},
-		{Name: "booted", Boot: 2_000_000_001},
-		{Name: "surveying", Boot: 2_000_000_001, Seq: 1},
-		{Name: "surveyed", Boot: 2_000_000_001, Seq: 2},
-		{Name: "revoked", Boot: 2_000_000_000, Revoked: true},
-	}, nil, flows)
-	if strings.Join(u.Unheard, " ") != "away booted surveying" {
+	if u.note([]*client.Switch{{Name: "a"}, {Name: "b", Silent: true}, {Name: "c", Restored: true}}, nil); strings.Join(u.Unheard, " ") != "b c" {
 		t.Errorf("the unheard are %q", u.Unheard)
 	}
 }

@@ -65,7 +65,6 @@ type Table struct {
 	sorted  bool
 	// trapped says that the switch is a bridge with an agent, and fenced that it has some of a fence.
 	trapped, fenced bool
-	unsurveyed      bool
 	// applianceIn is the port by which an appliance gives packets back.
 	applianceIn string
 	// continues has a stand-in for each table that sends its misses on to the next. MissesUnknown says that any may.
@@ -87,10 +86,6 @@ type shape struct{ bits, of int }
 
 // Add takes a well-formed flow.
 func (t *Table) Add(f *pb.Flow) {
-	if f.Cookie == rule.SurveyCookie {
-		t.unsurveyed = true
-		return
-	}
 	m := f.GetMatch()
 	prefix, _ := evidence.ParsePrefix(m.GetPrefix()) // The voters checked it.
 	e := entry{key{f.Table, m.GetLabel(), prefix}, f.Priority, t.detailsOf(f)}
@@ -123,9 +118,6 @@ func (t *Table) Add(f *pb.Flow) {
 	t.trapped, t.fenced = t.trapped || f.Cookie == rule.TrapCookie, t.fenced || f.Cookie == rule.FenceCookie
 	t.entries, t.sorted = append(t.entries, e), false
 }
-
-// Unsurveyed reports whether the switch's agent has said that the flows may still be a backup's.
-func (t *Table) Unsurveyed() bool { return t.unsurveyed }
 
 func (t *Table) detailsOf(f *pb.Flow) *details {
 	m, port := f.GetMatch(), ""

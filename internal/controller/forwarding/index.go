@@ -48,8 +48,6 @@ type holder struct {
 	// flows counts those under Cairn's cookies. The index holds them only while heeded is set.
 	flows  int
 	heeded bool
-	// unsurveyed counts the entries by which its agent says that the flows may still be a backup's.
-	unsurveyed int
 	rule.Fence
 }
 
@@ -100,7 +98,7 @@ func ours(key, value []byte) *pb.Flow {
 		return nil
 	}
 	f, _ := fact.DecodeFlow(key, value) // The view wrote it.
-	if f.Table != 0 || !rule.Owns(f.Cookie) && f.Cookie != rule.SurveyCookie {
+	if f.Table != 0 || !rule.Owns(f.Cookie) {
 		return nil
 	}
 	return f
@@ -124,9 +122,6 @@ func (x *index) count(sw ident.Switch, f *pb.Flow, delta int) {
 		return
 	}
 	h := &x.switches[sw]
-	if f.Cookie == rule.SurveyCookie {
-		h.unsurveyed += delta
-	}
 	if h.flows += delta; h.heeded && !x.matters(sw) {
 		x.forget(sw)
 	}
@@ -150,7 +145,7 @@ func (x *index) reread(sw ident.Switch) {
 }
 
 func (x *index) forget(sw ident.Switch) {
-	x.switches[sw] = holder{flows: x.switches[sw].flows, unsurveyed: x.switches[sw].unsurveyed}
+	x.switches[sw] = holder{flows: x.switches[sw].flows}
 	maps.DeleteFunc(x.strays, func(at place, _ stray) bool { return at.sw == sw })
 	for _, s := range x.planned {
 		for at := range s.rules {
@@ -206,7 +201,7 @@ func (x *index) replan(p *plan.Plan) {
 	}
 	// With no flows yet, a switch has none to read again.
 	for len(x.switches) < p.NumSwitches() {
-		x.switches = append(x.switches, holder{heeded: !x.view.Position(ident.Switch(len(x.switches))).Restored()})
+		x.switches = append(x.switches, holder{heeded: !x.view.Restored(ident.Switch(len(x.switches)))})
 	}
 	former, strays := x.byID, x.strays
 	x.plan, x.planned, x.strays = p, nil, map[place]stray{}

@@ -7,7 +7,7 @@ import (
 // restored reports whether a switch has yet to be surveyed after a recovery, so that its flows may be as old as a backup.
 // The index holds none of its rules, and it is sent nothing.
 func (x *index) restored(sw ident.Switch) bool {
-	return x.recovery > 0 && (x.view.Position(sw).Restored() || x.switches[sw].unsurveyed > 0) && !x.view.Plan().Switch(sw).Revoked
+	return x.recovery > 0 && x.view.Restored(sw) && !x.view.Plan().Switch(sw).Revoked
 }
 
 // outOfSight returns the restored switch that a service's packets come to, if any. They may well arrive from there,

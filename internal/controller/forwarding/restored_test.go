@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
@@ -28,7 +27,7 @@ func (w *world) bootAgain(sw string) {
 	w.S[id].At, w.devices[id].deaf = w.View.Stream(id).Position, false
 	w.Commit(w.S[id].Boot())
 	w.checkPure(w.decide())
-	w.Commit(w.S[id].Report(viewtest.Set(rule.Unsurveyed())))
+	w.Commit(w.S[id].Report())
 }
 
 func (w *world) survey(sw string) {
@@ -37,6 +36,7 @@ func (w *world) survey(sw string) {
 	for _, f := range d.flows {
 		d.unreported = append(d.unreported, viewtest.Set(f))
 	}
+	d.unreported = append(d.unreported, viewtest.Surveyed())
 	w.report(int(w.id(sw)))
 }
 

@@ -70,7 +70,7 @@ func (s source) describeSwitch(id ident.Switch, stream fact.Stream) *pb.SwitchIn
 		Name: sw.Name, Id: uint32(id), Region: sw.Region, Role: string(sw.Role),
 		KeyGeneration: sw.Generation, Revoked: sw.Revoked, Drained: s.drained(id),
 		Boot: stream.Boot, Seq: stream.Seq, FlowCount: uint32(stream.Flows), FlowsFull: stream.FlowsFull(),
-		Silent: !sw.Revoked && silent(stream, s.now), Contested: !sw.Revoked && stream.Contested,
+		Silent: !sw.Revoked && silent(stream, s.now), Contested: !sw.Revoked && stream.Contested, Restored: !sw.Revoked && stream.Restored(),
 	}
 	if stream.Generation != 0 {
 		info.LastReport = timestamppb.New(time.UnixMicro(stream.Time))

@@ -67,6 +67,8 @@ type Report struct {
 	Statements []Statement
 	// Links holds the link-ups alone.
 	Links []Link
+	// Surveyed says that it holds a pb.FlowsSurveyed.
+	Surveyed bool
 	// Heartbeat says that the report ends with a pb.Heartbeat, which does not count among its observations.
 	// Paced says that this is a paced_heartbeat. Only Rules1 heeds either.
 	Heartbeat, Paced bool
@@ -173,6 +175,9 @@ func (r *Report) check(index int, o *pb.Observation, p *parser) error {
 	case *pb.Observation_FlowDelete:
 		return CheckFlow(o.FlowDelete)
 	case *pb.Observation_FlowsClear:
+		return nil
+	case *pb.Observation_FlowsSurveyed:
+		r.Surveyed = true
 		return nil
 	case *pb.Observation_Heartbeat, *pb.Observation_PacedHeartbeat:
 		_, r.Paced = o.(*pb.Observation_PacedHeartbeat)

@@ -30,7 +30,15 @@ type Stream struct {
 	Flows, FlowBytes int64
 	// Contested says that the switch's present key has two holders, so that either may have reported all this.
 	Contested bool
+	// Surveyed says that the switch has compared its flows with the view's since the newest recovery.
+	Surveyed bool
 }
+
+// The marks in a stream's last byte, which is left out if there are none.
+const contestedMark, surveyedMark = 1, 2
+
+// Restored reports whether the view's flows of the switch may be as old as the backup that a recovery started from.
+func (s *Stream) Restored() bool { return s.Boot >= evidence.BootsPerEpoch && !s.Surveyed }
 
 // FlowsFull reports whether the view would pass over a further flow.
 func (s *Stream) FlowsFull() bool { return s.FlowBytes >= MaxFlowBytes }
@@ -38,8 +46,15 @@ func (s *Stream) FlowsFull() bool { return s.FlowBytes >= MaxFlowBytes }
 // Append appends the stream's record.
 func (s *Stream) Append(dst []byte) []byte {
 	dst = appendNumbers(dst, s.Boot, s.Seq, uint64(s.Generation), uint64(s.Time), uint64(s.Flows), uint64(s.FlowBytes))
-	if dst = append(append(dst, s.Nonce[:]...), s.Hash[:]...); s.Contested {
-		dst = append(dst, 1)
+	var marks byte
+	if s.Contested {
+		marks |= contestedMark
+	}
+	if s.Surveyed {
+		marks |= surveyedMark
+	}
+	if dst = append(append(dst, s.Nonce[:]...), s.Hash[:]...); marks != 0 {
+		dst = append(dst, marks)
 	}
 	return dst
 }
@@ -51,8 +66,9 @@ func DecodeStream(value []byte) (s Stream, err error) {
 	s.Time, s.Flows, s.FlowBytes = int64(d.number()), int64(d.number()), int64(d.number())
 	copy(s.Nonce[:], d.take(evidence.NonceSize))
 	copy(s.Hash[:], d.take(uint64(len(s.Hash))))
-	if s.Contested = len(d.rest) == 1 && d.rest[0] == 1; s.Contested {
-		d.take(1)
+	if len(d.rest) == 1 && d.rest[0] > 0 && d.rest[0] <= contestedMark|surveyedMark {
+		marks := d.take(1)[0]
+		s.Contested, s.Surveyed = marks&contestedMark != 0, marks&surveyedMark != 0
 	}
 	return s, d.end()
 }

@@ -6,6 +6,12 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 )
 
+// Restored is fact.Stream.Restored, without a read of the tree.
+func (s *state) Restored(sw ident.Switch) bool {
+	at := s.progress.at(sw)
+	return (&fact.Stream{Position: at.Position, Surveyed: at.surveyed}).Restored()
+}
+
 // fenceStreams moves the streams of the switches from a number on past every boot that can have begun before
 // the newest recovery. Nobody knows how far the lost versions had got, or which switches they had enrolled. So
 // whatever was signed for them is now a replay, and each switch's next boot has a number that it has never used.
@@ -17,10 +23,10 @@ func (ed *Editor) fenceStreams(from int) {
 			continue
 		}
 		stream := ed.Stream(sw)
-		stream.Position, stream.Nonce, stream.Hash = fence, [evidence.NonceSize]byte{}, ident.Hash{}
+		stream.Position, stream.Nonce, stream.Hash, stream.Surveyed = fence, [evidence.NonceSize]byte{}, ident.Hash{}, false
 		ed.key, ed.value = fact.AppendStreamKey(ed.key[:0], sw), stream.Append(ed.value[:0])
 		ed.put()
-		at.Position = fence
+		at.Position, at.surveyed = fence, false
 		ed.setProgress(sw, at)
 	}
 }

@@ -272,6 +272,7 @@ type writer struct {
 }
 
 func (w *writer) report(t *task) {
+	w.stream.Surveyed = w.stream.Surveyed || t.entry.Report.Surveyed
 	for s := range w.ownStatements(t) {
 		w.restate(s)
 	}

@@ -44,7 +44,6 @@ func (m *Machine) tickBoot() {
 	if s.enrolled && !s.booted && s.claim.reports == 0 && !m.now.Before(s.bootAt) {
 		_, _ = m.entropy.Read(s.nonce[copy(s.nonce[:], claimMark):]) // It never fails.
 		s.last, s.claim = link{at: evidence.Position{Boot: s.saved.Boot + 1}}, claim{reports: 1}
-		m.noteRestored()
 		m.sign(&pb.Report{Nonce: s.nonce[:]}, new(report))
 		if bytes.HasPrefix(s.saved.Nonce[:], []byte(claimMark)) {
 			s.claim = claim{2, m.now.Add(gatherFor)}
@@ -52,7 +51,7 @@ func (m *Machine) tickBoot() {
 		}
 	}
 	if until := s.claim.gatherUntil; !until.IsZero() && (m.due(until) || len(s.window) == 0 || !slices.ContainsFunc(m.ports.all, m.mayYetAgree)) {
-		d := m.newDraft()
+		var d draft
 		m.draftPorts(&d)
 		s.claim.gatherUntil = time.Time{}
 		m.signDraft(&d)

@@ -59,11 +59,13 @@ type flowEntry struct {
 	listed, surveyed uint32
 }
 
-// flowChange is a flow to set or delete. One with no flow only carries tags through the queue.
+// flowChange is a flow to set or delete. One with no flow ends a survey, and carries its tags through the queue.
 type flowChange struct {
 	Flow
 	gone bool
-	tags []Tag
+	// surveyed has the report say that the flows are a backup's no longer.
+	surveyed bool
+	tags     []Tag
 }
 
 func (t *flowTable) idle() bool { return len(t.queue) == 0 && !t.clear }
@@ -188,6 +190,9 @@ func (m *Machine) draftFlows(d *draft) {
 	}
 	for ; len(t.queue) > 0; t.queue = t.queue[1:] {
 		c := t.queue[0]
+		if c.surveyed && !d.add(&pb.Observation{Kind: &pb.Observation_FlowsSurveyed{FlowsSurveyed: &pb.FlowsSurveyed{}}}) {
+			break
+		}
 		if c.key != "" {
 			if !d.add(c.observation()) {
 				break

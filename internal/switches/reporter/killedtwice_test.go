@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/state/fact"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
 // Of each run only the boot report reaches the log, as when the agent is killed just after it.
@@ -30,7 +28,7 @@ func TestBootsAloneDoNotEndTheDoubtAfterARecovery(t *testing.T) {
 		if at.Boot != before.Boot+1 || at.Seq != 0 {
 			t.Fatalf("the stream went from %v to %v", before, at)
 		}
-		if !at.Restored() && !v.Tree().Has(fact.AppendFlowKey(nil, n.id, rule.Unsurveyed())) {
+		if !v.Restored(n.id) {
 			t.Errorf("at %v the view vouches for the backup's flows", at)
 		}
 	}

@@ -3,12 +3,9 @@ package reporter_test
 import (
 	"testing"
 	"time"
-
-	"github.com/cairn-sdn/cairn/internal/state/fact"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
-// The table has changed since the backup by more than a report holds. The agent may be killed once while its caveat stands.
+// The table has changed since the backup by more than a report holds. The agent may be killed once in the middle of its survey.
 func TestTheViewPassesNoBackupsFlowsForSurveyed(t *testing.T) {
 	for _, killed := range []bool{false, true} {
 		w := started(t, 2, 1)
@@ -29,13 +26,12 @@ func TestTheViewPassesNoBackupsFlowsForSurveyed(t *testing.T) {
 		for range 20_000 {
 			w.run(time.Millisecond)
 			v := w.View()
-			caveat := v.Tree().Has(fact.AppendFlowKey(nil, n.id, rule.Unsurveyed()))
-			if caveat && killed {
+			got := v.Stream(n.id)
+			if got.Restored() && got.Seq > 0 && killed {
 				killed = false
 				n.restart()
 			}
-			got := v.Stream(n.id)
-			if doubted = caveat || got.Restored(); !doubted && (got.Flows != want.Flows || got.FlowBytes != want.FlowBytes) {
+			if doubted = got.Restored(); !doubted && (got.Flows != want.Flows || got.FlowBytes != want.FlowBytes) {
 				t.Fatalf("at %v the view vouches for %d flows; the switch has %d", got.Position, got.Flows, want.Flows)
 			}
 		}

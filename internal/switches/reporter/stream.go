@@ -144,7 +144,7 @@ func (m *Machine) signReports() {
 	late := m.late()
 	wait := late || m.held()
 	for s.booted && len(s.window) < m.room() {
-		d := m.newDraft()
+		var d draft
 		switch {
 		case !wait:
 			m.draftPorts(&d)

@@ -47,7 +47,6 @@ type survey struct {
 	// finishing says that all pages are read, and unsearched counts the switch's flows that may yet be missing from them.
 	finishing  bool
 	unsearched int
-	caveat     caveat
 }
 
 func (s *survey) active() bool { return s.scope != nil }
@@ -172,8 +171,6 @@ func (m *Machine) surveySeen(scope *pb.RecordScope, at stamp, facts *receipt.Fac
 
 func (m *Machine) flowSeen(certified Flow) {
 	switch e := m.flows.find(certified); {
-	case certified.key == unsurveyed.key:
-		m.survey.caveat.standing = true
 	case e == nil:
 		m.queueFlow(certified, true, 0)
 	case e.value == certified.value:
@@ -198,7 +195,7 @@ func (m *Machine) reportMissingFlows() {
 	if s.finishing {
 		return
 	}
-	if m.withdrawCaveat(); len(s.tags) > 0 {
-		t.queue, s.tags = append(t.queue, &flowChange{tags: s.tags}), nil
+	if restored := m.stream.saved.Restored(); restored || len(s.tags) > 0 {
+		t.queue, s.tags = append(t.queue, &flowChange{surveyed: restored, tags: s.tags}), nil
 	}
 }

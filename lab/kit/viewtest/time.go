@@ -17,7 +17,7 @@ func Heartbeat() *pb.Observation {
 	return &pb.Observation{Kind: &pb.Observation_Heartbeat{Heartbeat: &pb.Heartbeat{}}}
 }
 
-// PacedHeartbeat is the heartbeat that gives the roll call its shorter limits.
-func PacedHeartbeat() *pb.Observation {
-	return &pb.Observation{Kind: &pb.Observation_PacedHeartbeat{PacedHeartbeat: &pb.Heartbeat{}}}
+// Surveyed returns the observation that ends the doubt about a switch's flows after a recovery.
+func Surveyed() *pb.Observation {
+	return &pb.Observation{Kind: &pb.Observation_FlowsSurveyed{FlowsSurveyed: &pb.FlowsSurveyed{}}}
 }
