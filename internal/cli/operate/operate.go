@@ -15,6 +15,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/cli/read"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -28,6 +29,14 @@ type Cluster interface {
 	Fences(context.Context, ...client.ReadOption) (client.Fences, client.AsOf, error)
 	Accusations(context.Context, ...client.ReadOption) ([]*client.Accusation, client.AsOf, error)
 	Controllers(context.Context) []client.Controller
+	// Bypassing is read.Bypassing.
+	Bypassing(context.Context, *plan.Plan, []plan.Service) ([]plan.Service, error)
+}
+
+type liveCluster struct{ change.Reader }
+
+func (c liveCluster) Bypassing(ctx context.Context, p *plan.Plan, services []plan.Service) ([]plan.Service, error) {
+	return read.Bypassing(ctx, c.Client, p, services)
 }
 
 // Connection is an open cluster.
@@ -52,7 +61,7 @@ func Dial(configPath func() string) Connect {
 		if err != nil {
 			return nil, err
 		}
-		return &Connection{change.Reader{Client: c}, loaded.Key.Public(), c.Close}, nil
+		return &Connection{liveCluster{change.Reader{Client: c}}, loaded.Key.Public(), c.Close}, nil
 	}
 }
 

@@ -212,7 +212,8 @@ type outcome struct {
 	Epoch       uint64        `json:"epoch"`
 	Differences []change.Line `json:"differences"`
 	// Joining names the controllers that the change adds.
-	Joining []string `json:"joining,omitempty"`
+	Joining     []string     `json:"joining,omitempty"`
+	Enforcement *enforcement `json:"enforcement,omitempty"`
 }
 
 func outcomeOf(p *change.Proposal, asOf client.AsOf) outcome {
@@ -228,6 +229,9 @@ func (o outcome) print(line printer) {
 		line("%v", difference)
 	}
 	line("Change %.16s is certified, as of version %d.", o.Change, o.Version)
+	if o.Enforcement != nil {
+		o.Enforcement.print(line)
+	}
 	for _, name := range o.Joining {
 		line("Copy this reader's trust file and the founding plan to the machine of %s, and run 'cairnctl join' there.", name)
 	}
@@ -238,7 +242,8 @@ func (connect Connect) apply() *cobra.Command {
 		Use:   "apply FILE...",
 		Short: "Send a signed change to the cluster, and wait until it is certified",
 		Long: `Apply takes one change. Name several files if the operators signed separate copies of it.
-Applying a change again does no harm.`,
+Applying a change again does no harm. If it puts services under a policy, apply waits up to 3 s more, and
+says whether the switches have reported that it is in force.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	write, show := connect.writing(cmd), reporting(cmd)
@@ -270,7 +275,9 @@ Applying a change again does no harm.`,
 			} else if err != nil {
 				return err
 			}
-			return show(outcomeOf(p, asOf))
+			o := outcomeOf(p, asOf)
+			o.Enforcement = awaitEnforcement(ctx, cluster, p.Base, p.Next)
+			return show(o)
 		})
 	}
 	return cmd

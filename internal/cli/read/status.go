@@ -34,7 +34,9 @@ type statusReport struct {
 	Quarantined uint32   `json:"quarantined_links"`
 	Silent      uint32   `json:"silent_switches"`
 	// SilentNames may be only some of them.
-	SilentNames []string `json:"silent_switch_names"`
+	SilentNames    []string `json:"silent_switch_names"`
+	Contested      uint32   `json:"contested_switches"`
+	ContestedNames []string `json:"contested_switch_names"`
 	// Cuts are the pairs of voting controllers that are out of touch. Spare counts at most one of each.
 	Cuts [][2]string `json:"cuts"`
 	// Unfiltered has the waypoints that have no filter.
@@ -107,6 +109,7 @@ others say that its votes do not reach them.`,
 			r.Controllers = append(r.Controllers, describeController(c, phase, why))
 		}
 		r.FatalSites, r.Cuts, r.Silent, r.SilentNames = sum.FatalSites, sum.Cuts, sum.Silent, sum.SilentNames
+		r.Contested, r.ContestedNames = sum.Contested, sum.ContestedNames
 		r.Leader, r.Term, r.Spare, r.Convicted, r.Quarantined = sum.Leader, sum.Term, sum.Well-m.Quorum, sum.Convicted, sum.Quarantined
 		r.SpareKnown = health.Known(members, sum.Well, m.Quorum)
 		return r, cmp.Or(err, drainsErr, filtersErr)
@@ -172,8 +175,11 @@ func (r statusReport) print(p *printer) {
 	if r.Quarantined > 0 {
 		p.line("QUARANTINED links: %d (see cairnctl links)", r.Quarantined)
 	}
+	if r.Contested > 0 {
+		p.line("CONTESTED switches, whose keys two agents hold: %d (%s)", r.Contested, someOf(r.ContestedNames, r.Contested))
+	}
 	if r.Silent > 0 {
-		p.line("SILENT switches: %d (%s)", r.Silent, r.someSilent())
+		p.line("SILENT switches: %d (%s)", r.Silent, someOf(r.SilentNames, r.Silent))
 	}
 	printUnfiltered(p, r.Unfiltered, 8)
 	p.row()
@@ -197,11 +203,11 @@ func (r statusReport) print(p *printer) {
 	}
 }
 
-// someSilent names as many silent switches as fit a line or two.
-func (r statusReport) someSilent() string {
+// someOf names as many switches as fit a line or two.
+func someOf(known []string, count uint32) string {
 	const most = 8
-	names := slices.Clone(r.SilentNames[:min(len(r.SilentNames), most)])
-	if len(names) < int(r.Silent) {
+	names := slices.Clone(known[:min(len(known), most)])
+	if len(names) < int(count) {
 		names = append(names, "see cairnctl links for all")
 	}
 	return strings.Join(names, ", ")

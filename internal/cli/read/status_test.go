@@ -1,9 +1,11 @@
 package read
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
@@ -49,4 +51,20 @@ func TestStatusShowsEachControllersRelease(t *testing.T) {
 		want(t, cluster, "status", "c1 dc1 - 1", "c2 dc1 v1.2.3 1")
 		want(t, cluster, "status --json", `"release": "v1.2.3"`)
 	})
+}
+
+func TestAContestedSwitchIsNamedWhereverItShows(t *testing.T) {
+	cluster := standin.New(t, standin.Sample())
+	cluster.AddFlows("hub", 1)
+	hub, _ := cluster.Plan.Named("hub")
+	cluster.Certify(evidence.SignContest(cluster.Plan.Cluster(), cluster.Switches[hub], hub, 1))
+	want(t, cluster, "status", "CONTESTED switches, whose keys two agents hold: 1 (hub)")
+	want(t, cluster, "switch hub", "CONTESTED: ")
+	want(t, cluster, "flows hub", "CONTESTED: ")
+	want(t, cluster, "link w 1", "an end's key is contested: hub")
+	want(t, cluster, "links", "an end's key is contested: hub")
+	want(t, cluster, "trace hub 10.0.0.0", "may be another agent's: hub")
+	if out, _ := run(t, cluster, "audit"); !strings.Contains(out, "may be another agent's: hub") {
+		t.Errorf("audit gives:\n%s", out)
+	}
 }

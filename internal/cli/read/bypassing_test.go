@@ -1,0 +1,41 @@
+package read
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/standin"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestBypassingNamesTheServicesThatStillMissTheirWaypoint(t *testing.T) {
+	network, prefix := standin.Sample(), netip.MustParsePrefix("10.0.0.0/24")
+	network.Services = []netfile.Service{
+		{Name: "web", Prefix: prefix, From: "w", To: "e"}, {Name: "mail", Prefix: netip.MustParsePrefix("10.0.1.0/24"), From: "w", To: "e"},
+	}
+	cluster := standin.New(t, network)
+	c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+	defer c.Close()
+	route := func(sw string, actions ...*pb.Action) {
+		cluster.SetFlow(sw, &pb.Flow{Priority: 100, Match: &pb.Match{Prefix: evidence.PrefixBytes(prefix)}, Actions: actions})
+	}
+	for sw, port := range map[string]string{"w": "1", "hub": "4", "e": "hosts"} {
+		route(sw, &pb.Action{Kind: &pb.Action_Output{Output: port}})
+	}
+	bypassing := func() (names []string) {
+		for _, s := range must.Get(Bypassing(t.Context(), c, cluster.Plan, cluster.Plan.Services())) {
+			names = append(names, s.Name)
+		}
+		return names
+	}
+	if got := bypassing(); strings.Join(got, " ") != "web" {
+		t.Fatalf("the bypassing are %q", got)
+	}
+	route("hub")
+	must.Await(t, "a service that is dropped on its way no longer counts", func() bool { return len(bypassing()) == 0 })
+}
