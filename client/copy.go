@@ -21,12 +21,15 @@ const (
 	copyFeedBytes = 32 << 20
 	// A copy that has been loaded gets freshWithin to catch up with what committed meanwhile.
 	freshWithin, loadPoll = time.Second, 5 * time.Millisecond
+	// floorWithin is how long a read of the copy waits for a version that its client has given. That is usually a few milliseconds away.
+	floorWithin = 500 * time.Millisecond
 )
 
 // Copy is a local copy of the view, which keeps itself up to date. It holds only versions whose
 // certificates it has checked, and whose roots it has computed itself. Reading it asks nobody.
 //
-// Its Client reads no older version than the copy has given.
+// Its Client reads no older version than the copy has given. If the Client has given a newer one, a read of
+// the copy waits up to half a second for that, and is otherwise tagged stale.
 //
 // It is safe for concurrent use. It holds the flows too, since they are under the same root.
 type Copy struct {
@@ -95,11 +98,18 @@ func (c *Copy) Close() {
 
 func (c *Copy) newest() (*versions.Version, AsOf) {
 	ring := c.follower.Ring
+	floor := c.client.floor.Load()
 	fresh, _ := ring.Fresh()
+	if fresh && ring.Latest().View.Version() < floor {
+		ctx, cancel := context.WithTimeout(c.ctx, floorWithin)
+		_, _ = ring.Await(ctx, floor) // If it has not come, the answer is stale.
+		cancel()
+		fresh, _ = ring.Fresh()
+	}
 	v := ring.Latest()
 	of := stamp{v.View.Version(), v.Header.Root, v.Header.Time}
 	c.client.floor.raise(of.version)
-	return v, of.tag(!fresh, ring.Age(of.version, of.time))
+	return v, of.tag(!fresh || of.version < floor, ring.Age(of.version, of.time))
 }
 
 // Version returns the newest version that the copy holds.

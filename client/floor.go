@@ -2,7 +2,8 @@ package client
 
 import "sync/atomic"
 
-// floor is the newest version that the client has given its caller, by a read, a watch or a copy. No read may be of an older one.
+// floor is the newest version that the client has given its caller, by a read, a watch or a copy. No read may be of an older
+// one, unless it names that or a controller. Whatever is older is tagged stale.
 type floor struct{ atomic.Uint64 }
 
 // raise notes a version that the caller is about to see.

@@ -89,8 +89,9 @@ func (c *Client) Diff(ctx context.Context, from, to uint64, flows bool) (diff Di
 	return diff, nil
 }
 
-// relay passes on the tag that a mirror or a copy gave, which the caller is about to see.
+// relay passes on the tag that a mirror or a copy gave, which the caller is about to see. It is stale if the client has given a newer version.
 func (c *Client) relay(a *pb.AsOf, root [32]byte, late bool) AsOf {
+	late = late || a.GetVersion() < c.floor.Load()
 	c.floor.raise(a.GetVersion())
 	return stamp{a.GetVersion(), root, a.GetTime().AsTime().UnixMicro()}.tag(a.GetStale() || late, a.GetAge().AsDuration())
 }

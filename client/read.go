@@ -19,7 +19,7 @@ const (
 type AsOf struct {
 	Version uint64
 	// Stale means that the version is not known to be current: no quorum
-	// vouched for it, or it was named and a newer one exists.
+	// vouched for it, or it was named and a newer one exists, or the client has given a newer one.
 	Stale bool
 	// Age is 0 if the answer is fresh. Otherwise it is how old this version is.
 	Age time.Duration
@@ -101,7 +101,7 @@ func mayPass(err error) bool {
 func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, error) {
 	ctx, cancel := c.untilClosed(ctx)
 	defer cancel()
-	for attempt := 1; ; attempt++ {
+	for attempt, floor := 1, c.floor.Load(); ; attempt++ {
 		h, err := c.choose(ctx, o)
 		var of stamp
 		if err == nil {
@@ -111,6 +111,7 @@ func (c *Client) read(ctx context.Context, o readOptions, fetch fetcher) (AsOf, 
 			if o.from == "" {
 				c.floor.raise(of.version)
 			}
+			h.stale = h.stale || of.version < floor // Only a named version or controller can give such a one.
 			asOf := h.asOf(of)
 			return asOf, asOf.lacks(err)
 		}
