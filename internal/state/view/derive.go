@@ -21,19 +21,26 @@ const (
 
 // DeriveLinks works out the costs and the quarantine of a view that came from a tree, on all cores.
 // Whatever first needs them does that otherwise, and waits some tens of milliseconds.
-func (v *View) DeriveLinks() { v.linked() }
+//
+// If they were restored, it checks them instead. If any is wrong, this view and all that were made from it derive their own.
+func (v *View) DeriveLinks() {
+	if l := v.linked(); l.saved != nil {
+		l.saved.checking.Do(func() { v.checkLinks(l) })
+	}
+}
 
 func (v *View) linked() *links {
-	if v.links.Load() == nil {
-		v.deriving.Do(func() { v.links.Store(v.deriveLinks()) })
+	if l := v.linksAtHand(); l != nil {
+		return l
 	}
+	v.deriving.Do(func() { v.links.Store(v.deriveLinks(cores.Count())) })
 	return v.links.Load()
 }
 
-func (v *View) deriveLinks() *links {
+func (v *View) deriveLinks(workers int) *links {
 	switches := v.plan.NumSwitches()
 	usable := make([]uint32, v.plan.NumLinks())
-	quarantined := make([][]fact.Link, min(cores.Count(), 1+switches/switchesPerWorker))
+	quarantined := make([][]fact.Link, min(workers, 1+switches/switchesPerWorker))
 	var (
 		wg    sync.WaitGroup
 		taken atomic.Int64
@@ -57,7 +64,7 @@ func (v *View) deriveLinks() *links {
 	for _, l := range slices.Concat(quarantined...) {
 		list.Put(portKey(l.A.End), portKey(l.B.End))
 	}
-	return &links{table.Table(), list.Commit()}
+	return &links{table.Table(), list.Commit(), nil}
 }
 
 // appendLowerUps appends the ports of some switches that say that they are the lower end of a link.

@@ -22,6 +22,7 @@ type Editor struct {
 	progressing column.Editor[progress]
 	writeSet    *writeSet
 	// last is the entry just applied, if it is a report.
+	saved      *verdict
 	last       *evidence.Entry
 	superseded []int
 	key, value []byte // scratch
@@ -34,6 +35,7 @@ func (v *View) edit(l *links) *Editor {
 	ed := &Editor{state: v.state, progressing: v.progress.edit(), batch: v.tree.Edit()}
 	if l != nil {
 		ed.costs, ed.quarantine = l.costs.Edit(), l.quarantine.Edit()
+		ed.saved = l.saved
 	}
 	return ed
 }
@@ -96,7 +98,7 @@ func (ed *Editor) Finish(version uint64, time int64) *View {
 	ed.tree, ed.progress.Array = ed.batch.Commit(), ed.progressing.Finish()
 	v := &View{state: ed.state, version: version}
 	if ed.keepsLinks() {
-		v.links.Store(&links{ed.costs.Table(), ed.quarantine.Commit()})
+		v.links.Store(&links{ed.costs.Table(), ed.quarantine.Commit(), ed.saved})
 	}
 	return v
 }

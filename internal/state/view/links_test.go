@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -72,6 +73,28 @@ func TestSavedLinksAreThoseThatWouldBeDerived(t *testing.T) {
 		}
 		for link := range costs.Diff(restored.Costs(), n.View.Costs()) {
 			t.Fatalf("with %d of %d bytes, link %d has another cost", size, len(saved), link)
+		}
+	}
+}
+
+func TestWrongSavedLinksAreFoundAndReplaced(t *testing.T) {
+	n := ring(t)
+	old := n.View.SaveLinks()
+	dear, _ := vt.Handshake(n.S[1], "e0", n.S[2], "w0", 1000)
+	n.Commit(n.S[1].Report(dear))
+	restored := checkpoint(t, n.View)
+	restored.RestoreLinks(old)
+	later := restored.Edit().Finish(restored.Version()+1, restored.Time())
+	if slices.Collect(costs.Diff(later.Costs(), n.View.Costs())) == nil {
+		t.Fatal("the saved links were not used")
+	}
+	restored.DeriveLinks()
+	if later.SaveLinks() != nil {
+		t.Error("the wrong links would be saved again")
+	}
+	for _, v := range []*view.View{restored, later, later.Edit().Finish(later.Version()+1, later.Time())} {
+		for link := range costs.Diff(v.Costs(), n.View.Costs()) {
+			t.Errorf("at version %d, link %d still has the wrong cost", v.Version(), link)
 		}
 	}
 }

@@ -19,7 +19,7 @@ func Replay(v *View, blocks []*pb.Block) (*View, error) {
 	if len(blocks) == 0 {
 		return v, nil
 	}
-	ed := v.edit(v.links.Load())
+	ed := v.edit(v.linksAtHand())
 	ed.batch.HashLast()
 	var last cert.Header
 	for b := range parseBlocks(blocks) {

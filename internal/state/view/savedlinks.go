@@ -2,6 +2,8 @@ package view
 
 import (
 	"encoding/binary"
+	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -10,12 +12,12 @@ import (
 )
 
 // savedLinksFormat starts saved links. Each planned link's cost follows as a varint, and then the keys of
-// each quarantined link's two ports. It must change whenever the rule for a link's status does.
+// each quarantined link's two ports. It should change whenever the rule for a link's status does, or a start uses wrong ones until it has checked them.
 const savedLinksFormat = 2
 
 // SaveLinks encodes what DeriveLinks works out, or returns nil if that has not been done.
 func (v *View) SaveLinks() []byte {
-	l := v.links.Load()
+	l := v.linksAtHand()
 	if l == nil {
 		return nil
 	}
@@ -30,7 +32,8 @@ func (v *View) SaveLinks() []byte {
 }
 
 // RestoreLinks gives a view from FromTree what SaveLinks returned at the same version, which spares it
-// reading both ends of every link. What it cannot decode it ignores, and the links are derived as usual.
+// reading both ends of every link until DeriveLinks checks them. What it cannot decode it ignores,
+// and the links are derived as usual.
 func (v *View) RestoreLinks(saved []byte) {
 	if len(saved) == 0 || saved[0] != savedLinksFormat {
 		return
@@ -57,5 +60,30 @@ func (v *View) RestoreLinks(saved []byte) {
 		list.Put(ports[0], ports[1])
 	}
 	v.noteUnvouched(table)
-	v.links.Store(&links{table.Table(), list.Commit()})
+	v.links.Store(&links{table.Table(), list.Commit(), new(verdict)})
+}
+
+// verdict is shared by all the views whose links go back to the same saved ones.
+type verdict struct {
+	checking sync.Once
+	wrong    atomic.Bool
+}
+
+// linksAtHand returns nil if the links have yet to be derived, or have been found wrong.
+func (v *View) linksAtHand() *links {
+	l := v.links.Load()
+	if l != nil && l.saved != nil && l.saved.wrong.Load() {
+		return nil
+	}
+	return l
+}
+
+// checkLinks compares links that go back to saved ones with the tree. It takes one core, since nothing waits for it.
+func (v *View) checkLinks(l *links) {
+	truth := v.deriveLinks(1)
+	wrong := truth.quarantine.Root() != l.quarantine.Root()
+	for range costs.Diff(truth.costs, l.costs) {
+		wrong = true
+	}
+	l.saved.wrong.Store(wrong)
 }
