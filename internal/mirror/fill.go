@@ -19,6 +19,8 @@ import (
 // The controllers are asked again for what the archive lacks after fillEvery, and fillEach more for each gap.
 const fillEvery, fillEach = time.Second, 100 * time.Millisecond
 
+const stuckRest = 10 * time.Minute
+
 // filler fills the archive's gaps, beside the follower and at its own pace.
 type filler struct {
 	*Mirror
@@ -26,13 +28,13 @@ type filler struct {
 	// lineage is that of the present pass.
 	lineage *cert.Lineage
 	// stuck has the work that has failed for a reason of the archive's own, such as the lack of a view to start
-	// from. It is tried again once something else has been filled.
-	stuck map[any]bool
+	// from. It is tried again once something else has been filled, or after stuckRest.
+	stuck map[any]time.Time
 }
 
 // fill runs until ctx ends.
 func (m *Mirror) fill(ctx context.Context) {
-	f := filler{Mirror: m, fetcher: backfill.Fetcher{Caught: m.caught}, stuck: map[any]bool{}}
+	f := filler{Mirror: m, fetcher: backfill.Fetcher{Caught: m.caught}, stuck: map[any]time.Time{}}
 	for rest := time.Duration(0); ; {
 		select {
 		case <-ctx.Done():
@@ -54,12 +56,12 @@ func (m *Mirror) fill(ctx context.Context) {
 // pass tries each gap once, and reports whether it filled anything.
 func (f *filler) pass(ctx context.Context, gaps archive.Gaps) (gained bool) {
 	try := func(key any, work func() (bool, error)) {
-		if f.stuck[key] || ctx.Err() != nil {
+		if time.Since(f.stuck[key]) < stuckRest || ctx.Err() != nil {
 			return
 		}
 		done, err := work()
 		if gained = gained || done; err != nil && ctx.Err() == nil {
-			f.stuck[key] = true
+			f.stuck[key] = time.Now()
 			f.log.Warn("cannot fill a gap in the archive", "error", err)
 		}
 	}
