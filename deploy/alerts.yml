@@ -150,6 +150,38 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is close to turning switches away. Raise its open-file limit."
+      - alert: CairnArchiveFallingBehind
+        expr: >
+          count by (archive) (group by (archive, instance) (
+            max by (archive, instance) (cairn_archive_backlog_bytes{job="cairn"})
+            > on (instance) group_left () 0.25 * min by (instance) (cairn_kept_blocks_limit_bytes{job="cairn"})
+          )) > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The blocks that the archive {{ $labels.archive }} lacks take a quarter of the controllers' room for them.
+          description: Start its mirror, or signed reports will be lost. If it is gone for good, remove its key from the plan, or run `cairn mirror --retire`.
+      - alert: CairnArchiveBlocksDropped
+        expr: >
+          count(group by (instance) (increase(cairn_kept_blocks_dropped_bytes_total{job="cairn"}[10m]) > 0))
+          > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+        labels: {severity: page}
+        annotations:
+          summary: The controllers are out of room, and delete blocks that an archive lacks.
+      - alert: CairnArchiveAway
+        expr: >
+          count by (archive) (group by (archive, instance) (cairn_archive_silent_seconds{job="cairn"} > 15 * 60))
+          > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+        labels: {severity: ticket}
+        annotations:
+          summary: The controllers have not heard from the archive {{ $labels.archive }} for 15 minutes, and keep its blocks.
+      - alert: CairnArchiveGap
+        expr: max by (job, instance) (cairn_mirror_missing_versions{job!="cairn"}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The archive of {{ $labels.instance }} lacks versions that no controller or other archive has given it.
+          description: "`cairnctl history` names them. Start whichever controller or archive may still hold them."
       - alert: CairnMirrorDown
         expr: min by (job, instance) (up) == 0 and on (job, instance) last_over_time(cairn_mirror_fresh{job!="cairn"}[7d])
         for: 1m

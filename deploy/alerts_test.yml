@@ -273,3 +273,40 @@ tests:
         eval_time: 29m
         exp_samples:
           - {labels: '{alertname="CairnQuorumOutOfReach"}', value: 1}
+
+  - name: an archive that is away pages long before its blocks are dropped, and on no one controller's word
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x100}
+      - {series: 'cairn_kept_blocks_limit_bytes{job="cairn", instance="c1"}', values: 80x100}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x100}
+      - {series: 'cairn_kept_blocks_limit_bytes{job="cairn", instance="c2"}', values: 80x100}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x100}
+      - {series: 'cairn_kept_blocks_limit_bytes{job="cairn", instance="c3"}', values: 80x100}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x100}
+      - {series: 'cairn_kept_blocks_limit_bytes{job="cairn", instance="c4"}', values: 80x100}
+      - {series: 'cairn_archive_backlog_bytes{job="cairn", instance="c1", archive="m", id="1"}', values: 0+1x80 80x19}
+      - {series: 'cairn_archive_silent_seconds{job="cairn", instance="c1", archive="m", id="1"}', values: 0+60x100}
+      - {series: 'cairn_kept_blocks_dropped_bytes_total{job="cairn", instance="c1"}', values: 0x80 1+1x19}
+      - {series: 'cairn_archive_backlog_bytes{job="cairn", instance="c2", archive="m", id="1"}', values: 0+1x80 80x19}
+      - {series: 'cairn_archive_silent_seconds{job="cairn", instance="c2", archive="m", id="1"}', values: 0+60x100}
+      - {series: 'cairn_kept_blocks_dropped_bytes_total{job="cairn", instance="c2"}', values: 0x80 1+1x19}
+      - {series: 'cairn_kept_blocks_limit_bytes{job="cairn", instance="c4", x="1"}', values: 1x100}
+      - {series: 'cairn_archive_backlog_bytes{job="cairn", instance="c4", archive="invented", id="1"}', values: 99x100}
+      - {series: 'cairn_archive_backlog_bytes{job="cairn", instance="c4", archive="invented", id="2"}', values: 99x100}
+      - {series: 'cairn_archive_silent_seconds{job="cairn", instance="c4", archive="invented", id="1"}', values: 9999x100}
+      - {series: 'cairn_kept_blocks_dropped_bytes_total{job="cairn", instance="c4"}', values: 0+9x100}
+      - {series: 'cairn_mirror_missing_versions{job="cairn", instance="c4"}', values: 5x100}
+      - {series: 'cairn_mirror_missing_versions{job="m", instance="m2"}', values: 5x5 0x54 5x40}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"CairnArchive.+", alertstate="firing"}', eval_time: 14m}
+      - expr: group by (alertname, archive, severity) (ALERTS{alertname=~"CairnArchive.+", alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="CairnArchiveAway", archive="m", severity="ticket"}', value: 1}
+          - {labels: '{alertname="CairnArchiveFallingBehind", archive="m", severity="page"}', value: 1}
+      - expr: group by (alertname, instance) (ALERTS{alertname=~"CairnArchive(BlocksDropped|Gap)", alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="CairnArchiveBlocksDropped"}', value: 1}
+          - {labels: '{alertname="CairnArchiveGap", instance="m2"}', value: 1}
