@@ -265,7 +265,7 @@ func TestDrillFailsWhenUpdatesAreLost(t *testing.T) {
 }
 
 func TestPartsSurviveTheLossOfASupervisor(t *testing.T) {
-	b := newBench(t, 3, "0,lie,c4,mute", "500,honest,c4")
+	b := newBench(t, 3, "0,lie,c4,forge", "500,honest,c4")
 	b.run("prepare", "net", "--run", "run", "--controllers", "4")
 	zero := time.Now().Add(3 * time.Second)
 	three, _ := b.part(zero, "controller", "c1", "c2", "c3")

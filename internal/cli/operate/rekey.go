@@ -11,8 +11,8 @@ func rekeyCommand() *cobra.Command {
 		Use:   "rekey DIR",
 		Short: "Make a controller's next key, on its own machine, for a pardon",
 		Long: `Rekey makes the next key of the controller in DIR, and its card. The controller may go on running.
-Once 'plan draft --pardon NAME --add CARD' has been applied, stop it, move its data folder away,
-and run 'join' with a reader's trust file.`,
+Once 'plan draft --pardon NAME --add CARD' has been applied, stop it, run 'join' with a reader's
+trust file, and start it. It keeps its data.`,
 		Example: "  cairnctl rekey /var/lib/cairn",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

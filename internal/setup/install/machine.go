@@ -138,7 +138,7 @@ func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) 
 	}
 	genesis, err := config.ReadFile(genesisPath, config.MaxGenesis)
 	w := writer{err}
-	w.do(func() error { return firstData(conf.DataDir, lineage.Cluster(), m, Genesis(genesisPath, lineage)) })
+	w.do(func() error { return firstData(conf.DataDir, lineage, m, Genesis(genesisPath, lineage)) })
 	w.do(func() error { return vfs.WriteBytes(vfs.OS{}, conf.Genesis, genesis) })
 	w.do(func() error { return config.SaveTrust(conf.Trust, lineage) })
 	w.do(func() error { return os.Rename(keyPath, conf.KeyPath) })
@@ -148,8 +148,16 @@ func Join(dir, genesisPath string, lineage *cert.Lineage) (*cert.Member, error) 
 	return m, w.err
 }
 
-// firstData makes a controller's first data folder. It keeps one with which the controller can vote already, as from a Join that was cut short.
-func firstData(dir string, cluster ident.Cluster, m *cert.Member, genesis store.Genesis) error {
+// firstData makes a controller's first data folder. It keeps one with which the controller can vote already, as from a Join that was cut short,
+// and inherits that of its former key.
+func firstData(dir string, lineage *cert.Lineage, m *cert.Member, genesis store.Genesis) error {
+	cluster := lineage.Cluster()
+	if former, err := store.ReadOwner(vfs.OS{}, dir); err == nil && former.Cluster == cluster && succeeds(lineage, m, former.Member) {
+		if err := store.Inherit(vfs.OS{}, dir, former, store.Owner{Cluster: cluster, Member: m.ID}, m.FirstIncarnation); err != nil {
+			return fmt.Errorf("%w; stop %s if it runs, or else move that folder away, and join again", err, m.Name)
+		}
+		return store.Vouch(vfs.OS{}, dir)
+	}
 	err := createData(dir, cluster, m)
 	if !errors.Is(err, store.ErrExists) {
 		return err
@@ -157,9 +165,19 @@ func firstData(dir string, cluster ident.Cluster, m *cert.Member, genesis store.
 	state, unread := store.Inspect(vfs.OS{}, dir, store.Owner{Cluster: cluster, Member: m.ID}, genesis)
 	switch {
 	case unread != nil:
-		return fmt.Errorf("%w, which is not that of this key of %s; stop it if it runs, move that away, and join again", err, m.Name)
+		return fmt.Errorf("%w, which is not %s's; move that away, and join again", err, m.Name)
 	case state.Memory.GetLost() != "":
 		return fmt.Errorf("%w, from a join that was cut short or a start before joining; stop %s if it runs, move that away, and join again", err, m.Name)
 	}
 	return nil
+}
+
+// succeeds reports whether a member has the name of an earlier one.
+func succeeds(lineage *cert.Lineage, m *cert.Member, former ident.Member) bool {
+	for r := range lineage.Rosters() {
+		if was := r.Member(former); was != nil {
+			return former < m.ID && was.Name == m.Name
+		}
+	}
+	return false
 }

@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
@@ -107,6 +108,17 @@ func (s *Snapshot) pace() vfs.Pace {
 // Load reads a file that Save or a Series wrote. See Read.
 func Load(disk vfs.FS, path string) (Snapshot, error) {
 	return NewSeries(disk, path).load(func(wal.Segment) {})
+}
+
+// SegmentAfter returns where the log carries on from a snapshot, without reading its view.
+func SegmentAfter(disk vfs.FS, path string) (wal.Segment, error) {
+	f, err := disk.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	m, _, err := readManifest(io.NewSectionReader(f, 0, math.MaxInt64))
+	return wal.Segment(m.GetSegment()), err
 }
 
 // Read reads what Write wrote. It does not check the certificates. If only the

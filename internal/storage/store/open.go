@@ -12,7 +12,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/internal/storage/wal"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // firstSegment is where the log of a folder with no snapshot starts.
@@ -33,9 +32,7 @@ func Create(disk vfs.FS, dir string, owner Owner, incarnation uint64) error {
 		if err != nil {
 			return err
 		}
-		s := Store{folder: f, log: log}
-		err = s.Append([]*pb.Record{{Kind: &pb.Record_Memory{Memory: &pb.Memory{Incarnation: incarnation}}}})
-		if err = errors.Join(err, log.Close()); err != nil {
+		if err := f.beginMemory(log, incarnation); err != nil {
 			return err
 		}
 		return owner.save(disk, dir)

@@ -1,9 +1,11 @@
 package supervise
 
 import (
-	"os"
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
@@ -13,11 +15,31 @@ import (
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
+// provenWithin is how long the proof of a controller's last lie may take to commit.
+const provenWithin = time.Second
+
+// pardonIfConvicted leaves any other controller as it is, since a pardon costs a restart.
+func (s *Supervisor) pardonIfConvicted(c *controller) {
+	var since time.Time // when the cluster could first be read
+	convicted := false
+	clock.Poll(s.ctx, tryAgain/2, func() bool {
+		accusations, _, err := s.client.Accusations(s.ctx)
+		if err != nil {
+			return false
+		}
+		lineage, _ := cert.ParseLineage(s.client.Trust())
+		m := lineage.Roster().Named(c.name)
+		convicted = m != nil && slices.ContainsFunc(accusations, func(a *client.Accusation) bool { return a.Member == uint32(m.ID) })
+		since = cmp.Or(since, time.Now())
+		return convicted || time.Since(since) > provenWithin
+	})
+	if convicted {
+		s.pardon(c)
+	}
+}
+
 // pardon does what operators would: make the next key, change the plan, and restart the controller under that key.
-// They pardon the next one only when this one votes again.
 func (s *Supervisor) pardon(c *controller) {
-	s.pardoning.Lock()
-	defer s.pardoning.Unlock()
 	var next bootstrap.Member
 	rekey := func() (err error) {
 		next, err = install.Rekey(c.path(""))
@@ -42,9 +64,7 @@ func (s *Supervisor) pardon(c *controller) {
 	if !applied || !clock.Poll(s.ctx, 20*time.Millisecond, func() bool { return !pending() }) {
 		return
 	}
-	if c.await(func() error { return c.restartWithNextKey(lineage) }) {
-		clock.Poll(s.ctx, 20*time.Millisecond, func() bool { return !c.running.Load() || c.last.Load().Phase == "voting" })
-	}
+	c.await(func() error { return c.restartWithNextKey(lineage) })
 }
 
 // await queues a job, and reports whether it has succeeded before the supervisor stopped.
@@ -88,9 +108,6 @@ func (c *controller) takeNextKey(lineage *cert.Lineage) error {
 	}
 	next, err := install.Rekey(c.path(""))
 	if err != nil || lineage.Roster().WithKey(next.Key.Array()) == nil {
-		return err
-	}
-	if err := os.RemoveAll(c.path(config.DataFolder)); err != nil {
 		return err
 	}
 	_, err = install.Join(c.path(""), c.s.folder.Dir.Path(config.GenesisFile), lineage)

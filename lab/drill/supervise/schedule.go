@@ -147,7 +147,7 @@ func (s *Supervisor) targets(t workload.Target, leader string) []*member {
 func (s *Supervisor) strike(row int, f workload.Fault, targets []*member, live bool) {
 	var hit []*member
 	for _, m := range targets {
-		// An honest controller that is named has nothing to end, but is pardoned all the same.
+		// An honest controller that is named has nothing to end, but is pardoned if it is convicted.
 		named := row > 0 && f.Action == workload.Honest && f.Target != workload.All && !m.Evicted
 		if !m.Apply(f.Action) && !named {
 			continue
@@ -210,7 +210,7 @@ func (s *Supervisor) carryOut(row int, f workload.Fault, m *member) {
 	case workload.Honest:
 		c.tell(wire.Order{Action: wire.Honest})
 		if row > 0 {
-			s.errands.Go(func() { s.pardon(c) })
+			s.errands.Go(func() { s.pardonIfConvicted(c) })
 		}
 	}
 }

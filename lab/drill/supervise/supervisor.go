@@ -45,8 +45,6 @@ type Supervisor struct {
 	// signing lets the operators draft one change at a time, and errands counts their work and the copying of disks.
 	signing sync.Mutex
 	errands sync.WaitGroup
-	// pardoning is held while a pardon has a controller out of service.
-	pardoning sync.Mutex
 
 	mu      sync.Mutex // guards the slices, which only grow
 	members []*member
