@@ -186,7 +186,7 @@ func (r *Replica) publish(c Commit) {
 		r.out.Commits = append(r.out.Commits, c)
 		r.display.backlog.add(r.now, c)
 	} else if r.lineage.IsOrdered(c.Head.Header) {
-		r.out.Recovered, r.display.backlog = new(c.Head), nil
+		r.display.backlog = nil
 	}
 }
 

@@ -116,10 +116,8 @@ type Effects struct {
 	// Shown are the commits that readers may now be given, and Backed those that switches may, since a quorum has them on
 	// disk. Each list ends in a certificate. Where one leaves commits out, the next is CaughtUp and has no blocks.
 	Shown, Backed []Commit
-	// Recovered is the version that a recovery starts from, when the head has moved to that. No controller has voted for it.
-	Recovered *durable.Head
-	Refusals  []Refusal
-	Offences  []Offence
+	Refusals      []Refusal
+	Offences      []Offence
 	// Stalled gives, once, the seq of each switch's newest report in another lane that waits only for a leader.
 	Stalled map[ident.Switch]uint64
 	// Status is the replica's state after these commits.

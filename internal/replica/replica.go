@@ -241,7 +241,8 @@ func (r *Replica) drain() bool {
 
 func (r *Replica) roster() *cert.Roster { return r.lineage.Roster() }
 
-func (r *Replica) member() bool { return r.roster().Member(r.self.ID) != nil }
+// member goes by the key, since an order may give the controller's number in a rival history to another.
+func (r *Replica) member() bool { return r.roster().WithKey(r.self.Key.Public().Array()) != nil }
 
 func (r *Replica) send(to []ident.Member, m *pb.PeerMessage) {
 	r.out.Send = append(r.out.Send, Envelope{To: to, Message: m})

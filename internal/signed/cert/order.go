@@ -148,23 +148,14 @@ func (l *Lineage) Spares(final Header) error {
 	return l.epochs[i].void(final.Version())
 }
 
-// Overtaken reports whether a certificate proves a version final that a recovery does not spare.
-func (l *Lineage) Overtaken(c *pb.Certificate) bool {
-	h, err := ParseHeader(c.GetHeader())
-	if err != nil || l.At(h.Epoch) == nil || l.Spares(h) == nil {
-		return false
-	}
-	_, err = l.At(h.Epoch).VerifyCommit(c)
-	return err == nil
-}
-
 // Binds returns ErrVoid if a controller must not go on from its own lineage to this longer one. One that an order removes only
 // stops. One that it keeps drops its later versions, and so holds it to all its terms. If its seal was lifted, it may have
 // helped to save a version that it has not seen final.
 func (l *Lineage) Binds(own *Lineage, self ident.Member, memory *pb.Memory, head Header) error {
 	for i := len(own.epochs); i < len(l.epochs); i++ {
 		e := &l.epochs[i]
-		if e.terms().GetLossUntil() != 0 && e.roster.Member(self) == nil {
+		was, is := own.Roster().Member(self), e.roster.Member(self)
+		if removed := is == nil || was != nil && was.Key.Public() != is.Key.Public(); removed && e.terms().GetLossUntil() != 0 {
 			return nil
 		}
 		if err := l.Until(e.roster.Epoch).Spares(head); err != nil && !l.Until(e.roster.Epoch-1).GivenUp(head) {
