@@ -1,5 +1,7 @@
 # abandoned-order-borrows-certificate
 
+**Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
+
 **Found by** the lead engineer (a model), by reading, and shown on real controllers by the last tester of the operator's tools (a model).
 
 **How it showed.** An order to go on with four survivors was signed, and abandoned when the lost site came back. An ordinary eviction later began epoch 2. Two of the seven controllers then lied:

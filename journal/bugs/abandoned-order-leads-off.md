@@ -1,5 +1,7 @@
 # abandoned-order-leads-off
 
+**Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
+
 **Found by** the fixer of readers and mirrors (a model), in checking a stated limit: that only a party which has seen later versions can tell that an order was abandoned. Those that had seen them could not always tell either.
 
 **How it showed.** On real controllers and agents, an order with `--accept-loss` was signed and then abandoned. Six controllers were unsealed, and saved a flow of each of three switches. The seventh applied the order, which is all that a liar

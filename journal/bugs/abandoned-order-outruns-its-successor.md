@@ -1,5 +1,7 @@
 # abandoned-order-outruns-its-successor
 
+**Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
+
 **Found by** the last tester of the operator's tools (a model), by reading the fix for [starting-controllers-oppose-no-order](starting-controllers-oppose-no-order.md), and then on real controllers.
 
 **How it showed.** After a site's loss an order was signed, handed to c7, and abandoned. The operators signed a second for the same epoch with `--force`, and carried it out. c7 kept the first, and so played the liar.

@@ -1,5 +1,7 @@
 # abandoned-order-stops-controllers
 
+**Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
+
 **Found by** the fixer of readers and mirrors (a model), by reading, as what [abandoned-order-leads-off](abandoned-order-leads-off.md) left. The fixer of this bug (a model) showed it, and found the third way below.
 
 **How it showed.** On real controllers, an order with `--accept-loss` that removed three was signed and abandoned, and six controllers went on saving. The seventh applied the order, which is all that a liar

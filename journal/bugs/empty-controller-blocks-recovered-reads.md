@@ -1,5 +1,7 @@
 # empty-controller-blocks-recovered-reads
 
+**Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
+
 **Found by** the last tester of the operator's tools (a model), on real controllers.
 
 **How it showed.** Four survivors had applied a recovery order, and the new machines were not up yet. One of the removed machines booted with an empty disk, as its service was still enabled.

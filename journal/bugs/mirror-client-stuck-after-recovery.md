@@ -1,5 +1,7 @@
 # mirror-client-stuck-after-recovery
 
+**Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
+
 **Found by** the tester of the clients (a model).
 
 **How it showed.** After a recovery from a backup, a running client of a mirror failed every read with "version 716 has not been reached", while new

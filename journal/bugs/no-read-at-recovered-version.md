@@ -1,5 +1,7 @@
 # no-read-at-recovered-version
 
+**Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
+
 **Found by** the model that mended [no-stale-read-after-member-change](no-stale-read-after-member-change.md), as the case that its fix left out.
 
 **How it showed.** After a recovery, and until a quorum of the new controllers had committed a block, every read failed. A stale answer is promised.

@@ -1,5 +1,7 @@
 # order-ground-to-same-mark
 
+**Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
+
 **Found by** a tester of the operator's tools (a model), as a lead. An engineer (a model) showed it on the real programs.
 
 **How it showed.** One order was signed. A search of 12 s over the microseconds of `--loss-until` gave a second for that epoch, with other controllers and the same 23-bit mark. `recover sign --force`, which is the manual's step after an abandoned order, signed it.

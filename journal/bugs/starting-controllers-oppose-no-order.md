@@ -1,5 +1,7 @@
 # starting-controllers-oppose-no-order
 
+**Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
+
 **Found by** the tester of the rule that a version waits for the disks (a model), by reading it beside the client's rule for recovery orders. It was never released.
 
 **How it showed.** On real controllers, a recovery order was signed, applied on c7 alone, and abandoned. So c7 played the liar. The other six went on, and saved a drain in version 14.

@@ -1,5 +1,7 @@
 # supposed-order-hides-earlier-changes
 
+**Superseded** by [epochs](../epochs.md), which replaced the mechanism and the tests that are named here, wholly or in part.
+
 **Found by** the tester of the last fixes (a model), on real controllers. It came with the fix for [abandoned-order-outruns-its-successor](abandoned-order-outruns-its-successor.md), and was never released.
 
 **How it showed.** A cluster had been through a recovery and the replacement of a controller, and the site that the recovery removed was running again. In a second recovery two survivors had started.
