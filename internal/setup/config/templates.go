@@ -11,7 +11,8 @@ trust = %q
 plan = %q
 data = %q
 
-# Keep this much of the newest blocks on disk, for mirrors that have been away.
+# Keep this much of the newest blocks on disk, for mirrors that have been away. Blocks that an
+# archive lacks are kept besides, in up to half of the free disk.
 # kept_blocks_mib = 512
 
 # Serve metrics and health checks over plain HTTP.
@@ -34,7 +35,7 @@ func ClientText() []byte {
 func MirrorText() []byte {
 	return fmt.Appendf(ClientText(), `plan = %q
 
-# Where to serve the API, the console and /metrics. Whoever can connect can read the whole view.
+# Where to serve the API, the console and /metrics. Other users need the output of 'cairnctl token'.
 listen = %q
 # The names that it answers to, beside localhost and IP addresses.
 # hosts = ["cairn.example.net"]

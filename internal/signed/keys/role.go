@@ -25,7 +25,7 @@ type (
 	Operator struct{}
 	// OnCall keys sign drains.
 	OnCall struct{}
-	// Reader keys sign nothing but TLS handshakes.
+	// Reader keys sign TLS handshakes, tokens for mirrors, and archives' claims.
 	Reader struct{}
 )
 
@@ -67,4 +67,6 @@ const (
 	Submission    Purpose[Reader]     = "cairn/1 submission"
 	Promise       Purpose[Controller] = "cairn/1 sealed for an order"
 	Drain         Purpose[OnCall]     = "cairn/1 drain"
+	Claim         Purpose[Reader]     = "cairn/1 archive's claim"
+	Token         Purpose[Reader]     = "cairn/1 mirror token"
 )
