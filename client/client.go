@@ -19,10 +19,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/remote"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/query/coalesce"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/setup/desk"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -54,6 +56,7 @@ type Client struct {
 	following sync.Mutex
 	members   atomic.Pointer[members]
 	floor     floor
+	witness   remote.Witness
 	heads     sharedHeads
 	barriers  coalesce.Group[head]
 	routes    gatherer
@@ -106,7 +109,9 @@ func Open(path string, options ...Option) (*Client, error) {
 	save := func(c *Client) {
 		c.saveTrust = func(l *cert.Lineage) error { return config.SaveTrust(loaded.Trust, l) }
 	}
-	return newClient(loaded.Key, loaded.Lineage, append([]Option{save}, options...)), nil
+	c := newClient(loaded.Key, loaded.Lineage, append([]Option{save}, options...))
+	c.witness.See(desk.Of(loaded).Newest())
+	return c, nil
 }
 
 // New returns a client, given the contents of a reader's key file and of the

@@ -282,7 +282,7 @@ func (h *head) collect(incoming <-chan headReply, owing map[*peer]time.Time, f, 
 }
 
 func (c *Client) askHead(ctx context.Context, m *members, p *peer, req *pb.HeadRequest) headReply {
-	req.Epoch = m.lineage.Roster().Epoch
+	req.Epoch, req.Newest = m.lineage.Roster().Epoch, c.witness.ShowTo(&p.audience)
 	began := time.Now()
 	reply, err := p.api.Head(ctx, req)
 	if err != nil {

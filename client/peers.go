@@ -48,7 +48,8 @@ func (m *members) named(name string) (*peer, error) {
 // peer is the connection to one controller, and how it has behaved.
 type peer struct {
 	cert.Member
-	api *remote.Server
+	api      *remote.Server
+	audience remote.Audience
 	// lastLed is the Client's count of leads when this one last had its turn.
 	lastLed atomic.Uint64
 

@@ -72,6 +72,7 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 			case err != nil:
 				return got, c.caught(p, err)
 			}
+			c.witness.See(reply.Version.GetCertificate())
 			return got, nil
 		},
 		take: func(_ *peer, got proved[T]) int {

@@ -6,23 +6,25 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/cli"
 	"github.com/cairn-sdn/cairn/internal/controller"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// boot starts a controller on a machine that has just started, and returns what starts only its process.
-func (c *cluster) boot(name string) (restart func()) {
+// boot starts c1 on a machine that has just started, and returns what starts only its process.
+func (c *cluster) boot() (restart func()) {
 	memory := filepath.Join(c.t.TempDir(), "run")
-	restart = func() { c.startWith(name, func(p *controller.Parts) { p.RuntimeDir = memory }) }
+	restart = func() { c.startWith("c1", func(p *controller.Parts) { p.RuntimeDir = memory }) }
 	restart()
 	return restart
 }
 
-func (c *cluster) awaitWhy(name, why string) {
+// awaitWhy waits until c1 gives a reason for its phase.
+func (c *cluster) awaitWhy(why string) {
 	c.t.Helper()
-	c.AwaitStatus(name, func(s *pb.ServerStatus) bool { return strings.Contains(s.Why, why) })
+	c.AwaitStatus("c1", func(s *pb.ServerStatus) bool { return strings.Contains(s.Why, why) })
 }
 
 // snapshot stops a controller, and returns what stops it again and puts back its data folder as it is now.
@@ -41,7 +43,7 @@ func TestWithAPeerDownARestartVotesAndARebootNamesWhatEndsItsWait(t *testing.T) 
 	c := newCluster(t, 4)
 	running := c.without("c4")
 	c.start("c2", "c3")
-	restart, data := c.boot("c1"), c.config("c1").DataDir
+	restart, data := c.boot(), c.config("c1").DataDir
 	c.AwaitReady(running...)
 	c.Until(func() error {
 		if store.Vouched(vfs.OS{}, data) {
@@ -54,16 +56,16 @@ func TestWithAPeerDownARestartVotesAndARebootNamesWhatEndsItsWait(t *testing.T) 
 	c.AwaitReady(running...)
 
 	c.stop("c1")
-	c.boot("c1")
-	c.awaitWhy("c1", "cairnctl vouch ")
-	c.must(store.Vouch(vfs.OS{}, data))
+	c.boot()
+	c.awaitWhy("cairnctl vouch " + c.Config("c1"))
+	c.cairnctl("vouch", c.Config("c1"))
 	c.AwaitReady(running...)
 }
 
 func TestAnOldCopyIsFoundWithNoPeerToShowIt(t *testing.T) {
 	c := newCluster(t, 4)
 	c.start("c2", "c3")
-	restart := c.boot("c1")
+	restart := c.boot()
 	c.AwaitReady("c1")
 	putBack := c.snapshot("c1")
 	restart()
@@ -72,7 +74,7 @@ func TestAnOldCopyIsFoundWithNoPeerToShowIt(t *testing.T) {
 	putBack()
 	c.must(store.Vouch(vfs.OS{}, c.config("c1").DataDir))
 	restart()
-	c.awaitWhy("c1", "its disk is old")
+	c.awaitWhy("its disk is old")
 }
 
 // goBack has all controllers but c4 run on, do something, and go back to their disks of before. Then only c1 starts, after a reboot.
@@ -90,7 +92,7 @@ func (c *cluster) goBack(meanwhile func()) {
 	for _, do := range putBack {
 		do()
 	}
-	c.boot("c1")
+	c.boot()
 }
 
 func TestASwitchShowsThatADiskIsOld(t *testing.T) {
@@ -99,5 +101,12 @@ func TestASwitchShowsThatADiskIsOld(t *testing.T) {
 		c.StartSwitches()
 		c.AwaitSaved()
 	})
-	c.awaitWhy("c1", "its disk is old")
+	c.awaitWhy("its disk is old")
+}
+
+func (c *cluster) cairnctl(args ...string) {
+	c.t.Helper()
+	if status := cli.Run(c.t.Context(), append(args, "--config", filepath.Join(c.Dir, "client.toml")), nil, c.t.Output(), c.t.Output()); status != 0 {
+		c.t.Fatalf("cairnctl %v exits with %d", args, status)
+	}
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -27,7 +28,8 @@ func (s *status) fresh() bool { return s.at.Before(s.FreshUntil) }
 // setStatus publishes the replica's state, and logs what an operator would want to know of it.
 func (c *controller) setStatus(now time.Time, s replica.Status) {
 	if s.Unvouched {
-		s.Why += fmt.Sprintf("; start another controller or, unless this disk was put back from a copy, run 'cairnctl vouch %s' on its machine", "CONTROLLER")
+		path, _ := filepath.Abs(c.config.Path) // It has been read.
+		s.Why += fmt.Sprintf("; start another controller or, unless this disk was put back from a copy, run 'cairnctl vouch %s' on its machine", path)
 	}
 	next := &status{s, now}
 	old := c.status.Swap(next)

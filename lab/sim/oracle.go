@@ -165,6 +165,7 @@ func (o *Oracle) shows(n *Node, effects *replica.Effects) {
 	}
 	if last := len(effects.Backed) - 1; last >= 0 {
 		head := effects.Backed[last].Head
+		l.backed = head.Header
 		for _, s := range o.world.Switches {
 			if s.Pending() > 0 && (head.Header.Epoch >= o.recovery) == (o.followed == o.recovery) {
 				s.receipt(n, head.View.Position(s.ID))
@@ -253,6 +254,9 @@ func (o *Oracle) checkFreshness(n *Node, s *replica.Status) {
 	if s.FreshUntil.After(n.clock()) {
 		promise, _ := n.Shown.View.Plan().Promise()
 		o.showsAllBefore(n, s.FreshUntil.Add(-promise), "passes for fresh")
+		if backed := &o.ledger(n).backed; durable.Compare(&n.Shown.Header, backed) > 0 {
+			o.world.Fail("%v passes for fresh at version %d, and knows only %d to be on a quorum's disks", n, n.Shown.Header.Version(), backed.Version())
+		}
 	}
 	if s.Confirmed.After(n.Status.Confirmed) {
 		o.showsAllBefore(n, s.Confirmed, "lets a barrier pass")

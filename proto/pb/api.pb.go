@@ -23,6 +23,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type BackedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackedRequest) Reset() {
+	*x = BackedRequest{}
+	mi := &file_cairn_v1_api_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackedRequest) ProtoMessage() {}
+
+func (x *BackedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackedRequest.ProtoReflect.Descriptor instead.
+func (*BackedRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{0}
+}
+
+type BackedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackedResponse) Reset() {
+	*x = BackedResponse{}
+	mi := &file_cairn_v1_api_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackedResponse) ProtoMessage() {}
+
+func (x *BackedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackedResponse.ProtoReflect.Descriptor instead.
+func (*BackedResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BackedResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // AsOf says which version an answer is of.
 type AsOf struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -41,7 +121,7 @@ type AsOf struct {
 
 func (x *AsOf) Reset() {
 	*x = AsOf{}
-	mi := &file_cairn_v1_api_proto_msgTypes[0]
+	mi := &file_cairn_v1_api_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -53,7 +133,7 @@ func (x *AsOf) String() string {
 func (*AsOf) ProtoMessage() {}
 
 func (x *AsOf) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[0]
+	mi := &file_cairn_v1_api_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -66,7 +146,7 @@ func (x *AsOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsOf.ProtoReflect.Descriptor instead.
 func (*AsOf) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{0}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AsOf) GetVersion() uint64 {
@@ -112,7 +192,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[1]
+	mi := &file_cairn_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +204,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[1]
+	mi := &file_cairn_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +217,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 // ServerStatus is one controller's or mirror's account of itself.
@@ -182,7 +262,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_cairn_v1_api_proto_msgTypes[2]
+	mi := &file_cairn_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +274,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[2]
+	mi := &file_cairn_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +287,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ServerStatus) GetName() string {
@@ -375,7 +455,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_cairn_v1_api_proto_msgTypes[3]
+	mi := &file_cairn_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +467,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[3]
+	mi := &file_cairn_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +480,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LatencyBucket) GetSeconds() float64 {
@@ -431,7 +511,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_cairn_v1_api_proto_msgTypes[4]
+	mi := &file_cairn_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +523,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[4]
+	mi := &file_cairn_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +536,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerStatus) GetName() string {
@@ -501,7 +581,7 @@ type OffenceRecord struct {
 
 func (x *OffenceRecord) Reset() {
 	*x = OffenceRecord{}
-	mi := &file_cairn_v1_api_proto_msgTypes[5]
+	mi := &file_cairn_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +593,7 @@ func (x *OffenceRecord) String() string {
 func (*OffenceRecord) ProtoMessage() {}
 
 func (x *OffenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[5]
+	mi := &file_cairn_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +606,7 @@ func (x *OffenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffenceRecord.ProtoReflect.Descriptor instead.
 func (*OffenceRecord) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OffenceRecord) GetWho() string {
@@ -567,7 +647,7 @@ type SwitchRequest struct {
 
 func (x *SwitchRequest) Reset() {
 	*x = SwitchRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[6]
+	mi := &file_cairn_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +659,7 @@ func (x *SwitchRequest) String() string {
 func (*SwitchRequest) ProtoMessage() {}
 
 func (x *SwitchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[6]
+	mi := &file_cairn_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +672,7 @@ func (x *SwitchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRequest.ProtoReflect.Descriptor instead.
 func (*SwitchRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SwitchRequest) GetVersion() uint64 {
@@ -619,7 +699,7 @@ type SwitchResponse struct {
 
 func (x *SwitchResponse) Reset() {
 	*x = SwitchResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[7]
+	mi := &file_cairn_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +711,7 @@ func (x *SwitchResponse) String() string {
 func (*SwitchResponse) ProtoMessage() {}
 
 func (x *SwitchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[7]
+	mi := &file_cairn_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +724,7 @@ func (x *SwitchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchResponse.ProtoReflect.Descriptor instead.
 func (*SwitchResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SwitchResponse) GetAsOf() *AsOf {
@@ -697,7 +777,7 @@ type SwitchInfo struct {
 
 func (x *SwitchInfo) Reset() {
 	*x = SwitchInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[8]
+	mi := &file_cairn_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +789,7 @@ func (x *SwitchInfo) String() string {
 func (*SwitchInfo) ProtoMessage() {}
 
 func (x *SwitchInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[8]
+	mi := &file_cairn_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +802,7 @@ func (x *SwitchInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchInfo.ProtoReflect.Descriptor instead.
 func (*SwitchInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SwitchInfo) GetName() string {
@@ -870,7 +950,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[9]
+	mi := &file_cairn_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +962,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[9]
+	mi := &file_cairn_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +975,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LinkRequest) GetVersion() uint64 {
@@ -929,7 +1009,7 @@ type LinkResponse struct {
 
 func (x *LinkResponse) Reset() {
 	*x = LinkResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[10]
+	mi := &file_cairn_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1021,7 @@ func (x *LinkResponse) String() string {
 func (*LinkResponse) ProtoMessage() {}
 
 func (x *LinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[10]
+	mi := &file_cairn_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1034,7 @@ func (x *LinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResponse.ProtoReflect.Descriptor instead.
 func (*LinkResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkResponse) GetAsOf() *AsOf {
@@ -999,7 +1079,7 @@ type LinkInfo struct {
 
 func (x *LinkInfo) Reset() {
 	*x = LinkInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[11]
+	mi := &file_cairn_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1091,7 @@ func (x *LinkInfo) String() string {
 func (*LinkInfo) ProtoMessage() {}
 
 func (x *LinkInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[11]
+	mi := &file_cairn_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1104,7 @@ func (x *LinkInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkInfo.ProtoReflect.Descriptor instead.
 func (*LinkInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkInfo) GetA() string {
@@ -1125,7 +1205,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[12]
+	mi := &file_cairn_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1217,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[12]
+	mi := &file_cairn_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1230,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FlowsRequest) GetVersion() uint64 {
@@ -1195,7 +1275,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[13]
+	mi := &file_cairn_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1287,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[13]
+	mi := &file_cairn_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1300,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FlowsResponse) GetAsOf() *AsOf {
@@ -1272,7 +1352,7 @@ type FlowInfo struct {
 
 func (x *FlowInfo) Reset() {
 	*x = FlowInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[14]
+	mi := &file_cairn_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1364,7 @@ func (x *FlowInfo) String() string {
 func (*FlowInfo) ProtoMessage() {}
 
 func (x *FlowInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[14]
+	mi := &file_cairn_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1377,7 @@ func (x *FlowInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowInfo.ProtoReflect.Descriptor instead.
 func (*FlowInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FlowInfo) GetTable() uint32 {
@@ -1372,7 +1452,7 @@ type AccusationsRequest struct {
 
 func (x *AccusationsRequest) Reset() {
 	*x = AccusationsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[15]
+	mi := &file_cairn_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1464,7 @@ func (x *AccusationsRequest) String() string {
 func (*AccusationsRequest) ProtoMessage() {}
 
 func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[15]
+	mi := &file_cairn_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1477,7 @@ func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsRequest.ProtoReflect.Descriptor instead.
 func (*AccusationsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AccusationsRequest) GetVersion() uint64 {
@@ -1417,7 +1497,7 @@ type AccusationsResponse struct {
 
 func (x *AccusationsResponse) Reset() {
 	*x = AccusationsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[16]
+	mi := &file_cairn_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1509,7 @@ func (x *AccusationsResponse) String() string {
 func (*AccusationsResponse) ProtoMessage() {}
 
 func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[16]
+	mi := &file_cairn_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1522,7 @@ func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsResponse.ProtoReflect.Descriptor instead.
 func (*AccusationsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccusationsResponse) GetAsOf() *AsOf {
@@ -1477,7 +1557,7 @@ type AccusationInfo struct {
 
 func (x *AccusationInfo) Reset() {
 	*x = AccusationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[17]
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1569,7 @@ func (x *AccusationInfo) String() string {
 func (*AccusationInfo) ProtoMessage() {}
 
 func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[17]
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1582,7 @@ func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationInfo.ProtoReflect.Descriptor instead.
 func (*AccusationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccusationInfo) GetController() string {
@@ -1556,7 +1636,7 @@ type PoliciesRequest struct {
 
 func (x *PoliciesRequest) Reset() {
 	*x = PoliciesRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1648,7 @@ func (x *PoliciesRequest) String() string {
 func (*PoliciesRequest) ProtoMessage() {}
 
 func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1661,7 @@ func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesRequest.ProtoReflect.Descriptor instead.
 func (*PoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PoliciesRequest) GetVersion() uint64 {
@@ -1602,7 +1682,7 @@ type PoliciesResponse struct {
 
 func (x *PoliciesResponse) Reset() {
 	*x = PoliciesResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1694,7 @@ func (x *PoliciesResponse) String() string {
 func (*PoliciesResponse) ProtoMessage() {}
 
 func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1707,7 @@ func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesResponse.ProtoReflect.Descriptor instead.
 func (*PoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PoliciesResponse) GetAsOf() *AsOf {
@@ -1657,7 +1737,7 @@ type PolicyInfo struct {
 
 func (x *PolicyInfo) Reset() {
 	*x = PolicyInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1749,7 @@ func (x *PolicyInfo) String() string {
 func (*PolicyInfo) ProtoMessage() {}
 
 func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1762,7 @@ func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyInfo.ProtoReflect.Descriptor instead.
 func (*PolicyInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PolicyInfo) GetFromRegion() string {
@@ -1718,7 +1798,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1810,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1823,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RouteRequest) GetVersion() uint64 {
@@ -1786,7 +1866,7 @@ type Avoid struct {
 
 func (x *Avoid) Reset() {
 	*x = Avoid{}
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1878,7 @@ func (x *Avoid) String() string {
 func (*Avoid) ProtoMessage() {}
 
 func (x *Avoid) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1891,7 @@ func (x *Avoid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoid.ProtoReflect.Descriptor instead.
 func (*Avoid) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Avoid) GetSwitches() []string {
@@ -1839,7 +1919,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1931,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1944,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RouteResponse) GetAsOf() *AsOf {
@@ -1899,7 +1979,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1991,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2004,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RouteInfo) GetCost() uint64 {
@@ -1980,7 +2060,7 @@ type NextHopRequest struct {
 
 func (x *NextHopRequest) Reset() {
 	*x = NextHopRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2072,7 @@ func (x *NextHopRequest) String() string {
 func (*NextHopRequest) ProtoMessage() {}
 
 func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2085,7 @@ func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopRequest.ProtoReflect.Descriptor instead.
 func (*NextHopRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NextHopRequest) GetVersion() uint64 {
@@ -2068,7 +2148,7 @@ type NextHopResponse struct {
 
 func (x *NextHopResponse) Reset() {
 	*x = NextHopResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2160,7 @@ func (x *NextHopResponse) String() string {
 func (*NextHopResponse) ProtoMessage() {}
 
 func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2173,7 @@ func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopResponse.ProtoReflect.Descriptor instead.
 func (*NextHopResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NextHopResponse) GetAsOf() *AsOf {
@@ -2130,7 +2210,7 @@ type HopInfo struct {
 
 func (x *HopInfo) Reset() {
 	*x = HopInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2222,7 @@ func (x *HopInfo) String() string {
 func (*HopInfo) ProtoMessage() {}
 
 func (x *HopInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2235,7 @@ func (x *HopInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopInfo.ProtoReflect.Descriptor instead.
 func (*HopInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HopInfo) GetPort() string {
@@ -2211,7 +2291,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2303,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2316,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Step) GetPort() string {
@@ -2264,7 +2344,7 @@ type NextHopTableRequest struct {
 
 func (x *NextHopTableRequest) Reset() {
 	*x = NextHopTableRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2356,7 @@ func (x *NextHopTableRequest) String() string {
 func (*NextHopTableRequest) ProtoMessage() {}
 
 func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2369,7 @@ func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableRequest.ProtoReflect.Descriptor instead.
 func (*NextHopTableRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NextHopTableRequest) GetVersion() uint64 {
@@ -2324,7 +2404,7 @@ type NextHopTableResponse struct {
 
 func (x *NextHopTableResponse) Reset() {
 	*x = NextHopTableResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2416,7 @@ func (x *NextHopTableResponse) String() string {
 func (*NextHopTableResponse) ProtoMessage() {}
 
 func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2429,7 @@ func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableResponse.ProtoReflect.Descriptor instead.
 func (*NextHopTableResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NextHopTableResponse) GetAsOf() *AsOf {
@@ -2382,7 +2462,7 @@ type TableEntry struct {
 
 func (x *TableEntry) Reset() {
 	*x = TableEntry{}
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2474,7 @@ func (x *TableEntry) String() string {
 func (*TableEntry) ProtoMessage() {}
 
 func (x *TableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2487,7 @@ func (x *TableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEntry.ProtoReflect.Descriptor instead.
 func (*TableEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TableEntry) GetDst() string {
@@ -2465,7 +2545,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2557,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2570,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HeadRequest) GetEpoch() uint64 {
@@ -2567,7 +2647,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2659,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2672,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HeadResponse) GetVersion() uint64 {
@@ -2662,7 +2742,7 @@ type RouteQuestion struct {
 
 func (x *RouteQuestion) Reset() {
 	*x = RouteQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2754,7 @@ func (x *RouteQuestion) String() string {
 func (*RouteQuestion) ProtoMessage() {}
 
 func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2767,7 @@ func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuestion.ProtoReflect.Descriptor instead.
 func (*RouteQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RouteQuestion) GetSrc() string {
@@ -2756,7 +2836,7 @@ type RouteAnswer struct {
 
 func (x *RouteAnswer) Reset() {
 	*x = RouteAnswer{}
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2848,7 @@ func (x *RouteAnswer) String() string {
 func (*RouteAnswer) ProtoMessage() {}
 
 func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2861,7 @@ func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswer.ProtoReflect.Descriptor instead.
 func (*RouteAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RouteAnswer) GetQuestion() *RouteQuestion {
@@ -2840,7 +2920,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2932,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2945,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AskRequest) GetVersion() uint64 {
@@ -2906,7 +2986,7 @@ type RouteAnswers struct {
 
 func (x *RouteAnswers) Reset() {
 	*x = RouteAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +2998,7 @@ func (x *RouteAnswers) String() string {
 func (*RouteAnswers) ProtoMessage() {}
 
 func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3011,7 @@ func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswers.ProtoReflect.Descriptor instead.
 func (*RouteAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RouteAnswers) GetVersion() uint64 {
@@ -2981,7 +3061,7 @@ type SignedAnswers struct {
 
 func (x *SignedAnswers) Reset() {
 	*x = SignedAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3073,7 @@ func (x *SignedAnswers) String() string {
 func (*SignedAnswers) ProtoMessage() {}
 
 func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3086,7 @@ func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAnswers.ProtoReflect.Descriptor instead.
 func (*SignedAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SignedAnswers) GetAnswers() []byte {
@@ -3045,7 +3125,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3137,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3150,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ProveRequest) GetVersion() uint64 {
@@ -3203,7 +3283,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3295,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3308,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -3255,7 +3335,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3347,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3360,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -3301,7 +3381,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3393,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3406,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -3353,7 +3433,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3445,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3458,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -3411,7 +3491,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3503,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3516,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -3500,7 +3580,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3592,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3605,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -3558,7 +3638,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3650,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3663,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -3601,7 +3681,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3693,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,14 +3706,17 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12cairn/v1/api.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa9\x01\n" +
+	"\x12cairn/v1/api.proto\x12\bcairn.v1\x1a\x16cairn/v1/catchup.proto\x1a\x13cairn/v1/cert.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x0f\n" +
+	"\rBackedRequest\"*\n" +
+	"\x0eBackedResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xa9\x01\n" +
 	"\x04AsOf\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +
@@ -3921,7 +4004,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\fR\x06stream\"-\n" +
 	"\x13SubmitChangeRequest\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\"\x16\n" +
-	"\x14SubmitChangeResponse2\xeb\a\n" +
+	"\x14SubmitChangeResponse2\xaa\b\n" +
 	"\vViewService\x12>\n" +
 	"\x06Status\x12\x17.cairn.v1.StatusRequest\x1a\x16.cairn.v1.ServerStatus\"\x03\x90\x02\x01\x12@\n" +
 	"\x06Switch\x12\x17.cairn.v1.SwitchRequest\x1a\x18.cairn.v1.SwitchResponse\"\x03\x90\x02\x01\x12:\n" +
@@ -3937,7 +4020,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x05Prove\x12\x16.cairn.v1.ProveRequest\x1a\x17.cairn.v1.ProveResponse\x12M\n" +
 	"\fSubmitChange\x12\x1d.cairn.v1.SubmitChangeRequest\x1a\x1e.cairn.v1.SubmitChangeResponse\x12;\n" +
 	"\aCatchup\x12\x18.cairn.v1.CatchupRequest\x1a\x16.cairn.v1.CatchupReply\x12;\n" +
-	"\x06Follow\x12\x17.cairn.v1.FollowRequest\x1a\x16.cairn.v1.CertifiedRun0\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x06Follow\x12\x17.cairn.v1.FollowRequest\x1a\x16.cairn.v1.CertifiedRun0\x01\x12=\n" +
+	"\x06Backed\x12\x17.cairn.v1.BackedRequest\x1a\x18.cairn.v1.BackedResponse0\x01B%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_api_proto_rawDescOnce sync.Once
@@ -3951,155 +4035,159 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_cairn_v1_api_proto_goTypes = []any{
-	(*AsOf)(nil),                  // 0: cairn.v1.AsOf
-	(*StatusRequest)(nil),         // 1: cairn.v1.StatusRequest
-	(*ServerStatus)(nil),          // 2: cairn.v1.ServerStatus
-	(*LatencyBucket)(nil),         // 3: cairn.v1.LatencyBucket
-	(*PeerStatus)(nil),            // 4: cairn.v1.PeerStatus
-	(*OffenceRecord)(nil),         // 5: cairn.v1.OffenceRecord
-	(*SwitchRequest)(nil),         // 6: cairn.v1.SwitchRequest
-	(*SwitchResponse)(nil),        // 7: cairn.v1.SwitchResponse
-	(*SwitchInfo)(nil),            // 8: cairn.v1.SwitchInfo
-	(*LinkRequest)(nil),           // 9: cairn.v1.LinkRequest
-	(*LinkResponse)(nil),          // 10: cairn.v1.LinkResponse
-	(*LinkInfo)(nil),              // 11: cairn.v1.LinkInfo
-	(*FlowsRequest)(nil),          // 12: cairn.v1.FlowsRequest
-	(*FlowsResponse)(nil),         // 13: cairn.v1.FlowsResponse
-	(*FlowInfo)(nil),              // 14: cairn.v1.FlowInfo
-	(*AccusationsRequest)(nil),    // 15: cairn.v1.AccusationsRequest
-	(*AccusationsResponse)(nil),   // 16: cairn.v1.AccusationsResponse
-	(*AccusationInfo)(nil),        // 17: cairn.v1.AccusationInfo
-	(*PoliciesRequest)(nil),       // 18: cairn.v1.PoliciesRequest
-	(*PoliciesResponse)(nil),      // 19: cairn.v1.PoliciesResponse
-	(*PolicyInfo)(nil),            // 20: cairn.v1.PolicyInfo
-	(*RouteRequest)(nil),          // 21: cairn.v1.RouteRequest
-	(*Avoid)(nil),                 // 22: cairn.v1.Avoid
-	(*RouteResponse)(nil),         // 23: cairn.v1.RouteResponse
-	(*RouteInfo)(nil),             // 24: cairn.v1.RouteInfo
-	(*NextHopRequest)(nil),        // 25: cairn.v1.NextHopRequest
-	(*NextHopResponse)(nil),       // 26: cairn.v1.NextHopResponse
-	(*HopInfo)(nil),               // 27: cairn.v1.HopInfo
-	(*Step)(nil),                  // 28: cairn.v1.Step
-	(*NextHopTableRequest)(nil),   // 29: cairn.v1.NextHopTableRequest
-	(*NextHopTableResponse)(nil),  // 30: cairn.v1.NextHopTableResponse
-	(*TableEntry)(nil),            // 31: cairn.v1.TableEntry
-	(*HeadRequest)(nil),           // 32: cairn.v1.HeadRequest
-	(*HeadResponse)(nil),          // 33: cairn.v1.HeadResponse
-	(*RouteQuestion)(nil),         // 34: cairn.v1.RouteQuestion
-	(*RouteAnswer)(nil),           // 35: cairn.v1.RouteAnswer
-	(*AskRequest)(nil),            // 36: cairn.v1.AskRequest
-	(*RouteAnswers)(nil),          // 37: cairn.v1.RouteAnswers
-	(*SignedAnswers)(nil),         // 38: cairn.v1.SignedAnswers
-	(*ProveRequest)(nil),          // 39: cairn.v1.ProveRequest
-	(*PortName)(nil),              // 40: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 41: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 42: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 43: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 44: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 45: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 46: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 47: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 48: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 49: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 50: cairn.v1.VersionProof
-	(*Certificate)(nil),           // 51: cairn.v1.Certificate
-	(*EpochChange)(nil),           // 52: cairn.v1.EpochChange
-	(*CatchupRequest)(nil),        // 53: cairn.v1.CatchupRequest
-	(*FollowRequest)(nil),         // 54: cairn.v1.FollowRequest
-	(*CatchupReply)(nil),          // 55: cairn.v1.CatchupReply
-	(*CertifiedRun)(nil),          // 56: cairn.v1.CertifiedRun
+	(*BackedRequest)(nil),         // 0: cairn.v1.BackedRequest
+	(*BackedResponse)(nil),        // 1: cairn.v1.BackedResponse
+	(*AsOf)(nil),                  // 2: cairn.v1.AsOf
+	(*StatusRequest)(nil),         // 3: cairn.v1.StatusRequest
+	(*ServerStatus)(nil),          // 4: cairn.v1.ServerStatus
+	(*LatencyBucket)(nil),         // 5: cairn.v1.LatencyBucket
+	(*PeerStatus)(nil),            // 6: cairn.v1.PeerStatus
+	(*OffenceRecord)(nil),         // 7: cairn.v1.OffenceRecord
+	(*SwitchRequest)(nil),         // 8: cairn.v1.SwitchRequest
+	(*SwitchResponse)(nil),        // 9: cairn.v1.SwitchResponse
+	(*SwitchInfo)(nil),            // 10: cairn.v1.SwitchInfo
+	(*LinkRequest)(nil),           // 11: cairn.v1.LinkRequest
+	(*LinkResponse)(nil),          // 12: cairn.v1.LinkResponse
+	(*LinkInfo)(nil),              // 13: cairn.v1.LinkInfo
+	(*FlowsRequest)(nil),          // 14: cairn.v1.FlowsRequest
+	(*FlowsResponse)(nil),         // 15: cairn.v1.FlowsResponse
+	(*FlowInfo)(nil),              // 16: cairn.v1.FlowInfo
+	(*AccusationsRequest)(nil),    // 17: cairn.v1.AccusationsRequest
+	(*AccusationsResponse)(nil),   // 18: cairn.v1.AccusationsResponse
+	(*AccusationInfo)(nil),        // 19: cairn.v1.AccusationInfo
+	(*PoliciesRequest)(nil),       // 20: cairn.v1.PoliciesRequest
+	(*PoliciesResponse)(nil),      // 21: cairn.v1.PoliciesResponse
+	(*PolicyInfo)(nil),            // 22: cairn.v1.PolicyInfo
+	(*RouteRequest)(nil),          // 23: cairn.v1.RouteRequest
+	(*Avoid)(nil),                 // 24: cairn.v1.Avoid
+	(*RouteResponse)(nil),         // 25: cairn.v1.RouteResponse
+	(*RouteInfo)(nil),             // 26: cairn.v1.RouteInfo
+	(*NextHopRequest)(nil),        // 27: cairn.v1.NextHopRequest
+	(*NextHopResponse)(nil),       // 28: cairn.v1.NextHopResponse
+	(*HopInfo)(nil),               // 29: cairn.v1.HopInfo
+	(*Step)(nil),                  // 30: cairn.v1.Step
+	(*NextHopTableRequest)(nil),   // 31: cairn.v1.NextHopTableRequest
+	(*NextHopTableResponse)(nil),  // 32: cairn.v1.NextHopTableResponse
+	(*TableEntry)(nil),            // 33: cairn.v1.TableEntry
+	(*HeadRequest)(nil),           // 34: cairn.v1.HeadRequest
+	(*HeadResponse)(nil),          // 35: cairn.v1.HeadResponse
+	(*RouteQuestion)(nil),         // 36: cairn.v1.RouteQuestion
+	(*RouteAnswer)(nil),           // 37: cairn.v1.RouteAnswer
+	(*AskRequest)(nil),            // 38: cairn.v1.AskRequest
+	(*RouteAnswers)(nil),          // 39: cairn.v1.RouteAnswers
+	(*SignedAnswers)(nil),         // 40: cairn.v1.SignedAnswers
+	(*ProveRequest)(nil),          // 41: cairn.v1.ProveRequest
+	(*PortName)(nil),              // 42: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 43: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 44: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 45: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 46: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 47: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 48: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 49: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 50: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 51: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 52: cairn.v1.VersionProof
+	(*Certificate)(nil),           // 53: cairn.v1.Certificate
+	(*EpochChange)(nil),           // 54: cairn.v1.EpochChange
+	(*CatchupRequest)(nil),        // 55: cairn.v1.CatchupRequest
+	(*FollowRequest)(nil),         // 56: cairn.v1.FollowRequest
+	(*CatchupReply)(nil),          // 57: cairn.v1.CatchupReply
+	(*CertifiedRun)(nil),          // 58: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	48, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	49, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	48, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	50, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	48, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
-	4,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
-	5,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
-	3,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
-	48, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	48, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	49, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
-	0,  // 11: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
-	8,  // 12: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
-	49, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
-	11, // 14: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
-	0,  // 15: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
-	11, // 16: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
-	0,  // 17: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
-	14, // 18: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
-	0,  // 19: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
-	17, // 20: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	49, // 21: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
-	0,  // 22: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
-	20, // 23: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
-	22, // 24: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
-	40, // 25: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
-	0,  // 26: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	24, // 27: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	22, // 28: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
-	0,  // 29: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	27, // 30: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	28, // 31: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
-	22, // 32: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
-	0,  // 33: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
-	31, // 34: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
-	27, // 35: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
-	28, // 36: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	51, // 37: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
-	48, // 38: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	52, // 39: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	48, // 40: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	51, // 41: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	22, // 42: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
-	34, // 43: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	24, // 44: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	27, // 45: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	40, // 46: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
-	31, // 47: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
-	34, // 48: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	35, // 49: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	40, // 50: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	41, // 51: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	42, // 52: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	50, // 53: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	45, // 54: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	50, // 55: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	1,  // 56: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	6,  // 57: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	9,  // 58: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	12, // 59: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	15, // 60: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	18, // 61: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	21, // 62: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	25, // 63: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	29, // 64: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	32, // 65: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	36, // 66: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	39, // 67: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	46, // 68: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	53, // 69: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	54, // 70: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	2,  // 71: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	7,  // 72: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	10, // 73: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	13, // 74: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	16, // 75: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	19, // 76: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	23, // 77: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	26, // 78: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	30, // 79: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	33, // 80: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	38, // 81: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	43, // 82: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	47, // 83: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	55, // 84: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	56, // 85: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	71, // [71:86] is the sub-list for method output_type
-	56, // [56:71] is the sub-list for method input_type
+	50, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	51, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	50, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	52, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	50, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	6,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
+	7,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
+	5,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
+	50, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	50, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	51, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	2,  // 11: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
+	10, // 12: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
+	51, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	13, // 14: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
+	2,  // 15: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
+	13, // 16: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
+	2,  // 17: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
+	16, // 18: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
+	2,  // 19: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
+	19, // 20: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
+	51, // 21: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	2,  // 22: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
+	22, // 23: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
+	24, // 24: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
+	42, // 25: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	2,  // 26: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	26, // 27: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	24, // 28: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 29: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	29, // 30: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	30, // 31: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
+	24, // 32: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 33: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
+	33, // 34: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
+	29, // 35: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
+	30, // 36: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
+	53, // 37: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	50, // 38: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	54, // 39: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	50, // 40: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	53, // 41: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	24, // 42: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	36, // 43: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	26, // 44: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	29, // 45: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	42, // 46: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	33, // 47: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	36, // 48: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	37, // 49: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	42, // 50: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	43, // 51: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	44, // 52: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	52, // 53: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	47, // 54: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	52, // 55: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	3,  // 56: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	8,  // 57: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	11, // 58: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	14, // 59: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	17, // 60: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	20, // 61: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	23, // 62: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	27, // 63: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	31, // 64: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	34, // 65: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	38, // 66: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	41, // 67: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	48, // 68: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	55, // 69: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	56, // 70: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	0,  // 71: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
+	4,  // 72: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	9,  // 73: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	12, // 74: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	15, // 75: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	18, // 76: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	21, // 77: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	25, // 78: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	28, // 79: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	32, // 80: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	35, // 81: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	40, // 82: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	45, // 83: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	49, // 84: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	57, // 85: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	58, // 86: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	1,  // 87: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
+	72, // [72:88] is the sub-list for method output_type
+	56, // [56:72] is the sub-list for method input_type
 	56, // [56:56] is the sub-list for extension type_name
 	56, // [56:56] is the sub-list for extension extendee
 	0,  // [0:56] is the sub-list for field type_name
@@ -4112,10 +4200,10 @@ func file_cairn_v1_api_proto_init() {
 	}
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
-	file_cairn_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[39].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[10].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[26].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[41].OneofWrappers = []any{
 		(*ProveRequest_Switch)(nil),
 		(*ProveRequest_Link)(nil),
 		(*ProveRequest_Named)(nil),
@@ -4123,7 +4211,7 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Accusations)(nil),
 		(*ProveRequest_Scan)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[44].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[46].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -4133,7 +4221,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -466,12 +466,9 @@ func (*CatchupReply_Lack) isCatchupReply_Kind() {}
 
 // FollowRequest asks for the final blocks after the one named, as they come.
 type FollowRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	// Send no blocks or votes, but only the header of each new version that the
-	// controller calls fresh, and so knows a quorum to have on disk.
-	Backed        bool `protobuf:"varint,3,opt,name=backed,proto3" json:"backed,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,13 +515,6 @@ func (x *FollowRequest) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
-}
-
-func (x *FollowRequest) GetBacked() bool {
-	if x != nil {
-		return x.Backed
-	}
-	return false
 }
 
 // CertifiedRun is consecutive blocks, and the commit certificate of the last.
@@ -607,11 +597,10 @@ const file_cairn_v1_catchup_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\v2\x16.cairn.v1.CertifiedRunH\x00R\x03run\x12\x16\n" +
 	"\x05piece\x18\x03 \x01(\fH\x00R\x05piece\x12+\n" +
 	"\x04lack\x18\x04 \x01(\x0e2\x15.cairn.v1.CatchupLackH\x00R\x04lackB\x06\n" +
-	"\x04kind\"U\n" +
+	"\x04kind\"=\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06backed\x18\x03 \x01(\bR\x06backed\"p\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"p\n" +
 	"\fCertifiedRun\x12'\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x0f.cairn.v1.BlockR\x06blocks\x127\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate*\\\n" +

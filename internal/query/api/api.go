@@ -32,6 +32,8 @@ const (
 	maxRequest = 256 << 10
 	// maxChangeRequest leaves room for the largest change as base64 in JSON.
 	maxChangeRequest = evidence.MaxEntrySize / 2 * 3
+	// witnessCharge is how many requests a certificate counts for, as it may have to be verified.
+	witnessCharge = 4
 	// requestTimeout bounds a request, from its first byte to its answer's last.
 	requestTimeout = 30 * time.Second
 )
@@ -55,6 +57,8 @@ type Config struct {
 	Status func() *pb.ServerStatus
 	// Submit takes a plan change that has been verified against the newest plan.
 	Submit func(change []byte) error
+	// Witnessed, unless nil, is given each certificate that a reader shows, unverified.
+	Witnessed func(*pb.Certificate)
 	// Pressed, unless nil, reports whether commits need the cores. Reads then slow down.
 	Pressed func() bool
 	// Routers may be shared with others who compute routes.
@@ -178,6 +182,12 @@ func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadRespon
 		if err := s.Feed.polls.pass(ctx, readerOf(ctx), pollCost); err != nil {
 			return nil, err
 		}
+	}
+	if req.Newest != nil && s.Witnessed != nil {
+		if err := readerOf(ctx).charge(ctx, witnessCharge); err != nil {
+			return nil, err
+		}
+		s.Witnessed(req.Newest)
 	}
 	if req.Barrier {
 		if err := s.barrier(ctx); err != nil {

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -23,26 +24,46 @@ const (
 )
 
 func (s *service) Follow(ctx context.Context, req *pb.FollowRequest, stream *connect.ServerStream[pb.CertifiedRun]) error {
+	at, who := cert.Header{Epoch: req.Epoch, Height: req.Height}, callerOf(ctx)
+	return s.stream(ctx, func(v *versions.Version, _ bool) (bool, error) {
+		if durable.Compare(&v.Header, &at) <= 0 {
+			return false, nil
+		}
+		blocks, err := s.sendRun(ctx, who, &at, stream)
+		at.Height += uint64(blocks)
+		return true, err
+	})
+}
+
+func (s *service) Backed(ctx context.Context, _ *pb.BackedRequest, stream *connect.ServerStream[pb.BackedResponse]) error {
+	var said uint64
+	return s.stream(ctx, func(v *versions.Version, fresh bool) (bool, error) {
+		if !fresh || v.Header.Version() <= said {
+			return false, nil
+		}
+		said = v.Header.Version()
+		return true, stream.Send(&pb.BackedResponse{Version: said})
+	})
+}
+
+// stream offers the newest version to send whenever that changes, or streamGap after it has sent something.
+func (s *service) stream(ctx context.Context, send func(newest *versions.Version, fresh bool) (sent bool, _ error)) error {
 	if s.Feed == nil {
 		return connect.NewError(connect.CodeUnimplemented, errNoFeed)
 	}
-	at, who, end := cert.Header{Epoch: req.Epoch, Height: req.Height}, callerOf(ctx), time.After(streamLife)
-	for {
+	for end := time.After(streamLife); ; {
+		var rested <-chan time.Time
 		changed := s.Ring.Changed()
-		if v := s.Ring.Latest(); v != nil && durable.Compare(&v.Header, &at) > 0 {
-			if !s.Anonymous && !v.View.Plan().MayRead(transport.Key([]byte(who.identity))) {
+		fresh, _ := s.Ring.Fresh()
+		if v := s.Ring.Latest(); v != nil {
+			if !s.Anonymous && !v.View.Plan().MayRead(transport.Key([]byte(readerOf(ctx).identity))) {
 				return connect.NewError(connect.CodePermissionDenied, errNotReader)
 			}
-			blocks, err := s.sendRun(ctx, who, &at, stream)
-			if err != nil {
+			if sent, err := send(v, fresh); err != nil {
 				return err
+			} else if sent {
+				changed, rested = nil, time.After(streamGap)
 			}
-			at.Height += uint64(blocks)
-			changed = nil
-		}
-		var rested <-chan time.Time
-		if changed == nil {
-			rested = time.After(streamGap)
 		}
 		select {
 		case <-changed:

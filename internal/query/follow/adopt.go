@@ -27,9 +27,11 @@ func (f *Follower) adopt(a *catchup.Advance) error {
 	// From now on there may be watchers, who need every block.
 	f.have, f.catchup.PreferBlocks, f.catchup.Patience = a.Head, true, f.config.Patience
 	f.aimAtLeast(a.Head)
+	f.witness.See(a.Head.Certificate)
 	if a.Blocks == nil {
 		f.dropTail(f.tail, 0)
-		f.leap(a.Head)
+		f.series = lookup.Series{}
+		f.hold(a.Head.Header, func() { f.leap(a.Head) })
 		return f.config.Advanced(step)
 	}
 	step.Run = &pb.CertifiedRun{Blocks: a.Blocks, Certificate: a.Head.Certificate}
@@ -46,19 +48,20 @@ func (f *Follower) adopt(a *catchup.Advance) error {
 		}
 		before = after
 	}
-	if err := f.config.Advanced(step); err != nil || f.Ring.Lineage().GivenUp(a.Head.Header) {
-		return err // Blocks that a recovery gave up are fetched only for the view that it made of them.
+	if err := f.config.Advanced(step); err != nil {
+		return err
 	}
-	f.Ring.Add(time.Now(), made...) // A watcher may read the version that it is told of.
-	for _, feed := range f.feeds {
-		feed.add(updates)
-	}
+	f.hold(a.Head.Header, func() {
+		f.Ring.Add(time.Now(), made...) // A watcher may read the version that it is told of.
+		for _, feed := range f.feeds {
+			feed.add(updates)
+		}
+	})
 	return nil
 }
 
 // leap moves to a version without passing through those before it.
 func (f *Follower) leap(head durable.Head) {
-	f.series = lookup.Series{}
 	if v := versions.Of(head, f.Ring.Lineage()); v != nil {
 		f.Ring.Add(time.Now(), v)
 	}

@@ -80,11 +80,15 @@ type Follower struct {
 	target  durable.Head // the highest certificate seen, without its view
 	series  lookup.Series
 	fresh   bool
+	// held waits to be shown, and shown is the newest version that has been.
+	held  []heldStep
+	shown uint64
 
 	// These are also read by others.
 	sources  atomic.Pointer[[]*source]
 	known    atomic.Pointer[cert.Header]
 	progress atomic.Pointer[Progress]
+	witness  remote.Witness
 }
 
 // New returns a follower. The caller must call Run.
@@ -106,6 +110,8 @@ func New(config Config) *Follower {
 	f.known.Store(new(f.have.Header))
 	f.progress.Store(&Progress{At: time.Now(), Why: "starting"})
 	f.leap(f.have)
+	f.shown = f.have.Header.Version()
+	f.witness.See(f.have.Certificate)
 	return f
 }
 
@@ -165,11 +171,11 @@ func (f *Follower) meet(roster *cert.Roster) {
 func (f *Follower) connect(ctx context.Context) {
 	for _, s := range *f.sources.Load() {
 		polling, stop := context.WithCancel(ctx)
-		s.stop = stop
+		s.ctx, s.stop = polling, stop
 		f.running.Go(func() {
 			defer s.api.Close()
 			for wait := time.Duration(0); elapsed.Pause(polling, wait); {
-				o := s.poll(polling, f.Ring.Lineage(), f.known.Load, f.promise())
+				o := s.poll(polling, f.Ring.Lineage(), f.known.Load, f.witness.ShowTo(&s.audience), f.promise())
 				f.post(polling, func() error { return f.take(ctx, s, o) })
 				if wait = pollEvery; o.lie != nil {
 					wait = pollLied
@@ -257,6 +263,8 @@ func (f *Follower) turn(ctx context.Context) (sleep time.Duration, err error) {
 	if !out.Wake.IsZero() {
 		sleep = min(sleep, time.Until(out.Wake))
 	}
+	f.hearBacking(now)
+	sleep = min(sleep, f.release())
 	f.judge()
 	return sleep, nil
 }

@@ -23,7 +23,7 @@ func (f *Follower) Progress() Progress { return *f.progress.Load() }
 // judge works out whether the follower is fresh, and if not, why.
 func (f *Follower) judge() {
 	roster, sources := f.Ring.Lineage().Roster(), *f.sources.Load()
-	if until := freshUntil(sources, f.have.Header.Version(), roster.F()); f.have.Header.Epoch == roster.Epoch && until.After(f.Ring.FreshUntil()) {
+	if until := freshUntil(sources, f.shown, roster.F()); f.have.Header.Epoch == roster.Epoch && until.After(f.Ring.FreshUntil()) {
 		for _, feed := range f.feeds {
 			feed.renew(until)
 		}

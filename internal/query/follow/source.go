@@ -30,10 +30,12 @@ const (
 // source is one controller.
 type source struct {
 	cert.Member
-	roster  *cert.Roster
-	api     *remote.Server
-	stop    context.CancelFunc
-	fetches chan struct{}
+	roster   *cert.Roster
+	api      *remote.Server
+	audience remote.Audience
+	ctx      context.Context // ends at stop
+	stop     context.CancelFunc
+	fetches  chan struct{}
 
 	// Only the follower's loop touches these.
 	leases  []lease
@@ -43,6 +45,10 @@ type source struct {
 	// roundTrip is 0 until it has answered.
 	roundTrip   time.Duration
 	noTailUntil time.Time
+	// backed is the newest version that it has called fresh, and backing is set while it streams those.
+	backed         uint64
+	backing        bool
+	noBackingUntil time.Time
 }
 
 // lease is a controller's word that a version may pass for fresh until some time. The time counts
@@ -65,12 +71,12 @@ type offer struct {
 }
 
 // poll asks for the controller's head. It checks the certificate only if that is above known.
-func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *cert.Header, promise time.Duration) (o offer) {
+func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *cert.Header, newest *pb.Certificate, promise time.Duration) (o offer) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	sent := time.Now()
 	o.lineage = lineage
-	reply, err := s.api.Head(ctx, &pb.HeadRequest{Epoch: lineage.Roster().Epoch, Certificate: true})
+	reply, err := s.api.Head(ctx, &pb.HeadRequest{Epoch: lineage.Roster().Epoch, Certificate: true, Newest: newest})
 	if err != nil {
 		o.failure = err
 		return o
@@ -105,6 +111,7 @@ func (s *source) note(now time.Time, o offer) {
 	if s.failure, s.stale = o.failure, o.stale; o.failure == nil {
 		s.roundTrip = remote.Estimate(s.roundTrip, o.took)
 	}
+	s.backed = max(s.backed, o.lease.version)
 	s.leases = slices.DeleteFunc(append(s.leases, o.lease), func(l lease) bool { return !l.until.After(now) })
 	s.leases = s.leases[max(0, len(s.leases)-maxLeases):]
 }

@@ -76,6 +76,8 @@ const bridgeSockets = "/var/run/openvswitch"
 // Controller configures a controller.
 type Controller struct {
 	Party[keys.Controller]
+	// Path is where the configuration was read from.
+	Path string
 	Name string
 	// DataDir is the data folder, and Genesis the path of the founding plan.
 	DataDir, Genesis string
@@ -192,7 +194,7 @@ func LoadNewController(path string) (*Controller, error) {
 	if f.Name == "" {
 		return nil, fmt.Errorf(`%s does not name its controller; add name = "..."`, path)
 	}
-	return &Controller{party, f.Name, beside(path, f.Data, DataFolder), beside(path, f.Plan, GenesisFile), f.Listen, f.Metrics, int64(f.KeptBlocksMiB) << 20}, nil
+	return &Controller{party, path, f.Name, beside(path, f.Data, DataFolder), beside(path, f.Plan, GenesisFile), f.Listen, f.Metrics, int64(f.KeptBlocksMiB) << 20}, nil
 }
 
 // LoadMirror reads a mirror's configuration.

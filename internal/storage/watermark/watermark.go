@@ -9,12 +9,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
+)
+
+const (
+	prefix = "watermark-"
+	// A file holds the four numbers of its watermark, and then the path of its data folder.
+	markSize = 4 * 8
+	// orphanLife is how long a watermark outlasts its data folder, which may only be on its way back from a copy.
+	orphanLife = time.Hour
 )
 
 // Folder returns where this user's watermarks are kept: in the runtime directory that systemd gives a service, or else in shared memory.
@@ -35,19 +45,35 @@ func Open(folder, dataDir string, owner store.Owner) (*File, error) {
 	if err := cmp.Or(err, makePrivate(folder)); err != nil {
 		return nil, err
 	}
+	sweep(folder)
 	name := sha256.Sum256(fmt.Appendf(nil, "%x %d %s", owner.Cluster[:], owner.Member, dataDir))
-	file, err := os.OpenFile(filepath.Join(folder, fmt.Sprintf("watermark-%x", name[:12])), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(folder, fmt.Sprintf("%s%x", prefix, name[:12])), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	f := &File{file: file}
 	if err = binary.Read(file, binary.BigEndian, &f.held); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = f.write(durable.Watermark{}) // This takes the room, so no later write can lack it.
+		_, err = file.WriteAt(append(make([]byte, markSize), dataDir...), 0) // This takes the room, so no later write can lack it.
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return f, nil
+}
+
+// sweep deletes the watermarks that trials and tests have left behind. It does no harm if it fails.
+func sweep(folder string) {
+	paths, _ := fs.Glob(os.DirFS(folder), prefix+"*")
+	for _, name := range paths {
+		path := filepath.Join(folder, name)
+		if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < orphanLife {
+			continue
+		}
+		content, _ := os.ReadFile(path)
+		if _, err := os.Stat(string(content[min(markSize, len(content)):])); errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(path)
+		}
+	}
 }
 
 // makePrivate makes a folder, and refuses one in which another user could put a watermark.
@@ -83,7 +109,7 @@ func (f *File) Set(w durable.Watermark) error {
 
 // write is one write within one page, which a kill cannot tear.
 func (f *File) write(w durable.Watermark) error {
-	raw := make([]byte, 0, 32)
+	raw := make([]byte, 0, markSize)
 	for _, n := range [...]uint64{w.Epoch, w.Incarnation, w.Synced, w.Written} {
 		raw = binary.BigEndian.AppendUint64(raw, n)
 	}

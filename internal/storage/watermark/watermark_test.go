@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -51,6 +52,25 @@ func TestAFolderThatOthersCanWriteIsRefused(t *testing.T) {
 		}
 		if must.Pass(t, f.Set(durable.Watermark{Synced: 1})); f.Held() != (durable.Watermark{}) {
 			t.Error("a watermark is held with no file")
+		}
+	}
+}
+
+func TestOnlyAWatermarkThatHasLongLostItsFolderIsSwept(t *testing.T) {
+	folder, there := filepath.Join(t.TempDir(), "run"), t.TempDir()
+	leave := func(dataDir string, age time.Duration) string {
+		f := must.Get(Open(folder, dataDir, store.Owner{}))
+		must.Pass(t, f.Close())
+		must.Pass(t, os.Chtimes(f.file.Name(), time.Time{}, time.Now().Add(-age)))
+		return f.file.Name()
+	}
+	kept := map[string]bool{
+		leave(there, 2*orphanLife): true, leave(filepath.Join(there, "away"), 0): true, leave(filepath.Join(there, "gone"), 2*orphanLife): false,
+	}
+	leave(t.TempDir(), 0)
+	for path, want := range kept {
+		if _, err := os.Stat(path); (err == nil) != want {
+			t.Errorf("kept is %t, and the error %v", want, err)
 		}
 	}
 }

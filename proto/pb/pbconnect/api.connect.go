@@ -65,6 +65,8 @@ const (
 	ViewServiceCatchupProcedure = "/cairn.v1.ViewService/Catchup"
 	// ViewServiceFollowProcedure is the fully-qualified name of the ViewService's Follow RPC.
 	ViewServiceFollowProcedure = "/cairn.v1.ViewService/Follow"
+	// ViewServiceBackedProcedure is the fully-qualified name of the ViewService's Backed RPC.
+	ViewServiceBackedProcedure = "/cairn.v1.ViewService/Backed"
 )
 
 // ViewServiceClient is a client for the cairn.v1.ViewService service.
@@ -90,6 +92,8 @@ type ViewServiceClient interface {
 	Catchup(context.Context, *pb.CatchupRequest) (*pb.CatchupReply, error)
 	// Follow gives a mirror that is level each new block as it becomes final, for 20 seconds.
 	Follow(context.Context, *pb.FollowRequest) (*connect.ServerStreamForClient[pb.CertifiedRun], error)
+	// Backed names each new version that the controller calls fresh, and so knows a quorum to have on disk, for 20 seconds.
+	Backed(context.Context, *pb.BackedRequest) (*connect.ServerStreamForClient[pb.BackedResponse], error)
 }
 
 // NewViewServiceClient constructs a client for the cairn.v1.ViewService service. By default, it
@@ -202,6 +206,12 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(viewServiceMethods.ByName("Follow")),
 			connect.WithClientOptions(opts...),
 		),
+		backed: connect.NewClient[pb.BackedRequest, pb.BackedResponse](
+			httpClient,
+			baseURL+ViewServiceBackedProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("Backed")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -222,6 +232,7 @@ type viewServiceClient struct {
 	submitChange *connect.Client[pb.SubmitChangeRequest, pb.SubmitChangeResponse]
 	catchup      *connect.Client[pb.CatchupRequest, pb.CatchupReply]
 	follow       *connect.Client[pb.FollowRequest, pb.CertifiedRun]
+	backed       *connect.Client[pb.BackedRequest, pb.BackedResponse]
 }
 
 // Status calls cairn.v1.ViewService.Status.
@@ -355,6 +366,11 @@ func (c *viewServiceClient) Follow(ctx context.Context, req *pb.FollowRequest) (
 	return c.follow.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// Backed calls cairn.v1.ViewService.Backed.
+func (c *viewServiceClient) Backed(ctx context.Context, req *pb.BackedRequest) (*connect.ServerStreamForClient[pb.BackedResponse], error) {
+	return c.backed.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // ViewServiceHandler is an implementation of the cairn.v1.ViewService service.
 type ViewServiceHandler interface {
 	Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, error)
@@ -378,6 +394,8 @@ type ViewServiceHandler interface {
 	Catchup(context.Context, *pb.CatchupRequest) (*pb.CatchupReply, error)
 	// Follow gives a mirror that is level each new block as it becomes final, for 20 seconds.
 	Follow(context.Context, *pb.FollowRequest, *connect.ServerStream[pb.CertifiedRun]) error
+	// Backed names each new version that the controller calls fresh, and so knows a quorum to have on disk, for 20 seconds.
+	Backed(context.Context, *pb.BackedRequest, *connect.ServerStream[pb.BackedResponse]) error
 }
 
 // NewViewServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -486,6 +504,12 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(viewServiceMethods.ByName("Follow")),
 		connect.WithHandlerOptions(opts...),
 	)
+	viewServiceBackedHandler := connect.NewServerStreamHandlerSimple(
+		ViewServiceBackedProcedure,
+		svc.Backed,
+		connect.WithSchema(viewServiceMethods.ByName("Backed")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cairn.v1.ViewService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ViewServiceStatusProcedure:
@@ -518,6 +542,8 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 			viewServiceCatchupHandler.ServeHTTP(w, r)
 		case ViewServiceFollowProcedure:
 			viewServiceFollowHandler.ServeHTTP(w, r)
+		case ViewServiceBackedProcedure:
+			viewServiceBackedHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -585,4 +611,8 @@ func (UnimplementedViewServiceHandler) Catchup(context.Context, *pb.CatchupReque
 
 func (UnimplementedViewServiceHandler) Follow(context.Context, *pb.FollowRequest, *connect.ServerStream[pb.CertifiedRun]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Follow is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) Backed(context.Context, *pb.BackedRequest, *connect.ServerStream[pb.BackedResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Backed is not implemented"))
 }
