@@ -71,8 +71,9 @@ func TestAnMTUThatIsAboutToRiseIsNoError(t *testing.T) {
 	// The port is narrow with no request, then narrow though it has one, and then wide.
 	const east = `{"result":[{"rows":[{"name":"east","ofport":5,"mtu":1500,"mtu_request":%s}]}]}`
 	answers := []string{fmt.Sprintf(east, `["set",[]]`), fmt.Sprintf(east, "1504")}
+	var gated atomic.Bool
 	p := b.watchDatabase(t, func(request string) (answer string) {
-		if strings.Contains(request, `"mtu"`) && len(answers) > 0 {
+		if gated.Load() && strings.Contains(request, `"mtu"`) && len(answers) > 0 {
 			answer, answers = answers[0], answers[1:]
 		}
 		return answer
@@ -80,6 +81,7 @@ func TestAnMTUThatIsAboutToRiseIsNoError(t *testing.T) {
 	log := must.Get(os.Create(filepath.Join(t.TempDir(), "log")))
 	defer log.Close()
 	attach(t, ovs.Config{Socket: b.Socket(), Database: p.path, Log: slog.New(slog.NewTextHandler(log, nil))}).Fence([]string{"east"})
+	gated.Store(true)
 	p.await(t, p.looks.Load()+5)
 	if text := string(must.Get(os.ReadFile(log.Name()))); !strings.Contains(text, "raised links' MTU") || strings.Contains(text, "level=ERROR") {
 		t.Errorf("the log is:\n%s", text)
