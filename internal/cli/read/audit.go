@@ -79,8 +79,8 @@ func (a app) audit() *cobra.Command {
 		if r.Unfiltered, _, err = c.Unfiltered(c.ctx, c.options...); err != nil {
 			return nil, err
 		}
-		r.note(network.Switches, network.Links)
-		if r.Unfollowed += len(r.Full) + len(r.Unheard); len(tally.counts) > 0 {
+		r.note(asOf.Time, network.Switches, network.Links)
+		if r.Unfollowed += len(r.Full) + len(r.Unheard) + len(r.Contested); len(tally.counts) > 0 {
 			return r, errAudit
 		}
 		if r.Unfollowed > 0 {

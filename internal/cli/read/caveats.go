@@ -2,8 +2,11 @@ package read
 
 import (
 	"strings"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -16,14 +19,22 @@ type caveats struct {
 	Contested []string `json:"contested_switches,omitempty"`
 }
 
-// note takes as unheard the silent switches, those not heard since a recovery, and the revoked ones that are still cabled to
-// the network. A revoked switch never leaves the plan, so it stops counting once its neighbours have reported its links down.
-func (c *caveats) note(switches []*client.Switch, links []*pb.LinkInfo) {
+// A switch has lateBy to report a heartbeat, and answerWithin to report a link down once its other end has.
+const lateBy, answerWithin = 5 * time.Second, time.Second
+
+// note takes as unheard the switches that owe a report at a block time, those not heard since a recovery, and the revoked
+// ones that are still cabled to the network. A revoked switch never leaves the plan, so it stops counting once its neighbours have reported its links down.
+func (c *caveats) note(now time.Time, switches []*client.Switch, links []*pb.LinkInfo) {
 	revoked, cabled := map[string]bool{}, map[string]bool{}
 	for _, sw := range switches {
 		revoked[sw.Name] = sw.Revoked
 	}
+	// owes has the newest time since which each switch should have reported.
+	owes := map[string]time.Time{}
 	for _, l := range links {
+		if since := l.DownSince.AsTime(); now.Sub(since) > answerWithin && since.After(owes[l.StillUpAt]) {
+			owes[l.StillUpAt] = since
+		}
 		if l.Up && revoked[l.A] != revoked[l.B] {
 			cabled[l.A], cabled[l.B] = true, true
 		}
@@ -35,7 +46,9 @@ func (c *caveats) note(switches []*client.Switch, links []*pb.LinkInfo) {
 		if sw.Contested {
 			c.Contested = append(c.Contested, sw.Name)
 		}
-		if sw.Silent || sw.Restored || sw.Revoked && cabled[sw.Name] {
+		last := sw.LastReport.AsTime()
+		late := !sw.Revoked && (now.Sub(last) > fact.Heartbeat(ident.Switch(sw.Id))+lateBy || last.Before(owes[sw.Name]))
+		if sw.Silent || late || sw.Restored || sw.Revoked && cabled[sw.Name] {
 			c.Unheard = append(c.Unheard, sw.Name)
 		}
 	}
@@ -49,6 +62,6 @@ func (c caveats) print(p *printer) {
 		p.line("contested, so their flows may be another agent's: %s", strings.Join(c.Contested, " "))
 	}
 	if len(c.Unheard) > 0 {
-		p.line("silent, revoked or not heard since the recovery, so their flows may not be as reported: %s", strings.Join(c.Unheard, " "))
+		p.line("late, silent, revoked or not heard since the recovery, so their flows may not be as reported: %s", strings.Join(c.Unheard, " "))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -43,7 +44,7 @@ func TestARevokedSwitchIsUnfollowedUntilItsLinksAreDown(t *testing.T) {
 
 func TestASilentOrRestoredSwitchIsUnheard(t *testing.T) {
 	var u caveats
-	if u.note([]*client.Switch{{Name: "a"}, {Name: "b", Silent: true}, {Name: "c", Restored: true}}, nil); strings.Join(u.Unheard, " ") != "b c" {
+	if u.note(time.Unix(0, 0), []*client.Switch{{Name: "a"}, {Name: "b", Silent: true}, {Name: "c", Restored: true}}, nil); strings.Join(u.Unheard, " ") != "b c" {
 		t.Errorf("the unheard are %q", u.Unheard)
 	}
 }
@@ -58,6 +59,9 @@ func pastTheLimitOnFlows(t *testing.T, cluster *standin.Cluster) {
 		cluster.SetFlow("hub", &pb.Flow{Table: 9, Priority: i, Match: &pb.Match{}, Actions: bulk})
 	}
 	cluster.AddFlows("hub", 1) // The view has no room for it.
+	for _, name := range []string{"w", "fw", "e", "far"} {
+		cluster.Heartbeat(name)
+	}
 	const warning = "hub has reached the view's limit on flows"
 	want(t, cluster, "trace w 10.0.0.0", "no flow matches at hub", warning)
 	want(t, cluster, "trace w 10.0.0.0 --json", `"full_switches"`)
@@ -74,4 +78,28 @@ func pastTheLimitOnFlows(t *testing.T, cluster *standin.Cluster) {
 	if out, _ := run(t, cluster, "audit"); !strings.Contains(out, warning) || !strings.Contains(out, "\n1 could not be followed") {
 		t.Errorf("audit gives:\n%s", out)
 	}
+}
+
+func TestASwitchIsUnheardOnceItOwesAReport(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		pass := func(d time.Duration, heard ...string) string {
+			cluster.Publish(cluster.Pause(d))
+			for _, name := range heard {
+				cluster.Heartbeat(name)
+			}
+			out, _ := run(t, cluster, "audit")
+			_, unheard, _ := strings.Cut(out, "may not be as reported: ")
+			return strings.TrimSpace(unheard)
+		}
+		cluster.PortDown("e", "xe-0/0/1 <a&b>")
+		if got := pass(2 * time.Second); got != "far" {
+			t.Errorf("2 s after a neighbour has lost it, the unheard are %q", got)
+		}
+		if got := pass(0, "far"); got != "" {
+			t.Errorf("once it has reported, the unheard are %q", got)
+		}
+		if got := pass(16*time.Second, "w", "fw", "e", "far"); got != "hub" {
+			t.Errorf("after a missed heartbeat, the unheard are %q", got)
+		}
+	})
 }

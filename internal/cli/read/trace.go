@@ -68,7 +68,7 @@ func (a app) trace() *cobra.Command {
 		if network.err != nil {
 			return nil, network.err
 		}
-		r.note(network.switches, network.links)
+		r.note(asOf.Time, network.switches, network.links)
 		return r, nil
 	})
 }

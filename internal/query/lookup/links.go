@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -75,11 +77,17 @@ func (s source) unplanned(p fact.Port, planned plan.Wire) *pb.LinkInfo {
 
 func (s source) describe(l *fact.Link) *pb.LinkInfo {
 	status := l.Status()
-	return &pb.LinkInfo{
+	info := &pb.LinkInfo{
 		A: s.enrolment(l.A.Switch).Name, APort: l.A.Name, B: s.enrolment(l.B.Switch).Name, BPort: l.B.Name,
 		Cost: l.Cost(), PlanCost: status != fact.Down && l.A.PlanCost, Floor: l.Floor, Why: s.why(l),
 		Up: status != fact.Down, Usable: status == fact.Usable, Quarantined: status.Quarantined(),
 	}
+	for _, ends := range [...][2]*fact.Port{{&l.A, &l.B}, {&l.B, &l.A}} {
+		if up, down := ends[0], ends[1]; up.SaysUp() && !down.SaysUp() && up.Peer.Switch == down.Switch && up.Peer.Name == down.Name {
+			info.StillUpAt, info.DownSince = s.enrolment(up.Switch).Name, timestamppb.New(time.UnixMicro(down.Time))
+		}
+	}
+	return info
 }
 
 // why adds the particulars to a link's status.
