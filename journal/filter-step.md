@@ -29,7 +29,10 @@ With an empty match, the operator's own default would simply replace it. But the
 
 ## What it costs
 
-One more rule for each service under a policy, and one recirculation at the waypoint. Neither was timed.
+One more rule for each service under a policy, and one recirculation at the waypoint, which was not timed.
+
+The `small` drill with 300 services was run three times in turn with 4f6cd8d, on three cores of a busy machine. The p99 from a cut to a new path was 968, 708 and 787 ms, against 1,047, 596 and 773.
+Breaks with no cut were 80, 0 and 2, against 77, 0 and 24. That shows no difference. The newer build held other changes too.
 
 In an upgrade from 4f6cd8d on three real bridges, with one second between agents, the old path carried packets until the firewall's agent was new. It was then withdrawn, and 20 of 20 packets arrived again once the last agent was new.
 
