@@ -27,3 +27,16 @@ So a follower's version is as safe as a receipt is, which is when it came from a
 and a stale one shows all that its own disk has, so this is probably the exception that the manual states. That was not proved.
 
 **Tried again** by the tester of the last fixes (a model). A real archiving mirror had no gap and made no leap through five slow disks, two hung ones, three kills of all with slow disks, a replacement while it was frozen, and a recovery with a loss.
+
+**The rest, proved and fixed** (a model). The simulator's oracle now demands that what is fresh is backed. With late word from the peers' disks, a controller passed for fresh at version 695 with 617 backed:
+it had shown its whole disk when about to turn stale, and older versions then renewed its freshness. It now shows unbacked versions only once it is stale, and is fresh again only when those are backed. Meanwhile it
+shows no more of them, or a disk that is quicker than the quorum's would keep it stale for ever.
+
+A follower holds each version until f+1 controllers have called it fresh. By polls alone that would add up to 50 ms, so the three nearest stream the numbers. It also lets a version go after a promise:
+whoever is fresh by then has it backed, and otherwise stale readers are owed it. The same rule of age would have served controllers, with no state at all, but their first stale answers would then have lacked the last version.
+
+**Cost.** Three small streams for each follower, and the trip from the third nearest controller. Neither was measured on separate machines. A stale follower shows its last version up to 500 ms later.
+
+**Left.** A `Client` without a copy reads at the third highest version that is claimed, and stale controllers count among those.
+
+**Tests.** `TestAControllerThatIsBarelyFreshShowsOnlyWhatIsBacked` in lab/sim, and `TestAVersionWaitsForTheWordOfThreeOrForAPromise` in internal/query/follow.

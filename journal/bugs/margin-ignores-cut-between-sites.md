@@ -22,3 +22,7 @@ sites and too high for one cut pair. Two liars can claim such a cut, so a page o
 The ticket `CairnControllerCutOff` names each controller that hears fewer peers than most do.
 
 **Tests.** `TestTheMarginAllowsForACutBetweenSites`, and `TestTheLargestSetInTouchIsFoundWhateverIsCut` against a search of all subsets.
+
+**The page can do it after all** (a model). Two liars who claim a cut could as well stop voting, so a page on their word is true. The rule takes the margin of those who hear the most, as more than f say, and subtracts
+one for every two fresh controllers that hear fewer. One liar changes nothing. A controller that is cut from three peers is stale, and is not counted twice. It needs no new metric, and no names that a liar could borrow.
+The alerts' test has a cut pair beside a dead controller, and two cut pairs.

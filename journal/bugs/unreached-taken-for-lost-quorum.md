@@ -32,3 +32,6 @@ But to it, three that are dead and two liars look the same, and liars must not h
 **Test.** `TestAReaderThatReachesFourDoesNotSayThatTheQuorumIsLost` in internal/mirror.
 
 **Tried again** by the tester of the last fixes (a model). With two, three and five real controllers cut from a reader, and with one cut and two or three dead, `status`, `/readyz` and the console's state called the quorum lost only when it was. I also read the three changed expectations: they are as strict, since four fresh controllers do not show a lost quorum, and the new rows with stale ones still demand that verdict.
+
+**The alert** (a model). Three that are dead and two liars do look like a cut-off site, so a page must go out. What was wrong was its text. `CairnNoQuorum` now needs so many stale answers that the rest are no quorum. Otherwise
+`CairnQuorumOutOfReach` pages, and says to ask from another site before any recovery. Together they fire exactly when the old alert did.
