@@ -139,7 +139,7 @@ func TestPlanAndItsChanges(t *testing.T) {
 		if err != nil || p.Hash() != cluster.Plan.Hash() || p.NumLinks() != 5 {
 			t.Fatalf("got %v, %v", p, err)
 		}
-		unsigned, err := p.NewChange(&pb.PlanEdit{Pardons: []uint32{2}}, "")
+		unsigned, err := p.NewChange(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5002}}, "")
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -153,13 +153,13 @@ func TestPlanAndItsChanges(t *testing.T) {
 			t.Fatal(err)
 		}
 		cluster.Certify(unsigned.Entry())
-		for version, pardoned := range map[uint64]bool{2: false, 3: true} {
+		for _, version := range []uint64{2, 3} {
 			all, _, err := c.Accusations(t.Context(), client.At(version))
-			if err != nil || len(all) != 1 || all[0].Controller != "c2" || all[0].Pardoned != pardoned || !strings.HasPrefix(all[0].What, "double vote") {
+			if err != nil || len(all) != 1 || all[0].Controller != "c2" || all[0].Pardoned || !strings.HasPrefix(all[0].What, "double vote") {
 				t.Errorf("version %d: got %v, %v", version, all, err)
 			}
 		}
-		if h, _, err := (change.Reader{Client: c}).PlanHead(t.Context()); err != nil || h.Pardon(2) == 0 {
+		if h, _, err := (change.Reader{Client: c}).PlanHead(t.Context()); err != nil || h.Rate != 5002 {
 			t.Errorf("got %v, %v", h, err)
 		}
 	})

@@ -56,6 +56,7 @@ func (r *Replica) catchUp() {
 	if c.follower.Active() {
 		r.follow(c.follower.Poll(r.now, r.head))
 	}
+	r.haltIfTooOld(c.follower.Progress().Err)
 	r.core.PauseFetching(c.follower.Active())
 }
 

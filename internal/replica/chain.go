@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -30,11 +31,8 @@ type applied struct {
 	parcels []*derive.Parcel
 }
 
-// Stamp implements consensus.State.
-func (a applied) Stamp(m ident.Member) (incarnation, pardon uint64) {
-	s := a.view.Standing(m)
-	return s.Incarnation, s.Pardon
-}
+// Incarnation implements consensus.State.
+func (a applied) Incarnation(m ident.Member) uint64 { return a.view.Standing(m).Incarnation }
 
 func emptyBlock(v *view.View) applied { return applied{view: v} }
 
@@ -87,9 +85,13 @@ func (r *Replica) checkWhole() bool {
 		return !slices.ContainsFunc(unchecked, func(n *node) bool { return n.Hash == hash })
 	})
 	for _, n := range unchecked[:min(len(unchecked), lookAhead)] {
+		if !r.canJudge(n) {
+			break
+		}
 		parcels, known := c.whole[n.Hash]
 		if !known {
-			parcels = derive.Split(n.Block.Entries, n.Certified())
+			// What a quorum locked under earlier rules has to go through, although these might not admit it.
+			parcels = derive.Split(n.Block.Entries, n.Certified() || n.Locked() && r.head.View.Rules() < evidence.CurrentRules)
 			c.whole[n.Hash] = parcels
 		}
 		if c.checker.Hurry(parcels); n.Parent() == nil || c.busy() {

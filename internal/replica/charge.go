@@ -79,7 +79,7 @@ func (c *charges) named(b *pb.Batch) *view.View {
 // Only within an epoch, as a recovery gives versions new roots.
 func (r *Replica) invented(s suspicion) bool {
 	epoch, version := r.roster().Epoch, s.Batch.Version
-	if s.Era.Epoch != epoch || r.head.Header.Epoch != epoch {
+	if s.Epoch != epoch || r.head.Header.Epoch != epoch {
 		return false
 	}
 	if version > r.head.View.Version() {
@@ -97,7 +97,7 @@ func (r *Replica) chargeFlaws(flaws []derive.Flaw) {
 			continue
 		case f.Certain:
 			r.invalidEntry(owner, f)
-		case f.Wasted > 0 && f.Era == r.era(owner):
+		case f.Wasted > 0:
 			r.account(owner).Charge(r.awake, police.Doubting(f.Wasted))
 		}
 		r.charge(suspicion{f, r.now})

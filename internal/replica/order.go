@@ -133,6 +133,5 @@ func (h laneHost) Convicted(m ident.Member) bool { return h.convicted(m) }
 func (h laneHost) Behind() bool { return h.awake-h.order.awaitedAt > h.limits.Deadline }
 
 func (r *Replica) stamp() *pb.Stamp {
-	standing := r.head.View.Standing(r.self.ID)
-	return &pb.Stamp{Incarnation: standing.Incarnation, Pardon: standing.Pardon}
+	return &pb.Stamp{Incarnation: r.head.View.Standing(r.self.ID).Incarnation}
 }

@@ -39,13 +39,10 @@ type peer struct {
 	voting               bool
 	// gone is set from when it closes its connection until it is heard again.
 	gone bool
-	// budget pays for all that it has the controller do in vain, and finedUnder is its conduct at its last offence.
-	budget     *police.Budget
-	finedUnder conduct
-	// pardon is its newest, and pardonedAt when that was seen. Renewed is the newest that has renewed its budget.
-	pardon, renewed uint64
-	pardonedAt      time.Duration
-	drops           drops
+	// budget pays for all that it has the controller do in vain, and finedConvicted says that it was convicted at its last offence.
+	budget         *police.Budget
+	finedConvicted bool
+	drops          drops
 	// stored is the head that it last claimed to have on disk.
 	stored durable.Place
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/derive"
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
@@ -16,21 +15,11 @@ import (
 // sampleLength is the most that is searched of one batch of a shunned peer.
 const sampleLength = lanes.BatchLength / 4
 
-// pardonGrace covers a new connection, and the second for which a peer keeps what it could not send.
-const pardonGrace = 3 * time.Second
-
 var errUseless = errors.New("it sends more than can be read")
-
-// conduct is what the log holds for and against a controller.
-type conduct struct {
-	pardon    uint64
-	convicted bool
-}
 
 // admit is the one place that decides whether a peer's message is used. What the peer cannot pay for is dropped, and is no
 // offence: the network can hold back any amount of an honest peer's messages, and deliver them at once.
 func (r *Replica) admit(p *peer, m *pb.PeerMessage) bool {
-	r.renew(p, m.GetPong())
 	switch price, reserve := police.Price(m); {
 	case r.standing(p) == police.CutOff:
 	case r.standing(p) == police.Shunned:
@@ -45,27 +34,15 @@ func (r *Replica) admit(p *peer, m *pb.PeerMessage) bool {
 	return false
 }
 
-// renew gives a peer a full budget when it first answers a ping from after its pardon. All that it had sent before has then
-// arrived, and whatever that cost is forgiven too.
-func (r *Replica) renew(p *peer, pong *pb.Pong) {
-	if pong != nil && p.renewed != p.pardon && r.peers.freshness.AskedSince(pong.Nonce, p.pardonedAt) {
-		p.budget, p.renewed = police.NewBudget(r.roster().F()), p.pardon
-	}
-}
-
-// standing gives a peer a new budget once it is pardoned or convicted. A convicted one's lane is too slow to cost
+// standing gives a peer a new budget once it is convicted. Its lane is too slow to cost
 // anything, and its votes may be needed.
 func (r *Replica) standing(p *peer) police.Standing {
 	s := p.budget.Standing(r.awake)
-	if s != police.Heard && p.finedUnder != r.conduct(p.id) {
+	if s != police.Heard && !p.finedConvicted && r.convicted(p.id) {
 		p.budget = police.NewBudget(r.roster().F())
 		return police.Heard
 	}
 	return s
-}
-
-func (r *Replica) conduct(id ident.Member) conduct {
-	return conduct{r.head.View.Plan().Pardon(id), r.convicted(id)}
 }
 
 // banned reports whether a peer is in debt, and so shunned or cut off.
@@ -82,21 +59,17 @@ func (r *Replica) search(p *peer, b *pb.Batch) {
 	}
 }
 
-func (r *Replica) era(member ident.Member) derive.Era {
-	return derive.Era{Epoch: r.roster().Epoch, Pardon: r.peer(member).renewed}
-}
-
 // arrived dates a peer's batch.
 func (r *Replica) arrived(p *derive.Parcel) *derive.Parcel {
-	p.Era = r.era(ident.Member(p.Batch.Member))
+	p.Epoch = r.roster().Epoch
 	return p
 }
 
-// account returns a peer's budget, for a charge that may put it in debt. A debt from before a pardon is not added to.
+// account returns a peer's budget, for a charge that may put it in debt. A debt from before a conviction is not added to.
 func (r *Replica) account(member ident.Member) *police.Budget {
 	p := r.peer(member)
 	r.standing(p)
-	p.finedUnder = r.conduct(member)
+	p.finedConvicted = r.convicted(member)
 	return p.budget
 }
 
@@ -106,11 +79,10 @@ func (r *Replica) offence(member ident.Member, err error) {
 	r.out.Offences = append(r.out.Offences, Offence{Member: member, Err: err})
 }
 
-// invalidEntry is the offence of a batch with a flaw, whose owner also pays for the check. A batch may wait in its lane
-// for any time, so a pardon covers all that had arrived when it renewed the budget.
+// invalidEntry is the offence of a batch with a flaw, whose owner also pays for the check.
 func (r *Replica) invalidEntry(owner ident.Member, f derive.Flaw) {
 	err := fmt.Errorf("it sent an invalid entry: %w", f.Err)
-	if r.convicted(owner) || f.Era != r.era(owner) {
+	if r.convicted(owner) {
 		r.out.Offences = append(r.out.Offences, Offence{Member: owner, Err: err})
 		return
 	}
@@ -124,19 +96,14 @@ func (r *Replica) doubt(member ident.Member, err error) {
 }
 
 // reviewBudgets returns the peers that the driver need not read. Without a quorum none owes more than a fine, since the controller
-// may need one that has mended its ways, and no pardon can commit. Nor does one that has just been pardoned. What it sent before
-// is still on its way, and is soonest got rid of by reading it.
+// may need one that has mended its ways, and no pardon can commit.
 func (r *Replica) reviewBudgets() (cutOff []ident.Member) {
 	for _, id := range r.core.Others() {
 		p, limit := r.peer(id), police.MostDebt
-		if pardon := r.conduct(id).pardon; pardon != p.pardon {
-			p.pardon, p.pardonedAt = pardon, r.awake
-		}
-		excused := p.pardon != 0 && r.awake < p.pardonedAt+pardonGrace
-		if excused || !r.now.Before(r.status.FreshUntil) {
+		if !r.now.Before(r.status.FreshUntil) {
 			limit = police.Fine
 		}
-		if p.budget.Limit(r.awake, limit); r.standing(p) == police.CutOff && !excused {
+		if p.budget.Limit(r.awake, limit); r.standing(p) == police.CutOff {
 			cutOff = append(cutOff, id)
 		}
 	}

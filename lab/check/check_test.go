@@ -67,7 +67,7 @@ func TestHonestHistoryPasses(t *testing.T) {
 	d.fault("c6", workload.Honest)
 	d.add(controller(2), &history.Record_Commit{Commit: &history.Commit{Header: new(cert.Header).Bytes()}})
 	d.fault("c2", workload.Honest)
-	d.commit(d.change(&pb.PlanEdit{Pardons: []uint32{2}}))
+	d.commit(d.change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5002}}))
 	d.fault("c3", workload.Wipe)
 	d.commit(d.rejoin(d.Plan.Roster().Member(3).FirstIncarnation))
 	d.nextEpoch()

@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/check"
 	"github.com/cairn-sdn/cairn/lab/check/history"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -170,12 +171,12 @@ var doctored = []struct {
 		d.commit(d.report(0))
 	}},
 	{"change by one operator", check.Evidence, "operators did not sign", func(d *drill) {
-		change := must.Get(d.Sign(d.Plan, &pb.PlanEdit{Pardons: []uint32{1}}))
+		change := must.Get(d.Sign(d.Plan, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}))
 		change.Signatures[1] = change.Signatures[0]
 		d.commit(change.Entry())
 	}},
 	{"replayed change", check.Evidence, "applied before", func(d *drill) {
-		change := d.change(&pb.PlanEdit{Pardons: []uint32{1}})
+		change := d.change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}})
 		d.commit(change)
 		d.commit(change)
 	}},
@@ -325,8 +326,8 @@ var doctored = []struct {
 	{"convicted after a pardon", check.Conviction, "since its pardon", func(d *drill) {
 		d.fault("c2", workload.StartLie)
 		d.fault("c2", workload.Honest)
-		d.commit(d.change(&pb.PlanEdit{Pardons: []uint32{2}}))
-		d.commit(d.accuse(2))
+		proof := must.Get((&pb.LieProof{Kind: &pb.LieProof_DoubleVote{DoubleVote: &pb.DoubleVoteProof{First: &pb.Vote{Member: 8}}}}).MarshalVT())
+		d.changeRoster(viewtest.Pardon(d.view.Plan(), 2).Roster, evidence.Wrap(evidence.KindProof, proof))
 	}},
 	{"held as convicted", check.Conviction, "c1 holds that c6", func(d *drill) {
 		d.add(controller(1), &history.Record_Status{Status: &history.Status{Convicted: []uint32{6}}})

@@ -249,10 +249,12 @@ func (d *drill) change(edit *pb.PlanEdit) []byte {
 }
 
 // nextEpoch ends the epoch with a change and a closing block, and opens the next.
-func (d *drill) nextEpoch() {
-	roster := must.Get(d.view.Plan().NextRoster().MarshalVT())
+func (d *drill) nextEpoch() { d.changeRoster(must.Get(d.view.Plan().NextRoster().MarshalVT())) }
+
+// changeRoster is nextEpoch for any roster. The entries follow the change in its block.
+func (d *drill) changeRoster(roster []byte, entries ...[]byte) {
 	d.edit = func(h *cert.Header) { h.NextRoster = ident.Sum(roster) }
-	d.commit(d.change(&pb.PlanEdit{Roster: roster}))
+	d.commit(append([][]byte{d.change(&pb.PlanEdit{Roster: roster})}, entries...)...)
 	end := d.tip
 	d.edit = func(h *cert.Header) { h.NextRoster, h.Closing, h.Time = end.NextRoster, 1, end.Time }
 	last := d.propose(end.Root)

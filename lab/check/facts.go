@@ -16,7 +16,7 @@ const (
 )
 
 // standing is what the log has said of a controller.
-type standing struct{ incarnation, rejoins, convictions, convictedUnder uint64 }
+type standing struct{ incarnation, rejoins, convictions uint64 }
 
 func numbers(list ...uint64) (b []byte) {
 	for _, n := range list {
@@ -41,7 +41,7 @@ func (m *model) commonEntries() []entry {
 	}
 	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: rules}}, m.plan.entries(), m.convictions, m.roll.entries())
 	for member, s := range m.standings {
-		entries = append(entries, entry{key: numberedKey(controllerArea, member), value: numbers(s.incarnation, s.rejoins, s.convictions, s.convictedUnder)})
+		entries = append(entries, entry{key: numberedKey(controllerArea, member), value: numbers(s.incarnation, s.rejoins, s.convictions, 0)})
 	}
 	return entries
 }
@@ -123,11 +123,11 @@ func flowFact(sw uint32, f *pb.Flow) (e entry) {
 	return e
 }
 
-// convict keeps a proof against a member, under the nonce of its latest pardon.
-func (m *model) convict(member uint32, pardon uint64, proof []byte) {
+// convict keeps a proof against a member.
+func (m *model) convict(member uint32, proof []byte) {
 	s := m.standings[member]
-	s.convictions, s.convictedUnder = s.convictions+1, pardon
+	s.convictions++
 	m.standings[member] = s
 	key := numberedKey(convictionArea, member, fourBytes(uint32(s.convictions))...)
-	m.convictions = append(m.convictions, entry{key: key, value: slices.Concat(numbers(uint64(m.time), pardon), proof)})
+	m.convictions = append(m.convictions, entry{key: key, value: slices.Concat(numbers(uint64(m.time), 0), proof)})
 }

@@ -17,7 +17,7 @@ import (
 type others struct {
 	*checker
 	changes map[hash]bool
-	// pardoned holds when each member's newest pardon was saved.
+	// pardoned holds when the change that brought in each later member was saved. It may have a liar's name.
 	pardoned map[uint32]int64
 }
 
@@ -89,8 +89,12 @@ func (o *others) playChange(b *block, raw []byte) error {
 		return errors.New("the change has a roster, but its block does not end the epoch with it")
 	}
 	o.changes[digest] = true
-	for _, member := range edit.Pardons {
-		o.pardoned[member] = b.saved
+	var roster pb.Roster
+	_ = roster.UnmarshalVT(edit.Roster) // The edit refuses a malformed one.
+	for _, m := range roster.Members {
+		if p.roster.keys[m.Id] == nil {
+			o.pardoned[m.Id] = b.saved
+		}
 	}
 	p.facts.follow(digest, change.OnCall)
 	defer o.model.replan()
@@ -156,7 +160,7 @@ func (o *others) playProof(b *block, entry []byte) error {
 		}
 		accused = proposal.Proposer
 	}
-	o.model.convict(accused, o.model.plan.facts.pardons[accused], entry)
+	o.model.convict(accused, entry)
 	name := o.name(accused)
 	lied, reformed := o.record.lastFault(name, workload.StartLie, b.saved), o.record.lastFault(name, workload.Honest, b.saved)
 	if lied < 0 {

@@ -15,7 +15,6 @@ type planFacts struct {
 	head *pb.PlanHead
 	// records holds the other records by key. A key starts with a letter for its kind.
 	records  map[string][]byte
-	pardons  map[uint32]uint64
 	services map[string]uint32
 	// numbered counts the numbers that services have been given.
 	numbered uint64
@@ -30,7 +29,7 @@ func newPlanFacts(cluster hash, founded int64) *planFacts {
 			Format: 1, Cluster: cluster[:], Founded: founded, Latest: start, Base: start,
 			Promise: &pb.PlanPromise{LatencyMs: uint32(defaultPromise.Milliseconds()), Rate: defaultRate},
 		},
-		records: map[string][]byte{}, pardons: map[uint32]uint64{}, services: map[string]uint32{}, enrolled: map[string]*pb.PlanSwitch{},
+		records: map[string][]byte{}, services: map[string]uint32{}, enrolled: map[string]*pb.PlanSwitch{},
 	}
 }
 
@@ -70,9 +69,6 @@ func (f *planFacts) set(key string, present bool, value []byte) {
 
 func (f *planFacts) edit(e *pb.PlanEdit) {
 	f.head.Promise = cmp.Or(e.Promise, f.head.Promise)
-	for _, member := range e.Pardons {
-		f.pardons[member] = binary.BigEndian.Uint64(f.head.Base.Hash) | 1
-	}
 	for _, s := range e.Switches {
 		was := f.enrolled[s.Name]
 		f.enrolled[s.Name] = &pb.PlanSwitch{
@@ -90,7 +86,7 @@ func (f *planFacts) edit(e *pb.PlanEdit) {
 		was := new(pb.PlanService)
 		_ = was.UnmarshalVT(f.records["s"+s.Name]) // It was encoded below.
 		moved := len(s.Prefix) > 0 && (s.From != was.From || s.To != was.To)
-		if was.Id == 0 || moved && e.Renumber {
+		if was.Id == 0 || moved {
 			f.head.LastService++
 			f.numbered++
 			f.services[s.Name] = f.head.LastService
@@ -138,10 +134,7 @@ func (p *plan) entries() (entries []entry) {
 
 func (p *plan) headRecord() []byte {
 	head := p.facts.head
-	head.Pardons, head.Drains = nil, nil
-	for _, member := range slices.Sorted(maps.Keys(p.facts.pardons)) {
-		head.Pardons = append(head.Pardons, &pb.PlanPardon{Member: member, Nonce: p.facts.pardons[member]})
-	}
+	head.Drains = nil
 	// A link's drain stands under its lower end.
 	drains := map[port]*pb.PlanDrain{}
 	for at, d := range p.drains {

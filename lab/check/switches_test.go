@@ -160,7 +160,7 @@ func (d *drill) reports(e workload.Event) (entries [][]byte) {
 // accuse returns a true proof against a member, of two votes that the history does not show.
 func (d *drill) accuse(member ident.Member) []byte {
 	vote := func(block ident.Hash) *pb.Vote {
-		stamp := &pb.Stamp{Incarnation: d.Plan.Roster().Member(member).FirstIncarnation, Pardon: d.view.Standing(member).Pardon}
+		stamp := &pb.Stamp{Incarnation: d.Plan.Roster().Member(member).FirstIncarnation}
 		return d.Signer(member).SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: d.epoch, Term: d.term, Height: 1, Block: block[:], Stamp: stamp})
 	}
 	return accuse.DoubleVote(vote(ident.Hash{1}), vote(ident.Hash{2})).Raw

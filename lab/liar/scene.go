@@ -88,7 +88,7 @@ func (s *scene) honest() []ident.Member {
 // stamp returns what makes a message count as the liar's own, in a view.
 func (s *scene) stamp(v *view.View) *pb.Stamp {
 	standing := v.Standing(s.Signer.ID)
-	return &pb.Stamp{Incarnation: standing.Incarnation, Pardon: standing.Pardon}
+	return &pb.Stamp{Incarnation: standing.Incarnation}
 }
 
 // send sends a message to every honest member.

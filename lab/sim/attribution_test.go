@@ -79,7 +79,7 @@ func (d *dock) shunned() bool { return slices.Contains(d.witness.Status.Silent, 
 
 // falseChange returns a change that follows the plan in force, with a false signature.
 func (d *dock) falseChange() []byte {
-	c := must.Get(d.Cluster.Sign(d.Oracle.Top.View.Plan(), &pb.PlanEdit{Pardons: []uint32{1}}))
+	c := must.Get(d.Cluster.Sign(d.Oracle.Top.View.Plan(), &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}))
 	c.Signatures[0].Signature = c.Signatures[1].Signature
 	return c.Entry()
 }
@@ -108,11 +108,11 @@ func TestAReplayUnderAnInventedRootIsAnOffence(t *testing.T) {
 func TestAFalseProofIsAnOffenceUnderAnOldRoot(t *testing.T) {
 	t.Parallel()
 	d := newDock(t)
-	d.Operators.Pardon(d.Nodes[2]) // So the proof could not commit even if it were true.
+	d.Operators.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}) // So the old root has another plan.
 	d.run(promise)
 	vote := func(block byte) *pb.Vote {
 		hash := ident.Hash{block}
-		v := d.sender.Signer.SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: 1, Term: 1, Height: 1, Block: hash[:], Stamp: &pb.Stamp{}})
+		v := d.sender.Signer.SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: 1, Roster: d.Oracle.Roster().Hash[:], Term: 1, Height: 1, Block: hash[:], Stamp: &pb.Stamp{}})
 		v.Member = 3
 		return v
 	}
@@ -158,21 +158,6 @@ func TestAReplayUnderATrueOldRootIsAnOffence(t *testing.T) {
 		t.Fatalf("it is blamed %d times and doubted %d times, and %d reports commit", d.blamed, d.doubted, d.Oracle.Reports-top)
 	}
 	known.Bug(t, "forgery-not-attributed", "replays that count against their sender only as doubtful", d.doubted, 1)
-}
-
-func TestAPardonCoversABatchThatWaitsInItsLane(t *testing.T) {
-	t.Parallel()
-	d := newDock(t)
-	// The batch of junk waits for the one before it.
-	first := d.next(d.before, lanes.MinLength)
-	d.send(d.before, lanes.BlockLength, []byte{9})
-	d.Operators.Pardon(d.sender)
-	d.await("it is pardoned", promise, func() bool { return d.witness.Head.View.Plan().Pardon(d.sender.Signer.ID) != 0 })
-	d.deliver(first)
-	d.await("the junk is found", promise, func() bool { return d.blamed > 0 })
-	if d.run(100 * time.Millisecond); d.shunned() {
-		t.Error("it is shut out for what it sent before its pardon")
-	}
 }
 
 // The liar has made the next block, and so knows its root before the witness does. It signs nothing, so there is no proof.

@@ -136,24 +136,6 @@ func TestChangeOfLeaderLosesNoBatchAndMovesNoData(t *testing.T) {
 	}
 }
 
-func TestPardonedControllerLeadsAgainUntilItLiesAgain(t *testing.T) {
-	t.Parallel()
-	s, gang := attack(t, 1, 400*time.Millisecond, lieOf(workload.Forge))
-	liar := s.Nodes[1]
-	s.wantConvicted(liar)
-	gang.Honest(liar)
-	s.Operators.Pardon(liar)
-	s.run(1200 * time.Millisecond)
-	s.wantConvicted()
-	s.Nodes[0].Kill()
-	s.run(400 * time.Millisecond)
-	s.wantTerm(2)
-	gang.Lie(liar, lieOf(workload.Forge))
-	s.run(400 * time.Millisecond)
-	s.wantConvicted(liar)
-	s.wantTerm(3)
-}
-
 // It is not listened to, so there may be no proof. Its forgeries stay out, and all know who sent the junk.
 func TestFloodingIsNoShelterForAForger(t *testing.T) {
 	t.Parallel()

@@ -55,8 +55,8 @@ func (op *Operators) Change(edit *pb.PlanEdit) {
 	submit()
 }
 
-// Pardon pardons a member.
-func (op *Operators) Pardon(n *Node) { op.Change(&pb.PlanEdit{Pardons: []uint32{uint32(n.Signer.ID)}}) }
+// Pardon replaces a member by its next key, and returns that one's node, which is not started.
+func (op *Operators) Pardon(n *Node) *Node { return op.Reshuffle([]*Node{n}, 1)[0] }
 
 // Rekey enrols a new key for a switch, which boots with it once that has committed.
 func (op *Operators) Rekey(s *Switch) {

@@ -39,12 +39,12 @@ func TestPaddingIsNeitherStoredNorPassedOn(t *testing.T) {
 func TestEntryWithUnsignedPaddingIsRefused(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1, Controllers: 4}).boot()
-	change, err := s.Cluster.Sign(s.Cluster.Plan, &pb.PlanEdit{Pardons: []uint32{2}})
+	change, err := s.Cluster.Sign(s.Cluster.Plan, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5002}})
 	s.must(err)
 	liar := s.Nodes[3]
 	liar.Faulty = true
 	vote := func(block byte) *pb.Vote {
-		return liar.Signer.SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: 1, Term: 1, Height: 1, Block: append(make([]byte, 31), block)})
+		return liar.Signer.SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: 1, Roster: s.Oracle.Roster().Hash[:], Term: 1, Height: 1, Block: append(make([]byte, 31), block)})
 	}
 	for name, raw := range map[string][]byte{"change": change.Entry(), "proof": accuse.DoubleVote(vote(0), vote(1)).Raw} {
 		for _, extra := range [][]byte{padding(1000), nil} {

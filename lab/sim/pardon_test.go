@@ -1,52 +1,54 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/lab/workload"
 )
 
-// Two flooders mend their ways, and are pardoned while their junk is still on its way. Then two others fail.
+// pardon has a member pardoned, and starts its successor as a gang of its own, honest so far.
+func (s scene) pardon(n *Node) (*Node, *Gang) {
+	s.t.Helper()
+	next := s.Operators.Pardon(n)
+	gang := NewGang(next)
+	s.await("it is pardoned", 2*promise, func() bool { return s.Oracle.Roster().Member(next.Signer.ID) != nil })
+	next.trusted = s.Oracle.lineage
+	next.Start()
+	return next, gang
+}
+
+// The old keys go on flooding, and two other controllers fail.
 func TestPardonedFloodersMakeUpAQuorumAtOnce(t *testing.T) {
 	t.Parallel()
-	const congestion, junk = 700 * time.Millisecond, 300 * time.Millisecond
 	s := stage(t, Config{Seed: 1})
-	flooders := s.Nodes[5:]
+	flooders := s.Nodes[5:7]
 	gang := NewGang(flooders...)
 	s.boot()
 	for _, n := range flooders {
 		gang.Lie(n, lieOf(workload.Flood))
 	}
 	s.run(time.Second)
-	s.Network.Impose(Rule{Kinds: AllKinds, From: flooders, For: congestion, Hold: true})
-	s.run(junk)
-	mended := s.Now() + congestion - junk
 	for _, n := range flooders {
-		gang.Honest(n)
-		s.Operators.Pardon(n)
-		s.await("it is pardoned", promise, func() bool { return s.Oracle.Top.View.Plan().Pardon(n.Signer.ID) != 0 })
+		next, _ := s.pardon(n)
+		s.awaitVote(next, 2*promise)
 	}
-	if s.Now() >= mended {
-		t.Fatal("the junk arrived before the pardons")
-	}
-	s.run(mended - s.Now())
 	s.Nodes[3].Kill()
 	s.Nodes[4].Kill()
 	s.save(promise)
 }
 
-func TestAPardonRenewsABudgetOnlyOnce(t *testing.T) {
+func TestAPardonedControllerIsConvictedOnlyIfItLiesAgain(t *testing.T) {
 	t.Parallel()
-	s := stage(t, Config{Seed: 1}).boot()
-	liar, witness := s.Nodes[6], s.Nodes[1]
-	liar.Faulty = true
-	s.Operators.Pardon(liar)
-	s.run(promise)
-	witness.Deliver(replica.Abused{From: liar.Signer.ID, Err: errors.New("junk")})
-	if s.run(promise); witness.Head.View.Plan().Pardon(liar.Signer.ID) == 0 || len(witness.Status.Silent) != 1 {
-		t.Error("its answers to pings still wipe out its fines")
+	for _, kind := range []workload.LieKind{workload.Forge, workload.Replay} {
+		s, _ := attack(t, 1, 400*time.Millisecond, lieOf(workload.Forge))
+		s.wantConvicted(s.Nodes[1])
+		next, gang := s.pardon(s.Nodes[1])
+		s.awaitVote(next, 2*promise)
+		s.run(time.Second)
+		s.wantConvicted()
+		gang.Lie(next, lieOf(kind))
+		s.run(2 * promise)
+		s.wantConvicted(next)
 	}
 }

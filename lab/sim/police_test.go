@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
+	"github.com/cairn-sdn/cairn/internal/replica/police"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/workload"
@@ -36,21 +37,6 @@ func TestAStaleControllerHearsItsBannedPeersAgain(t *testing.T) {
 	s.Nodes[5].Kill()
 	s.Network.Cut(s.Nodes[3], s.Nodes[1])
 	s.await("it is read again", 1700*time.Millisecond, func() bool { return !holds() })
-}
-
-func TestAPardonEndsABan(t *testing.T) {
-	t.Parallel()
-	s := stage(t, Config{Seed: 1}).boot()
-	holds := s.cutOff(s.Nodes[1], s.Nodes[6])
-	s.Operators.Pardon(s.Nodes[6])
-	s.await("it is read again", promise, func() bool { return !holds() })
-	// Junk from before the pardon may still be on its way.
-	s.run(1500 * time.Millisecond)
-	for range 20 {
-		s.Nodes[1].Deliver(replica.Abused{From: 7, Err: errors.New("junk")})
-	}
-	s.run(100 * time.Millisecond)
-	s.await("it is heard once more", time.Second, func() bool { return len(s.Nodes[1].Status.Silent) == 0 })
 }
 
 // A liar's own word on its freshness is worth nothing, so it is the honest homes that send its switches away: at once by
@@ -87,12 +73,8 @@ func TestALaneWorksAgainOnceItsOwnerStopsLying(t *testing.T) {
 			s.endure(kind)
 			for _, n := range s.Nodes[5:] {
 				s.gang.Honest(n)
-				s.Operators.Pardon(n)
-				s.run(promise)
 			}
-			if s.run(promise); kind == workload.Replay {
-				s.run(2 * promise) // A replay that had waited in a slow lane is fined when the pardon lets it out.
-			}
+			s.run(police.MostDebt + 2*promise)
 			for _, n := range s.Nodes[5:] {
 				named := s.sent(Cuts, func(m *pb.PeerMessage) bool {
 					cut, err := lanes.ParseCut(s.Oracle.Roster(), m.GetLane().GetCut().GetCut())

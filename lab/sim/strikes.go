@@ -251,12 +251,11 @@ func (c *chaos) changePlan(*Node) bool {
 	return true
 }
 
-// pardon pardons a convicted member, who may well lie again, or else any.
+// pardon gives a convicted member a new key, or else any.
 func (c *chaos) pardon(*Node) bool {
 	members := c.shuffled(c.Members())
 	i := slices.IndexFunc(members, func(n *Node) bool { return c.Oracle.Top.View.Standing(n.Signer.ID).Convicted })
-	c.Operators.Pardon(members[max(i, 0)])
-	return true
+	return c.reshuffle(members[max(i, 0)], 1)
 }
 
 // reshuffle changes the membership, if the new roster can bear the members that are impaired.

@@ -514,7 +514,7 @@ type Stamp struct {
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Rises with every vote and handover, and is on disk before they are sent.
 	Counter uint64 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
-	// The nonce of the sender's latest pardon.
+	// 0 in all but stored messages, where it is the nonce of the sender's latest pardon.
 	Pardon        uint64 `protobuf:"varint,3,opt,name=pardon,proto3" json:"pardon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -319,7 +319,7 @@ type Cut struct {
 	Parent []byte `protobuf:"bytes,6,opt,name=parent,proto3" json:"parent,omitempty"`
 	// In microseconds since 1970.
 	Time int64 `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
-	// The leader's incarnation and pardon.
+	// The leader's incarnation.
 	Stamp *Stamp `protobuf:"bytes,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Where each lane stands before this cut, in the roster's order.
 	From []*LanePosition `protobuf:"bytes,9,rep,name=from,proto3" json:"from,omitempty"`

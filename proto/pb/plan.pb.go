@@ -725,7 +725,8 @@ func (x *PlanMark) GetHash() []byte {
 type PlanEdit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next epoch's Roster, encoded.
-	Roster   []byte            `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster []byte `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	// Only in changes under the first rules. A pardon is now a change of the roster.
 	Pardons  []uint32          `protobuf:"varint,2,rep,packed,name=pardons,proto3" json:"pardons,omitempty"`
 	Promise  *PlanPromise      `protobuf:"bytes,3,opt,name=promise,proto3" json:"promise,omitempty"`
 	Switches []*PlanSwitchEdit `protobuf:"bytes,4,rep,name=switches,proto3" json:"switches,omitempty"`
@@ -741,9 +742,9 @@ type PlanEdit struct {
 	Access  []*PlanAccess `protobuf:"bytes,9,rep,name=access,proto3" json:"access,omitempty"`
 	Undrain []*PlanPort   `protobuf:"bytes,10,rep,name=undrain,proto3" json:"undrain,omitempty"`
 	Drains  []*PlanDrain  `protobuf:"bytes,11,rep,name=drains,proto3" json:"drains,omitempty"`
-	// A service that is given another end takes the next number. Only stored
-	// changes move a service without this. In a founding plan, the numbers start
-	// at a place that the cluster's name picks, and not at 1.
+	// In a founding plan, the services' numbers start at a place that the cluster's
+	// name picks, and not at 1. In a change under the first rules, a service that is
+	// given another end takes the next number, as it now always does.
 	Renumber      bool            `protobuf:"varint,12,opt,name=renumber,proto3" json:"renumber,omitempty"`
 	Withdrawal    *PlanWithdrawal `protobuf:"bytes,13,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
 	unknownFields protoimpl.UnknownFields

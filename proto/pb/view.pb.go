@@ -245,10 +245,7 @@ type BadEntryProof struct {
 	// the report's n-th link-up.
 	Signer uint32 `protobuf:"varint,5,opt,name=signer,proto3" json:"signer,omitempty"`
 	// Merkle proofs of that switch's keys and, for a replay, of its stream.
-	Facts []byte `protobuf:"bytes,6,opt,name=facts,proto3" json:"facts,omitempty"`
-	// If a batch's stamp hides its owner's latest pardon: a Merkle proof of the
-	// plan's head, which names that pardon, under the batch's root.
-	Pardon        []byte `protobuf:"bytes,7,opt,name=pardon,proto3" json:"pardon,omitempty"`
+	Facts         []byte `protobuf:"bytes,6,opt,name=facts,proto3" json:"facts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,13 +333,6 @@ func (x *BadEntryProof) GetFacts() []byte {
 	return nil
 }
 
-func (x *BadEntryProof) GetPardon() []byte {
-	if x != nil {
-		return x.Pardon
-	}
-	return nil
-}
-
 type isBadEntryProof_Carrier interface {
 	isBadEntryProof_Carrier()
 }
@@ -375,16 +365,15 @@ const file_cairn_v1_view_proto_rawDesc = "" +
 	"\x06second\x18\x02 \x01(\v2\x0e.cairn.v1.VoteR\x06second\"e\n" +
 	"\x13DoubleProposalProof\x12%\n" +
 	"\x05first\x18\x01 \x01(\v2\x0f.cairn.v1.BlockR\x05first\x12'\n" +
-	"\x06second\x18\x02 \x01(\v2\x0f.cairn.v1.BlockR\x06second\"\xda\x01\n" +
+	"\x06second\x18\x02 \x01(\v2\x0f.cairn.v1.BlockR\x06second\"\xc8\x01\n" +
 	"\rBadEntryProof\x12'\n" +
 	"\x05block\x18\x01 \x01(\v2\x0f.cairn.v1.BlockH\x00R\x05block\x12'\n" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.cairn.v1.BatchH\x00R\x05batch\x12\x10\n" +
 	"\x03ids\x18\x03 \x01(\fR\x03ids\x12\x14\n" +
 	"\x05entry\x18\x04 \x01(\fR\x05entry\x12\x16\n" +
 	"\x06signer\x18\x05 \x01(\rR\x06signer\x12\x14\n" +
-	"\x05facts\x18\x06 \x01(\fR\x05facts\x12\x16\n" +
-	"\x06pardon\x18\a \x01(\fR\x06pardonB\t\n" +
-	"\acarrierB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
+	"\x05facts\x18\x06 \x01(\fR\x05factsB\t\n" +
+	"\acarrierJ\x04\b\a\x10\bB%Z#github.com/cairn-sdn/cairn/proto/pbb\x06proto3"
 
 var (
 	file_cairn_v1_view_proto_rawDescOnce sync.Once

@@ -52,7 +52,7 @@ func (d *Draft) Finish(note string) (*Proposal, error) {
 	if d.err != nil {
 		return nil, d.err
 	}
-	edit := &pb.PlanEdit{Pardons: d.edit.Pardons, Promise: d.edit.Promise, Access: d.edit.Access}
+	edit := &pb.PlanEdit{Promise: d.edit.Promise, Access: d.edit.Access}
 	if err := cmp.Or(d.compareRoster(edit), d.compareNetwork(edit)); err != nil {
 		return nil, err
 	}

@@ -49,7 +49,7 @@ func (c *Core[S]) child(parent *Node[S], term uint64, cut ident.Hash, content *C
 		*content = Content[S]{EntriesHash: cert.ListHash(nil), Time: p.Time, Root: p.Root, NextRoster: p.NextRoster, State: parent.State}
 	}
 	h.Time, h.Entries, h.Root, h.NextRoster = content.Time, content.EntriesHash, content.Root, content.NextRoster
-	h.Incarnation, h.Pardon = parent.judge.Stamp(h.Proposer)
+	h.Incarnation = parent.judge.Incarnation(h.Proposer)
 	return h
 }
 
@@ -126,7 +126,11 @@ func (c *Core[S]) Check(n *Node[S], content Content[S]) error {
 	if c.tree.nodes[n.Hash] != n || n.checked {
 		return nil
 	}
-	if c.child(n.parent, n.Header.Term, n.Header.Opening, &content) != n.Header {
+	made := c.child(n.parent, n.Header.Term, n.Header.Opening, &content)
+	if n.locked {
+		made.Pardon = n.Header.Pardon // An earlier release may have made it.
+	}
+	if made != n.Header {
 		n.invalid = true
 		return fmt.Errorf("block %d of term %d is invalid", n.Header.Height, n.Header.Term)
 	}

@@ -14,8 +14,8 @@ const horizon = 512
 
 // State is the host's state after a block.
 type State interface {
-	// Stamp returns what a member's messages about the next block must carry.
-	Stamp(ident.Member) (incarnation, pardon uint64)
+	// Incarnation returns the one of a member whose votes on the next block count.
+	Incarnation(ident.Member) uint64
 }
 
 // Memory is what a controller has promised in this epoch.

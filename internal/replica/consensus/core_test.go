@@ -19,11 +19,11 @@ var anchor = cert.Anchor(1, 0, 0, ident.Hash{1})
 // state names incarnation 1 for every member but the one that has rejoined.
 type state struct{ rejoined ident.Member }
 
-func (s state) Stamp(m ident.Member) (incarnation, pardon uint64) {
+func (s state) Incarnation(m ident.Member) uint64 {
 	if m == s.rejoined {
-		return 2, 0
+		return 2
 	}
-	return 1, 0
+	return 1
 }
 
 // voter is one of seven controllers, whose disk takes no time.

@@ -74,7 +74,7 @@ func names(handover *pb.Vote, block ident.Hash, height uint64) bool {
 
 // current reports whether a handover is from the incarnation that the state after a block names.
 func current[S State](n *Node[S], handover *pb.Vote) bool {
-	incarnation, _ := n.judge.Stamp(ident.Member(handover.Member))
+	incarnation := n.judge.Incarnation(ident.Member(handover.Member))
 	return handover.Stamp.GetIncarnation() == incarnation
 }
 

@@ -154,7 +154,7 @@ func (c *Core[S]) handOver() {
 	}
 	if c.turnover.own == nil {
 		lock := c.lock
-		vote := c.sign(&pb.Vote{Kind: cert.Handover, Term: c.term, LockTerm: lock.mark.Term, Height: lock.mark.Height, Block: lock.hash[:]}, 0)
+		vote := c.sign(&pb.Vote{Kind: cert.Handover, Term: c.term, LockTerm: lock.mark.Term, Height: lock.mark.Height, Block: lock.hash[:]})
 		c.turnover.own = &pb.Handover{Vote: vote, Lock: lock.cert}
 	}
 	c.promise([]ident.Member{c.Leader()}, &pb.PeerMessage{Kind: &pb.PeerMessage_Handover{Handover: c.turnover.own}})

@@ -56,6 +56,9 @@ func (n *Node[S]) Checked() bool { return n.checked }
 // Certified reports whether the block is known to be final.
 func (n *Node[S]) Certified() bool { return n.certified }
 
+// Locked reports whether a quorum is known to have prepared the block.
+func (n *Node[S]) Locked() bool { return n.locked }
+
 // newNode reads a block's header only.
 func newNode[S State](b *pb.Block) (*Node[S], error) {
 	h, err := cert.ParseHeader(b.GetHeader())

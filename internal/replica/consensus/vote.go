@@ -159,9 +159,8 @@ func (c *Core[S]) choose(t tally, n *Node[S]) []*ballot {
 	chosen := make([]*ballot, 0, c.roster.Quorum())
 	for i := range t {
 		b := &t[i]
-		incarnation, pardon := n.parent.judge.Stamp(ident.Member(b.Member))
-		if !b.forged && ident.Hash(b.Block) == n.Hash && len(chosen) < cap(chosen) &&
-			b.Stamp.GetIncarnation() == incarnation && b.Stamp.GetPardon() == pardon {
+		incarnation := n.parent.judge.Incarnation(ident.Member(b.Member))
+		if !b.forged && ident.Hash(b.Block) == n.Hash && len(chosen) < cap(chosen) && b.Stamp.GetIncarnation() == incarnation {
 			chosen = append(chosen, b)
 		}
 	}
@@ -255,22 +254,20 @@ func (c *Core[S]) commit(n *Node[S]) {
 }
 
 func (c *Core[S]) mayVote(n *Node[S]) bool {
-	incarnation, _ := n.parent.judge.Stamp(c.signer.ID)
-	return c.voting && !n.certified && incarnation == c.incarnation
+	return c.voting && !n.certified && n.parent.judge.Incarnation(c.signer.ID) == c.incarnation
 }
 
 func (c *Core[S]) cast(kind pb.VoteKind, n *Node[S]) *pb.Vote {
-	_, pardon := n.parent.judge.Stamp(c.signer.ID)
 	block := n.Hash // A copy, so that the vote does not keep the block's state alive.
-	v := c.sign(&pb.Vote{Kind: kind, Term: n.Header.Term, Height: n.Header.Height, Block: block[:]}, pardon)
+	v := c.sign(&pb.Vote{Kind: kind, Term: n.Header.Term, Height: n.Header.Height, Block: block[:]})
 	c.promise(c.all, voteMessage(v))
 	return v
 }
 
 // sign stamps, signs and stores a vote or handover.
-func (c *Core[S]) sign(v *pb.Vote, pardon uint64) *pb.Vote {
+func (c *Core[S]) sign(v *pb.Vote) *pb.Vote {
 	c.counter++
-	v.Epoch, v.Roster, v.Stamp = c.roster.Epoch, c.roster.Hash[:], &pb.Stamp{Incarnation: c.incarnation, Counter: c.counter, Pardon: pardon}
+	v.Epoch, v.Roster, v.Stamp = c.roster.Epoch, c.roster.Hash[:], &pb.Stamp{Incarnation: c.incarnation, Counter: c.counter}
 	c.store(&pb.Record{Kind: &pb.Record_Vote{Vote: c.signer.SignVote(v)}})
 	return v
 }

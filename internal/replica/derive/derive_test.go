@@ -76,7 +76,7 @@ func TestWhatNoHonestHomeSendsIsDroppedAndHeldAgainstIt(t *testing.T) {
 	n := vt.New(t, vt.Ring(2, 1)).Boot()
 	old := n.S[0].Report()
 	n.Commit(old)
-	good, change := n.S[1].Report(), n.Change(&pb.PlanEdit{Pardons: []uint32{1}})
+	good, change := n.S[1].Report(), n.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}})
 	for name, p := range map[string]*Parcel{
 		"a forgery":                   parcelOf(good, forgedBy(n, n.S[0])),
 		"a replay":                    parcelOf(good, old),
@@ -174,7 +174,7 @@ func TestTheBlockDoesNotDependOnTheViewThatItsBatchesWereCheckedUnder(t *testing
 		heads, pool := []*view.View{n.View}, []*evidence.Entry(nil)
 		for range 6 {
 			s := n.S[random.IntN(len(n.S))]
-			pool = append(pool, n.Change(&pb.PlanEdit{Pardons: []uint32{1}}), forgedBy(n, s))
+			pool = append(pool, n.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}), forgedBy(n, s))
 			if random.IntN(2) == 0 {
 				n.Rekey(s)
 				pool = append(pool, s.Boot())
@@ -183,7 +183,7 @@ func TestTheBlockDoesNotDependOnTheViewThatItsBatchesWereCheckedUnder(t *testing
 			}
 			heads = append(heads, n.View)
 		}
-		pool = append(pool, n.Change(&pb.PlanEdit{Pardons: []uint32{2}}))
+		pool = append(pool, n.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5002}}))
 		var first Content
 		for i, head := range heads {
 			var parcels []*Parcel

@@ -34,14 +34,12 @@ const (
 	checked
 )
 
-// Era is what a controller knew of a batch's owner when the batch arrived. Its check may come much later.
-type Era struct{ Epoch, Pardon uint64 }
-
 // Parcel is a run of entries that are checked together: a batch, or a part of a block that came whole.
 type Parcel struct {
 	// Batch is nil for a part of a block.
-	Batch  *pb.Batch
-	Era    Era
+	Batch *pb.Batch
+	// Epoch is the one in which the batch arrived. Its check may come much later.
+	Epoch  uint64
 	raw    [][]byte
 	length evidence.Work
 	stage  stage
@@ -110,7 +108,7 @@ func Retire(parcels []*Parcel) {
 // Flaw is what a peer should not have sent in a batch.
 type Flaw struct {
 	Batch *pb.Batch
-	Era   Era
+	Epoch uint64
 	// Suspects lists all the entries at fault. Not every fault can be proved, and its sender chose their order.
 	Suspects []int
 	// Err is the first fault that is certain, or else the first.
@@ -135,7 +133,7 @@ func (in *inspection) note(index int, err error, certain bool) {
 		return
 	}
 	if in.flaw.Err == nil || certain && !in.flaw.Certain {
-		in.flaw.Batch, in.flaw.Era, in.flaw.Length, in.flaw.Err, in.flaw.Certain = in.Batch, in.Era, in.length, err, certain
+		in.flaw.Batch, in.flaw.Epoch, in.flaw.Length, in.flaw.Err, in.flaw.Certain = in.Batch, in.Epoch, in.length, err, certain
 	}
 	in.flaw.Suspects = append(in.flaw.Suspects, index)
 }

@@ -227,7 +227,7 @@ func TestTheRoomIsSharedAmongSwitchesAndNeverKeepsOutAPlanChange(t *testing.T) {
 	if took[0] < switchRoom || took[0] > switchRoom*11/10 || took[10] < switchShare || took[10] > 2*switchShare || took[79] != 0 || b.length > room*101/100 {
 		t.Errorf("the switches took %v", took)
 	}
-	b.submit(b.net.Change(&pb.PlanEdit{Pardons: []uint32{1}}))
+	b.submit(b.net.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}))
 }
 
 func TestReportsBehindAGapMakeWayForTheOneThatFillsIt(t *testing.T) {
@@ -261,7 +261,7 @@ func TestAForgedReportIsRefusedAndFreesItsPlace(t *testing.T) {
 func TestAPlanChangeDropsWhatItMakesInvalid(t *testing.T) {
 	b := newBench(t, 2)
 	kept := b.net.S[1].Report()
-	b.submit(b.net.S[0].Report(), kept, b.net.Change(&pb.PlanEdit{Pardons: []uint32{1}}))
+	b.submit(b.net.S[0].Report(), kept, b.net.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}))
 	b.net.Revoke(b.net.S[0])
 	b.Commit(b.net.View, nil)
 	if r := b.Refusals(); len(r) != 1 || !errors.Is(r[0].Err, view.ErrNotEnrolled) {
@@ -272,8 +272,8 @@ func TestAPlanChangeDropsWhatItMakesInvalid(t *testing.T) {
 
 func TestAPlanChangeGoesAloneAndFirstAndItsRivalNotAtAll(t *testing.T) {
 	b := newBench(t, 2)
-	report, change := b.net.S[0].Report(), b.net.Change(&pb.PlanEdit{Pardons: []uint32{1}})
-	b.submit(report, change, change, b.net.Change(&pb.PlanEdit{Pardons: []uint32{2}}))
+	report, change := b.net.S[0].Report(), b.net.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}})
+	b.submit(report, change, change, b.net.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5002}}))
 	job, _ := b.Next(0, tick)
 	job.Run()
 	b.Done(job)

@@ -27,7 +27,7 @@ type Host[P any] interface {
 	Timely(parent, cut int64) bool
 	// Date returns the time for a cut that this controller signs, within a term.
 	Date(parent int64) int64
-	// Stamp returns the controller's own incarnation and pardon.
+	// Stamp returns the controller's own incarnation.
 	Stamp() *pb.Stamp
 	// Convicted reports whether a member is a proven liar.
 	Convicted(ident.Member) bool

@@ -47,11 +47,6 @@ func (f *Freshness) Ask(now time.Time, awake time.Duration, nonce uint64, own ce
 	f.questions = f.questions[max(0, len(f.questions)-openQuestions):]
 }
 
-// AskedSince reports whether a nonce is that of an open ping from that time or later, by the Clock.
-func (f *Freshness) AskedSince(nonce uint64, awake time.Duration) bool {
-	return slices.ContainsFunc(f.questions, func(q question) bool { return q.nonce == nonce && q.awake >= awake })
-}
-
 // Answer notes a pong, and returns its round trip if it is the peer's first to an open ping. Only
 // the answer of a peer that votes, and so has its memory, counts towards a quorum.
 func (f *Freshness) Answer(now time.Time, awake time.Duration, from ident.Member, nonce uint64, lock cert.Mark, voting bool) (time.Duration, bool) {

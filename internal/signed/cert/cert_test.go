@@ -116,7 +116,7 @@ func TestEveryAlteredFieldIsRejected(t *testing.T) {
 	flips(t, &pb.Block{Header: block.Bytes(), Signature: s.SignHeader(block.Bytes())}, func(b *pb.Block) error {
 		return VerifyHeader(c.Cluster, c.Key(s.ID), b.Header, b.Signature)
 	})
-	batch := &pb.Batch{Version: 3, Root: hash[:], Stamp: &pb.Stamp{Incarnation: 1, Pardon: 2}, Entries: [][]byte{{1}, {2}}, Overdue: true}
+	batch := &pb.Batch{Version: 3, Root: hash[:], Stamp: &pb.Stamp{Incarnation: 1, Pardon: 2}, Entries: [][]byte{{1}, {2}}}
 	flips(t, s.SignBatch(batch, EntryIDs(batch.Entries)), func(b *pb.Batch) error {
 		return VerifyBatch(c.Cluster, c.Key(ident.Member(b.Member)), b, EntryIDs(b.Entries))
 	})

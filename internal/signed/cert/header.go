@@ -19,7 +19,7 @@ type Header struct {
 	// Closing counts the blocks since the one that ended the epoch. Such blocks are empty, repeat
 	// that block's Time, Root and NextRoster, and serve only to prove it final.
 	Closing uint32
-	// Proposer leads Term; Incarnation and Pardon are its own in the parent's view.
+	// Proposer leads Term; Incarnation is its own in the parent's view. Pardon is 0 in all but stored headers.
 	Proposer            ident.Member
 	Incarnation, Pardon uint64
 	// Parent is the hash of the parent's header, and ParentRoot the root of the view that the

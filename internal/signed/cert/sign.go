@@ -48,13 +48,13 @@ func (s Signer) SignVote(v *pb.Vote) *pb.Vote {
 
 // SignHeader returns the proposer's signature of an encoded header.
 func (s Signer) SignHeader(header []byte) []byte {
-	return s.Key.Sign(keys.Proposal, s.Cluster, ident.Sum(header))
+	return s.Key.Sign(keys.Proposal, s.Cluster, digest(header, presentForm))
 }
 
 // SignBatch fills in b's member and signature, and returns b. The ids are those of its entries.
 func (s Signer) SignBatch(b *pb.Batch, ids []ident.Hash) *pb.Batch {
 	b.Member = uint32(s.ID)
-	b.Signature = s.Key.Sign(keys.Forward, s.Cluster, batchDigest(b, ids))
+	b.Signature = s.Key.Sign(keys.Forward, s.Cluster, batchDigest(b, ids, presentForm))
 	return b
 }
 
@@ -129,7 +129,7 @@ func (r *Roster) VerifyVotes(votes []*pb.Vote) []bool {
 
 // VerifyHeader checks that key signed an encoded header as its proposer.
 func VerifyHeader(cluster ident.Cluster, key *keys.Verifier[keys.Controller], header, sig []byte) error {
-	return verdict(key.Verify(keys.Proposal, cluster, ident.Sum(header), sig))
+	return verdict(key.Verify(keys.Proposal, cluster, digest(header, presentForm), sig))
 }
 
 // VerifyBatch checks that key signed a batch whose entries have those ids. It does not read b.Entries.
@@ -137,7 +137,7 @@ func VerifyBatch(cluster ident.Cluster, key *keys.Verifier[keys.Controller], b *
 	if _, err := ident.HashOf(b.GetRoot()); err != nil {
 		return err
 	}
-	return verdict(key.Verify(keys.Forward, cluster, batchDigest(b, ids), b.Signature))
+	return verdict(key.Verify(keys.Forward, cluster, batchDigest(b, ids, presentForm), b.Signature))
 }
 
 func verdict(valid bool) error {
@@ -153,13 +153,12 @@ func voteDigest(v *pb.Vote) ident.Hash {
 	return digest(append(append(tail[:0], v.Block...), v.Roster...), uint64(v.Member), v.Epoch, v.Term, v.Height, v.LockTerm, s.GetIncarnation(), s.GetCounter(), s.GetPardon())
 }
 
-func batchDigest(b *pb.Batch, ids []ident.Hash) ident.Hash {
+// presentForm sets the digests of cuts and batches apart from those of the first rules.
+const presentForm = 2
+
+func batchDigest(b *pb.Batch, ids []ident.Hash, form uint64) ident.Hash {
 	list, s := ListHash(ids), b.Stamp
-	var overdue uint64
-	if b.Overdue {
-		overdue = 1
-	}
-	return digest(append(list[:], b.Root...), uint64(b.Member), b.Version, s.GetIncarnation(), s.GetCounter(), s.GetPardon(), overdue)
+	return digest(append(list[:], b.Root...), uint64(b.Member), b.Version, s.GetIncarnation(), s.GetCounter(), s.GetPardon(), form)
 }
 
 // digest hashes some numbers, as 8 big-endian bytes each, and then a tail.

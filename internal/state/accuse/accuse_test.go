@@ -96,7 +96,7 @@ func TestHonestSendersAreNeverConvicted(t *testing.T) {
 	up, _ := vt.Handshake(n.S[0], "e0", n.S[1], "w0", 1)
 	committed := n.S[0].Report(up)
 	n.S[2].Report()
-	entries := [][]byte{committed.Raw, n.S[2].Report().Raw, n.S[1].Report().Raw, n.S[3].Report().Raw, n.Change(&pb.PlanEdit{Pardons: []uint32{1}}).Raw}
+	entries := [][]byte{committed.Raw, n.S[2].Report().Raw, n.S[1].Report().Raw, n.S[3].Report().Raw, n.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}).Raw}
 	sent, then := batch(n, entries...), n.View
 
 	// The batch arrives late: one report has committed, one key is retired and one revoked.
@@ -145,7 +145,7 @@ func TestHonestSendersAreNeverConvicted(t *testing.T) {
 }
 
 func vote(n *vt.Net, block byte, change func(*pb.Vote)) *pb.Vote {
-	v := &pb.Vote{Kind: cert.Prepare, Member: liar, Epoch: 1, Term: 2, Height: 3, Block: bytes.Repeat([]byte{block}, 32), Stamp: &pb.Stamp{Counter: uint64(block)}}
+	v := &pb.Vote{Kind: cert.Prepare, Member: liar, Epoch: 1, Roster: n.Plan.Roster().Hash[:], Term: 2, Height: 3, Block: bytes.Repeat([]byte{block}, 32), Stamp: &pb.Stamp{Counter: uint64(block)}}
 	change(v)
 	return n.Signer(ident.Member(v.Member)).SignVote(v)
 }

@@ -29,17 +29,13 @@ type Prover interface {
 // BadBatch returns the proof that a batch is a lie by its owner, from the first of the suspect entries that gives one.
 // It fails with ErrNoLie if none does. The proof that it returns has been verified.
 func BadBatch(at Prover, b *pb.Batch, suspects ...int) (*evidence.Entry, error) {
-	bare := &pb.Batch{Member: b.Member, Version: b.Version, Root: b.Root, Stamp: bareStamp(b.Stamp), Signature: b.Signature, Overdue: b.Overdue}
+	bare := &pb.Batch{Member: b.Member, Version: b.Version, Root: b.Root, Stamp: bareStamp(b.Stamp), Signature: b.Signature}
 	p, owner, root := &pb.BadEntryProof{Carrier: &pb.BadEntryProof_Batch{Batch: bare}}, ident.Member(b.Member), at.Tree().Root()
 	// Otherwise each suspect of an unsigned batch would be made into a proof, and checked in vain.
 	if key := at.Plan().ControllerKey(owner); key == nil || cert.VerifyBatch(at.Plan().Cluster(), key, b, cert.EntryIDs(b.Entries)) != nil {
 		return nil, ErrNoLie
 	}
-	named := bytes.Equal(b.Root, root[:])
-	if pardon := at.Plan().Pardon(owner); named && pardon != 0 && pardon != b.Stamp.GetPardon() {
-		_, p.Pardon = fact.Prove(at.Tree(), pardonOf(owner))
-	}
-	return build(at, named, p, b.Entries, suspects)
+	return build(at, bytes.Equal(b.Root, root[:]), p, b.Entries, suspects)
 }
 
 // build completes a proof. Only the view that its carrier names can show that a well-formed entry is a lie.
@@ -54,22 +50,13 @@ func build(at Prover, named bool, p *pb.BadEntryProof, entries [][]byte, suspect
 		}
 		proof, err := entryOf(&pb.LieProof{Kind: &pb.LieProof_BadEntry{BadEntry: p}})
 		if err == nil {
-			_, err = Verify(at.Plan(), proof)
+			err = VerifyNew(at.Plan(), proof)
 		}
 		if err == nil {
 			return proof, nil
 		}
 	}
 	return nil, ErrNoLie
-}
-
-func pardonOf(m ident.Member) fact.Query[uint64] {
-	return func(r *fact.Reader) uint64 {
-		if head := r.Head(); head != nil {
-			return head.Pardon(m)
-		}
-		return 0
-	}
 }
 
 // findLie fills in the first signer of e that shows a lie, and the facts about it.
@@ -132,8 +119,6 @@ func examine(cluster ident.Cluster, e *evidence.Entry, signer uint32) fact.Query
 type badEntry struct {
 	*pb.BadEntryProof
 	header cert.Header // if the carrier is a block
-	// pardon is the one that is proved under a batch's root, or 0.
-	pardon uint64
 }
 
 func parseBadEntry(wire *pb.BadEntryProof) (_ proof, err error) {
@@ -141,27 +126,21 @@ func parseBadEntry(wire *pb.BadEntryProof) (_ proof, err error) {
 	if len(wire.GetIds())%len(ident.Hash{}) != 0 {
 		return nil, errors.New("the list of ids is cut short")
 	}
-	switch b := wire.GetBatch(); {
-	case b == nil:
+	if wire.GetBatch() == nil {
 		p.header, err = cert.ParseHeader(wire.GetBlock().GetHeader())
-	case len(wire.Pardon) > 0:
-		var root ident.Hash
-		if root, err = ident.HashOf(b.Root); err == nil {
-			p.pardon, err = fact.Verify(root, wire.Pardon, pardonOf(ident.Member(b.Member)))
-		}
 	}
 	return p, err
 }
 
-func (p badEntry) claim() Claim {
+func (p badEntry) accused() ident.Member {
 	if b := p.GetBatch(); b != nil {
-		return Claim{ident.Member(b.Member), [2]uint64{b.Stamp.GetPardon(), p.pardon}}
+		return ident.Member(b.Member)
 	}
-	return Claim{p.header.Proposer, [2]uint64{p.header.Pardon}}
+	return p.header.Proposer
 }
 
 // verifyCarrier checks that the accused sent the entry, and returns the root that it named.
-func (p badEntry) verifyCarrier(cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (root ident.Hash, sent string, err error) {
+func (p badEntry) verifyCarrier(f forms, cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (root ident.Hash, sent string, err error) {
 	var ids []ident.Hash
 	for id := range slices.Chunk(p.Ids, len(root)) {
 		ids = append(ids, ident.Hash(id))
@@ -171,17 +150,17 @@ func (p badEntry) verifyCarrier(cluster ident.Cluster, key *keys.Verifier[keys.C
 	}
 	if b := p.GetBatch(); b != nil {
 		root, err = ident.HashOf(b.Root)
-		return root, fmt.Sprintf("forwarded, as of version %d,", b.Version), cmp.Or(err, cert.VerifyBatch(cluster, key, b, ids))
+		return root, fmt.Sprintf("forwarded, as of version %d,", b.Version), cmp.Or(err, f.batch(cluster, key, b, ids))
 	}
 	if cert.ListHash(ids) != p.header.Entries {
 		return root, "", errors.New("the list is not the block's")
 	}
 	sent = fmt.Sprintf("proposed, at height %d of term %d,", p.header.Height, p.header.Term)
-	return p.header.ParentRoot, sent, cert.VerifyHeader(cluster, key, p.GetBlock().Header, p.GetBlock().Signature)
+	return p.header.ParentRoot, sent, f.header(cluster, key, p.GetBlock().Header, p.GetBlock().Signature)
 }
 
-func (p badEntry) verify(cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {
-	root, sent, err := p.verifyCarrier(cluster, key)
+func (p badEntry) verify(f forms, cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {
+	root, sent, err := p.verifyCarrier(f, cluster, key)
 	if err != nil {
 		return "", "", err
 	}

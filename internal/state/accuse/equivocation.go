@@ -75,33 +75,21 @@ func parseDoubleVote(p *pb.DoubleVoteProof) (proof, error) {
 	return doubleVote{a, b}, nil
 }
 
-// shared returns the nonce that dates a pair of messages, if both bear it. Otherwise one may be from before
-// the pardon, and the other the honest controller's own.
-func shared(a, b uint64) (pardons [2]uint64) {
-	if a == b {
-		pardons[0] = a
-	}
-	return pardons
-}
+func (p doubleVote) accused() ident.Member { return ident.Member(p.a.Member) }
 
-func (p doubleVote) claim() Claim {
-	return Claim{ident.Member(p.a.Member), shared(p.a.Stamp.GetPardon(), p.b.Stamp.GetPardon())}
-}
-
-func (p doubleVote) verify(cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {
+func (p doubleVote) verify(f forms, cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {
 	verb := "prepare"
 	if p.a.Kind == cert.Commit {
 		verb = "commit"
 	}
 	return VotedTwice,
 		fmt.Sprintf("voted to %s both block %.4x and block %.4x at height %d of term %d", verb, p.a.Block, p.b.Block, p.a.Height, p.a.Term),
-		cmp.Or(cert.VerifyVote(cluster, key, p.a), cert.VerifyVote(cluster, key, p.b))
+		cmp.Or(f.vote(cluster, key, p.a), f.vote(cluster, key, p.b))
 }
 
 type doubleProposal struct {
 	a, b   *pb.Block
 	header cert.Header // a's
-	pardon uint64      // b's
 }
 
 func parseDoubleProposal(p *pb.DoubleProposalProof) (proof, error) {
@@ -117,16 +105,14 @@ func parseDoubleProposal(p *pb.DoubleProposalProof) (proof, error) {
 	case a == b:
 		return nil, errors.New("the proposals are the same block")
 	}
-	return doubleProposal{p.First, p.Second, a, b.Pardon}, nil
+	return doubleProposal{p.First, p.Second, a}, nil
 }
 
-func (p doubleProposal) claim() Claim {
-	return Claim{p.header.Proposer, shared(p.header.Pardon, p.pardon)}
-}
+func (p doubleProposal) accused() ident.Member { return p.header.Proposer }
 
-func (p doubleProposal) verify(cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {
+func (p doubleProposal) verify(f forms, cluster ident.Cluster, key *keys.Verifier[keys.Controller]) (Lie, string, error) {
 	return ProposedTwice,
 		fmt.Sprintf("proposed both block %.8s and block %.8s at height %d of term %d",
 			ident.Sum(p.a.Header), ident.Sum(p.b.Header), p.header.Height, p.header.Term),
-		cmp.Or(cert.VerifyHeader(cluster, key, p.a.Header, p.a.Signature), cert.VerifyHeader(cluster, key, p.b.Header, p.b.Signature))
+		cmp.Or(f.header(cluster, key, p.a.Header, p.a.Signature), f.header(cluster, key, p.b.Header, p.b.Signature))
 }

@@ -7,7 +7,9 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/accuse"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	vt "github.com/cairn-sdn/cairn/lab/kit/viewtest"
@@ -16,75 +18,77 @@ import (
 
 const falsePardon = 12345
 
-func pardon(n *vt.Net) uint64 {
-	n.Commit(n.Change(&pb.PlanEdit{Pardons: []uint32{liar}}))
-	return n.View.Standing(liar).Pardon
+// pardonedEarlier returns a network whose liar an earlier release has pardoned, and left its key.
+func pardonedEarlier(t *testing.T) *vt.Net {
+	n := vt.New(t, vt.Ring(3, 1))
+	n.Rules = evidence.Rules1
+	n.Boot()
+	var wire pb.PlanChange
+	must.Pass(t, wire.UnmarshalVT(must.Get(n.Plan.NewChange(&pb.PlanEdit{Promise: plan.WirePromise(plan.DefaultLatency, 1)}, "")).Body))
+	wire.Edit = must.Get((&pb.PlanEdit{Pardons: []uint32{liar}}).MarshalVT())
+	pardon := n.Entry(evidence.Wrap(evidence.KindChange, (&plan.Signed{Body: must.Get(wire.MarshalVT())}).Bytes()))
+	ed := n.View.Edit()
+	must.Pass(t, ed.Apply(pardon, n.View.Time()))
+	n.View, n.Rules = ed.Finish(n.View.Version(), n.View.Time()), evidence.CurrentRules
+	if n.Commit(); n.View.Plan().Pardon(liar) == 0 {
+		t.Fatal("the stored pardon has left no nonce")
+	}
+	return n
 }
 
-func stampedReplay(n *vt.Net, pardon uint64) *evidence.Entry {
+func stampedReplay(n *vt.Net) *evidence.Entry {
 	b := batch(n, n.Blocks[0].Entries[1])
-	b.Stamp = &pb.Stamp{Pardon: pardon}
+	b.Stamp = &pb.Stamp{Pardon: falsePardon}
 	return must.Get(accuse.BadBatch(n.View, n.Signer(liar).SignBatch(b, cert.EntryIDs(b.Entries)), 0))
 }
 
-func stampedCuts(n *vt.Net, first, second uint64) *evidence.Entry {
-	cut := func(incarnation, pardon uint64) *pb.Block {
+func cuts(n *vt.Net, sign func(header []byte) []byte) *evidence.Entry {
+	cut := func(stamp uint64) *pb.Block {
 		h := must.Get(cert.ParseHeader(n.Propose(liar, ident.Hash{}).Header))
-		h.Incarnation, h.Pardon = incarnation, pardon
-		return &pb.Block{Header: h.Bytes(), Signature: n.Signer(liar).SignHeader(h.Bytes())}
+		h.Incarnation, h.Pardon = stamp, stamp
+		return &pb.Block{Header: h.Bytes(), Signature: sign(h.Bytes())}
 	}
-	return accuse.DoubleProposal(cut(1, first), cut(2, second))
+	return accuse.DoubleProposal(cut(falsePardon), cut(falsePardon+1))
 }
 
-func stampedVotes(n *vt.Net, first, second uint64) *evidence.Entry {
-	return accuse.DoubleVote(vote(n, 1, func(v *pb.Vote) { v.Stamp.Pardon = first }), vote(n, 2, func(v *pb.Vote) { v.Stamp.Pardon = second }))
+func votes(n *vt.Net, change func(*pb.Vote)) *evidence.Entry {
+	return accuse.DoubleVote(vote(n, 1, change), vote(n, 2, change))
 }
 
-func TestAFalseStampConvictsAllTheSameAndOnlyOnce(t *testing.T) {
+func TestAFalseStampConvictsAllTheSame(t *testing.T) {
 	for name, lie := range map[string]func(n *vt.Net) *evidence.Entry{
-		"a batch":                func(n *vt.Net) *evidence.Entry { return stampedReplay(n, falsePardon) },
-		"a batch after a pardon": func(n *vt.Net) *evidence.Entry { pardon(n); return stampedReplay(n, falsePardon) },
-		"an earlier pardon's":    func(n *vt.Net) *evidence.Entry { old := pardon(n); pardon(n); return stampedReplay(n, old) },
-		"two cuts":               func(n *vt.Net) *evidence.Entry { return stampedCuts(n, falsePardon, falsePardon+1) },
-		"cuts after a pardon":    func(n *vt.Net) *evidence.Entry { nonce := pardon(n); return stampedCuts(n, nonce, nonce) },
-		"two votes":              func(n *vt.Net) *evidence.Entry { return stampedVotes(n, falsePardon, falsePardon+1) },
-		"votes after a pardon":   func(n *vt.Net) *evidence.Entry { nonce := pardon(n); return stampedVotes(n, nonce, nonce) },
+		"a batch":  stampedReplay,
+		"two cuts": func(n *vt.Net) *evidence.Entry { return cuts(n, n.Signer(liar).SignHeader) },
+		"two votes": func(n *vt.Net) *evidence.Entry {
+			return votes(n, func(v *pb.Vote) { v.Stamp.Pardon = v.Stamp.Counter })
+		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			n := network(t)
+		for past, n := range map[string]*vt.Net{"never pardoned": network(t), "pardoned by a nonce": pardonedEarlier(t)} {
 			proof := lie(n)
 			if err := n.Try(proof); err != nil || !n.View.Standing(liar).Convicted {
-				t.Fatalf("it is not convicted: %v", err)
+				t.Errorf("%s, %s: it is not convicted: %v", name, past, err)
 			}
-			if pardon(n); !errors.Is(n.Try(proof), view.ErrReplayed) || n.View.Standing(liar).Convicted {
-				t.Error("the pardoned lie convicts again")
-			}
-		})
-	}
-}
-
-// The other message of the pair is then the honest controller's own.
-func TestWhatWasSignedBeforeAPardonConvictsNobodyAfterIt(t *testing.T) {
-	for name, pair := range map[string]func(*vt.Net, uint64, uint64) *evidence.Entry{"cuts": stampedCuts, "votes": stampedVotes} {
-		n := network(t)
-		old, latest := pardon(n), pardon(n)
-		for _, stamps := range [][2]uint64{{0, latest}, {latest, 0}, {old, latest}, {latest, old}} {
-			if err := n.Try(pair(n, stamps[0], stamps[1])); !errors.Is(err, view.ErrReplayed) || n.View.Standing(liar).Convicted {
-				t.Fatalf("%s stamped %v: %v", name, stamps, err)
+			if n.Pardon(liar); !errors.Is(n.Try(proof), view.ErrNotEnrolled) {
+				t.Errorf("%s, %s: the pardoned lie convicts again", name, past)
 			}
 		}
 	}
 }
 
-func TestAPardonedBatchCannotBeDatedByALaterRoot(t *testing.T) {
-	n := network(t)
-	var old, later pb.LieProof
-	must.Pass(t, old.UnmarshalVT(stampedReplay(n, 0).Body))
-	pardon(n)
-	must.Pass(t, later.UnmarshalVT(stampedReplay(n, 0).Body))
-	old.GetBadEntry().Pardon = later.GetBadEntry().Pardon
-	if err := n.Try(n.Entry(evidence.Wrap(evidence.KindProof, must.Get(old.MarshalVT())))); !errors.Is(err, accuse.ErrMalformed) {
-		t.Errorf("it gives %v", err)
+func TestALieInAnEarlierReleasesFormConvictsNobodyAgain(t *testing.T) {
+	n := pardonedEarlier(t)
+	for name, proof := range map[string]*evidence.Entry{
+		"two cuts": cuts(n, func(header []byte) []byte {
+			return n.Signer(liar).Key.Sign(keys.Proposal, n.Plan.Cluster(), ident.Sum(header))
+		}),
+		"two votes": votes(n, func(v *pb.Vote) { v.Roster, v.Stamp.Pardon = nil, n.View.Plan().Pardon(liar) }),
+	} {
+		if _, err := accuse.Verify(n.Plan, proof); err != nil {
+			t.Errorf("%s, as a stored proof: %v", name, err)
+		}
+		if n.Try(proof) == nil {
+			t.Errorf("%s convict again", name)
+		}
 	}
 }
 

@@ -20,7 +20,6 @@ package accuse
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -45,23 +44,10 @@ const (
 	Replayed      Lie = "replayed report"
 )
 
-// Claim is whom a proof accuses.
-type Claim struct {
-	Member ident.Member
-	// pardons are nonces that the signer is shown to have known before it signed any of the messages.
-	pardons [2]uint64
-}
-
-// Postdates reports whether the lie was told after the member's latest pardon, whose nonce is 0 if it has had none. Only the
-// nonce can show that: any term, height or time could have been signed beforehand, to convict a controller again and again.
-func (c Claim) Postdates(pardon uint64) bool {
-	return pardon == 0 || slices.Contains(c.pardons[:], pardon)
-}
-
 // Verdict is what a checked proof shows.
 type Verdict struct {
-	Claim
-	Lie Lie
+	Member ident.Member
+	Lie    Lie
 	// Detail says what was sent, in words.
 	Detail string
 }
@@ -91,8 +77,8 @@ func (l lineageKeys) ControllerKey(m ident.Member) *keys.Verifier[keys.Controlle
 
 // A proof is a decoded entry that is well-formed, and whose signatures are still to be checked.
 type proof interface {
-	claim() Claim
-	verify(ident.Cluster, *keys.Verifier[keys.Controller]) (Lie, string, error)
+	accused() ident.Member
+	verify(forms, ident.Cluster, *keys.Verifier[keys.Controller]) (Lie, string, error)
 }
 
 // ErrMalformed is for a proof that no view can take.
@@ -136,8 +122,29 @@ func entryOf(p *pb.LieProof) (*evidence.Entry, error) {
 	return evidence.Parse(evidence.Wrap(evidence.KindProof, body))
 }
 
-// CheckBare refuses a proof that is padded. It is asked of new proofs only, since a stored one may be.
-func CheckBare(e *evidence.Entry) error {
+// Accused checks a proof's form, and returns the member that it accuses. It checks no signature.
+func Accused(e *evidence.Entry) (ident.Member, error) {
+	p, err := parse(e)
+	if err != nil {
+		return 0, err
+	}
+	return p.accused(), nil
+}
+
+// Verify checks in full a proof that may have been stored by any release. Whether it still convicts is for the view to say.
+func Verify(k Keys, e *evidence.Entry) (Verdict, error) {
+	v, err := present.verify(k, e)
+	if errors.Is(err, cert.ErrSignature) {
+		return earlier.verify(k, e)
+	}
+	return v, err
+}
+
+// VerifyNew checks a proof that is to be committed. It must be in the present forms, and hold nothing else.
+func VerifyNew(k Keys, e *evidence.Entry) error {
+	if _, err := present.verify(k, e); err != nil {
+		return err
+	}
 	wire := new(pb.LieProof)
 	if wire.UnmarshalVTUnsafe(e.Body) != nil || cert.Bare(wire).SizeVT() != len(e.Body) {
 		return errors.New("the proof is padded with bytes that nobody signed")
@@ -145,37 +152,21 @@ func CheckBare(e *evidence.Entry) error {
 	return nil
 }
 
-// ClaimOf checks a proof's form, and returns whom it accuses. It checks no signature.
-func ClaimOf(e *evidence.Entry) (Claim, error) {
-	p, err := parse(e)
-	if err != nil {
-		return Claim{}, err
-	}
-	return p.claim(), nil
-}
-
-// Accused returns the member that a proof accuses. It checks no signature.
-func Accused(e *evidence.Entry) (ident.Member, error) {
-	c, err := ClaimOf(e)
-	return c.Member, err
-}
-
-// Verify checks a proof in full. Whether the lie has since been pardoned is for the view to say.
-func Verify(k Keys, e *evidence.Entry) (Verdict, error) {
+func (f forms) verify(k Keys, e *evidence.Entry) (Verdict, error) {
 	p, err := parse(e)
 	if err != nil {
 		return Verdict{}, err
 	}
-	c := p.claim()
-	key := k.ControllerKey(c.Member)
+	member := p.accused()
+	key := k.ControllerKey(member)
 	if key == nil {
-		return Verdict{}, fmt.Errorf("proof against controller %d: %w", c.Member, ErrStranger)
+		return Verdict{}, fmt.Errorf("proof against controller %d: %w", member, ErrStranger)
 	}
-	lie, detail, err := p.verify(k.Cluster(), key.LibraryOnly())
+	lie, detail, err := p.verify(f, k.Cluster(), key.LibraryOnly())
 	if err != nil {
-		return Verdict{}, fmt.Errorf("the proof against controller %d is false: %w", c.Member, err)
+		return Verdict{}, fmt.Errorf("the proof against controller %d is false: %w", member, err)
 	}
-	return Verdict{c, lie, detail}, nil
+	return Verdict{member, lie, detail}, nil
 }
 
 // ExhibitFormat is the format of the pb.Exhibit files in which proofs are exported.

@@ -13,7 +13,7 @@ type Controller struct {
 	Incarnation uint64
 	Rejoins     uint32
 	Convictions uint32
-	// ConvictedUnder is the pardon nonce in force at the latest conviction.
+	// ConvictedUnder is its plan.Pardon at the latest conviction.
 	ConvictedUnder uint64
 }
 
@@ -37,15 +37,15 @@ func (r *Reader) Controller(m ident.Member) Controller {
 
 // Standing is what voters judge a controller's messages by.
 type Standing struct {
-	// Incarnation is the one whose votes count, and Pardon the nonce that they must carry.
-	Incarnation, Pardon uint64
-	Convicted           bool
+	// Incarnation is the one whose votes count.
+	Incarnation uint64
+	Convicted   bool
 }
 
 // Standing joins the record with what the plan says: the incarnation that the
-// controller joined with, and its latest pardon.
+// controller joined with, and its plan.Pardon.
 func (c Controller) Standing(firstIncarnation, pardon uint64) Standing {
-	s := Standing{c.Incarnation, pardon, c.Convictions > 0 && c.ConvictedUnder == pardon}
+	s := Standing{c.Incarnation, c.Convictions > 0 && c.ConvictedUnder == pardon}
 	if c.Rejoins == 0 {
 		s.Incarnation = firstIncarnation
 	}
@@ -59,7 +59,7 @@ type Conviction struct {
 	Number uint32
 	// Time is that of the proof's block, in microseconds since 1970.
 	Time int64
-	// Pardon is the nonce that was in force. The conviction stands while it still is.
+	// Pardon is the member's plan.Pardon at the time. The conviction stands while it still is.
 	Pardon uint64
 	// Entry is the proof as it was committed, for evidence.Parse and accuse.Verify.
 	Entry []byte

@@ -22,7 +22,6 @@ const clockSlack = time.Minute
 // over MaxDrain, and the operators may cut short only the drains that their change names. An on-call change
 // follows the very plan that its signer saw, so it need name none. See also Signed.Judged.
 // The change must not be withdrawn or expired, and ErrNotSubmitted comes only if all else is well.
-// It also keeps out the one thing that an earlier release would certify and this one must not: a move under the old number.
 func (p *Plan) Admit(body []byte, now int64) error {
 	c, err := ParseChange(body)
 	if err != nil {
@@ -40,11 +39,6 @@ func (p *Plan) Admit(body []byte, now int64) error {
 	}
 	if p.ServicesEver()+int(next.head.lastService-p.head.lastService) >= runLength {
 		return fmt.Errorf("a cluster can add or move services %d times in all", runLength-1)
-	}
-	for _, s := range next.Services() {
-		if old, _ := p.Service(s.Name); old.ID == s.ID && (old.From != s.From || old.To != s.To) {
-			return fmt.Errorf("the service %s would keep its number, and so its old rules, with other ends; draft the change again with this release's cairnctl", s.Name)
-		}
 	}
 	for _, d := range next.Drains() {
 		// Only the operators' changes move a drain to another link.

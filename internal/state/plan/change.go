@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -43,10 +41,6 @@ type Change struct {
 // NewChange returns an unsigned change for the operators to sign, if the edit applies to p.
 // It may end the given drains of p early.
 func (p *Plan) NewChange(edit *pb.PlanEdit, note string, ends ...Drain) (*Change, error) {
-	if slices.ContainsFunc(edit.Services, p.moves) {
-		edit = proto.CloneOf(edit)
-		edit.Renumber = true
-	}
 	content := p.Content()
 	wire := &pb.PlanChange{Note: note, Content: content[:]}
 	for _, d := range ends {
@@ -222,8 +216,8 @@ func (p *Plan) verifySigners(c *Change) error {
 	return nil
 }
 
-// Apply returns the plan after a change, with no check of its signatures. It replays stored blocks, so it
-// must take all that any release has certified: a new rule belongs in VerifyChange or Admit.
+// Apply returns the plan after a change, with no check of its signatures. It replays stored blocks, so a
+// new rule belongs in VerifyChange or Admit, or else in a new version of the rules.
 func (p *Plan) Apply(body []byte) (*Plan, error) {
 	c, err := ParseChange(body)
 	if err != nil {
@@ -253,14 +247,25 @@ func (p *Plan) After(c *Change) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	next := p.follow(digest, c.OnCall)
+	if len(edit.Pardons) > 0 {
+		return nil, errors.New("a pardon gives the controller a new key; draft the change again with this release's cairnctl")
+	}
+	edit.Renumber = true
+	next, err := p.edited(c, edit)
+	if err == nil {
+		p.applied.Store(&successor{change: digest, parts: next.parts})
+	}
+	return next, err
+}
+
+func (p *Plan) edited(c *Change, edit *pb.PlanEdit) (*Plan, error) {
+	next := p.follow(c.Digest(), c.OnCall)
 	if err := next.edit(edit); err != nil {
 		return nil, err
 	}
 	if !next.sameLayout(p) {
 		next.layout = new(layout)
 	}
-	p.applied.Store(&successor{change: digest, parts: next.parts})
 	return next, nil
 }
 
@@ -307,7 +312,7 @@ func (p *Plan) edit(edit *pb.PlanEdit) error {
 		}
 	}
 	for _, step := range []func(*pb.PlanEdit) error{
-		p.editRoster, p.editPardons, p.editSwitches, p.editWiring, p.editPolicies, p.editServices, p.editAccess, p.editDrains, p.editWithdrawals,
+		p.editRoster, p.editSwitches, p.editWiring, p.editPolicies, p.editServices, p.editAccess, p.editDrains, p.editWithdrawals,
 	} {
 		if err := step(edit); err != nil {
 			return err

@@ -37,22 +37,6 @@ type Mark struct {
 	Hash   ident.Hash
 }
 
-// Pardon is the nonce of a controller's latest pardon.
-type Pardon struct {
-	Member ident.Member
-	Nonce  uint64
-}
-
-// Pardon returns the nonce of a controller's latest pardon, or 0 if it has had none.
-func (h *Head) Pardon(m ident.Member) uint64 {
-	for _, p := range h.Pardons {
-		if p.Member == m {
-			return p.Nonce
-		}
-	}
-	return 0
-}
-
 // Tip returns what the next on-call change, or the operators' next, must name.
 func (h *Head) Tip(onCall bool) Mark {
 	if onCall {

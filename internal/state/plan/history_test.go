@@ -48,7 +48,7 @@ func randomEdit(r *rand.Rand, p *plan.Plan) *pb.PlanEdit {
 		case 9:
 			e.Undrain = append(e.Undrain, &pb.PlanPort{Switch: sw()})
 		case 10:
-			e.Pardons = append(e.Pardons, r.Uint32N(12))
+			e.Promise = plan.WirePromise(plan.DefaultLatency, r.IntN(12))
 		case 11:
 			e.Roster = roster(p, func(x *pb.Roster) { x.Members = append(x.Members[r.IntN(2):], member(int(p.NextMember()))) }).Roster
 		}

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -154,21 +153,6 @@ func CheckAddress(address string) error {
 	if net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("nobody can dial %s; give the address by which others reach the machine", address)
 	}
-	return nil
-}
-
-func (p *Plan) editPardons(edit *pb.PlanEdit) error {
-	// The nonce comes from the change's hash, so that no pardon can restore an earlier one.
-	nonce := binary.BigEndian.Uint64(p.head.Base.Hash[:]) | 1
-	var edits []Pardon
-	for _, id := range edit.Pardons {
-		if p.Roster().Member(ident.Member(id)) == nil {
-			return fmt.Errorf("there is no controller number %d to pardon", id)
-		}
-		edits = append(edits, Pardon{ident.Member(id), nonce})
-	}
-	p.head.Pardons = upsert(p.head.Pardons, edits,
-		func(a, b Pardon) int { return cmp.Compare(a.Member, b.Member) }, func(Pardon) bool { return false })
 	return nil
 }
 

@@ -71,7 +71,7 @@ func (p *Plan) Founded() int64 { return p.head.Founded }
 // Promise returns the promised commit latency, and the updates a second up to which it holds.
 func (p *Plan) Promise() (latency time.Duration, rate int) { return p.head.Latency, p.head.Rate }
 
-// Pardon returns the nonce of a controller's latest pardon, or 0 if it has had none.
+// Pardon is Head.Pardon.
 func (p *Plan) Pardon(m ident.Member) uint64 { return p.head.Pardon(m) }
 
 // Drains returns the drains by switch and port. Expired ones stay until a change removes them.

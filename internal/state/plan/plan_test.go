@@ -117,7 +117,7 @@ func TestEditsThatAreRefused(t *testing.T) {
 		"there is no service":    {Services: []*pb.PlanService{{Name: "x"}}},
 		"both take":              {Services: []*pb.PlanService{{Name: "x", Prefix: []byte{10, 0, 0, 0, 8}}, {Name: "y", Prefix: []byte{10, 0, 0, 0, 8}, To: 1}}},
 		"must list a reader":     {Access: []*pb.PlanAccess{{Key: c.Reader.Public().Bytes()}}},
-		"to pardon":              {Pardons: []uint32{8}},
+		"a new key":              {Pardons: []uint32{1}},
 		"needs an expiry":        {Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{}}}},
 		"promised latency":       {Promise: &pb.PlanPromise{Rate: 1}},
 		"does not follow":        roster(p, func(r *pb.Roster) { r.Epoch++ }),
@@ -141,8 +141,8 @@ func TestEditsThatAreRefused(t *testing.T) {
 
 func TestWhoMaySign(t *testing.T) {
 	c, other := ring(1), ring(2)
-	p, pardon := c.Plan, &pb.PlanEdit{Pardons: []uint32{1}}
-	change := must.Get(p.NewChange(pardon, ""))
+	p, edit := c.Plan, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}
+	change := must.Get(p.NewChange(edit, ""))
 	change.Sign(c.Operators[0])
 	change.Signatures = append(change.Signatures, change.Signatures[0])
 	wantError(t, p.VerifyChange(change.Bytes()), "1 of the 2")
@@ -155,7 +155,7 @@ func TestWhoMaySign(t *testing.T) {
 	change.Sign(other.Operators[0])
 	wantError(t, p.VerifyChange(change.Bytes()), "not an operator's")
 
-	_, err := p.NewOnCallChange(pardon, "")
+	_, err := p.NewOnCallChange(edit, "")
 	wantError(t, err, "only drain")
 	wantError(t, p.VerifyChange(onCall(other, p, drain(p, 0, ""))), "does not list as on call")
 	byReader := must.Get(p.NewOnCallChange(drain(p, 0, ""), ""))
@@ -198,20 +198,18 @@ func TestAlteredChangesAndFoundingPlansAreRejected(t *testing.T) {
 func TestChangesCannotBeReplayed(t *testing.T) {
 	c := ring(1)
 	drained := onCall(c, c.Plan, drain(c.Plan, 0, ""))
-	pardoned := must.Get(c.Sign(c.Plan, &pb.PlanEdit{Pardons: []uint32{2}})).Bytes()
-	p := must.Get(must.Get(c.Plan.Apply(drained)).Apply(pardoned))
-	for _, body := range [][]byte{drained, pardoned} {
+	promised := must.Get(c.Sign(c.Plan, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5002}})).Bytes()
+	p := must.Get(must.Get(c.Plan.Apply(drained)).Apply(promised))
+	for _, body := range [][]byte{drained, promised} {
 		if _, err := p.Apply(body); !errors.Is(err, plan.ErrSpent) || !errors.Is(p.ScreenChange(body), plan.ErrSpent) {
 			t.Errorf("got %v", err)
 		}
 	}
-	early := must.Get(c.Sign(p, &pb.PlanEdit{Pardons: []uint32{2}})).Bytes()
+	early := must.Get(c.Sign(p, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5002}})).Bytes()
 	if err := c.Plan.ScreenChange(early); err == nil || errors.Is(err, plan.ErrSpent) {
 		t.Errorf("a change from the future gave %v", err)
 	}
-	if again := must.Get(p.Apply(early)); p.Pardon(2) == 0 || again.Pardon(2) == p.Pardon(2) || p.Pardon(1) != 0 {
-		t.Error("each pardon must give its controller, and no other, a new nonce")
-	}
+	must.Get(p.Apply(early))
 }
 
 func TestStolenOnCallKeyCannotBlockItsOwnRemoval(t *testing.T) {
@@ -284,14 +282,14 @@ func TestALinkHasOneDrainWhichGoesWithIt(t *testing.T) {
 
 func TestRecoveryMayReplaceManyControllers(t *testing.T) {
 	c := ring(1)
-	p := after(c, c.Plan, &pb.PlanEdit{Pardons: []uint32{1}})
-	pending := must.Get(c.Sign(p, &pb.PlanEdit{Pardons: []uint32{4}})).Bytes()
+	p := after(c, c.Plan, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}})
+	pending := must.Get(c.Sign(p, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5004}})).Bytes()
 	next := must.Get(p.Recover(roster(p, func(r *pb.Roster) { r.Members = append(r.Members[3:], member(8), member(9), member(10)) }).Roster))
 	if next.Roster().Member(1) != nil || next.Roster().Member(10) == nil || next.Roster().Epoch != 2 {
 		t.Errorf("the roster is %+v", next.Roster())
 	}
-	if next.ControllerKey(1).Public() != c.Controllers[0].Public() || next.Pardon(1) != p.Pardon(1) {
-		t.Error("a former member lost its key or its pardon")
+	if next.ControllerKey(1).Public() != c.Controllers[0].Public() {
+		t.Error("a former member lost its key")
 	}
 	if !errors.Is(next.ScreenChange(pending), plan.ErrSpent) {
 		t.Error("a change from before the recovery still applies")

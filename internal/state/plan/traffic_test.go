@@ -27,15 +27,17 @@ func TestAServiceTakesANewNumberWithANewEnd(t *testing.T) {
 	}
 }
 
-func TestAMoveUnderTheOldNumberIsRefusedAndStillReplays(t *testing.T) {
+func TestAMoveUnderTheOldNumberIsOnlyReplayed(t *testing.T) {
 	p := ring(1).Plan
 	p = must.Get(p.After(must.Get(p.NewChange(serviceEdit(8, 0, 1), ""))))
 	var wire pb.PlanChange
 	must.Pass(t, wire.UnmarshalVT(must.Get(p.NewChange(serviceEdit(8, 2, 1), "")).Body))
 	wire.Edit = must.Get(serviceEdit(8, 2, 1).MarshalVT())
 	body := (&plan.Signed{Body: must.Get(wire.MarshalVT())}).Bytes()
-	wantError(t, p.Admit(body, p.Founded()), "draft the change again")
-	if s, _ := must.Get(p.Apply(body)).Service("web"); s.ID != 1 || s.From != 2 {
+	if s, _ := must.Get(p.Apply(body)).Service("web"); s.ID != 2 {
+		t.Errorf("as a new change it gives %+v", s)
+	}
+	if s, _ := must.Get(p.ApplyUnderRules1(body)).Service("web"); s.ID != 1 || s.From != 2 {
 		t.Errorf("a replay gives %+v", s)
 	}
 }

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,18 +95,19 @@ func (s *state) screenRejoin(r *pb.Rejoin) error {
 	return nil
 }
 
-func (s *state) screenProof(e *evidence.Entry) (accuse.Claim, error) {
-	c, err := accuse.ClaimOf(e)
+// screenProof returns the accused.
+func (s *state) screenProof(e *evidence.Entry) (ident.Member, error) {
+	m, err := accuse.Accused(e)
 	if err != nil {
-		return c, err
+		return m, err
 	}
-	switch standing, ok := s.standings[c.Member]; {
+	switch standing, ok := s.standings[m]; {
 	case !ok:
-		return c, fmt.Errorf("proof against controller %d: %w", c.Member, ErrNotEnrolled)
-	case standing.Convicted || !c.Postdates(standing.Pardon):
-		return c, fmt.Errorf("proof against controller %d, which is convicted or pardoned: %w", c.Member, ErrReplayed)
+		return m, fmt.Errorf("proof against controller %d: %w", m, ErrNotEnrolled)
+	case standing.Convicted:
+		return m, fmt.Errorf("proof against controller %d, which is convicted: %w", m, ErrReplayed)
 	}
-	return c, nil
+	return m, nil
 }
 
 // Verify checks every signature in the entries, and returns a verdict for each.
@@ -165,8 +165,7 @@ func (v *View) verifyOther(e *evidence.Entry) error {
 	case evidence.KindRules:
 		return nil
 	case evidence.KindProof:
-		_, err := accuse.Verify(v.plan, e)
-		return cmp.Or(err, accuse.CheckBare(e))
+		return accuse.VerifyNew(v.plan, e)
 	default:
 		return v.plan.VerifyChange(e.Body)
 	}

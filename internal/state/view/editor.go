@@ -123,16 +123,16 @@ func (ed *Editor) applyRejoin(r *pb.Rejoin) error {
 }
 
 func (ed *Editor) applyProof(e *evidence.Entry, time int64) error {
-	claim, err := ed.screenProof(e)
+	accused, err := ed.screenProof(e)
 	if err != nil {
 		return err
 	}
-	c, pardon := ed.controller(claim.Member), ed.plan.Pardon(claim.Member)
+	c, pardon := ed.controller(accused), ed.plan.Pardon(accused)
 	c.Convictions, c.ConvictedUnder = c.Convictions+1, pardon
 	conviction := fact.Conviction{Time: time, Pardon: pardon, Entry: e.Raw}
-	ed.key, ed.value = fact.ConvictionKey(claim.Member, c.Convictions), conviction.Append(ed.value[:0])
+	ed.key, ed.value = fact.ConvictionKey(accused, c.Convictions), conviction.Append(ed.value[:0])
 	ed.put()
-	ed.putController(claim.Member, c)
+	ed.putController(accused, c)
 	return nil
 }
 

@@ -33,7 +33,11 @@ func spentIsReplayed(err error) error {
 }
 
 func (ed *Editor) applyChange(body []byte) error {
-	next, err := ed.plan.Apply(body)
+	apply := ed.plan.Apply
+	if ed.rules == evidence.Rules1 {
+		apply = ed.plan.ApplyUnderRules1
+	}
+	next, err := apply(body)
 	if err != nil {
 		return spentIsReplayed(err)
 	}

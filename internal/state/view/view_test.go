@@ -249,7 +249,7 @@ func TestVerifyBlamesOnlyTheForgedEntries(t *testing.T) {
 	thief.Key = n.S[0].Key
 	good, _ := vt.Handshake(n.S[2], "e0", n.S[3], "w0", 11)
 	bad, _ := vt.Handshake(n.S[2], "w0", &thief, "e0", 11)
-	unsigned, err := n.View.Plan().NewChange(&pb.PlanEdit{Pardons: []uint32{1}}, "")
+	unsigned, err := n.View.Plan().NewChange(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}, "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -316,28 +316,25 @@ func TestRejoin(t *testing.T) {
 
 func TestConvictionAndPardon(t *testing.T) {
 	n := ring(t)
-	equivocate := func() *evidence.Entry {
-		return accuse.DoubleProposal(n.Propose(2, ident.Hash{1}), n.Propose(2, ident.Hash{2}))
+	equivocate := func(root byte) *evidence.Entry {
+		return accuse.DoubleProposal(n.Propose(2, ident.Hash{root}), n.Propose(2, ident.Hash{root + 1}))
 	}
-	for round := range 2 {
-		proof := equivocate()
-		n.Commit(proof)
-		withheld := equivocate()
-		wantRefused(t, n, withheld, view.ErrReplayed)
-		standing := fact.Read(n.View.Tree(), func(r *fact.Reader) fact.Standing { return r.Standing(r.Head(), 2) })
-		if !standing.Convicted || standing != checkpoint(t, n.View).Standing(2) || n.View.Standing(1).Convicted {
-			t.Fatalf("after the proof: %+v", standing)
-		}
-		convictions := slices.Collect(n.View.Convictions())
-		if c := convictions[round]; c.Member != 2 || c.Time != n.View.Time() || !slices.Equal(c.Entry, proof.Raw) {
-			t.Errorf("conviction %+v", c)
-		}
-		n.Commit(n.Change(&pb.PlanEdit{Pardons: []uint32{2}}))
-		wantRefused(t, n, proof, view.ErrReplayed)
-		wantRefused(t, n, withheld, view.ErrReplayed)
-		if n.View.Standing(2).Convicted {
-			t.Error("the pardon did not lift the conviction")
-		}
+	proof, withheld := equivocate(1), equivocate(3)
+	n.Commit(proof)
+	wantRefused(t, n, withheld, view.ErrReplayed)
+	standing := fact.Read(n.View.Tree(), func(r *fact.Reader) fact.Standing { return r.Standing(r.Head(), 2) })
+	if !standing.Convicted || standing != checkpoint(t, n.View).Standing(2) || n.View.Standing(1).Convicted {
+		t.Fatalf("after the proof: %+v", standing)
+	}
+	convicted := n.View.Time()
+	n.Pardon(2)
+	wantRefused(t, n, proof, view.ErrNotEnrolled)
+	wantRefused(t, n, withheld, view.ErrNotEnrolled)
+	if n.View.Standing(n.View.Plan().Roster().Named("c2").ID).Convicted {
+		t.Error("the pardon did not lift the conviction")
+	}
+	if all := slices.Collect(n.View.Convictions()); len(all) != 1 || all[0].Member != 2 || all[0].Time != convicted || !slices.Equal(all[0].Entry, proof.Raw) {
+		t.Errorf("convictions %+v", all)
 	}
 }
 

@@ -165,8 +165,8 @@ func (s Step) Version() *versions.Version {
 func (c *Chain) DoubleVote(m ident.Member) []byte {
 	standing := c.Head.View.Standing(m)
 	vote := func(block ident.Hash) *pb.Vote {
-		stamp := &pb.Stamp{Incarnation: standing.Incarnation, Pardon: standing.Pardon}
-		return c.Signer(m).SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: c.Head.Header.Epoch, Term: 1, Height: 1, Block: block[:], Stamp: stamp})
+		stamp := &pb.Stamp{Incarnation: standing.Incarnation}
+		return c.Signer(m).SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: c.Head.Header.Epoch, Roster: c.Head.View.Plan().Roster().Hash[:], Term: 1, Height: 1, Block: block[:], Stamp: stamp})
 	}
 	return accuse.DoubleVote(vote(ident.Hash{1}), vote(ident.Hash{2})).Raw
 }

@@ -143,7 +143,7 @@ func (n *Net) Propose(m ident.Member, root ident.Hash, entries ...[]byte) *pb.Bl
 	standing := n.View.Standing(m)
 	h := cert.Header{
 		Epoch: n.View.Plan().Roster().Epoch, Term: uint64(m), Height: n.View.Version() + 1, Time: n.View.Time() + 1000,
-		Proposer: m, Incarnation: standing.Incarnation, Pardon: standing.Pardon,
+		Proposer: m, Incarnation: standing.Incarnation,
 		ParentRoot: n.View.Root(), Entries: cert.ListHash(cert.EntryIDs(entries)), Root: root,
 	}
 	return &pb.Block{Header: h.Bytes(), Signature: n.Signer(m).SignHeader(h.Bytes()), Entries: entries}

@@ -79,7 +79,7 @@ func TestTooFewKeysCannotPlanTheFirewallAway(t *testing.T) {
 		},
 		"a stranger's help": func(s *scene, c *plan.Change) { c.Sign(s.Operators[0]); c.Sign(keys.Generate[keys.Operator]()) },
 		"lifted signatures": func(s *scene, c *plan.Change) {
-			harmless, err := s.Sign(s.Plan, &pb.PlanEdit{Pardons: []uint32{3}})
+			harmless, err := s.Sign(s.Plan, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5003}})
 			s.must(err)
 			c.Signatures = harmless.Signatures
 		},
