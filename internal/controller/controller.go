@@ -91,6 +91,11 @@ type controller struct {
 	log      *slog.Logger
 	signer   cert.Signer
 	identity *transport.Identity
+	chores   *chores
+	// sealed is the token of the folder's seal, if that is for an order which the controller has not entered.
+	sealed string
+	// opened is the epoch of the folder's view at the start. The ring shows none that has no certificate.
+	opened uint64
 
 	// Only the loop touches these.
 	machine    replica.Machine
@@ -123,7 +128,7 @@ type controller struct {
 }
 
 // run runs a controller at one set of addresses.
-func run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Logger) (err error) {
+func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chores, log *slog.Logger) (err error) {
 	began := time.Now()
 	self, err := Identify(conf)
 	if err != nil {
@@ -134,13 +139,14 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Lo
 		return err
 	}
 	c := newController(conf, parts, log, self.ID)
+	c.chores = chores
 	defer c.mesh.Close()
 	sockets := new(listeners)
 	defer sockets.close()
 	// The peers and the switches connect while the folder is read. A failure here is met again below, after the folder's own.
 	_ = c.meetPeers(parts.Network, sockets, conf.Lineage, self)
 	_ = sockets.listenForSwitches(parts.Network, conf, self)
-	disk, state, err := open(&c.disk, conf, self.ID)
+	disk, state, err := c.open()
 	if err != nil {
 		return err
 	}
@@ -200,9 +206,9 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 	c.feed = api.NewFeed(c.blocks.Answer)
 	c.writer = newWriter(disk, mark, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
 	c.latency = latency{c.metrics.commit, c.metrics.late, map[ident.Switch]timed{}}
-	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.backed, Submit: c.submit, Hedged: c.hedged, Witnessed: c.witnessed, Offence: c.tally.record, Connections: files.switches})
+	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.backed, Submit: c.submit, Hedged: c.hedged, Witnessed: c.witnessed, Testified: c.testified, Offence: c.tally.record, Connections: files.switches})
 
-	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held()}
+	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held(), Held: c.held()}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post, c.bring)
@@ -224,6 +230,8 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.blocks.Run(running) })
 	group.Go(func() error { return c.keeper.Run(running) })
 	group.Go(func() error { return c.heedVouchers(running, parts.Disk) })
+	group.Go(func() error { return c.chores.await(running) })
+	group.Go(func() error { return c.canvass(running, parts.Network) })
 	group.Go(func() error { return c.keepTrust(running) })
 	group.Go(func() error { return c.seekNews(running, parts.Network) })
 	group.Go(func() error { return c.rules.Run(running) })

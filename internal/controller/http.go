@@ -25,6 +25,7 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener, connections i
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
 	mux.Handle(c.keeper.Handler())
+	mux.Handle(c.recoveryHandler())
 	server := web.NewServer(mux, connections, c.log)
 	server.TLSConfig = c.identity.Server(func(key transport.Key) error {
 		if !c.ring.Plan().MayRead(key) {

@@ -5,13 +5,12 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cairn-sdn/cairn/internal/cli/rescue"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
-	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
-	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -31,15 +30,25 @@ func Identify(conf *config.Controller) (*cert.Member, error) {
 }
 
 // open loads the data folder, and brings it and the trust file to the newer of their epochs.
-func open(disk vfs.FS, conf *config.Controller, self ident.Member) (*store.Store, durable.State, error) {
-	owner := store.Owner{Cluster: conf.Lineage.Cluster(), Member: self}
-	s, state, err := store.Open(disk, conf.DataDir, owner, install.Genesis(conf.Genesis, conf.Lineage))
+// A folder that was sealed by hand does not open. One that was sealed for a signed order does, and its controller casts no vote.
+func (c *controller) open() (*store.Store, durable.State, error) {
+	f, open := c.folder(), store.Open
+	token, _ := store.SealOf(f.Disk, f.Dir) // Open meets any failure again.
+	if rescue.SealedFor(token) != 0 {
+		open, c.sealed = store.OpenSealed, token
+	}
+	s, state, err := open(f.Disk, f.Dir, f.Owner, f.Genesis)
 	if err != nil {
 		return nil, state, err
 	}
-	if state, err = reconcile(s, state, conf, self); err != nil {
+	state, err = reconcile(s, state, c.config, c.signer.ID)
+	if err == nil && c.sealed != "" && state.Lineage.Roster().Terms.GetStart() >= rescue.SealedFor(token) { // A peer has led it there.
+		c.sealed, err = "", f.Unseal()
+	}
+	if err != nil {
 		return nil, state, errors.Join(err, s.Close())
 	}
+	c.opened = state.Head.Header.Epoch
 	return s, state, nil
 }
 

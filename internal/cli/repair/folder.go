@@ -120,6 +120,10 @@ func backupCommand() *cobra.Command {
 			if err := saveBackup(args[1], backup); err != nil {
 				return err
 			}
+			if rescue.Superseded(backup) {
+				cmd.PrintErrf("A recovery has given up the versions after %d. The backup has them, and 'cairnctl plan export --backup' gives their plan.\n",
+					backup.Lineage.LastKept(backup.Head.Header.Epoch))
+			}
 			if s.print(cmd.OutOrStdout()); s.Lost != "" {
 				return fmt.Errorf("%s is written, but %s has lost its memory and may be far behind; back up another controller", args[1], c.Name)
 			}

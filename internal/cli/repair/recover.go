@@ -36,17 +36,19 @@ func recoverCommand(configPath func() string) *cobra.Command {
 		Short: "Start a new epoch after more than f controllers are lost for good",
 		Long: `Start a new epoch after more than f controllers have lost their disks for good.
 
-  1. 'recover begin' makes a folder DIR, and gives the recovery a name.
-  2. Stop the survivors, and run 'recover seal' on each. That makes its evidence.
-  3. 'recover draft' writes an order in DIR from the evidence.
-  4. Enough operators check it with 'recover show', and run 'recover sign'.
-  5. 'recover apply' on each member of the new roster. Then start them.
+  1. 'recover draft' asks the survivors for their evidence, and writes an order in DIR.
+  2. Enough operators check it with 'recover show', and run 'recover sign'.
+  3. Each new controller joins with DIR/trust, and starts.
+  4. 'recover apply' seals the survivors, and moves them into the new epoch.
+
+For survivors that cannot run, or that the desk cannot reach, start with 'recover begin' and
+'recover seal', and apply the order on each machine.
 
 Switches and clients follow once the new epoch has a block.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(beginCommand(), sealCommand(), draftCommand(configPath), showCommand(), signCommand(), applyCommand(), unsealCommand())
+	cmd.AddCommand(beginCommand(), sealCommand(), draftCommand(configPath), showCommand(), signCommand(), applyCommand(configPath), withdrawCommand(configPath), unsealCommand())
 	return cmd
 }
 
@@ -56,7 +58,7 @@ func acceptLossFlag(cmd *cobra.Command) *bool {
 
 func hintAtLoss(err error) error {
 	if errors.Is(err, rescue.ErrLoss) {
-		return fmt.Errorf("%w. Seal every survivor and draft from its evidence, or pass --accept-loss", err)
+		return fmt.Errorf("%w. Draft from the evidence of every survivor, and of any archive, or pass --accept-loss", err)
 	}
 	return err
 }
@@ -117,13 +119,15 @@ func signCommand() *cobra.Command {
 	return cmd
 }
 
-func applyCommand() *cobra.Command {
+func applyCommand(configPath func() string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "apply DIR CONTROLLER",
-		Short: "Move a stopped controller into the recovered epoch",
-		Long:  "Move a stopped controller into the recovered epoch, and lift its seal. A new controller must have joined first.\n" + controllerHelp,
-		Args:  cobra.ExactArgs(2),
+		Use:   "apply DIR [CONTROLLER]",
+		Short: "Move the controllers into the recovered epoch",
+		Long: "From a desk, seal every running survivor, and then move each controller that the order keeps into its epoch.\n" +
+			"With CONTROLLER, move that one stopped controller, and lift its seal. A new one must have joined first.\n" + controllerHelp,
+		Args: cobra.RangeArgs(1, 2),
 	}
+	call := calling(cmd, configPath)
 	acceptLoss := acceptLossFlag(cmd)
 	force := cmd.Flags().Bool("force", false, "apply an order that the other operators could have signed a rival of")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -134,14 +138,20 @@ func applyCommand() *cobra.Command {
 		if _, err := order.Signed(); err != nil {
 			return err
 		}
-		if err := order.CheckTime(time.Now()); err != nil {
-			return err
+		if order.CheckWithdrawal() == nil {
+			return errors.New("the order has been withdrawn")
 		}
 		if err := order.CheckMajority(); err != nil {
 			if !*force {
 				return fmt.Errorf("%w. Have more of them sign, or pass --force only if you know that the others have signed no order or change of controllers, and will sign none", err)
 			}
 			cmd.PrintErrf("Overruled: %v.\n", err)
+		}
+		if len(args) == 1 {
+			return call.apply(args[0], order)
+		}
+		if err := order.CheckTime(time.Now()); err != nil {
+			return err
 		}
 		c, err := locateToChange(args[1])
 		if err != nil {
@@ -194,6 +204,9 @@ func describe(w io.Writer, o *rescue.Order, kept *plan.Plan) {
 		fmt.Fprintln(w, "It accepts no loss. If anyone shows a later version that was saved, the order is void, and its controllers stop.")
 	} else {
 		fmt.Fprintf(w, "It GIVES UP whatever was saved from then until %s.\n", time.UnixMicro(next.Terms.LossUntil).UTC().Format(time.RFC3339))
+	}
+	for _, rival := range next.Terms.Follows[1:] {
+		fmt.Fprintf(w, "It SUPERSEDES the rival list of controllers %.6x, and gives up all that those saved.\n", rival.Roster)
 	}
 	describeLost(w, o.Lost, kept)
 	if by := next.Terms.ApplyBy; by != 0 {

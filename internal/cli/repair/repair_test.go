@@ -178,7 +178,7 @@ func TestRootLeavesAServicesFolderAlone(t *testing.T) {
 
 func TestRecoverFromTheLossOfASite(t *testing.T) {
 	trial(t)
-	expect(t, "recover draft r c4.bak", "!recover begin")
+	expect(t, "recover draft c1 c4.bak", "!recover begin")
 	expect(t, "recover begin r", "recover seal")
 	expect(t, "recover begin r", "!already exists")
 	recovery, err := readName("r")

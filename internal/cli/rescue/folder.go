@@ -8,7 +8,6 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
@@ -51,34 +50,11 @@ func (f Folder) Restore(backup snapshot.Snapshot, trusted *cert.Lineage) error {
 }
 
 // extend follows a trusted lineage through the later changes of an untrusted one.
-func extend(trusted, other *cert.Lineage) (_ *cert.Lineage, err error) {
+func extend(trusted, other *cert.Lineage) (*cert.Lineage, error) {
 	if other.Cluster() != trusted.Cluster() {
 		return nil, fmt.Errorf("it is of cluster %.12s, not %.12s", other.Cluster(), trusted.Cluster())
 	}
-	common := min(trusted.Roster().Epoch, other.Roster().Epoch)
-	a, b := trusted.At(common), other.At(common)
-	if a != nil && b != nil && recoveryOf(trusted, common) != recoveryOf(other, common) && a.LastRecovery == b.LastRecovery {
-		return nil, fmt.Errorf("another recovery order started its epoch %d", common)
-	}
-	if a == nil || b == nil || a.Hash != b.Hash {
-		return nil, fmt.Errorf("it has another roster for epoch %d", common)
-	}
-	for _, change := range other.Since(common) {
-		if trusted, err = trusted.Follow(change); err != nil {
-			return nil, err
-		}
-	}
-	return trusted, nil
-}
-
-// recoveryOf returns the digest of the order that started an epoch, or zero if none did.
-func recoveryOf(l *cert.Lineage, epoch uint64) ident.Hash {
-	if l.AnchorOf(epoch) != (cert.Header{}) {
-		if r := l.Since(epoch - 1)[0].GetRecovery(); r != nil {
-			return cert.RecoveryDigest(l.At(epoch).Hash, r)
-		}
-	}
-	return ident.Hash{}
+	return trusted.Join(other)
 }
 
 // checkHead checks that a head is final.

@@ -1,8 +1,10 @@
 package rescue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -42,7 +44,7 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*O
 		return nil, snapshot.Snapshot{}, fmt.Errorf("%w: %s", ErrLoss, strings.Join(s.Doubts, "; "))
 	}
 	roster.RecoveredFrom, roster.Terms = s.last, &pb.RecoveryTerms{Survivors: s.sealed}
-	if err := s.Lineage.Order(roster, s.View.Version(), until); err != nil {
+	if err := s.Lineage.Order(roster, s.View.Version(), cmp.Or(s.Now, until), s.Rivals...); err != nil {
 		return nil, snapshot.Snapshot{}, err
 	}
 	if !s.ApplyBy.IsZero() {
@@ -69,7 +71,7 @@ func (s *Salvage) Draft(roster *pb.Roster, acceptLoss bool, until time.Time) (*O
 	root := v.Root()
 	order := &Order{Lineage: s.Lineage, Roster: v.Plan().Roster(), Change: &pb.EpochChange{
 		Roster: raw, Proof: &pb.EpochChange_Recovery{Recovery: &pb.Recovery{Version: v.Version(), Root: root[:], Time: v.Time()}},
-	}, Seals: map[uint32]string{}, Lost: s.Lost}
+	}, Seals: map[uint32]string{}, Promises: map[uint32][]byte{}, Lost: s.Lost}
 	for id, token := range s.Survivors {
 		order.Seals[uint32(id)] = token
 	}
@@ -107,7 +109,8 @@ func ParseOrder(raw []byte) (*Order, error) {
 	if err != nil || wire.Format != orderFormat || len(wire.Change.GetRecovery().GetRoot()) != len(ident.Hash{}) {
 		return nil, errors.New("not a recovery order, or damaged")
 	}
-	o := &Order{Change: wire.Change, Seals: wire.Seals, Promises: wire.Promises, Withdrawal: wire.Withdrawal}
+	o := &Order{Change: wire.Change, Seals: wire.Seals, Promises: map[uint32][]byte{}, Withdrawal: wire.Withdrawal}
+	maps.Copy(o.Promises, wire.Promises)
 	for _, body := range wire.LostChanges {
 		lost, err := plan.ParseChange(body)
 		if err != nil {

@@ -37,13 +37,37 @@ func (s *Salvage) account(sources []snapshot.Snapshot, locks []lock, receipts []
 	if slices.ContainsFunc(sources, func(b snapshot.Snapshot) bool { return certified(b.Memory.GetFork().GetOne()) }) {
 		s.Doubts = append(s.Doubts, "a controller has seen the log fork, and an order keeps only one branch")
 	}
+	for _, source := range sources {
+		if v := s.Lineage.Judge(source.Memory.GetFork().GetVoids()); v != nil && v.Rival != nil {
+			s.Supersede(v.Rival)
+		} else if v != nil {
+			s.doubt(v.Err.Error())
+		}
+	}
 	for _, r := range receipts {
-		if !s.Lineage.GivenUp(r.Header) && lacks(kept.View.Plan().Head(), r.Change) {
+		_, rival := s.Lineage.Join(r.Lineage)
+		if rival != nil {
+			s.Supersede(r.Lineage)
+		}
+		overtook := s.Lineage.Suspects(&pb.Testimony{Newest: r.Certificate}) // The last order lost it, with nobody's consent.
+		if rival != nil || overtook || !s.Lineage.GivenUp(r.Header) && lacks(kept.View.Plan().Head(), r.Change) {
 			s.Lost, s.lostAt = append(s.Lost, r.Change), max(s.lostAt, r.Header.Time)
 		}
 	}
 	if len(s.Lost) > 0 {
 		s.Doubts = append(s.Doubts, fmt.Sprintf("the view lacks %d of the changes of the plan that have receipts", len(s.Lost)))
+	}
+}
+
+// Supersede has the order end a rival history too, so that those who have followed that can cross. All that it saved is lost.
+func (s *Salvage) Supersede(rival *cert.Lineage) {
+	s.Rivals = append(s.Rivals, rival)
+	s.doubt(fmt.Sprintf("a rival history has reached epoch %d, and the order keeps none of it", rival.Roster().Epoch))
+}
+
+func (s *Salvage) doubt(why string) {
+	if !slices.Contains(s.Doubts, why) {
+		s.Doubts = append(s.Doubts, why)
 	}
 }
 

@@ -84,7 +84,7 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 
 	lineage, err := order.after(state.Lineage)
 	if err != nil {
-		return fmt.Errorf("the order does not follow from this folder: %w", err)
+		return fmt.Errorf("the order does not follow from this folder, which another recovery or change of controllers may have moved on: %w", err)
 	}
 	switch held := state.Head.Header.Version(); {
 	case state.Lineage.Roster().Epoch < anchor.Epoch:

@@ -49,6 +49,11 @@ func (o *Order) Awaited() (members []*cert.Member) {
 	return members
 }
 
+// RestsOnRunning reports whether the order counts a member as a survivor that gave its evidence while it ran.
+func (o *Order) RestsOnRunning(m ident.Member) bool {
+	return slices.ContainsFunc(o.Roster.Terms.GetSurvivors(), func(s *pb.Survivor) bool { return ident.Member(s.Member) == m && s.Running })
+}
+
 // Promise is the word of a controller, whose seal has the order's Token, that it votes no more in the old epoch.
 func (o *Order) Promise(key keys.Private[keys.Controller]) []byte {
 	return key.Sign(keys.Promise, o.Lineage.Cluster(), o.Digest())

@@ -39,8 +39,10 @@ type Salvage struct {
 	// Lost are the changes of the plan that have receipts, and that View lacks. lostAt is the newest of those receipts' times.
 	Lost   []*plan.Change
 	lostAt int64
-	// ApplyBy, unless it is zero, is when the order that Draft makes expires.
-	ApplyBy time.Time
+	// Rivals are the histories that the order is to supersede.
+	Rivals []*cert.Lineage
+	// Now is the time of the draft, unless that is the end of its accepted loss. ApplyBy, unless it is zero, is when its order expires.
+	Now, ApplyBy time.Time
 }
 
 // Gather finds the highest lock in the backups, which it does not trust, and builds
@@ -59,8 +61,9 @@ func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.
 		sources = append(sources, backups[name])
 	}
 	for _, r := range receipts {
-		var err error
-		if s.Lineage, err = extend(s.Lineage, r.Lineage); err != nil {
+		if next, err := extend(s.Lineage, r.Lineage); err == nil {
+			s.Lineage = next
+		} else if r.Lineage.Founders() != s.Lineage.Founders() {
 			return nil, fmt.Errorf("the receipt of version %d: %w", r.Header.Version(), err)
 		}
 	}

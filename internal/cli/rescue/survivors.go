@@ -31,7 +31,7 @@ func (s *Salvage) count(recovery string, sources []snapshot.Snapshot, locks []lo
 		return
 	}
 	doubt := fmt.Sprintf(
-		"only %d of the controllers were sealed for this recovery with their memory whole, and it takes %d to be sure of seeing every certified block", len(s.Survivors), outside+1)
+		"only %d of the controllers were sealed for this recovery, or gave their evidence, with their memory whole, and it takes %d to be sure of seeing every certified block", len(s.Survivors), outside+1)
 	if len(old) > 0 {
 		doubt += fmt.Sprintf(" (the other files show that an old copy of a folder was sealed for %s)", strings.Join(old, ", "))
 	}

@@ -55,6 +55,8 @@ type Config struct {
 	Hedged func(r *evidence.Report, waitedFor ident.Member)
 	// Witnessed, if set, is given the certificate in each hello, unverified.
 	Witnessed func(*pb.Certificate)
+	// Testified, if set, is given the changes of membership that a switch with an unknown roster has followed, unverified.
+	Testified func(*pb.Testimony)
 	// Offence records bad input against the TLS identity that sent it.
 	Offence func(who string, err error)
 	// Connections bounds the open connections. 0 means no bound.

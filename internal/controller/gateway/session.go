@@ -169,6 +169,8 @@ func (s *session) receive(frame []byte) (evidence.Work, error) {
 		return s.report(kind.Report, message.Copy, ident.Member(message.WaitedFor))
 	case *pb.SwitchMessage_Query:
 		return s.query(kind.Query)
+	case *pb.SwitchMessage_Testimony:
+		return s.testimony(kind.Testimony), nil
 	case *pb.SwitchMessage_Mind:
 		s.mind(kind.Mind)
 	}
@@ -193,6 +195,7 @@ func (s *session) hello(h *pb.SwitchHello) error {
 	if err := s.gateway.witness(h.Newest); err != nil {
 		return fmt.Errorf("the hello's certificate: %w", err)
 	}
+	s.question(h.Roster)
 	s.epoch, s.told.epoch, s.fences = h.Epoch, h.Epoch, h.Fences
 	for _, id := range h.Convicted {
 		s.told.convicted = append(s.told.convicted, ident.Member(id))

@@ -40,7 +40,9 @@ type Server struct {
 	pbconnect.ArchiveServiceClient
 	// Brisk suits a steady stream of small calls that are seldom abandoned. To a controller it speaks
 	// HTTP/1.1 on a few connections of its own, which costs a third less a call, and fewer packets.
-	Brisk      pbconnect.ViewServiceClient
+	Brisk pbconnect.ViewServiceClient
+	// Plain makes calls of other kinds to a controller, such as those of a recovery. It is nil for a mirror.
+	Plain      *http.Client
 	transports []*http.Transport
 }
 
@@ -64,7 +66,7 @@ func Controller(self *transport.Identity, dial transport.DialFunc, m *cert.Membe
 	}
 	return &Server{
 		ViewServiceClient: pbconnect.NewViewServiceClient(over(shared)), ArchiveServiceClient: pbconnect.NewArchiveServiceClient(over(shared)),
-		Brisk: pbconnect.NewViewServiceClient(over(brisk)), transports: []*http.Transport{shared, brisk},
+		Brisk: pbconnect.NewViewServiceClient(over(brisk)), Plain: direct(stating{RoundTripper: bounded{shared}}), transports: []*http.Transport{shared, brisk},
 	}
 }
 
@@ -112,7 +114,7 @@ func Mirror(address string, cluster ident.Cluster, key keys.Private[keys.Reader]
 	plain := &http.Transport{DialContext: dialer(transport.TCP{}.Dial), DisableCompression: true, MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}
 	calls := direct(stating{plain, cluster.String(), tokens(key, cluster)})
 	view := pbconnect.NewViewServiceClient(calls, address, limits(maxResponse))
-	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), nil, view, []*http.Transport{plain}}
+	return &Server{view, pbconnect.NewMirrorServiceClient(calls, address, limits(maxMirrorResponse)), nil, view, nil, []*http.Transport{plain}}
 }
 
 // tokens returns a source of tokens, which signs a new one each minute.

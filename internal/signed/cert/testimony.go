@@ -31,15 +31,16 @@ type Verdict struct {
 // BeforeOrder returns the lineage as it was before the order that began the newest epoch, or nil if no order did.
 func (l *Lineage) BeforeOrder() *Lineage {
 	last := len(l.epochs) - 1
-	if l.epochs[last].terms() == nil {
+	if l.newest().terms() == nil {
 		return nil
 	}
 	return &Lineage{l.epochs[:last:last]}
 }
 
-// Supersedes reports whether the roster's order names another roster as one that it ends.
-func (r *Roster) Supersedes(other *Roster) bool {
-	return slices.ContainsFunc(r.Terms.GetFollows(), func(p *pb.Predecessor) bool { return bytes.Equal(p.Roster, other.Hash[:]) })
+// Knows reports whether a roster, given its hash, is in the lineage or is superseded by its newest order.
+func (l *Lineage) Knows(roster []byte) bool {
+	return slices.ContainsFunc(l.epochs, func(e epoch) bool { return bytes.Equal(e.roster.Hash[:], roster) }) ||
+		slices.ContainsFunc(l.newest().terms().GetFollows(), func(p *pb.Predecessor) bool { return bytes.Equal(p.Roster, roster) })
 }
 
 // Ended returns the first roster of the lineage that a signed order ends, and the order's own. They are nil if there is none.
@@ -63,7 +64,7 @@ func (l *Lineage) Ended(order *pb.EpochChange) (ended, next *Roster) {
 
 // Testify returns a party's newest certificate, and as many of its changes since an epoch as fit in so many bytes.
 func (l *Lineage) Testify(since uint64, newest *pb.Certificate, size int) *pb.Testimony {
-	changes := l.Since(since)
+	changes := l.News(since, newest)
 	t := &pb.Testimony{Newest: newest, Changes: changes[:min(len(changes), maxTestimony)]}
 	for len(t.Changes) > 0 && t.SizeVT() > size {
 		t.Changes = t.Changes[:len(t.Changes)-1]
@@ -89,27 +90,18 @@ func (l *Lineage) Judge(t *pb.Testimony) *Verdict {
 		return nil
 	}
 	order, before := l.Roster(), l.BeforeOrder()
-	theirs, proof := before, new(pb.Testimony)
-	if c := t.Newest; len(c.GetVotes()) <= MaxMembers && len(c.GetHeader()) <= HeaderSize && len(c.GetRoster()) <= len(order.Hash) {
-		proof.Newest = c
+	theirs, _ := before.Advance(0, t.Changes) // What is sound of them counts.
+	if theirs.has(order) {
+		theirs = before
 	}
-	for _, change := range t.Changes {
-		next, err := theirs.Follow(change)
-		if err != nil || next.Roster().Hash == order.Hash || !begun(next.Roster(), change, t.Newest) {
-			break
-		}
-		if theirs = next; !order.Supersedes(next.Roster()) {
-			break
-		}
-	}
-	proof.Changes = theirs.Since(before.Roster().Epoch)
+	proof := &pb.Testimony{Newest: t.Newest, Changes: theirs.Since(before.Roster().Epoch)}
 	final, unproved := theirs.signerOf(t.Newest).VerifyCommit(proof.Newest)
 	if unproved != nil {
 		proof.Newest = nil
 	}
 	v := &Verdict{Proof: Bare(proof)}
 	switch rival := theirs.Roster(); {
-	case theirs != before && !order.Supersedes(rival):
+	case !l.Knows(rival.Hash[:]):
 		v.Rival, v.Err = theirs, fmt.Errorf("%w: its signers did not know that other controllers had begun an epoch %d", ErrVoid, rival.Epoch)
 		return v
 	case unproved != nil:
@@ -132,12 +124,4 @@ func (l *Lineage) signerOf(c *pb.Certificate) *Roster {
 		return l.At(h.Epoch)
 	}
 	return l.Roster()
-}
-
-// begun reports whether a change is more than an order that may have been abandoned.
-func begun(next *Roster, change *pb.EpochChange, newest *pb.Certificate) bool {
-	return change.GetRecovery() == nil || slices.ContainsFunc([]*pb.Certificate{change.GetRecovery().GetFirst(), newest}, func(c *pb.Certificate) bool {
-		_, err := next.VerifyCommit(c)
-		return err == nil
-	})
 }

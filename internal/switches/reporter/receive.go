@@ -34,6 +34,9 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 		h.hold = kind.Hold
 	case *pb.HomeMessage_Crowded, *pb.HomeMessage_Silent, *pb.HomeMessage_Stalled:
 		m.homes.choice.Hear(from, message)
+	case *pb.HomeMessage_TestifySince:
+		m.stream.witness.askedBy, m.stream.witness.askedSince = from, kind.TestifySince
+		m.testify(from)
 	case *pb.HomeMessage_EpochNews:
 		return m.receiveNews(kind.EpochNews.GetChanges())
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -18,6 +20,9 @@ type witness struct {
 	certificate []byte
 	of          stamp
 	lost        bool
+	// askedBy is the last home that did not know the switch's roster, and askedSince the newest epoch that the two may share.
+	askedBy    ident.Member
+	askedSince uint64
 }
 
 // see takes a version newer than any before, with the switch's stream in that one and the last. In one log a stream only grows.
@@ -45,4 +50,21 @@ func (w *witness) blame(seen fact.Stream) error {
 		return fmt.Errorf("%w: the switch holds a certificate of version %d", ErrLostReceipt, w.of.version)
 	}
 	return fmt.Errorf("%w: report %d of boot %d", ErrStolenKey, seen.Seq, seen.Boot)
+}
+
+// testify shows the changes of membership that a home has asked for. It does so again at the start of each connection
+// to that home, since the home's next message may have ended the last before the answer was sent.
+func (m *Machine) testify(to ident.Member) {
+	w := &m.stream.witness
+	if to != w.askedBy || m.lineage.At(w.askedSince) == nil {
+		return
+	}
+	var newest *pb.Certificate
+	if shown := w.show(); len(shown) > 0 {
+		newest = new(pb.Certificate)
+		_ = newest.UnmarshalVT(shown) // It was just encoded.
+	}
+	if t := m.lineage.Testify(w.askedSince, newest, evidence.MaxReportSize); len(t.Changes) > 0 {
+		m.out.Send = append(m.out.Send, Envelope{to, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Testimony{Testimony: t}}})
+	}
 }

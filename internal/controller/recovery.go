@@ -1,0 +1,208 @@
+package controller
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/cli/rescue"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/net/web"
+	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
+	"github.com/cairn-sdn/cairn/internal/storage/store"
+)
+
+// A desk recovers the cluster through each controller's API address; rescue.Remote is its side. A reader's key gets only the
+// evidence. All else takes an order that the operators have signed, and is done between two runs, while the folder is closed.
+
+// recoveryTimeout bounds a request, which may carry the whole view.
+const recoveryTimeout = 10 * time.Minute
+
+// chore ends a run, so that its work can be done on the data folder.
+type chore struct {
+	what string
+	work func() error
+}
+
+func (c chore) Error() string { return c.what }
+
+// chores outlives the runs of one process.
+type chores struct {
+	// busy is held by one request at a time, and then by its chore, since each may hold a second copy of the view.
+	busy sync.Mutex
+	due  chan chore
+	// failed is the last chore's error, until the desk has been told.
+	failed error
+}
+
+func (c *chores) await(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case due := <-c.due:
+		return due
+	}
+}
+
+func (c *chores) do(due chore, log *slog.Logger) {
+	defer c.busy.Unlock()
+	if c.failed = due.work(); c.failed != nil {
+		log.Error("cannot "+due.what, "error", c.failed)
+	} else {
+		log.Warn("stopped for a moment to " + due.what)
+	}
+}
+
+// held says why the controller must not vote, if it is sealed for an order.
+func (c *controller) held() string {
+	if c.sealed == "" {
+		return ""
+	}
+	return "it is sealed for a signed recovery order; run 'cairnctl recover apply' or 'cairnctl recover withdraw' on the desk"
+}
+
+func (c *controller) folder() rescue.Folder {
+	owner := store.Owner{Cluster: c.signer.Cluster, Member: c.signer.ID}
+	return rescue.Folder{Disk: &c.disk, Dir: c.config.DataDir, Owner: owner, Genesis: install.Genesis(c.config.Genesis, c.config.Lineage)}
+}
+
+// recoveryHandler serves the steps of a recovery, at the path that it returns.
+func (c *controller) recoveryHandler() (string, http.Handler) {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+rescue.EvidencePath, c.recoveryStep(c.giveEvidence))
+	mux.Handle("POST "+rescue.SealPath, c.recoveryStep(c.withOrder(c.seal)))
+	mux.Handle("POST "+rescue.EnterPath, c.recoveryStep(c.withOrder(c.enter)))
+	mux.Handle("POST "+rescue.WithdrawPath, c.recoveryStep(c.withOrder(c.withdraw)))
+	return rescue.Path, web.Speaking(mux)
+}
+
+// recoveryStep serves a step, which answers, refuses or returns a chore. The desk then asks again.
+func (c *controller) recoveryStep(step func(io.Writer, io.Reader) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if key, err := transport.PeerKey(*r.TLS); err != nil || !c.ring.Plan().MayRead(key) {
+			http.Error(w, errNotReader.Error(), http.StatusForbidden)
+			return
+		}
+		if !c.chores.busy.TryLock() {
+			http.Error(w, "it is busy with another step of a recovery", rescue.StatusAgain)
+			return
+		}
+		deadline, control := time.Now().Add(recoveryTimeout), http.NewResponseController(w)
+		_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline) // Both protocols have deadlines.
+		err := c.chores.failed
+		if c.chores.failed = nil; err == nil {
+			err = step(w, bufio.NewReader(r.Body))
+		}
+		if due, ok := errors.AsType[chore](err); ok {
+			http.Error(w, "it is about to "+due.what, rescue.StatusAgain)
+			_ = control.Flush() // The chore ends the connection, and is due whether or not the desk hears of it.
+			c.chores.due <- due
+			return
+		}
+		if c.chores.busy.Unlock(); err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+		}
+	})
+}
+
+func (c *controller) giveEvidence(w io.Writer, _ io.Reader) error {
+	if fresh, _ := c.ring.Fresh(); fresh {
+		return errors.New("it is in touch with a quorum, so the cluster needs no recovery")
+	}
+	evidence, err := c.folder().Backup()
+	if err != nil {
+		return err
+	}
+	return evidence.Write(w)
+}
+
+// withOrder passes on the order that starts a request, once that is shown to be signed.
+func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) error) func(io.Writer, io.Reader) error {
+	return func(w io.Writer, r io.Reader) error {
+		order, err := rescue.ReadOrder(r, c.lineage.Load())
+		if err != nil {
+			return err
+		}
+		return step(w, order, r)
+	}
+}
+
+// entered reports whether the controller holds the order's view, or a later one.
+func (c *controller) entered(order *rescue.Order) bool {
+	roster, latest := c.lineage.Load().At(order.Roster.Epoch), c.ring.Latest()
+	return roster != nil && roster.Hash == order.Roster.Hash && (c.opened >= roster.Epoch || latest != nil && latest.Header.Epoch >= roster.Epoch)
+}
+
+// judge reads the folder, and returns a chore if a check passes on it. The chore checks again, as votes go on until it starts.
+func (c *controller) judge(check func(snapshot.Snapshot, time.Time) error, what string, work func(rescue.Folder) error) error {
+	folder := c.folder()
+	passes := func() error {
+		held, err := folder.Inspect()
+		if err != nil {
+			return err
+		}
+		return check(held, time.Now())
+	}
+	if err := passes(); err != nil {
+		return err
+	}
+	return chore{what, func() error {
+		if err := passes(); err != nil {
+			return err
+		}
+		return work(folder)
+	}}
+}
+
+func (c *controller) seal(w io.Writer, order *rescue.Order, _ io.Reader) error {
+	if c.sealed == order.Token() || c.entered(order) {
+		_, err := w.Write(order.Promise(c.config.Key))
+		return err
+	}
+	return c.judge(order.MaySeal, fmt.Sprintf("be sealed for recovery %.12s", order.Digest()), func(f rescue.Folder) error { return f.SealFor(order) })
+}
+
+func (c *controller) enter(_ io.Writer, order *rescue.Order, r io.Reader) error {
+	if c.entered(order) {
+		return nil
+	}
+	var start snapshot.Snapshot
+	err := c.judge(order.MayEnter, fmt.Sprintf("enter recovery %.12s", order.Digest()), func(f rescue.Folder) error { return f.Recover(order, start, true) })
+	if _, due := errors.AsType[chore](err); !due {
+		return err
+	}
+	source, unread := snapshot.Read(r)
+	if unread == nil {
+		start, unread = order.Start(source)
+	}
+	if unread != nil {
+		return unread
+	}
+	return err
+}
+
+func (c *controller) withdraw(_ io.Writer, order *rescue.Order, _ io.Reader) error {
+	if err := order.CheckWithdrawal(); err != nil {
+		return err
+	}
+	if c.lineage.Load().Roster().Epoch >= order.Roster.Epoch {
+		return errors.New("it is too late: the controller has left the epoch that the order ends")
+	}
+	err := c.judge(order.MayWithdraw, fmt.Sprintf("withdraw recovery %.12s", order.Digest()), func(f rescue.Folder) error {
+		if err := f.SealFor(order); err != nil {
+			return err
+		}
+		return f.Abandon()
+	})
+	if errors.Is(err, rescue.ErrVotedSince) {
+		return nil // The order is void here already.
+	}
+	return err
+}
