@@ -95,6 +95,9 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		}
 	}
 	r.judgeDisk(config.Watermark, &state)
+	for _, f := range config.Replayed {
+		r.compare(r.ofThisEpoch(f.Certificate))
+	}
 	r.startProbe()
 	r.display.stored, r.display.gained = r.head.Place(), r.awake
 	r.publish(Commit{Head: r.head, CaughtUp: true})

@@ -115,7 +115,7 @@ func (n *Node) Start() {
 	}
 	w.log("%v starts at version %d %s", n, state.Head.View.Version(), state.Memory.GetLost())
 	w.Oracle.started(n, &state)
-	config := replica.Config{Signer: n.Signer, Workers: cmp.Or(w.config.Workers, 1+w.Rand.IntN(4)), Wall: n.Wall, Watermark: n.watermark}
+	config := replica.Config{Signer: n.Signer, Workers: cmp.Or(w.config.Workers, 1+w.Rand.IntN(4)), Wall: n.Wall, Watermark: n.watermark, Replayed: s.Replayed()}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.Rand.Uint64())
 	p := &process{machine: replica.New(n.clock(), config, state), store: s}
 	if n.Wrap != nil {

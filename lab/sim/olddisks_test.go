@@ -170,6 +170,10 @@ func TestALateWitnessHaltsEveryControllerForGood(t *testing.T) {
 		if s.run(late); !every(s.Nodes, (*Node).Fresh) {
 			t.Fatal("they have not gone on:", s.Summary())
 		}
+		if late == 4*promise {
+			each(s.Nodes, func(n *Node) { n.Kill(); n.Start() })
+			s.run(promise)
+		}
 		s.Nodes[3].Deliver(replica.Witnessed{Certificate: saved})
 		halted := func(n *Node) bool { return n.Status.Phase == replica.Halted && !n.Fresh() && n.Shown.View != nil }
 		s.await("all halt", promise/10, func() bool { return every(s.Nodes, halted) })
