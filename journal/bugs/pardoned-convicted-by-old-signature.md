@@ -1,5 +1,7 @@
 # pardoned-convicted-by-old-signature
 
+**Superseded** in what it says of pardons, which are now [a new key](../pardon-by-new-key.md).
+
 **Found by** the tester of the fixes to recoveries and convictions (a model), on seeing that the fix of [stamp-escapes-conviction](stamp-escapes-conviction.md) had taken
 the row "pardon" out of two tests. It was never released.
 

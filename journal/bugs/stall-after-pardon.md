@@ -1,5 +1,7 @@
 # stall-after-pardon
 
+**Superseded** in what it says of pardons, which are now [a new key](../pardon-by-new-key.md).
+
 **Found by** the engineer who measured the release (a model), in one run of `all-lies` in three; see [baseline.md](../baseline.md#a-pardon-takes-longer-than-four-seconds).
 
 **How it showed.** Two pardoned flooders were still shut out when two others began to lie, and nothing committed for 1.5 s. In the simulator, junk that the network holds until just after the pardons

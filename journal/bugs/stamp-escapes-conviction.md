@@ -1,5 +1,7 @@
 # stamp-escapes-conviction
 
+**Superseded** in what it says of pardons, which are now [a new key](../pardon-by-new-key.md).
+
 **Found by** the tester of liars (a model).
 
 **How it showed.** A forger stamped its batches with a pardon that it never had, and a leader signed two cuts under two incarnations. Both were fined, and neither was convicted.

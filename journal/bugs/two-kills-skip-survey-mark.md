@@ -1,5 +1,7 @@
 # two-kills-skip-survey-mark
 
+**Superseded.** The doubt is now [a mark in the stream](../rules-version.md#what-was-straightened-and-what-was-not), which no boot changes.
+
 **Found by** the tester of the switches' calls and of blame (a model), by reading the fix for [recovery-trusts-old-flows](recovery-trusts-old-flows.md), and then on seven real controllers. It was never released.
 
 **How it showed.** After a recovery from a backup, an agent that installs rules was killed twice, each time when its boot report had left and its next report had not. `audit` then named no switch, and
