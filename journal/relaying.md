@@ -1,0 +1,55 @@
+# Relaying for a switch that reaches no controller
+
+## The problem
+
+A switch's only way to the controllers was the management network. Two trials on the released programs showed the cost. A link was cut between two switches that had lost it, and a linearizable route
+crossed that link for 88 s. A policy was certified while a path's two switches had lost it, and 20 of 20 packets still missed the firewall 30 s later. In both, a neighbour that the controllers heard was
+exchanging keep-alives with them ten times a second. The journal had called the first inherent: "nobody who could report the cut is heard".
+
+## Options
+
+Only the last was built. The others were weighed on paper, so they have no numbers.
+
+| Option | Why not |
+|---|---|
+| A neighbour reports that the switch is cut off, and the view marks it absent | One stolen key could then move routes off any neighbour. It would not say which link is cut, nor bring any rule. |
+| A switch with no controller drops its services after a while | An outage of the management network would stop all traffic. |
+| Tunnel the switch's TLS over the links | It keeps every handshake and hint, needs sessions at each hop, and is tied to a transport that is due to be replaced. |
+| A guest session at the controller, which pushes receipts and rules to the carrier | It is quicker by up to one poll. But the controller must then remember the way back. Whoever replays a signed hello steals that way, a counter against replays must outlast the agent, and keying sessions by their way lets a liar invent enough ways to fill the table. |
+| **Signed polls, answered from the latest version** | Chosen. |
+
+An answer follows the path that its own poll gathered, so no table exists to be poisoned or filled. A replay costs its carrier's allowance, and submits only reports that the switch did sign. The whole poll is signed, and
+is verified first. That matters because a home gives a report its place before checking its signature, on TLS's word: a forged report from a carrier would have displaced the true one, and been blamed on the switch.
+The controller's side is one call, `poll.Desk.Answer`, which any transport can make.
+
+The price is polling. An idle switch that takes rules sends two polls a second, and new rules wait up to 500 ms. A controller keeps the last second of sealed rounds, and only while someone polls.
+
+## Details that came from trying to break it
+
+- **Loss is mended at each hop.** A decision can have 400 frames of 440 bytes. At 1% loss on each of 30 links, none would ever arrive whole.
+- **Polls and answers have a stream each.** In the first draft they shared one. A lying carrier at one end of a ring could then send answers of 1 MiB into the queue by which link-downs leave for the other end.
+- **Polls that have come further leave some of a link's allowance.** Each honest hop lengthens a path, so a liar cannot pass for nearer than it is, and its flood starves no switch between it and the carrier.
+  The first limit, 200 polls a second, then starved the far end of an honest row of 128, which sends 256. It is now 500.
+- **A switch uses every way in turn,** since a liar would claim the shortest. The switches that hand a poll on do take the shortest, but for one poll in four.
+- **The wait for an answer doubles only from the third miss.** Two of a carrier's three homes may lie. With doubling from the first, and 500 ms to start with, a change took 4.1 s past two such homes.
+
+## No storm
+
+A carrier needs a proof that is under 12 s old, and renews it by a heartbeat only while it is asked for a way. I first meant to have carriers stop after unanswered polls, but that allows about as many polls as the senders' own backing off.
+With 30 switches in a row, on the fake clock, each with a change to report:
+
+| Controllers dead | Polls that reach one | Frames in the first 20 s | In the next 160 s |
+|--:|--:|--:|--:|
+| 2 | 0 | 0 | 0 |
+| 5 or 7 | 0 | 232 | 580 |
+
+Keep-alives are 92,800 frames in those 160 s. When the controllers return, the first switches to connect would carry for all the rest, so each waits for a time that grows with its number. A controller also spends at most a fifth of a core on polls.
+That return was not tried at 120,000 switches.
+
+## What is left
+
+- A carrier reads what it carries, and can repeat a poll to read the same page again later. Sealing answers to the switch's key would end that.
+- Relayed reports pass the gateway's gate by, and are bounded only by that fifth of a core and the home's room.
+- A switch with f+1 connections never polls, since one of those is honest. If all three of its homes are stale while other controllers have a quorum, which needs nine controllers or an odd placement, only its scouts help.
+
+The tests are in `internal/switches/relay`, `internal/controller/poll`, `reporter/relaying_test.go` and `agent/relay_test.go`.
