@@ -49,6 +49,9 @@ type box struct {
 	stale  atomic.Int32
 	busy   atomic.Int32
 	dialed sync.Map
+	// installer is nil for a switch that only reports. lied says that it has refused a decision.
+	installer agent.Installer
+	lied      atomic.Bool
 	// uplink, unless nil, takes the place of TCP.
 	uplink transport.DialFunc
 	// frames counts those that it has sent, and mute loses them. While slow is locked, its listings and its disk hang.
@@ -112,7 +115,7 @@ func (r *ring) settle() {
 func (b *box) start() {
 	t := b.ring.t
 	a, err := agent.New(agent.Config{
-		Key: b.key, Trust: b.trust.Load(), Driver: b, Observer: b, Certificates: &b.ring.cache, Dial: b.dial, Schedule: b.ring.schedule,
+		Key: b.key, Trust: b.trust.Load(), Driver: b, Installer: b.installer, Observer: b, Certificates: &b.ring.cache, Dial: b.dial, Schedule: b.ring.schedule,
 		SaveTrust: func(trust *agent.Trust) error { b.hang(); b.trust.Store(trust); return nil }, KeepAlive: b.ring.keepAlive,
 	})
 	if err != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/controller/keeper"
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
+	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
@@ -122,6 +123,8 @@ type controller struct {
 	blocks    *blocklog.Log
 	keeper    *keeper.Keeper
 	rules     *dispatch.Dispatcher
+	decided   poll.Recent
+	polls     *poll.Desk
 	status    atomic.Pointer[status]
 	tally     *tally
 	metrics   *metrics
@@ -206,7 +209,8 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 	c.feed = api.NewFeed(c.blocks.Answer)
 	c.writer = newWriter(disk, mark, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
 	c.latency = latency{c.metrics.commit, c.metrics.late, map[ident.Switch]timed{}}
-	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.backed, Submit: c.submit, Hedged: c.hedged, Witnessed: c.witnessed, Testified: c.testified, Offence: c.tally.record, Connections: files.switches})
+	c.polls = poll.NewDesk(poll.Config{Ring: c.backed, Log: c.log, Submit: c.submit, Decision: c.decided.Newest})
+	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.backed, Submit: c.submit, Hedged: c.hedged, Polled: c.polls.Answer, Witnessed: c.witnessed, Testified: c.testified, Offence: c.tally.record, Connections: files.switches})
 
 	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held(), Held: c.held()}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"math"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -96,6 +97,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("cairn_term", "The current term.", float64(s.Term))
 	gauge("cairn_pending_entries", "Entries that this controller has taken as a home, and that are not yet final.", float64(s.Pending))
 	gauge("cairn_switch_connections", "Open connections from switches.", float64(c.gateway.Connections()))
+	gauge("cairn_relayed_switches", "Switches that have reached this controller through their neighbours in the last minute.", float64(c.polls.Relayed(time.Now())))
 	gauge("cairn_leader_deadline_seconds", "The time that the leader is given.", s.Deadline.Seconds())
 	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX2 or AVX-512 IFMA.", number(keys.Accelerated() == nil))
 	used, mapped := arena.Usage()
@@ -110,6 +112,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		gauge("cairn_version", "The latest final version.", float64(latest.Header.Version()))
 		gauge("cairn_version_age_seconds", "The age of the latest final version.", age.Seconds())
 		gauge("cairn_quarantined_links", "Links that are up against the plan.", float64(latest.View.NumQuarantined()))
+		gauge("cairn_contested_switches", "Unrevoked switches whose keys have two holders.", float64(len(latest.View.Contested())))
 		gauge("cairn_silent_switches", "Unrevoked switches that have not reported for 90 s, or ever.", float64(latest.View.NumSilent()))
 		p, now := latest.View.Plan(), latest.View.Time()
 		for _, d := range p.Drains() {

@@ -344,11 +344,6 @@ type SwitchHello struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Whether the switch takes decisions. One that only reports is sent none.
 	Installs bool `protobuf:"varint,2,opt,name=installs,proto3" json:"installs,omitempty"`
-	// The controllers that it knows to be convicted, in rising order.
-	Convicted []uint32 `protobuf:"varint,3,rep,packed,name=convicted,proto3" json:"convicted,omitempty"`
-	// Whether the switch fences its ports, and so has to know its wiring and which
-	// of its neighbours are revoked.
-	Fences bool `protobuf:"varint,8,opt,name=fences,proto3" json:"fences,omitempty"`
 	// The encoded commit Certificate of the switch's newest record, if it has one.
 	// It shows a controller that its disk is old, or that the log has forked.
 	Newest []byte    `protobuf:"bytes,9,opt,name=newest,proto3" json:"newest,omitempty"`
@@ -399,20 +394,6 @@ func (x *SwitchHello) GetEpoch() uint64 {
 func (x *SwitchHello) GetInstalls() bool {
 	if x != nil {
 		return x.Installs
-	}
-	return false
-}
-
-func (x *SwitchHello) GetConvicted() []uint32 {
-	if x != nil {
-		return x.Convicted
-	}
-	return nil
-}
-
-func (x *SwitchHello) GetFences() bool {
-	if x != nil {
-		return x.Fences
 	}
 	return false
 }
@@ -1048,10 +1029,7 @@ func (x *SilentPeers) GetMembers() []uint32 {
 // the stream, and so is a receipt. A home sends one:
 //   - first, with the switch's own enrolment;
 //   - when a report that it was sent commits, with the ports of its link-ups;
-//   - when the epoch or the convicted differ from what the switch last knew;
-//   - when the plan changes the switch's links, with those;
-//   - to a switch that fences, with its links and its neighbours' enrolments: at
-//     the start, and when a link changes or a neighbour's revocation does;
+//   - when the epoch changes, or its version differs from the switch's Holdings;
 //   - in answer to a query.
 type SwitchRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2145,12 +2123,10 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x1d\n" +
 	"\n" +
 	"waited_for\x18\x06 \x01(\rR\twaitedForB\x06\n" +
-	"\x04kind\"\xcf\x01\n" +
+	"\x04kind\"\x99\x01\n" +
 	"\vSwitchHello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\binstalls\x18\x02 \x01(\bR\binstalls\x12\x1c\n" +
-	"\tconvicted\x18\x03 \x03(\rR\tconvicted\x12\x16\n" +
-	"\x06fences\x18\b \x01(\bR\x06fences\x12\x16\n" +
+	"\binstalls\x18\x02 \x01(\bR\binstalls\x12\x16\n" +
 	"\x06newest\x18\t \x01(\fR\x06newest\x12(\n" +
 	"\x05holds\x18\n" +
 	" \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x16\n" +

@@ -30,6 +30,8 @@ type Config struct {
 	// Neither may block.
 	Share  func(*pb.DecisionSeal)
 	Decide func(ident.Switch, func() *pb.Decision)
+	// Sealed is given each sealed round.
+	Sealed func(time.Time, *decision.Set, *pb.DecisionSeal)
 	// Offence records a peer's bad input.
 	Offence func(ident.Member, error)
 	// Derived is told how long each round took.
@@ -38,8 +40,6 @@ type Config struct {
 
 // Dispatcher is one controller's part in deciding rules.
 type Dispatcher struct {
-	Recent Recent
-
 	config Config
 	wake   chan struct{}
 

@@ -117,7 +117,7 @@ type sending struct {
 
 func (d *Dispatcher) send(set *decision.Set, seal *pb.DecisionSeal, recent sent) {
 	now := time.Now()
-	d.Recent.Add(now, set, seal)
+	d.config.Sealed(now, set, seal)
 	maps.DeleteFunc(recent, func(_ ident.Switch, s sending) bool { return now.Sub(s.at) > resendAfter })
 	for sw, change := range set.Changes() {
 		if !bytes.Equal(recent[sw].change, change) {

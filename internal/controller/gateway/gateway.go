@@ -57,6 +57,8 @@ type Config struct {
 	Witnessed func(*pb.Certificate)
 	// Testified, if set, is given the changes of membership that a switch with an unknown roster has followed, unverified.
 	Testified func(*pb.Testimony)
+	// Polled answers a poll that a switch carries for another, or returns nil.
+	Polled func(now time.Time, carrier ident.Switch, poll *pb.RelayParcel) *pb.RelayParcel
 	// Offence records bad input against the TLS identity that sent it.
 	Offence func(who string, err error)
 	// Connections bounds the open connections. 0 means no bound.
@@ -167,11 +169,14 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 	g.line.call(load.spare)
 	hold := g.crowded.Load() && g.line.stands(load.spare)
 	for _, sw := range own {
-		for _, s := range g.sessionsOf(sw) {
+		sessions := g.sessionsOf(sw)
+		for _, s := range sessions {
 			if hold {
 				g.line.join(s)
 			}
-			s.streamMoved()
+			if s.streamMoved(); len(sessions) > 1 {
+				s.nudge() // The others may be of another holder of the key.
+			}
 		}
 	}
 	if p := v.View.Plan(); p.Hash() != g.plan {

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -30,7 +32,7 @@ func (g *Gateway) announcePlans(ctx context.Context) {
 		for _, s := range g.all() {
 			switch {
 			case int(s.sw) >= min(was.NumSwitches(), is.NumSwitches()) || sameWires(was, is, s.sw):
-				s.nudge() // Its writer tells it of revocations, and lets go of the old plan.
+				s.nudge() // Its writer tells it of its neighbours' keys, and lets go of the old plan.
 			case s.isNearest():
 				nearest = append(nearest, s)
 			default:
@@ -54,31 +56,16 @@ func (s *session) isNearest() bool {
 	return s.minds == 0
 }
 
-// appendPlanNews proves to a switch what the plan has changed about its links and its neighbours. A switch
-// that fences is sent both on a new connection too, since it may have missed a change.
-func (s *session) appendPlanNews(b []byte, v *provedVersion) []byte {
-	was, is := s.plan, v.View.Plan()
-	if s.plan = is; was == is || was == nil && !s.fences {
-		return b
-	}
-	rewired := was == nil || !sameWires(was, is, s.sw)
-	if rewired {
-		b = s.appendRecord(b, v, &pb.RecordScope{Floors: true})
-	}
-	if s.fences && (rewired || !sameRevocations(was, is, s.sw)) {
-		b = s.appendNeighbours(b, v)
+// appendPlanNews proves to a switch how the plan differs from what it holds of its links and neighbours. It looks
+// again whenever either has changed.
+func (s *session) appendPlanNews(b []byte, v *provedVersion, holds *pb.Holdings) []byte {
+	if p := v.View.Plan(); p != s.plan || !bytes.Equal(holds.GetWiring(), s.wiring) {
+		s.plan, s.wiring = p, holds.GetWiring()
+		b = s.appendRecords(b, v, poll.Wiring(p, s.sw, holds))
 	}
 	return b
 }
 
 func sameWires(was, is *plan.Plan, sw ident.Switch) bool {
 	return was.SameWiring(is) || slices.EqualFunc(was.LinksOf(sw), is.LinksOf(sw), func(a, b uint32) bool { return was.Link(a) == is.Link(b) })
-}
-
-// sameRevocations is for a switch that has the same neighbours in both plans.
-func sameRevocations(was, is *plan.Plan, sw ident.Switch) bool {
-	return !slices.ContainsFunc(is.LinksOf(sw), func(id uint32) bool {
-		peer := is.Link(id).From(sw).Peer
-		return was.Switch(peer).Revoked != is.Switch(peer).Revoked
-	})
 }

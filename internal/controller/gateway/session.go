@@ -14,8 +14,8 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
-	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -30,8 +30,6 @@ const (
 	maxQueries = 8
 	maxNotices = 2 * evidence.Window
 
-	// messageWork is what a message costs to read and answer, and the others what a query adds.
-	messageWork, keyWork, pageWork evidence.Work = 40, 8, 1500
 	// weightPerWork is the decoded memory that a unit of work pays for.
 	weightPerWork = 64
 )
@@ -68,6 +66,10 @@ type session struct {
 	// decision is the newest that has not been sent, if the switch installs any.
 	installs bool
 	decision func() *pb.Decision
+	// answers has those to the polls that the switch carries, encoded.
+	answers []byte
+	// holds is the switch's last word on what it has been proved.
+	holds *pb.Holdings
 	// newsDue says that it is the session's turn to be told what is new.
 	newsDue bool
 	// minds is the peer whose silence the switch wants to hear of, and toldSilent what it last heard.
@@ -81,9 +83,12 @@ type session struct {
 	excused, welcomed   bool
 	told                news
 	crowded, toldToHold bool
-	fences              bool
-	// plan is the one that the switch's news of its links is up to date with.
-	plan *plan.Plan
+	// heard is the holdings that it last took in. plan and wiring are the two that it last compared, and
+	// boot the last that ousted the switch's.
+	heard  *pb.Holdings
+	plan   *plan.Plan
+	wiring []byte
+	boot   uint64
 }
 
 func (s *session) close() {
@@ -117,7 +122,7 @@ func (s *session) read() {
 			s.gateway.config.Offence("switch "+s.name, err)
 			break
 		}
-		if !s.charge(messageWork + work) {
+		if !s.charge(poll.MessageWork + work) {
 			break
 		}
 	}
@@ -164,13 +169,19 @@ func (s *session) receive(frame []byte) (evidence.Work, error) {
 	}
 	switch kind := message.Kind.(type) {
 	case *pb.SwitchMessage_Hello:
-		return pageWork, s.hello(kind.Hello)
+		return poll.PageWork, s.hello(kind.Hello)
 	case *pb.SwitchMessage_Report:
 		return s.report(kind.Report, message.Copy, ident.Member(message.WaitedFor))
 	case *pb.SwitchMessage_Query:
 		return s.query(kind.Query)
 	case *pb.SwitchMessage_Testimony:
 		return s.testimony(kind.Testimony), nil
+	case *pb.SwitchMessage_Holds:
+		return s.setHoldings(kind.Holds)
+	case *pb.SwitchMessage_Contest:
+		return s.contest(kind.Contest)
+	case *pb.SwitchMessage_Relayed:
+		s.relayed(kind.Relayed)
 	case *pb.SwitchMessage_Mind:
 		s.mind(kind.Mind)
 	}
@@ -189,32 +200,52 @@ func onlyReport(message []byte) ([]byte, bool) {
 }
 
 func (s *session) hello(h *pb.SwitchHello) error {
-	if len(h.Convicted) > cert.MaxMembers {
-		return fmt.Errorf("the hello names %d convicted controllers", len(h.Convicted))
+	if _, err := s.setHoldings(h.Holds); err != nil {
+		return err
 	}
 	if err := s.gateway.witness(h.Newest); err != nil {
 		return fmt.Errorf("the hello's certificate: %w", err)
 	}
 	s.question(h.Roster)
-	s.epoch, s.told.epoch, s.fences = h.Epoch, h.Epoch, h.Fences
-	for _, id := range h.Convicted {
-		s.told.convicted = append(s.told.convicted, ident.Member(id))
-	}
+	s.epoch, s.told.epoch = h.Epoch, h.Epoch
 	s.owe(func() { s.greeted, s.installs = true, h.Installs })
 	return nil
+}
+
+// setHoldings returns the work of the records that a difference would call for.
+func (s *session) setHoldings(h *pb.Holdings) (evidence.Work, error) {
+	if err := receipt.CheckHoldings(h); err != nil {
+		return 0, err
+	}
+	// A copy lets go of the frame, and of whatever else was in it.
+	h = &pb.Holdings{Wiring: slices.Clone(h.GetWiring()), Convicted: h.GetConvicted(), Boot: h.GetBoot()}
+	s.owe(func() { s.holds = h })
+	return min(2*poll.PageWork+s.neighboursWork(), workBurst/2), nil
+}
+
+func (s *session) contest(raw []byte) (evidence.Work, error) {
+	e, err := evidence.Parse(raw)
+	if err != nil {
+		return 0, err
+	}
+	if v := s.gateway.config.Ring.Latest(); v != nil && poll.Contests(v.View, s.sw, e) {
+		s.gateway.config.Submit(e) // The switch sends it again if there is no room.
+	}
+	// A false one is verified by itself, and has no place in a stream that would bound its like.
+	return e.Work() + poll.PageWork, nil
+}
+
+func (s *session) neighboursWork() evidence.Work {
+	return poll.KeyWork * evidence.Work(len(s.gateway.config.Ring.Plan().LinksOf(s.sw)))
 }
 
 func (s *session) query(q *pb.RecordQuery) (evidence.Work, error) {
 	if err := receipt.CheckScope(q.GetScope()); err != nil {
 		return 0, err
 	}
-	scope := q.GetScope()
-	work := keyWork * evidence.Work(len(scope.GetEnrolments()))
+	work := poll.WorkOf(q.GetScope())
 	if q.GetNeighbours() {
-		work += keyWork * evidence.Work(len(s.gateway.config.Ring.Plan().LinksOf(s.sw)))
-	}
-	if scope.GetPorts() != nil || scope.GetFlows() != nil || scope.GetFloors() || scope.GetStandings() {
-		work += pageWork
+		work += s.neighboursWork()
 	}
 	s.owe(func() {
 		// A switch soon repeats its other queries, but waits seconds for a page of a survey.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 )
 
@@ -22,7 +23,7 @@ func TestAMessagePaysForItsPartsBeforeItIsDecoded(t *testing.T) {
 	}
 	emptyQuery := []byte{3<<3 | 2, 0}
 	parts := receipt.MaxSwitchMessage / len(emptyQuery)
-	if one, all := paid(emptyQuery), paid(bytes.Repeat(emptyQuery, parts)); one > float64(messageWork) || all < float64(parts) {
+	if one, all := paid(emptyQuery), paid(bytes.Repeat(emptyQuery, parts)); one > float64(poll.MessageWork) || all < float64(parts) {
 		t.Errorf("one part pays %v, and %d pay %v", one, parts, all)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -25,18 +26,10 @@ type provedVersion struct {
 // news is what every switch is told of when it changes.
 type news struct {
 	epoch     uint64
-	convicted []ident.Member
+	convicted []uint32
 }
 
-func newsOf(v *versions.Version) news {
-	n := news{epoch: v.Header.Epoch}
-	for _, m := range v.View.Plan().Roster().Members {
-		if v.View.Standing(m.ID).Convicted {
-			n.convicted = append(n.convicted, m.ID)
-		}
-	}
-	return n
-}
+func newsOf(v *versions.Version) news { return news{v.Header.Epoch, poll.Convicted(v.View)} }
 
 func (n news) equal(o news) bool { return n.epoch == o.epoch && slices.Equal(n.convicted, o.convicted) }
 
@@ -84,7 +77,10 @@ func (s *session) send(buffer []byte) []byte {
 func (s *session) appendOwed(b []byte) []byte {
 	g := s.gateway
 	// The turn for news is taken before the version is read, so that the version has the news.
-	newsDue := s.takeNewsDue()
+	newsDue, holds := s.takeNewsDue()
+	if holds != s.heard {
+		s.heard, s.told.convicted, newsDue = holds, holds.GetConvicted(), newsDue || !slices.Equal(holds.GetConvicted(), s.heard.GetConvicted())
+	}
 	v := g.latest()
 	// The lineage is read after the version, so that it reaches the version's epoch.
 	for s.epoch < g.config.Ring.Lineage().Roster().Epoch {
@@ -103,7 +99,7 @@ func (s *session) appendOwed(b []byte) []byte {
 	if crowded := g.crowded.Load(); crowded != s.crowded {
 		b, s.crowded = transport.AppendMessage(b, &pb.HomeMessage{Kind: &pb.HomeMessage_Crowded{Crowded: crowded}}), crowded
 	}
-	b = s.appendDecision(s.appendSilence(s.appendHold(b)))
+	b = s.appendRelayed(s.appendDecision(s.appendSilence(s.appendHold(b))))
 	if v == nil {
 		if !s.excused { // A switch that has yet to boot can sign nothing without a record, so this refusal names no report.
 			b, s.excused = transport.AppendMessage(b, refusalOf(evidence.Position{}, ErrStale)), true
@@ -112,6 +108,9 @@ func (s *session) appendOwed(b []byte) []byte {
 		return b
 	}
 
+	if boot := v.View.Position(s.sw).Boot; boot != s.boot && poll.Ousted(v.View, s.sw, holds) {
+		s.boot, s.welcomed = boot, false
+	}
 	if changed := !v.news.equal(s.told); newsDue && changed || !s.welcomed {
 		scope := &pb.RecordScope{Standings: changed}
 		if !s.welcomed {
@@ -119,7 +118,7 @@ func (s *session) appendOwed(b []byte) []byte {
 		}
 		b, s.welcomed, s.told = s.appendRecord(b, v, scope), true, v.news
 	}
-	b = s.appendPlanNews(b, v)
+	b = s.appendPlanNews(b, v, holds)
 	if scope, owed := s.takeReceipt(v.View.Position(s.sw)); owed {
 		b = s.appendRecord(b, v, scope)
 	}
@@ -131,7 +130,7 @@ func (s *session) appendOwed(b []byte) []byte {
 			}
 			return b
 		}
-		if b = s.appendAnswer(b, v, q); len(b) > writeSize {
+		if b = s.appendRecords(b, v, poll.Scopes(v.View.Plan(), s.sw, q)); len(b) > writeSize {
 			s.nudge()
 			return b
 		}
@@ -146,12 +145,12 @@ func (s *session) park(seen *versions.Version) {
 	}
 }
 
-func (s *session) takeNewsDue() bool {
+func (s *session) takeNewsDue() (bool, *pb.Holdings) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	due := s.newsDue
 	s.newsDue = false
-	return due
+	return due, s.holds
 }
 
 func (s *session) takeNotices() []*pb.HomeMessage {
@@ -195,24 +194,9 @@ func (s *session) takeQuery(version uint64) (q *pb.RecordQuery, early bool) {
 	return q, false
 }
 
-func (s *session) appendAnswer(b []byte, v *provedVersion, q *pb.RecordQuery) []byte {
-	if q.Neighbours {
-		return s.appendNeighbours(b, v)
-	}
-	return s.appendRecord(b, v, q.Scope)
-}
-
-// appendNeighbours proves the enrolments of the switch's planned neighbours.
-func (s *session) appendNeighbours(b []byte, v *provedVersion) []byte {
-	p := v.View.Plan()
-	var peers []uint32
-	for _, id := range p.LinksOf(s.sw) {
-		l := p.Link(id)
-		peers = append(peers, uint32(l.A+l.B-s.sw))
-	}
-	slices.Sort(peers)
-	for ids := range slices.Chunk(slices.Compact(peers), receipt.MaxEnrolments) {
-		b = s.appendRecord(b, v, &pb.RecordScope{Enrolments: ids})
+func (s *session) appendRecords(b []byte, v *provedVersion, scopes []*pb.RecordScope) []byte {
+	for _, scope := range scopes {
+		b = s.appendRecord(b, v, scope)
 	}
 	return b
 }

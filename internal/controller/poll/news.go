@@ -77,3 +77,8 @@ func Convicted(v *view.View) (convicted []uint32) {
 func Ousted(v *view.View, sw ident.Switch, holds *pb.Holdings) bool {
 	return holds.GetBoot() != 0 && v.Position(sw).Boot > holds.Boot
 }
+
+// Contests reports whether an entry that a switch has sent contests its own key, and is still to commit.
+func Contests(v *view.View, sw ident.Switch, e *evidence.Entry) bool {
+	return e.Contest != nil && ident.Switch(e.Contest.Switch) == sw && v.Screen(e) == nil
+}

@@ -6,6 +6,7 @@
 package poll
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -26,9 +27,13 @@ import (
 // Either may be spent a second ahead. Polls beyond that are dropped unread.
 const carrierRate, deskRate = 25_000, 200_000
 
+// lately is how long a switch counts as relayed after a poll.
+const lately = time.Minute
+
 // Config is what a Desk needs.
 type Config struct {
 	Ring *versions.Ring
+	Log  *slog.Logger
 	// Submit passes on an entry that its switch has signed a poll for.
 	Submit func(*evidence.Entry) bool
 	// Decision returns a switch's newest decision if that is recent and after a version, or else nil.
@@ -58,7 +63,7 @@ func NewDesk(config Config) *Desk {
 func (d *Desk) Relayed(now time.Time) int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.polledAt, func(_ ident.Switch, at time.Time) bool { return now.Sub(at) > time.Minute })
+	maps.DeleteFunc(d.polledAt, func(_ ident.Switch, at time.Time) bool { return now.Sub(at) > lately })
 	return len(d.polledAt)
 }
 
@@ -83,9 +88,9 @@ func (d *Desk) Answer(now time.Time, carrier ident.Switch, parcel *pb.RelayParce
 	if !ok {
 		return nil
 	}
-	d.mu.Lock()
-	d.polledAt[a.sw] = now
-	d.mu.Unlock()
+	if d.begins(now, a.sw) {
+		d.config.Log.Warn("a switch reaches the controllers only through its neighbours", "switch", v.View.Plan().Switch(a.sw).Name)
+	}
 
 	// The lineage is read after the version, so that it reaches the version's epoch.
 	if news := (&pb.EpochNews{Changes: d.config.Ring.News(poll.Epoch)}); len(news.Changes) > 0 {
@@ -107,6 +112,15 @@ func (d *Desk) Answer(now time.Time, carrier ident.Switch, parcel *pb.RelayParce
 		}
 	}
 	return &pb.RelayParcel{Path: parcel.Path, Content: a.content}
+}
+
+// begins notes that a switch has polled, and reports whether it had not lately.
+func (d *Desk) begins(now time.Time, sw ident.Switch) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	last := d.polledAt[sw]
+	d.polledAt[sw] = now
+	return now.Sub(last) > lately
 }
 
 func (d *Desk) allowance(carrier ident.Switch) *rate.Limiter {
@@ -185,6 +199,8 @@ func (a *answer) take(entries [][]byte, submit func(*evidence.Entry) bool) {
 		}
 		a.work += e.Work()
 		switch r := e.Report; {
+		case Contests(a.View, a.sw, e):
+			submit(e)
 		case r == nil || r.Switch != a.sw:
 		case r.Compare(a.View.Position(a.sw)) > 0:
 			submit(e)

@@ -3,10 +3,10 @@ package poll_test
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/dispatch"
 	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -23,7 +23,7 @@ type office struct {
 	*notary.Notary
 	*poll.Desk
 	now       time.Time
-	decided   dispatch.Recent
+	decided   poll.Recent
 	submitted []*evidence.Entry
 }
 
@@ -35,7 +35,7 @@ func newOffice() *office {
 	o := &office{now: time.Now()}
 	o.Notary = notary.New(must.Get(bootstrap.New(network, bootstrap.Options{N: 7, Seed: 1})), o.now)
 	o.Ring.SetFreshUntil(o.now.Add(24 * time.Hour))
-	o.Desk = poll.NewDesk(poll.Config{Ring: o.Ring, Decision: o.decided.Newest, Submit: func(e *evidence.Entry) bool {
+	o.Desk = poll.NewDesk(poll.Config{Ring: o.Ring, Log: slog.New(slog.DiscardHandler), Decision: o.decided.Newest, Submit: func(e *evidence.Entry) bool {
 		o.submitted = append(o.submitted, e)
 		return true
 	}})

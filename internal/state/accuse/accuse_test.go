@@ -61,6 +61,7 @@ func TestLiesInBlocksAndBatchesConvict(t *testing.T) {
 		"forged countersignature": {n.S[0].Report(good, shortCut).Raw, accuse.Forged},
 		"replayed up":             {n.Blocks[1].Entries[0], accuse.Replayed},
 		"replayed boot":           {n.Blocks[0].Entries[1], accuse.Replayed},
+		"forged contest":          {evidence.SignContest(n.Plan.Cluster(), thief.Key, thief.ID, 1), accuse.Forged},
 		"junk":                    {[]byte{1, 2, 3}, accuse.Malformed},
 		"empty":                   {nil, accuse.Malformed},
 	} {

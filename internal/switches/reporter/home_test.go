@@ -61,6 +61,10 @@ func (c *conn) receive(message *pb.SwitchMessage) {
 		c.minds = ident.Member(kind.Mind)
 	case *pb.SwitchMessage_Relayed:
 		c.relayed(kind.Relayed)
+	case *pb.SwitchMessage_Contest:
+		if e := must.Get(evidence.Parse(kind.Contest)); w.lies[c.home] == nil && poll.Contests(w.View(), c.node.id, e) {
+			must.Pass(w, w.Submit(e.Raw))
+		}
 	case *pb.SwitchMessage_Holds:
 		c.holds = kind.Holds
 		c.proveWiring()

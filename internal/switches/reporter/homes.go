@@ -101,7 +101,7 @@ func (m *Machine) Connected(now time.Time, id ident.Member) {
 	m.homes.all = append(m.homes.all, h)
 	m.homes.choice.Connected(id)
 	m.homes.lonelySince, m.homes.joinedAt = time.Time{}, now
-	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Roster: m.lineage.Roster().Hash[:], Installs: m.config.Installs, Fences: m.config.Fences, Convicted: m.holds().Convicted, Holds: m.holds(), Newest: m.stream.witness.show()}
+	hello := &pb.SwitchHello{Epoch: m.lineage.Roster().Epoch, Roster: m.lineage.Roster().Hash[:], Installs: m.config.Installs, Holds: m.holds(), Newest: m.stream.witness.show()}
 	m.out.Send = append(m.out.Send, Envelope{id, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Hello{Hello: hello}}})
 	m.testify(id)
 	m.survey.askAgain(now)

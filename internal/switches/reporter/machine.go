@@ -88,6 +88,7 @@ type Machine struct {
 	wiring wiringWatch
 
 	holdings holdings
+	contest  contest
 	relaying relaying
 }
 
@@ -125,9 +126,10 @@ func (m *Machine) Flush(now time.Time) Effects {
 	m.signReports()
 	m.sendReports()
 	m.tickScout()
+	contestWake := m.tickContest()
 	relayWake := m.relaying.flush(role)
 	out := m.out
-	out.Wake = earliest(m.homesWake(), m.ports.wake, m.surveyWake(), m.streamWake(), listingWake, wiringWake, roleWake, relayWake)
+	out.Wake = earliest(m.homesWake(), m.ports.wake, m.surveyWake(), m.streamWake(), listingWake, wiringWake, roleWake, relayWake, contestWake)
 	m.out = Effects{Send: out.Send[:0], Frames: out.Frames[:0]}
 	return out
 }

@@ -174,6 +174,9 @@ func (r *relaying) Poll() []byte {
 		}
 		poll.Entries = append(poll.Entries, entry)
 	}
+	if entry := m.contestEntry(); entry != nil {
+		poll.Entries = append(poll.Entries, entry)
+	}
 	body, _ := poll.MarshalVT() // It never fails.
 	signed := &pb.SignedPoll{Key: m.config.Key.Public().Bytes(), Signature: m.config.Key.Sign(keys.Poll, m.lineage.Cluster(), ident.Sum(body)), Poll: body}
 	raw, _ := signed.MarshalVT() // It never fails.

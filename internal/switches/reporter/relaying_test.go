@@ -1,6 +1,7 @@
 package reporter_test
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ func relayingWorld(t *testing.T, switches int, seed uint64) *world {
 	w.keepAlive, w.fences = 100*time.Millisecond, true
 	w.Ring.SetFreshUntil(time.Now().Add(24 * time.Hour))
 	w.desk = poll.NewDesk(poll.Config{
-		Ring:     w.Ring,
+		Ring: w.Ring, Log: slog.New(slog.DiscardHandler),
 		Submit:   func(e *evidence.Entry) bool { return w.Submit(e.Raw) == nil },
 		Decision: func(time.Time, ident.Switch, uint64) *pb.Decision { return nil },
 	})

@@ -214,7 +214,9 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	case !s.booted:
 		m.claimPassed(before)
 	case seen.Position != before.Position || seen.Hash != before.Hash:
-		m.reboot(s.witness.blame(seen))
+		why := s.witness.blame(seen)
+		m.contest.raised = m.contest.raised || errors.Is(why, ErrStolenKey)
+		m.reboot(why)
 	case len(s.window) > 0 && (blockTime >= s.passedAt+stuckGap.Microseconds() || blockTime < s.passedAt) && m.homes.find(proof.Home).calm(m.now):
 		s.passedAt = blockTime
 		if s.passedBy++; s.passedBy > stuckProofs && s.resends >= stuckProofs && !m.homes.allBusy() {

@@ -3,6 +3,7 @@ package notary
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
+	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -26,6 +28,8 @@ type Homes struct {
 	Gateways []*gateway.Gateway
 	// Stale stops the blocks, and has the gateways refuse reports. Busy has them find no room.
 	Stale, Busy atomic.Bool
+	// Decided has the decisions for switches that poll.
+	Decided poll.Recent
 	// Offences gets what the gateways record, while it has room.
 	Offences chan error
 }
@@ -46,10 +50,9 @@ func Serve(t testing.TB, network *netfile.Network) *Homes {
 	t.Cleanup(running.Wait)
 	for i, l := range listeners {
 		var g *gateway.Gateway
-		g = gateway.New(gateway.Config{
-			Key: cluster.Controllers[i], Ring: h.Ring, Offence: h.offence,
-			Submit: func(e *evidence.Entry) bool { return h.take(g, e) },
-		})
+		submit := func(e *evidence.Entry) bool { return h.take(g, e) }
+		polls := poll.NewDesk(poll.Config{Ring: h.Ring, Log: slog.New(slog.DiscardHandler), Submit: submit, Decision: h.Decided.Newest})
+		g = gateway.New(gateway.Config{Key: cluster.Controllers[i], Ring: h.Ring, Offence: h.offence, Submit: submit, Polled: polls.Answer})
 		h.Gateways = append(h.Gateways, g)
 		running.Go(func() {
 			if err := g.Serve(ctx, l); err != nil {
@@ -66,7 +69,7 @@ func (h *Homes) take(g *gateway.Gateway, e *evidence.Entry) bool {
 	if h.Busy.Load() {
 		return false
 	}
-	if err := h.Submit(e.Raw); err != nil {
+	if err := h.Submit(e.Raw); err != nil && e.Report != nil {
 		g.Refuse(e.Report.Switch, e.Report.Position, err)
 	}
 	return true

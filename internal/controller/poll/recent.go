@@ -1,4 +1,4 @@
-package dispatch
+package poll
 
 import (
 	"slices"
