@@ -198,3 +198,22 @@ func TestASwitchShowsARivalMembershipAndTheNextOrderSupersedesIt(t *testing.T) {
 	s.AwaitSaved() // The switches have crossed.
 	s.AwaitRoute()
 }
+
+// Nobody lies, and every survivor's disk is from before a change.
+func TestADraftNamesTheChangesThatItWouldLose(t *testing.T) {
+	s := startSite(t, 4)
+	s.stop("c3", "c4")
+	for _, name := range []string{"c3", "c4"} {
+		s.must(os.CopyFS(filepath.Join(s.Dir, name+".old"), os.DirFS(filepath.Join(s.Dir, name, "data"))))
+	}
+	s.start("c3", "c4")
+	s.AwaitSaved()
+	s.change("--rate 4000")
+	s.kill(s.Names...)
+	for _, name := range []string{"c3", "c4"} {
+		s.remove(name + "/data")
+		s.must(os.Rename(filepath.Join(s.Dir, name+".old"), filepath.Join(s.Dir, name, "data")))
+	}
+	s.seal(s.beginRecovery(), "c3", "c4")
+	s.refused("cairnctl recover draft recovery c3.sealed c4.sealed --remove c1,c2"+s.keygens("c5", "c6"), "4000 updates a second")
+}

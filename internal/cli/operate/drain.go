@@ -93,6 +93,7 @@ func (connect Connect) onCall(cmd *cobra.Command, draft func(*plan.Plan, time.Ti
 			if err != nil {
 				return err
 			}
+			cluster.certified(cmd, p)
 			return show(outcomeOf(p, asOf))
 		})
 	}

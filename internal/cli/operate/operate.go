@@ -16,8 +16,10 @@ import (
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli/change"
 	"github.com/cairn-sdn/cairn/internal/cli/read"
+	"github.com/cairn-sdn/cairn/internal/process/sealed"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
+	"github.com/cairn-sdn/cairn/internal/setup/desk"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 )
@@ -45,6 +47,15 @@ type Connection struct {
 	// Reader is the key that the connection was made with.
 	Reader keys.Public[keys.Reader]
 	Close  func()
+	// Keep saves the receipt of a change that the connection has just seen certified.
+	Keep func(*plan.Change) error
+}
+
+// certified keeps a receipt of a change. The change stands whether or not that works.
+func (c *Connection) certified(cmd *cobra.Command, p *change.Proposal) {
+	if err := c.Keep(p.Change); err != nil {
+		cmd.PrintErrf("warning: this desk has no receipt of the change, so a recovery could lose it unseen: %v\n", err)
+	}
 }
 
 // Connect opens the cluster.
@@ -61,7 +72,10 @@ func Dial(configPath func() string) Connect {
 		if err != nil {
 			return nil, err
 		}
-		return &Connection{liveCluster{change.Reader{Client: c}}, loaded.Key.Public(), c.Close}, nil
+		keep := func(certified *plan.Change) error {
+			return desk.Of(loaded).Keep(c.Trust(), sealed.Open(c).Newest(), certified)
+		}
+		return &Connection{liveCluster{change.Reader{Client: c}}, loaded.Key.Public(), c.Close, keep}, nil
 	}
 }
 

@@ -60,7 +60,7 @@ func (c *cluster) connect() (*Connection, error) {
 			c.plan, err = plan.ParseGenesis(genesis)
 		}
 	}
-	return &Connection{c, reader.Public(), func() {}}, err
+	return &Connection{c, reader.Public(), func() {}, func(*plan.Change) error { return nil }}, err
 }
 
 func (c *cluster) Membership() client.Membership {

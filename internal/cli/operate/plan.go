@@ -275,6 +275,7 @@ says whether the switches have reported that it is in force.`,
 			} else if err != nil {
 				return err
 			}
+			cluster.certified(cmd, p)
 			o := outcomeOf(p, asOf)
 			o.Enforcement = awaitEnforcement(ctx, cluster, p.Base, p.Next)
 			return show(o)

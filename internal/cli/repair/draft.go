@@ -84,7 +84,11 @@ count as survivors. This desk's own receipts are always read.`,
 		}
 		roster, err := change.RecoveryRoster(salvage.View.Plan(), *remove, cards.Members)
 		if err != nil {
-			return err
+			var names []string
+			for _, m := range salvage.Lineage.Roster().Members {
+				names = append(names, m.Name)
+			}
+			return fmt.Errorf("%w; the evidence leads to epoch %d, whose controllers are %q", err, salvage.Lineage.Roster().Epoch, names)
 		}
 		for _, rival := range found.rivals {
 			salvage.Supersede(rival)

@@ -31,6 +31,14 @@ func (w *Witness) See(c *pb.Certificate) {
 	}
 }
 
+// Newest returns the certificate, or nil.
+func (w *Witness) Newest() *pb.Certificate {
+	if newest := w.newest.Load(); newest != nil {
+		return newest.certificate
+	}
+	return nil
+}
+
 // Audience remembers when one server was last shown a certificate. Its zero value is ready for use.
 type Audience struct{ shown atomic.Pointer[time.Time] }
 
