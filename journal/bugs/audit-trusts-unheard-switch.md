@@ -1,5 +1,7 @@
 # audit-trusts-unheard-switch
 
+**Superseded** as to the first 90 s: see [silent-cut-not-relayed](silent-cut-not-relayed.md).
+
 **Found by** the tester of the fixes to links and gates (a model), on real bridges.
 
 **How it showed.** A switch was revoked, and then given a flow round the firewall. All 20 packets took it. `audit` was clean with nothing unfollowed, and `trace` showed the way through

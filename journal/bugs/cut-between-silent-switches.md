@@ -1,5 +1,7 @@
 # cut-between-silent-switches
 
+**Superseded** for switches that have a neighbour which is heard: see [silent-cut-not-relayed](silent-cut-not-relayed.md).
+
 **Found by** the tester of the plan and the operator's tools (a model).
 
 **How it showed.** In a quiet network a cut link between two silent switches was still routed over, unmarked, after 165 s.

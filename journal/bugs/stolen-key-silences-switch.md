@@ -1,5 +1,7 @@
 # stolen-key-silences-switch
 
+**Contained since:** the switch is now marked and routed round. See [contested-keys.md](../contested-keys.md). The silence itself is inherent, and its test is now `TestAThiefCannotSilenceASwitchUnmarked`.
+
 **Found by** the engineer of the lies (a model), in a drill with `jam`.
 
 **How it showed.** The robbed switch's updates waited for about a minute. In the simulator a thief begins a new boot after each of the switch's. The switch boots five times, and none of its later reports commits.

@@ -6,6 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -15,7 +16,8 @@ func (d *drill) contest(signer, sw ident.Switch) []byte {
 
 func TestCheckerAgreesOnContestedSwitches(t *testing.T) {
 	d := smallDrill(t, 1, 1)
-	d.commit(d.contest(0, 0), d.report(0), d.contest(3, 3))
+	d.w.Faults = []workload.Fault{{Lie: workload.Lie{Stolen: d.w.Network.Switches[0].Name}}}
+	d.commit(d.contest(0, 0), d.report(0))
 	d.ask(d.w.Queries...)
 	s, key := d.w.Network.Switches[0], keys.FromSeed[keys.Switch](ident.Sum([]byte("new")))
 	d.commit(d.change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: s.Name, Region: s.Region, Role: string(s.Role), Key: key.Public().Bytes()}}}))

@@ -164,6 +164,7 @@ var doctored = []struct {
 		d.Switches[ends[1]] = d.Switches[ends[0]]
 		d.commit(d.reportUp(0, 1))
 	}},
+	{"contest of a key that is safe", check.Blame, "nobody had stolen it", func(d *drill) { d.commit(d.contest(0, 0)) }},
 	{"contest by another switch", check.Evidence, "did not sign the contest", func(d *drill) { d.commit(d.contest(1, 0)) }},
 	{"revoked switch", check.Evidence, "may not speak", func(d *drill) {
 		s := d.w.Network.Switches[0]

@@ -33,7 +33,15 @@ func (c *checker) checkSettled(version uint64) bool {
 // between two such switches.
 func (c *checker) checkWorkload(version uint64) {
 	w, p := c.workload(), c.model.plan
-	if w == nil || !c.checkSettled(version) {
+	if w == nil {
+		return
+	}
+	for _, s := range p.switches {
+		if s.contested != 0 && s.name != workload.Stolen(w.Faults) {
+			c.violate(Blame, "the key of %s has been contested, but nobody had stolen it", s.name)
+		}
+	}
+	if !c.checkSettled(version) {
 		return
 	}
 	for _, s := range w.Network.Switches {

@@ -160,7 +160,8 @@ type answer struct {
 // add appends a message if it fits. The switch asks again for one that does not.
 func (a *answer) add(m *pb.HomeMessage) {
 	raw, _ := (&pb.PollAnswer{Messages: []*pb.HomeMessage{m}}).MarshalVT() // It never fails.
-	if a.work += evidence.Work(len(raw) / 256); len(a.content)+len(raw) <= receipt.MaxAnswer {
+	// At this price a carrier's answers stay under the rate at which it reads, and so hold up none of its own receipts.
+	if a.work += evidence.Work(len(raw) / 128); len(a.content)+len(raw) <= receipt.MaxAnswer {
 		a.content = append(a.content, raw...)
 	}
 }

@@ -210,7 +210,7 @@ export class Inspector {
 
   /** Its links are one line each, in the order of their ports, so that none moves when another fails. @param {SwitchInfo} info */
   #switch(info) {
-    const { name, role, region, flowCount = 0, links = [], silent, revoked, drained } = info, dead = isDead(info), id = this.map.ids.get(name);
+    const { name, role, region, flowCount = 0, links = [], silent, contested, revoked, drained } = info, dead = isDead(info), id = this.map.ids.get(name);
     const drainedPorts = this.state?.links.drainedDown.flatMap((l) => l.a === id ? [l.aPort] : l.b === id ? [l.bPort] : []) ?? [];
     const byPort = links.toSorted((a, b) => a.aPort.localeCompare(b.aPort, "en", { numeric: true }));
     const unusable = byPort.filter((l) => !l.usable);
@@ -220,7 +220,7 @@ export class Inspector {
     const state = (l) => l.usable ? `${l.unvouched ? "unvouched, " : ""}cost ${count(l.cost ?? 0)}`
       : l.quarantined ? "quarantined" : l.up ? "not in use" : drainedPorts.includes(l.aPort) ? "drained, down" : "down";
     show("switch-facts", `${role} in ${region} · ${count(links.length - unusable.length)}/${several(links.length, "link")} usable · ${several(flowCount, "flow")}`);
-    show("switch-troubles", element("b", "toned warn", Object.entries({ dead, silent, revoked, drained }).filter(([, is]) => is).map(([word]) => word).join(", ")));
+    show("switch-troubles", element("b", "toned warn", Object.entries({ dead, silent, contested, revoked, drained }).filter(([, is]) => is).map(([word]) => word).join(", ")));
     showRows("switch-links", byPort.map((l) => [JSON.stringify([l.aPort, l.b, l.bPort]),
       [element("span", "line", `port ${l.aPort} to `, this.#link(l.b)), element("span", tone(l), state(l))]]));
     show("switch-reasons", ...unusable.map((l) => element("li", "dim", element("b", tone(l), `port ${l.aPort} `), l.why ?? "")));

@@ -32,7 +32,7 @@ interface LinkInfo {
 }
 interface SwitchInfo {
   name: string; region: string; role: string; flowCount?: number; links?: LinkInfo[];
-  silent?: boolean; revoked?: boolean; drained?: boolean;
+  silent?: boolean; contested?: boolean; revoked?: boolean; drained?: boolean;
 }
 
 // A place on the chart is drawn at (x * scale + dx, y * scale + dy).
