@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/view"
@@ -65,6 +66,12 @@ func (f *filler) pass(ctx context.Context, gaps archive.Gaps) (gained bool) {
 			f.log.Warn("cannot fill a gap in the archive", "error", err)
 		}
 	}
+	changes := func(gap backfill.Span) { try(gap.End(), func() (bool, error) { return false, f.keepChanges(ctx, gap) }) }
+	for _, gap := range gaps.Blocks {
+		if gap.Last-gap.After > catchup.MaxRunBlocks { // It takes long to fill, and these are what is looked for first.
+			changes(gap)
+		}
+	}
 	for _, version := range gaps.Views {
 		try(version, func() (bool, error) { return f.mend(ctx, version) })
 	}
@@ -81,7 +88,7 @@ func (f *filler) pass(ctx context.Context, gaps archive.Gaps) (gained bool) {
 	}
 	for _, gap := range gaps.Blocks {
 		if !gained {
-			try(gap.End(), func() (bool, error) { return false, f.keepChanges(ctx, gap) })
+			changes(gap)
 		}
 	}
 	return gained
@@ -181,7 +188,7 @@ func (f *filler) cross(ctx context.Context, r backfill.Recovery) (gained bool, e
 	return err == nil, err
 }
 
-// keepChanges saves the changes of the plan in a gap whose other blocks nobody has.
+// keepChanges saves the changes of the plan in a gap, which controllers keep for longer than other blocks.
 func (f *filler) keepChanges(ctx context.Context, gap backfill.Span) error {
 	changes := f.fetcher.Changes(ctx, f.sources(), f.lineage, gap)
 	if len(changes) == 0 {

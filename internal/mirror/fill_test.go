@@ -5,9 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/mirror"
+	"github.com/cairn-sdn/cairn/internal/replica/catchup"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -46,6 +48,7 @@ func TestAnArchiveFillsItsGapWhenAControllerThatHasTheBlocksReturns(t *testing.T
 	m.start()
 
 	keepOnDisk(t, cluster, true, steps[:2]...)
+	m.awaitMetric("cairn_mirror_missing_versions 3")
 	m.mustHavePlanHistory([]uint64{2}, 1)
 	keepOnDisk(t, cluster, true, steps[2:]...)
 	m.mustHavePlanHistory([]uint64{4, 2}, 0)
@@ -54,6 +57,25 @@ func TestAnArchiveFillsItsGapWhenAControllerThatHasTheBlocksReturns(t *testing.T
 	if h, err := m.History(t.Context(), "hub", "1", 0, 1); err != nil || len(h.Events) != 1 || h.Events[0].Version != 6 || h.Events[0].Link.Up {
 		t.Errorf("the link went down in the gap, and its history is %v, %v", h, err)
 	}
+}
+
+func TestAnArchiveThatWasLongAwayLeapsAndFillsAfterwards(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, true)
+	m.stop()
+	steps := []chain.Step{cluster.Pause(10 * time.Minute)}
+	for range catchup.MaxRunBlocks {
+		steps = append(steps, cluster.Commit())
+	}
+	log := keepOnDisk(t, cluster, true, steps[0])
+	for _, s := range steps[1:] {
+		log.Add(catchup.Keep(s.Head.Finals([]*pb.Block{s.Block})))
+	}
+	cluster.Certify()
+	m.start()
+	m.await(cluster.Head.Header.Version(), false)
+	m.awaitGaps(0)
+	m.awaitMetric("cairn_mirror_leaps_total 1")
 }
 
 func TestDamagedFilesOfAnArchiveAreFetchedAgain(t *testing.T) {
