@@ -90,8 +90,8 @@ func (r *Replica) checkWhole() bool {
 		}
 		parcels, known := c.whole[n.Hash]
 		if !known {
-			// What a quorum locked under earlier rules has to go through, although these might not admit it.
-			parcels = derive.Split(n.Block.Entries, n.Certified() || n.Locked() && r.head.View.Rules() < evidence.CurrentRules)
+			// What passed under earlier rules may be locked, and has to go through, although these might not admit it.
+			parcels = derive.Split(n.Block.Entries, n.Certified() || n.Vetted() && r.head.View.Rules() < evidence.CurrentRules)
 			c.whole[n.Hash] = parcels
 		}
 		if c.checker.Hurry(parcels); n.Parent() == nil || c.busy() {

@@ -11,9 +11,12 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // The archive holds the four data folders of a cluster of release eb3a524, whose leaders signed whole blocks. It was
@@ -56,6 +59,42 @@ func TestFoldersFromBeforeLanesOpenWholeAndGoOn(t *testing.T) {
 	for _, m := range c.members {
 		if m.last.Phase != Voting || len(m.offences) > 0 {
 			t.Errorf("c%d is %s, and holds %v against its peers", m.id, m.last.Phase, m.offences)
+		}
+	}
+}
+
+// The upgrade came between a block's lock and its certificate. This release would admit neither its pardon nor its header.
+func TestABlockThatAnEarlierReleaseLockedIsCommitted(t *testing.T) {
+	c := foundCluster(t, 4, 2, false)
+	var wire pb.PlanChange
+	must.Pass(t, wire.UnmarshalVT(must.Get(c.Plan.NewChange(&pb.PlanEdit{Promise: plan.WirePromise(plan.DefaultLatency, 1)}, "")).Body))
+	wire.Edit = must.Get((&pb.PlanEdit{Pardons: []uint32{2}}).MarshalVT())
+	pardon := c.Entry(evidence.Wrap(evidence.KindChange, (&plan.Signed{Body: must.Get(wire.MarshalVT())}).Bytes()))
+	anchor, roster := c.member(1).stored.Head, c.Plan.Roster()
+	ed, at := anchor.View.Edit(), anchor.Header.Time+1
+	must.Pass(t, ed.Apply(pardon, at))
+	h := cert.Header{
+		Epoch: 1, Term: 1, Height: 1, Time: at, Proposer: 1, Incarnation: roster.Member(1).FirstIncarnation, Pardon: 7,
+		Parent: anchor.Header.Hash(), ParentRoot: anchor.Header.Root, Entries: cert.ListHash([]ident.Hash{pardon.ID}), Root: ed.Finish(1, at).Root(),
+	}
+	hash := h.Hash()
+	var votes []*pb.Vote
+	for _, m := range c.members {
+		votes = append(votes, c.Signer(m.id).SignVote(&pb.Vote{Kind: cert.Prepare, Epoch: 1, Roster: roster.Hash[:], Term: 1, Height: 1, Block: hash[:], Stamp: &pb.Stamp{}}))
+	}
+	for _, m := range c.members {
+		if m.id < 4 { // c3 has only prepared it, and c4 has not seen it.
+			m.stored.Blocks = []*pb.Block{{Header: h.Bytes(), Entries: [][]byte{pardon.Raw}}}
+		}
+		if m.id < 3 {
+			m.stored.Lock = cert.Certify(h.Bytes(), votes[:3])
+		}
+		c.start(m.id)
+	}
+	c.run(3 * time.Second)
+	for _, m := range c.members {
+		if v := m.head.View; v.Plan().Pardon(2) == 0 || v.Rules() != evidence.CurrentRules || len(m.offences) > 0 {
+			t.Errorf("c%d is under rules %d, has the nonce %d, and holds %v against its peers", m.id, v.Rules(), v.Plan().Pardon(2), m.offences)
 		}
 	}
 }

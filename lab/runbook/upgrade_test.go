@@ -100,6 +100,13 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	u.saveFlow()
 	u.await("cairnctl route a b --mirror "+u.mirror, "fresh\ncost 10")
 
+	u.stop("mirror")
+	u.programs = earlier
+	u.refused("cairn mirror --config mirror.toml", "")
+	u.programs = present
+	u.launch("mirror", "cairn mirror --config mirror.toml")
+	u.await("cairnctl route a b --mirror "+u.mirror, "fresh\ncost 10")
+
 	// All that was stored is read as it was.
 	u.run("cairnctl export csv after" + past)
 	for _, table := range []string{"links.csv", "flows.csv"} {

@@ -127,7 +127,7 @@ func (c *Core[S]) Check(n *Node[S], content Content[S]) error {
 		return nil
 	}
 	made := c.child(n.parent, n.Header.Term, n.Header.Opening, &content)
-	if n.locked {
+	if n.Vetted() {
 		made.Pardon = n.Header.Pardon // An earlier release may have made it.
 	}
 	if made != n.Header {

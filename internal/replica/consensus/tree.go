@@ -59,6 +59,9 @@ func (n *Node[S]) Certified() bool { return n.certified }
 // Locked reports whether a quorum is known to have prepared the block.
 func (n *Node[S]) Locked() bool { return n.locked }
 
+// Vetted reports whether an honest controller has checked the block before, perhaps as an earlier release.
+func (n *Node[S]) Vetted() bool { return n.locked || n.stored }
+
 // newNode reads a block's header only.
 func newNode[S State](b *pb.Block) (*Node[S], error) {
 	h, err := cert.ParseHeader(b.GetHeader())
