@@ -204,7 +204,11 @@ func (c *chaos) disaster() bool {
 	// Under the founding roster these survivors hold all that is needed, so a refusal is a fault.
 	mayRefuse := c.reshuffled
 	c.reshuffled = true
-	err := c.Operators.Recover(survivors)
+	recoverFrom := c.Operators.Recover
+	if c.oneIn(2) {
+		recoverFrom = c.Operators.RecoverFromDesk
+	}
+	err := recoverFrom(survivors)
 	if mayRefuse && errors.Is(err, rescue.ErrLoss) {
 		c.tally.Faults["recovery refused"]++
 		return false

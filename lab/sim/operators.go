@@ -110,6 +110,22 @@ func (op *Operators) order(files map[string]snapshot.Snapshot, kept []*Node, acc
 	if err != nil {
 		return nil, start, nil, err
 	}
+	order, start, joiners, err := op.sign(salvage, kept, acceptLoss)
+	if err != nil {
+		return nil, start, nil, err
+	}
+	lineage, err := order.Signed()
+	if err != nil {
+		return nil, start, nil, err
+	}
+	w.Oracle.recovered(lineage, salvage.View, acceptLoss)
+	w.log("the operators recover version %d, and keep %v", salvage.View.Version(), kept)
+	return order, start, joiners, nil
+}
+
+// sign is order without the oracle's leave to begin the epoch. Whoever enters the order canvasses from now on.
+func (op *Operators) sign(salvage *rescue.Salvage, kept []*Node, acceptLoss bool) (_ *rescue.Order, start snapshot.Snapshot, joiners []*Node, _ error) {
+	w := op.world
 	gone := where(w.Members(), func(n *Node) bool { return !slices.Contains(kept, n) })
 	roster, joiners := op.draftRoster(salvage.View.Plan(), gone, len(gone))
 	// The tool refuses a clock that is behind the version, so after wrong clocks the operators set theirs ahead.
@@ -123,12 +139,7 @@ func (op *Operators) order(files map[string]snapshot.Snapshot, kept []*Node, acc
 			return nil, start, nil, err
 		}
 	}
-	lineage, err := order.Signed()
-	if err != nil {
-		return nil, start, nil, err
-	}
-	w.Oracle.recovered(lineage, salvage.View, acceptLoss)
-	w.log("the operators recover version %d, and keep %v", salvage.View.Version(), kept)
+	w.canvass(order)
 	return order, start, joiners, nil
 }
 

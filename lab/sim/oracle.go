@@ -15,6 +15,8 @@ import (
 
 // Oracle sees all that honest nodes do, and fails the world when that breaks a promise.
 type Oracle struct {
+	// voided is the epoch of an order that a scene has made void, or 0. Its members may halt.
+	voided uint64
 	// Top is the newest version that an honest node has committed.
 	Top durable.Head
 	// Blocks, Reports and Terms count the final blocks, their reports, and the terms that led to one.
@@ -95,7 +97,8 @@ func (o *Oracle) observe(n *Node, effects *replica.Effects) {
 	if n.Faulty {
 		return
 	}
-	if lineage := effects.Status.Lineage; lineage.Roster().Epoch > o.Roster().Epoch {
+	// An order's epoch begins only with the leave of recovered.
+	if lineage := effects.Status.Lineage; lineage.Roster().Epoch > o.Roster().Epoch && lineage.BeforeOrder() == nil {
 		o.lineage = lineage
 	}
 	for _, offence := range effects.Offences {
