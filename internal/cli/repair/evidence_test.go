@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/desk"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
@@ -106,4 +107,27 @@ func newCards(t *testing.T, n int) (flags string) {
 		flags += " --add " + name
 	}
 	return flags
+}
+
+// A follower of a rival history crosses to the order, whichever epoch it has reached.
+func TestAnOrderSupersedesTheHistoryThatItIsGiven(t *testing.T) {
+	t.Chdir(t.TempDir())
+	c := chain.New(4, 1)
+	layOut(t, ".", c, 1)
+	c.Remove(1)
+	second := c.Lineage
+	c.Remove(2)
+	must.Pass(t, config.SaveTrust("rival", c.Lineage))
+	sealSurvivors(t)
+	expect(t, "recover draft r --supersede trust"+sealedSite, "!already holds the controllers")
+	expect(t, "recover draft r --supersede rival"+sealedSite, "!a rival history has reached epoch 3")
+	expect(t, "recover draft r --supersede rival --accept-loss"+sealedSite, "SUPERSEDES")
+	signBy(t, "ready to apply", 1, 2)
+	order := must.Get(config.ReadTrust("r/trust"))
+	for _, follower := range []*cert.Lineage{second, c.Lineage} {
+		if crossed, err := follower.Join(order); err != nil || crossed.Roster().Epoch != 4 {
+			t.Errorf("from epoch %d: %v", follower.Roster().Epoch, err)
+		}
+	}
+	expect(t, "recover apply r c4", "has entered epoch 4")
 }
