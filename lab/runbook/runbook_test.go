@@ -56,15 +56,11 @@ func TestTheLargestSiteIsLostForGoodUnderWrites(t *testing.T) {
 	s.run("cairnctl recover draft recovery c4.sealed c5.sealed c6.sealed c7.sealed" + roster)
 	s.checkReceiptsIn("recovery/view")
 	s.signAndApply(survivors, newcomers)
-	s.start(survivors...) // Four of seven commit nothing, so this is the version that the order names.
-	s.Until(func() error {
-		_, asOf, err := s.Client.PlanHead(t.Context())
-		if err == nil && !asOf.Stale {
-			t.Fatalf("version %d is called fresh", asOf.Version)
-		}
-		return err
-	})
-	s.run("cairnctl route w1 e1")
+	s.start(survivors...) // Four of seven commit nothing, so the epoch does not exist yet.
+	s.AwaitStatus("c4", func(now *pb.ServerStatus) bool { return now.Epoch == 2 })
+	if _, asOf, err := s.Client.PlanHead(t.Context()); err == nil || s.Client.Membership().Epoch != 1 {
+		t.Fatalf("before the first block, the client reads version %d in epoch %d: %v", asOf.Version, s.Client.Membership().Epoch, err)
+	}
 	s.start(newcomers...)
 
 	s.AwaitSaved()
@@ -154,8 +150,8 @@ func TestEveryDiskIsLostAndABackupRemains(t *testing.T) {
 	s.start("c4", "c5", "c6", "c7")
 	s.Until(func() error {
 		_, asOf, err := s.Client.PlanHead(t.Context())
-		if err == nil && asOf.Version >= lost.Version {
-			t.Fatalf("the client read nothing until version %d, having once seen %d", asOf.Version, lost.Version)
+		if err == nil && asOf.Version < lost.Version+1e12 {
+			t.Fatalf("the client reads version %d, whose number the lost cluster may have used: it had reached %d", asOf.Version, lost.Version)
 		}
 		return err
 	})
