@@ -93,6 +93,7 @@ func (c *cluster) stop(name string) {
 
 // order gives the order to each member of its group.
 func (c *cluster) order(action wire.Action, arg string, group ...string) {
+	c.Robbed = c.Robbed || strings.HasSuffix(arg, ":w1")
 	for _, name := range group {
 		sent, child := time.Now(), c.children[name]
 		fmt.Fprintln(child.orders, wire.Order{Action: action, Arg: arg, Group: group})

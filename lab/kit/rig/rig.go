@@ -37,6 +37,8 @@ func Network() *netfile.Network {
 // Rig is a founded cluster.
 type Rig struct {
 	*bootstrap.Cluster
+	// Robbed says that the key of w1 is stolen. Once its agent has contested that, routes start at w2.
+	Robbed bool
 	// Dir holds what cairnctl init would write.
 	Dir    string
 	Names  []string

@@ -157,13 +157,20 @@ func (r *Rig) CheckSaved(names ...string) {
 func (r *Rig) AwaitRoute(options ...client.ReadOption) {
 	r.t.Helper()
 	r.Until(func() error {
+		want := []string{"w1", "w2", "fw", "e1"}
 		route, err := r.Client.Route(r.t.Context(), "w1", "e1", options...)
+		if r.Robbed && err == nil && !route.Found {
+			if w1, _, _ := r.Client.Switch(r.t.Context(), "w1", options...); w1.GetContested() {
+				want = want[1:]
+				route, err = r.Client.Route(r.t.Context(), "w2", "e1", options...)
+			}
+		}
 		switch {
 		case err != nil:
 			return err
 		case route.Found && !slices.Contains(route.Path, "fw"):
 			r.t.Fatalf("the route %v goes round the firewall", route.Path)
-		case route.Cost != 30 || !slices.Equal(route.Path, []string{"w1", "w2", "fw", "e1"}):
+		case int64(route.Cost) != 10*int64(len(want)-1) || !slices.Equal(route.Path, want):
 			return fmt.Errorf("the route is %v, at cost %d", route.Path, route.Cost)
 		}
 		return nil
