@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ import (
 
 // recoveryTimeout bounds a request, which may carry the whole view.
 const recoveryTimeout = 10 * time.Minute
+
+var errNoNeed = errors.New("it is in touch with a quorum, so the cluster needs no recovery, and any order for it is void")
 
 // chore ends a run, so that its work can be done on the data folder.
 type chore struct {
@@ -113,14 +116,20 @@ func (c *controller) recoveryStep(step func(io.Writer, io.Reader) error) http.Ha
 }
 
 func (c *controller) giveEvidence(w io.Writer, _ io.Reader) error {
+	return c.reading(func(held snapshot.Snapshot) error { return held.Write(w) })
+}
+
+// reading passes on what the folder holds. That takes a second copy of the view, so a controller that has a quorum refuses.
+func (c *controller) reading(use func(snapshot.Snapshot) error) error {
 	if fresh, _ := c.ring.Fresh(); fresh {
-		return errors.New("it is in touch with a quorum, so the cluster needs no recovery")
+		return errNoNeed
 	}
-	evidence, err := c.folder().Backup()
+	defer runtime.GC() // The collector does not count the copy, and would let many pile up.
+	held, err := c.folder().Inspect()
 	if err != nil {
 		return err
 	}
-	return evidence.Write(w)
+	return use(held)
 }
 
 // withOrder passes on the order that starts a request, once that is shown to be signed.
@@ -142,19 +151,16 @@ func (c *controller) entered(order *rescue.Order) bool {
 
 // judge reads the folder, and returns a chore if a check passes on it. The chore checks again, as votes go on until it starts.
 func (c *controller) judge(check func(snapshot.Snapshot, time.Time) error, what string, work func(rescue.Folder) error) error {
-	folder := c.folder()
-	passes := func() error {
-		held, err := folder.Inspect()
-		if err != nil {
-			return err
-		}
-		return check(held, time.Now())
-	}
-	if err := passes(); err != nil {
+	if err := c.reading(func(held snapshot.Snapshot) error { return check(held, time.Now()) }); err != nil {
 		return err
 	}
+	folder := c.folder()
 	return chore{what, func() error {
-		if err := passes(); err != nil {
+		held, err := folder.Inspect()
+		if err == nil {
+			err = check(held, time.Now())
+		}
+		if err != nil {
 			return err
 		}
 		return work(folder)
@@ -201,7 +207,7 @@ func (c *controller) withdraw(_ io.Writer, order *rescue.Order, _ io.Reader) err
 		}
 		return f.Abandon()
 	})
-	if errors.Is(err, rescue.ErrVotedSince) {
+	if errors.Is(err, rescue.ErrVotedSince) || errors.Is(err, errNoNeed) {
 		return nil // The order is void here already.
 	}
 	return err
