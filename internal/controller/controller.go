@@ -160,8 +160,9 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 		return err
 	}
 	defer func() { err = cmp.Or(err, c.blocks.Close()) }()
-	c.blocks.Add(catchup.Keep(disk.Replayed())) // A crash may have come between a block's commit and its copy.
-	go state.Head.View.DeriveLinks()            // Meanwhile the peers answer the probe.
+	replayed := disk.Replayed()
+	c.blocks.Add(catchup.Keep(replayed)) // A crash may have come between a block's commit and its copy.
+	go state.Head.View.DeriveLinks()     // Meanwhile the peers answer the probe.
 	self = cmp.Or(state.Lineage.Roster().Member(self.ID), self)
 	if err := c.meetPeers(parts.Network, sockets, state.Lineage, self); err != nil {
 		return c.unlessMoved(ctx, parts.Network, state.Lineage, err)
@@ -177,7 +178,7 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 	if lost := state.Memory.GetLost(); lost != "" {
 		log.Warn("this controller must rejoin before it votes", "why", lost)
 	}
-	c.assemble(parts, disk, mark, state, files)
+	c.assemble(parts, disk, mark, state, replayed, files)
 	return c.serve(ctx, parts, sockets, files)
 }
 
@@ -203,7 +204,7 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 	return c
 }
 
-func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.File, state durable.State, files fileBudget) {
+func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.File, state durable.State, replayed []durable.Final, files fileBudget) {
 	c.ring = versions.NewRing(state.Head.View.Plan(), state.Lineage)
 	c.backed = versions.NewRing(state.Head.View.Plan(), state.Lineage)
 	c.feed = api.NewFeed(c.blocks.Answer)
@@ -212,7 +213,7 @@ func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.Fi
 	c.polls = poll.NewDesk(poll.Config{Ring: c.backed, Log: c.log, Submit: c.submit, Decision: c.decided.Newest})
 	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.backed, Submit: c.submit, Hedged: c.hedged, Polled: c.polls.Answer, Witnessed: c.witnessed, Testified: c.testified, Offence: c.tally.record, Connections: files.switches})
 
-	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held(), Held: c.held()}
+	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held(), Replayed: replayed, Held: c.held()}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.
 	c.machine = parts.Machine(time.Now(), settings, state)
 	c.pool = newPool(settings.Workers, c.post, c.bring)
@@ -225,7 +226,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	defer c.pool.close()
 	defer c.mesh.Close() // The peers hear of the end before the disk is closed.
 	handler := parts.API(api.Config{
-		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Pressed: c.pressed,
+		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Witnessed: c.witnessed, Pressed: c.pressed,
 	})
 
 	group, running := errgroup.WithContext(ctx)
