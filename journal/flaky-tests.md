@@ -177,7 +177,7 @@ These are still less strict than they were. I found no way to mend them that a s
 | `TestDrillThroughFaults` | A second outage, if two faults swapped places | The same test, in runs in which they did not |
 
 These were only read, and demand what they did: the longer patience of `TestDrillFailsWhenUpdatesAreLost`, the restart of an agent, a full switch's flows on the fake clock, the driver's first listing, and the tests of a late turn.
-The console's banner test repeats a round until the reason is right, so it would pass a reason that is wrong only at times.
+The console's banner test repeats a round until the reason is right, so it would pass a reason that is wrong only at times. It has since been made strict (1a3629eb): the page gets the mirror's real states one at a time, on a stopped clock, and each text must be right the first time.
 
 ## The tests on bridges, strict again
 

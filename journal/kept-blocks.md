@@ -1,5 +1,7 @@
 # An archive with no gap
 
+Superseded in part by [filling-gaps.md](filling-gaps.md): an archive now goes back for what it leapt over, and controllers keep blocks until it has them.
+
 **The problem.** An archiving mirror that was stopped for 3 s lost versions for good, in 6 of 18 tries on a busy machine. So did one that was
 down across a rolling restart. Writing the failing tests showed five ways to the same loss:
 

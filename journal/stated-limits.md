@@ -27,7 +27,7 @@ forbid a recovery from backups. The list beside each key stops the mistake only 
 
 ## Possible, and not done
 
-**The links' costs in a checkpoint are under a checksum only.** Tried: a start that works them out. `go test ./internal/state/view -bench Cold/Start -cpu 4` took 436 and 557 ms with that, and 354 and
+**The links' costs in a checkpoint were under a checksum only.** Since done (597233cd): a start still uses them, one core checks them in the background, and every view that came from wrong ones derives its own. `TestWrongSavedLinksAreFoundAndReplaced` shows it. The earlier reasoning follows. Tried: a start that works them out. `go test ./internal/state/view -bench Cold/Start -cpu 4` took 436 and 557 ms with that, and 354 and
 369 ms without, on shared cores. The restart already misses its target of 1 s ([restart.md](restart.md)), and at ten times the size the work is 11 s of CPU ([tenfold.md](tenfold.md)). Putting them under the root would
 change every stored root. They stay, since the checksum catches accidents, whoever can forge it also has the controller's key, and a wrong cost at one controller is outvoted. The real risk is a
 release that changes the rule for a link, which must raise `savedLinksFormat`. That votes wait for four peers is the check for an old disk, above.

@@ -66,7 +66,9 @@ func (f *filler) pass(ctx context.Context, gaps archive.Gaps) (gained bool) {
 			f.log.Warn("cannot fill a gap in the archive", "error", err)
 		}
 	}
-	changes := func(gap backfill.Span) { try(gap.End(), func() (bool, error) { return false, f.keepChanges(ctx, gap) }) }
+	changes := func(gap backfill.Span) {
+		try(gap.End(), func() (bool, error) { return false, f.keepChanges(ctx, gap) })
+	}
 	for _, gap := range gaps.Blocks {
 		if gap.Last-gap.After > catchup.MaxRunBlocks { // It takes long to fill, and these are what is looked for first.
 			changes(gap)

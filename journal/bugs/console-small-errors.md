@@ -17,3 +17,5 @@
 **Second test** (another model, in Chromium, on a real cluster). The card never named another pair than its boxes, with route calls held back, typing, "Route from here" and the back button. A list that was pointed at grew to 433 rows and
 struck out the 30 that came up; 1,000 were not reached. The words for a route to itself, a dead switch, a mirror with no version and a window with no commit were right. A link both drained and down, and a latency past the last bucket, were not tried.
 Two small things remain. The line "and N more" keeps its place in the middle of such a list. If the call that explains "no route" hangs, the old route stays for its 3 s.
+
+**Later.** The old route now goes before the reason is asked for. Each card is also marked out of date 1.5 s after its last answer, since a hang of any call held both up. `TestNoCallThatHangsKeepsAnOldRouteOnItsCard` shows both.

@@ -16,3 +16,5 @@ all controllers for the changes in the gap, checks each, and stores it as a `.pl
 **What is left.** The switches' reports in such a gap are still lost, and the archive says so. They come at 0.36 to 1 MB a second, so no bounded disk holds them for an absence of any length.
 Keeping blocks until every archive has fetched them would let one dead mirror fill all seven disks, and stop the cluster.
 A change in a block that was only locked before a recovery has no certificate, and is kept only among the ordinary blocks.
+
+**Superseded** by [archive-loses-reports-after-absence](archive-loses-reports-after-absence.md).

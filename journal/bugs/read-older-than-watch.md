@@ -15,3 +15,5 @@ mirror-client-stuck-after-recovery.
 
 **Cost.** A read just after an update may wait for its signers to reach that version. A copy's reads take a short lock. The other direction is not
 covered: a copy asks nobody, so it may be behind a read of its client until `Sync`.
+
+**Later.** The other direction is fixed in [copy-behind-read](copy-behind-read.md).
