@@ -6,10 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/cli"
 	"github.com/cairn-sdn/cairn/internal/controller"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -102,6 +104,42 @@ func TestASwitchShowsThatADiskIsOld(t *testing.T) {
 		c.AwaitSaved()
 	})
 	c.awaitWhy("its disk is old")
+}
+
+func TestAReaderShowsThatADiskIsOld(t *testing.T) {
+	for name, use := range map[string]func(*cluster, *client.Client){
+		"a client": func(c *cluster, reader *client.Client) {
+			_, _, err := reader.PlanHead(c.t.Context(), client.Linearizable())
+			c.must(err)
+		},
+		"a copy": func(c *cluster, reader *client.Client) {
+			local := must.Get(reader.Copy(c.t.Context()))
+			c.Until(func() error {
+				_, err := local.Sync(c.t.Context())
+				return err
+			})
+		},
+		"a desk": func(c *cluster, reader *client.Client) {
+			reader.Close()
+			c.cairnctl("drain", c.Plan.Switch(0).Name, "--force", "--key", filepath.Join(c.Dir, "operators", "oncall.key"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			path := filepath.Join(c.Dir, "client.toml")
+			reader := must.Get(client.Open(path))
+			defer reader.Close()
+			c.goBack(func() { use(c, reader) })
+			if name == "a desk" {
+				reader = must.Get(client.Open(path))
+				defer reader.Close()
+			}
+			c.AwaitStatus("c1", func(s *pb.ServerStatus) bool {
+				_, _, _ = reader.PlanHead(t.Context()) // It fails, or is stale.
+				return strings.Contains(s.Why, "a switch or a reader holds its vote")
+			})
+		})
+	}
 }
 
 func (c *cluster) cairnctl(args ...string) {
