@@ -41,7 +41,7 @@ func (c *crew) startSwitches(f *runfolder.Folder, shares []int, memory int64) er
 	}
 	// Real switches each have a processor, and a burst falls on a few of these processes. But many
 	// that each took every core would spend their time looking for work.
-	threads := min(cores, 8, 1+8*cores/max(len(shares), 1))
+	threads := min(cores, 20, 1+8*cores/max(len(shares), 1))
 	env := []string{fmt.Sprint("GOMEMLIMIT=", memory/int64(max(len(shares), 1)))}
 	if !f.SharedConnections {
 		// A stack that is shrunk must grow again in the next burst. A very large network needs the memory more.
