@@ -47,10 +47,10 @@ type device struct {
 	flows map[flowKey]int32
 	// rules holds what the agent has installed, by its key in the view.
 	rules map[string]*pb.Flow
-	// agent is nil while the power is off. Stop ends it, and gone is closed once it has ended.
-	agent *agent.Agent
-	stop  func()
-	gone  chan struct{}
+	// agent is nil while the power is off. Unplug parts it from the device, stop ends it, and gone is closed once it has ended.
+	agent        *agent.Agent
+	unplug, stop func()
+	gone         chan struct{}
 }
 
 func newDevice(f *Fleet, sw runfolder.Switch, key agent.Key) *device {
@@ -98,7 +98,8 @@ func (d *device) play(ctx context.Context, step *runfolder.Step, due time.Time) 
 		err = d.agent.DeleteFlow(&pb.Flow{Priority: step.Flow.Priority, Match: &pb.Match{Prefix: step.Flow.Prefix}}, 0)
 	case runfolder.PowerOff:
 		if d.agent != nil {
-			d.stop()
+			d.unplug()
+			d.fleet.bury(d.stop)
 		}
 		d.agent, d.flows = nil, map[flowKey]int32{}
 		d.loseRules()
@@ -112,17 +113,21 @@ func (d *device) play(ctx context.Context, step *runfolder.Step, due time.Time) 
 
 func (d *device) boot(fleetCtx context.Context) {
 	f := d.fleet
+	if d.stop != nil {
+		d.stop()
+	}
 	ctx, stop := context.WithCancel(fleetCtx)
+	plugged, unplug := context.WithCancel(ctx)
 	a, err := agent.New(agent.Config{
 		Key: d.key, Trust: f.sites.Lineage(), SaveTrust: f.sites.Follow, Dial: f.dial, Certificates: &f.certificates,
-		Driver: driver{d, ctx.Err}, Installer: driver{d, ctx.Err}, Seals: &f.seals, Schedule: d.schedule, Observer: &observer{device: d},
+		Driver: driver{d, plugged.Err}, Installer: driver{d, plugged.Err}, Seals: &f.seals, Schedule: d.schedule, Observer: &observer{device: d},
 		KeepAlive: agent.LightOnly, // A simulated fibre fails only by going dark.
 	})
 	if err != nil {
 		panic(err) // the key, trust and driver are all there
 	}
 	before, gone := d.gone, make(chan struct{})
-	d.agent, d.stop, d.gone = a, stop, gone
+	d.agent, d.unplug, d.stop, d.gone = a, unplug, stop, gone
 	f.agents.Go(func() {
 		defer close(gone)
 		if before != nil {

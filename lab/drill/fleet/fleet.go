@@ -32,6 +32,9 @@ const surveyEvery = 50 * time.Millisecond
 // costs more than a report. The wait counts as lag.
 const playEvery = 250 * time.Microsecond
 
+// Ending an agent is work that a dead switch never does, so the agents of many that die together end in turn.
+const burialsPerSecond, burialsAtOnce = 10_000, 20
+
 // heapPerSwitch is about the most that a usual switch adds to the heap, garbage included.
 const heapPerSwitch = 800 << 10
 
@@ -66,6 +69,7 @@ type Fleet struct {
 	recorded [1024]atomic.Uint64
 	problems rate.Sometimes
 	agents   sync.WaitGroup
+	burials  *rate.Limiter
 
 	turns turns
 
@@ -81,6 +85,7 @@ func New(dir runfolder.Dir, number int, record *history.Writer) (*Fleet, error) 
 	}
 	child.ExpectHeap(len(share.Switches) * heapPerSwitch)
 	f := &Fleet{share: share, record: record, problems: rate.Sometimes{First: 20, Interval: time.Second}}
+	f.burials = rate.NewLimiter(burialsPerSecond, burialsAtOnce)
 	if f.sites, err = dir.Sites(share.RoundTrips); err != nil {
 		return nil, err
 	}
@@ -155,6 +160,14 @@ func (f *Fleet) play(ctx context.Context, told <-chan time.Time) {
 		}
 	}
 	f.catchUp(ctx)
+}
+
+func (f *Fleet) bury(stop func()) {
+	if wait := f.burials.Reserve().Delay(); wait > 0 {
+		time.AfterFunc(wait, stop)
+	} else {
+		stop()
+	}
 }
 
 func (f *Fleet) catchUp(ctx context.Context) {

@@ -28,8 +28,8 @@ type turn struct {
 }
 
 func (t *turns) start(ctx context.Context, devices int) {
-	// A worker may wait for an agent that is reading a receipt, so there are more of them than cores.
-	workers := min(devices, 2*runtime.GOMAXPROCS(0))
+	// A worker keeps its thread through a whole burst, so some are left for the schedule and the sockets.
+	workers := min(devices, max(2, runtime.GOMAXPROCS(0)*3/4))
 	t.queue = make(chan turn, turnsPerDevice*devices)
 	for range workers {
 		go t.work(ctx)
