@@ -27,8 +27,6 @@ type Spec struct {
 	Log string
 	// CPUs pins it, unless empty.
 	CPUs []int
-	// Yields has it give way to other processes when cores are short.
-	Yields bool
 	// Hear is called with each line of its standard output.
 	Hear func(line []byte)
 }
@@ -56,9 +54,6 @@ func Start(spec Spec) (*Process, error) {
 	}
 	defer log.Close()
 	cmd := exec.Command(self, spec.Args...)
-	if spec.Yields {
-		cmd = exec.Command("nice", cmd.Args...)
-	}
 	cmd.Env, cmd.Stderr = slices.Concat(spec.Env, os.Environ()), log
 	in, inErr := cmd.StdinPipe()
 	out, outErr := cmd.StdoutPipe()

@@ -156,8 +156,6 @@ func (c *controller) launch(paused bool) (err error) {
 	c.process, err = child.Start(child.Spec{
 		Args: args, Env: []string{"RUNTIME_DIRECTORY=" + c.path(runtimeFolder)},
 		Log: filepath.Join(c.s.Logs, c.name+".log"), CPUs: c.cpus, Hear: c.hear,
-		// Real switches have processors of their own, and a burst of so many needs most of a machine's.
-		Yields: c.s.folder.SharedConnections && len(c.cpus) == 0,
 	})
 	if err != nil {
 		return err
