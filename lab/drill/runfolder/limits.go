@@ -14,7 +14,7 @@ const (
 	// as they take them from each other in the middle of holding locks.
 	switchesPerProcess = 4000
 	// switchesPerSharingProcess keeps the processes of a very large network few.
-	switchesPerSharingProcess = 10_000
+	switchesPerSharingProcess = 40_000
 )
 
 // limits is what this machine allows.
