@@ -73,8 +73,10 @@ func TestAReadIsNoOlderThanTheWatchBeforeIt(t *testing.T) {
 func TestASlowWatcherIsToldThatItsUpdatesAreStale(t *testing.T) {
 	cluster := sample(t)
 	m := follow(t, cluster, false)
+	watcher := must.Get(client.Open(cluster.Config, client.WithMirror(m.address))) // It reads nothing else, which would make its updates stale too.
+	defer watcher.Close()
 	last := uint64(0)
-	for u, err := range m.Watch(t.Context(), client.AsOf{Version: 1}, false) {
+	for u, err := range watcher.Watch(t.Context(), client.AsOf{Version: 1}, false) {
 		switch must.Pass(t, err); {
 		case last == 0:
 			for cost := range uint32(5) {
