@@ -1,5 +1,7 @@
 # Rules for new changes that stored blocks need not meet
 
+"What remains" is superseded by [changes that expire](changes-that-expire.md).
+
 **Problem.** Every guard on a change lived in `cairnctl`, because the cluster must replay old blocks to their old roots
 ([operator-slips.md](operator-slips.md)). But a check in the client can be raced, and another program can skip it.
 

@@ -36,7 +36,7 @@ release that changes the rule for a link, which must raise `savedLinksFormat`. T
 operators switch it over. That keeps two sets of rules for agreement in the code, and leaves the mended faults in force until the switch, so it was not attempted. Going back loses changes of the plan and convictions; the
 switches report the rest again.
 
-**A signed change never expires.** A second reader (a model) built the controllers' half: a signed time in `PlanChange`, which `Plan.Admit` checks and the fourth release's readers skip ([admitting-changes.md](admitting-changes.md)). It took three lines. The change was
+**A signed change never expires** (superseded by [changes that expire](changes-that-expire.md)). A second reader (a model) built the controllers' half: a signed time in `PlanChange`, which `Plan.Admit` checks and the fourth release's readers skip ([admitting-changes.md](admitting-changes.md)). It took three lines. The change was
 admitted just before its time and refused just after, and still replayed. It was not kept, because it mends no promise. A liar that holds the change could still submit it at any moment before that time, so operators who have changed their minds must withdraw it all the same.
 By default it would break what the released manual says, that a signed change has no expiry, and as an option it would be a feature. The try did find a fault in the manual, which said that any other change withdraws one. Only another by the operators does, and a drain does not.
 

@@ -1,5 +1,7 @@
 # recovery-trusts-survivors
 
+For what this did not cover, see [old-copy-survivor](old-copy-survivor.md).
+
 **Found by** the reviewer of the agreement core (a model), by reading. The reviewer showed the anchor's time in unit tests. None of it was shown on the programs.
 
 | Fault | Fix | Test |

@@ -1,5 +1,7 @@
 # returned-sites-split-cluster
 
+Partly superseded by [voiding an order](../voiding-an-order.md): a site that returns before the first block now makes the order void.
+
 **Found by** the tester of the fixes to recoveries and convictions (a model), on real controllers and agents.
 
 **How it showed.** Five controllers went dark. The other two were sealed, and an order was drafted with `--accept-loss` and signed. The five came back while the new machines

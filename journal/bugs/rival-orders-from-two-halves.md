@@ -1,5 +1,7 @@
 # rival-orders-from-two-halves
 
+A majority was not enough: see [rival-epoch-low-threshold](rival-epoch-low-threshold.md).
+
 **Found by** a tester of the operator's tools (a model), as a lead. An engineer (a model) showed it on the real programs.
 
 **How it showed.** With two of four operators to sign, operators 1 and 2 signed an order that kept c4 to c7, and 3 and 4 one that kept c1 to c4. Both were "ready to apply", and c7 and c1 entered two different epochs 2.

@@ -134,7 +134,7 @@ func TestAWithdrawnOrderLetsTheOldClusterGoOn(t *testing.T) {
 	s.CheckSaved(s.Names...)
 }
 
-// The order keeps c4, and its three newcomers are a quorum by themselves.
+// The three newcomers are a quorum by themselves. The kept controller never starts, so no switch or reader can warn them.
 func TestNewMembersAskTheOldOnesBeforeTheyVote(t *testing.T) {
 	s := startSite(t, 4)
 	s.stop(s.Names...)
@@ -146,10 +146,10 @@ func TestNewMembersAskTheOldOnesBeforeTheyVote(t *testing.T) {
 	s.AwaitSaved()
 	s.change("--rate 4000")
 
-	s.signAndApply([]string{"c4"}, newcomers)
-	s.start("c4", "c5", "c6", "c7")
+	s.signAndApply(nil, newcomers)
+	s.start(newcomers...)
 	desk := s.otherDesk("new", "recovery/trust")
-	for _, name := range append(newcomers, "c4") {
+	for _, name := range newcomers {
 		s.awaitStatus(desk, name, "the recovery order is void")
 	}
 	s.AwaitSaved()
