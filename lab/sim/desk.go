@@ -78,12 +78,12 @@ func (n *Node) chore(check func(snapshot.Snapshot, time.Time) error, work func(r
 
 // canvass does for each member of an order what its driver does until the epoch has a block: it asks all in reach. Faulty nodes do not answer.
 func (w *World) canvass(order *rescue.Order) {
-	const every, rounds = replica.CanvassTime / 6, 60
+	const every, until = replica.CanvassTime / 6, 30 * time.Second
 	asks := func(n *Node) bool {
 		return n.Running() && cmp.Or(n.Status.Lineage, order.Lineage).Roster().Hash == order.Roster.Hash && n.Status.Newest == nil
 	}
-	for round := range time.Duration(rounds) {
-		w.After((round+1)*every, func() {
+	for at := every; at <= until; at += every {
+		w.After(at, func() {
 			for _, asker := range where(w.Nodes, asks) {
 				for _, n := range w.Nodes {
 					if n.Running() && !n.Faulty && n.Status.Lineage != nil && !w.Network.cut[[2]*Node{asker, n}] && !w.Network.cut[[2]*Node{n, asker}] {
