@@ -254,12 +254,15 @@ func TestTheConsolesBannerNeitherFlickersNorMovesThePage(t *testing.T) {
 	after := func(ms int) string {
 		b.await(fmt.Sprint("window.now += ", ms))
 		asked := polls.Load()
-		must.Await(t, "the page polls", func() bool { return polls.Load() > asked+1 })
+		// One poll may be under way, and the page has shown the next once it makes a third.
+		must.Await(t, "the page polls", func() bool { return polls.Load() >= asked+3 })
 		return b.await(`(e => e.hidden ? "" : e.innerText)(document.getElementById("banner"))`)
 	}
 	give(m.state(false))
 	b.open(p.address, "")
-	b.await(`(AbortSignal.timeout = () => undefined, window.now = 1e9, performance.now = () => window.now)`)
+	b.await(`(AbortSignal.timeout = () => undefined, window.now = 1e9)`)
+	after(0) // No poll that can time out is left.
+	b.await(`performance.now = () => window.now`)
 	b.sees("banner", "hidden")
 	const boxes = `JSON.stringify(["canvas", "cards", "troubles", "margin", "search"].map(id => document.getElementById(id).getBoundingClientRect()).map(r => [r.x, r.y]))`
 	before := b.await(boxes)
