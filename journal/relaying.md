@@ -35,7 +35,8 @@ The price is polling. An idle switch that takes rules sends two polls a second, 
 
 ## No storm
 
-A carrier needs a proof that is under 12 s old, and renews it by a heartbeat only while it is asked for a way. I first meant to have carriers stop after unanswered polls, but that allows about as many polls as the senders' own backing off.
+A carrier needs a receipt that is under 12 s old, and renews it by a heartbeat only while it is asked for a way. I first meant to have carriers stop after unanswered polls, but that allows about as many polls as the senders' own backing off.
+At first any newer record counted, but a stale home has one of those too, and polls went on into an outage.
 With 30 switches in a row, on the fake clock, each with a change to report:
 
 | Controllers dead | Polls that reach one | Frames in the first 20 s | In the next 160 s |
@@ -45,6 +46,17 @@ With 30 switches in a row, on the fake clock, each with a change to report:
 
 Keep-alives are 92,800 frames in those 160 s. When the controllers return, the first switches to connect would carry for all the rest, so each waits for a time that grows with its number. A controller also spends at most a fifth of a core on polls.
 That return was not tried at 120,000 switches.
+
+## Measured
+
+Seven real controllers and 32 real agents, with cables in memory, on three cores, once. A row of 30 switches lost the management network, and a link in its middle was cut at the same moment.
+
+| Event | Time |
+|---|--:|
+| The route leaves that link | 1.3 s |
+| It leaves or returns to a link, once the switches poll | 43 to 62 ms, in four trials |
+| The middle switch's 5,000 new flows of 256 bytes are saved | 7.5 s |
+| Its agent restarts, and has surveyed them | 6.7 s |
 
 ## What is left
 

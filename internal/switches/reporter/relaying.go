@@ -20,7 +20,7 @@ const (
 	// A switch is cut off once it has had no connection for aloneAfter, or has waited for unservedAfter with too
 	// few to be sure of an honest one. Until its first boot it allows unservedAfter for either.
 	aloneAfter, unservedAfter = time.Second, 5 * time.Second
-	// A carrier has been proved a new version within proofHolds. While it is asked for a way, it signs a heartbeat
+	// A carrier has had a receipt within proofHolds. While it is asked for a way, it signs a heartbeat
 	// to have another after proofRenewal. So nobody offers a way for long while there is no quorum.
 	proofRenewal, proofHolds = 8 * time.Second, 12 * time.Second
 	// A switch that has had no connection carries nothing for a time that grows with its number, and thus with
@@ -42,9 +42,10 @@ type relaying struct {
 	node *relay.Node
 
 	cutOff bool
-	// known is the newest version that the machine had at the last look. provedAt is when a home, and not a neighbour,
-	// last brought a newer one, and steadySince since when there has been a connection.
+	// known and saved are the machine's newest version and receipt at the last look. provedAt is when a home, and not a neighbour,
+	// last brought a receipt, and steadySince since when there has been a connection.
 	known                 stamp
+	saved                 evidence.Position
 	provedAt, steadySince time.Time
 	// answeredAt is when a poll was last answered, and decidedAt when a decision was last taken.
 	answeredAt, decidedAt time.Time
@@ -60,9 +61,10 @@ type relaying struct {
 func (r *relaying) role() (relay.Role, time.Time) {
 	m, hs, s := r.m, &r.m.homes, &r.m.stream
 	proved := r.known != s.newest
-	if r.known = s.newest; proved {
+	if proved && r.saved != s.saved.Position {
 		r.provedAt = m.now
 	}
+	r.known, r.saved = s.newest, s.saved.Position
 	if !hs.lonelySince.IsZero() {
 		r.steadySince = time.Time{}
 	} else if r.steadySince.IsZero() {

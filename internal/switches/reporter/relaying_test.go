@@ -202,6 +202,23 @@ func TestControllersThatDieStartNoStormOfRelaying(t *testing.T) {
 	}
 }
 
+func TestSwitchesStopCarryingForControllersThatHaveNoQuorum(t *testing.T) {
+	w := relayingWorld(t, 3, 1)
+	setOffline(true, w.nodes[1:]...)
+	w.run(5 * time.Second)
+	w.stale = true
+	w.run(15 * time.Second)
+	polls := w.polls
+	if w.run(time.Minute); w.polls > polls {
+		t.Fatalf("%d more polls", w.polls-polls)
+	}
+	w.stale = false
+	w.cutIsSavedWithin(3*time.Second, 1)
+	if took := w.timeTo(w.nodes[1].setFlow(1, "a")); took > 3*time.Second {
+		t.Fatalf("a change after the outage took %v", took)
+	}
+}
+
 func TestHomesAreToldWhatAnotherHasProved(t *testing.T) {
 	w := relayingWorld(t, 2, 1)
 	n, before := w.nodes[0], w.View().Plan()
