@@ -26,6 +26,20 @@ They still have the key that lied, and their old lies must not convict them. I (
 
 The price is that a lie which nobody had convicted by the upgrade never will be. Stored proofs still verify in their own forms. The nonces stay in the plan's head and in convictions' records, as data under stored roots.
 
+## What it costs
+
+A pardon used to cost nothing. It is now a change of epoch and one restart. I played 32 s with three pairs of liars, each mended after 6 s, of which four were convicted and pardoned. All seven controllers and the
+switches shared three cores of a machine that was busy with other work.
+
+| Network | Build | Load average | Restart to first vote | p99 | Longest gap | Violations |
+|---|---|--:|--:|--:|--:|--:|
+| `small`, 100 updates a second | new keys | about 55 | 0.3 to 0.7 s | 233 ms | 184 ms | 0 |
+| `tenth`, 500 a second | nonces (4f6cd8d) | 93, 168 | none | 954, 682 ms | 262, 311 ms | 0 |
+| `tenth`, 500 a second | new keys | 132, 201 | 2.2 to 3.2 s | 1,701, 1,089 ms | 1,616, 914 ms | 0 |
+
+The runs on `tenth` were starved: the harness itself was up to 587 ms late, and both builds broke promise 4. The new build was worse both times, under more load each time, and differs from the release in much else.
+In its last run each new epoch had a leader within 0.1 s, and the stalls came while a liar flooded. The cost on a quiet machine, and at full size, is still to be measured.
+
 ## What I got wrong
 
 The lab's supervisor first made the next key on one goroutine while the controller's start looked for it on another, and the two collided on the ticket. Both now go through that controller's queue of jobs.

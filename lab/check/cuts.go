@@ -26,11 +26,6 @@ type position struct {
 
 // checkCut checks that a final block's cut is its own, and takes up the lanes where its parent's left them.
 func (c *checker) checkCut(r *roster, parent, b *block) {
-	if parent.cut == nil && len(b.body.Signature) > 0 {
-		// Before the upgrade to lanes, leaders signed whole blocks.
-		c.expectSigned(r.keys[b.Proposer], "proposal", b.hash, b.body.Signature, func() { c.violate(Chain, "%v is not signed by its proposer", b.Mark) })
-		return
-	}
 	wire := new(pb.Cut)
 	if wire.UnmarshalVT(b.body.Opening) != nil || b.Opening != sha256.Sum256(b.body.Opening) || len(wire.From) != len(r.Members) {
 		c.violate(Cut, "%v does not hold the cut that its header names", b.Mark)
