@@ -15,7 +15,7 @@ from the first seal until the order was signed and applied. And the more steps t
 Only the chosen design was built. The third was checked in `spec/order.pml`, and the others were argued.
 
 **How.** The steps are four requests at the API address. Sealing and entering end the controller's run, work on the closed folder with the code that `recover apply` has always used, and start a new run in the same process.
-That took about 0.1 s with a tiny view. It was not timed with a large one. A seal inside the replica would have spared the restart, but would have been a second way to move a folder into an epoch.
+A restart took about 0.1 s with a tiny view. With the `tenth` network (a view of 7 MB), and all the programs sharing three cores, one run took 1.2 s to draft and 10.6 s to apply, and reads were fresh 4 s later. No larger view was tried. A seal inside the replica would have spared the restart, but would have been a second way to move a folder into an epoch.
 A sealed controller starts halted, so it serves stale reads and can be reached for the next step, even after a crash.
 
 New controllers get no view from the desk: they know only the founding plan's readers, and the desk's key may be younger. They join with the order's trust file and fetch the view from a survivor, as after any change of members.

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -107,7 +108,7 @@ func Run(ctx context.Context, o Options) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	parts := controller.Standard()
-	newReplica := parts.Machine
+	newReplica, started := parts.Machine, sync.OnceFunc(func() { close(n.started) }) // A recovery from the desk starts a second run.
 	if parts.Network = n.host; o.Fragile {
 		parts.Disk = &n.disk
 	}
@@ -131,7 +132,7 @@ func Run(ctx context.Context, o Options) error {
 				stop(err)
 			}
 		}
-		close(n.started)
+		started()
 		return n.report.watch(n.liar)
 	}
 	if o.Adapt != nil {
