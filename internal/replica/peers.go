@@ -138,10 +138,10 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	return nil
 }
 
-// witness keeps a peer's newest vote, to show it if it restarts.
+// witness keeps a peer's newest vote, to show it if it restarts. A recovery from an old disk can set its counter back.
 func (r *Replica) witness(p *peer, v *pb.Vote) {
 	old, stamp := p.newest.GetStamp(), v.GetStamp()
-	newer := stamp.GetIncarnation() != old.GetIncarnation() || stamp.GetCounter() > old.GetCounter()
+	newer := stamp.GetIncarnation() != old.GetIncarnation() || stamp.GetCounter() > old.GetCounter() || v.GetEpoch() > p.newest.GetEpoch()
 	if newer && cert.CheckVote(v) == nil && ident.Member(v.Member) == p.id {
 		p.newest, r.peers.witnessed = v, true
 	}

@@ -138,9 +138,13 @@ func (r *Replica) pastCounter(e *pb.Endorsement) bool {
 	return ident.Member(e.GetMember()) == r.self.ID && e.Stamp.GetIncarnation() == r.restart.incarnation && e.Stamp.GetCounter() > r.core.Counter()
 }
 
-// findForgotten gives up the controller's promises if it did sign such a vote.
+// findForgotten gives up the controller's promises if it did sign such a vote. One from before a recovery binds nobody: the
+// operators may have gone on from an old disk, and whoever kept that vote could then stop the controller at each start.
 func (r *Replica) findForgotten(holder string, votes []*pb.Vote) {
 	for _, v := range votes {
+		if v.GetEpoch() < r.roster().LastRecovery {
+			continue
+		}
 		if r.restart.lost == "" && r.pastCounter(&pb.Endorsement{Member: v.GetMember(), Stamp: v.GetStamp()}) && cert.VerifyVote(r.self.Cluster, r.roster().Key(r.self.ID), v) == nil {
 			r.restart.forgot = v.Stamp.Counter
 			r.lose(fmt.Sprintf("its disk is old: %s holds its vote %d, and the disk knows of %d", holder, v.Stamp.Counter, r.core.Counter()))

@@ -98,6 +98,13 @@ func (o *Oracle) stored(n *Node, records []*pb.Record) {
 	}
 }
 
+// checkWatermark checks that a kill just after the sync would not make a sound disk look old.
+func (o *Oracle) checkWatermark(n *Node, w *durable.Watermark) {
+	if written := o.ledger(n).written; w != nil && !n.Forgetful && w.Synced > written {
+		o.world.Fail("%v's watermark is at vote %d, and its disk has been given only %d", n, w.Synced, written)
+	}
+}
+
 // checkpointed checks that a checkpoint, which replaces the log, keeps the newest block that the node
 // voted to commit, if that may have been certified. Its voters may be all who hold it.
 func (o *Oracle) checkpointed(n *Node, state *durable.State) {

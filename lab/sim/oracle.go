@@ -97,6 +97,7 @@ func (o *Oracle) observe(n *Node, effects *replica.Effects) {
 	if n.Faulty {
 		return
 	}
+	o.checkWatermark(n, effects.Watermark)
 	// An order's epoch begins only with the leave of recovered.
 	if lineage := effects.Status.Lineage; lineage.Roster().Epoch > o.Roster().Epoch && lineage.BeforeOrder() == nil {
 		o.lineage = lineage
