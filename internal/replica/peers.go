@@ -45,6 +45,8 @@ type peer struct {
 	drops          drops
 	// stored is the head that it last claimed to have on disk.
 	stored durable.Place
+	// nextTestimony is when it may have another testimony judged.
+	nextTestimony time.Duration
 	// newest is its newest vote or handover, unverified: only the peer itself will ever check it.
 	newest *pb.Vote
 }
@@ -112,7 +114,7 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	case *pb.PeerMessage_Certificate:
 		return r.onCertificate(from, k.Certificate)
 	case *pb.PeerMessage_Fork:
-		return r.onFork(k.Fork)
+		return r.onFork(p, k.Fork)
 	case *pb.PeerMessage_EpochNews:
 		return r.onNews(k.EpochNews.GetChanges())
 	case *pb.PeerMessage_CatchupRequest:

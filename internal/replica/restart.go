@@ -140,15 +140,14 @@ func (r *Replica) pastCounter(e *pb.Endorsement) bool {
 
 // findForgotten gives up the controller's promises if it did sign such a vote. One from before a recovery binds nobody: the
 // operators may have gone on from an old disk, and whoever kept that vote could then stop the controller at each start.
+// Only the first that looks forgotten is verified, since an honest holder has no false one before a true one.
 func (r *Replica) findForgotten(holder string, votes []*pb.Vote) {
-	for _, v := range votes {
-		if v.GetEpoch() < r.roster().LastRecovery {
-			continue
-		}
-		if r.restart.lost == "" && r.pastCounter(&pb.Endorsement{Member: v.GetMember(), Stamp: v.GetStamp()}) && cert.VerifyVote(r.self.Cluster, r.roster().Key(r.self.ID), v) == nil {
-			r.restart.forgot = v.Stamp.Counter
-			r.lose(fmt.Sprintf("its disk is old: %s holds its vote %d, and the disk knows of %d", holder, v.Stamp.Counter, r.core.Counter()))
-		}
+	i := slices.IndexFunc(votes, func(v *pb.Vote) bool {
+		return v.GetEpoch() >= r.roster().LastRecovery && r.pastCounter(&pb.Endorsement{Member: v.GetMember(), Stamp: v.GetStamp()})
+	})
+	if i >= 0 && r.restart.lost == "" && cert.VerifyVote(r.self.Cluster, r.roster().Key(r.self.ID), votes[i]) == nil {
+		r.restart.forgot = votes[i].Stamp.Counter
+		r.lose(fmt.Sprintf("its disk is old: %s holds its vote %d, and the disk knows of %d", holder, r.restart.forgot, r.core.Counter()))
 	}
 }
 

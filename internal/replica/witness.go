@@ -84,9 +84,13 @@ func (r *Replica) onCertificate(from ident.Member, shown *pb.Certificate) error 
 	return r.core.Learn(shown)
 }
 
-// onFork takes the proof that has halted a peer.
-func (r *Replica) onFork(fork *pb.Fork) error {
-	r.testified(fork.GetVoids())
+// onFork takes the proof that has halted a peer, which repeats it at each pulse. A testimony is costly to judge, and no
+// offence if it proves nothing here, so a peer gets no more of them judged than that.
+func (r *Replica) onFork(p *peer, fork *pb.Fork) error {
+	if r.awake >= p.nextTestimony {
+		p.nextTestimony = r.awake + r.limits.Pulse
+		r.testified(fork.GetVoids())
+	}
 	one, other := r.ofThisEpoch(fork.GetOne()), r.ofThisEpoch(fork.GetOther())
 	if one == nil || other == nil {
 		return nil // The peer may be in another epoch.

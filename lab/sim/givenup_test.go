@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
@@ -50,4 +52,49 @@ func TestVotesThatARecoveryGaveUpCostNobodyItsMemory(t *testing.T) {
 	if s.run(2 * replica.CanvassTime); slices.ContainsFunc(s.Nodes, inPhase(replica.Rejoining)) || !every(s.Nodes, (*Node).Fresh) {
 		t.Error(s.Summary())
 	}
+}
+
+// A testimony is judged by a job, and may be an honest peer's though it proves nothing, so no fine can limit it.
+func TestAPeerCannotFloodARecoveredClusterWithTestimonies(t *testing.T) {
+	t.Parallel()
+	s, lostAt := recovered(t, false)
+	s.save(2 * replica.CanvassTime)
+	n, liar := s.Members()[0], s.Members()[1]
+	shown := lostAt(0)
+	say := func(c *pb.Certificate) {
+		n.Deliver(replica.Received{From: liar.Signer.ID, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_Fork{Fork: &pb.Fork{Voids: &pb.Testimony{Newest: c}}}}})
+	}
+	forged, jobs := proto.CloneOf(shown), 0
+	forged.Header = lostAt(1).Header
+	s.settle()
+	liar.Faulty, n.Watch = true, func(e *replica.Effects) { jobs += len(e.Jobs) }
+	s.run(time.Second)
+	idle := jobs
+	for range 1000 {
+		say(forged)
+		s.run(time.Millisecond)
+	}
+	if extra := jobs - 2*idle; extra > 30 {
+		t.Errorf("a second of forgeries costs %d jobs", extra)
+	}
+	s.run(promise)
+	say(lostAt(1))
+	s.await("a true one still halts it", promise, func() bool { return n.Status.Phase == replica.Halted })
+}
+
+// Peers keep a controller's newest vote unverified, so an honest one may hand back what a fault once garbled.
+func TestAFalseVoteInEveryAnswerKeepsNobodyFromVoting(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot()
+	n := s.Nodes[0]
+	s.Network.Filter = func(_, _ *Node, m *pb.PeerMessage) *pb.PeerMessage {
+		if m.GetProbeReply().GetYours() != nil {
+			m = proto.CloneOf(m)
+			m.GetProbeReply().Yours.Stamp.Counter += 1000
+		}
+		return m
+	}
+	n.Kill()
+	n.Start()
+	s.await("it votes", promise, n.Voting)
 }
