@@ -3,18 +3,20 @@ package store
 import (
 	"bytes"
 	"os"
-	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 )
 
 const voucherFile = "voucher"
 
-// voucher names this boot of this machine, so that a copy of the folder carries the word to no other.
-var voucher = sync.OnceValue(func() []byte {
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Only Linux has one.
-	return append([]byte("cairn voucher, format 1, boot "), boot...)
-})
+// Boot names this boot of this machine. It is empty except on Linux.
+func Boot() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+}
+
+// voucher names the boot, so that a copy of the folder carries the word to no other.
+func voucher() []byte { return []byte("cairn voucher, format 1, boot " + Boot()) }
 
 // Vouch gives the caller's word that a data folder is no old copy. That stands in for the watermark, which a controller lacks until it
 // has voted since its machine started, and never overrules one. The controller may be running.

@@ -39,14 +39,19 @@ type File struct {
 }
 
 // Open opens the watermark of a data folder, and makes it if it is missing. It goes by the data folder's path as well as its
-// owner, so that copies of a cluster can run side by side.
+// owner, so that copies of a cluster can run side by side. It also goes by the boot: a folder that is on a disk after all,
+// as /run is in many containers, comes back with the machine's snapshot, and would vouch for the old data folder beside it.
 func Open(folder, dataDir string, owner store.Owner) (*File, error) {
+	return open(folder, dataDir, owner, store.Boot())
+}
+
+func open(folder, dataDir string, owner store.Owner, boot string) (*File, error) {
 	dataDir, err := filepath.Abs(dataDir)
 	if err := cmp.Or(err, makePrivate(folder)); err != nil {
 		return nil, err
 	}
 	sweep(folder)
-	name := sha256.Sum256(fmt.Appendf(nil, "%x %d %s", owner.Cluster[:], owner.Member, dataDir))
+	name := sha256.Sum256(fmt.Appendf(nil, "%x %d %q %s", owner.Cluster[:], owner.Member, boot, dataDir))
 	file, err := os.OpenFile(filepath.Join(folder, fmt.Sprintf("%s%x", prefix, name[:12])), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err

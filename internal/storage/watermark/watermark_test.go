@@ -39,13 +39,25 @@ func TestEachDataFolderHasAWatermarkOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestAWatermarkThatOutlivesItsBootVouchesForNothing(t *testing.T) {
+	folder := filepath.Join(t.TempDir(), "run")
+	for _, boot := range []string{"before the snapshot", "after it was put back"} {
+		f := must.Get(open(folder, "data", store.Owner{}, boot))
+		if f.Held() != (durable.Watermark{}) {
+			t.Errorf("the boot %s finds %+v", boot, f.Held())
+		}
+		must.Pass(t, f.Set(durable.Watermark{Incarnation: 1, Synced: 2, Written: 2}))
+		must.Pass(t, f.Close())
+	}
+}
+
 func TestAFolderThatOthersCanWriteIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	open, link := filepath.Join(dir, "open"), filepath.Join(dir, "link")
-	must.Pass(t, os.Mkdir(open, 0o700))
-	must.Pass(t, os.Chmod(open, 0o777))
+	shared, link := filepath.Join(dir, "open"), filepath.Join(dir, "link")
+	must.Pass(t, os.Mkdir(shared, 0o700))
+	must.Pass(t, os.Chmod(shared, 0o777))
 	must.Pass(t, os.Symlink(t.TempDir(), link))
-	for _, folder := range []string{open, link} {
+	for _, folder := range []string{shared, link} {
 		f, err := Open(folder, "data", store.Owner{})
 		if err == nil {
 			t.Errorf("%s is taken", folder)
