@@ -69,7 +69,7 @@ type controllerReport struct {
 	Pending uint32 `json:"pending"`
 }
 
-const unreachable = "unreachable"
+const unreachable, rejoining = "unreachable", "rejoining"
 
 func (a app) status() *cobra.Command {
 	return a.reading(&cobra.Command{
@@ -147,6 +147,16 @@ func describeController(c client.Controller, phase, why string) controllerReport
 	return controllerReport{c.Name, c.Site, c.Address, fmt.Sprintf("%.64s", s.Release), phase, why, s.Version, s.Stale, s.Term, s.Leader, s.Pending}
 }
 
+// rejoining names the controllers that say that they have lost their memory.
+func (r statusReport) rejoining() (names []string) {
+	for _, c := range r.Controllers {
+		if c.Phase == rejoining {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
 func (r statusReport) print(p *printer) {
 	if r.Version > 0 {
 		r.tag.print(p)
@@ -161,6 +171,9 @@ func (r statusReport) print(p *printer) {
 	p.line("%d of %d controllers are fresh, voting and unconvicted; writes need %d: %s", r.Spare+r.Quorum, len(r.Controllers), r.Quorum, margin)
 	if len(r.FatalSites) > 0 && r.Spare >= 0 {
 		p.line("writes stop if this site is lost: %s", strings.Join(r.FatalSites, " or "))
+	}
+	if lost := r.rejoining(); len(lost) > len(r.Controllers)-r.Quorum {
+		p.line("RECOVERY NEEDED: too few are left to commit the rejoins of %s; begin with 'cairnctl recover draft recovery --remove %[1]s'", strings.Join(lost, ","))
 	}
 	if len(r.Cuts) > 0 {
 		var pairs []string

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -50,6 +51,18 @@ func TestStatusShowsEachControllersRelease(t *testing.T) {
 		cluster.Servers[1].Behave(standin.Tamper(pbconnect.ViewServiceStatusProcedure, func(s *pb.ServerStatus) { s.Release = "v1.2.3" }))
 		want(t, cluster, "status", "c1 dc1 - 1", "c2 dc1 v1.2.3 1")
 		want(t, cluster, "status --json", `"release": "v1.2.3"`)
+	})
+}
+
+func TestStatusNamesTheRecoveryOnceNoRejoinCanCommit(t *testing.T) {
+	standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+		for _, s := range cluster.Servers[:3] {
+			if out, _ := run(t, cluster, "status"); strings.Contains(out, "RECOVERY") {
+				t.Errorf("five can still commit a rejoin:\n%s", out)
+			}
+			s.Behave(standin.Tamper(pbconnect.ViewServiceStatusProcedure, func(s *pb.ServerStatus) { s.Phase = string(replica.Rejoining) }))
+		}
+		want(t, cluster, "status", "RECOVERY NEEDED: ", "'cairnctl recover draft recovery --remove c1,c2,c3'")
 	})
 }
 
