@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -53,6 +54,17 @@ func TestJudgeTrustsNoLiar(t *testing.T) {
 	if freshOutcomes == 0 {
 		t.Error("no poll was ever judged fresh")
 	}
+}
+
+// An honest controller that is stale shows all that its own disk has, and two liars claim that too.
+func TestAFreshPollNamesOnlyAVersionThatIsBacked(t *testing.T) {
+	const backed = 9
+	replies := []*pb.HeadResponse{{Version: backed + 1, Stale: true}, {Version: backed + 1}, {Version: backed + 1}, {Version: backed}, {Version: backed}, {Version: backed}}
+	var h head
+	if h.judge(replies, 2, 5); h.stale {
+		t.Fatal("three fresh controllers do not make the poll fresh")
+	}
+	known.Bug(t, "unbacked-read-fresh", "versions past the newest that a quorum has on disk", int(h.version)-backed, 1)
 }
 
 func TestLiarsCannotLengthenALease(t *testing.T) {

@@ -95,11 +95,13 @@ func TestAReplayUnderAnInventedRootIsAnOffence(t *testing.T) {
 			d := newDock(t)
 			under := d.Oracle.Top.Header
 			invent(&under)
+			provable := under.Root == d.Oracle.Top.Header.Root
 			d.send(under, lanes.BatchLength, d.replay)
 			d.run(promise)
-			// A true root proves the replay, whatever version the batch gives it.
-			if convicted := d.witness.Head.View.Standing(d.sender.Signer.ID).Convicted; d.blamed != 1 || !convicted && !d.shunned() {
-				t.Errorf("it is blamed %d times, and doubted %d times", d.blamed, d.doubted)
+			// A true root proves the replay, whatever version the batch gives it, and a conviction ends the fine.
+			convicted := d.witness.Head.View.Standing(d.sender.Signer.ID).Convicted
+			if d.blamed != 1 || convicted != provable || d.shunned() == provable {
+				t.Errorf("it is blamed %d times, doubted %d times, convicted: %t, shunned: %t", d.blamed, d.doubted, convicted, d.shunned())
 			}
 		})
 	}
