@@ -36,12 +36,16 @@ type frameFlags uint8
 
 const (
 	isProbe frameFlags = 1 << iota
-	followsProbe
 	lacksProof
+
+	// The rest of the flags' byte numbers the probes.
+	flagBits     = 2
+	probeNumbers = 1 << (8 - flagBits)
 )
 
 type linkFrame struct {
 	flags frameFlags
+	probe uint8
 	// mtu is that of the sender's port, and padTo the one that the frame is to fill.
 	mtu, padTo uint16
 	payload    []byte
@@ -49,7 +53,7 @@ type linkFrame struct {
 
 func (f linkFrame) wrap(from [6]byte) []byte {
 	b := binary.BigEndian.AppendUint16(slices.Concat(nearestBridge[:], from[:]), typeLink)
-	b = binary.BigEndian.AppendUint16(append(b, frameFormat, byte(f.flags)), f.mtu)
+	b = binary.BigEndian.AppendUint16(append(b, frameFormat, byte(f.flags)|f.probe<<flagBits), f.mtu)
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(f.payload))), f.payload...)
 	return append(b, make([]byte, max(len(b), minFrame, ethernetHeader+int(f.padTo))-len(b))...)
 }
@@ -62,5 +66,5 @@ func unwrap(b []byte) (f linkFrame, ok bool) {
 	if end > len(b) {
 		return f, false
 	}
-	return linkFrame{flags: frameFlags(b[15]), mtu: binary.BigEndian.Uint16(b[16:]), payload: b[frameHeader:end]}, true
+	return linkFrame{flags: frameFlags(b[15] % (1 << flagBits)), probe: b[15] >> flagBits, mtu: binary.BigEndian.Uint16(b[16:]), payload: b[frameHeader:end]}, true
 }

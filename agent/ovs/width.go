@@ -1,8 +1,9 @@
 package ovs
 
 // A circuit between two ports may pass less than they do, and then loses every full-size packet and no keep-alive. So the
-// agents send each other probes that are padded to the lesser of the two ports' MTUs, as IS-IS pads its hellos. Each probe
-// is followed by a small frame that says so, which makes a lost one plain with no clock.
+// agents send each other probes that are padded to the lesser of the two ports' MTUs, as IS-IS pads its hellos. Every frame
+// bears the number of the last probe, which makes a lost one plain with no clock. A probe goes last, since a
+// bridge in the circuit may lose the rest of a batch with it.
 const (
 	// probeEvery is how many frames go to a probe, once the far end has had one.
 	probeEvery = 5
@@ -17,6 +18,8 @@ type width struct {
 	// owed says that the far end lacks proof, and proved that a probe has come since the link was last found narrow.
 	owed, proved bool
 	sent, lost   int
+	// probe and farProbe are the numbers of the two ends' last probes.
+	probe, farProbe uint8
 }
 
 func (w width) mtu() uint16 { return min(w.own, w.far) }
@@ -28,16 +31,15 @@ func (w width) passes(open bool) bool {
 
 // send returns the frames that carry a payload.
 func (w *width) send(payload []byte) []linkFrame {
-	f := linkFrame{mtu: w.own, payload: payload}
+	f := linkFrame{mtu: w.own, probe: w.probe, payload: payload}
 	if !w.proved {
 		f.flags |= lacksProof
 	}
 	if w.sent++; w.mtu() == 0 || !w.owed && w.sent%probeEvery != 0 {
 		return []linkFrame{f}
 	}
-	probe := linkFrame{mtu: w.own, flags: f.flags | isProbe, padTo: w.mtu()}
-	f.flags |= followsProbe
-	return []linkFrame{probe, f}
+	w.probe = (w.probe + 1) % probeNumbers
+	return []linkFrame{f, {mtu: w.own, flags: f.flags | isProbe, probe: w.probe, padTo: w.mtu()}}
 }
 
 // receive takes a frame, and reports whether it has just shown the link to be narrow.
@@ -45,11 +47,12 @@ func (w *width) receive(f linkFrame) (narrow bool) {
 	w.far, w.owed = f.mtu, f.flags&lacksProof != 0
 	switch {
 	case f.flags&isProbe != 0:
-		w.proved, w.lost = true, -1 // The frame that follows it counts one.
-	case f.flags&followsProbe != 0 && w.lost < narrowAfter:
-		w.lost++
+		w.proved, w.lost = true, 0
+	case f.probe != w.farProbe && w.lost < narrowAfter:
+		w.lost++ // An outage counts as one.
 		narrow = w.lost == narrowAfter
 		w.proved = w.proved && !narrow
 	}
+	w.farProbe = f.probe
 	return narrow
 }

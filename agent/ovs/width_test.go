@@ -1,22 +1,28 @@
 package ovs
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+)
 
 // circuit joins two ports, and passes frames up to an MTU.
 type circuit struct {
 	ends       [2]width
 	mtu        int
 	complaints int
+	loses      func() bool
 }
 
 // exchange has each end send some keep-alives.
 func (c *circuit) exchange(rounds int) {
 	for i := range 2 * rounds {
 		for _, f := range c.ends[i%2].send([]byte("alive")) {
-			if wire := f.wrap([6]byte{}); len(wire) <= ethernetHeader+c.mtu {
-				if f, _ = unwrap(wire); c.ends[1-i%2].receive(f) {
-					c.complaints++
-				}
+			wire := f.wrap([6]byte{})
+			if len(wire) > ethernetHeader+c.mtu {
+				break // Open vSwitch loses the rest of a batch with a frame that is too long.
+			}
+			if f, _ = unwrap(wire); (c.loses == nil || !c.loses()) && c.ends[1-i%2].receive(f) {
+				c.complaints++
 			}
 		}
 	}
@@ -49,5 +55,17 @@ func TestAGateNeedsACircuitAsWideAsTheLesserPort(t *testing.T) {
 		c.want(t, true, true, 2)
 		c.exchange(untilNarrow)
 		c.want(t, false, false, 4)
+	}
+}
+
+func TestNeitherLossNorAnOutageIsTakenForANarrowCircuit(t *testing.T) {
+	c, rng := &circuit{ends: [2]width{{own: 1504}, {own: 1504}}, mtu: 1504}, rand.New(rand.NewPCG(1, 1))
+	c.exchange(3)
+	for outage := range 200 {
+		c.loses = func() bool { return true }
+		c.exchange(outage)
+		c.loses = func() bool { return rng.IntN(20) == 0 }
+		c.exchange(500)
+		c.want(t, true, true, 0)
 	}
 }

@@ -6,8 +6,11 @@
 
 **Cause.** The agent knew its own port's MTU, and keep-alives are small.
 
-**Fix.** Each link frame gives its port's MTU. Before every fifth, and before each while the far end lacks proof, the driver sends a probe that fills the lesser MTU. The small frame says that a probe went before it, so a loss is plain with no clock,
+**Fix.** Each link frame gives its port's MTU. After every fifth, and after each while the far end lacks proof, the driver sends a probe that fills the lesser MTU. Each frame bears the number of the last probe, so a loss is plain with no clock,
 and a stall or a dead link is not taken for one. A gate opens only after a probe has come, and shuts when six in a row are lost. The controllers already route round a shut gate.
+
+The first fix sent the probe first, and flagged the one small frame after it. With a real bridge as the circuit, on a busy machine, it saw nothing in three runs of three: that bridge sends in batches, and a frame that is too long
+takes the rest of its batch with it, so the witness was lost with each probe. The lab's test had used `tc`, which drops one frame. The model circuit now loses the rest of a batch.
 
 **Tests.** `TestAGateNeedsACircuitAsWideAsTheLesserPort` in agent/ovs, and `TestTrafficLeavesACircuitThatIsTooNarrow` in lab/ovs, which fails without the fix.
 
