@@ -24,7 +24,7 @@ The label waits on Open vSwitch's stack and not in registers, which other pipeli
 A table of its own would be cleaner than table 1, which also delivers to hosts. But operators were told that tables 0 and 1 are theirs, so a drop there has to work. Table 0 was out: the manual advised a drop at its priority 0, and first rules are in it.
 The price is that a firewall's flow for its hosts, if it is as wide as a default route, now takes transit packets until it is given `reg13=0`.
 
-A miss passes, since no running firewall has a filter yet, and an upgrade would otherwise stop all their traffic. A drop and a miss look the same to the caller, so that takes a flow at priority 0.
+A miss passes, unless the table has [lost its filter](bugs/restart-opens-the-filter.md), since no running firewall has a filter yet, and an upgrade would otherwise stop all their traffic. A drop and a miss look the same to the caller, so that takes a flow at priority 0.
 With an empty match, the operator's own default would simply replace it. But the agent could then overwrite that default, in a race with a script that clears and refills the table. So the flow has a match of its own, and the agent withdraws it when it sees one of the operator's.
 
 ## What it costs
@@ -40,5 +40,4 @@ In an upgrade from 4f6cd8d on three real bridges, with one second between agents
 
 - An appliance can give one of its packets the addresses of another service that it filters. To check the prefix would break NAT, and gain little: it could as well rewrite one of that service's packets.
 - A flow in table 1 that sets the destination address and outputs to a link can loop a packet, as a flow in table 0 always could. Open vSwitch cannot run a table with its outputs turned off.
-- A bridge that restarts has an empty table 1, and passes everything unless `drop_filter_misses` is set.
 - A dead appliance drops its traffic, and no path moves.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
@@ -19,7 +20,7 @@ import (
 type Filter struct {
 	// ToAppliance and FromAppliance name the ports of a transparent appliance that gets the packets first, or are both empty.
 	ToAppliance, FromAppliance string
-	// DropMisses drops the packets that no flow of table 1 takes, also while a restart has left that empty. Otherwise they pass.
+	// DropMisses drops the packets that no flow of table 1 takes. Otherwise they pass, unless the table has lost its filter.
 	DropMisses bool
 }
 
@@ -145,16 +146,22 @@ type waypoint struct {
 	Filter
 	// parts has the flows under the filter's cookie, by key. Defaults has the operator's at priority 0 of table 1.
 	parts, defaults map[string]openflow.Flow
+	// filters has the keys of the operator's flows that make a filter. Changed is when one came or went, or a default went.
+	filters map[string]bool
+	changed time.Time
+	// had says that the database records a filter, and unrecorded that one has been seen since it did not. Lost says that the log has told of its loss.
+	had, unrecorded, lost bool
 	// used says that the bridge has been a waypoint, and stale that its flows for that may be wrong.
 	used, stale bool
 }
 
 func newWaypoint(f Filter) waypoint {
-	return waypoint{Filter: f, parts: map[string]openflow.Flow{}, defaults: map[string]openflow.Flow{}, used: f != Filter{}, stale: true}
+	return waypoint{Filter: f, parts: map[string]openflow.Flow{}, defaults: map[string]openflow.Flow{}, filters: map[string]bool{}, used: f != Filter{}, stale: true}
 }
 
 // noteForFilter takes in any change of a flow.
 func (s *session) noteForFilter(key string, e openflow.Change) {
+	s.noteOperatorsFilter(key, e)
 	w := &s.waypoint
 	_, was := w.parts[key]
 	is, isDefault := e.Cookie == rule.FilterCookie, e.Table == rule.LocalTable && e.Priority == 0
@@ -177,8 +184,7 @@ func (s *session) noteForFilter(key string, e openflow.Change) {
 // wantedFilter returns the flows that a waypoint needs. While its appliance lacks a port, it passes nothing.
 func (s *session) wantedFilter() []filterPart {
 	w, parts := &s.waypoint, []filterPart{passed()}
-	// Nothing says which of two flows with one priority takes a packet, so the operator's default has it alone.
-	if !w.DropMisses && !w.hasDefault() {
+	if w.wantsPassMisses() {
 		parts = append(parts, passMisses())
 	}
 	if w.ToAppliance == "" {

@@ -72,7 +72,7 @@ func (c *Config) checkInBand(s settings) error {
 // watchSettings returns once the bridge is unfit, or with nil once ctx ends. A database that is out of
 // reach changes nothing on the bridge.
 func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error {
-	var narrow, unbarred complaint
+	var narrow, unbarred, unrecorded complaint
 	for db := database(c.Database); ; {
 		select {
 		case <-ctx.Done():
@@ -87,6 +87,11 @@ func (s *session) watchSettings(ctx context.Context, d *driver, c *Config) error
 		if err == nil && !found.inBandDisabled && !c.ReportOnly {
 			if err := disableInBand(ctx, db, c.bridge()); unbarred.due(err) && ctx.Err() == nil {
 				s.log.Error("a controller or manager that is set later could flood packets past their firewall", "error", err)
+			}
+		}
+		if err == nil && s.reviewFilter(found) && !c.ReportOnly {
+			if err := recordFilter(ctx, db, c.bridge()); unrecorded.due(err) && ctx.Err() == nil {
+				s.log.Error("after a restart the bridge could pass packets without its filter", "error", err)
 			}
 		}
 		if err := s.widenLinks(ctx, db); narrow.due(err) && ctx.Err() == nil {

@@ -30,7 +30,7 @@ type session struct {
 	monitor       *openflow.Monitor
 	log           *slog.Logger
 	frames        chan openflow.Frame // In is the port to leave by.
-	// wake has the writer look for work, and retrusted has watchSettings look at the links.
+	// wake has the writer look for work, and retrusted has watchSettings look at the links and the filter.
 	wake, retrusted chan struct{}
 
 	// mu holds up frames, so no work under it grows with the flows that are not Cairn's.

@@ -32,16 +32,21 @@ func newCheckpoint(t *testing.T, o testbed.Options) *checkpoint {
 	bed := must.Get(testbed.New(t.Context(), o))
 	t.Cleanup(func() { must.Pass(t, bed.Close()) })
 	c := &checkpoint{worksite: &worksite{scene: &scene{Testbed: bed}, t: t}, receiver: map[int]*net.UDPConn{}}
+	c.open("udp4")
+	return c
+}
+
+// open makes the sockets, for one family.
+func (c *checkpoint) open(network string) {
 	listen := func(sw string, port int) (conn *net.UDPConn) {
-		must.Pass(t, bed.Hosts[sw].Do(func() (err error) {
-			conn, err = net.ListenUDP("udp4", &net.UDPAddr{Port: port})
+		must.Pass(c.t, c.Hosts[sw].Do(func() (err error) {
+			conn, err = net.ListenUDP(network, &net.UDPAddr{Port: port})
 			return err
 		}))
-		t.Cleanup(func() { _ = conn.Close() })
+		c.t.Cleanup(func() { _ = conn.Close() })
 		return conn
 	}
 	c.sender, c.receiver[openPort], c.receiver[barredPort] = listen("a", 0), listen("b", openPort), listen("b", barredPort)
-	return c
 }
 
 // try sends a packet to each port, and says which arrived. The one for the open port goes last, and the same way, so if it
@@ -131,9 +136,13 @@ func TestTheOperatorsTableFiltersAPolicysTraffic(t *testing.T) {
 	c.filter(firewall, dropBarred, "priority=5,actions=set_field:07:00:00:02:e0:00->eth_dst,load:9->reg12,load:9->reg14,goto_table:251")
 	c.await(true, false)
 
-	t.Log("an agent that is to drop misses")
+	t.Log("a filter whose flows are taken out one by one is not lost")
+	c.filter(firewall, dropBarred)
+	c.await(true, false)
 	c.filter(firewall)
 	c.await(true, true)
+
+	t.Log("an agent that is to drop misses")
 	c.restart(firewall, ovs.Filter{DropMisses: true})
 	c.await(false, false)
 }

@@ -21,7 +21,8 @@ func TestAuditFollowsAPacketThroughItsFilter(t *testing.T) {
 	const dropAtTheEnd, lost = "e 1 table=1,dst=10.1.0.0/16", "web black hole 10.1.0.0 [w hub fw hub e]"
 	for name, c := range map[string]struct{ flows, want []string }{
 		"a miss passes":                    {append(table, passMisses, dropAtTheEnd), []string{lost}},
-		"a miss is dropped":                {flows: append(table, dropAtTheEnd)},
+		"a miss is dropped":                {flows: append(table, dropAtTheEnd, "fw 5 table=1,dst=10.9.0.0/16 goto=251")},
+		"the filter is lost":               {append(table, "fw 5 table=1,reg13=0"), []string{"web black hole 10.1.0.0 [w hub fw]"}},
 		"a drop is no fault":               {flows: append(table, passMisses, dropAtTheEnd, "fw 5 table=1")},
 		"a part is passed":                 {append(table, dropAtTheEnd, "fw 5 table=1,dst=10.1.7.0/24 goto=251"), []string{"web black hole 10.1.7.0 [w hub fw hub e]"}},
 		"a flow for hosts takes it":        {append(table, passMisses, "fw 5 table=1 host"), []string{"web black hole 10.1.0.0 [w hub fw]"}},

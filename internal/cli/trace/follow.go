@@ -111,7 +111,7 @@ func (f *follower) miss(steps []Step, at Step, table *Table) {
 	case filtering && !table.trapped:
 		f.fromFilter(way.Steps, at)
 		return
-	case at.aside != 0:
+	case at.aside != 0 && table.filters: // With none, nobody has chosen to drop the packet.
 		way.Fate = Filtered
 	case way.handedOver() && !table.trapped:
 		way.Fate = Delivered
@@ -176,7 +176,9 @@ func (f *follower) act(steps []Step) {
 			case strings.HasPrefix(text, pushVLAN):
 				w.tagged = true
 			case !isHarmless(text, len(w.labels) > 0):
-				fate = Unknown
+				fate, w.marked = Unknown, false // It may have written the address.
+			case setsPartOfAddress(text):
+				w.marked = false
 			}
 		}
 	}

@@ -65,6 +65,8 @@ type Table struct {
 	sorted  bool
 	// trapped says that the switch is a bridge with an agent, and fenced that it has some of a fence.
 	trapped, fenced bool
+	// filters says that the operator has a filter in the local table.
+	filters bool
 	// applianceIn is the port by which an appliance gives packets back.
 	applianceIn string
 	// continues has a stand-in for each table that sends its misses on to the next. MissesUnknown says that any may.
@@ -100,6 +102,7 @@ func (t *Table) Add(f *pb.Flow) {
 		}
 		return
 	}
+	t.filters = t.filters || f.Table == rule.LocalTable && rule.Filters(f)
 	if f.Cookie == rule.FilterCookie && e.other == rule.GivenBack {
 		t.applianceIn = e.inPort
 	}

@@ -44,8 +44,10 @@ func isHarmless(action string, labelled bool) bool {
 
 // setsAddress reports whether an action writes the whole destination address.
 func setsAddress(action string) bool {
-	return strings.HasPrefix(action, "set_field:eth_dst=") && !strings.Contains(action, "/")
+	return setsPartOfAddress(action) && !strings.Contains(action, "/")
 }
+
+func setsPartOfAddress(action string) bool { return strings.HasPrefix(action, "set_field:eth_dst=") }
 
 func (e *entry) popsVLAN() bool {
 	return slices.ContainsFunc(e.actions, func(a *pb.Action) bool { return a.GetOther() == popVLAN })

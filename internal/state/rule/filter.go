@@ -2,6 +2,7 @@ package rule
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -43,12 +44,21 @@ const (
 )
 
 // Filters reports whether a flow shows that its switch has a filter. It sends packets to an appliance, or it is the operator's, in
-// LocalTable, and is not one that hands packets to hosts.
+// LocalTable, and is not one for delivery: that says so, or has an output and says nothing.
 func Filters(f *pb.Flow) bool {
 	if f.Cookie == FilterCookie {
 		return len(f.Actions) > 0 && f.Actions[0].GetOther() == ToAppliance
 	}
-	return f.Table == LocalTable && f.Cookie != MissCookie && !slices.ContainsFunc(f.Actions, func(a *pb.Action) bool { return a.GetOutput() != "" })
+	if f.Table != LocalTable || f.Cookie == MissCookie {
+		return false
+	}
+	conditions := strings.Split(f.GetMatch().GetOther(), ",")
+	return slices.Contains(conditions, BeingFiltered) || !slices.Contains(conditions, BeingDelivered) && !slices.ContainsFunc(f.Actions, outputs)
+}
+
+// outputs also knows the ports that the view has no name for, such as the bridge's own.
+func outputs(a *pb.Action) bool {
+	return a.GetOutput() != "" || strings.HasPrefix(a.GetOther(), "output:")
 }
 
 // MissCookie marks the stand-in for a table's setting, which sends the packets that no flow takes on to the next table.
