@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -17,6 +18,9 @@ import (
 	"github.com/cairn-sdn/cairn/lab/sim"
 	"github.com/cairn-sdn/cairn/lab/workload/gen"
 )
+
+// notJudged is the exit status of a drill that a starved machine has kept from a verdict.
+const notJudged = 3
 
 func root() *cobra.Command {
 	cmd := &cobra.Command{
@@ -37,6 +41,9 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	if err := root().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "cairn-lab:", err)
+		if errors.Is(err, ovs.ErrNotJudged) {
+			os.Exit(notJudged)
+		}
 		os.Exit(1)
 	}
 }

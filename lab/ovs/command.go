@@ -22,6 +22,9 @@ import (
 // uncheckedCuts is enough to show what becomes of traffic that liars steer.
 const uncheckedCuts = 2
 
+// ErrNotJudged ends a drill that has neither passed nor failed.
+var ErrNotJudged = errors.New("safe, but the repairs are NOT JUDGED")
+
 // gullible stands in for the agents' check of a decision's signatures, and passes anything.
 type gullible struct{}
 
@@ -82,14 +85,20 @@ func run(ctx context.Context, o testbed.Options, out string, cuts int, progress 
 	if err := os.WriteFile(path, append(text, '\n'), 0o644); err != nil {
 		return err
 	}
+	if err := r.verdict(); err != nil {
+		return fmt.Errorf("%w. The figures are in %s", err, path)
+	}
+	fmt.Fprintln(progress, "Passed. The figures are in", path)
+	return nil
+}
+
+func (r *Result) verdict() error {
 	if len(r.Violations) > 0 {
 		return errors.New(strings.Join(r.Violations, "; "))
 	}
 	if len(r.NotJudged) > 0 {
-		fmt.Fprintf(progress, "Safe, but the repairs are NOT JUDGED: %s. The figures are in %s\n", strings.Join(r.NotJudged, "; "), path)
-		return nil
+		return fmt.Errorf("%w: %s", ErrNotJudged, strings.Join(r.NotJudged, "; "))
 	}
-	fmt.Fprintln(progress, "Passed. The figures are in", path)
 	return nil
 }
 

@@ -18,7 +18,7 @@ import (
 const (
 	// calm is how long traffic runs between one event and the next.
 	calm = 300 * time.Millisecond
-	// outage is how long a cut lasts if traffic finds no way round it.
+	// outage is how long traffic may take to find a way round a cut.
 	outage = 2 * time.Second
 	// homing is how long traffic may take to go back to a repaired link.
 	homing = 4 * time.Second
@@ -104,7 +104,12 @@ func (d *drill) cut(ctx context.Context, path []string, port netfile.Port, fault
 	if err != nil {
 		return err
 	}
-	patience, cancel := d.Patience(ctx, outage)
+	// A late repair is waited for, since only its time tells a starved machine from a fault. Steered traffic is not judged.
+	wait := stall
+	if d.Seals != nil {
+		wait = outage
+	}
+	patience, cancel := d.Patience(ctx, wait)
 	defer cancel()
 	c.Detour, err = d.flowing(patience, d.to)
 	if err != nil {

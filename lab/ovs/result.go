@@ -99,7 +99,7 @@ func (r *Result) judge() {
 	must(r.Packets.TCP > 0, "no TCP packet was delivered")
 	must(!r.Stalled, "traffic stood still for %v with every link up", stall)
 	for _, c := range r.Cuts {
-		must(c.Detour != nil, "traffic found no way round the cut of %s-%s in %v", c.From, c.To, outage)
+		must(c.Detour != nil, "traffic found no way round the cut of %s-%s in %v", c.From, c.To, stall)
 		text := fmt.Sprintf("traffic stood still for %.0f ms at the cut of %s-%s, and the machine withheld %d ms", c.RestoredMS, c.From, c.To, c.WithheldMS)
 		verdict := testbed.Judge(time.Duration(c.RestoredMS)*time.Millisecond, time.Duration(c.WithheldMS)*time.Millisecond, outage)
 		if must(verdict != testbed.Late, "%s", text); verdict == testbed.NotJudged {

@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cairn-sdn/cairn/lab/ovs/census"
@@ -25,6 +26,9 @@ func TestOneSlowCutKeepsADrillFromPassing(t *testing.T) {
 		}
 		if r.judge(); len(r.Violations) != c.violations || len(r.NotJudged) != c.unjudged {
 			t.Errorf("%+v gives %q, and leaves %q", c.Cut, r.Violations, r.NotJudged)
+		}
+		if err := r.verdict(); (err == nil) != (c.violations+c.unjudged == 0) || errors.Is(err, ErrNotJudged) != (c.unjudged > 0) {
+			t.Errorf("%+v ends with %v", c.Cut, err)
 		}
 	}
 }
