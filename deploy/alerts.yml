@@ -110,6 +110,15 @@ groups:
         annotations:
           summary: Two agents hold one switch's key, so no route or service uses that switch.
           description: "`cairnctl status` names it. Find the thief or the cloned machine, and give the switch a new key."
+      - alert: CairnPlanNotInForce
+        expr: >
+          quantile(0.5, max by (instance) (cairn_bypassing_services{job="cairn"})) > 0
+          or quantile(0.5, max by (instance) (cairn_wrong_gates{job="cairn"})) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Switches that take no orders carry traffic round a waypoint, or take labels from a port that the plan does not trust.
+          description: "`cairnctl audit` names them. Start their agents, or unplug and revoke them."
       - alert: CairnRelayedSwitches
         expr: max(cairn_relayed_switches{job="cairn"}) > 0
         for: 5m

@@ -113,6 +113,24 @@ tests:
           - {labels: 'ALERTS{alertname="CairnContestedSwitches", alertstate="firing", severity="page"}', value: 1}
           - {labels: 'ALERTS{alertname="CairnRelayedSwitches", alertstate="firing", severity="ticket"}', value: 1}
 
+  - name: a policy or a revocation that is not in force pages, which a liar can neither hide nor invent
+    interval: 1m
+    input_series:
+      - {series: 'cairn_bypassing_services{job="cairn", instance="c1"}', values: 0x4 1x4 0x10}
+      - {series: 'cairn_bypassing_services{job="cairn", instance="c2"}', values: 0x4 1x4 0x10}
+      - {series: 'cairn_bypassing_services{job="cairn", instance="c3"}', values: 9x4 0x15}
+      - {series: 'cairn_wrong_gates{job="cairn", instance="c1"}', values: 0x14 2x5}
+      - {series: 'cairn_wrong_gates{job="cairn", instance="c2"}', values: 0x14 2x5}
+      - {series: 'cairn_wrong_gates{job="cairn", instance="c3"}', values: 9x14 0x5}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="CairnPlanNotInForce"}', eval_time: 3m}
+      - {expr: 'ALERTS{alertname="CairnPlanNotInForce"}', eval_time: 12m}
+      - expr: ALERTS{alertname="CairnPlanNotInForce"}
+        eval_time: 7m
+        exp_samples: &not-in-force
+          - {labels: 'ALERTS{alertname="CairnPlanNotInForce", alertstate="firing", severity="page"}', value: 1}
+      - {expr: 'ALERTS{alertname="CairnPlanNotInForce"}', eval_time: 17m, exp_samples: *not-in-force}
+
   - name: a drain that is about to end raises an alert, which a liar can neither hide nor invent
     interval: 1m
     input_series:

@@ -30,7 +30,7 @@ Renewing the neighbour's token whenever ours changes was thought through and dro
 
 - A tap on a working link, a port mirror, or a host at each end in turn while both agents are down, learns a token that works. The tap could also pass keep-alives on and add frames before this change.
 - A circuit that is switched to a listener and back, with no loss of carrier, while both agents are down or within one orderly restart, leaves its tokens in use.
-- A dead agent's gate used to lapse. It now stays open to a neighbour that is revoked meanwhile, and a path on which every agent is dead goes on past a new policy. `audit` shows both.
+- A dead agent's gate used to lapse. It now stays open to a neighbour that is revoked meanwhile, and a path on which every agent is dead goes on past a new policy. `audit` shows both, and [an alert pages](bugs/unheard-plan-pages-nobody.md).
 - A guess is one packet. At 10 million a second the mean wait is 40 days, by arithmetic, and each new source address also misses the bridge's cache.
 - A driver that is only a `Fencer` sends no tokens, so it no longer exchanges labels with Open vSwitch.
 

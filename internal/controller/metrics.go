@@ -22,6 +22,7 @@ type metrics struct {
 	commit, sync, checkpoint, turn, round prometheus.Histogram
 	blocks, entries, late, terms, pauses  prometheus.Counter
 	refusals, offences, doubts            *prometheus.CounterVec
+	bypassing, wrongGates                 prometheus.Gauge
 }
 
 func newMetrics() *metrics {
@@ -33,6 +34,9 @@ func newMetrics() *metrics {
 	}
 	counter := func(name, help string) prometheus.Counter {
 		return auto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return auto.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 	}
 	counters := func(name, help, label string) *prometheus.CounterVec {
 		return auto.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
@@ -46,6 +50,8 @@ func newMetrics() *metrics {
 		checkpoint: histogram("cairn_checkpoint_seconds", "Writing one snapshot.", prometheus.ExponentialBuckets(.05, 2, 11)...),
 		turn:       histogram("cairn_loop_turn_seconds", "One turn of the event loop.", prometheus.ExponentialBuckets(.00001, 4, 9)...),
 		round:      histogram("cairn_rule_round_seconds", "Deriving the services' rules at one version.", prometheus.ExponentialBuckets(.00025, 2, 13)...),
+		bypassing:  gauge("cairn_bypassing_services", "Services whose reported rules still deliver packets round their waypoint."),
+		wrongGates: gauge("cairn_wrong_gates", "Reported gates whose link has left the plan, or leads to a revoked switch."),
 		blocks:     counter("cairn_blocks_total", "Blocks that became final."),
 		entries:    counter("cairn_entries_total", "Reports and other entries that became final."),
 		late:       counter("cairn_late_commits_total", "Those of cairn_commit_seconds that took longer than the promise."),

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/dispatch"
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -14,7 +15,11 @@ func (c *controller) newDispatcher() *dispatch.Dispatcher {
 	return dispatch.New(dispatch.Config{
 		Ring: c.ring, Routers: &c.routers, Signer: c.signer, Share: c.shareSeal, Decide: c.gateway.Decide, Sealed: c.decided.Add,
 		Offence: func(m ident.Member, err error) { c.tally.record(c.nameOf(m), err) },
-		Derived: func(took time.Duration) { c.metrics.round.Observe(took.Seconds()) },
+		Derived: func(took time.Duration, e forwarding.Exposure) {
+			c.metrics.round.Observe(took.Seconds())
+			c.metrics.bypassing.Set(float64(e.Services))
+			c.metrics.wrongGates.Set(float64(e.Gates))
+		},
 	})
 }
 

@@ -107,15 +107,6 @@ func (w *worksite) draft(flags ...string) (string, change.Effect) {
 	return file, preview.Routes
 }
 
-// unwireUnheard stops b's agent, and unwires its link to c. The change is forced, as b's links fall some seconds later.
-func (w *worksite) unwireUnheard() {
-	w.t.Helper()
-	file, _ := w.draft("--unwire", "b,c")
-	must.Pass(w.t, w.StopAgent("b"))
-	_, err := w.cairnctl("plan", "apply", file, "--force")
-	must.Pass(w.t, err)
-}
-
 // replan drafts, signs and applies a change, and fails unless the routes then differ just as the preview said.
 func (w *worksite) replan(flags ...string) {
 	t := w.t
@@ -396,7 +387,8 @@ func TestAuditSeesAFenceThatAnAbsentAgentHasNotPutUp(t *testing.T) {
 	w := newWorksite(t, 100, "c-b")
 	w.awaitFence("c", false)
 	w.awaitAudit(true, "0 bypasses")
-	w.unwireUnheard()
+	w.applyUnheard("b", "--unwire", "b,c")
+	w.awaitMetric("cairn_wrong_gates 1")
 	w.awaitAudit(false, "1 bypasses")
 	must.Pass(t, w.StartAgent("b"))
 	w.forge("c")

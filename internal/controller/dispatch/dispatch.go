@@ -34,8 +34,8 @@ type Config struct {
 	Sealed func(time.Time, *decision.Set, *pb.DecisionSeal)
 	// Offence records a peer's bad input.
 	Offence func(ident.Member, error)
-	// Derived is told how long each round took.
-	Derived func(time.Duration)
+	// Derived is told how long each round took, and what the switches have yet to enforce.
+	Derived func(time.Duration, forwarding.Exposure)
 }
 
 // Dispatcher is one controller's part in deciding rules.
@@ -104,7 +104,7 @@ func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok b
 
 func (d *Dispatcher) derive(deriver *forwarding.Deriver, r forwarding.Round) {
 	router, began := d.config.Routers.At(r.View), time.Now()
-	defer func() { d.config.Derived(time.Since(began)) }()
+	defer func() { d.config.Derived(time.Since(began), deriver.Exposure()) }()
 	changes, roster := deriver.Derive(r, router), r.View.Plan().Roster()
 	if len(changes) == 0 || roster.Member(d.config.Signer.ID) == nil {
 		return

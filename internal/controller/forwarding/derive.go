@@ -18,7 +18,10 @@ const maxMends, maxStarts = 2048, 256
 const maxRivals = 2
 
 // Deriver decides rounds, in any order. Its zero value is ready for use, by one goroutine.
-type Deriver struct{ index index }
+type Deriver struct {
+	index    index
+	exposure exposure
+}
 
 // Derive returns the change for each switch that needs one. The router must be the round's.
 func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.RuleChange {
@@ -32,6 +35,7 @@ func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.Rul
 	for _, s := range due {
 		w.follow(s)
 	}
+	d.exposure.survey(x, due)
 	var broken, pathless []*service
 	for _, s := range due {
 		works, evades := w.works(s, 0, len(s.path)), s.evades || w.spills(s)

@@ -1,6 +1,8 @@
 package rule
 
 import (
+	"iter"
+	"maps"
 	"math"
 
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -68,6 +70,9 @@ func (f *Fence) Count(flow *pb.Flow, delta int) (shut bool) {
 
 // Shuts reports whether labels are dropped at a port.
 func (f *Fence) Shuts(port string) bool { return f.walls > 0 && f.gates[port] == 0 }
+
+// Gates yields the ports that have one.
+func (f *Fence) Gates() iter.Seq[string] { return maps.Keys(f.gates) }
 
 // ReportsOnly tells a bridge whose agent installs nothing: any other puts up its fence first.
 func (f *Fence) ReportsOnly() bool { return f.traps > 0 && f.parts == 0 }

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -50,7 +52,7 @@ func (t *Testbed) startCluster(context.Context) error {
 		return err
 	}
 	t.undo = append(t.undo, func() error { return os.RemoveAll(dir) })
-	host, port, err := wan.FreePorts(3 * t.Controllers)
+	host, port, err := wan.FreePorts(3*t.Controllers + 1)
 	if err != nil {
 		return err
 	}
@@ -62,6 +64,11 @@ func (t *Testbed) startCluster(context.Context) error {
 		return err
 	}
 	if err := install.Trial(dir, t.Cluster); err != nil {
+		return err
+	}
+	t.Metrics = net.JoinHostPort(host, strconv.Itoa(port+3*t.Controllers))
+	text := fmt.Appendf(nil, "%s\nmetrics = %q\n", config.ControllerText(members[0].Name), t.Metrics)
+	if err := os.WriteFile(filepath.Join(dir, members[0].Name, config.ControllerFile), text, 0o644); err != nil {
 		return err
 	}
 	for _, c := range members {

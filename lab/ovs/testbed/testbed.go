@@ -51,6 +51,8 @@ type Testbed struct {
 	Client  *client.Client
 	// ClientConfig is the path of a configuration for cairnctl.
 	ClientConfig string
+	// Metrics is the address of the first controller's.
+	Metrics string
 
 	controllers map[string]*controller
 	agents      map[string]func() error

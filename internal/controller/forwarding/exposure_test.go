@@ -1,0 +1,31 @@
+package forwarding_test
+
+import (
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestAPolicyThatNoSwitchOfAPathHearsIsCountedUntilOneDoes(t *testing.T) {
+	for _, first := range []string{"w", "m", "e"} {
+		w := wired(t, "w-m:1 m-e:1 m-fw:1")
+		expect := func(services int) {
+			t.Helper()
+			for range 2 * 64 {
+				if w.step(); w.deriver.Exposure() != (forwarding.Exposure{Services: services}) {
+					t.Fatalf("%s: %+v; want %d services", first, w.deriver.Exposure(), services)
+				}
+			}
+		}
+		expect(0)
+		for _, d := range w.devices {
+			d.deaf = true
+		}
+		w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
+		expect(1)
+		w.devices[w.id(first)].deaf = false
+		w.step()
+		expect(0)
+	}
+}
