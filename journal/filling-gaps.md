@@ -43,7 +43,7 @@ At first a claim was by key alone. But `init` writes one reader's key for everyt
 ## What goes when the room runs out
 
 Deleting the oldest, as before, is the worst choice. An archive needs a view to replay from, so without the first missing block all the rest are useless to it. Controllers delete the newest of the backlog.
-And they first delete what the fewest archives lack, or one that is dead would starve one that is only away.
+And they first delete what the fewest archives lack, or one that is dead would starve one that is only away. That rule was not enough, and equal shares replaced it: see [old-gap-crowds-out-archive](bugs/old-gap-crowds-out-archive.md).
 
 ## From one archive to another
 

@@ -1,8 +1,8 @@
 // Package keeper keeps a controller's old blocks until the archives have them.
 //
 // An archive is any of the plan's readers that has signed a claim, which says what it lacks. Controllers pass the
-// claims on, so one with a new disk learns of an archive that is away. No controller can forge one, and each claim holds
-// blocks only for its own archive, so nobody can make a controller drop what another lacks.
+// claims on, so one with a new disk learns of an archive that is away. No controller can forge one, and each key is sure of
+// an equal share of the room, so nobody can make a controller drop what another lacks within that.
 //
 // A keeper also fills the gaps in its own blocks, from its peers and from the archives. That is how one archive's
 // blocks reach another. None of this passes through the replica, and no commit waits for it.
@@ -100,10 +100,14 @@ func (k *Keeper) review(ctx context.Context) error {
 	next := new(report)
 	k.mu.Lock()
 	for _, reader := range plan.Access() {
+		var lacks []backfill.Spans
 		for _, a := range k.archives[reader.Key] {
 			if claims = append(claims, a.claim); a.claim.Epoch != 0 {
-				retention.Lacks, next.archives = append(retention.Lacks, backfill.Lacks(a.claim, lineage)), append(next.archives, claimant{reader.Name, a.claim})
+				lacks, next.archives = append(lacks, backfill.Lacks(a.claim, lineage)), append(next.archives, claimant{reader.Name, a.claim})
 			}
+		}
+		if lacks != nil {
+			retention.Lacks = append(retention.Lacks, lacks)
 		}
 	}
 	news := k.news

@@ -2,6 +2,7 @@ package blocklog
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/query/backfill"
@@ -11,10 +12,13 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+// unwanted is the depth of a segment that no archive lacks.
+const unwanted = math.MaxInt64
+
 // Retention says what to keep besides the newest blocks.
 type Retention struct {
-	// Lacks has the blocks that each archive lacks.
-	Lacks []backfill.Spans
+	// Lacks has the blocks that each archive lacks, key by key.
+	Lacks [][]backfill.Spans
 	// Free is the disk's free bytes. The log takes at most half of what would be free without it, or else the newest blocks' budget.
 	Free  int64
 	limit int64
@@ -34,10 +38,11 @@ func (l *Log) Retain(r Retention) Usage {
 	s := l.blocks
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	u := Usage{Backlog: make([]int64, len(r.Lacks)), Dropped: s.dropped}
+	archives := slices.Concat(r.Lacks...)
+	u := Usage{Backlog: make([]int64, len(archives)), Dropped: s.dropped}
 	for _, segment := range s.segments {
 		u.Bytes += segment.size
-		for i, lacks := range r.Lacks {
+		for i, lacks := range archives {
 			if segment.serves(lacks) {
 				u.Backlog[i] += segment.size
 			}
@@ -65,8 +70,8 @@ func (l *series) older() int {
 	return keep
 }
 
-// surplus returns the segments to delete: the older ones that no archive lacks, and then as many as are past the limit. Of those it
-// picks what the fewest archives lack, so that one that is gone for good cannot crowd out another. And it picks the newest,
+// surplus returns the segments to delete: the older ones that no archive lacks, and then as many as are past the limit. Those
+// come off the longest backlog, so no key can crowd another out of an equal share. And they come off its newest end,
 // since an archive can use blocks only as far as they follow on from its own.
 func (l *series) surplus() (doomed []*segment) {
 	l.mu.Lock()
@@ -80,16 +85,22 @@ func (l *series) surplus() (doomed []*segment) {
 	}
 	old := slices.Clone(l.segments[:l.older()])
 	for _, s := range old {
-		s.lackedBy = 0
-		for _, lacks := range l.retention.Lacks {
-			if s.serves(lacks) {
-				s.lackedBy++
+		s.depth = unwanted
+	}
+	for _, archives := range l.retention.Lacks {
+		for _, lacks := range archives {
+			var depth int64
+			for _, s := range old {
+				if s.serves(lacks) {
+					depth += s.size * int64(len(archives))
+					s.depth = min(s.depth, depth)
+				}
 			}
 		}
 	}
-	slices.SortFunc(old, func(a, b *segment) int { return cmp.Or(cmp.Compare(a.lackedBy, b.lackedBy), b.first.Compare(a.first)) })
+	slices.SortStableFunc(old, func(a, b *segment) int { return cmp.Compare(b.depth, a.depth) })
 	for _, s := range old {
-		if s.lackedBy > 0 && excess <= 0 && l.budget > 0 {
+		if s.depth != unwanted && excess <= 0 && l.budget > 0 {
 			break
 		}
 		doomed, excess = append(doomed, s), excess-s.size
@@ -107,7 +118,7 @@ func (l *series) trim() error {
 			continue
 		}
 		l.mu.Lock()
-		if l.forget(s.first); s.lackedBy > 0 {
+		if l.forget(s.first); s.depth != unwanted {
 			l.dropped += s.size
 		}
 		l.mu.Unlock()
@@ -145,7 +156,7 @@ func (l *Log) Missing(history backfill.Spans) (newest, forArchives backfill.Span
 		newest = missing.Between(s.segments[min(s.older(), len(s.segments)-1)].first, end)
 	}
 	if size < s.retention.limit/10*9 {
-		forArchives = missing.Minus(missing.Minus(backfill.Union(slices.Concat(s.retention.Lacks...)...)))
+		forArchives = missing.Minus(missing.Minus(backfill.Union(slices.Concat(slices.Concat(s.retention.Lacks...)...)...)))
 	}
 	return newest, forArchives
 }

@@ -20,6 +20,8 @@ import (
 
 var history = backfill.Spans{{Epoch: 1, Last: backfill.Endless}}
 
+type byKey = [][]backfill.Spans
+
 func lacking(after, last uint64) backfill.Spans {
 	return backfill.Spans{{Epoch: 1, After: after, Last: last}}
 }
@@ -55,18 +57,21 @@ func ends(disk *memfs.FS) (held []uint64) {
 func TestWhatIsKeptForArchives(t *testing.T) {
 	const plenty, segment = 1 << 40, blockSize + 1024
 	for name, c := range map[string]struct {
-		lacks []backfill.Spans
+		lacks byKey
 		free  int64
 		want  []uint64
 		drops bool
 	}{
 		"no archive":              {nil, plenty, []uint64{8}, false},
-		"one that is away":        {[]backfill.Spans{lacking(9000, backfill.Endless)}, plenty, []uint64{5, 6, 7, 8}, false},
-		"one with an old gap":     {[]backfill.Spans{lacking(3000, 4000)}, plenty, []uint64{2, 8}, false},
-		"a gap's certificate":     {[]backfill.Spans{lacking(3000, 3500)}, plenty, []uint64{2, 8}, false},
-		"another that has it all": {[]backfill.Spans{nil, lacking(11000, backfill.Endless)}, plenty, []uint64{6, 7, 8}, false},
-		"too little room":         {[]backfill.Spans{lacking(0, backfill.Endless)}, segment, []uint64{1, 2, 3, 8}, true},
-		"one that is long gone":   {[]backfill.Spans{lacking(0, backfill.Endless), lacking(11000, backfill.Endless)}, segment, []uint64{1, 6, 7, 8}, true},
+		"one that is away":        {byKey{{lacking(9000, backfill.Endless)}}, plenty, []uint64{5, 6, 7, 8}, false},
+		"one with an old gap":     {byKey{{lacking(3000, 4000)}}, plenty, []uint64{2, 8}, false},
+		"a gap's certificate":     {byKey{{lacking(3000, 3500)}}, plenty, []uint64{2, 8}, false},
+		"another that has it all": {byKey{{nil}, {lacking(11000, backfill.Endless)}}, plenty, []uint64{6, 7, 8}, false},
+		"too little room":         {byKey{{lacking(0, backfill.Endless)}}, segment, []uint64{1, 2, 3, 8}, true},
+		"one with a long old gap": {byKey{{lacking(0, 8000)}, {lacking(11000, backfill.Endless)}}, segment, []uint64{1, 6, 7, 8}, true},
+		"many under one key":      {byKey{{lacking(0, 2000), lacking(3000, 4000), lacking(5000, 6000), lacking(7000, 8000)}, {lacking(9000, backfill.Endless)}}, segment, []uint64{5, 6, 7, 8}, true},
+		"two under one key":       {byKey{{lacking(0, backfill.Endless), lacking(11000, backfill.Endless)}}, segment, []uint64{1, 6, 7, 8}, true},
+		"one that is long gone":   {byKey{{lacking(0, backfill.Endless)}, {lacking(11000, backfill.Endless)}}, segment, []uint64{1, 6, 7, 8}, true},
 	} {
 		disk := memfs.New()
 		must.Pass(t, small(t, disk, 8).SetClaims([]*pb.ArchiveClaim{{Epoch: 1}}, true))
@@ -88,11 +93,11 @@ func TestWhatIsKeptForArchives(t *testing.T) {
 
 func TestALogAsksOnlyForWhatItWouldKeep(t *testing.T) {
 	l := small(t, memfs.New(), 2)
-	l.Retain(Retention{Lacks: []backfill.Spans{lacking(3000, backfill.Endless)}, Free: 1 << 40})
+	l.Retain(Retention{Lacks: byKey{{lacking(3000, backfill.Endless)}}, Free: 1 << 40})
 	if newest, forArchives := l.Missing(history); newest != nil || !slices.Equal(forArchives, lacking(3000, 3999)) {
 		t.Errorf("it asks for %v, and for the archives %v", newest, forArchives)
 	}
-	l.Retain(Retention{Lacks: []backfill.Spans{lacking(3000, backfill.Endless)}})
+	l.Retain(Retention{Lacks: byKey{{lacking(3000, backfill.Endless)}}})
 	if _, forArchives := l.Missing(history); forArchives != nil {
 		t.Errorf("at its limit it asks for %v", forArchives)
 	}

@@ -54,7 +54,7 @@ type series struct {
 	failure error
 }
 
-// segment describes a file. Its fields change only under both of the series' locks, but for suspect and lackedBy.
+// segment describes a file. Its fields change only under both of the series' locks, but for suspect and depth.
 type segment struct {
 	first durable.Place
 	// synced is how many of its bytes are known to have been sound.
@@ -62,7 +62,8 @@ type segment struct {
 	// spans are the blocks that it holds. They are presumed until it has been surveyed, and suspect if a read has missed one.
 	spans             backfill.Spans
 	surveyed, suspect bool
-	lackedBy          int
+	// depth is the least share of the room with which some key would keep it.
+	depth int64
 }
 
 // openSeries opens a series whose newest blocks take up to budget bytes, and one segment more.
