@@ -60,7 +60,7 @@ func TestWhateverIsOlderThanAReadIsStale(t *testing.T) {
 			}
 		}
 		for u, err := range local.Watch(t.Context(), first) {
-			if must.Pass(t, err); u.Stale != (u.Version < 3) {
+			if must.Pass(t, err); u.Stale != (u.Version < 3) || u.Overtaken != u.Stale {
 				t.Errorf("after version 3, the watch gave %+v", u.AsOf)
 			}
 			if u.Version == 3 {

@@ -108,7 +108,7 @@ func (c *Client) History(ctx context.Context, sw, port string, before uint64, li
 }
 
 func (c *Client) history(ctx context.Context, request *pb.HistoryRequest, limit int) (History, error) {
-	h := History{Next: request.Before}
+	h, floor := History{Next: request.Before}, c.floor.Load()
 	err := c.search(ctx, func(ctx context.Context) error {
 		for first := true; first || h.Next != 0 && len(h.Events) < limit; first = false {
 			request.Before, request.Limit = h.Next, uint32(max(limit-len(h.Events), 1))
@@ -122,7 +122,7 @@ func (c *Client) history(ctx context.Context, request *pb.HistoryRequest, limit 
 			if err := c.checkEvents(page.Events); err != nil {
 				return err
 			}
-			if tag := c.relay(page.AsOf, [32]byte{}, false); first {
+			if tag := c.relay(page.AsOf, [32]byte{}, page.AsOf.GetVersion() < floor); first {
 				h.Version, h.Stale, h.Age = tag.Version, tag.Stale, tag.Age
 			}
 			h.Events, h.Missing, h.Next = append(h.Events, page.Events...), append(h.Missing, page.Missing...), page.Next

@@ -70,6 +70,7 @@ type Diff struct {
 // Diff asks the mirror what differs from one version to another, or to the newest for 0; flows only
 // if asked for. A version that is more than a few seconds old needs an archive.
 func (c *Client) Diff(ctx context.Context, from, to uint64, flows bool) (diff Diff, err error) {
+	floor := c.floor.Load()
 	err = c.search(ctx, func(ctx context.Context) error {
 		stream, err := c.mirror.api.Diff(ctx, &pb.DiffRequest{From: from, To: to, Flows: flows})
 		if err != nil {
@@ -78,7 +79,7 @@ func (c *Client) Diff(ctx context.Context, from, to uint64, flows bool) (diff Di
 		defer stream.Close()
 		for stream.Receive() {
 			page := stream.Msg()
-			tag := c.relay(page.AsOf, [32]byte{}, false)
+			tag := c.relay(page.AsOf, [32]byte{}, page.AsOf.GetVersion() < floor)
 			diff = Diff{page.From, page.To, append(diff.Differences, page.Differences...), tag.Stale, tag.Age}
 		}
 		return c.mirror.failed(stream.Err())
@@ -89,9 +90,8 @@ func (c *Client) Diff(ctx context.Context, from, to uint64, flows bool) (diff Di
 	return diff, nil
 }
 
-// relay passes on the tag that a mirror or a copy gave, which the caller is about to see. It is stale if the client has given a newer version.
+// relay passes on the tag that a mirror or a copy gave, which the caller is about to see. Late makes it stale.
 func (c *Client) relay(a *pb.AsOf, root [32]byte, late bool) AsOf {
-	late = late || a.GetVersion() < c.floor.Load()
 	c.floor.raise(a.GetVersion())
 	return stamp{a.GetVersion(), root, a.GetTime().AsTime().UnixMicro()}.tag(a.GetStale() || late, a.GetAge().AsDuration())
 }

@@ -39,6 +39,9 @@ type Update struct {
 	AsOf
 	// Differences all came with this version. There may be none: a watch also says that time has passed.
 	Differences []*Difference
+	// Overtaken says that the update is stale only because its Client has already given a newer version, to which later
+	// updates will lead. Nothing is wrong with the cluster, the copy or the watch.
+	Overtaken bool
 }
 
 // knownRoot returns nil for an AsOf that names only a version.
@@ -87,7 +90,8 @@ func (c *Client) Watch(ctx context.Context, after AsOf, flows bool) iter.Seq2[Up
 type watch struct {
 	client *Client
 	yield  func(Update, error) bool
-	begun  bool
+	// told says that the watcher knows the watch itself to be stale.
+	begun, told bool
 	// last is the tag of the last update, and parts the differences of the next so far.
 	last  AsOf
 	parts []*Difference
@@ -102,13 +106,14 @@ func (w *watch) take(r *pb.WatchResponse, late bool) error {
 	if w.parts = append(w.parts, r.Differences...); r.More {
 		return nil
 	}
-	u := Update{w.client.relay(r.AsOf, root, late), w.parts}
+	overtaken := !late && !r.AsOf.GetStale() && r.AsOf.GetVersion() < w.client.floor.Load()
+	u := Update{w.client.relay(r.AsOf, root, late || overtaken), w.parts, overtaken}
 	w.parts = nil
 	return w.give(u)
 }
 
 func (w *watch) give(u Update) error {
-	if w.begun, w.last = true, u.AsOf; !w.yield(u, nil) {
+	if w.begun, w.told, w.last = true, u.Stale && !u.Overtaken, u.AsOf; !w.yield(u, nil) {
 		return errEnough
 	}
 	return nil
@@ -116,7 +121,7 @@ func (w *watch) give(u Update) error {
 
 // turnStale tells the watcher that the last version is stale, unless it knows.
 func (w *watch) turnStale() error {
-	if !w.begun || w.last.Stale {
+	if !w.begun || w.told {
 		return nil
 	}
 	return w.give(Update{AsOf: stamp{w.last.Version, w.last.Root, w.last.Time.UnixMicro()}.tag(true, 0)})

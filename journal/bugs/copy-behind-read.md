@@ -10,4 +10,4 @@
 
 **Tests.** `TestACopyNeverCallsFreshWhatIsOlderThanARead` and `TestWhateverIsOlderThanAReadIsStale`.
 
-**Cost.** A read of a copy may now wait. A watch cannot skip, so a program that also reads through the same client sees some updates tagged stale. A watcher that wants only the cluster's word for freshness needs a client of its own.
+**Cost.** A read of a copy may now wait. A watch cannot skip, so a program that also reads through the same client sees some updates tagged stale. Those are marked `Overtaken`: see [reads-turn-watch-stale](reads-turn-watch-stale.md).
