@@ -4,6 +4,7 @@
     localroutes.py 127.0.0.1:7480 SRC DST [SRC DST]...
 
 It needs only the standard library. It believes the mirror, so that should be one that you run.
+If the mirror asks for a token, put that of `cairnctl token` in CAIRN_TOKEN.
 """
 
 import collections
@@ -11,6 +12,7 @@ import contextlib
 import heapq
 import http.client
 import json
+import os
 import struct
 import sys
 import time
@@ -25,7 +27,7 @@ def call(mirror, method, request):
     body = json.dumps(request).encode()
     with contextlib.closing(http.client.HTTPConnection(mirror, timeout=30)) as connection:
         connection.request("POST", "/cairn.v1.MirrorService/" + method, struct.pack(">BI", 0, len(body)) + body,
-                           {"Content-Type": "application/connect+json"})
+                           {"Content-Type": "application/connect+json", "Cairn-Token": os.environ.get("CAIRN_TOKEN", "")})
         response = connection.getresponse()
         if response.status != 200:
             sys.exit(f"the mirror answered {response.status}: {response.read().decode()}")
