@@ -15,11 +15,17 @@ import (
 
 const module = "github.com/cairn-sdn/cairn/"
 
-// source is the module's files, without tests, by package folder. Build constraints are ignored,
+// source is some of the module's files, by package folder. Build constraints are ignored,
 // so that the rules hold on every system.
 type source map[string][]*ast.File
 
+// readSource returns the files that are not tests.
 func readSource(t *testing.T) source {
+	t.Helper()
+	return readFiles(t, func(name string) bool { return !strings.HasSuffix(name, "_test.go") })
+}
+
+func readFiles(t *testing.T, wanted func(name string) bool) source {
 	t.Helper()
 	root, s := os.DirFS("../.."), source{}
 	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
@@ -28,7 +34,7 @@ func readSource(t *testing.T) source {
 			return err
 		case entry.IsDir() && slices.Contains([]string{".git", "testdata", "node_modules"}, entry.Name()):
 			return fs.SkipDir
-		case path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go"):
+		case path.Ext(name) != ".go" || !wanted(name):
 			return nil
 		}
 		text, err := fs.ReadFile(root, name)

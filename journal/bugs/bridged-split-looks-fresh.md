@@ -6,7 +6,7 @@
 
 **Cause.** The three and the liars are a quorum, and go on committing.
 
-**Open, and no fix is possible.** The three get the same messages as when the far two have crashed and the liars are honest. Promise 4 then demands commits and fresh answers, so no rule can turn stale in one case alone.
+**No bug, and no rule can tell it.** The three get the same messages as when the far two have crashed and the liars are honest. Promise 4 then demands commits and fresh answers, so no rule can turn stale in one case alone.
 The tag is also true: whatever is saved has been certified by one of the three.
 
 **What I tried.** The harm would be a fresh tag with no commits, so I had the liars answer pings and withhold their commit votes and certificates. All five honest controllers were stale within 500 ms, since freshness needs a

@@ -21,8 +21,8 @@ and `cairn_doubts_total` counts all doubts by sender.
 
 **Tests.** lab/sim/attribution_test.go, and `TestWhatMayOnlyBeLateIsCountedAgainstItsSenderAndIsNoOffence` in internal/controller. The first four rows fail without the fix.
 
-**Open: the last row cannot be blamed.** An honest home may sign a report that then commits by another home, and be paused for a minute before its batch leaves. A liar can send those bytes at that time.
-Whatever blames one blames the other. `TestAReplayUnderATrueOldRootIsAnOffence` is expected to fail. A false root for a version over a second old is also only doubtful, as is a replay under an old root that already held the report.
+**No bug: the last row cannot be blamed.** An honest home may sign a report that then commits by another home, and be paused for a minute before its batch leaves. A liar can send those bytes at that time.
+Whatever blames one blames the other. `TestAReplayUnderATrueOldRootIsRefusedAndCountedAsDoubtful` holds it to that. It was long marked as a known issue, and so asked for a fix that would have blamed honest homes. A false root for a version over a second old is also only doubtful, as is a replay under an old root that already held the report.
 A longer memory of roots would catch those, and the liar would then name an older one.
 
 **A lie too long for a proof convicts nobody.** An entry's id is the hash of all of it, so a proof must hold it whole. Any report fits, so only junk escapes, and it is fined. A liar can do as well by

@@ -11,7 +11,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/accuse"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -151,15 +150,14 @@ func TestFalsePlanChangesUnderAnOldRootArePaidFor(t *testing.T) {
 }
 
 // An honest home that was paused as it sent the batch sends these same bytes, at this same time.
-func TestAReplayUnderATrueOldRootIsAnOffence(t *testing.T) {
+func TestAReplayUnderATrueOldRootIsRefusedAndCountedAsDoubtful(t *testing.T) {
 	t.Parallel()
 	d := newDock(t)
 	top := d.Oracle.Reports
 	d.send(d.before, lanes.BatchLength, d.replay)
-	if d.run(promise); d.blamed+d.doubted != 1 || d.Oracle.Reports != top {
-		t.Fatalf("it is blamed %d times and doubted %d times, and %d reports commit", d.blamed, d.doubted, d.Oracle.Reports-top)
+	if d.run(promise); d.blamed != 0 || d.doubted != 1 || d.Oracle.Reports != top {
+		t.Errorf("it is blamed %d times and doubted %d times, and %d reports commit", d.blamed, d.doubted, d.Oracle.Reports-top)
 	}
-	known.Bug(t, "forgery-not-attributed", "replays that count against their sender only as doubtful", d.doubted, 1)
 }
 
 // The liar has made the next block, and so knows its root before the witness does. It signs nothing, so there is no proof.
