@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
@@ -127,6 +129,47 @@ func TestAReaderLeavesLostSitesThatCameBackOnceTheRecoveryHasBegun(t *testing.T)
 			read(ctx, c)
 			if time.Sleep(time.Second); trusted(c).Epoch != 2 {
 				t.Errorf("%s has not followed the order", name)
+			}
+		})
+	}
+}
+
+func TestAReaderCallsNoControllerALiarForFollowingAnotherHistory(t *testing.T) {
+	for name, part := range map[string]func(cluster *standin.Cluster, founding *cert.Lineage, kept durable.Head){
+		"a void order": func(cluster *standin.Cluster, _ *cert.Lineage, kept durable.Head) {
+			cluster.Lineage = cluster.Abandoned(kept.View)
+			cluster.Head = kept.Enter(cluster.Lineage)
+		},
+		"a rival order": func(cluster *standin.Cluster, founding *cert.Lineage, kept durable.Head) {
+			cluster.Lineage = founding
+			cluster.Recover(kept.View.At(kept.View.Version(), kept.View.Time()+time.Minute.Microseconds()))
+		},
+		"the successor of a rival order": func(cluster *standin.Cluster, founding *cert.Lineage, kept durable.Head) {
+			cluster.Lineage = founding
+			cluster.Recover(kept.View.At(kept.View.Version(), kept.View.Time()+time.Minute.Microseconds()))
+			cluster.Recover(cluster.Head.View)
+		},
+	} {
+		standin.Simulate(t, func(t *testing.T, cluster *standin.Cluster) {
+			founding, kept := cluster.Lineage, cluster.Head
+			if name != "a void order" {
+				cluster.Recover(kept.View)
+			}
+			cluster.Certify()
+			c := open(t, cluster, client.WithAlarm(func(err error) {
+				if _, lie := errors.AsType[*client.LieError](err); lie {
+					t.Errorf("after %s: %v", name, err)
+				}
+			}))
+			local := must.Get(c.Copy(t.Context()))
+			defer local.Close()
+			must.Get(c.Version(t.Context()))
+			own := trusted(c).Hash
+			part(cluster, founding, kept)
+			cluster.Certify()
+			time.Sleep(10 * time.Second)
+			if asOf, err := c.Version(t.Context()); err == nil && !asOf.Stale || !local.Version().Stale || trusted(c).Hash != own {
+				t.Errorf("after %s it reads %+v, and its copy is at %+v", name, asOf, local.Version())
 			}
 		})
 	}

@@ -89,7 +89,8 @@ func WithTrustSaver(save func(trust []byte) error) Option {
 }
 
 // WithAlarm calls alarm, from any goroutine, with trouble that the client has
-// worked round: a *LieError, or a trust file that could not be saved.
+// worked round: a *LieError, a trust file that could not be saved, or a controller that has
+// followed a void recovery order or a rival list of controllers.
 func WithAlarm(alarm func(error)) Option {
 	return func(c *Client) { c.alarm = alarm }
 }

@@ -10,7 +10,9 @@ import (
 // follow takes in the changes of membership that a server sends.
 func (c *Client) follow(from *peer, changes []*pb.EpochChange) {
 	next, err := c.members.Load().lineage.Advance(c.floor.Load(), changes)
-	if c.enter(next); err != nil {
+	if c.enter(next); cert.Blameless(err) {
+		c.alarm(from.failed(fmt.Errorf("change of membership: %w", err)))
+	} else if err != nil {
 		_ = c.caught(from, fmt.Errorf("change of membership: %w", err))
 	}
 }

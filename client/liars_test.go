@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
 	"github.com/cairn-sdn/cairn/proto/pb/pbconnect"
@@ -88,6 +89,13 @@ var lies = []struct {
 		return oldProof(s, func(r, _ *pb.ProveResponse) { r.Version = nil })
 	}},
 	{"a forged change of membership", true, head(func(h *pb.HeadResponse) { h.Changes = []*pb.EpochChange{{Roster: []byte{8, 2}}} })},
+	{"a change of membership that no block names", true, func(s *standin.Server) standin.Behaviour {
+		newest := s.Ring.Latest()
+		next := newest.View.Plan().NextRoster()
+		next.Members = next.Members[:4]
+		change := &pb.EpochChange{Roster: must.Get(next.MarshalVT()), Proof: &pb.EpochChange_Certificate{Certificate: newest.Proof.Certificate}}
+		return head(func(h *pb.HeadResponse) { h.Changes = []*pb.EpochChange{change} })(s)
+	}},
 	{"an old version called fresh", false, head(func(h *pb.HeadResponse) { h.Version = 1 })},
 	{"a version from the future", false, head(func(h *pb.HeadResponse) { h.Version = math.MaxUint64 })},
 	{"a claim to be stale", false, head(func(h *pb.HeadResponse) { h.Stale = true })},

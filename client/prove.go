@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -67,7 +66,7 @@ func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result
 			}
 			got, err := q.check(c.members.Load().lineage, h, reply)
 			switch {
-			case errors.Is(err, cert.ErrNewerEpoch):
+			case cert.Blameless(err):
 				return got, p.failed(err)
 			case err != nil:
 				return got, c.caught(p, err)

@@ -39,7 +39,8 @@ The price: nobody reads the order's version before the first block. Before, it c
 | A version is (epoch, height) | Changes every API, flag and export. Rival orders share an epoch, so it does not even separate those. |
 | Start at epoch × 10^12 | Easy to read, but rivals that know nothing of each other start at one number. |
 | Start at the order's time in µs, or 10^12 above the last anchor if that is higher | I built this first. For 11 days after a recovery the second term wins, so all drafts of the next got one number. |
-| **The time in µs, plus 10^12 for each earlier recovery; and at least 10^12 above all that the signers know** | Chosen. It is exact in doubles until the year 2250. An order with a clock past that is refused. |
+| The time in µs, plus 10^12 for each earlier recovery; and at least 10^12 above all that the signers know | The second term still won after a crossing, or a clock that was ahead: [drafts-share-a-start](bugs/drafts-share-a-start.md). |
+| **The time in µs, plus as many times 10^12 as put it 10^12 above all that the signers know** | Chosen. It is exact in doubles until the year 2250. An order with a clock past that is refused. |
 
 Versions have 16 digits after a recovery. Two rival orders that both run, and were drafted *t* seconds apart, meet after 10^6 *t* blocks of the earlier. At 100 blocks a second, one minute apart gives a week. The operators have a split cluster long before that.
 

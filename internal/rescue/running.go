@@ -59,10 +59,18 @@ func (o *Order) Promise(key keys.Private[keys.Controller]) []byte {
 	return key.Sign(keys.Promise, o.Lineage.Cluster(), o.Digest())
 }
 
-// CheckTime refuses an order that has expired. Block time stops with the cluster, so it goes by the machine's clock.
+// clockSlack is how far the drafter's clock may be ahead.
+const clockSlack = 15 * time.Minute
+
+// CheckTime refuses an order that has expired. Block time stops with the cluster, so it goes by the machine's clock. It also refuses
+// one from the future, which would expire late, give up what is yet to be saved, and use up the versions' numbers.
 func (o *Order) CheckTime(now time.Time) error {
-	if by := o.Roster.Terms.GetApplyBy(); by != 0 && now.UnixMicro() > by {
-		return fmt.Errorf("the order expired at %s; draft it again", time.UnixMicro(by).UTC().Format(time.RFC3339))
+	text := func(micros int64) string { return time.UnixMicro(micros).UTC().Format(time.RFC3339) }
+	switch terms, here := o.Roster.Terms, now.UnixMicro(); {
+	case terms.GetApplyBy() != 0 && here > terms.ApplyBy:
+		return fmt.Errorf("the order expired at %s, and it is %s here; draft it again, on a desk whose clock is right", text(terms.ApplyBy), text(here))
+	case terms.GetDrafted() > here+clockSlack.Microseconds():
+		return fmt.Errorf("the order was drafted at %s, and it is only %s here; draft it again, on a desk whose clock is right", text(terms.Drafted), text(here))
 	}
 	return nil
 }

@@ -91,3 +91,12 @@ func TestAPeersVoteExposesAnOldCopy(t *testing.T) {
 		t.Errorf("the survivors are %v", salvage.Survivors)
 	}
 }
+
+func TestNoSurvivorTakesAnOrderFromAClockThatIsAhead(t *testing.T) {
+	s := newSite(t)
+	order, _ := s.running()
+	drafted := time.UnixMicro(order.Roster.Terms.Drafted)
+	must.Pass(t, order.MaySeal(s.held(4), drafted.Add(-time.Minute)))
+	wantError(t, order.MaySeal(s.held(4), drafted.Add(-time.Hour)), "whose clock is right")
+	wantError(t, order.MayEnter(s.held(4), drafted.Add(-time.Hour)), "whose clock is right")
+}

@@ -204,7 +204,9 @@ type RecoveryTerms struct {
 	// any of rival histories, which it supersedes.
 	Follows []*Predecessor `protobuf:"bytes,5,rep,name=follows,proto3" json:"follows,omitempty"`
 	// The last time at which a controller takes the order, by its own clock. With 0 there is none.
-	ApplyBy       int64 `protobuf:"varint,6,opt,name=apply_by,json=applyBy,proto3" json:"apply_by,omitempty"`
+	ApplyBy int64 `protobuf:"varint,6,opt,name=apply_by,json=applyBy,proto3" json:"apply_by,omitempty"`
+	// The time of the draft, by the clock that chose the start, the expiry and the end of the loss.
+	Drafted       int64 `protobuf:"varint,7,opt,name=drafted,proto3" json:"drafted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *RecoveryTerms) GetFollows() []*Predecessor {
 func (x *RecoveryTerms) GetApplyBy() int64 {
 	if x != nil {
 		return x.ApplyBy
+	}
+	return 0
+}
+
+func (x *RecoveryTerms) GetDrafted() int64 {
+	if x != nil {
+		return x.Drafted
 	}
 	return 0
 }
@@ -1579,7 +1588,7 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\rlast_recovery\x18\x05 \x01(\x04R\flastRecovery\x12%\n" +
 	"\x0erecovered_from\x18\x06 \x01(\fR\rrecoveredFrom\x12-\n" +
 	"\x05terms\x18\a \x01(\v2\x17.cairn.v1.RecoveryTermsR\x05terms\x12\x16\n" +
-	"\x06format\x18\b \x01(\rR\x06format\"\xde\x01\n" +
+	"\x06format\x18\b \x01(\rR\x06format\"\xf8\x01\n" +
 	"\rRecoveryTerms\x12\x1a\n" +
 	"\bfounders\x18\x01 \x01(\fR\bfounders\x12\x1d\n" +
 	"\n" +
@@ -1587,7 +1596,8 @@ const file_cairn_v1_cert_proto_rawDesc = "" +
 	"\tsurvivors\x18\x03 \x03(\v2\x12.cairn.v1.SurvivorR\tsurvivors\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x04R\x05start\x12/\n" +
 	"\afollows\x18\x05 \x03(\v2\x15.cairn.v1.PredecessorR\afollows\x12\x19\n" +
-	"\bapply_by\x18\x06 \x01(\x03R\aapplyBy\"9\n" +
+	"\bapply_by\x18\x06 \x01(\x03R\aapplyBy\x12\x18\n" +
+	"\adrafted\x18\a \x01(\x03R\adrafted\"9\n" +
 	"\vPredecessor\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\"x\n" +

@@ -141,6 +141,11 @@ func (m *RecoveryTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Drafted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Drafted))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ApplyBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplyBy))
 		i--
@@ -1403,6 +1408,9 @@ func (m *RecoveryTerms) SizeVT() (n int) {
 	if m.ApplyBy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ApplyBy))
 	}
+	if m.Drafted != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Drafted))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2327,6 +2335,25 @@ func (m *RecoveryTerms) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ApplyBy |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Drafted", wireType)
+			}
+			m.Drafted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Drafted |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5688,6 +5715,25 @@ func (m *RecoveryTerms) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ApplyBy |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Drafted", wireType)
+			}
+			m.Drafted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Drafted |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -234,7 +234,7 @@ func describe(w io.Writer, o *rescue.Order, kept *plan.Plan) {
 	}
 	fmt.Fprintf(w, "Controllers that may then fail or lie: %d of %d.\n", next.F(), next.N())
 	_, unsigned := o.Signed()
-	if err := cmp.Or(unsigned, o.CheckMajority(), o.CheckTime(time.Now())); err != nil {
+	if err := cmp.Or(o.CheckTime(time.Now()), unsigned, o.CheckMajority()); err != nil {
 		fmt.Fprintf(w, "Not ready: %v.\n", err)
 	} else {
 		fmt.Fprintln(w, "Signed, and ready to apply.")

@@ -3,10 +3,12 @@ package repair
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -217,9 +219,13 @@ func TestRecoverFromTheLossOfASite(t *testing.T) {
 	expect(t, "recover apply r c8", "!in use by another process")
 	must.Pass(t, running.Close())
 	expect(t, "recover apply r c1", "!removes this controller")
+	terms := lineage.Roster().Terms
+	if kept := lineage.Roster().Kept(); kept != 1 || terms.Start != uint64(terms.Drafted/1000*1000) || time.Since(time.UnixMicro(terms.Drafted)).Abs() > time.Hour {
+		t.Errorf("the order of %d keeps version %d, and starts at %d", terms.Drafted, kept, terms.Start)
+	}
 	for _, name := range []string{"c4", "c5", "c6", "c7", "c8"} {
 		expect(t, "recover apply r "+name, "entered epoch 2")
-		expect(t, "inspect --json "+name, `"epoch":2,"version":`)
+		expect(t, "inspect --json "+name, fmt.Sprintf(`"epoch":2,"version":%d,`, terms.Start))
 	}
 }
 

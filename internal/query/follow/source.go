@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -82,7 +81,10 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 		return o
 	}
 	o.took, o.stale = time.Since(sent), reply.Stale
-	if o.lineage, err = lineage.Advance(known().Version(), reply.Changes); err != nil {
+	if o.lineage, err = lineage.Advance(known().Version(), reply.Changes); cert.Blameless(err) {
+		o.failure = err
+		return o
+	} else if err != nil {
 		o.lie = fmt.Errorf("a change of membership: %w", err)
 		return o
 	}
@@ -96,7 +98,7 @@ func (s *source) poll(ctx context.Context, lineage *cert.Lineage, known func() *
 		}
 	}
 	switch {
-	case errors.Is(err, cert.ErrNewerEpoch):
+	case cert.Blameless(err):
 		o.failure = err
 	case err != nil:
 		o.lie = fmt.Errorf("its certificate: %w", err)

@@ -183,7 +183,7 @@ func TestLineageFollowsOnlyProvenChanges(t *testing.T) {
 		}
 	}
 	newer := second.certify(Commit, Header{Epoch: 2, Term: 1, Height: 4})
-	if _, err := l.VerifyCommit(newer); !errors.Is(err, ErrNewerEpoch) {
+	if _, err := l.VerifyCommit(newer); !errors.Is(err, ErrUnknownEpoch) {
 		t.Errorf("a certificate of the next epoch: %v", err)
 	}
 	l, err := l.Follow(by(first.certify(Commit, last)))

@@ -20,9 +20,15 @@ const (
 	MaxAncestors = 1024
 )
 
-// ErrNewerEpoch reports a certificate from an epoch that the lineage has not reached. The remedy is
-// to get the epoch changes that lead to it, and Follow them.
-var ErrNewerEpoch = errors.New("the certificate is of a newer epoch")
+// ErrUnknownEpoch reports a certificate or a change from an epoch that the lineage has not reached, or from a rival history's.
+// The remedy is to get the changes that lead to it, or an order that supersedes one of the two.
+var ErrUnknownEpoch = errors.New("it is of a newer or a rival list of controllers")
+
+// Blameless reports whether an honest party may have sent what was refused, since its history is not the receiver's.
+func Blameless(err error) bool { return errors.Is(err, ErrUnknownEpoch) || errors.Is(err, ErrVoid) }
+
+// disowns reports whether a certificate names another roster. An earlier release's names none.
+func (r *Roster) disowns(c *pb.Certificate) bool { return len(c.GetRoster()) > 0 && !r.Names(c) }
 
 // Lineage is a cluster's rosters from the founding one on, each vouched for by the one before.
 // It is immutable.
@@ -172,6 +178,9 @@ func (l *Lineage) Follow(change *pb.EpochChange) (*Lineage, error) {
 
 // checkEnd checks the certificate that ended the epoch before, and fills in what it says.
 func (e *epoch) checkEnd(old *Roster) error {
+	if old.disowns(e.change.GetCertificate()) {
+		return ErrUnknownEpoch
+	}
 	h, err := old.VerifyCommit(e.change.GetCertificate())
 	if err == nil && h.NextRoster != e.roster.Hash {
 		err = errors.New("the certified block does not name this roster")
@@ -203,8 +212,8 @@ func (l *Lineage) VerifyVersion(p *pb.VersionProof) (Header, error) {
 		return Header{}, err
 	}
 	i := l.index(top.Epoch)
-	if i < 0 {
-		return Header{}, fmt.Errorf("%w (%d)", ErrNewerEpoch, top.Epoch)
+	if i < 0 || l.epochs[i].roster.disowns(p.Certificate) {
+		return Header{}, fmt.Errorf("%w (epoch %d)", ErrUnknownEpoch, top.Epoch)
 	}
 	h, err := Descend(top, p.Ancestors)
 	if err != nil {

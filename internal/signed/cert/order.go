@@ -13,8 +13,8 @@ import (
 )
 
 // No version's number is used twice. A recovered epoch starts at the time of its order, in microseconds since 1970, and a cluster makes
-// far fewer versions a second than that rises by. So it is above even a rival order's that its signers knew nothing of. Each earlier recovery
-// adds a gap of 30 years at a thousand blocks a second, and whatever their clock says, the epoch starts a gap above all that they knew of.
+// far fewer versions a second than that rises by. So it keeps clear of a rival order that its signers knew nothing of. Whole gaps, each of
+// 30 years at a thousand blocks a second, are added to that time until it is a gap above all that they did know of.
 const (
 	startGap  = 1e12
 	startUnit = 1e3
@@ -32,7 +32,7 @@ func (l *Lineage) Order(next *pb.Roster, kept uint64, now time.Time, rivals ...*
 	}
 	terms, founders, own := next.Terms, l.Founders(), l.newest()
 	terms.Founders, terms.Follows = founders[:], []*pb.Predecessor{{Roster: own.roster.Hash[:], Kept: kept}}
-	last, reached, before := own.roster.Epoch, max(kept, own.anchor.Height), l.recoveries()
+	last, reached := own.roster.Epoch, max(kept, own.anchor.Height)
 	for _, rival := range rivals {
 		if rival.Founders() != founders {
 			return errors.New("a trust file of another cluster cannot be superseded")
@@ -42,7 +42,6 @@ func (l *Lineage) Order(next *pb.Roster, kept uint64, now time.Time, rivals ...*
 			continue
 		}
 		shared := kept
-		before = max(before, rival.recoveries())
 		for _, e := range slices.Concat(l.epochs[l.index(rival.epochs[fork-1].roster.Epoch)+1:], rival.epochs[fork:]) {
 			shared = min(shared, e.kept)
 		}
@@ -54,20 +53,14 @@ func (l *Lineage) Order(next *pb.Roster, kept uint64, now time.Time, rivals ...*
 		}
 	}
 	next.Epoch, next.LastRecovery = last+1, last+1
-	timed := uint64(max(now.UnixMilli(), 0))*startUnit + before*startGap
-	if terms.Start = max(timed, (reached/startUnit+1)*startUnit+startGap); terms.Start > maxStart {
+	terms.Drafted = max(now.UnixMicro(), 0)
+	if terms.Start = uint64(terms.Drafted) / startUnit * startUnit; terms.Start < reached+startGap {
+		terms.Start += ((reached+startGap-terms.Start-1)/startGap + 1) * startGap
+	}
+	if terms.Start > maxStart {
 		return fmt.Errorf("the epoch would start at version %d, which is too high; this machine's clock says %s", terms.Start, now.UTC().Format(time.RFC3339))
 	}
 	return nil
-}
-
-func (l *Lineage) recoveries() (n uint64) {
-	for i := range l.epochs {
-		if l.epochs[i].ordered() {
-			n++
-		}
-	}
-	return n
 }
 
 func (l *Lineage) has(r *Roster) bool { return l.At(r.Epoch) != nil && l.At(r.Epoch).Hash == r.Hash }

@@ -103,6 +103,10 @@ func TestNoVersionsNumberIsUsedTwice(t *testing.T) {
 			t.Errorf("at %v an epoch starts at %d, after one that started at %d", now, next, first)
 		}
 	}
+	c.Recover(c.Head.View.At(c.Head.View.Version(), founded.AddDate(1, 0, 0).UnixMicro()))
+	if one, other := start(c.Lineage, founded), start(c.Lineage, founded.Add(time.Hour)); max(one, other)-min(one, other) < 3600*100_000 {
+		t.Errorf("after an order from a clock that was a year ahead, drafts an hour apart start at %d and %d", one, other)
+	}
 	if last := start(c.Lineage, time.Date(2250, 1, 1, 0, 0, 0, 0, time.UTC)) + 1000*years; uint64(float64(last|1)) != last|1 {
 		t.Errorf("version %d is not exact in JSON", last)
 	}

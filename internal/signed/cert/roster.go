@@ -122,7 +122,11 @@ func (r *Roster) addMember(m *pb.Member) error {
 
 // Follows checks that the roster may come right after another. Only an order may skip epochs, and it follows only the rosters that it names.
 func (r *Roster) Follows(old *Roster) error {
-	if named := predecessor(r.Terms, old) >= 0; r.Epoch <= old.Epoch || !named && (r.Epoch != old.Epoch+1 || r.Terms.GetFollows() != nil) {
+	named := predecessor(r.Terms, old) >= 0
+	if !named && r.Terms.GetFollows() != nil {
+		return fmt.Errorf("epoch %d does not follow epoch %d: %w", r.Epoch, old.Epoch, ErrUnknownEpoch)
+	}
+	if r.Epoch <= old.Epoch || !named && r.Epoch != old.Epoch+1 {
 		return fmt.Errorf("epoch %d does not follow epoch %d", r.Epoch, old.Epoch)
 	}
 	if r.Format < old.Format {
