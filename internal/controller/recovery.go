@@ -26,7 +26,13 @@ import (
 // recoveryTimeout bounds a request, which may carry the whole view.
 const recoveryTimeout = 10 * time.Minute
 
-var errNoNeed = errors.New("it is in touch with a quorum, so the cluster needs no recovery, and any order for it is void")
+// maxSettling bounds the wait for a controller's last vote, which is otherwise the promised latency.
+const maxSettling = 5 * time.Second
+
+var (
+	errNoNeed      = errors.New("it is in touch with a quorum, so the cluster needs no recovery, and any order for it is void")
+	errStillVoting = errors.New("it is still voting")
+)
 
 // chore ends a run, so that its work can be done on the data folder.
 type chore struct {
@@ -109,14 +115,31 @@ func (c *controller) recoveryStep(step func(io.Writer, io.Reader) error) http.Ha
 			c.chores.due <- due
 			return
 		}
-		if c.chores.busy.Unlock(); err != nil {
+		if c.chores.busy.Unlock(); errors.Is(err, errStillVoting) {
+			http.Error(w, err.Error(), rescue.StatusAgain)
+		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 		}
 	})
 }
 
+// giveEvidence answers only once the controller has stopped voting. A leader that has lost its quorum goes on
+// proposing for some seconds, and each vote for that would make the order void.
 func (c *controller) giveEvidence(w io.Writer, _ io.Reader) error {
-	return c.reading(func(held snapshot.Snapshot) error { return held.Write(w) })
+	var counter uint64
+	if err := c.reading(func(held snapshot.Snapshot) error {
+		counter = held.Memory.GetCounter()
+		return nil
+	}); err != nil {
+		return err
+	}
+	time.Sleep(min(c.ring.Plan().Head().Latency, maxSettling))
+	return c.reading(func(held snapshot.Snapshot) error {
+		if held.Memory.GetCounter() != counter {
+			return errStillVoting
+		}
+		return held.Write(w)
+	})
 }
 
 // reading passes on what the folder holds. That takes a second copy of the view, so a controller that has a quorum refuses.

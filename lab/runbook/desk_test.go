@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -109,6 +110,21 @@ func TestTheLargestSiteIsRecoveredFromOneDesk(t *testing.T) {
 	if out := s.run("cairnctl plan show"); !strings.Contains(out, "4000") {
 		t.Errorf("the plan has lost its change: %s", out)
 	}
+}
+
+// The survivors go on voting for its proposals for some seconds.
+func TestADraftHoldsIfTheLeaderSurvives(t *testing.T) {
+	s := startSite(t, 4)
+	status, err := s.Client.Controller(t.Context(), "c1")
+	s.must(err)
+	others := slices.DeleteFunc(slices.Clone(s.Names), func(name string) bool { return name == status.Leader })
+	s.kill(others[:2]...)
+	s.awaitStale(status.Leader, others[2])
+	s.run("cairnctl recover draft recovery --remove " + strings.Join(others[:2], ",") + s.keygens("c5", "c6"))
+	s.signOrder("recovery")
+	s.install("recovery", "c5", "c6")
+	s.run("cairnctl recover apply recovery")
+	s.AwaitSaved()
 }
 
 func TestAWithdrawnOrderLetsTheOldClusterGoOn(t *testing.T) {
