@@ -72,12 +72,16 @@ func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
 			return nil, fmt.Errorf("cannot serve metrics: %w", err)
 		}
 	}
-	head, err := m.firstHead(conf.Lineage)
+	lineage := m.archivedLineage()
+	head, err := m.firstHead(lineage)
+	if err == nil {
+		err = m.archiveLineage(lineage)
+	}
 	if err != nil {
 		return nil, err
 	}
 	following := follow.Config{
-		Identity: transport.NewIdentity(conf.Key), Dial: transport.TCP{}.Dial, Lineage: conf.Lineage, Head: head,
+		Identity: transport.NewIdentity(conf.Key), Dial: transport.TCP{}.Dial, Lineage: lineage, Head: head,
 		Routes: true, Flows: true, FeedBytes: feedBytes, Log: log, Advanced: m.advanced, Entered: m.entered, Caught: m.caught,
 	}
 	if m.archive != nil {

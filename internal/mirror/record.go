@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
 
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
 	"github.com/cairn-sdn/cairn/internal/query/follow"
@@ -55,10 +56,31 @@ func linkAfter(l *pb.LinkDifference) *pb.LinkInfo {
 
 func (m *Mirror) entered(lineage *cert.Lineage) error {
 	m.log.Info("entered a new epoch", "epoch", lineage.Roster().Epoch, "controllers", lineage.Roster().N())
-	if err := config.SaveTrust(m.config.Trust, lineage); err != nil {
+	if err := cmp.Or(m.archiveLineage(lineage), config.SaveTrust(m.config.Trust, lineage)); err != nil {
 		return fmt.Errorf("cannot save the new roster: %w", err)
 	}
 	return nil
+}
+
+func (m *Mirror) archiveLineage(lineage *cert.Lineage) error {
+	if m.archive == nil {
+		return nil
+	}
+	return config.SaveTrust(filepath.Join(m.config.DataDir, config.TrustFile), lineage)
+}
+
+// archivedLineage returns the way to the trust file's newest roster that the archive has taken. That is not the trust
+// file's own if the archive has followed a rival history, and was then given the order that supersedes it by hand.
+func (m *Mirror) archivedLineage() *cert.Lineage {
+	trusted := m.config.Lineage
+	taken, err := config.ReadTrust(filepath.Join(m.config.DataDir, config.TrustFile))
+	if err == nil && m.config.Archive {
+		taken, err = taken.Join(trusted)
+		if err == nil && taken.Founders() == trusted.Founders() && taken.Roster().Hash == trusted.Roster().Hash {
+			return taken
+		}
+	}
+	return trusted // A missing or damaged copy is written afresh.
 }
 
 func (m *Mirror) caught(name string, err error) {

@@ -1,11 +1,14 @@
 package mirror_test
 
 import (
+	"math"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/kit/standin"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -152,4 +155,42 @@ func TestARoutesHistoryExplainsWhatARecoveryKept(t *testing.T) {
 	if err != nil || len(h.Missing) > 0 || len(h.Events) != 2 || h.Events[0].Version != own || h.Events[0].Link.Up {
 		t.Errorf("the link's history is %v, %v", h, err)
 	}
+}
+
+// The mirror follows one order. Operators who know nothing of it carry out another, and then a third that ends both.
+func TestAnArchiveOnARivalHistoryCrossesToTheOrderThatSupersedesIt(t *testing.T) {
+	cross := func(t *testing.T, byHand bool) {
+		cluster := sample(t)
+		m, founding, backup := follow(t, cluster, true), cluster.Lineage, cluster.Head
+		cluster.Recover(backup.View)
+		cluster.Publish(unseen(cluster))
+		rival, lost := cluster.Lineage, cluster.Head.Header.Version()
+		m.await(lost, false)
+		m.stop()
+
+		cluster.Lineage = founding
+		cluster.Recover(backup.View.At(backup.View.Version(), backup.View.Time()+time.Minute.Microseconds()))
+		cluster.Commit()
+		kept, next := cluster.Head, cluster.Head.View.Plan().NextRoster()
+		next.RecoveredFrom, next.Terms = kept.Header.Bytes(), &pb.RecoveryTerms{LossUntil: math.MaxInt64}
+		change, _ := cluster.Order(kept.View, next, rival)
+		cluster.Lineage = must.Get(cluster.Lineage.Follow(change))
+		cluster.Head = kept.Enter(cluster.Lineage)
+		cluster.Certify()
+		if byHand {
+			must.Pass(t, config.SaveTrust(filepath.Join(m.dir, config.TrustFile), cluster.Lineage))
+		}
+		m.start()
+		m.await(cluster.Head.Header.Version(), false)
+
+		if _, _, err := m.Link(t.Context(), "hub", "1", client.At(lost)); err == nil {
+			t.Error("it serves a version of the rival history")
+		}
+		h, unknown := must.Get(m.PlanHistory(t.Context(), 0, 10)), kept.Header.Version()
+		if len(h.Events) > 0 || !slices.ContainsFunc(h.Missing, func(r *pb.VersionRange) bool { return r.First <= unknown && unknown <= r.Last }) {
+			t.Errorf("it never saw version %d, and the history is %v", unknown, h)
+		}
+	}
+	t.Run("by itself", func(t *testing.T) { cross(t, false) })
+	t.Run("with a trust file", func(t *testing.T) { cross(t, true) })
 }

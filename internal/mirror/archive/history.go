@@ -97,7 +97,8 @@ func (s *search) skipTo(ctx context.Context, last uint64) error {
 	}
 	var givenUp []backfill.Span
 	for _, r := range backfill.Recoveries(s.lineage) {
-		givenUp = append(givenUp, backfill.Span{After: r.Kept, Last: r.Anchor.Height - 1})
+		// An order that the mirror crossed to may keep more of its own history, which the mirror never saw.
+		givenUp = append(givenUp, backfill.Span{After: max(r.Kept, s.lineage.At(r.Anchor.Epoch).Kept()), Last: r.Anchor.Height - 1})
 	}
 	for _, gap := range slices.Backward(backfill.Spans{{After: last, Last: s.below - 1}}.Minus(backfill.Union(givenUp...))) {
 		s.page.Missing = append(s.page.Missing, &pb.VersionRange{First: gap.After + 1, Last: gap.Last})
