@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/setup/desk"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/storage/snapshot"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -21,6 +22,32 @@ func certificatesIn(sources []snapshot.Snapshot, receipts []desk.Receipt) (all [
 		all = append(all, r.Certificate)
 	}
 	return all
+}
+
+// preferReceipted goes on from a lower lock than the top one if that loses fewer changes of the plan, and returns the index of the one that it keeps.
+// Only after a fork can one. The branch that old disks began is then of the later term, and switches report again what the operators cannot.
+func (s *Salvage) preferReceipted(sources []snapshot.Snapshot, locks []lock, top int, receipts []desk.Receipt) int {
+	lost := func(v *view.View) (n int) {
+		for _, r := range receipts {
+			if !s.Lineage.GivenUp(r.Header) && lacks(v.Plan().Head(), r.Change) {
+				n++
+			}
+		}
+		return n
+	}
+	kept, records := top, blocksOf(s.Lineage, sources)
+	for i := top + 1; top >= 0 && i < len(locks) && lost(s.View) > 0; i++ {
+		if l := locks[i]; l.Header != locks[i-1].Header && l.NextRoster.IsZero() {
+			if v := build(s.Lineage, sources, records, l.Header); v != nil && lost(v) < lost(s.View) {
+				s.take(l, v)
+				kept = i
+			}
+		}
+	}
+	if kept != top {
+		s.doubt(fmt.Sprintf("block %d of term %d is of another branch, which lacks changes of the plan that have receipts", locks[top].Height, locks[top].Term))
+	}
+	return kept
 }
 
 // account holds the view against what is known to be saved. The highest lock holds all of that unless more have

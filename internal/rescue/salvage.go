@@ -84,6 +84,7 @@ func Gather(recovery string, trusted *cert.Lineage, backups map[string]snapshot.
 	if err != nil {
 		return nil, err
 	}
+	top = s.preferReceipted(sources, found, top, receipts)
 	s.account(sources, found, receipts)
 	if s.count(recovery, sources, found); len(s.Doubts) > 0 && top >= 0 {
 		// A later term, which no file shows, may have abandoned a locked block and certified others of those
@@ -109,8 +110,8 @@ func (s *Salvage) rebuild(sources []snapshot.Snapshot, locks []lock) (int, error
 		if !l.NextRoster.IsZero() {
 			why = "it changes the membership, and no backup shows that change final"
 		} else if s.View = build(s.Lineage, sources, records, l.Header); s.View != nil {
-			s.Doubts, s.last = doubts, l.Bytes()
-			s.Source.State = durable.State{Head: durable.Head{View: s.View, Header: l.Header}, Lineage: s.Lineage, Lock: l.certificate}
+			s.Doubts = doubts
+			s.take(l, s.View)
 			return i, nil
 		}
 		if doubts == nil && l.final() {
@@ -120,6 +121,12 @@ func (s *Salvage) rebuild(sources []snapshot.Snapshot, locks []lock) (int, error
 		}
 	}
 	return -1, s.fallBack(sources)
+}
+
+// take goes on from a lock, whose view that is.
+func (s *Salvage) take(l lock, v *view.View) {
+	s.View, s.last = v, l.Bytes()
+	s.Source.State = durable.State{Head: durable.Head{View: v, Header: l.Header}, Lineage: s.Lineage, Lock: l.certificate}
 }
 
 // fallBack is for survivors that know of the newest epoch, but not the version that it started from: they
