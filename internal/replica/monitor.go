@@ -103,7 +103,7 @@ func (r *Replica) leaderWrittenOff() bool {
 func (r *Replica) complaint() pace.ComplaintReason {
 	w, leader := &r.monitor, r.core.Leader()
 	switch {
-	case !r.member() || r.restart.probing() || leader == 0 && (!r.core.Voting() || !r.assembled()):
+	case r.standsAside() || leader == 0 && (!r.core.Voting() || !r.assembled()):
 		w.excused = r.awake
 		w.judge.Worked(r.awake, r.awake)
 		return ""
@@ -129,6 +129,12 @@ func (r *Replica) complaint() pace.ComplaintReason {
 		r.wakeWhen(at)
 	}
 	return w.judge.Complaint(r.awake, w.least, owed)
+}
+
+// standsAside reports whether the controller judges no leader. One that has lost its memory only resigns. If it is needed to end a term then
+// too few are left to begin the next, and their handovers, term after term, would void every recovery order that rests on them.
+func (r *Replica) standsAside() bool {
+	return !r.member() || r.restart.probing() || r.restart.lost != "" && r.core.Leader() != r.self.ID
 }
 
 // skips returns why there is no point in waiting for the leader, if there is none.

@@ -21,11 +21,11 @@ func (r *Replica) describe() Status {
 
 func (r *Replica) phase() (Phase, string) {
 	s := &r.restart
-	because := func(what string) string {
+	awaiting := func(what string) (Phase, string) {
 		if s.lost == "" {
-			return what
+			return CatchingUp, what
 		}
-		return s.lost + "; " + what
+		return Rejoining, s.lost + "; " + what
 	}
 	switch {
 	case !r.member():
@@ -33,11 +33,11 @@ func (r *Replica) phase() (Phase, string) {
 	case r.halted():
 		return Halted, r.halt.why
 	case r.behind():
-		return CatchingUp, because(r.recovery.follower.Progress().String())
+		return awaiting(r.recovery.follower.Progress().String())
 	case r.disk.unsaved:
-		return CatchingUp, because("saving the view that it fetched")
+		return awaiting("saving the view that it fetched")
 	case s.lost != "":
-		return Rejoining, because("waiting for the others to commit its rejoin")
+		return awaiting("waiting for the others to commit its rejoin")
 	case s.open && !r.quorumAnswered():
 		return Probing, fmt.Sprintf("%d of the %d peers needed have confirmed that its disk is current", len(s.remembering), r.answersNeeded())
 	case s.open && len(s.answered) < r.answersNeeded():
