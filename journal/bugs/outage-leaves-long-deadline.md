@@ -12,6 +12,7 @@
 **Test.** `TestAnOutageLeavesTheDeadlineAsItWas` in `lab/sim`. On 8d4d74e it finds a deadline of 2.4 s. In the tester's drill the pause then cost 149 ms.
 
 **Cost.** In such an outage terms now go by at about ten a second, each with a line in the log and a record on disk, where they used to slow down.
+That [voided recovery orders](rejoiners-void-every-order.md), so an honest controller without its memory no longer complains. The test now sends its complaints for it.
 
 **Wrong guesses.** I first let a peer count as a voter for 500 ms after its last answer. Three terms fit in that, so the deadline still doubled once. It now uses the test that the monitor already had for a deaf peer.
 The drill also failed once after the fix, with 1,198 ms, on cores that had a load of ten times their number. The leader had been replaced in 0.4 s there, and the figure above is from quiet cores.

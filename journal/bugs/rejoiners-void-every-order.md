@@ -13,3 +13,4 @@ An order rests on each survivor's vote counter, which handovers move. The tests 
 **Not taken.** A seal that ignores handovers would also cover five complainers of which one lies. That needs a second counter on the disk and in the order, and those five could as well commit.
 
 **Test.** `TestControllersThatCannotRejoinLeaveTheSurvivorsEvidenceGood` in lab/sim. The real programs then recovered with the policy.
+`TestAnOutageLeavesTheDeadlineAsItWas` needed those terms, and now sends the complaints itself. It still fails without `quorumVotes`.

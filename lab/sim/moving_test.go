@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -37,7 +38,7 @@ func TestAPauseThatMovesFromLeaderToLeaderStaysWithinThePromise(t *testing.T) {
 	}
 }
 
-// Four survivors and a controller without its memory can end terms, but certify nothing.
+// Four survivors and a controller that complains without its memory can end terms, but certify nothing.
 func TestAnOutageLeavesTheDeadlineAsItWas(t *testing.T) {
 	t.Parallel()
 	s := stage(t, Config{Seed: 1}).boot()
@@ -46,7 +47,15 @@ func TestAnOutageLeavesTheDeadlineAsItWas(t *testing.T) {
 	s.Nodes[1].Kill()
 	s.Nodes[2].Kill()
 	s.Nodes[0].Start()
-	if s.run(20 * time.Second); s.Nodes[3].Status.Term < 10 || s.Nodes[3].Status.Deadline > plain {
+	for range 400 {
+		roster := s.Oracle.Roster()
+		v := s.Nodes[0].Signer.SignVote(&pb.Vote{Kind: cert.Complaint, Epoch: roster.Epoch, Roster: roster.Hash[:], Term: s.Nodes[3].Status.Term})
+		each(s.Nodes[3:], func(n *Node) {
+			n.Deliver(replica.Received{From: s.Nodes[0].Signer.ID, Message: &pb.PeerMessage{Kind: &pb.PeerMessage_Vote{Vote: v}}})
+		})
+		s.run(50 * time.Millisecond)
+	}
+	if s.Nodes[3].Status.Term < 10 || s.Nodes[3].Status.Deadline > plain {
 		t.Fatalf("in term %d the deadline is %v", s.Nodes[3].Status.Term, s.Nodes[3].Status.Deadline)
 	}
 	s.Nodes[1].Start()
