@@ -181,6 +181,24 @@ var doctored = []struct {
 		d.commit(change)
 		d.commit(change)
 	}},
+	{"withdrawn change", check.Evidence, "had been withdrawn", func(d *drill) {
+		change := must.Get(d.Sign(d.Plan, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}))
+		d.commit(d.withdrawal(change.Withdraw(d.Operators[2])))
+		d.commit(change.Entry())
+	}},
+	{"forged withdrawal", check.Evidence, "that an operator signed", func(d *drill) {
+		w := must.Get(d.Sign(d.Plan, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}})).Withdraw(d.Operators[2])
+		w.Follows++
+		d.commit(d.withdrawal(w))
+	}},
+	{"expired change", check.Evidence, "had expired", func(d *drill) {
+		change := must.Get(d.Sign(d.Plan, &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}))
+		change = must.Get(change.Expiring(time.UnixMicro(d.now - 1)))
+		for _, key := range d.Operators {
+			change.Sign(key)
+		}
+		d.commit(change.Entry())
+	}},
 	{"stale rejoin", check.Evidence, "present incarnation", func(d *drill) { d.commit(d.rejoin(2)) }},
 	{"lost memory", check.Memory, "c3 rejoined", func(d *drill) {
 		d.fault("c3", workload.Kill)

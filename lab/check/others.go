@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -81,6 +82,12 @@ func (o *others) playChange(b *block, raw []byte) error {
 		return errors.New("the change is for another cluster")
 	case o.changes[digest]:
 		return errors.New("the change has been applied before")
+	case change.Expires != 0 && b.Time > change.Expires:
+		return errors.New("the change had expired")
+	case edit.Withdrawal != nil:
+		if w := edit.Withdrawal; !change.OnCall || (&pb.PlanEdit{Withdrawal: w}).SizeVT() != edit.SizeVT() || !o.operatorWithdrew(p.roster, w) {
+			return errors.New("the change is not just a withdrawal that an operator signed")
+		}
 	case change.OnCall && (!onlyDrains || o.signers(onCall, "drain", digest, signatures) == 0):
 		return errors.New("the change is not a drain that an on-call key signed")
 	case !change.OnCall && !o.operatorsSigned(p.roster, "plan change", digest, signatures):
@@ -98,7 +105,15 @@ func (o *others) playChange(b *block, raw []byte) error {
 	}
 	p.facts.follow(digest, change.OnCall)
 	defer o.model.replan()
-	return p.edit(&edit)
+	if err := p.edit(&edit); err != nil {
+		return err
+	}
+	return p.facts.withdraw(digest, p.roster, edit.Withdrawal)
+}
+
+func (o *others) operatorWithdrew(r *roster, w *pb.PlanWithdrawal) bool {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clone(w.Change), w.Follows))
+	return o.signers(r.Operators, "withdrawal", digest, []*pb.OperatorSignature{{Key: w.Operator, Signature: w.Signature}}) > 0
 }
 
 func (o *others) playRejoin(b *block, entry []byte) error {

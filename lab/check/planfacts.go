@@ -1,9 +1,11 @@
 package check
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
@@ -45,6 +47,22 @@ func (f *planFacts) follow(digest hash, onCall bool) {
 	if !onCall {
 		f.head.Base = &pb.PlanMark{Serial: f.head.Base.Serial + 1, Hash: digest[:]}
 	}
+}
+
+// withdraw brings the withdrawals up to date after a change, which may add one. None binds an operator's own removal.
+func (f *planFacts) withdraw(change hash, r *roster, added *pb.PlanWithdrawal) error {
+	held := slices.DeleteFunc(f.head.Withdrawals, func(w *pb.PlanWithdrawal) bool {
+		return !slices.ContainsFunc(r.Operators, func(k []byte) bool { return bytes.Equal(k, w.Operator) })
+	})
+	withdrawn := slices.ContainsFunc(held, func(w *pb.PlanWithdrawal) bool { return bytes.Equal(w.Change, change[:]) })
+	f.head.Withdrawals = slices.DeleteFunc(held, func(w *pb.PlanWithdrawal) bool { return w.Follows < f.head.Base.Serial })
+	if added != nil {
+		f.head.Withdrawals = append(f.head.Withdrawals, &pb.PlanWithdrawal{Change: added.Change, Follows: added.Follows, Operator: added.Operator})
+	}
+	if withdrawn {
+		return errors.New("the change had been withdrawn")
+	}
+	return nil
 }
 
 func (f *planFacts) seat(r *roster) {

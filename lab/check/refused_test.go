@@ -63,3 +63,20 @@ func TestARefusedPlanChangeIsNoViolation(t *testing.T) {
 		t.Errorf("it checked %d plan changes", report.Checked["plan changes"])
 	}
 }
+
+func (d *drill) withdrawal(w *pb.PlanWithdrawal) []byte {
+	return must.Get(d.view.Plan().NewOnCallChange(&pb.PlanEdit{Withdrawal: w}, "")).Entry()
+}
+
+func TestAWithdrawalIsNoViolation(t *testing.T) {
+	d := smallDrill(t, 1, 1)
+	d.commit(d.report(0))
+	unwanted := must.Get(d.Sign(d.view.Plan(), &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}))
+	d.commit(d.withdrawal(unwanted.Withdraw(d.Operators[2])))
+	d.commit(d.report(0))
+	d.commit(d.change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5002}}))
+	d.commit(d.withdrawal(must.Get(d.Sign(d.view.Plan(), &pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5003}})).Withdraw(d.Operators[0])))
+	d.commit(d.report(0))
+	out := d.write()
+	d.expectClean(must.Get(check.Run(filepath.Join(out, "history"), check.WithExports(filepath.Join(out, "export")))))
+}
