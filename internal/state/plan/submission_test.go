@@ -85,14 +85,17 @@ func TestOnlyAReadersFreshSignatureCommitsAChange(t *testing.T) {
 
 func TestAControllerHandsInOnlyWhatLetsReadersIn(t *testing.T) {
 	c := ring(1)
+	latency, rate := c.Plan.Promise()
 	reader := &pb.PlanAccess{Key: publicKey(1), Role: plan.Reader, Name: "new"}
 	for i, test := range []struct {
 		edit *pb.PlanEdit
 		want error
 	}{
 		{&pb.PlanEdit{Access: []*pb.PlanAccess{reader}}, nil},
-		{&pb.PlanEdit{Promise: plan.WirePromise(time.Second, 1)}, nil},
-		{&pb.PlanEdit{Promise: plan.WirePromise(100*time.Millisecond, 1)}, plan.ErrNotSubmitted},
+		{&pb.PlanEdit{Promise: plan.WirePromise(time.Second, rate)}, nil},
+		{&pb.PlanEdit{Promise: plan.WirePromise(100*time.Millisecond, rate)}, plan.ErrNotSubmitted},
+		{&pb.PlanEdit{Promise: plan.WirePromise(latency, 1)}, plan.ErrNotSubmitted},
+		{&pb.PlanEdit{Access: []*pb.PlanAccess{{Key: c.OnCall.Public().Bytes(), Role: plan.Reader, Name: "demoted"}}}, plan.ErrNotSubmitted},
 		{&pb.PlanEdit{Access: []*pb.PlanAccess{reader, {Key: c.Reader.Public().Bytes()}}}, plan.ErrNotSubmitted},
 		{&pb.PlanEdit{Access: []*pb.PlanAccess{reader}, Unwire: unwire.Unwire}, plan.ErrNotSubmitted},
 	} {
