@@ -78,6 +78,7 @@ func TestAPeerCannotFloodARecoveredClusterWithTestimonies(t *testing.T) {
 		t.Errorf("a second of forgeries costs %d jobs", extra)
 	}
 	s.run(promise)
+	s.Oracle.voided = s.Oracle.Roster().Epoch
 	say(lostAt(1))
 	s.await("a true one still halts it", promise, func() bool { return n.Status.Phase == replica.Halted })
 }

@@ -90,7 +90,6 @@ func recovered(t *testing.T, acceptLoss bool) (_ scene, lostAt func(time int64) 
 	order, start, joiners, err := s.Operators.order(must.Get(s.Operators.collect(s.Nodes[3:7])), s.Nodes[3:7], acceptLoss)
 	must.Pass(t, err)
 	must.Pass(t, s.Operators.apply(order, start, s.Nodes[3:7], joiners))
-	s.Oracle.voided = order.Roster.Epoch
 	return s, func(time int64) *pb.Certificate {
 		return chain.Certify(s.Cluster, old, cert.Commit, &cert.Header{Epoch: top.Epoch, Term: top.Term, Height: top.Height + 100, Time: time})
 	}
@@ -117,6 +116,9 @@ func TestWhichOfASwitchsCertificatesHaltARecoveredCluster(t *testing.T) {
 				shown.Votes[0].Signature = shown.Votes[1].Signature
 			}
 			s.save(2 * replica.CanvassTime)
+			if c.halts {
+				s.Oracle.voided = s.Oracle.Roster().Epoch
+			}
 			s.Members()[0].Deliver(replica.Witnessed{Certificate: shown})
 			s.run(2 * promise)
 			if halted := len(where(s.Members(), inPhase(replica.Halted))); c.halts && (halted != 7 || slices.ContainsFunc(s.Members(), (*Node).Fresh)) || !c.halts && halted > 0 {
