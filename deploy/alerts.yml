@@ -52,6 +52,12 @@ groups:
         annotations:
           summary: Controllers hold proof that saved versions are missing from a log, and have stopped.
           description: Run `cairnctl status` for the proof. Keep every data folder as it is, and recover from those that hold what was saved.
+      - alert: CairnVersionsLost
+        expr: count(group by (instance) (max_over_time(cairn_outlived_total{job="cairn"}[1h]) > 0 unless cairn_outlived_total{job="cairn"} offset 1h > 0)) > scalar(count(group by (instance) (up{job="cairn"})) - 1) / 3
+        labels: {severity: page}
+        annotations:
+          summary: Controllers that a recovery gave up came back, and saved versions which the cluster lacks.
+          description: Stop them, and back their folders up. Make again any change of the plan that `cairnctl plan export --backup` shows there.
       - alert: CairnSlowCommits
         expr: >
           count(group by (instance) (rate(cairn_late_commits_total{job="cairn"}[2m]) > 0.01 * rate(cairn_commit_seconds_count{job="cairn"}[2m])))

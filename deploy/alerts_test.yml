@@ -65,6 +65,23 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="CairnControllersHalted", alertstate="firing", severity="page"}', value: 1}
 
+  - name: lost versions page for an hour, but not on a liar's word
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cairn", instance="c1"}', values: 1x80}
+      - {series: 'up{job="cairn", instance="c2"}', values: 1x80}
+      - {series: 'up{job="cairn", instance="c3"}', values: 1x80}
+      - {series: 'up{job="cairn", instance="c4"}', values: 1x80}
+      - {series: 'cairn_outlived_total{job="cairn", instance="c1"}', values: 0x9 1x70}
+      - {series: 'cairn_outlived_total{job="cairn", instance="c4"}', values: 0x4 1x75}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="CairnVersionsLost"}', eval_time: 9m}
+      - expr: ALERTS{alertname="CairnVersionsLost"}
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnVersionsLost", alertstate="firing", severity="page"}', value: 1}
+      - {expr: 'ALERTS{alertname="CairnVersionsLost"}', eval_time: 75m}
+
   - name: a first offence is noticed, and in time forgotten
     interval: 1m
     input_series:

@@ -21,6 +21,7 @@ type metrics struct {
 	registry                              *prometheus.Registry
 	commit, sync, checkpoint, turn, round prometheus.Histogram
 	blocks, entries, late, terms, pauses  prometheus.Counter
+	outlived                              prometheus.Counter
 	refusals, offences, doubts            *prometheus.CounterVec
 	bypassing, wrongGates                 prometheus.Gauge
 }
@@ -57,6 +58,7 @@ func newMetrics() *metrics {
 		late:       counter("cairn_late_commits_total", "Those of cairn_commit_seconds that took longer than the promise."),
 		terms:      counter("cairn_term_changes_total", "Changes of term."),
 		pauses:     counter("cairn_pauses_total", "Times that the process was stopped or starved for 50 ms or more."),
+		outlived:   counter("cairn_outlived_total", "Proofs that the controllers which a recovery gave up have saved versions since."),
 		refusals:   counters("cairn_refusals_total", "Submitted entries that were not taken.", "reason"),
 		offences:   counters("cairn_offences_total", "Bad input, by the controller that sent it, or other.", "from"),
 		doubts:     counters("cairn_doubts_total", "Refused input that may only be late, by the controller that sent it.", "from"),

@@ -43,6 +43,12 @@ func (c *controller) setStatus(now time.Time, s replica.Status) {
 	if !errors.Is(old.VoidOrder, s.VoidOrder) && s.VoidOrder != nil {
 		c.log.Warn("refused a recovery order; stop the controllers that have applied it", "why", s.VoidOrder)
 	}
+	if s.Outlived != old.Outlived {
+		c.metrics.outlived.Inc()
+		c.log.Error("the controllers that the last recovery gave up have saved versions since, which this cluster lacks; "+
+			"stop them, back their folders up, and make again any change of the plan that 'cairnctl plan export --backup' shows there",
+			"one_was_saved_at", time.UnixMicro(s.Outlived).UTC().Format(time.RFC3339))
+	}
 	if !slices.Equal(s.Silent, old.Silent) {
 		c.gateway.Silent(s.Silent)
 	}

@@ -9,8 +9,9 @@ type halt struct {
 	epoch uint64
 	// fork is the proof, if that is the reason. It is stored, and shown to the peers.
 	fork *pb.Fork
-	// untilBegun says that the reason holds only while the epoch has no block.
+	// untilBegun says that the reason holds only while the epoch has no block. It is then a version of the time late.
 	untilBegun bool
+	late       int64
 }
 
 func (r *Replica) halted() bool { return r.halt.why != "" && r.halt.epoch >= r.roster().LastRecovery }

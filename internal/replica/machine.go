@@ -219,6 +219,9 @@ type Status struct {
 	Newest *pb.Certificate
 	// VoidOrder says why the controller has refused a signed recovery order, if it has.
 	VoidOrder error
+	// Outlived, unless it is 0, is the time of a lost version that the old controllers saved after the loss which the epoch's
+	// order accepts, and that has not voided the order here. It is the earliest that has been shown.
+	Outlived int64
 	// Complaint says why the controller is complaining about the term, if it is.
 	Complaint pace.ComplaintReason
 	// Silent lists the peers that have said nothing for too long, are not listened to, or drop reports, unless they are more than f.

@@ -58,6 +58,7 @@ type Replica struct {
 	halt     halt
 	// beginning is the first version that the controller has seen of an epoch, if it saw that begin.
 	beginning cert.Header
+	outlived  outlived
 	// spine is the certificates that others' are compared with, and compared the newest target among them.
 	spine    spine
 	compared cert.Mark
@@ -89,10 +90,14 @@ func New(now time.Time, config Config, state durable.State) *Replica {
 		r.peer(ident.Member(v.Member)).newest = v
 	}
 	fork := state.Memory.GetFork()
-	for _, h := range []halt{haltFor(fork), r.haltForVoid(r.lineage.Judge(fork.GetVoids())), {why: config.Held, epoch: r.roster().Epoch}} {
+	r.beginning, _ = cert.ParseHeader(state.Memory.GetBeginning()) // Most disks have none.
+	for _, h := range []halt{haltFor(fork), r.haltForVoid(r.lineage.Judge(fork.GetVoids()))} {
 		if !r.halted() {
 			r.stop(h)
 		}
+	}
+	if config.Held != "" { // This outlasts any other reason.
+		r.stop(halt{why: config.Held, epoch: r.roster().Epoch, fork: r.halt.fork})
 	}
 	r.judgeDisk(config.Watermark, &state)
 	for _, f := range config.Replayed {
@@ -214,6 +219,7 @@ func (r *Replica) beat() {
 	r.ping()
 	r.probe()
 	r.showFork()
+	r.showOutlived()
 	r.announceStored()
 	r.storeWitnessed()
 	r.core.Retry(r.peers.lags)

@@ -11,7 +11,8 @@ import (
 // comes before the first vote if it can, the driver asks the old controllers, and the replica waits for their answers.
 //
 // Controllers that an order gives up, with a loss, may be a quorum and come back later. What they certify after the new
-// epoch's first block does not count, or a site that returned would stop the cluster that had replaced it.
+// epoch's first block does not count, or a site that returned would stop the cluster that had replaced it. That is a loss
+// all the same, so a controller that is shown one tells its operators.
 
 const (
 	// CanvassTime is how long after its start a controller waits for witnesses, if its order has no block yet.
@@ -39,10 +40,21 @@ func (r *Replica) canvassing() bool {
 	return true
 }
 
-// noteBeginning keeps the time of an epoch's first version. A controller that has not seen it leaves late versions to those that have.
+// outlived is the earliest late version that the controller has been shown, and has not halted for.
+type outlived struct {
+	epoch uint64
+	time  int64
+	// proof is shown to the peers until a reading of the awake clock. They may know that the epoch began later.
+	proof *pb.Testimony
+	until time.Duration
+}
+
+// noteBeginning stores the first version of an order's epoch. A controller that has not seen it leaves late versions to those that have.
 func (r *Replica) noteBeginning(h cert.Header) {
 	if anchor, _ := r.lineage.Anchor(); h.Epoch == anchor.Epoch && r.beginning.Epoch != h.Epoch && h.Height > anchor.Height && h.Height <= anchor.Height+firstBlocks {
-		r.beginning = h
+		if r.beginning = h; r.lineage.BeforeOrder() != nil {
+			r.storeMemory()
+		}
 	}
 }
 
@@ -54,17 +66,44 @@ func (r *Replica) testified(t *pb.Testimony) {
 	r.start(Normal, func() finished {
 		verdict := lineage.Judge(t)
 		return func(r *Replica) {
-			if verdict != nil && r.lineage == lineage && !r.halted() && r.inTime(verdict) {
+			switch {
+			case verdict == nil || r.lineage != lineage || r.halted():
+			case r.inTime(verdict):
 				r.stop(r.haltForVoid(verdict))
 				r.storeMemory()
 				r.showFork()
+			default:
+				r.noteOutlived(verdict.Late, verdict.Proof)
 			}
 		}
 	})
 }
 
 func (r *Replica) inTime(v *cert.Verdict) bool {
-	return v.Late == 0 || r.unbegun() || r.beginning.Epoch == r.roster().Epoch && v.Late <= r.beginning.Time
+	if r.beginning.Epoch == r.roster().Epoch {
+		return v.Late <= r.beginning.Time
+	}
+	return v.Late == 0 || r.unbegun()
+}
+
+func (r *Replica) noteOutlived(late int64, proof *pb.Testimony) {
+	if epoch := r.roster().Epoch; r.outlived.epoch != epoch || late < r.outlived.time {
+		r.outlived, r.status.Outlived = outlived{epoch, late, proof, r.awake + CanvassTime}, late
+	}
+}
+
+func (r *Replica) showOutlived() {
+	if r.awake < r.outlived.until {
+		r.send(r.core.Others(), &pb.PeerMessage{Kind: &pb.PeerMessage_Fork{Fork: &pb.Fork{Voids: r.outlived.proof}}})
+	}
+}
+
+// storedBeginning is for a pb.Memory.
+func (r *Replica) storedBeginning() []byte {
+	if r.beginning.Epoch != r.roster().Epoch || r.lineage.BeforeOrder() == nil {
+		return nil
+	}
+	return r.beginning.Bytes()
 }
 
 func (r *Replica) haltForVoid(v *cert.Verdict) halt {
@@ -72,8 +111,9 @@ func (r *Replica) haltForVoid(v *cert.Verdict) halt {
 		return halt{}
 	}
 	return halt{
-		epoch: r.roster().Epoch, fork: &pb.Fork{Voids: v.Proof}, untilBegun: v.Late != 0 && r.unbegun(),
-		why: v.Err.Error() + "; only another recovery ends this",
+		epoch: r.roster().Epoch, fork: &pb.Fork{Voids: v.Proof}, late: v.Late,
+		untilBegun: v.Late != 0 && r.unbegun() && r.beginning.Epoch != r.roster().Epoch,
+		why:        v.Err.Error() + "; only another recovery ends this",
 	}
 }
 
@@ -84,6 +124,7 @@ func (r *Replica) heedBeginning(shown *pb.Certificate) {
 		_, err := roster.VerifyCommit(shown)
 		return func(r *Replica) {
 			if err == nil && roster == r.roster() && r.halt.untilBegun {
+				r.noteOutlived(r.halt.late, r.halt.fork.GetVoids())
 				r.halt = halt{fork: new(pb.Fork)} // An empty proof takes the stored one's place.
 				r.storeMemory()
 				_ = r.core.Learn(cert.Bare(shown)) // It has been verified.

@@ -201,7 +201,9 @@ type Memory struct {
 	// The newest vote or handover of each peer, unverified. It shows a peer that its disk is old.
 	Witnessed []*Vote `protobuf:"bytes,4,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
 	// Set once the controller has seen the log fork. It holds until a recovery.
-	Fork          *Fork `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
+	Fork *Fork `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
+	// The header of the first version that the controller saw of a recovered epoch, if it saw that begin.
+	Beginning     []byte `protobuf:"bytes,6,opt,name=beginning,proto3" json:"beginning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *Memory) GetWitnessed() []*Vote {
 func (x *Memory) GetFork() *Fork {
 	if x != nil {
 		return x.Fork
+	}
+	return nil
+}
+
+func (x *Memory) GetBeginning() []byte {
+	if x != nil {
+		return x.Beginning
 	}
 	return nil
 }
@@ -346,13 +355,14 @@ const file_cairn_v1_record_proto_rawDesc = "" +
 	"\bterm_end\x18\x05 \x01(\v2\x11.cairn.v1.TermEndH\x00R\atermEnd\x12-\n" +
 	"\x05epoch\x18\x06 \x01(\v2\x15.cairn.v1.EpochChangeH\x00R\x05epoch\x12*\n" +
 	"\x06memory\x18\a \x01(\v2\x10.cairn.v1.MemoryH\x00R\x06memoryB\x06\n" +
-	"\x04kind\"\xaa\x01\n" +
+	"\x04kind\"\xc8\x01\n" +
 	"\x06Memory\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\tR\x04lost\x12,\n" +
 	"\twitnessed\x18\x04 \x03(\v2\x0e.cairn.v1.VoteR\twitnessed\x12\"\n" +
-	"\x04fork\x18\x05 \x01(\v2\x0e.cairn.v1.ForkR\x04fork\"\x87\x01\n" +
+	"\x04fork\x18\x05 \x01(\v2\x0e.cairn.v1.ForkR\x04fork\x12\x1c\n" +
+	"\tbeginning\x18\x06 \x01(\fR\tbeginning\"\x87\x01\n" +
 	"\x04Fork\x12'\n" +
 	"\x03one\x18\x01 \x01(\v2\x15.cairn.v1.CertificateR\x03one\x12+\n" +
 	"\x05other\x18\x02 \x01(\v2\x15.cairn.v1.CertificateR\x05other\x12)\n" +

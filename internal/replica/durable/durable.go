@@ -107,5 +107,5 @@ func (s *State) Records() []*pb.Record {
 
 // Forget marks the state's promises as not to be relied on, for the reason given.
 func (s *State) Forget(why string) {
-	s.Memory = &pb.Memory{Incarnation: s.Memory.GetIncarnation(), Counter: s.Memory.GetCounter(), Lost: why, Fork: s.Memory.GetFork()}
+	s.Memory = &pb.Memory{Incarnation: s.Memory.GetIncarnation(), Counter: s.Memory.GetCounter(), Lost: why, Fork: s.Memory.GetFork(), Beginning: s.Memory.GetBeginning()}
 }

@@ -58,7 +58,10 @@ func (f *folder) add(r *pb.Record) error {
 	case *pb.Record_Memory:
 		m := &pb.Memory{
 			Incarnation: k.Memory.GetIncarnation(), Counter: k.Memory.GetCounter(), Lost: k.Memory.GetLost(),
-			Witnessed: k.Memory.GetWitnessed(), Fork: cmp.Or(k.Memory.GetFork(), f.Memory.Fork),
+			Witnessed: k.Memory.GetWitnessed(), Fork: cmp.Or(k.Memory.GetFork(), f.Memory.Fork), Beginning: k.Memory.GetBeginning(),
+		}
+		if len(m.Beginning) == 0 {
+			m.Beginning = f.Memory.Beginning
 		}
 		if m.Incarnation == f.Memory.Incarnation {
 			m.Counter = max(m.Counter, f.Memory.Counter)
