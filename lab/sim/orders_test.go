@@ -136,10 +136,12 @@ func TestAMemberThatStartsLateIsNotHaltedForGoodByASiteThatCameBack(t *testing.T
 	s.save(2 * replica.CanvassTime)
 	s.Network.Isolate(late)
 	late.Start()
+	s.Oracle.voided = s.Oracle.Roster().Epoch
 	late.Deliver(replica.Witnessed{Certificate: lostAt(s.start.Add(s.now + time.Second).UnixMicro())})
 	s.await("it halts", promise, func() bool { return late.Status.Phase == replica.Halted })
 	s.Network.Heal()
 	s.awaitVote(late, 2*replica.CanvassTime)
+	s.Oracle.voided = 0
 	late.Kill()
 	late.Start()
 	s.awaitVote(late, replica.CanvassTime)
