@@ -38,7 +38,7 @@ Every TLS party already makes a certificate whose fields nobody read. The protoc
 - A hello message would have had to be added to four kinds of connection.
 
 The API's server cannot go by the certificate, since the one that `cairnctl credentials` wrote for curl must outlast upgrades. It goes by a header, and serves whoever sends none. The released Go client sends none either, and
-would take new proofs for lies. It is known by being Connect's Go client with all compression off. That is the one guess in the design, and can go when protocol 1 is forgotten.
+would take new proofs for lies. It is known by being Connect's Go client with all compression off. At first that refused a plain caller who had turned compression off, so it is now judged only at the calls whose answers a caller checks, and at a poll that names an epoch. That is the one guess in the design, and can go when protocol 1 is forgotten.
 
 What an old program prints cannot be changed:
 

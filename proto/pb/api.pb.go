@@ -2657,6 +2657,8 @@ type HeadResponse struct {
 	// For how much longer the version may pass for fresh.
 	FreshFor    *durationpb.Duration `protobuf:"bytes,5,opt,name=fresh_for,json=freshFor,proto3" json:"fresh_for,omitempty"`
 	Certificate *Certificate         `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The barrier that was asked for has been passed.
+	Barrier bool `protobuf:"varint,7,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// As in AsOf.
 	Epoch         uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2733,6 +2735,13 @@ func (x *HeadResponse) GetCertificate() *Certificate {
 		return x.Certificate
 	}
 	return nil
+}
+
+func (x *HeadResponse) GetBarrier() bool {
+	if x != nil {
+		return x.Barrier
+	}
+	return false
 }
 
 func (x *HeadResponse) GetEpoch() uint64 {
@@ -3947,15 +3956,16 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06holder\x18\x05 \x01(\x04R\x06holder\x12\x18\n" +
 	"\arelease\x18\x06 \x01(\x04R\arelease\x12\x14\n" +
 	"\x05using\x18\a \x01(\x04R\x05using\x12-\n" +
-	"\x06newest\x18\b \x01(\v2\x15.cairn.v1.CertificateR\x06newest\"\xa9\x02\n" +
+	"\x06newest\x18\b \x01(\v2\x15.cairn.v1.CertificateR\x06newest\"\xbd\x02\n" +
 	"\fHeadResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x12+\n" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12/\n" +
 	"\achanges\x18\x04 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\x126\n" +
 	"\tfresh_for\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bfreshFor\x127\n" +
-	"\vcertificate\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epochJ\x04\b\a\x10\b\"\xc4\x01\n" +
+	"\vcertificate\x18\x06 \x01(\v2\x15.cairn.v1.CertificateR\vcertificate\x12\x18\n" +
+	"\abarrier\x18\a \x01(\bR\abarrier\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xc4\x01\n" +
 	"\rRouteQuestion\x12\x10\n" +
 	"\x03src\x18\x01 \x01(\tR\x03src\x12\x10\n" +
 	"\x03dst\x18\x02 \x01(\tR\x03dst\x12\x0e\n" +

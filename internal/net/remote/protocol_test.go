@@ -50,6 +50,9 @@ func TestOverHTTPAMismatchNamesBothProtocolsAndPlainCallersAreServed(t *testing.
 		"a later client":  {pbconnect.NewViewServiceClient(&http.Client{Transport: later{}}, present.URL), "protocol 9"},
 	} {
 		_, err := c.client.Status(t.Context(), &pb.StatusRequest{})
+		if name == "an older client" && err == nil { // It is told from a plain caller only where it would check the answer.
+			_, err = c.client.Prove(t.Context(), new(pb.ProveRequest))
+		}
 		if (err == nil) != (c.other == "") || err != nil && (!strings.Contains(err.Error(), c.other) || !strings.Contains(err.Error(), "protocol 2")) {
 			t.Errorf("%s: %v", name, err)
 		}

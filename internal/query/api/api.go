@@ -178,6 +178,11 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.ServerStatus, 
 }
 
 func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadResponse, error) {
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && req.Epoch != 0 { // Only a caller that checks answers names its epoch.
+		if err := web.RefuseFirst(call.RequestHeader()); err != nil {
+			return nil, err
+		}
+	}
 	if req.Certificate && s.Feed != nil {
 		if err := s.Feed.polls.pass(ctx, readerOf(ctx), pollCost); err != nil {
 			return nil, err
@@ -196,7 +201,7 @@ func (s *service) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadRespon
 	}
 	until := s.Ring.FreshUntil()
 	fresh, age := s.Ring.Fresh()
-	head := &pb.HeadResponse{Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}
+	head := &pb.HeadResponse{Barrier: req.Barrier, Stale: !fresh, Age: durationpb.New(age), FreshFor: durationpb.New(max(time.Until(until), 0))}
 	if v := s.Ring.Latest(); v != nil {
 		if head.Version, head.Epoch = v.View.Version(), v.Header.Epoch; req.Certificate {
 			head.Certificate = v.Proof.GetCertificate()
