@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -59,6 +60,11 @@ func userOf(from, to *net.TCPAddr) (user uint64, known bool) {
 	return 0, false
 }
 
+// proxied reports whether a proxy says that it passes the request on. Its user is not the caller's.
+func proxied(r *http.Request) bool {
+	return slices.ContainsFunc([]string{"Forwarded", "Via", "X-Forwarded-For", "X-Real-Ip"}, func(name string) bool { return r.Header.Get(name) != "" })
+}
+
 // guard refuses the other callers. A browser then asks for a password, which is the token.
 func (a *access) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -77,7 +83,7 @@ func (a *access) guard(next http.Handler) http.Handler {
 			}()
 			r = r.WithContext(ctx)
 		}
-		if err != nil && !r.Context().Value(ownerKey{}).(func() bool)() {
+		if err != nil && (proxied(r) || !r.Context().Value(ownerKey{}).(func() bool)()) {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Cairn"`)
 			err = fmt.Errorf("%w; run `cairnctl token`, and give that as the password or the bearer token", err)
 			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnauthenticated, err)) // It fails only if the caller has gone.

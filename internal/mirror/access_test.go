@@ -111,3 +111,16 @@ func TestAConnectionHasAUserOnlyWhileItIsOpen(t *testing.T) {
 		return !known
 	})
 }
+
+func TestAProxyDoesNotLendItsUserToItsCallers(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, false)
+	good := token.New(cluster.Reader, cluster.Plan.Cluster(), time.Now().Add(time.Hour))
+	for _, header := range []string{"Forwarded", "Via", "X-Forwarded-For", "X-Real-IP"} {
+		without, _ := m.get("/console/state", header, "a proxy's")
+		with, _ := m.get("/console/state", header, "a proxy's", remote.TokenHeader, good)
+		if without != http.StatusUnauthorized || with != http.StatusOK {
+			t.Errorf("after %s, no token gave %d, and a good one %d", header, without, with)
+		}
+	}
+}
