@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
 	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/chain"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -57,6 +58,23 @@ func TestAnArchiveFillsItsGapWhenAControllerThatHasTheBlocksReturns(t *testing.T
 	if h, err := m.History(t.Context(), "hub", "1", 0, 1); err != nil || len(h.Events) != 1 || h.Events[0].Version != 6 || h.Events[0].Link.Up {
 		t.Errorf("the link went down in the gap, and its history is %v, %v", h, err)
 	}
+}
+
+func TestAnArchiveTakesTheRestOfAGapWhoseStartIsLost(t *testing.T) {
+	cluster := sample(t)
+	m := follow(t, cluster, true)
+	m.stop()
+	cluster.Commit() // Nobody keeps version 2.
+	keepOnDisk(t, cluster, true, cluster.Commit(), unseen(cluster), cluster.Commit())
+	cluster.Certify()
+	m.start()
+	m.await(6, false)
+	m.mustHavePlanHistory([]uint64{4}, 2) // So the filler has been round.
+	missing := -1
+	for _, gap := range must.Get(m.History(t.Context(), "hub", "1", 0, 10)).Missing {
+		missing += int(gap.Last - gap.First + 1)
+	}
+	known.Bug(t, "lost-start-spoils-gap", "versions that the archive lacks though a controller has their blocks", missing, 4)
 }
 
 func TestAnArchiveThatWasLongAwayLeapsAndFillsAfterwards(t *testing.T) {
