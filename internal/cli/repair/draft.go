@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -77,6 +78,9 @@ count as survivors. This desk's own receipts are always read.`,
 		}
 		if err := found.readArchives(paths); err != nil {
 			return err
+		}
+		if len(found.backups) == 0 {
+			return errors.New("there is nothing to draft from: no controller gave its evidence, and no backup or archive was named")
 		}
 		salvage, err := rescue.Gather(name, trusted, found.backups, found.receipts...)
 		if err != nil {
