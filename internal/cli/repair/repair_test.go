@@ -183,6 +183,7 @@ func TestRecoverFromTheLossOfASite(t *testing.T) {
 	expect(t, "recover draft c1 c4.bak", "!recover begin")
 	expect(t, "recover begin r", "recover seal")
 	expect(t, "recover begin r", "!already exists")
+	expect(t, "recover draft r --accept-loss", "!nothing to draft from")
 	recovery, err := readName("r")
 	must.Pass(t, err)
 	running := open(t, "c4")
