@@ -180,6 +180,7 @@ func TestAuditFindsAMissingFence(t *testing.T) {
 	host, trap := "e 1 table=1,dst=10.1.0.0/16 host", "e 65535 frames"
 	fence, gate := "e 65533 labels", "e 65534 labels,in=hub admit"
 	const bypass = "web bypass 10.1.0.0 [e]"
+	filtered := fmt.Sprintf("fw 65000 label=%d,in=host,filter=not_passed", rule.NewLabel(1, false, rule.Cleared, 7, 0)) // It drops only a host's own.
 	for name, c := range map[string]struct{ flows, want []string }{
 		"a fence and its gate":              {flows: []string{host, trap, fence, gate}},
 		"no fence":                          {[]string{host, "e 1 table=1,dst=10.7.0.0/16 guest"}, []string{bypass, "web missing fence 10.1.0.0 [e]"}},
@@ -188,6 +189,7 @@ func TestAuditFindsAMissingFence(t *testing.T) {
 		"and a bridge that may grow":        {[]string{host, trap, "e 65534 mpls,in=host"}, []string{bypass}},
 		"no gate for a link":                {[]string{host, fence}, []string{"web black hole 10.1.0.0 [w hub fw hub e]"}},
 		"a gate for a bridge with no fence": {[]string{host, fence, gate, "hub 65535 frames"}, []string{bypass, "web bypass 10.1.0.0 [fw hub e]", "web bypass 10.1.0.0 [hub e]"}},
+		"an open port that skips none":      {[]string{"fw 1 table=1,dst=10.7.0.0/16 host", filtered}, []string{"web missing fence 10.1.0.0 [fw hub e]"}},
 		"an open port beside the filter":    {[]string{"fw 1 table=1,dst=10.7.0.0/16 host"}, []string{"web bypass 10.1.0.0 [fw hub e]"}},
 	} {
 		if got, coverage := audit(t, c.flows...); !slices.Equal(got, c.want) || coverage.Unfollowed > 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -71,4 +72,39 @@ func TestAFirstSwitchThatIsItsOwnWaypointComesToFilter(t *testing.T) {
 	w.watch(4)
 	w.want("w e", trace.Delivered)
 	w.checkSettled()
+}
+
+// The fourth release moved the service from x to w under one number, and gave the new path the labels of the
+// old. Now x, which never heard of that, comes under a policy.
+func TestAnInheritedPathIsNotSharedWithAnOldFirstSwitch(t *testing.T) {
+	w := wired(t, "w-m:1 m-e:1 m-fw:1 x-m:1")
+	w.inherit("x m e", 2)
+	w.inherit("w m e", 2)
+	w.devices[w.id("x")].deaf = true
+	w.Commit(w.Change(&pb.PlanEdit{
+		Switches: []*pb.PlanSwitchEdit{{Name: "x", Region: "north", Role: "edge"}},
+		Policies: []*pb.PlanPolicy{{FromRegion: "north", ToRegion: "east", ViaRole: "firewall"}},
+	}))
+	for round := range 3 * 64 {
+		w.step()
+		if way := trace.Follow(w, trace.Packet{End: trace.End{Switch: "x"}, Dst: prefix.Addr()})[0]; way.Fate == trace.Delivered {
+			t.Fatalf("after round %d a packet is delivered by %v", round, way.Switches())
+		}
+	}
+	w.want("w m e", trace.Delivered)
+}
+
+// The view shows w dropping, so the inherited rules look spare.
+func TestAnInheritedPathThatTheViewDoesNotShowIsStoppedByANewPolicy(t *testing.T) {
+	for form := range rule.Label(4) {
+		w := wired(t, "w-m:1 m-e:1 m-fw:1")
+		w.step()
+		w.inherit("w m e", form)
+		first, door := w.devices[w.id("w")], rule.Rule{Service: 1, Match: rule.Match{Prefix: prefix}}
+		w.Commit(w.S[w.id("w")].Report(viewtest.Set(door.Flow())))
+		first.deaf = true
+		w.want("w m e", trace.Delivered)
+		w.Commit(w.Change(&pb.PlanEdit{Policies: firewalled}))
+		w.watch(3 * 64)
+	}
 }

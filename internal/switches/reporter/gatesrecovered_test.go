@@ -70,3 +70,27 @@ func TestOnlyThePlansKeyOpensAGateThatHasShut(t *testing.T) {
 	use(third)
 	opens("east", "west")
 }
+
+func TestAGateIsNotTakenUpForAKeyThatWasReplacedMeanwhile(t *testing.T) {
+	w := fenced(t)
+	w.run(time.Second)
+	n, far := w.nodes[1], w.nodes[0]
+	far.barred = true
+	far.connect()
+	n.leave()
+	w.enrol("s0", keys.FromSeed[keys.Switch]([32]byte{7}))
+	n.start()
+	w.run(2 * grace)
+	w.wantGates(n, "east")
+}
+
+// Both ends face the planned switch.
+func TestCrossedParallelLinksGetNoGate(t *testing.T) {
+	w := fenced(t)
+	w.run(time.Second)
+	crossed := append(wireWest("other", 1), &pb.PlanLink{A: 0, APort: "east", B: 1, BPort: "other", Floor: 1})
+	must.Pass(t, w.Change(&pb.PlanEdit{Unwire: unwireWest, Wire: crossed}))
+	w.run(time.Second)
+	w.wantGates(w.nodes[0])
+	w.wantGates(w.nodes[1], "east")
+}
