@@ -182,7 +182,9 @@ func (r *Replica) advanceRestart() {
 	if s.lost == "" && !s.open && !r.belowShown() && !r.core.Voting() && !r.canvassing() {
 		r.peers.freshness.Forget()
 		r.core.Enfranchise(s.incarnation)
-		s.current = true
+		if !s.current { // A sync sets the watermark. Votes wait for it, even those that are only sent again.
+			s.current, r.disk.dirty, r.disk.sync = true, true, true
+		}
 		r.heartbeat = r.now
 	}
 }

@@ -117,6 +117,24 @@ func TestWithTwoPeersDownOnlyARebootWaits(t *testing.T) {
 	}
 }
 
+// It hears nothing but the answers to its probe, and so has nothing new to vote for.
+func TestARebootWaitsOnlyOnceThoughNoVoteFollows(t *testing.T) {
+	t.Parallel()
+	s := stage(t, Config{Seed: 1}).boot().settle()
+	n := s.Nodes[2]
+	s.Network.Impose(Rule{Kinds: AllKinds &^ Probes, To: []*Node{n}, For: time.Hour})
+	s.run(promise / 10)
+	n.CutPower()
+	n.Start()
+	s.await("it may vote", promise, n.Voting)
+	s.run(2 * n.SyncTime)
+	n.Kill()
+	each(s.Nodes[5:], (*Node).Kill)
+	s.Network.Heal()
+	n.Start()
+	s.await("it votes after a mere restart", promise, n.Voting)
+}
+
 func TestAfterARebootOfAllTheirOwnAnswersAreEnough(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(scene){
