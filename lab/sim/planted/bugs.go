@@ -29,9 +29,6 @@ var bugs = []bug{
 	{"freshness without locks", "internal/replica/pace/fresh.go", "a.counts && !a.lock.After(applied)", "a.counts", seed(9)},
 	{"a barrier that passes before its version is shown", "internal/replica/display.go", "s.Confirmed = d.confirmed.at", "s.Confirmed = head.at", seed(0)},
 	{"closing blocks judged by the next roster", "internal/replica/consensus/block.go", "n.judge = n.parent.judge", "", seed(512)},
-	{"an opening that need not follow the highest lock", "internal/replica/consensus/opening.go", ", opening.Lock != nil && lockMark(v).After(lock.Mark()):", ":", seed(1029)},
-	{"an opening that need not follow the lock that it shows", "internal/replica/consensus/opening.go", " || lock.Height != height || lock.Hash() != parent", "", seed(1595)},
-	{"handovers left unchecked", "internal/replica/consensus/opening.go", "c.roster.VerifyQuorum(opening.Handovers); err != nil", "c.roster.VerifyQuorum(opening.Handovers); false", seed(3197)},
 	{"a batch's signatures left unchecked", "internal/replica/derive/block.go", "if valid {", "if true {", seed(19)},
 	{"a cut's signature left unchecked", "internal/replica/lanes/admit.go", "signed.Signature); err != nil {", "signed.Signature); false {", seed(93)},
 	{"batches that are not put back in a new term", "internal/replica/lanes/spread.go", "t.place(b.content, b.Digest, b.holders|t.lagging())", "_ = b", seed(3)},
@@ -40,7 +37,6 @@ var bugs = []bug{
 	{"acks that are never repeated", "internal/replica/lanes/term.go", "\tt.repeatAcks(a)\n", "", seed(1884)},
 	{"batches that are never sent again", "internal/replica/lanes/term.go", "\tt.resendBatches(a)\n", "", seed(667)},
 	{"a lane's clock that never runs", "internal/replica/pace/judge.go", "case now-owed >= deadline:", "case false:", seed(56)},
-	{"an epoch left without its last blocks", "internal/replica/epoch.go", "changes, memory := next.Since(r.roster().Epoch), old.Memory()", "changes, memory := next.Since(r.roster().Epoch), old.Memory()\nmemory.Blocks = nil", seed(1708)},
 	{"an enclosed batch that needs no seal", "internal/replica/lanes/enclose.go", "!e.fromOwner && !t.sealed(&c.Batches[i], e.seal) {", "false {", seed(140)},
 	{"padding that is kept", "internal/signed/cert/bare.go", "if padded(m) {", "if false {", seed(40)},
 	{"streams that a recovery sets back", "internal/state/view/view.go", "\ted.fenceStreams(0)\n", "", seed(14)},
@@ -50,6 +46,10 @@ var bugs = []bug{
 
 // subtle are bugs that a scenario must catch. Most only cost time, of which a schedule allows too much to show them.
 var subtle = []bug{
+	{"an opening that need not follow the highest lock", "internal/replica/consensus/opening.go", ", opening.Lock != nil && lockMark(v).After(lock.Mark()):", ":", scenario("TestNoOpeningGoesBackBehindALock")},
+	{"an opening that need not follow the lock that it shows", "internal/replica/consensus/opening.go", " || lock.Height != height || lock.Hash() != parent", "", scenario("TestNoOpeningGoesBackBehindALock")},
+	{"handovers left unchecked", "internal/replica/consensus/opening.go", "c.roster.VerifyQuorum(opening.Handovers); err != nil", "c.roster.VerifyQuorum(opening.Handovers); false", scenario("TestNoOpeningGoesBackBehindALock")},
+	{"an epoch left without its last blocks", "internal/replica/epoch.go", "changes, memory := next.Since(r.roster().Epoch), old.Memory()", "changes, memory := next.Since(r.roster().Epoch), old.Memory()\nmemory.Blocks = nil", scenario("TestEvictionThatOnlyTheLiarsSeeCertifiedLosesNothing")},
 	{"a fetched block that need not match its header", "internal/replica/consensus/block.go", "n.matchBody(); err != nil", "n.matchBody(); false", scenario("TestReplicaRejectsEachAlteredField")},
 	{"a batch that need not match its id", "internal/replica/lanes/id.go", " || Digest(b, id.Length) != id.Digest", "", scenario("TestReplicaRejectsEachAlteredField")},
 	{"a rival cut taken for the certified one", "internal/replica/lanes/admit.go", "s.byHash[cut]; c != nil", "s.byHeight[height]; c != nil", scenario("TestOwnerKeepsABatchThatOnlyARivalCutNamed")},
