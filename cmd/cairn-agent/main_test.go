@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/lab/ovs/testbed"
 )
 
@@ -30,6 +33,35 @@ func TestVersionAndMissingConfiguration(t *testing.T) {
 	}
 	if _, err := run(t.Context(), "--config", "absent.toml"); err == nil || !strings.Contains(err.Error(), "absent.toml") {
 		t.Error(err)
+	}
+}
+
+// Either agent would see the other's boot, and take the switch out of use until it had a new key.
+func TestSecondAgentWithOneKeyFileDoesNotStart(t *testing.T) {
+	dir := t.TempDir()
+	network := &netfile.Network{Switches: []netfile.Switch{{Name: "a", Region: "r", Role: netfile.Edge}}}
+	must.Pass(t, install.Trial(dir, must.Get(bootstrap.New(network, bootstrap.Options{N: 4, Seed: 1}))))
+	path := filepath.Join(dir, "a.toml")
+	must.Pass(t, os.WriteFile(path, fmt.Appendf(nil, "name = 'a'\nkey = %q\nsocket = 'absent'\n", install.SwitchKeyPath(dir, "a")), 0o600))
+	// An agent that is told to stop before it starts goes as far as any other, and then ends.
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+
+	running, stop := context.WithCancel(t.Context())
+	first, ended := command(), make(chan error)
+	log, logged := io.Pipe()
+	first.SetArgs([]string{"--config", path})
+	first.SetErr(logged)
+	go func() { ended <- first.ExecuteContext(running) }()
+	must.Get(log.Read(make([]byte, 1)))
+	go func() { _, _ = io.Copy(io.Discard, log) }()
+	if out, err := run(stopped, "--config", path, "--report-only"); !errors.Is(err, errRunning) || out != "" {
+		t.Errorf("the second agent gives %v\n%s", err, out)
+	}
+	stop()
+	must.Pass(t, errors.Join(<-ended, logged.Close()))
+	if out, err := run(stopped, "--config", path); err != nil || !strings.Contains(out, "starting") {
+		t.Errorf("an agent that follows the first gives %v\n%s", err, out)
 	}
 }
 
