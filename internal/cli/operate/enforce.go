@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,8 +19,8 @@ type enforcement struct {
 	Bound int `json:"bound"`
 	// Pending names those that are not yet seen to obey.
 	Pending []string `json:"pending"`
-	// Unread says that some of them could not be followed in time.
-	Unread bool `json:"unread,omitempty"`
+	// Doubtful names those among them of which the certified flows cannot tell, or that were not followed in time.
+	Doubtful []string `json:"doubtful,omitempty"`
 }
 
 // newlyBound returns the services whose present paths may break the policies of the next plan.
@@ -52,38 +53,49 @@ func awaitEnforcement(ctx context.Context, cluster Cluster, base, next *plan.Pla
 	if len(pending) == 0 {
 		return nil
 	}
-	e := &enforcement{Bound: len(pending), Pending: []string{}}
+	e := &enforcement{Bound: len(pending)}
 	ctx, cancel := context.WithTimeout(ctx, enforceWithin)
 	defer cancel()
-	for looks := 0; len(pending) > 0 && ctx.Err() == nil; looks++ {
-		var err error
-		pending, err = cluster.Bypassing(ctx, next, pending)
-		if e.Unread = err != nil && (looks == 0 || e.Unread); len(pending) > 0 {
+	for looks := 0; len(pending) > 0 && (looks == 0 || ctx.Err() == nil); looks++ {
+		// A look that is cut short says less than the one before.
+		if bypassing, doubtful, err := cluster.Bypassing(ctx, next, pending); err == nil || looks == 0 {
+			pending = slices.Concat(bypassing, doubtful)
+			e.Pending, e.Doubtful = namesOf(pending), namesOf(doubtful)
+		}
+		if len(pending) > 0 {
 			select {
 			case <-time.After(enforceEvery):
 			case <-ctx.Done():
 			}
 		}
 	}
-	for _, s := range pending {
-		e.Pending = append(e.Pending, s.Name)
-	}
 	return e
 }
 
-func (e *enforcement) print(line printer) {
-	const most = 8
-	names := strings.Join(e.Pending[:min(len(e.Pending), most)], ", ")
-	if len(e.Pending) > most {
-		names += ", and more"
+func namesOf(services []plan.Service) []string {
+	names := make([]string, len(services))
+	for i, s := range services {
+		names[i] = s.Name
 	}
-	switch {
-	case len(e.Pending) == 0:
+	return names
+}
+
+func (e *enforcement) print(line printer) {
+	some := func(names []string) string {
+		const most = 8
+		if len(names) > most {
+			return strings.Join(names[:most], ", ") + ", and more"
+		}
+		return strings.Join(names, ", ")
+	}
+	if len(e.Pending) == 0 {
 		line("It is in force: none of the services that it binds (%d) goes round its waypoint.", e.Bound)
-	case e.Unread:
-		line("NOT YET KNOWN TO BE IN FORCE for %d of the %d services that it binds (%s). Run 'cairnctl audit'.", len(e.Pending), e.Bound, names)
-	default:
+	}
+	if bypassing := e.Pending[:len(e.Pending)-len(e.Doubtful)]; len(bypassing) > 0 {
 		line("NOT YET IN FORCE: %d of the %d services that it binds still go round their waypoint (%s). Their switches may be cut off; 'cairnctl audit' shows when it ends.",
-			len(e.Pending), e.Bound, names)
+			len(bypassing), e.Bound, some(bypassing))
+	}
+	if len(e.Doubtful) > 0 {
+		line("NOT YET KNOWN TO BE IN FORCE for %d of the %d services that it binds (%s). 'cairnctl trace SERVICE' shows why.", len(e.Doubtful), e.Bound, some(e.Doubtful))
 	}
 }

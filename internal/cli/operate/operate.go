@@ -32,12 +32,12 @@ type Cluster interface {
 	Accusations(context.Context, ...client.ReadOption) ([]*client.Accusation, client.AsOf, error)
 	Controllers(context.Context) []client.Controller
 	// Bypassing is read.Bypassing.
-	Bypassing(context.Context, *plan.Plan, []plan.Service) ([]plan.Service, error)
+	Bypassing(context.Context, *plan.Plan, []plan.Service) (bypassing, doubtful []plan.Service, _ error)
 }
 
 type liveCluster struct{ change.Reader }
 
-func (c liveCluster) Bypassing(ctx context.Context, p *plan.Plan, services []plan.Service) ([]plan.Service, error) {
+func (c liveCluster) Bypassing(ctx context.Context, p *plan.Plan, services []plan.Service) (bypassing, doubtful []plan.Service, _ error) {
 	return read.Bypassing(ctx, c.Client, p, services)
 }
 

@@ -10,20 +10,35 @@ import (
 )
 
 // Bypassing returns those of some services whose packets, by the newest certified flows, miss the waypoint that a plan
-// demands. With an error it also returns those that it has not followed.
-func Bypassing(ctx context.Context, c *client.Client, p *plan.Plan, services []plan.Service) (bypassing []plan.Service, _ error) {
+// demands. It also returns those of which the flows cannot tell, and with an error, those that it has not followed.
+func Bypassing(ctx context.Context, c *client.Client, p *plan.Plan, services []plan.Service) (bypassing, doubtful []plan.Service, _ error) {
 	judge := trace.NewJudge(p)
 	network := &lazyNetwork{Snapshot: trace.NewSnapshot(), call: call{Client: c, ctx: ctx}, read: map[string]bool{}}
+	doubted, judged := map[string]bool{}, 0
 	for i, s := range services {
 		dst, carries := judge.Address(s)
-		packet := trace.Packet{End: trace.End{Switch: p.Switch(s.From).Name}, Dst: dst}
-		misses := carries && slices.ContainsFunc(trace.Follow(network, packet), func(w trace.Way) bool { return judge.Fault(packet, w) == trace.Bypass })
-		if network.err != nil {
-			return append(bypassing, services[i:]...), network.err
+		if !carries {
+			continue
 		}
-		if misses {
+		packet := trace.Packet{End: trace.End{Switch: p.Switch(s.From).Name}, Dst: dst}
+		ways := trace.Follow(network, packet)
+		if network.err != nil {
+			return bypassing, append(doubtful, services[i:]...), network.err
+		}
+		for ; judged < len(network.switches); judged++ {
+			sw := network.switches[judged]
+			var c caveats
+			c.note(network.asOf.Time, []*client.Switch{sw}, sw.Links)
+			doubted[sw.Name] = network.asOf.Stale || sw.Revoked || len(c.Full)+len(c.Unheard)+len(c.Contested) > 0
+		}
+		switch {
+		case slices.ContainsFunc(ways, func(w trace.Way) bool { return judge.Fault(packet, w) == trace.Bypass }):
 			bypassing = append(bypassing, s)
+		case slices.ContainsFunc(ways, func(w trace.Way) bool {
+			return judge.MayMiss(s, w) || slices.ContainsFunc(w.Switches(), func(sw string) bool { return doubted[sw] })
+		}):
+			doubtful = append(doubtful, s)
 		}
 	}
-	return bypassing, nil
+	return bypassing, doubtful, nil
 }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/client"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -28,7 +29,9 @@ func TestBypassingNamesTheServicesThatStillMissTheirWaypoint(t *testing.T) {
 		route(sw, &pb.Action{Kind: &pb.Action_Output{Output: port}})
 	}
 	bypassing := func() (names []string) {
-		for _, s := range must.Get(Bypassing(t.Context(), c, cluster.Plan, cluster.Plan.Services())) {
+		services, _, err := Bypassing(t.Context(), c, cluster.Plan, cluster.Plan.Services())
+		must.Pass(t, err)
+		for _, s := range services {
 			names = append(names, s.Name)
 		}
 		return names
@@ -38,4 +41,33 @@ func TestBypassingNamesTheServicesThatStillMissTheirWaypoint(t *testing.T) {
 	}
 	route("hub")
 	must.Await(t, "a service that is dropped on its way no longer counts", func() bool { return len(bypassing()) == 0 })
+}
+
+// In each case the certified flows show no way round the waypoint, and the switch may have one all the same.
+func TestAServiceIsDoubtfulIfTheFlowsCannotTell(t *testing.T) {
+	prefix := netip.MustParsePrefix("10.0.0.0/24")
+	for name, fault := range map[string]func(*standin.Cluster){
+		"contested": func(c *standin.Cluster) { c.Contest("w") },
+		"late":      func(c *standin.Cluster) { c.Publish(c.Pause(20 * time.Second)) },
+		"unfollowed": func(c *standin.Cluster) {
+			c.SetFlow("w", &pb.Flow{Priority: 100, Match: &pb.Match{Prefix: evidence.PrefixBytes(prefix)}, Actions: []*pb.Action{{Kind: &pb.Action_Other{Other: "group:1"}}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := standin.Sample()
+			network.Services = []netfile.Service{{Name: "web", Prefix: prefix, From: "w", To: "e"}}
+			cluster := standin.New(t, network)
+			c := must.Get(client.Open(cluster.Config, client.WithDial(cluster.Dial)))
+			defer c.Close()
+			doubts := func(want int) func() bool {
+				return func() bool {
+					bypassing, doubtful, err := Bypassing(t.Context(), c, cluster.Plan, cluster.Plan.Services())
+					return err == nil && len(bypassing) == 0 && len(doubtful) == want
+				}
+			}
+			must.Await(t, "a service that carries nothing is in no doubt", doubts(0))
+			fault(cluster)
+			must.Await(t, "it is in doubt", doubts(1))
+		})
+	}
 }

@@ -113,12 +113,15 @@ type lazyNetwork struct {
 	// These are the switches that were read, and their links.
 	switches []*client.Switch
 	links    []*pb.LinkInfo
+	// asOf is of the last read.
+	asOf client.AsOf
 }
 
 func (n *lazyNetwork) Table(sw string) *trace.Table {
 	if c := n.call; !n.read[sw] && n.err == nil {
 		n.read[sw] = true
-		info, _, err := c.Switch(c.ctx, sw, c.options...)
+		info, asOf, err := c.Switch(c.ctx, sw, c.options...)
+		n.asOf = asOf
 		for _, l := range info.GetLinks() {
 			n.AddLink(l)
 		}

@@ -91,6 +91,11 @@ func (j *Judge) Fault(p Packet, w Way) Fault {
 	return ""
 }
 
+// MayMiss reports whether a service's way cannot be followed further, and has yet to pass its waypoint.
+func (j *Judge) MayMiss(s plan.Service, w Way) bool {
+	return w.Fate == Unknown && j.misses(w, s.From, s.To)
+}
+
 func (j *Judge) misses(w Way, from, to ident.Switch) bool {
 	via, covered := j.policies[[2]string{j.plan.Switch(from).Region, j.plan.Switch(to).Region}]
 	return covered && !slices.ContainsFunc(w.Steps, func(s Step) bool { return s.inspects() && j.plan.Switch(j.id(s.Switch)).Role == via })

@@ -65,6 +65,12 @@ func (c *Cluster) LinkUp(a, aPort, b, bPort string, cost uint32) {
 	c.report(c.named(a), up)
 }
 
+// Contest certifies that a switch's key has two holders.
+func (c *Cluster) Contest(sw string) {
+	s := c.named(sw)
+	c.Certify(evidence.SignContest(c.Plan.Cluster(), s.Key, s.ID, s.Generation))
+}
+
 // PortDown certifies that a port is down.
 func (c *Cluster) PortDown(sw, port string) { c.report(c.named(sw), c.named(sw).Down(port)) }
 
