@@ -27,6 +27,10 @@ import (
 // Either may be spent a second ahead. Polls beyond that are dropped unread.
 const carrierRate, deskRate = 25_000, 200_000
 
+// Once the desk has spent half of its allowance, a carrier pays up to maxPrice times a poll's work, the more the less
+// is left. So those that flood are held to equal shares, and leave room for those that ask little.
+const maxPrice = 64
+
 // lately is how long a switch counts as relayed after a poll.
 const lately = time.Minute
 
@@ -45,8 +49,9 @@ type Desk struct {
 	config Config
 	all    *rate.Limiter
 
-	mu       sync.Mutex
-	carriers map[ident.Switch]*rate.Limiter
+	mu sync.Mutex
+	// paidUntil is when each carrier will have its whole allowance again.
+	paidUntil map[ident.Switch]time.Time
 	// polledAt is when each switch was last served.
 	polledAt map[ident.Switch]time.Time
 }
@@ -55,7 +60,7 @@ type Desk struct {
 func NewDesk(config Config) *Desk {
 	return &Desk{
 		config: config, all: rate.NewLimiter(deskRate, deskRate),
-		carriers: map[ident.Switch]*rate.Limiter{}, polledAt: map[ident.Switch]time.Time{},
+		paidUntil: map[ident.Switch]time.Time{}, polledAt: map[ident.Switch]time.Time{},
 	}
 }
 
@@ -72,18 +77,14 @@ func (d *Desk) Relayed(now time.Time) int {
 func (d *Desk) Answer(now time.Time, carrier ident.Switch, parcel *pb.RelayParcel) *pb.RelayParcel {
 	v := d.config.Ring.Latest()
 	fresh, _ := d.config.Ring.Fresh()
-	allowance := d.allowance(carrier)
-	if !fresh || v == nil || allowance.TokensAt(now) <= 0 || d.all.TokensAt(now) <= 0 {
+	if !fresh || v == nil || !d.hasRoom(now, carrier) {
 		return nil
 	}
 	if len(parcel.GetPath()) > receipt.MaxRelayHops || len(parcel.GetContent()) > receipt.MaxPoll {
 		return nil
 	}
 	a := answer{Version: v, work: MessageWork + evidence.SignatureWork + evidence.Work(len(parcel.GetContent())/256)}
-	defer func() {
-		allowance.ReserveN(now, min(int(a.work), carrierRate))
-		d.all.ReserveN(now, min(int(a.work), carrierRate))
-	}()
+	defer func() { d.charge(now, carrier, min(a.work, carrierRate)) }()
 	poll, ok := a.open(parcel.GetContent())
 	if !ok {
 		return nil
@@ -123,13 +124,19 @@ func (d *Desk) begins(now time.Time, sw ident.Switch) bool {
 	return now.Sub(last) > lately
 }
 
-func (d *Desk) allowance(carrier ident.Switch) *rate.Limiter {
+func (d *Desk) hasRoom(now time.Time, carrier ident.Switch) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.carriers[carrier] == nil {
-		d.carriers[carrier] = rate.NewLimiter(carrierRate, carrierRate)
-	}
-	return d.carriers[carrier]
+	return d.paidUntil[carrier].Before(now.Add(time.Second)) && d.all.TokensAt(now) > 0
+}
+
+func (d *Desk) charge(now time.Time, carrier ident.Switch, work evidence.Work) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.all.ReserveN(now, int(work))
+	price := max(1, deskRate/2/max(d.all.TokensAt(now), deskRate/2/maxPrice))
+	from := slices.MaxFunc([]time.Time{now, d.paidUntil[carrier]}, time.Time.Compare)
+	d.paidUntil[carrier] = from.Add(time.Duration(price * float64(work) / carrierRate * float64(time.Second)))
 }
 
 // open returns a poll, and sets whose it is, if the present key of an unrevoked switch has signed it.

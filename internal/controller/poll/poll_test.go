@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,6 +109,31 @@ func TestCarrierThatFloodsSpendsOnlyItsOwnAllowance(t *testing.T) {
 	}
 	if served == 0 || served > 20 || o.Answer(o.now, 2, costly) == nil || o.Answer(o.now.Add(time.Second), 1, costly) == nil {
 		t.Fatalf("%d were served at once, or none by another carrier, or none later", served)
+	}
+}
+
+// A switch in the reference network has 30 neighbours, and each carries whatever it is given.
+func TestLiarThatFloodsThroughEveryNeighbourSpoilsNoOtherCarrier(t *testing.T) {
+	const neighbours, honest, step = 30, 99, 10 * time.Millisecond
+	page := &pb.RecordQuery{Scope: &pb.RecordScope{Flows: new(pb.FlowSpan)}}
+	o := newOffice()
+	costly, plain := o.parcel(0, 0, &pb.Poll{Queries: slices.Repeat([]*pb.RecordQuery{page}, 8)}), o.parcel(1, 1, new(pb.Poll))
+	sent, served, flooded := 0, 0, 0
+	for passed := time.Duration(0); passed < 30*time.Second; passed += step {
+		o.now = o.now.Add(step)
+		for carrier := range ident.Switch(neighbours) {
+			if o.Answer(o.now, carrier, costly) != nil {
+				flooded++
+			}
+		}
+		if passed >= 2*time.Second && passed%(100*time.Millisecond) == 0 {
+			if sent++; o.Answer(o.now, honest, plain) != nil {
+				served++
+			}
+		}
+	}
+	if served < sent*95/100 || flooded > 31*200_000/12_000 {
+		t.Fatalf("%d of %d honest polls were served, and %d of the liar's", served, sent, flooded)
 	}
 }
 
