@@ -3,6 +3,7 @@ package reporter
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -12,7 +13,11 @@ import (
 // home answers any difference from its own version.
 
 // holdings is what the switch holds, and what its homes were last told. Both are replaced, never changed.
-type holdings struct{ now, told *pb.Holdings }
+type holdings struct {
+	now, told *pb.Holdings
+	// differ is since when the two have.
+	differ time.Time
+}
 
 // holds returns what the switch has been proved.
 func (m *Machine) holds() *pb.Holdings {
@@ -35,14 +40,18 @@ func (m *Machine) holds() *pb.Holdings {
 		convicted = append(convicted, uint32(id))
 	}
 	if was == nil || boot != was.Boot || !bytes.Equal(wiring, was.Wiring) || !slices.Equal(convicted, was.Convicted) {
+		if was == m.holdings.told {
+			m.holdings.differ = m.now
+		}
 		m.holdings.now = &pb.Holdings{Wiring: wiring, Convicted: convicted, Boot: boot}
 	}
 	return m.holdings.now
 }
 
-// tellHoldings tells the homes of a change. While neighbours are unproved, more is about to come.
+// tellHoldings tells the homes of a change. While neighbours are unproved more is about to come, so it waits a little.
+// But no home proves a neighbour that has left the plan again, so it does not wait for long.
 func (m *Machine) tellHoldings() {
-	if holds := m.holds(); holds != m.holdings.told && m.wiring.unproved == 0 {
+	if holds := m.holds(); holds != m.holdings.told && (m.wiring.unproved == 0 || m.due(m.holdings.differ.Add(wiringAgain))) {
 		m.holdings.told = holds
 		for _, h := range m.homes.all {
 			m.out.Send = append(m.out.Send, Envelope{h.id, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Holds{Holds: holds}}})
