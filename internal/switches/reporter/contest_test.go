@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // twinOf starts a second agent with a switch's key, on a machine with no cables.
@@ -51,5 +54,65 @@ func TestCrashLoopAndRecoveryContestNoKey(t *testing.T) {
 	w.run(20 * time.Second)
 	if w.settle(); w.contested() {
 		t.Fatalf("%v are contested", w.View().Contested())
+	}
+}
+
+// The liars have all that any run of the agent has signed, saved or not, and every record that was ever true.
+func TestReplaysOfEarlierRunsContestNoKey(t *testing.T) {
+	for seed := range uint64(6) {
+		w := relayingWorld(t, 3, seed)
+		n, kept := w.nodes[1], w.View()
+		var records []*pb.HomeMessage
+		w.onCommit = func(v *view.View) {
+			records = append(records, record(w.Ring.Latest(), n.id, &pb.RecordScope{Enrolments: []uint32{uint32(n.id)}}))
+			if v.IsContested(n.id) {
+				t.Fatalf("seed %d: the key is contested, after %v", seed, n.problems)
+			}
+		}
+		liar := n.homes[0].ID
+		w.lies[liar] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
+			if len(records) == 0 || w.random.IntN(4) == 0 {
+				return []*pb.HomeMessage{honest}
+			}
+			return []*pb.HomeMessage{records[w.random.IntN(len(records))]}
+		}
+		for round := range 300 {
+			switch w.random.IntN(12) {
+			case 0, 1, 2:
+				n.stop()
+				n.start()
+			case 3:
+				n.setDead(true)
+				w.run(10 * time.Millisecond)
+				n.setDead(false)
+			case 4:
+				setOffline(w.random.IntN(3) == 0, n)
+			case 5:
+				lost := w.random.IntN(2) == 0
+				w.discard = func(*evidence.Report) bool { return lost }
+			case 6:
+				w.halted = w.random.IntN(3) == 0
+			case 7:
+				if round%10 == 0 {
+					w.Recover(w.now, kept)
+				}
+				if round%10 <= 1 {
+					kept = w.View()
+				}
+			default:
+				n.setFlow(round, "a")
+			}
+			for range 4 {
+				_ = w.Submit(n.signed[len(n.signed)-1-w.random.IntN(min(len(n.signed), 12))].Raw) // Most are out of date.
+				w.run(time.Duration(w.random.Int64N(int64(40 * time.Millisecond))))
+			}
+		}
+		w.halted, w.discard = false, nil
+		delete(w.lies, liar)
+		setOffline(false, n)
+		w.run(20 * time.Second)
+		if w.settle(); count(n.problems, reporter.ErrStolenKey) > 0 {
+			t.Fatalf("seed %d: its problems are %v", seed, n.problems)
+		}
 	}
 }
