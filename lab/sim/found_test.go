@@ -14,6 +14,7 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 		"a late answer to an earlier process blames nobody":          11506032,
 		"a locked branch is fetched beside a runaway leader's other": 13300464,
 		"a recovery starts from the anchor of the epoch before last": 11604023,
+		"a recovery follows clocks that ran a day ahead":             920028,
 		"a locked branch is kept as the tree becomes crowded":        13717909,
 	} {
 		t.Run(name, func(t *testing.T) {

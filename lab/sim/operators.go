@@ -128,9 +128,15 @@ func (op *Operators) sign(salvage *rescue.Salvage, kept []*Node, acceptLoss bool
 	w := op.world
 	gone := where(w.Members(), func(n *Node) bool { return !slices.Contains(kept, n) })
 	roster, joiners := op.draftRoster(salvage.View.Plan(), gone, len(gone))
-	// The tool refuses a clock that is behind the version, so after wrong clocks the operators set theirs ahead.
-	now := max(w.start.Add(w.now).UnixMicro(), w.Oracle.Top.Header.Time, salvage.View.Time())
-	order, start, err := salvage.Draft(roster, acceptLoss, time.UnixMicro(now))
+	// After wrong clocks the operators do as the tools say: they draft by no later a clock than a survivor's, and give up what is dated ahead.
+	salvage.Now = w.start.Add(w.now)
+	until := max(salvage.Now.UnixMicro(), w.Oracle.Top.Header.Time, salvage.View.Time())
+	for _, n := range kept {
+		if n.clock().Before(salvage.Now) {
+			salvage.Now = n.clock()
+		}
+	}
+	order, start, err := salvage.Draft(roster, acceptLoss, time.UnixMicro(until))
 	if err != nil {
 		return nil, start, nil, err
 	}
