@@ -1,6 +1,6 @@
 # Limits that stay, and why
 
-The docs state these limits of storage and recovery; [limits-of-the-promises.md](limits-of-the-promises.md) has the others. For each, this says what was tried, or why nothing can be done. Three of them could be removed at a price, and say so.
+The [threat model](../docs/threat-model.md#what-it-does-not-cover) and [consistency](../docs/consistency.md) state what is inherent. These are the limits of storage and recovery; [limits-of-the-promises.md](limits-of-the-promises.md) has the others. For each, this says what was tried, or why nothing can be done. Three of them could be removed at a price, and say so.
 
 ## No fix is possible
 
@@ -18,8 +18,12 @@ Keys that erase their past would help only against a theft after the removal, an
 forget it, no honest machine has it, and those that are left cannot tell that from its never having been saved. To go on by themselves would be to guess, so the operators must decide. What could be
 mended was that their decision reached further than they meant: [an order now gives up only what its signers agreed to](bugs/abandoned-order-erases-saved.md).
 
-**The loss of the largest site stops writes.** Seven controllers in three sites put at least three in one. That leaves four, and two sets of four share only one controller, which may be a liar. No
-spread over three sites does better with any number of controllers, since a quorum is over two thirds. Four sites do, and `init` names a site whose loss stops writes. A full link cannot be emptied by the host behind it.
+**With seven controllers, the loss of the largest of three sites stops writes.** They put at least three in one. That leaves four, and two sets of four share only one controller, which may be a liar.
+Four sites do better, and `init` names a site whose loss stops writes. A full link cannot be emptied by the host behind it.
+
+**Nine controllers placed 3+3+3 survive the loss of any site.** This file used to say that no spread over three sites does, "since a quorum is over two thirds". That was wrong: it is so only where n is 3f+1. Nine have f=2 and a quorum of ⌈(9+2+1)/2⌉ = 6, exactly two thirds.
+Two sets of six share three controllers, so nine stay safe from two liars. But they have no spare while a site is down: one more that crashes or keeps silent stops writes. `TestNineControllersSurviveTheLossOfAnySiteWithNoSpare` in lab/sim
+crashes each site in turn under 500 reports a second. The slowest report took 32 to 99 ms of simulated time. The wrong sentence stood because it was argued from the usual formula, and never run.
 
 **Two recovery orders through a copy of a key.** Signers have no connection, and after the loss of every disk nothing else remembers. Two copies of k keys, each with no list of what the other signed,
 cannot be told from one honest signing. Survivors do not help: each takes one order only, but two survivors and three newcomers are a quorum under each of two orders. Asking for three survivors under every order would
