@@ -23,7 +23,7 @@ A reason given here is an argument, unless it names a test or a measurement. A s
 | It needs short round trips, spare CPU and AVX2. | No time can be promised without some network and some CPU. Longer round trips take a larger promise, which [now works throughout](bugs/long-latency-no-linearizable.md). For processors without AVX-512 see [signatures-without-avx512.md](signatures-without-avx512.md). Without AVX2 the answers are as right, and the latency has not been measured. |
 | Nothing is promised in a surge, and a large plan change takes longer. | A surge begins at twice the promised rate, and liars cannot cause one. A change of a MiB is as much work as thousands of reports. |
 | It does not hold while switches cannot reach a quorum, or just afterwards. | The first cannot go. For the second, see [backlog-after-outage](bugs/backlog-after-outage.md) and [dial-caught-by-power-cut](bugs/dial-caught-by-power-cut.md). A robbed switch [now counts](bugs/drill-ignores-promise-4.md) in a drill's verdict. |
-| It failed at ten times the network, and may with more than seven controllers. | Both are outside the requirements. The [likely cause](bugs/call-waits-on-starting-home.md) of the first is fixed, but that run needs seven machines and has not been repeated. |
+| It failed at ten times the network, and may with more than seven controllers. | Both are outside the requirements. The [likely cause](bugs/call-waits-on-starting-home.md) of the first was fixed, and it [still fails](bugs/promise-4-missed.md). |
 
 ## Refusals and reads
 

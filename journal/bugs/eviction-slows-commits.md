@@ -16,3 +16,6 @@ Those are single runs on a busy machine, with the simulated switches up to 230 m
 **Left.** Homes are picked by their place in the site's list. So when c8 replaces c4, the switches of c5 move too, which doubles the handshakes. They are spread over 30 s.
 
 **Tests.** `TestAFormerHomeIsNotDialledOnceItsConnectionEnds` in `agent`, and `TestAChangeOfRosterIsNotReadAgainForEachHome` in `reporter`.
+
+**Open.** What is left, above. `TestReplacingAControllerMovesOnlyItsOwnSwitches` in internal/switches/reporter replaces c4, and 274 of 600 switches leave a home that stays.
+Picking each site's home by the highest hash of the switch's key and the controller's would move far fewer. On 17 busy cores an eviction beside a liar had a p99 of 610 ms.

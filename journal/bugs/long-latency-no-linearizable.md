@@ -18,3 +18,6 @@ seconds.
 
 **What did not work.** I meant to cap the heartbeat itself. The engineer of the replica (a model) pointed out that peers are called dead by it, which a long promise must
 not hasten. Longer timeouts would have made each read take up to 12 s.
+
+**Open.** That limit of 2.5 s is a bug where the promise allows longer round trips. It should grow with the promise, and the follower's and the client's waits with it.
+`TestABarrierOutlastsARoundTripThatThePromiseAllows` in internal/query/api shows it.

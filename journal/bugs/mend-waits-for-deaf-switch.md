@@ -17,3 +17,9 @@ rivals, each without the switches that the ways before it wait for. The first to
 Three deaf switches on three ways in turn still hold a path up.
 
 **Tried.** The first rival was the plain route. That cures only a patch that differs from the route, and here they were the same.
+
+**Open.** Three repairs still wait, though a sound way exists. `TestARepairWaitsForNoSwitchThatItCanDoWithout` in internal/controller/forwarding shows each.
+
+- Three deaf switches lie on the three cheapest ways, since there are only two rivals.
+- The path must change its firewall, and one of its ends is deaf. Labels [name their firewall](../naming-the-waypoint.md), so the whole path is laid again.
+- The cut is behind a switch that is [not back from a recovery](recovery-trusts-old-flows.md). The path is left alone until that switch is back or found silent, which takes up to 150 s.

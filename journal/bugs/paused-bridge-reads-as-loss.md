@@ -22,7 +22,7 @@ A step that loses packets now says when they were sent and how far they got, and
   One count may have come too early. The other led to [a real bug](late-turn-finds-rules-swept.md), which needs a longer step than CI's seems to have been.
 - That the queue explained the losses under overload, too. Those came with no drop at any socket: see [flaky-tests](../flaky-tests.md#real-bridges-on-a-busy-machine).
 
-**Not covered.**
+**Not covered.** The first two are now [sweep-outruns-packets](sweep-outruns-packets.md), and the third is [gate-opens-before-mtu](gate-opens-before-mtu.md).
 
 - Packets that wait in a bridge until their path has been left and swept are dropped. With a bridge stopped for 6.5 s across a move, that happened in 7 of 16 trials. Slowing the probes while some are missing did not help, and was taken out.
 - By reading: the sweep waits a second from the last chance to decide a turn, and not from its report. So after a slow commit it can follow a turn closely, while a starved bridge's cache still sends packets the old way.

@@ -25,3 +25,7 @@ leader dates them, and are now dated as they come. `TestOneMilestoneStandsInForA
 **Wrong guess.** At first any later version was taken for an honest answer, and a liar that named a version from the future was no longer blamed. The signed answer now says which version it stands in for.
 
 **Not measured.** The drill at that rate was not played again. There the controllers' share of CPU for reads also ran out, which this does not change: a read that gets no turn within its deadline still fails, as the README's limits say.
+
+**Open.** While commits are pressed, a read is charged by the clock, and so also for the time that it waited for a core. On a starved machine the reads' share then buys few of them, and bulk reads, with 4%, all but stop.
+Searches are also slow for a while [after a site is marked absent](silent-site-fails-reads.md), when 12,080 of 30,000 reads failed on starved cores. Charging CPU time would mend the first.
+`TestAReadIsNotChargedForItsWaitForACore` in internal/query/api shows the charge, and nothing shows the slow searches.

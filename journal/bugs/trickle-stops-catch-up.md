@@ -17,3 +17,6 @@ during which it gets every block.
 **A first fix was wrong.** It renewed the whole patience at any full run that came quickly. A liar could have sent one a minute.
 
 **Not chosen.** Letting old marks decide an immediate leap: two honest peers with different gaps would have caused one.
+
+**Open.** A liar that sends blocks a little faster than the log grows is followed, where a leap would be quicker. `TestALiarThatHoldsTheBlocksDelaysAMirrorNoMoreThanASilentOne` in internal/replica/catchup has a follower
+a second behind, which takes 2.6 s to catch up, against 1.2 if the liar is silent. Its answers are tagged stale meanwhile. An archive now [fills its gaps](../filling-gaps.md), so it could leap without a loss.

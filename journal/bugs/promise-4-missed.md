@@ -1,0 +1,22 @@
+# promise-4-missed
+
+**Open.** The 500 ms is missed when controllers keep crashing, by seconds on a large network. Every figure is from one 32-core machine, which also ran the simulated switches.
+
+| Drill | p99 |
+|---|---|
+| The national hurricane, with two crashes at each burst | 2.8 to 7.7 s |
+| `tenfold+kill-bursts+seconds-40`, at 4f6cd8d | 1.8, 3.5 and 5.2 s |
+| The same at 8d4d74e, timed in turn | 0.71, 0.79 and 0.83 s |
+| `kill-bursts` on the reference network | 532 ms |
+| `all-lies` on the reference network | 452 ms, and 852 in its worst 5 s |
+
+[cost-of-fixes.md](../cost-of-fixes.md) and [last-storms.md](../last-storms.md) have more misses on busy cores, and waits that nobody explained.
+
+**Cause, in part.** A switch can report only over a TLS session, and a controller that restarts has lost them all. It makes 1,200 handshakes a second on four cores, so it needs 50 s for the 60,000 switches that may have it as a home.
+When the next two crash after 10 s, most switches have one home left or none, and their reports wait for handshakes at controllers that are in a burst. See also [only-silent-homes](only-silent-homes.md) and [backlog-after-outage](backlog-after-outage.md).
+
+The regression since 8d4d74e was not traced. The simulated switches ran 0.8 to 2.3 s late at p99, against 0.1, so the extra work may be the agents', and [backup calls](../backup-calls.md) are the suspect.
+
+**What would fix it.** A transport with no session to lose, so that any switch can use any controller at once. Three orders of calls have been tried, and each only moved the wait.
+
+**Test.** `TestARestartedHomeHasItsSwitchesBackBeforeTheNextCrash` in internal/controller/gateway counts the handshakes on a fake clock. It shows neither the p99 nor the regression; only the drills do.
