@@ -358,3 +358,18 @@ func TestAFlippedBitInALogsFormatLosesNothing(t *testing.T) {
 		t.Errorf("it opens at version %d, and lacks %v", head.Header.Version(), missing)
 	}
 }
+
+func TestTheLossOfTheOpenLogCostsOnlyWhatItHeld(t *testing.T) {
+	s, disk := newStory(), memfs.New()
+	a, _, err := Open(disk, dir, s.Lineage, DefaultStretch)
+	must.Pass(t, err)
+	defer a.Close()
+	for i, step := range s.steps {
+		if must.Pass(t, errors.Join(a.Append(step), a.Flush())); i == 0 {
+			must.Pass(t, disk.Remove(a.path(a.end.newest)))
+		}
+	}
+	if gaps := must.Get(a.Gaps(s.Lineage)).Blocks; gaps.Blocks() != 2 {
+		t.Errorf("the log had 2 blocks, and the archive lacks %v", gaps)
+	}
+}

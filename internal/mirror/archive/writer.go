@@ -2,7 +2,9 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -90,7 +92,7 @@ func (w *writer) write(steps []queued) error {
 	if body.Runs == nil {
 		return nil
 	}
-	if known, _ := w.survey.of(w.newest); w.log == nil || known.sound != after { // No replay gets past damage.
+	if known, _ := w.survey.of(w.newest); w.log == nil || known.sound != after || !w.logIsThere() { // No replay gets past damage.
 		if err := w.startLog(after, steps[len(steps)-1].epoch); err != nil {
 			return err
 		}
@@ -105,6 +107,15 @@ func (w *writer) write(steps []queued) error {
 	}
 	w.survey.extend(w.newest, after, last)
 	return nil
+}
+
+// logIsThere reports whether the open log still has its name. Writes to one that has been deleted would succeed.
+func (w *writer) logIsThere() bool {
+	named, err := w.disk.Open(w.path(w.newest))
+	if err == nil {
+		_ = named.Close() // Nothing was written through it.
+	}
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (w *writer) writeView(view *snapshot.Snapshot) error {
