@@ -1,0 +1,72 @@
+# The journal
+
+The [manual](../README.md#documentation) says what Cairn does now. These files say why: the problem, the options that were tried with their figures, and the wrong guesses.
+Each was true when it was written. [bugs/](bugs) has a file for each bug, and [known issues](../docs/known-issues.md) lists those that are open.
+
+Start with [protocol](protocol.md), [lanes](lanes.md), [homes](homes.md) and [service-paths](service-paths.md).
+
+## Agreement
+
+- [protocol](protocol.md): Order by chained, pipelined PBFT.
+- [lanes](lanes.md): Each controller spreads its own reports, and the leader only orders them. **Supersedes** [leader-window](leader-window.md) and [escalation](escalation.md).
+- [certificates](certificates.md): A certificate is a list of Ed25519 votes. BLS aggregates lost.
+- [changing-leader](changing-leader.md): What a change of leader costs in a burst.
+- [one-budget](one-budget.md), [volume-is-no-offence](volume-is-no-offence.md): One budget polices each peer, and volume alone is never a lie.
+- [late-is-not-lost](late-is-not-lost.md): Resending on timers made congestion outlive its cause.
+- [block-time](block-time.md), [drains-and-clocks](drains-and-clocks.md): Block time can come back, and a lying leader cannot end a drain early.
+- [pardon-by-new-key](pardon-by-new-key.md): A pardon gives the controller a new key. **Supersedes** the pardon's nonce.
+- [rules-version](rules-version.md): The view records the version of its rules, and the wire broke once.
+
+## Disks, membership and recovery
+
+- [write-ahead-log](write-ahead-log.md), [checkpoints](checkpoints.md), [restart](restart.md): The log, checkpoints of only what changed, and a quick start.
+- [catch-up](catch-up.md): How a wiped controller votes again while peers lie.
+- [old-disks](old-disks.md): A watermark, five peers or a witness shows an old disk. **Supersedes** the first limit in [stated-limits](stated-limits.md).
+- [epochs](epochs.md): An epoch exists only with its first certificate, and no version's number is used twice.
+- [leaving-an-epoch](leaving-an-epoch.md), [after-a-recovery](after-a-recovery.md): What must outlive a change of members, and what must not outlive a recovery.
+- [recovery-from-one-desk](recovery-from-one-desk.md), [voiding-an-order](voiding-an-order.md): A recovery takes three commands, and a later certificate voids its order.
+
+## The view and the plan
+
+- [merkle](merkle.md), [view](view.md), [arena](arena.md): The tree under each root, its rules, and memory that the collector does not walk.
+- [plan](plan.md), [plan-changes](plan-changes.md): One set of rules for every plan, signed offline, and how a change reaches running switches.
+- [changes-that-expire](changes-that-expire.md): A signed change expires, and can be withdrawn. **Supersedes** the end of [admitting-changes](admitting-changes.md).
+- [operator-slips](operator-slips.md), [reading-files](reading-files.md), [import-meaning](import-meaning.md): Refuse a harmful change or a doubtful file, and never guess.
+
+## Switches
+
+- [homes](homes.md), [agent-trust](agent-trust.md), [lying-homes](lying-homes.md): A switch has f+1 homes, and liars among them can neither mislead it nor hold it up for long.
+- [gateway](gateway.md), [holding-back](holding-back.md), [backup-calls](backup-calls.md): Who waits in an overload. **Supersedes** part of [overload](overload.md). It [does not scale](bugs/promise-4-missed.md) to 120,000 switches.
+- [link-handshake](link-handshake.md), [bonds](bonds.md), [boot](boot.md): Both ends sign a link up, and a reboot takes one commit.
+- [link-tokens](link-tokens.md): A gate admits only its neighbour's token. **Supersedes** the gates' leases in [bonds](bonds.md).
+- [silence](silence.md), [relaying](relaying.md): A silent switch is timed out, unless its neighbours can carry its reports.
+- [contested-keys](contested-keys.md): A key with two holders takes its switch out of use.
+
+## Forwarding
+
+- [service-paths](service-paths.md): Ranked labels rule out loops, and a repair is a detour. Most [open bugs](../docs/known-issues.md#lost-packets) are here.
+- [decisions](decisions.md): The controllers sign one root a round, and send changes in place of tables.
+- [waypoint-names](waypoint-names.md): A label names its firewall by its key. **Supersedes** the numbers of [naming-the-waypoint](naming-the-waypoint.md).
+- [filter-step](filter-step.md): A waypoint hands packets to the operator's filter.
+- [open-vswitch](open-vswitch.md): How the agent drives a bridge.
+
+## Reads
+
+- [route-bounds](route-bounds.md): Searches are bounded by the true costs. **Supersedes** [route-search](route-search.md).
+- [verified-reads](verified-reads.md), [stale-reads](stale-reads.md), [linearizable-reads](linearizable-reads.md): Which version a read gets, and who vouches for it.
+- [mirror](mirror.md), [local-copy](local-copy.md), [mirror-token](mirror-token.md): Following without a vote, and who may read a mirror.
+- [filling-gaps](filling-gaps.md): An archive goes back for what it missed. **Supersedes** part of [kept-blocks](kept-blocks.md).
+
+## Speed
+
+- [signature-lanes](signature-lanes.md), [signatures-without-avx512](signatures-without-avx512.md): Cairn checks signatures with its own vector code.
+- [runtime](runtime.md): Leave Go's runtime alone. **Supersedes** the earlier tuning of it, as in [block-cost](block-cost.md), [highest-rate](highest-rate.md) and [collector-threads](collector-threads.md).
+- [baseline](baseline.md), [separate-machines](separate-machines.md), [peers](peers.md), [growth](growth.md), [tenfold](tenfold.md), [cost-of-fixes](cost-of-fixes.md): Measurements, and what each changed.
+
+## How it is checked
+
+- [simulator](simulator.md), [liars](liars.md): Seeded runs of the real replica, with each lie as a wrapper.
+- [model](model.md), [lanes-model](lanes-model.md): The models, and what they leave out.
+- [drill-harness](drill-harness.md), [storm-generator](storm-generator.md), [checker](checker.md), [packet-census](packet-census.md): Drills on real processes, judged by a separate program.
+- [flaky-tests](flaky-tests.md): Why tests failed by chance, and what was done.
+- [stated-limits](stated-limits.md), [limits-of-the-promises](limits-of-the-promises.md): Each limit that was once called inherent. Several were not.
