@@ -30,7 +30,7 @@ func (moved) Error() string { return "the controller has moved" }
 // Run runs a controller until ctx ends, when it returns nil, or until it cannot go on. After a disk
 // error it has sent nothing that depended on the failed write. It starts afresh when it is moved, and after a chore.
 func Run(ctx context.Context, conf *config.Controller, parts Parts, log *slog.Logger) error {
-	chores := &chores{due: make(chan chore, 1)}
+	chores := newChores()
 	for {
 		err := run(ctx, conf, parts, chores, log)
 		if due, ok := errors.AsType[chore](err); ok {

@@ -3,6 +3,7 @@ package controller
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -38,17 +39,45 @@ var (
 type chore struct {
 	what string
 	work func() error
+	// by is the key that asked for it.
+	by transport.Key
 }
 
 func (c chore) Error() string { return c.what }
 
+// maxDesks is how many keys may each have a step under way, which may hold a copy of the view. So no one key keeps a desk out.
+const maxDesks = 2
+
 // chores outlives the runs of one process.
 type chores struct {
-	// busy is held by one request at a time, and then by its chore, since each may hold a second copy of the view.
-	busy sync.Mutex
-	due  chan chore
-	// failed is the last chore's error, until the desk has been told.
-	failed error
+	due chan chore
+	mu  sync.Mutex
+	// busy lists the keys that have a request under way, or its chore.
+	busy map[transport.Key]bool
+	// failed holds the error of each key's last chore, until its desk has been told.
+	failed map[transport.Key]error
+}
+
+func newChores() *chores {
+	return &chores{due: make(chan chore, maxDesks), busy: map[transport.Key]bool{}, failed: map[transport.Key]error{}}
+}
+
+// begin reports whether a key may take a step, and returns the error of its last chore.
+func (c *chores) begin(key transport.Key) (ok bool, failed error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.busy[key] || len(c.busy) == maxDesks {
+		return false, nil
+	}
+	c.busy[key] = true
+	return true, c.failed[key]
+}
+
+func (c *chores) end(key transport.Key, failed error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.busy, key)
+	c.failed[key] = failed
 }
 
 func (c *chores) await(ctx context.Context) error {
@@ -61,9 +90,9 @@ func (c *chores) await(ctx context.Context) error {
 }
 
 func (c *chores) do(due chore, log *slog.Logger) {
-	defer c.busy.Unlock()
-	if c.failed = due.work(); c.failed != nil {
-		log.Error("cannot "+due.what, "error", c.failed)
+	err := due.work()
+	if c.end(due.by, err); err != nil {
+		log.Error("cannot "+due.what, "error", err)
 	} else {
 		log.Warn("stopped for a moment to " + due.what)
 	}
@@ -88,34 +117,37 @@ func (c *controller) recoveryHandler() (string, http.Handler) {
 	mux.Handle("POST "+rescue.EvidencePath, c.recoveryStep(c.giveEvidence))
 	mux.Handle("POST "+rescue.SealPath, c.recoveryStep(c.withOrder(c.seal)))
 	mux.Handle("POST "+rescue.EnterPath, c.recoveryStep(c.withOrder(c.enter)))
-	mux.Handle("POST "+rescue.WithdrawPath, c.recoveryStep(c.withOrder(c.withdraw)))
+	mux.Handle("POST "+rescue.WithdrawPath, c.recoveryStep(c.withdraw))
+	mux.Handle("POST "+rescue.EpochPath, c.recoveryStep(c.tellIfEntered))
 	return rescue.Path, web.Speaking(mux)
 }
 
 // recoveryStep serves a step, which answers, refuses or returns a chore. The desk then asks again.
 func (c *controller) recoveryStep(step func(io.Writer, io.Reader) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if key, err := transport.PeerKey(*r.TLS); err != nil || !c.ring.Plan().MayRead(key) {
+		key, err := transport.PeerKey(*r.TLS)
+		if err != nil || !c.ring.Plan().MayRead(key) {
 			http.Error(w, errNotReader.Error(), http.StatusForbidden)
 			return
 		}
-		if !c.chores.busy.TryLock() {
+		ok, err := c.chores.begin(key)
+		if !ok {
 			http.Error(w, "it is busy with another step of a recovery", rescue.StatusAgain)
 			return
 		}
 		deadline, control := time.Now().Add(recoveryTimeout), http.NewResponseController(w)
 		_, _ = control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline) // Both protocols have deadlines.
-		err := c.chores.failed
-		if c.chores.failed = nil; err == nil {
+		if err == nil {
 			err = step(w, bufio.NewReader(r.Body))
 		}
 		if due, ok := errors.AsType[chore](err); ok {
 			http.Error(w, "it is about to "+due.what, rescue.StatusAgain)
 			_ = control.Flush() // The chore ends the connection, and is due whether or not the desk hears of it.
+			due.by = key
 			c.chores.due <- due
 			return
 		}
-		if c.chores.busy.Unlock(); errors.Is(err, errStillVoting) {
+		if c.chores.end(key, nil); errors.Is(err, errStillVoting) {
 			http.Error(w, err.Error(), rescue.StatusAgain)
 		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
@@ -168,8 +200,8 @@ func (c *controller) withOrder(step func(io.Writer, *rescue.Order, io.Reader) er
 
 // entered reports whether the controller holds the order's view, or a later one.
 func (c *controller) entered(order *rescue.Order) bool {
-	roster, latest := c.lineage.Load().At(order.Roster.Epoch), c.ring.Latest()
-	return roster != nil && roster.Hash == order.Roster.Hash && (c.opened >= roster.Epoch || latest != nil && latest.Header.Epoch >= roster.Epoch)
+	epoch, latest := order.Roster.Epoch, c.ring.Latest()
+	return order.In(c.lineage.Load()) && (c.opened >= epoch || latest != nil && latest.Header.Epoch >= epoch)
 }
 
 // judge reads the folder, and returns a chore if a check passes on it. The chore checks again, as votes go on until it starts.
@@ -178,7 +210,7 @@ func (c *controller) judge(check func(snapshot.Snapshot, time.Time) error, what 
 		return err
 	}
 	folder := c.folder()
-	return chore{what, func() error {
+	return chore{what: what, work: func() error {
 		held, err := folder.Inspect()
 		if err == nil {
 			err = check(held, time.Now())
@@ -217,14 +249,29 @@ func (c *controller) enter(_ io.Writer, order *rescue.Order, r io.Reader) error 
 	return err
 }
 
-func (c *controller) withdraw(_ io.Writer, order *rescue.Order, _ io.Reader) error {
+// tellIfEntered lets a desk learn that it is too late to withdraw an order, before it lifts any seal.
+func (c *controller) tellIfEntered(w io.Writer, r io.Reader) error {
+	order, err := rescue.ReadOrder(r, c.lineage.Load())
+	if order == nil {
+		return err
+	}
+	return json.NewEncoder(w).Encode(order.In(c.lineage.Load()))
+}
+
+func (c *controller) withdraw(_ io.Writer, r io.Reader) error {
+	order, err := rescue.ReadOrder(r, c.lineage.Load())
+	switch {
+	case order == nil:
+		return err
+	case order.In(c.lineage.Load()):
+		return rescue.ErrEntered
+	case err != nil && c.sealed != order.Token():
+		return nil // The old cluster has gone another way, so the order is void here, and nothing is to be lifted.
+	}
 	if err := order.CheckWithdrawal(); err != nil {
 		return err
 	}
-	if c.lineage.Load().Roster().Epoch >= order.Roster.Epoch {
-		return errors.New("it is too late: the controller has left the epoch that the order ends")
-	}
-	err := c.judge(order.MayWithdraw, fmt.Sprintf("withdraw recovery %.12s", order.Digest()), func(f rescue.Folder) error {
+	err = c.judge(order.MayWithdraw, fmt.Sprintf("withdraw recovery %.12s", order.Digest()), func(f rescue.Folder) error {
 		if err := f.SealFor(order); err != nil {
 			return err
 		}

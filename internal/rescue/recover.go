@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -63,7 +64,7 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 	case view.Head.Header != anchor:
 		return errors.New("the view is not the one that the order names")
 	case signed.Roster().Member(f.Owner.Member) == nil:
-		return errors.New("the order removes this controller")
+		return errRemoved
 	}
 	if err := f.mustExist(); err != nil {
 		return err
@@ -83,7 +84,7 @@ func (f Folder) Recover(order *Order, view snapshot.Snapshot, acceptLoss bool) (
 	}
 
 	lineage, err := order.after(state.Lineage)
-	if err != nil {
+	if err = cmp.Or(err, order.checkAhead(state.Lineage)); err != nil {
 		return fmt.Errorf("the order does not follow from this folder, which another recovery or change of controllers may have moved on: %w", err)
 	}
 	switch held := state.Head.Header.Version(); {

@@ -3,6 +3,7 @@ package rescue
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -28,6 +29,8 @@ const (
 	// EnterPath takes the order's view after the order.
 	EnterPath    = Path + "enter"
 	WithdrawPath = Path + "withdraw"
+	// EpochPath answers whether the controller has entered the order's epoch, in JSON.
+	EpochPath = Path + "epoch"
 	// StatusAgain tells the desk to repeat its request.
 	StatusAgain = http.StatusServiceUnavailable
 )
@@ -41,6 +44,7 @@ const (
 )
 
 // ReadOrder reads the order that starts a request, and returns it if it is signed by those whom a controller trusts.
+// One that is signed, but does not follow from the controller's own lineage, comes with an error.
 func ReadOrder(r io.Reader, trusted *cert.Lineage) (*Order, error) {
 	frame, err := transport.ReadFrame(r, maxOrder)
 	if err != nil {
@@ -50,7 +54,11 @@ func ReadOrder(r io.Reader, trusted *cert.Lineage) (*Order, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = order.after(trusted)
+	signed, err := order.Signed()
+	if err != nil {
+		return nil, err
+	}
+	_, err = extend(trusted, signed)
 	return order, err
 }
 
@@ -90,6 +98,14 @@ func (r Remote) Seal(ctx context.Context, order *Order) (promise []byte, err err
 // Enter moves the controller into the order's epoch. The source is the view that was drafted with it.
 func (r Remote) Enter(ctx context.Context, order *Order, source *io.SectionReader) error {
 	return r.step(ctx, EnterPath, order, source, nil)
+}
+
+// HasEntered reports whether the controller says that it has entered the order's epoch. It is not shown any withdrawal.
+func (r Remote) HasEntered(ctx context.Context, order *Order) (entered bool, err error) {
+	bare := *order
+	bare.Withdrawal = nil
+	err = r.step(ctx, EpochPath, &bare, nil, func(body io.Reader) error { return json.NewDecoder(io.LimitReader(body, 16)).Decode(&entered) })
+	return entered, err
 }
 
 // Withdraw makes a withdrawn order void at a survivor, and lifts its seal.

@@ -95,7 +95,7 @@ func (o *Order) CheckWithdrawal() error {
 // Binds returns nil if a signed order follows from what a member holds, and nothing there makes it void.
 func (o *Order) Binds(self ident.Member, held durable.State) error {
 	lineage, err := o.after(held.Lineage)
-	if err == nil {
+	if err = cmp.Or(err, o.checkAhead(held.Lineage)); err == nil {
 		err = lineage.Until(o.Roster.Epoch).Binds(lineage.Until(o.Roster.Epoch-1), self, held.Memory, held.Head.Header)
 	}
 	return err
@@ -106,6 +106,25 @@ func (f Folder) SealFor(order *Order) error { return store.SealAs(f.Disk, f.Dir,
 
 // ErrVotedSince reports a survivor that is not as it was when it gave its evidence.
 var ErrVotedSince = fmt.Errorf("%w: it has been withdrawn, or this controller has voted or lost its memory since it gave its evidence", cert.ErrVoid)
+
+// ErrEntered reports a controller that cannot go back on an order.
+var ErrEntered = errors.New("it is too late: the controller has entered the order")
+
+// In reports whether a lineage holds the order's epoch.
+func (o *Order) In(l *cert.Lineage) bool {
+	roster := l.At(o.Roster.Epoch)
+	return roster != nil && roster.Hash == o.Roster.Hash
+}
+
+// checkAhead refuses an order whose place in a lineage another epoch has taken. A lineage that supersedes it still joins with it.
+func (o *Order) checkAhead(l *cert.Lineage) error {
+	if epoch := l.Roster().Epoch; epoch >= o.Roster.Epoch && !o.In(l) {
+		return fmt.Errorf("%w: this controller has gone on to epoch %d without it", cert.ErrVoid, epoch)
+	}
+	return nil
+}
+
+var errRemoved = errors.New("the order removes this controller")
 
 var errLaterOrder = errors.New("this controller is sealed for a later order")
 
@@ -121,6 +140,11 @@ func (o *Order) MayWithdraw(held snapshot.Snapshot, _ time.Time) error {
 		return ident.Member(s.Member) == held.Member && s.Running && s.Incarnation == held.Memory.GetIncarnation() && s.Counter == held.Memory.GetCounter()
 	})
 	switch {
+	case o.In(held.Lineage):
+		return ErrEntered
+	case held.Seal == o.Token(): // It has been judged, and the last withdrawal may have been cut short.
+	case o.checkAhead(held.Lineage) != nil:
+		return ErrVotedSince
 	case !named || held.Memory.GetLost() != "":
 		return ErrVotedSince
 	case o.overtakenBy(held.Seal):
@@ -136,6 +160,8 @@ func (o *Order) overtakenBy(seal string) bool {
 // MayEnter returns why a running controller would refuse to enter a signed order. Its seal shows that it has judged the time.
 func (o *Order) MayEnter(held snapshot.Snapshot, now time.Time) error {
 	switch err := o.CheckTime(now); {
+	case o.Roster.Member(held.Member) == nil:
+		return errRemoved
 	case o.overtakenBy(held.Seal):
 		return errLaterOrder
 	case err != nil && held.Seal != o.Token():

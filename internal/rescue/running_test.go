@@ -15,7 +15,7 @@ import (
 )
 
 // running returns a signed order from survivors that are not sealed. It expires at now.
-func (s *site) running() (*Order, snapshot.Snapshot) {
+func (s *site) running(rivals ...*cert.Lineage) (*Order, snapshot.Snapshot) {
 	evidence := map[string]snapshot.Snapshot{}
 	for _, id := range survivors {
 		held := must.Get(s.folders[id].Backup())
@@ -23,7 +23,7 @@ func (s *site) running() (*Order, snapshot.Snapshot) {
 		evidence[fmt.Sprint(id)] = held
 	}
 	salvage := must.Get(Gather(recovery, s.Lineage, evidence))
-	salvage.ApplyBy = now
+	salvage.ApplyBy, salvage.Rivals = now, rivals
 	order, view := s.signed(salvage)
 	order.Promises = map[uint32][]byte{}
 	return order, view
@@ -99,4 +99,45 @@ func TestNoSurvivorTakesAnOrderFromAClockThatIsAhead(t *testing.T) {
 	must.Pass(t, order.MaySeal(s.held(4), drafted.Add(-time.Minute)))
 	wantError(t, order.MaySeal(s.held(4), drafted.Add(-time.Hour)), "whose clock is right")
 	wantError(t, order.MayEnter(s.held(4), drafted.Add(-time.Hour)), "whose clock is right")
+}
+
+// The controller was killed after it had counted the withdrawal as a vote, and before it lifted its seal.
+func TestAWithdrawalThatWasCutShortIsFinished(t *testing.T) {
+	s := newSite(t)
+	order, _ := s.running()
+	f := s.folders[4]
+	must.Pass(t, errors.Join(f.SealFor(order), f.Abandon(), f.SealFor(order)))
+	must.Pass(t, order.MayWithdraw(s.held(4), now))
+	if err := order.MaySeal(s.held(4), now); !errors.Is(err, cert.ErrVoid) {
+		t.Errorf("it would be sealed again: %v", err)
+	}
+}
+
+// Each step restarts the controller, so none may pass its check and then fail.
+func TestNoStepIsBegunThatCannotBeDone(t *testing.T) {
+	s := newSite(t)
+	order, view := s.running()
+	for _, id := range survivors {
+		order.Promises[uint32(id)] = order.Promise(s.Controllers[id-1])
+	}
+	removed := s.held(4)
+	removed.Member = 1
+	wantError(t, order.MayEnter(removed, now), "removes this controller")
+	must.Pass(t, errors.Join(s.folders[4].SealFor(order), s.folders[4].Recover(order, view, false)))
+	wantError(t, order.MayWithdraw(s.held(4), now), "too late")
+}
+
+func TestASupersededOrderMovesNoControllerThatHasEnteredItsSuccessor(t *testing.T) {
+	s := newSite(t)
+	first, firstView := s.running()
+	second, view := s.running(must.Get(first.Signed()))
+	for _, id := range survivors {
+		first.Promises[uint32(id)], second.Promises[uint32(id)] = first.Promise(s.Controllers[id-1]), second.Promise(s.Controllers[id-1])
+	}
+	must.Pass(t, errors.Join(s.folders[4].SealFor(second), s.folders[4].Recover(second, view, false)))
+	for _, err := range []error{first.MaySeal(s.held(4), now), first.MayEnter(s.held(4), now), s.folders[4].Recover(first, firstView, true)} {
+		if !errors.Is(err, cert.ErrVoid) {
+			t.Errorf("got %v, want it void", err)
+		}
+	}
 }

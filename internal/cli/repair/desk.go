@@ -151,6 +151,26 @@ func (c caller) apply(dir string, order *rescue.Order) error {
 	return nil
 }
 
+// checkNoneEntered objects to a withdrawal that would leave some survivors in each epoch. Nobody enters an order
+// before all have promised, so until then a survivor that does not answer is no reason to wait.
+func (c caller) checkNoneEntered(order *rescue.Order, survivors []*cert.Member) error {
+	promised := order.CheckPromises() == nil
+	failures, err := c.each(survivors, func(ctx context.Context, r rescue.Remote) error {
+		switch entered, err := r.HasEntered(ctx, order); {
+		case entered:
+			return rescue.ErrEntered
+		case err != nil && promised:
+			return fmt.Errorf("it may have entered the order: %w", err)
+		}
+		return nil
+	})
+	if err == nil && len(failures) > 0 {
+		err = fmt.Errorf("nothing is withdrawn, since that could split the cluster:\n%w\n"+
+			"Go on with 'cairnctl recover apply'. Or stop those named and all new controllers for good, and pass --force", errors.Join(failures...))
+	}
+	return err
+}
+
 func withdrawCommand(configPath func() string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "withdraw DIR [--key KEY]",
@@ -162,6 +182,7 @@ this command with no key. For a survivor that was sealed by hand, see 'recover u
 	}
 	keyPath, call := cmd.Flags().String("key", "", "the operator's private `KEY` file"), calling(cmd, configPath)
 	offline := cmd.Flags().Bool("offline", false, "only add the signed withdrawal to DIR")
+	force := cmd.Flags().Bool("force", false, "lift the seals though a survivor has entered the order, or may have")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		order, _, err := readOrder(args[0])
 		if err != nil {
@@ -178,14 +199,19 @@ this command with no key. For a survivor that was sealed by hand, see 'recover u
 			if err := order.Withdraw(key); err != nil {
 				return err
 			}
-			if err := saveOrder(args[0], order); err != nil {
-				return err
-			}
 		}
-		if err := order.CheckWithdrawal(); err != nil || *offline {
+		if err := order.CheckWithdrawal(); err != nil {
 			return err
 		}
 		running := membersOf(order.Lineage.Roster(), func(m *cert.Member) bool { return order.RestsOnRunning(m.ID) })
+		if !*offline && !*force {
+			if err := call.checkNoneEntered(order, running); err != nil {
+				return err
+			}
+		}
+		if err := saveOrder(args[0], order); err != nil || *offline {
+			return err
+		}
 		if len(running) == 0 {
 			return errors.New("the order rests on no running survivor. Run 'cairnctl recover unseal' on each sealed one, and stop the new controllers; this copy will not be applied")
 		}

@@ -129,7 +129,7 @@ func applyCommand(configPath func() string) *cobra.Command {
 	}
 	call := calling(cmd, configPath)
 	acceptLoss := acceptLossFlag(cmd)
-	force := cmd.Flags().Bool("force", false, "apply an order that the other operators could have signed a rival of")
+	force := cmd.Flags().Bool("force", false, "apply an order that the other operators could have signed a rival of, or whose withdrawal came too late")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		order, view, err := readOrder(args[0])
 		if err != nil {
@@ -138,8 +138,8 @@ func applyCommand(configPath func() string) *cobra.Command {
 		if _, err := order.Signed(); err != nil {
 			return err
 		}
-		if order.CheckWithdrawal() == nil {
-			return errors.New("the order has been withdrawn")
+		if order.CheckWithdrawal() == nil && !*force {
+			return errors.New("the order has been withdrawn; if 'recover withdraw' says that this came too late, pass --force")
 		}
 		if err := order.CheckMajority(); err != nil {
 			if !*force {
