@@ -31,5 +31,5 @@ time the controller restarted. It now goes by the folder that it opened. And the
 **Costs and limits.**
 
 - Every named survivor must promise. One that dies between the draft and the apply means a new draft. Fewer promises would have weakened the claim about liars that the draft prints.
-- A reader can keep a controller that has no quorum busy with these requests. The recovery by hand remains for that, and for survivors that cannot run.
+- Two readers' keys can keep a controller that has no quorum busy with these requests; [one could at first](bugs/reader-holds-up-recovery.md). The recovery by hand remains for that, and for survivors that cannot run.
 - The product did not shrink. The desk's way, the receipts and the testimonies added about 1,500 lines, and the way by hand had to stay.

@@ -19,7 +19,7 @@ and [rival-epoch-low-threshold](bugs/rival-epoch-low-threshold.md). In each, som
 | Only until the first block | A switch that is a second late with its proof is ignored. With the old controllers stopped again and no receipts, the switch's proof came after the first block in the one run that was tried. |
 | **A version voids it if it is dated before the epoch's first block** | Chosen. The order was then wrong when it began, and it does not matter how late the proof comes. |
 
-The first block's time is not in the view or the lineage, so only controllers that saw it, and have not restarted, apply the last rule. Those are the first quorum. A member that starts late cannot tell an epoch that has begun from one that has not, so it may
+The first block's time is not in the view or the lineage, so only controllers that saw it apply the last rule. Those are the first quorum. They store it, and the others pass proofs on to them: see [restart-forgets-first-block](bugs/restart-forgets-first-block.md). A member that starts late cannot tell an epoch that has begun from one that has not, so it may
 halt on a returned site's version; it asks the new members too, and their certificate ends that halt.
 
 **No veto.** A proof takes a quorum of the membership that the order ends, or the operators. It counts only while the order's own epoch lasts. So five stolen keys of the old controllers can halt one recovery, and not the next.
