@@ -54,6 +54,27 @@ unchecked survived to seed 4,349, because the forging liar's blocks also have a 
 counterfeit that is right in all but one signature catches it at seed 1. Leaving the root unchecked went from seed 362 to 11.
 The bugs were chosen by the simulator's author, so they show that it can see these rules broken, and not that it sees all.
 
+### After watermarks, halts and votes that sign their roster
+
+Those changes gave every seed another schedule, and no bug of the 53 was hidden by them. The first run with the old seeds took 74 minutes of CPU time. With fresh seeds and 68 bugs it took 34, or 3 minutes on 32 busy cores.
+
+Four bugs moved from the schedules' table to the scenarios'. None was dropped or altered.
+
+| Bug | Seeds played until it showed | Now caught by |
+|---|---|---|
+| An opening that need not follow the lock that it shows | 858 | `TestNoOpeningGoesBackBehindALock`, which is new |
+| Handovers left unchecked | Not in 810; the search then ended at [a real bug](bugs/reboot-waited-twice.md) | The same |
+| An opening that need not follow the highest lock | 31, and the same scenario covers it | The same |
+| An epoch left without its last blocks | 741 | `TestEvictionThatOnlyTheLiarsSeeCertifiedLosesNothing` |
+
+A bug that shows once in 1,000 seeds survives 5,000 after one change in 150, and each search costs minutes. The price of the move is that nothing now checks that the random forker still reaches these three spoiled openings.
+The rarest that are left took up to 600 seeds: acks that are never repeated, and batches that are never sent again.
+
+Sixteen bugs are new, in the rules for reboots, forks and orders. Existing scenarios caught 13. None showed that a vote signs its roster, so `TestTheVotesForOneOrderDoNotBeginItsRival` is new.
+
+A catch can be false. One bug was "caught" at seed 2123 by the simulated operators' wrong clock, which had nothing to do with it: the bug had only shifted the schedule towards another fault.
+The check that the seed passes without the bug cannot see that. So read the message before copying a seed into the table.
+
 ## The tests that were eased
 
 Five tests or schedules had been eased after they failed. Each was tried again in its stricter form.

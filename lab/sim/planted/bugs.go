@@ -23,7 +23,7 @@ var bugs = []bug{
 	{"no probe", "internal/replica/restart.go", "r.random.Uint64(), nil, nil, true", "r.random.Uint64(), nil, nil, false", seed(96)},
 	{"no check of a disk's incarnation", "internal/replica/restart.go", `s.lost == "" && named != s.incarnation`, "false", seed(385)},
 	{"a lost disk that votes without a rejoin", "internal/replica/restart.go", "r.rejoin(named)", `s.incarnation, s.lost, s.open = named, "", false`, seed(12)},
-	{"a skipped countersignature", "internal/state/view/check.go", "case bad > 0:", "case false:", seed(20)},
+	{"a skipped countersignature", "internal/state/view/check.go", "case bad > 0:", "case false:", seed(31)},
 	{"a report that the view refuses stays in its block", "internal/replica/derive/block.go", "if r != nil && !r.Follows(ed.Position(r.Switch)) || ed.Apply(e, time) != nil {", "if ed.Apply(e, time) != nil && r == nil {", seed(0)},
 	{"a proof left unchecked", "internal/state/view/check.go", "return accuse.VerifyNew(v.plan, e)", "return nil", seed(65)},
 	{"freshness without locks", "internal/replica/pace/fresh.go", "a.counts && !a.lock.After(applied)", "a.counts", seed(9)},
@@ -34,7 +34,7 @@ var bugs = []bug{
 	{"batches that are not put back in a new term", "internal/replica/lanes/spread.go", "t.place(b.content, b.Digest, b.holders|t.lagging())", "_ = b", seed(3)},
 	{"batches that are put back last first", "internal/replica/lanes/spread.go", "for _, b := range before.own.batches {", "for _, b := range slices.Backward(before.own.batches) {", seed(8)},
 	{"an owner that stays on a branch that lost", "internal/replica/lanes/spread.go", "n); n == 0 {", "n); false {", seed(143)},
-	{"acks that are never repeated", "internal/replica/lanes/term.go", "\tt.repeatAcks(a)\n", "", seed(2036)},
+	{"acks that are never repeated", "internal/replica/lanes/term.go", "\tt.repeatAcks(a)\n", "", seed(2631)},
 	{"batches that are never sent again", "internal/replica/lanes/term.go", "\tt.resendBatches(a)\n", "", seed(1198)},
 	{"a lane's clock that never runs", "internal/replica/pace/judge.go", "case now-owed >= deadline:", "case false:", seed(56)},
 	{"an enclosed batch that needs no seal", "internal/replica/lanes/enclose.go", "!e.fromOwner && !t.sealed(&c.Batches[i], e.seal) {", "false {", seed(140)},
@@ -44,7 +44,7 @@ var bugs = []bug{
 	{"block time that cannot come back", "internal/replica/blocktime/blocktime.go", "if wary || ", "if true || ", seed(55)},
 }
 
-// subtle are bugs that a scenario must catch. Most only cost time, of which a schedule allows too much to show them.
+// subtle are bugs that a scenario must catch, as schedules show them seldom or never.
 var subtle = []bug{
 	{"an opening that need not follow the highest lock", "internal/replica/consensus/opening.go", ", opening.Lock != nil && lockMark(v).After(lock.Mark()):", ":", scenario("TestNoOpeningGoesBackBehindALock")},
 	{"an opening that need not follow the lock that it shows", "internal/replica/consensus/opening.go", " || lock.Height != height || lock.Hash() != parent", "", scenario("TestNoOpeningGoesBackBehindALock")},
@@ -69,6 +69,7 @@ var subtle = []bug{
 	{"a disk with no watermark taken for current", "internal/replica/restart.go", "age == durable.Current;", "age != durable.Old;", scenario("TestOldDisksDoNotVouchForEachOther")},
 	{"a disk below its watermark taken for current", "internal/replica/durable/watermark.go", "case counter >= w.Synced:", "case true:", scenario("TestNobodysWordOverrulesTheWatermark")},
 	{"a watermark set before the probe has ended", "internal/replica/restart.go", `(!s.current || s.lost != "")`, `s.lost != ""`, scenario("TestWithTwoPeersDownOnlyARebootWaits")},
+	{"a watermark that waits for a new vote", "internal/replica/restart.go", "s.current, r.disk.dirty, r.disk.sync = true, true, true", "s.current = true", scenario("TestARebootWaitsOnlyOnceThoughNoVoteFollows")},
 	{"a vote that counts under any roster of its epoch", "internal/signed/cert/sign.go", "return bytes.Equal(m.GetRoster(), r.Hash[:])", "return true || bytes.Equal(m.GetRoster(), r.Hash[:])", scenario("TestTheVotesForOneOrderDoNotBeginItsRival")},
 	{"a vote that does not sign its roster", "internal/signed/cert/sign.go", "append(append(tail[:0], v.Block...), v.Roster...)", "append(tail[:0], v.Block...)", scenario("TestTheVotesForOneOrderDoNotBeginItsRival")},
 	{"an order followed before it has begun", "internal/signed/cert/news.go", "if void == nil && shown(change) {", "if void == nil {", scenario("TestOneLiarStopsNoControllerWithAnAbandonedOrder")},
