@@ -68,5 +68,6 @@ Start with [protocol](protocol.md), [lanes](lanes.md), [homes](homes.md) and [se
 - [simulator](simulator.md), [liars](liars.md): Seeded runs of the real replica, with each lie as a wrapper.
 - [model](model.md), [lanes-model](lanes-model.md): The models, and what they leave out.
 - [drill-harness](drill-harness.md), [storm-generator](storm-generator.md), [checker](checker.md), [packet-census](packet-census.md): Drills on real processes, judged by a separate program.
+- [national-drills](national-drills.md): A national network, a crash that sends no reset, and why the harness is still late in a hurricane.
 - [flaky-tests](flaky-tests.md): Why tests failed by chance, and what was done.
 - [stated-limits](stated-limits.md), [limits-of-the-promises](limits-of-the-promises.md): Each limit that was once called inherent. Several were not.

@@ -193,3 +193,16 @@ an agent does to one. What is over its limit fails, unless twice the withheld ti
 
 The first version summed the waits of all of a process's threads. With four testbeds on three cores that came to over 200 ms for a packet that took 5, so nothing would ever have been judged. It now takes the worst thread, and only beats that were mostly lost.
 A first plant for the drill went by the clock, missed every cut, and passed.
+
+## Not judged, and never passed
+
+The excuses above turned a broken claim into a pass. `lab/kit/starved` now watches the processors and the disk beside a test. A timed claim that breaks fails the test, unless a beat was over
+100 ms late, and the test then ends as skipped, with "not judged". The drills of `cmd/cairn-lab` use it for `staleness` and for a cluster that is never fresh under load. A second outage after
+faults that swapped places is not judged either.
+
+- The mesh's heartbeats have a test, with four meshes over pipes on the fake clock. It fails when they stop after the first.
+- `known.Bug` takes a measured harm and a ceiling.
+- The first run of the race detector over everything found no race. It slowed the clusters of `lab/drill/node` past their timers, and `lab/sim` past 20 minutes, so CI's stage leaves `lab/` out.
+  The drills of `cmd/cairn-lab` stay in, and run real controllers.
+- Go's fuzzer has no flag for a seed, but heeds `GODEBUG=fuzzseed`. With one worker and an empty corpus, runs are alike. 10,000 inputs for each of 57 targets found nothing, and one target of the client
+  took 455 s of them, so CI tries 2,000.
