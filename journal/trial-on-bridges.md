@@ -12,6 +12,7 @@ A tester (a model) that wrote neither tried them on Open vSwitch 3.1.0's userspa
 | [Nothing paged for a plan that dead agents had not heard](bugs/unheard-plan-pages-nobody.md) | admitted |
 | [A narrow circuit was still unseen](bugs/narrow-circuit-unseen.md) | a real bridge as the circuit |
 | A drill that was not judged exited with 0, and one whose repair a starved machine put past its patience failed | reading. It now waits for the repair, and judges its time. With the lab stopped for 2.5 s in every 3, it exited with 3. |
+| `TestABridgeThatCannotHaveItsFenceIsNotTrusted` counted a bypass in 5 of 25 runs, under the race detector beside busy loops | It was the test's own frame. Its wait for a shut gate took any drop for the fence's, also that of a spare label just swept, and it then sent a live label through the open gate. The wait now asks for the fence's flow. In 30 runs that drop came five times, and none failed. |
 
 ## What held
 

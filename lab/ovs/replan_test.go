@@ -225,7 +225,8 @@ func (w *worksite) awaitFence(port string, fenced bool) {
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		address, label := w.clearedLabel()
 		way, err := w.Bridges["b"].Trace(t.Context(), fmt.Sprintf("in_port=%s,dl_src=%s,dl_dst=%s,mpls,mpls_label=%s,mpls_bos=1", port, w.token(port), address, label))
-		if err == nil && strings.Contains(way, "pop_mpls") == fenced {
+		// A label whose rule has just been swept is dropped too, though the gate is open.
+		if err == nil && (fenced && !fenceDrops.MatchString(way) || !fenced && !strings.Contains(way, "pop_mpls")) {
 			err = fmt.Errorf("a label from port %s goes this way:\n%s", port, way)
 		}
 		return err

@@ -128,12 +128,14 @@ func awaitFlows(t *testing.T, b *testbed.Bridge, filter string, wanted func(list
 	}))
 }
 
+var fenceDrops = regexp.MustCompile(`priority 65533, cookie 0xca12000200000000\s+drop`)
+
 // awaitFenced waits until a bridge's own account is that its fence drops a label from a port, whichever token that has.
 func awaitFenced(t *testing.T, b *testbed.Bridge, port string) {
 	t.Helper()
 	must.Pass(t, testbed.Until(t.Context(), func() error {
 		way, err := b.Trace(t.Context(), "in_port="+port+",dl_src="+cmp.Or(tokenAt(t, b, port), noToken)+",dl_dst=07:00:00:02:00:00,mpls,mpls_label=1024,mpls_bos=1")
-		if err == nil && !regexp.MustCompile(`priority 65533, cookie 0xca12000200000000\s+drop`).MatchString(way) {
+		if err == nil && !fenceDrops.MatchString(way) {
 			err = fmt.Errorf("a label from port %s goes this way:\n%s", port, way)
 		}
 		return err
