@@ -10,6 +10,8 @@ A tester (a model) who had written neither tried both, on five cores of a busy m
 | [half-proved-change-lasts](bugs/half-proved-change-lasts.md) | A lying home could leave a switch with the links of an undone change. |
 | [second-agent-contests-key](bugs/second-agent-contests-key.md) | Running `cairn-agent` by hand beside its service cost the switch its key. |
 | [one-liar-stops-all-relaying](bugs/one-liar-stops-all-relaying.md) | One switch could spend all of a controller's room for polls. |
+| [new-key-clears-twins-flows](bugs/new-key-clears-twins-flows.md) | A new key ended the doubt about a twin's flows before any survey. Fixed later. |
+| [replayed-poll-counts-as-relayed](bugs/replayed-poll-counts-as-relayed.md) | A repeated poll raises a false alert. Open. |
 
 ## What held
 
@@ -42,6 +44,13 @@ The second ended with 38 of its 4,000 services out. That was not looked into.
 | `TestSwitchIsToldUnaskedOfThePlanChangesThatConcernIt` | no news of a link; none of a revoked neighbour |
 | `TestWhatOnlyAnotherHomeToldOfIsUndone`, which has no neighbour to shut its side | a home ignores a new digest |
 | `TestASwitchPastTheLimitOnFlowsIsNamed` | a full switch is not named |
+
+Two more were checked later in the same way, and each failed with every plant.
+
+| Test | Planted |
+|---|---|
+| `TestAnOutageLeavesTheDeadlineAsItWas` | no term is skipped; a peer that does not vote counts as a voter; a deaf one does |
+| `TestAReplayUnderATrueOldRootIsRefusedAndCountedAsDoubtful` | the replay is not recorded; it is blamed |
 
 `rig.AwaitRoute` was only read. It lets a route start at the next switch only if a key was stolen and the view shows the mark, and still demands the firewall and the cost.
 

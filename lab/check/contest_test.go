@@ -22,5 +22,12 @@ func TestCheckerAgreesOnContestedSwitches(t *testing.T) {
 	s, key := d.w.Network.Switches[0], keys.FromSeed[keys.Switch](ident.Sum([]byte("new")))
 	d.commit(d.change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: s.Name, Region: s.Region, Role: string(s.Role), Key: key.Public().Bytes()}}}))
 	d.ask(d.w.Queries...)
+	surveyed := &pb.Observation{Kind: &pb.Observation_FlowsSurveyed{FlowsSurveyed: &pb.FlowsSurveyed{}}}
+	d.Switches[0] = key
+	boot := &pb.Report{Generation: 2, Boot: d.positions[0].Boot + 1, Nonce: make([]byte, evidence.NonceSize)}
+	d.commit(d.sign(boot))
+	d.ask(d.w.Queries...)
+	d.commit(d.sign(&pb.Report{Generation: 2, Boot: boot.Boot, Seq: 1, Observations: []*pb.Observation{surveyed}}))
+	d.ask(d.w.Queries...)
 	d.expectClean(d.checkIn(d.write()))
 }

@@ -67,6 +67,9 @@ func (m *model) switchEntries(sw uint32, ports []port) []entry {
 		if s.surveyed {
 			marks += 2
 		}
+		if m.plan.switches[sw].hasInherited() {
+			marks += 4
+		}
 		if marks > 0 {
 			value = append(value, marks)
 		}

@@ -103,7 +103,7 @@ func (c *checker) playReport(version uint64, e *logged) {
 			aboutFlows = true
 		case *pb.Observation_FlowsSurveyed:
 			s := m.streams[r.Switch]
-			s.surveyed = true
+			s.surveyed, sw.surveyedBy = true, r.Generation
 			m.streams[r.Switch] = s
 		case *pb.Observation_Heartbeat, *pb.Observation_PacedHeartbeat:
 		default:

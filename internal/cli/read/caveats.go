@@ -22,8 +22,8 @@ type caveats struct {
 // A switch has lateBy to report a heartbeat, and answerWithin to report a link down once its other end has.
 const lateBy, answerWithin = 5 * time.Second, time.Second
 
-// note takes as unheard the switches that owe a report at a block time, those not heard since a recovery, and the revoked
-// ones that are still cabled to the network. A revoked switch never leaves the plan, so it stops counting once its neighbours have reported its links down.
+// note takes as unheard the switches that owe a report at a block time, those not surveyed since a recovery or a contest,
+// and the revoked ones that are still cabled to the network. A revoked switch never leaves the plan, so it stops counting once its neighbours have reported its links down.
 func (c *caveats) note(now time.Time, switches []*client.Switch, links []*pb.LinkInfo) {
 	revoked, cabled := map[string]bool{}, map[string]bool{}
 	for _, sw := range switches {
@@ -62,6 +62,6 @@ func (c caveats) print(p *printer) {
 		p.line("contested, so their flows may be another agent's: %s", strings.Join(c.Contested, " "))
 	}
 	if len(c.Unheard) > 0 {
-		p.line("late, silent, revoked or not heard since the recovery, so their flows may not be as reported: %s", strings.Join(c.Unheard, " "))
+		p.line("late, silent, revoked or not heard since the recovery or a new key, so their flows may not be as reported: %s", strings.Join(c.Unheard, " "))
 	}
 }

@@ -32,13 +32,18 @@ type Stream struct {
 	Contested bool
 	// Surveyed says that the switch has compared its flows with the view's since the newest recovery.
 	Surveyed bool
+	// Inherited says that a contested key was replaced, and that the switch has not been surveyed under a later one.
+	Inherited bool
 }
 
 // The marks in a stream's last byte, which is left out if there are none.
-const contestedMark, surveyedMark = 1, 2
+const contestedMark, surveyedMark, inheritedMark = 1, 2, 4
 
-// Restored reports whether the view's flows of the switch may be as old as the backup that a recovery started from.
-func (s *Stream) Restored() bool { return s.Boot >= evidence.BootsPerEpoch && !s.Surveyed }
+// Restored reports whether the view's flows of the switch may be as old as the backup that a recovery started from,
+// or be those of the other holder of a former key.
+func (s *Stream) Restored() bool {
+	return s.Inherited || s.Boot >= evidence.BootsPerEpoch && !s.Surveyed
+}
 
 // FlowsFull reports whether the view would pass over a further flow.
 func (s *Stream) FlowsFull() bool { return s.FlowBytes >= MaxFlowBytes }
@@ -53,6 +58,9 @@ func (s *Stream) Append(dst []byte) []byte {
 	if s.Surveyed {
 		marks |= surveyedMark
 	}
+	if s.Inherited {
+		marks |= inheritedMark
+	}
 	if dst = append(append(dst, s.Nonce[:]...), s.Hash[:]...); marks != 0 {
 		dst = append(dst, marks)
 	}
@@ -66,9 +74,9 @@ func DecodeStream(value []byte) (s Stream, err error) {
 	s.Time, s.Flows, s.FlowBytes = int64(d.number()), int64(d.number()), int64(d.number())
 	copy(s.Nonce[:], d.take(evidence.NonceSize))
 	copy(s.Hash[:], d.take(uint64(len(s.Hash))))
-	if len(d.rest) == 1 && d.rest[0] > 0 && d.rest[0] <= contestedMark|surveyedMark {
+	if len(d.rest) == 1 && d.rest[0] > 0 && d.rest[0] <= contestedMark|surveyedMark|inheritedMark {
 		marks := d.take(1)[0]
-		s.Contested, s.Surveyed = marks&contestedMark != 0, marks&surveyedMark != 0
+		s.Contested, s.Surveyed, s.Inherited = marks&contestedMark != 0, marks&surveyedMark != 0, marks&inheritedMark != 0
 	}
 	return s, d.end()
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 )
 
-// Restored is fact.Stream.Restored, without a read of the tree.
+// Restored reports whether a switch has yet to be surveyed after a recovery, without a read of the tree.
 func (s *state) Restored(sw ident.Switch) bool {
 	at := s.progress.at(sw)
 	return (&fact.Stream{Position: at.Position, Surveyed: at.surveyed}).Restored()

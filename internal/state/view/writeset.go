@@ -272,7 +272,9 @@ type writer struct {
 }
 
 func (w *writer) report(t *task) {
-	w.stream.Surveyed = w.stream.Surveyed || t.entry.Report.Surveyed
+	if t.entry.Report.Surveyed {
+		w.stream.Surveyed, w.stream.Inherited = true, false
+	}
 	for s := range w.ownStatements(t) {
 		w.restate(s)
 	}

@@ -5,8 +5,11 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -35,6 +38,39 @@ func TestAgentContestsItsKeyOnceItSeesATwin(t *testing.T) {
 		}
 		w.Recover(w.now, kept)
 		w.within(20*time.Second, "the mark that a recovery lost is back", w.contested)
+	}
+}
+
+func TestATwinsFlowsAreInDoubtUntilTheSurveyUnderANewKey(t *testing.T) {
+	for _, installs := range []bool{false, true} {
+		w := started(t, 2, 1)
+		n := w.nodes[1]
+		twin := w.newNode(n.id)
+		n.installs, twin.installs = installs, installs
+		twin.fill(0, 50, "twin")
+		twin.start()
+		w.within(10*time.Second, "the twin's flows are in the view", func() bool { return w.View().Stream(n.id).Flows == 50 })
+		w.within(time.Minute, "the switch is contested", w.contested)
+		n.stop()
+		twin.stop()
+		twin.start()
+		w.run(5 * time.Second)
+		twin.stop()
+
+		n.key = keys.FromSeed[keys.Switch](ident.Sum([]byte("new")))
+		must.Pass(t, w.Change(&pb.PlanEdit{Switches: []*pb.PlanSwitchEdit{{Name: "s1", Region: "r", Role: "core", Key: n.key.Public().Bytes()}}}))
+		w.run(time.Second)
+		if got := w.View().Stream(n.id); got.Contested || got.Flows != 50 {
+			t.Fatalf("after the new key the stream is %+v", got)
+		}
+		n.start()
+		w.within(10*time.Second, "the doubt is over", func() bool {
+			got := w.View().Stream(n.id)
+			if !got.Restored() && got.Flows != 0 {
+				t.Fatalf("at %v the view vouches for %d of the twin's flows", got.Position, got.Flows)
+			}
+			return !got.Restored()
+		})
 	}
 }
 
