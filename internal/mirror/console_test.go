@@ -227,7 +227,8 @@ func (m *running) state(stale bool) (state map[string]any) {
 		_, body := m.get("/console/state")
 		state = nil
 		must.Pass(m.t, json.Unmarshal([]byte(body), &state))
-		return state["stale"] == stale
+		// The page may be given this state for good, so it must not be one in which a stall hides some controllers.
+		return state["stale"] == stale && (stale || state["well"] == 7.0)
 	})
 	return state
 }
