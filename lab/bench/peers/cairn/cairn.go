@@ -5,6 +5,7 @@ package cairn
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/cairn-sdn/cairn/internal/controller"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -24,6 +25,8 @@ func Run(ctx context.Context, s stage.Stage) error {
 	address := roster.Member(s.Self).PeerAddress
 	parts := controller.Standard()
 	parts.Network = s.Sites(roster).Host(address, address)
+	// Every cluster of a comparison has the same keys, so a watermark that outlived one would call the next one's disks old.
+	parts.RuntimeDir = filepath.Join(s.Dir, "runtime")
 	return controller.Run(ctx, conf, parts, slog.Default())
 }
 
