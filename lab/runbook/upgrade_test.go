@@ -86,7 +86,7 @@ func TestUpgradeFromAnEarlierRelease(t *testing.T) {
 	}
 
 	// The earlier programs are turned away, and change nothing.
-	u.awaitLog("c[23]", "refusing a switch's agent.*"+bothProtocols)
+	u.awaitLog("c[235]", "refusing a switch's agent.*"+bothProtocols) // Its key picks two of the four as its homes.
 	u.awaitLog("mirror", "tagging reads stale")
 	u.programs = earlier
 	u.refused("cairnctl route a b", "protocol 2, and the caller speaks protocol 1")
