@@ -26,9 +26,9 @@ type RefusalReason int32
 
 const (
 	RefusalReason_REFUSAL_REASON_UNSPECIFIED RefusalReason = 0
-	// The home is not in touch with a quorum. It sends resume when it is.
+	// The home is not in touch with a quorum.
 	RefusalReason_REFUSAL_REASON_STALE RefusalReason = 1
-	// The home has no room. Send the report again after a pause.
+	// The home has no room, even to hold the report.
 	RefusalReason_REFUSAL_REASON_BUSY RefusalReason = 2
 	// The report cannot commit.
 	RefusalReason_REFUSAL_REASON_INVALID RefusalReason = 3
@@ -130,26 +130,39 @@ func (FenceKind) EnumDescriptor() ([]byte, []int) {
 	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{1}
 }
 
-// SwitchMessage goes from a switch to one of its homes. TLS says which switch.
+// SwitchMessage goes from a switch to any controller: in sealed datagrams, on a TLS
+// stream, or signed, through its neighbours. It says all that its answer depends on,
+// so it may be lost, repeated or overtaken.
 type SwitchMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Kind:
-	//
-	//	*SwitchMessage_Hello
-	//	*SwitchMessage_Report
-	//	*SwitchMessage_Query
-	//	*SwitchMessage_Mind
-	//	*SwitchMessage_Holds
-	//	*SwitchMessage_Relayed
-	//	*SwitchMessage_Contest
-	//	*SwitchMessage_Testimony
-	Kind isSwitchMessage_Kind `protobuf_oneof:"kind"`
-	// Another home was sent the report first, and may well commit it. A home with
-	// a backlog takes such copies last.
-	Copy bool `protobuf:"varint,5,opt,name=copy,proto3" json:"copy,omitempty"`
-	// The controller that has had this report, the switch's oldest, for the whole
-	// of the switch's wait. It is 0 in a copy that is sent for any other reason.
-	WaitedFor     uint32 `protobuf:"varint,6,opt,name=waited_for,json=waitedFor,proto3" json:"waited_for,omitempty"`
+	// The newest epoch that the switch knows.
+	Epoch uint64    `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Holds *Holdings `protobuf:"bytes,2,opt,name=holds,proto3" json:"holds,omitempty"`
+	// The switch has yet to be proved its own enrolment.
+	Unenrolled bool `protobuf:"varint,3,opt,name=unenrolled,proto3" json:"unenrolled,omitempty"`
+	// Log entries that hold reports of the switch with no receipt, oldest first.
+	// Whoever is sent one that is saved already gives the receipt at once.
+	Reports [][]byte `protobuf:"bytes,4,rep,name=reports,proto3" json:"reports,omitempty"`
+	// Who is sent these reports. The first is their carrier, which spreads them and
+	// gives the receipt. The others stand by, in this order. If it is empty, the
+	// receiver is the carrier. Nothing but the reports depends on it.
+	Order   []uint32       `protobuf:"varint,5,rep,packed,name=order,proto3" json:"order,omitempty"`
+	Queries []*RecordQuery `protobuf:"bytes,6,rep,name=queries,proto3" json:"queries,omitempty"`
+	// The version of the newest decision of this epoch that the switch has taken.
+	// Unset if it takes none.
+	Decided *uint64 `protobuf:"varint,7,opt,name=decided,proto3,oneof" json:"decided,omitempty"`
+	// About how many bytes of changes wait unsigned, for want of credit.
+	Backlog uint32 `protobuf:"varint,8,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// Asks for an answer at once, even an empty one.
+	Probe *SwitchProbe `protobuf:"bytes,9,opt,name=probe,proto3" json:"probe,omitempty"`
+	// A log entry that contests the switch's own key.
+	Contest []byte `protobuf:"bytes,10,opt,name=contest,proto3" json:"contest,omitempty"`
+	// The answer to HomeMessage.show_newest: an encoded commit Certificate.
+	Newest []byte `protobuf:"bytes,11,opt,name=newest,proto3" json:"newest,omitempty"`
+	// The answer to HomeMessage.testify_since.
+	Testimony *Testimony `protobuf:"bytes,12,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	// A poll that a neighbour has handed on.
+	Relayed       *RelayParcel `protobuf:"bytes,13,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,190 +197,125 @@ func (*SwitchMessage) Descriptor() ([]byte, []int) {
 	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *SwitchMessage) GetKind() isSwitchMessage_Kind {
+func (x *SwitchMessage) GetEpoch() uint64 {
 	if x != nil {
-		return x.Kind
-	}
-	return nil
-}
-
-func (x *SwitchMessage) GetHello() *SwitchHello {
-	if x != nil {
-		if x, ok := x.Kind.(*SwitchMessage_Hello); ok {
-			return x.Hello
-		}
-	}
-	return nil
-}
-
-func (x *SwitchMessage) GetReport() []byte {
-	if x != nil {
-		if x, ok := x.Kind.(*SwitchMessage_Report); ok {
-			return x.Report
-		}
-	}
-	return nil
-}
-
-func (x *SwitchMessage) GetQuery() *RecordQuery {
-	if x != nil {
-		if x, ok := x.Kind.(*SwitchMessage_Query); ok {
-			return x.Query
-		}
-	}
-	return nil
-}
-
-func (x *SwitchMessage) GetMind() uint32 {
-	if x != nil {
-		if x, ok := x.Kind.(*SwitchMessage_Mind); ok {
-			return x.Mind
-		}
+		return x.Epoch
 	}
 	return 0
 }
 
 func (x *SwitchMessage) GetHolds() *Holdings {
 	if x != nil {
-		if x, ok := x.Kind.(*SwitchMessage_Holds); ok {
-			return x.Holds
-		}
+		return x.Holds
 	}
 	return nil
 }
 
-func (x *SwitchMessage) GetRelayed() *RelayParcel {
+func (x *SwitchMessage) GetUnenrolled() bool {
 	if x != nil {
-		if x, ok := x.Kind.(*SwitchMessage_Relayed); ok {
-			return x.Relayed
-		}
+		return x.Unenrolled
+	}
+	return false
+}
+
+func (x *SwitchMessage) GetReports() [][]byte {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *SwitchMessage) GetOrder() []uint32 {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *SwitchMessage) GetQueries() []*RecordQuery {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *SwitchMessage) GetDecided() uint64 {
+	if x != nil && x.Decided != nil {
+		return *x.Decided
+	}
+	return 0
+}
+
+func (x *SwitchMessage) GetBacklog() uint32 {
+	if x != nil {
+		return x.Backlog
+	}
+	return 0
+}
+
+func (x *SwitchMessage) GetProbe() *SwitchProbe {
+	if x != nil {
+		return x.Probe
 	}
 	return nil
 }
 
 func (x *SwitchMessage) GetContest() []byte {
 	if x != nil {
-		if x, ok := x.Kind.(*SwitchMessage_Contest); ok {
-			return x.Contest
-		}
+		return x.Contest
+	}
+	return nil
+}
+
+func (x *SwitchMessage) GetNewest() []byte {
+	if x != nil {
+		return x.Newest
 	}
 	return nil
 }
 
 func (x *SwitchMessage) GetTestimony() *Testimony {
 	if x != nil {
-		if x, ok := x.Kind.(*SwitchMessage_Testimony); ok {
-			return x.Testimony
-		}
+		return x.Testimony
 	}
 	return nil
 }
 
-func (x *SwitchMessage) GetCopy() bool {
+func (x *SwitchMessage) GetRelayed() *RelayParcel {
 	if x != nil {
-		return x.Copy
+		return x.Relayed
 	}
-	return false
+	return nil
 }
 
-func (x *SwitchMessage) GetWaitedFor() uint32 {
-	if x != nil {
-		return x.WaitedFor
-	}
-	return 0
-}
-
-type isSwitchMessage_Kind interface {
-	isSwitchMessage_Kind()
-}
-
-type SwitchMessage_Hello struct {
-	// The first message of a connection, and no other.
-	Hello *SwitchHello `protobuf:"bytes,1,opt,name=hello,proto3,oneof"`
-}
-
-type SwitchMessage_Report struct {
-	// A log entry that holds one of the switch's own reports.
-	Report []byte `protobuf:"bytes,2,opt,name=report,proto3,oneof"`
-}
-
-type SwitchMessage_Query struct {
-	Query *RecordQuery `protobuf:"bytes,3,opt,name=query,proto3,oneof"`
-}
-
-type SwitchMessage_Mind struct {
-	// The controller that the switch's reports go to first. The home is to say
-	// if that one falls silent.
-	Mind uint32 `protobuf:"varint,4,opt,name=mind,proto3,oneof"`
-}
-
-type SwitchMessage_Holds struct {
-	// Sent whenever it changes. The hello has the first.
-	Holds *Holdings `protobuf:"bytes,7,opt,name=holds,proto3,oneof"`
-}
-
-type SwitchMessage_Relayed struct {
-	// A poll that a neighbour has handed on.
-	Relayed *RelayParcel `protobuf:"bytes,8,opt,name=relayed,proto3,oneof"`
-}
-
-type SwitchMessage_Contest struct {
-	// A log entry that contests the switch's own key.
-	Contest []byte `protobuf:"bytes,9,opt,name=contest,proto3,oneof"`
-}
-
-type SwitchMessage_Testimony struct {
-	// The answer to HomeMessage.testify_since.
-	Testimony *Testimony `protobuf:"bytes,10,opt,name=testimony,proto3,oneof"`
-}
-
-func (*SwitchMessage_Hello) isSwitchMessage_Kind() {}
-
-func (*SwitchMessage_Report) isSwitchMessage_Kind() {}
-
-func (*SwitchMessage_Query) isSwitchMessage_Kind() {}
-
-func (*SwitchMessage_Mind) isSwitchMessage_Kind() {}
-
-func (*SwitchMessage_Holds) isSwitchMessage_Kind() {}
-
-func (*SwitchMessage_Relayed) isSwitchMessage_Kind() {}
-
-func (*SwitchMessage_Contest) isSwitchMessage_Kind() {}
-
-func (*SwitchMessage_Testimony) isSwitchMessage_Kind() {}
-
-// SwitchHello opens a connection.
-type SwitchHello struct {
+// SwitchProbe finds out whether a controller is in reach, how far it is, and what credit it gives.
+type SwitchProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest epoch that the switch knows.
-	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Whether the switch takes decisions. One that only reports is sent none.
-	Installs bool `protobuf:"varint,2,opt,name=installs,proto3" json:"installs,omitempty"`
-	// The encoded commit Certificate of the switch's newest record, if it has one.
-	// It shows a controller that its disk is old, or that the log has forked.
-	Newest []byte    `protobuf:"bytes,9,opt,name=newest,proto3" json:"newest,omitempty"`
-	Holds  *Holdings `protobuf:"bytes,10,opt,name=holds,proto3" json:"holds,omitempty"`
-	// The hash of that epoch's roster.
-	Roster        []byte `protobuf:"bytes,11,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The switch's clock, in microseconds since 1970.
+	Sent uint64 `protobuf:"fixed64,1,opt,name=sent,proto3" json:"sent,omitempty"`
+	// The hash of the roster of the switch's epoch.
+	Roster []byte `protobuf:"bytes,2,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The header of the switch's newest certificate, if it has one. It tells a
+	// controller that its disk may be old, or that the log may have forked.
+	Header        []byte `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SwitchHello) Reset() {
-	*x = SwitchHello{}
+func (x *SwitchProbe) Reset() {
+	*x = SwitchProbe{}
 	mi := &file_cairn_v1_switch_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SwitchHello) String() string {
+func (x *SwitchProbe) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SwitchHello) ProtoMessage() {}
+func (*SwitchProbe) ProtoMessage() {}
 
-func (x *SwitchHello) ProtoReflect() protoreflect.Message {
+func (x *SwitchProbe) ProtoReflect() protoreflect.Message {
 	mi := &file_cairn_v1_switch_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -379,42 +327,28 @@ func (x *SwitchHello) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SwitchHello.ProtoReflect.Descriptor instead.
-func (*SwitchHello) Descriptor() ([]byte, []int) {
+// Deprecated: Use SwitchProbe.ProtoReflect.Descriptor instead.
+func (*SwitchProbe) Descriptor() ([]byte, []int) {
 	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *SwitchHello) GetEpoch() uint64 {
+func (x *SwitchProbe) GetSent() uint64 {
 	if x != nil {
-		return x.Epoch
+		return x.Sent
 	}
 	return 0
 }
 
-func (x *SwitchHello) GetInstalls() bool {
-	if x != nil {
-		return x.Installs
-	}
-	return false
-}
-
-func (x *SwitchHello) GetNewest() []byte {
-	if x != nil {
-		return x.Newest
-	}
-	return nil
-}
-
-func (x *SwitchHello) GetHolds() *Holdings {
-	if x != nil {
-		return x.Holds
-	}
-	return nil
-}
-
-func (x *SwitchHello) GetRoster() []byte {
+func (x *SwitchProbe) GetRoster() []byte {
 	if x != nil {
 		return x.Roster
+	}
+	return nil
+}
+
+func (x *SwitchProbe) GetHeader() []byte {
+	if x != nil {
+		return x.Header
 	}
 	return nil
 }
@@ -424,7 +358,7 @@ func (x *SwitchHello) GetRoster() []byte {
 type Holdings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digest of the switch's planned links and of its neighbours' enrolments. A
-	// switch that does not fence needs neither, and leaves this out.
+	// switch that does not fence needs neither, and leaves this out, as any does until it has booted.
 	Wiring []byte `protobuf:"bytes,1,opt,name=wiring,proto3" json:"wiring,omitempty"`
 	// The controllers that are convicted, in rising order.
 	Convicted []uint32 `protobuf:"varint,2,rep,packed,name=convicted,proto3" json:"convicted,omitempty"`
@@ -737,23 +671,28 @@ func (x *PortSpan) GetLast() string {
 	return ""
 }
 
-// HomeMessage goes from a home to a switch.
+// HomeMessage goes from a controller to a switch, as an answer or unasked. The switch
+// takes its parts in the order of their numbers. It may be lost, repeated or overtaken,
+// so it holds the news of any epoch that its records need and the switch has not named.
 type HomeMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Kind:
-	//
-	//	*HomeMessage_Record
-	//	*HomeMessage_Refusal
-	//	*HomeMessage_Resume
-	//	*HomeMessage_EpochNews
-	//	*HomeMessage_Decision
-	//	*HomeMessage_Crowded
-	//	*HomeMessage_Silent
-	//	*HomeMessage_Hold
-	//	*HomeMessage_Stalled
-	//	*HomeMessage_Relayed
-	//	*HomeMessage_TestifySince
-	Kind          isHomeMessage_Kind `protobuf_oneof:"kind"`
+	// SwitchProbe.sent, in the answer that is given at once.
+	Echo uint64 `protobuf:"fixed64,1,opt,name=echo,proto3" json:"echo,omitempty"`
+	// How many bytes of reports with no receipt the switch may have. Every message
+	// says so, and 0 has the switch sign nothing but link-downs.
+	Credit uint32 `protobuf:"varint,2,opt,name=credit,proto3" json:"credit,omitempty"`
+	// Asks for the certificate of SwitchProbe.header.
+	ShowNewest bool `protobuf:"varint,3,opt,name=show_newest,json=showNewest,proto3" json:"show_newest,omitempty"`
+	// The controller does not know SwitchProbe.roster, and asks for the changes that the
+	// switch has followed since this epoch.
+	TestifySince *uint64         `protobuf:"varint,4,opt,name=testify_since,json=testifySince,proto3,oneof" json:"testify_since,omitempty"`
+	EpochNews    *EpochNews      `protobuf:"bytes,5,opt,name=epoch_news,json=epochNews,proto3" json:"epoch_news,omitempty"`
+	Records      []*SwitchRecord `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
+	Refusal      *ReportRefusal  `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Decision     *Decision       `protobuf:"bytes,9,opt,name=decision,proto3" json:"decision,omitempty"`
+	// The answer to a relayed poll.
+	Relayed       *RelayParcel `protobuf:"bytes,10,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Fetch         *StreamCall  `protobuf:"bytes,11,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,220 +727,100 @@ func (*HomeMessage) Descriptor() ([]byte, []int) {
 	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *HomeMessage) GetKind() isHomeMessage_Kind {
+func (x *HomeMessage) GetEcho() uint64 {
 	if x != nil {
-		return x.Kind
+		return x.Echo
+	}
+	return 0
+}
+
+func (x *HomeMessage) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
+}
+
+func (x *HomeMessage) GetShowNewest() bool {
+	if x != nil {
+		return x.ShowNewest
+	}
+	return false
+}
+
+func (x *HomeMessage) GetTestifySince() uint64 {
+	if x != nil && x.TestifySince != nil {
+		return *x.TestifySince
+	}
+	return 0
+}
+
+func (x *HomeMessage) GetEpochNews() *EpochNews {
+	if x != nil {
+		return x.EpochNews
 	}
 	return nil
 }
 
-func (x *HomeMessage) GetRecord() *SwitchRecord {
+func (x *HomeMessage) GetRecords() []*SwitchRecord {
 	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_Record); ok {
-			return x.Record
-		}
+		return x.Records
 	}
 	return nil
 }
 
 func (x *HomeMessage) GetRefusal() *ReportRefusal {
 	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_Refusal); ok {
-			return x.Refusal
-		}
-	}
-	return nil
-}
-
-func (x *HomeMessage) GetResume() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_Resume); ok {
-			return x.Resume
-		}
-	}
-	return false
-}
-
-func (x *HomeMessage) GetEpochNews() *EpochNews {
-	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_EpochNews); ok {
-			return x.EpochNews
-		}
+		return x.Refusal
 	}
 	return nil
 }
 
 func (x *HomeMessage) GetDecision() *Decision {
 	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_Decision); ok {
-			return x.Decision
-		}
+		return x.Decision
 	}
 	return nil
-}
-
-func (x *HomeMessage) GetCrowded() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_Crowded); ok {
-			return x.Crowded
-		}
-	}
-	return false
-}
-
-func (x *HomeMessage) GetSilent() *SilentPeers {
-	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_Silent); ok {
-			return x.Silent
-		}
-	}
-	return nil
-}
-
-func (x *HomeMessage) GetHold() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_Hold); ok {
-			return x.Hold
-		}
-	}
-	return false
-}
-
-func (x *HomeMessage) GetStalled() uint64 {
-	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_Stalled); ok {
-			return x.Stalled
-		}
-	}
-	return 0
 }
 
 func (x *HomeMessage) GetRelayed() *RelayParcel {
 	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_Relayed); ok {
-			return x.Relayed
-		}
+		return x.Relayed
 	}
 	return nil
 }
 
-func (x *HomeMessage) GetTestifySince() uint64 {
+func (x *HomeMessage) GetFetch() *StreamCall {
 	if x != nil {
-		if x, ok := x.Kind.(*HomeMessage_TestifySince); ok {
-			return x.TestifySince
-		}
+		return x.Fetch
 	}
-	return 0
+	return nil
 }
 
-type isHomeMessage_Kind interface {
-	isHomeMessage_Kind()
-}
-
-type HomeMessage_Record struct {
-	Record *SwitchRecord `protobuf:"bytes,1,opt,name=record,proto3,oneof"`
-}
-
-type HomeMessage_Refusal struct {
-	Refusal *ReportRefusal `protobuf:"bytes,2,opt,name=refusal,proto3,oneof"`
-}
-
-type HomeMessage_Resume struct {
-	// The home, which had refused a report as stale, takes reports again.
-	Resume bool `protobuf:"varint,3,opt,name=resume,proto3,oneof"`
-}
-
-type HomeMessage_EpochNews struct {
-	// Comes before any record of the epochs that it starts.
-	EpochNews *EpochNews `protobuf:"bytes,4,opt,name=epoch_news,json=epochNews,proto3,oneof"`
-}
-
-type HomeMessage_Decision struct {
-	Decision *Decision `protobuf:"bytes,5,opt,name=decision,proto3,oneof"`
-}
-
-type HomeMessage_Crowded struct {
-	// Whether the cluster has far more than its promised load, so that a late
-	// receipt is no reason to try other homes. Sent when it changes; at first
-	// it is false.
-	Crowded bool `protobuf:"varint,6,opt,name=crowded,proto3,oneof"`
-}
-
-type HomeMessage_Silent struct {
-	Silent *SilentPeers `protobuf:"bytes,7,opt,name=silent,proto3,oneof"`
-}
-
-type HomeMessage_Hold struct {
-	// Whether the switch should keep its changes unsigned, unless a link has gone
-	// down, because the home has a queue. Sent when it changes; at first it is
-	// false. It counts only from the favourite, while the cluster is crowded.
-	Hold bool `protobuf:"varint,8,opt,name=hold,proto3,oneof"`
-}
-
-type HomeMessage_Stalled struct {
-	// The seq of a report that another home has spread, and that waits only for
-	// a leader. This home wants no copy of the reports up to that one until they
-	// have waited for twice the usual time.
-	Stalled uint64 `protobuf:"varint,9,opt,name=stalled,proto3,oneof"`
-}
-
-type HomeMessage_Relayed struct {
-	// The answer to a relayed poll.
-	Relayed *RelayParcel `protobuf:"bytes,10,opt,name=relayed,proto3,oneof"`
-}
-
-type HomeMessage_TestifySince struct {
-	// The home does not know the switch's roster, and asks for the changes that the switch has followed since this epoch.
-	TestifySince uint64 `protobuf:"varint,11,opt,name=testify_since,json=testifySince,proto3,oneof"`
-}
-
-func (*HomeMessage_Record) isHomeMessage_Kind() {}
-
-func (*HomeMessage_Refusal) isHomeMessage_Kind() {}
-
-func (*HomeMessage_Resume) isHomeMessage_Kind() {}
-
-func (*HomeMessage_EpochNews) isHomeMessage_Kind() {}
-
-func (*HomeMessage_Decision) isHomeMessage_Kind() {}
-
-func (*HomeMessage_Crowded) isHomeMessage_Kind() {}
-
-func (*HomeMessage_Silent) isHomeMessage_Kind() {}
-
-func (*HomeMessage_Hold) isHomeMessage_Kind() {}
-
-func (*HomeMessage_Stalled) isHomeMessage_Kind() {}
-
-func (*HomeMessage_Relayed) isHomeMessage_Kind() {}
-
-func (*HomeMessage_TestifySince) isHomeMessage_Kind() {}
-
-// SilentPeers asks for a copy of every report that goes to one of these
-// controllers, which the home does not hear from. It lists at most f, and is
-// empty unless one of them is the controller that the home was asked to mind.
-// It holds until the next; at first it is empty.
-type SilentPeers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []uint32               `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
+// StreamCall says that the controller has more for the switch than datagrams hold. The
+// switch sends a message on a stream, and is answered there.
+type StreamCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The switch's queries that are still to be answered, which it repeats.
+	Queries       []*RecordQuery `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SilentPeers) Reset() {
-	*x = SilentPeers{}
+func (x *StreamCall) Reset() {
+	*x = StreamCall{}
 	mi := &file_cairn_v1_switch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SilentPeers) String() string {
+func (x *StreamCall) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SilentPeers) ProtoMessage() {}
+func (*StreamCall) ProtoMessage() {}
 
-func (x *SilentPeers) ProtoReflect() protoreflect.Message {
+func (x *StreamCall) ProtoReflect() protoreflect.Message {
 	mi := &file_cairn_v1_switch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1013,21 +832,21 @@ func (x *SilentPeers) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SilentPeers.ProtoReflect.Descriptor instead.
-func (*SilentPeers) Descriptor() ([]byte, []int) {
+// Deprecated: Use StreamCall.ProtoReflect.Descriptor instead.
+func (*StreamCall) Descriptor() ([]byte, []int) {
 	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *SilentPeers) GetMembers() []uint32 {
+func (x *StreamCall) GetQueries() []*RecordQuery {
 	if x != nil {
-		return x.Members
+		return x.Queries
 	}
 	return nil
 }
 
 // SwitchRecord proves facts about a switch at one version. Every record proves
 // the stream, and so is a receipt. A home sends one:
-//   - first, with the switch's own enrolment;
+//   - to a switch that is unenrolled, with its own enrolment;
 //   - when a report that it was sent commits, with the ports of its link-ups;
 //   - when the epoch changes, or its version differs from the switch's Holdings;
 //   - in answer to a query.
@@ -1842,7 +1661,7 @@ type RelayParcel struct {
 	// Each switch that hands a poll on adds its own number for the link that it came
 	// by, and takes that off the answer.
 	Path []uint32 `protobuf:"varint,1,rep,packed,name=path,proto3" json:"path,omitempty"`
-	// An encoded SignedPoll, or an encoded PollAnswer.
+	// An encoded SignedPoll, or an encoded HomeMessage.
 	Content []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
 	// The poll may take other ways than the shortest, on which a liar may sit.
 	Explores bool `protobuf:"varint,3,opt,name=explores,proto3" json:"explores,omitempty"`
@@ -1910,7 +1729,7 @@ func (x *RelayParcel) GetTurn() uint32 {
 	return 0
 }
 
-// SignedPoll is an encoded Poll, with the key of the switch that signed it.
+// SignedPoll is an encoded SwitchMessage, with the key of the switch that signed it.
 type SignedPoll struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1971,166 +1790,34 @@ func (x *SignedPoll) GetPoll() []byte {
 	return nil
 }
 
-// Poll is all that a switch has to say. Its answer depends on nothing sent before.
-type Poll struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest epoch that the switch knows.
-	Epoch uint64    `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Holds *Holdings `protobuf:"bytes,2,opt,name=holds,proto3" json:"holds,omitempty"`
-	// The switch has yet to be proved its own enrolment.
-	Unenrolled bool `protobuf:"varint,3,opt,name=unenrolled,proto3" json:"unenrolled,omitempty"`
-	// Log entries: the oldest reports that lack a receipt, and any contest.
-	Entries [][]byte       `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	Queries []*RecordQuery `protobuf:"bytes,5,rep,name=queries,proto3" json:"queries,omitempty"`
-	// The version of the newest decision that it has taken. Unset if it takes none.
-	Decided       *uint64 `protobuf:"varint,6,opt,name=decided,proto3,oneof" json:"decided,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Poll) Reset() {
-	*x = Poll{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Poll) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Poll) ProtoMessage() {}
-
-func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Poll.ProtoReflect.Descriptor instead.
-func (*Poll) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *Poll) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Poll) GetHolds() *Holdings {
-	if x != nil {
-		return x.Holds
-	}
-	return nil
-}
-
-func (x *Poll) GetUnenrolled() bool {
-	if x != nil {
-		return x.Unenrolled
-	}
-	return false
-}
-
-func (x *Poll) GetEntries() [][]byte {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-func (x *Poll) GetQueries() []*RecordQuery {
-	if x != nil {
-		return x.Queries
-	}
-	return nil
-}
-
-func (x *Poll) GetDecided() uint64 {
-	if x != nil && x.Decided != nil {
-		return *x.Decided
-	}
-	return 0
-}
-
-// PollAnswer holds only what proves itself: changes of epoch, records and a decision.
-type PollAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Messages      []*HomeMessage         `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PollAnswer) Reset() {
-	*x = PollAnswer{}
-	mi := &file_cairn_v1_switch_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PollAnswer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PollAnswer) ProtoMessage() {}
-
-func (x *PollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_switch_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PollAnswer.ProtoReflect.Descriptor instead.
-func (*PollAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_switch_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *PollAnswer) GetMessages() []*HomeMessage {
-	if x != nil {
-		return x.Messages
-	}
-	return nil
-}
-
 var File_cairn_v1_switch_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\x88\x03\n" +
-	"\rSwitchMessage\x12-\n" +
-	"\x05hello\x18\x01 \x01(\v2\x15.cairn.v1.SwitchHelloH\x00R\x05hello\x12\x18\n" +
-	"\x06report\x18\x02 \x01(\fH\x00R\x06report\x12-\n" +
-	"\x05query\x18\x03 \x01(\v2\x15.cairn.v1.RecordQueryH\x00R\x05query\x12\x14\n" +
-	"\x04mind\x18\x04 \x01(\rH\x00R\x04mind\x12*\n" +
-	"\x05holds\x18\a \x01(\v2\x12.cairn.v1.HoldingsH\x00R\x05holds\x121\n" +
-	"\arelayed\x18\b \x01(\v2\x15.cairn.v1.RelayParcelH\x00R\arelayed\x12\x1a\n" +
-	"\acontest\x18\t \x01(\fH\x00R\acontest\x123\n" +
-	"\ttestimony\x18\n" +
-	" \x01(\v2\x13.cairn.v1.TestimonyH\x00R\ttestimony\x12\x12\n" +
-	"\x04copy\x18\x05 \x01(\bR\x04copy\x12\x1d\n" +
+	"\x15cairn/v1/switch.proto\x12\bcairn.v1\x1a\x13cairn/v1/cert.proto\x1a\x17cairn/v1/decision.proto\x1a\x17cairn/v1/evidence.proto\"\xd8\x03\n" +
+	"\rSwitchMessage\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
+	"\x05holds\x18\x02 \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x1e\n" +
 	"\n" +
-	"waited_for\x18\x06 \x01(\rR\twaitedForB\x06\n" +
-	"\x04kind\"\x99\x01\n" +
-	"\vSwitchHello\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\binstalls\x18\x02 \x01(\bR\binstalls\x12\x16\n" +
-	"\x06newest\x18\t \x01(\fR\x06newest\x12(\n" +
-	"\x05holds\x18\n" +
-	" \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x16\n" +
-	"\x06roster\x18\v \x01(\fR\x06roster\"T\n" +
+	"unenrolled\x18\x03 \x01(\bR\n" +
+	"unenrolled\x12\x18\n" +
+	"\areports\x18\x04 \x03(\fR\areports\x12\x14\n" +
+	"\x05order\x18\x05 \x03(\rR\x05order\x12/\n" +
+	"\aqueries\x18\x06 \x03(\v2\x15.cairn.v1.RecordQueryR\aqueries\x12\x1d\n" +
+	"\adecided\x18\a \x01(\x04H\x00R\adecided\x88\x01\x01\x12\x18\n" +
+	"\abacklog\x18\b \x01(\rR\abacklog\x12+\n" +
+	"\x05probe\x18\t \x01(\v2\x15.cairn.v1.SwitchProbeR\x05probe\x12\x18\n" +
+	"\acontest\x18\n" +
+	" \x01(\fR\acontest\x12\x16\n" +
+	"\x06newest\x18\v \x01(\fR\x06newest\x121\n" +
+	"\ttestimony\x18\f \x01(\v2\x13.cairn.v1.TestimonyR\ttestimony\x12/\n" +
+	"\arelayed\x18\r \x01(\v2\x15.cairn.v1.RelayParcelR\arelayedB\n" +
+	"\n" +
+	"\b_decided\"Q\n" +
+	"\vSwitchProbe\x12\x12\n" +
+	"\x04sent\x18\x01 \x01(\x06R\x04sent\x12\x16\n" +
+	"\x06roster\x18\x02 \x01(\fR\x06roster\x12\x16\n" +
+	"\x06header\x18\x03 \x01(\fR\x06header\"T\n" +
 	"\bHoldings\x12\x16\n" +
 	"\x06wiring\x18\x01 \x01(\fR\x06wiring\x12\x1c\n" +
 	"\tconvicted\x18\x02 \x03(\rR\tconvicted\x12\x12\n" +
@@ -2155,24 +1842,25 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xd7\x03\n" +
-	"\vHomeMessage\x120\n" +
-	"\x06record\x18\x01 \x01(\v2\x16.cairn.v1.SwitchRecordH\x00R\x06record\x123\n" +
-	"\arefusal\x18\x02 \x01(\v2\x17.cairn.v1.ReportRefusalH\x00R\arefusal\x12\x18\n" +
-	"\x06resume\x18\x03 \x01(\bH\x00R\x06resume\x124\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xbc\x03\n" +
+	"\vHomeMessage\x12\x12\n" +
+	"\x04echo\x18\x01 \x01(\x06R\x04echo\x12\x16\n" +
+	"\x06credit\x18\x02 \x01(\rR\x06credit\x12\x1f\n" +
+	"\vshow_newest\x18\x03 \x01(\bR\n" +
+	"showNewest\x12(\n" +
+	"\rtestify_since\x18\x04 \x01(\x04H\x00R\ftestifySince\x88\x01\x01\x122\n" +
 	"\n" +
-	"epoch_news\x18\x04 \x01(\v2\x13.cairn.v1.EpochNewsH\x00R\tepochNews\x120\n" +
-	"\bdecision\x18\x05 \x01(\v2\x12.cairn.v1.DecisionH\x00R\bdecision\x12\x1a\n" +
-	"\acrowded\x18\x06 \x01(\bH\x00R\acrowded\x12/\n" +
-	"\x06silent\x18\a \x01(\v2\x15.cairn.v1.SilentPeersH\x00R\x06silent\x12\x14\n" +
-	"\x04hold\x18\b \x01(\bH\x00R\x04hold\x12\x1a\n" +
-	"\astalled\x18\t \x01(\x04H\x00R\astalled\x121\n" +
+	"epoch_news\x18\x05 \x01(\v2\x13.cairn.v1.EpochNewsR\tepochNews\x120\n" +
+	"\arecords\x18\a \x03(\v2\x16.cairn.v1.SwitchRecordR\arecords\x121\n" +
+	"\arefusal\x18\b \x01(\v2\x17.cairn.v1.ReportRefusalR\arefusal\x12.\n" +
+	"\bdecision\x18\t \x01(\v2\x12.cairn.v1.DecisionR\bdecision\x12/\n" +
 	"\arelayed\x18\n" +
-	" \x01(\v2\x15.cairn.v1.RelayParcelH\x00R\arelayed\x12%\n" +
-	"\rtestify_since\x18\v \x01(\x04H\x00R\ftestifySinceB\x06\n" +
-	"\x04kind\"'\n" +
-	"\vSilentPeers\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\rR\amembers\"\x8b\x01\n" +
+	" \x01(\v2\x15.cairn.v1.RelayParcelR\arelayed\x12*\n" +
+	"\x05fetch\x18\v \x01(\v2\x14.cairn.v1.StreamCallR\x05fetchB\x10\n" +
+	"\x0e_testify_since\"=\n" +
+	"\n" +
+	"StreamCall\x12/\n" +
+	"\aqueries\x18\x01 \x03(\v2\x15.cairn.v1.RecordQueryR\aqueries\"\x8b\x01\n" +
 	"\fSwitchRecord\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\rR\x06switch\x12+\n" +
@@ -2240,21 +1928,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"SignedPoll\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x12\n" +
-	"\x04poll\x18\x03 \x01(\fR\x04poll\"\xdc\x01\n" +
-	"\x04Poll\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
-	"\x05holds\x18\x02 \x01(\v2\x12.cairn.v1.HoldingsR\x05holds\x12\x1e\n" +
-	"\n" +
-	"unenrolled\x18\x03 \x01(\bR\n" +
-	"unenrolled\x12\x18\n" +
-	"\aentries\x18\x04 \x03(\fR\aentries\x12/\n" +
-	"\aqueries\x18\x05 \x03(\v2\x15.cairn.v1.RecordQueryR\aqueries\x12\x1d\n" +
-	"\adecided\x18\x06 \x01(\x04H\x00R\adecided\x88\x01\x01B\n" +
-	"\n" +
-	"\b_decided\"?\n" +
-	"\n" +
-	"PollAnswer\x121\n" +
-	"\bmessages\x18\x01 \x03(\v2\x15.cairn.v1.HomeMessageR\bmessages*~\n" +
+	"\x04poll\x18\x03 \x01(\fR\x04poll*~\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14REFUSAL_REASON_STALE\x10\x01\x12\x17\n" +
@@ -2278,19 +1952,19 @@ func file_cairn_v1_switch_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_switch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cairn_v1_switch_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cairn_v1_switch_proto_goTypes = []any{
 	(RefusalReason)(0),      // 0: cairn.v1.RefusalReason
 	(FenceKind)(0),          // 1: cairn.v1.FenceKind
 	(*SwitchMessage)(nil),   // 2: cairn.v1.SwitchMessage
-	(*SwitchHello)(nil),     // 3: cairn.v1.SwitchHello
+	(*SwitchProbe)(nil),     // 3: cairn.v1.SwitchProbe
 	(*Holdings)(nil),        // 4: cairn.v1.Holdings
 	(*RecordQuery)(nil),     // 5: cairn.v1.RecordQuery
 	(*RecordScope)(nil),     // 6: cairn.v1.RecordScope
 	(*FlowSpan)(nil),        // 7: cairn.v1.FlowSpan
 	(*PortSpan)(nil),        // 8: cairn.v1.PortSpan
 	(*HomeMessage)(nil),     // 9: cairn.v1.HomeMessage
-	(*SilentPeers)(nil),     // 10: cairn.v1.SilentPeers
+	(*StreamCall)(nil),      // 10: cairn.v1.StreamCall
 	(*SwitchRecord)(nil),    // 11: cairn.v1.SwitchRecord
 	(*ReportRefusal)(nil),   // 12: cairn.v1.ReportRefusal
 	(*LinkFrame)(nil),       // 13: cairn.v1.LinkFrame
@@ -2303,50 +1977,45 @@ var file_cairn_v1_switch_proto_goTypes = []any{
 	(*RelayWay)(nil),        // 20: cairn.v1.RelayWay
 	(*RelayParcel)(nil),     // 21: cairn.v1.RelayParcel
 	(*SignedPoll)(nil),      // 22: cairn.v1.SignedPoll
-	(*Poll)(nil),            // 23: cairn.v1.Poll
-	(*PollAnswer)(nil),      // 24: cairn.v1.PollAnswer
-	(*Testimony)(nil),       // 25: cairn.v1.Testimony
-	(*EpochNews)(nil),       // 26: cairn.v1.EpochNews
-	(*Decision)(nil),        // 27: cairn.v1.Decision
-	(*LinkUp)(nil),          // 28: cairn.v1.LinkUp
-	(*End)(nil),             // 29: cairn.v1.End
+	(*Testimony)(nil),       // 23: cairn.v1.Testimony
+	(*EpochNews)(nil),       // 24: cairn.v1.EpochNews
+	(*Decision)(nil),        // 25: cairn.v1.Decision
+	(*LinkUp)(nil),          // 26: cairn.v1.LinkUp
+	(*End)(nil),             // 27: cairn.v1.End
 }
 var file_cairn_v1_switch_proto_depIdxs = []int32{
-	3,  // 0: cairn.v1.SwitchMessage.hello:type_name -> cairn.v1.SwitchHello
-	5,  // 1: cairn.v1.SwitchMessage.query:type_name -> cairn.v1.RecordQuery
-	4,  // 2: cairn.v1.SwitchMessage.holds:type_name -> cairn.v1.Holdings
-	21, // 3: cairn.v1.SwitchMessage.relayed:type_name -> cairn.v1.RelayParcel
-	25, // 4: cairn.v1.SwitchMessage.testimony:type_name -> cairn.v1.Testimony
-	4,  // 5: cairn.v1.SwitchHello.holds:type_name -> cairn.v1.Holdings
-	6,  // 6: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
-	8,  // 7: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
-	7,  // 8: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
-	11, // 9: cairn.v1.HomeMessage.record:type_name -> cairn.v1.SwitchRecord
+	4,  // 0: cairn.v1.SwitchMessage.holds:type_name -> cairn.v1.Holdings
+	5,  // 1: cairn.v1.SwitchMessage.queries:type_name -> cairn.v1.RecordQuery
+	3,  // 2: cairn.v1.SwitchMessage.probe:type_name -> cairn.v1.SwitchProbe
+	23, // 3: cairn.v1.SwitchMessage.testimony:type_name -> cairn.v1.Testimony
+	21, // 4: cairn.v1.SwitchMessage.relayed:type_name -> cairn.v1.RelayParcel
+	6,  // 5: cairn.v1.RecordQuery.scope:type_name -> cairn.v1.RecordScope
+	8,  // 6: cairn.v1.RecordScope.ports:type_name -> cairn.v1.PortSpan
+	7,  // 7: cairn.v1.RecordScope.flows:type_name -> cairn.v1.FlowSpan
+	24, // 8: cairn.v1.HomeMessage.epoch_news:type_name -> cairn.v1.EpochNews
+	11, // 9: cairn.v1.HomeMessage.records:type_name -> cairn.v1.SwitchRecord
 	12, // 10: cairn.v1.HomeMessage.refusal:type_name -> cairn.v1.ReportRefusal
-	26, // 11: cairn.v1.HomeMessage.epoch_news:type_name -> cairn.v1.EpochNews
-	27, // 12: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
-	10, // 13: cairn.v1.HomeMessage.silent:type_name -> cairn.v1.SilentPeers
-	21, // 14: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
+	25, // 11: cairn.v1.HomeMessage.decision:type_name -> cairn.v1.Decision
+	21, // 12: cairn.v1.HomeMessage.relayed:type_name -> cairn.v1.RelayParcel
+	10, // 13: cairn.v1.HomeMessage.fetch:type_name -> cairn.v1.StreamCall
+	5,  // 14: cairn.v1.StreamCall.queries:type_name -> cairn.v1.RecordQuery
 	6,  // 15: cairn.v1.SwitchRecord.scope:type_name -> cairn.v1.RecordScope
 	0,  // 16: cairn.v1.ReportRefusal.reason:type_name -> cairn.v1.RefusalReason
 	14, // 17: cairn.v1.LinkFrame.offer:type_name -> cairn.v1.SignedLinkOffer
-	28, // 18: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
+	26, // 18: cairn.v1.LinkFrame.accept:type_name -> cairn.v1.LinkUp
 	17, // 19: cairn.v1.LinkFrame.keep_alive:type_name -> cairn.v1.LinkKeepAlive
 	16, // 20: cairn.v1.LinkFrame.saved:type_name -> cairn.v1.LinkSaved
 	19, // 21: cairn.v1.LinkFrame.relay:type_name -> cairn.v1.RelayFrame
-	29, // 22: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
-	29, // 23: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
+	27, // 22: cairn.v1.LinkOffer.from:type_name -> cairn.v1.End
+	27, // 23: cairn.v1.LinkSaved.to:type_name -> cairn.v1.End
 	18, // 24: cairn.v1.LinkKeepAlive.greeting:type_name -> cairn.v1.LinkGreeting
 	1,  // 25: cairn.v1.LinkGreeting.fence:type_name -> cairn.v1.FenceKind
 	20, // 26: cairn.v1.RelayFrame.way:type_name -> cairn.v1.RelayWay
-	4,  // 27: cairn.v1.Poll.holds:type_name -> cairn.v1.Holdings
-	5,  // 28: cairn.v1.Poll.queries:type_name -> cairn.v1.RecordQuery
-	9,  // 29: cairn.v1.PollAnswer.messages:type_name -> cairn.v1.HomeMessage
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_switch_proto_init() }
@@ -2357,29 +2026,8 @@ func file_cairn_v1_switch_proto_init() {
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_decision_proto_init()
 	file_cairn_v1_evidence_proto_init()
-	file_cairn_v1_switch_proto_msgTypes[0].OneofWrappers = []any{
-		(*SwitchMessage_Hello)(nil),
-		(*SwitchMessage_Report)(nil),
-		(*SwitchMessage_Query)(nil),
-		(*SwitchMessage_Mind)(nil),
-		(*SwitchMessage_Holds)(nil),
-		(*SwitchMessage_Relayed)(nil),
-		(*SwitchMessage_Contest)(nil),
-		(*SwitchMessage_Testimony)(nil),
-	}
-	file_cairn_v1_switch_proto_msgTypes[7].OneofWrappers = []any{
-		(*HomeMessage_Record)(nil),
-		(*HomeMessage_Refusal)(nil),
-		(*HomeMessage_Resume)(nil),
-		(*HomeMessage_EpochNews)(nil),
-		(*HomeMessage_Decision)(nil),
-		(*HomeMessage_Crowded)(nil),
-		(*HomeMessage_Silent)(nil),
-		(*HomeMessage_Hold)(nil),
-		(*HomeMessage_Stalled)(nil),
-		(*HomeMessage_Relayed)(nil),
-		(*HomeMessage_TestifySince)(nil),
-	}
+	file_cairn_v1_switch_proto_msgTypes[0].OneofWrappers = []any{}
+	file_cairn_v1_switch_proto_msgTypes[7].OneofWrappers = []any{}
 	file_cairn_v1_switch_proto_msgTypes[11].OneofWrappers = []any{
 		(*LinkFrame_Offer)(nil),
 		(*LinkFrame_Accept)(nil),
@@ -2387,14 +2035,13 @@ func file_cairn_v1_switch_proto_init() {
 		(*LinkFrame_Saved)(nil),
 		(*LinkFrame_Relay)(nil),
 	}
-	file_cairn_v1_switch_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_switch_proto_rawDesc), len(file_cairn_v1_switch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
