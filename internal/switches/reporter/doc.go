@@ -5,18 +5,16 @@
 //
 // The machine learns its number and last boot from a home's proof, and claims the next boot: it signs a
 // report with a random nonce, and one with the links on which it has shaken hands meanwhile. It signs no
-// more until a receipt shows both. Then each change is signed as soon as the window has room and some
-// home will take it. Until then changes wait, the newer replacing
+// more until a receipt shows both. Then each change is signed as soon as the window has room and there
+// is credit. Until then changes wait, the newer replacing
 // the older, and ports go before flows. A receipt must show the running hash of what was signed.
 //
-// # Homes
+// # Delivery
 //
-// A switch has f+1 homes. A report goes to the favourite, and to the others too if that one refuses or
-// has not answered in time: see [Patience]. The favourite is the nearest home, until it is late and another
-// answers first. Then reports go to both, until the nearest answers first again. A home that says that the
-// favourite is silent gets them at once, and one that says a report waits only for a leader gets it later.
-// [Chooser] holds these rules. Only proofs move the machine. A refusal, which has none, holds back only
-// what is sent to the home that gave it.
+// There are no sessions: each message says all that its answer depends on, and any may be lost, repeated or overtaken. A
+// report goes at once to f+1 controllers, which are usually the switch's homes. The first is its carrier, and the others stand by.
+// One timer runs while the switch waits, for a receipt or for credit. When it runs out, all that waits is sent again with
+// the next controller as the carrier. The type courier holds these rules. Only proofs move the rest of the machine.
 //
 // # Relaying
 //
@@ -25,8 +23,8 @@
 //
 // # Overload
 //
-// While a receipt is late, or the favourite in a crowded cluster says to hold, changes wait unsigned. Only a
-// link-down is signed, with what can go along, and a report that is already full of flows.
+// While a receipt is late, or the carrier gives no credit, changes wait unsigned. Only a link-down
+// is signed, with what can go along, and a heartbeat. A report that is already full of flows waits only for credit.
 //
 // # Links
 //

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -17,13 +18,18 @@ type holdings struct {
 	now, told *pb.Holdings
 	// differ is since when the two have.
 	differ time.Time
+	// epoch is the one that the homes were last told.
+	epoch uint64
+	// convicted is from the version standingsAt.
+	convicted   []ident.Member
+	standingsAt stamp
 }
 
 // holds returns what the switch has been proved.
 func (m *Machine) holds() *pb.Holdings {
 	was := m.holdings.now
 	wiring, boot := was.GetWiring(), uint64(0)
-	if w := &m.wiring; m.config.Fences && (w.review || was == nil) {
+	if w := &m.wiring; m.config.Fences && (w.wires != nil || m.stream.booted) && (w.review || wiring == nil) {
 		var digest receipt.WiringDigest
 		for _, wire := range w.wires {
 			digest.Add(wire, m.peers.keys[wire.Peer].generation, w.neighbours[wire.Peer].revoked)
@@ -36,7 +42,7 @@ func (m *Machine) holds() *pb.Holdings {
 		boot = m.stream.last.at.Boot
 	}
 	var convicted []uint32
-	for _, id := range m.homes.choice.convicted {
+	for _, id := range m.holdings.convicted {
 		convicted = append(convicted, uint32(id))
 	}
 	if was == nil || boot != was.Boot || !bytes.Equal(wiring, was.Wiring) || !slices.Equal(convicted, was.Convicted) {
@@ -48,13 +54,11 @@ func (m *Machine) holds() *pb.Holdings {
 	return m.holdings.now
 }
 
-// tellHoldings tells the homes of a change. While neighbours are unproved more is about to come, so it waits a little.
+// reviewHoldings notes a change for the homes. While neighbours are unproved more is about to come, so it waits a little.
 // But no home proves a neighbour that has left the plan again, so it does not wait for long.
-func (m *Machine) tellHoldings() {
-	if holds := m.holds(); holds != m.holdings.told && (m.wiring.unproved == 0 || m.due(m.holdings.differ.Add(wiringAgain))) {
-		m.holdings.told = holds
-		for _, h := range m.homes.all {
-			m.out.Send = append(m.out.Send, Envelope{h.id, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Holds{Holds: holds}}})
-		}
+func (m *Machine) reviewHoldings() {
+	h, epoch := &m.holdings, m.lineage.Roster().Epoch
+	if holds := m.holds(); epoch != h.epoch || holds != h.told && (m.wiring.unproved == 0 || m.due(h.differ.Add(wiringAgain))) {
+		h.told, h.epoch, m.outbox.news = holds, epoch, true
 	}
 }

@@ -37,18 +37,16 @@ type Config struct {
 // Effects is what the driver must do. Its slices are good until the next call of the machine, and
 // the messages and frames in them for ever.
 type Effects struct {
-	// Send is in order for each home. If a message is lost, the driver must call Disconnected.
+	// Send may be lost, repeated or reordered on its way.
 	Send   []Envelope
 	Frames []Frame
-	// Homes, if not nil, lists the controllers to keep connections to from now on.
+	// Homes, if not nil, lists the switch's homes from now on. It is set whenever the roster changes.
 	Homes []*cert.Member
-	// Scout is the one among them that is only being tried, or 0.
-	Scout ident.Member
 	// Lineage, if not nil, has grown and should be stored.
 	Lineage *cert.Lineage
 	// Gates, if not nil, has all that are to be open, in the order of their ports.
 	Gates []Gate
-	// Answers has encoded pb.PollAnswers from the neighbours, for Machine.ReceiveAnswer. They may be anything.
+	// Answers has encoded pb.HomeMessages from the neighbours, for Machine.ReceiveAnswer. They may be anything.
 	Answers [][]byte
 	// List asks for a call of Machine.ListPorts, and then for one of ListFlows, which may come much later.
 	// The first Flush does.
@@ -57,10 +55,12 @@ type Effects struct {
 	Wake time.Time
 }
 
-// Envelope is a message and the home that it is for.
+// Envelope is a message and the controller that it is for.
 type Envelope struct {
 	To      ident.Member
 	Message *pb.SwitchMessage
+	// Stream says that the message or its answer is too large for datagrams.
+	Stream bool
 }
 
 // Frame is an encoded pb.LinkFrame and the port to send it from.
@@ -80,16 +80,20 @@ type Machine struct {
 	out          Effects
 
 	stream stream
-	homes  homeSet
 	ports  portSet
 	peers  peerSet
 	flows  flowTable
 	survey survey
 	wiring wiringWatch
 
+	courier  courier
+	outbox   outbox
 	holdings holdings
 	contest  contest
 	relaying relaying
+	// decided is the newest decision that the driver has taken, and decidedAt when.
+	decided   stamp
+	decidedAt time.Time
 }
 
 // New returns a machine that knows nothing of its switch yet.
@@ -102,7 +106,8 @@ func New(now time.Time, config Config) *Machine {
 	m.random = rand.New(m.entropy)
 	m.ports.named, m.peers.keys = map[string]*port{}, map[ident.Switch]peerKey{}
 	m.flows.index, m.flows.queued = map[string]int{}, map[string]*flowChange{}
-	m.homes.lonelySince = now
+	m.courier = courier{random: m.random, credit: RestingCredit, phase: now.Add(-time.Duration(m.random.Int64N(int64(time.Hour))))}
+	m.pace()
 	m.relaying = relaying{m: m, node: relay.New(&m.relaying, m.random)}
 	m.chooseHomes()
 	m.flows.listing.wanted = true
@@ -112,24 +117,25 @@ func New(now time.Time, config Config) *Machine {
 // Flush runs the timers, signs what it may, and returns the effects of all calls since the last Flush.
 func (m *Machine) Flush(now time.Time) Effects {
 	m.now = now
+	retry := m.courier.tick(now)
 	role, roleWake := m.relaying.role()
-	m.remeasure()
 	m.tickPorts()
 	m.askAboutPeers()
 	m.tickSurvey()
 	listingWake := m.tickListing()
-	m.tellHoldings()
+	m.reviewHoldings()
 	wiringWake := m.tickWiring()
 	if m.flows.listing.complete {
 		m.tickStream()
 	}
 	m.signReports()
-	m.sendReports()
-	m.tickScout()
-	contestWake := m.tickContest()
+	m.send(retry)
 	relayWake := m.relaying.flush(role)
+	for _, e := range m.out.Send {
+		m.complete(e.Message)
+	}
 	out := m.out
-	out.Wake = earliest(m.homesWake(), m.ports.wake, m.surveyWake(), m.streamWake(), listingWake, wiringWake, roleWake, relayWake, contestWake)
+	out.Wake = earliest(m.courier.wake(), m.ports.wake, m.surveyWake(), m.streamWake(), listingWake, wiringWake, roleWake, relayWake)
 	m.out = Effects{Send: out.Send[:0], Frames: out.Frames[:0]}
 	return out
 }
@@ -138,9 +144,9 @@ func (m *Machine) Flush(now time.Time) Effects {
 func (m *Machine) Status() Status {
 	s := &m.stream
 	return Status{
-		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.homes.connected(),
-		Starved: m.due(m.starvedAt()),
-		Late:    m.late() || m.blocked(),
+		Booted: s.booted, Switch: s.id, Saved: s.saved.Position, Unconfirmed: len(s.window), Connected: m.courier.inReach(m.courier.homes),
+		Starved: m.courier.waits && m.courier.tries > 0 && !m.courier.reachesHonest(),
+		Late:    m.late() || !s.enrolled || m.outbox.backlog > 0,
 		Settled: m.settled(),
 	}
 }
@@ -187,6 +193,8 @@ func earliest(times ...time.Time) (first time.Time) {
 	}
 	return first
 }
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // doubled returns base, doubled n times, but at most limit.
 func doubled(base time.Duration, n int, limit time.Duration) time.Duration {

@@ -12,31 +12,35 @@ import (
 )
 
 // Homes returns the f+1 controllers that the switch with this key reports to.
-//
-// The key picks one in each site, so that a switch has a home nearby wherever it is. The rest, or all
-// if the sites are too many or too uneven for that, are neighbours in a ring that takes one controller
-// from each site in turn. Each convicted home is replaced, by a controller that the key picks too.
 func Homes(roster *cert.Roster, key keys.Public[keys.Switch], convicted []ident.Member) []*cert.Member {
-	ring, want := siteRing(roster), roster.F()+1
-	hash := ident.Sum(key.Bytes())
-	start := int(binary.BigEndian.Uint32(hash[:]) % uint32(len(ring)))
-	ring = slices.Concat(ring[start:], ring[:start])
-	var local []*cert.Member
-	pick := binary.BigEndian.Uint64(hash[8:])
-	for _, site := range coveredSites(roster) {
-		local, pick = append(local, site[pick%uint64(len(site))]), pick/uint64(len(site))
-	}
-	ring = slices.Concat(local, slices.DeleteFunc(ring, func(m *cert.Member) bool { return slices.Contains(local, m) }))
+	return homesAmong(roster, rank(roster, key, convicted))
+}
 
-	isConvicted := func(m *cert.Member) bool { return slices.Contains(convicted, m.ID) }
-	homes := slices.DeleteFunc(slices.Clone(ring[:want]), isConvicted)
-	spares := slices.DeleteFunc(ring[want:], isConvicted)
-	for pick := binary.BigEndian.Uint32(hash[4:]); len(homes) < want && len(spares) > 0; {
-		i := int(pick % uint32(len(spares)))
-		homes = append(homes, spares[i])
-		spares = slices.Delete(spares, i, i+1)
+func homesAmong(roster *cert.Roster, ranked []*cert.Member) []*cert.Member {
+	return slices.Clip(ranked[:min(roster.F()+1, len(ranked))])
+}
+
+// rank orders the controllers that are not convicted, for the switch with this key.
+//
+// It goes by a hash of the key and each controller's number (rendezvous hashing), so a change of the roster leaves the
+// others' order as it was. The first of each site goes to the front, so that a switch has a home nearby wherever it
+// is, unless the sites are too many or too uneven for that.
+func rank(roster *cert.Roster, key keys.Public[keys.Switch], convicted []ident.Member) []*cert.Member {
+	ranked, score := make([]*cert.Member, roster.N()), map[ident.Member]uint64{}
+	for i := range roster.Members {
+		m := &roster.Members[i]
+		hash := ident.Sum(binary.BigEndian.AppendUint32(key.Bytes(), uint32(m.ID)))
+		ranked[i], score[m.ID] = m, binary.BigEndian.Uint64(hash[:])>>1
 	}
-	return homes
+	byScore := func(a, b *cert.Member) int { return cmp.Compare(score[b.ID], score[a.ID]) }
+	for _, site := range coveredSites(roster) {
+		score[slices.MinFunc(site, byScore).ID] |= 1 << 63
+	}
+	slices.SortFunc(ranked, byScore)
+	if len(convicted) >= len(ranked) {
+		return ranked
+	}
+	return slices.DeleteFunc(ranked, func(m *cert.Member) bool { return slices.Contains(convicted, m.ID) })
 }
 
 // MostHomed returns about how many of a network's switches have the busiest controller as a home.
@@ -63,21 +67,4 @@ func coveredSites(roster *cert.Roster) (covered [][]*cert.Member) {
 		covered = append(covered, sites[name])
 	}
 	return covered
-}
-
-// siteRing orders the controllers so that those of each site are evenly spaced.
-func siteRing(roster *cert.Roster) []*cert.Member {
-	size, first := map[string]int{}, map[string]ident.Member{}
-	rank := map[ident.Member]int{}
-	ring := make([]*cert.Member, roster.N())
-	for i := range roster.Members {
-		m := &roster.Members[i]
-		ring[i], rank[m.ID], first[m.Site] = m, size[m.Site], cmp.Or(first[m.Site], m.ID)
-		size[m.Site]++
-	}
-	slices.SortFunc(ring, func(a, b *cert.Member) int {
-		// Each stands at the fraction rank/size of the way round.
-		return cmp.Or(cmp.Compare(rank[a.ID]*size[b.Site], rank[b.ID]*size[a.Site]), cmp.Compare(first[a.Site], first[b.Site]))
-	})
-	return ring
 }

@@ -3,44 +3,64 @@ package reporter
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Receive takes a message from a connected controller. An error means that the controller sent
-// something false or malformed, and that the driver should end the connection.
+// Receive takes a controller's message, but for its decision. An error means that the controller sent something false or malformed.
 func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMessage) error {
 	m.now = now
-	h := m.homes.find(from)
-	if h == nil {
-		return nil
+	if message.Echo != 0 {
+		m.courier.echoed(now, from, now.Sub(time.UnixMicro(int64(message.Echo))))
 	}
-	switch kind := message.GetKind().(type) {
-	case *pb.HomeMessage_Record:
-		return m.receiveRecord(h, kind.Record)
-	case *pb.HomeMessage_Refusal:
-		m.refused(h, kind.Refusal)
-	case *pb.HomeMessage_Relayed:
-		m.relaying.node.HandBack(kind.Relayed)
-	case *pb.HomeMessage_Resume:
-		h.resume(now)
-	case *pb.HomeMessage_Hold:
-		h.hold = kind.Hold
-	case *pb.HomeMessage_Crowded, *pb.HomeMessage_Silent, *pb.HomeMessage_Stalled:
-		m.homes.choice.Hear(from, message)
-	case *pb.HomeMessage_TestifySince:
-		m.stream.witness.askedBy, m.stream.witness.askedSince = from, kind.TestifySince
-		m.testify(from)
-	case *pb.HomeMessage_EpochNews:
-		return m.receiveNews(kind.EpochNews.GetChanges())
+	m.courier.heard(now, from, int(min(message.Credit, math.MaxInt32)))
+	m.bearWitness(from, message)
+	if err := m.receiveProofs(from, message); err != nil {
+		m.courier.giveUpOn(now, from)
+		return err
 	}
-	return nil // A later release may have more to say.
+	if message.Refusal != nil {
+		m.refused(from, message.Refusal)
+	}
+	if message.Relayed != nil {
+		m.relaying.node.HandBack(message.Relayed)
+	}
+	if message.Fetch != nil {
+		m.called(from, message.Fetch)
+	}
+	return nil
+}
+
+// receiveProofs takes the parts of a message that need no trust. From is 0 if the neighbours have brought it.
+func (m *Machine) receiveProofs(from ident.Member, message *pb.HomeMessage) error {
+	if news := message.EpochNews; news != nil {
+		if err := m.receiveNews(news.Changes); err != nil {
+			return err
+		}
+	}
+	for _, record := range message.Records {
+		if err := m.receiveRecord(from, record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Machine) refused(by ident.Member, r *pb.ReportRefusal) {
+	at := evidence.Position{Boot: r.Boot, Seq: r.Seq}
+	// A controller that has no record to give refuses the boot before it is signed.
+	if !m.stream.enrolled || slices.ContainsFunc(m.stream.window, func(r *report) bool { return r.at == at }) {
+		m.observer.Refused(by, r)
+		m.failedBy(by)
+	}
 }
 
 // receiveNews follows changes of membership. Every home sends them.
@@ -70,7 +90,7 @@ func (m *Machine) startAfresh() {
 	m.peers = peerSet{keys: map[ident.Switch]peerKey{}}
 }
 
-func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
+func (m *Machine) receiveRecord(from ident.Member, record *pb.SwitchRecord) error {
 	s := &m.stream
 	c, err := receipt.Peek(record.GetCertificate())
 	if err != nil {
@@ -83,8 +103,6 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 	case s.enrolled && sw != s.id:
 		return fmt.Errorf("the record is of switch %d, not %d", sw, s.id)
 	case !s.enrolled && !slices.Contains(scope.GetEnrolments(), record.Switch):
-		// A home proves the enrolment unasked only when a connection begins.
-		m.ask(h, &pb.RecordQuery{Scope: &pb.RecordScope{Enrolments: []uint32{record.Switch}, Standings: true}})
 		return nil
 	case s.enrolled && !m.wants(scope, at):
 		return nil
@@ -97,14 +115,14 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 		return err
 	}
 	if !s.enrolled {
-		if err := m.enrol(h, sw, facts.Keys); err != nil {
+		if err := m.enrol(from, sw, facts.Keys); err != nil {
 			return err
 		}
 	}
 	if s.newest.before(at) {
 		s.newest, s.header = at, c.Header
 		m.streamSeen(facts.Stream, Receipt{
-			Home: h.id, Epoch: at.epoch, Version: at.version, Root: c.Header.Root,
+			Home: from, Epoch: at.epoch, Version: at.version, Root: c.Header.Root,
 			Position: facts.Stream.Position, Hash: facts.Stream.Hash, Certificate: c.Raw, Scope: scope, Proof: record.Proof,
 		}, c.Header.Time)
 	}
@@ -122,14 +140,13 @@ func (m *Machine) receiveRecord(h *home, record *pb.SwitchRecord) error {
 	return nil
 }
 
-// wants reports whether a record could tell the machine anything new. Two of a report's three
-// receipts do not, and are dropped before any check.
+// wants reports whether a record could tell the machine anything new. One that could not is dropped before any check.
 func (m *Machine) wants(scope *pb.RecordScope, at stamp) bool {
 	s := &m.stream
 	if s.newest.epoch < at.epoch || s.newest.before(at) && len(s.window) > 0 {
 		return true
 	}
-	return scope.GetStandings() && m.homes.standingsAt.before(at) ||
+	return scope.GetStandings() && m.holdings.standingsAt.before(at) ||
 		len(scope.GetEnrolments()) > 0 ||
 		scope.GetFloors() && m.wantsWiring(at) ||
 		scope.GetPorts() != nil && m.ports.unsettled > 0 ||
@@ -137,7 +154,7 @@ func (m *Machine) wants(scope *pb.RecordScope, at stamp) bool {
 }
 
 // enrol takes the switch's number and key generation from the first record that proves them.
-func (m *Machine) enrol(h *home, sw ident.Switch, enrolments []receipt.Key) error {
+func (m *Machine) enrol(from ident.Member, sw ident.Switch, enrolments []receipt.Key) error {
 	own := m.config.Key.Public()
 	i := slices.IndexFunc(enrolments, func(k receipt.Key) bool { return k.Switch == sw && k.Public() == own })
 	if i < 0 {
@@ -145,19 +162,21 @@ func (m *Machine) enrol(h *home, sw ident.Switch, enrolments []receipt.Key) erro
 	}
 	s := &m.stream
 	s.enrolled, s.id, s.generation = true, sw, enrolments[i].Generation
-	// This only saves the first handshakes a wait, so one home is enough.
-	m.ask(h, &pb.RecordQuery{Neighbours: true})
+	m.pace()
+	m.courier.served(m.now, from)
+	// This only saves the first handshakes a wait, so one controller is enough.
+	m.ask(&pb.RecordQuery{Neighbours: true}, false)
 	return nil
 }
 
 func (m *Machine) standingsSeen(at stamp, convicted []ident.Member) {
-	hs := &m.homes
-	if at.before(hs.standingsAt) {
+	h := &m.holdings
+	if at.before(h.standingsAt) {
 		return
 	}
-	hs.standingsAt = at
-	if !slices.Equal(convicted, hs.choice.convicted) {
-		hs.choice.setConvicted(convicted)
+	h.standingsAt = at
+	if !slices.Equal(convicted, h.convicted) {
+		h.convicted = convicted
 		m.chooseHomes()
 	}
 }

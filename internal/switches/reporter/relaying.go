@@ -17,13 +17,13 @@ import (
 )
 
 const (
-	// A switch is cut off once it has had no connection for aloneAfter, or has waited for unservedAfter with too
-	// few to be sure of an honest one. Until its first boot it allows unservedAfter for either.
-	aloneAfter, unservedAfter = time.Second, 5 * time.Second
+	// A switch is cut off once no controller answers, or it has waited for unservedAfter with too few in reach to be
+	// sure of an honest one. It also allows them that long from its start.
+	unservedAfter = 5 * time.Second
 	// A carrier has had a receipt within proofHolds. While it is asked for a way, it signs a heartbeat
 	// to have another after proofRenewal. So nobody offers a way for long while there is no quorum.
 	proofRenewal, proofHolds = 8 * time.Second, 12 * time.Second
-	// A switch that has had no connection carries nothing for a time that grows with its number, and thus with
+	// A switch that has started, or was cut off, carries nothing for a time that grows with its number, and thus with
 	// the network: up to a minute, in which its neighbours' own calls are likely to get through.
 	settlePerSwitch, settleLimit = 500 * time.Microsecond, time.Minute
 	// A switch polls every pollSoon while it waits, and for busyFor after a decision. Otherwise it polls every pollForRules
@@ -43,13 +43,12 @@ type relaying struct {
 
 	cutOff bool
 	// known and saved are the machine's newest version and receipt at the last look. provedAt is when a home, and not a neighbour,
-	// last brought a receipt, and steadySince since when there has been a connection.
+	// last brought a receipt, and steadySince since when the switch has not been cut off.
 	known                 stamp
 	saved                 evidence.Position
 	provedAt, steadySince time.Time
-	// answeredAt is when a poll was last answered, and decidedAt when a decision was last taken.
-	answeredAt, decidedAt time.Time
-	decided               stamp
+	// answeredAt is when a poll was last answered.
+	answeredAt time.Time
 	// signed is the newest report at the last look.
 	signed link
 	// queries go in each poll until an answer has a record. The first asked of them have been in one.
@@ -59,19 +58,17 @@ type relaying struct {
 
 // role works out the switch's part, and returns when time alone may change it.
 func (r *relaying) role() (relay.Role, time.Time) {
-	m, hs, s := r.m, &r.m.homes, &r.m.stream
+	m, s := r.m, &r.m.stream
 	proved := r.known != s.newest
 	if proved && r.saved != s.saved.Position {
 		r.provedAt = m.now
 	}
 	r.known, r.saved = s.newest, s.saved.Position
-	if !hs.lonelySince.IsZero() {
-		r.steadySince = time.Time{}
-	} else if r.steadySince.IsZero() {
+	if r.cutOff || r.steadySince.IsZero() {
 		r.steadySince = m.now
 	}
 	cutAt := r.cutOffAt()
-	if r.cutOff = m.due(cutAt) || r.cutOff && !proved && hs.connected() <= m.lineage.Roster().F(); r.cutOff {
+	if r.cutOff = m.due(cutAt) || r.cutOff && !proved && !m.courier.reachesHonest(); r.cutOff {
 		return relay.CutOff, time.Time{}
 	}
 	if r.queries, r.asked, r.answeredAt = nil, 0, (time.Time{}); !s.booted || r.steadySince.IsZero() || !r.node.Asked(m.now) {
@@ -89,24 +86,23 @@ func (r *relaying) role() (relay.Role, time.Time) {
 
 // cutOffAt returns when the switch is cut off if nothing changes, or zero.
 func (r *relaying) cutOffAt() time.Time {
-	m, hs := r.m, &r.m.homes
-	switch since := m.waitingSince(); {
-	case hs.connected() == 0 && m.stream.bootedAt.IsZero():
-		return hs.lonelySince.Add(unservedAfter)
-	case hs.connected() == 0:
-		return hs.lonelySince.Add(aloneAfter)
-	case hs.connected() <= m.lineage.Roster().F() && !since.IsZero():
-		return since.Add(unservedAfter)
+	switch c := &r.m.courier; {
+	case c.alone() && r.m.stream.bootedAt.IsZero():
+		return r.m.started.Add(unservedAfter)
+	case c.alone():
+		return r.m.now
+	case c.waits && !c.reachesHonest():
+		return c.since.Add(unservedAfter)
 	}
 	return time.Time{}
 }
 
-// room returns how many unconfirmed reports some home, or else the neighbours, would take.
+// room returns how many more bytes of reports the switch may sign. What the neighbours say of credit proves nothing, and a poll has its own bound.
 func (m *Machine) room() int {
 	if r := &m.relaying; r.cutOff && m.now.Sub(r.answeredAt) < answerHolds {
-		return evidence.Window
+		return evidence.MaxReportSize
 	}
-	return m.homes.room(m.now)
+	return m.courier.credit - m.stream.unsaved
 }
 
 // flush has the node send what is due, and returns when to call it again.
@@ -118,7 +114,7 @@ func (r *relaying) flush(role relay.Role) time.Time {
 	}
 	switch {
 	case !r.cutOff:
-	case len(m.stream.window) > 0 || m.blocked() || len(r.queries) > 0 || m.now.Sub(r.decidedAt) < busyFor:
+	case m.courier.waits || len(r.queries) > 0 || m.now.Sub(m.decidedAt) < busyFor:
 		every = pollSoon
 	case m.config.Installs:
 		every = pollForRules
@@ -162,22 +158,15 @@ func (r *relaying) open(p *port) bool {
 // Poll implements relay.Switch.
 func (r *relaying) Poll() []byte {
 	m := r.m
-	poll := &pb.Poll{Epoch: m.lineage.Roster().Epoch, Holds: m.holds(), Unenrolled: !m.stream.enrolled, Queries: r.queries}
-	if r.asked = len(r.queries); m.config.Installs && m.stream.booted {
-		if poll.Decided = new(uint64); r.decided.epoch == poll.Epoch {
-			*poll.Decided = r.decided.version
-		}
-	}
+	poll := &pb.SwitchMessage{Probe: m.newProbe(), Queries: r.queries, Contest: m.contestEntry()}
+	m.complete(poll)
+	r.asked = len(r.queries)
 	room := evidence.MaxReportSize
 	for _, report := range m.stream.window {
-		entry := report.message.GetReport()
-		if room -= len(entry); room < 0 {
+		if room -= len(report.entry); room < 0 {
 			break
 		}
-		poll.Entries = append(poll.Entries, entry)
-	}
-	if entry := m.contestEntry(); entry != nil {
-		poll.Entries = append(poll.Entries, entry)
+		poll.Reports = append(poll.Reports, report.entry)
 	}
 	body, _ := poll.MarshalVT() // It never fails.
 	signed := &pb.SignedPoll{Key: m.config.Key.Public().Bytes(), Signature: m.config.Key.Sign(keys.Poll, m.lineage.Cluster(), ident.Sum(body)), Poll: body}
@@ -190,19 +179,18 @@ func (r *relaying) Send(port string, frame *pb.RelayFrame) {
 	r.m.out.Frames = append(r.m.out.Frames, Frame{port, encodeFrame(&pb.LinkFrame{Kind: &pb.LinkFrame_Relay{Relay: frame}})})
 }
 
-// Hand implements relay.Switch. Successive polls go to each home in turn, as any may lie.
+// Hand implements relay.Switch. Successive polls go to each home in turn, as any may lie. They go by a stream, since any answer may be large.
 func (r *relaying) Hand(p *pb.RelayParcel) {
-	if all := r.m.homes.all; len(all) > 0 {
-		r.m.out.Send = append(r.m.out.Send, Envelope{all[p.Turn%uint32(len(all))].id, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Relayed{Relayed: p}}})
-	}
+	order := r.m.courier.order()
+	r.m.out.Send = append(r.m.out.Send, Envelope{ident.Member(order[p.Turn%uint32(len(order))]), &pb.SwitchMessage{Relayed: p}, true})
 }
 
 // Answered implements relay.Switch.
 func (r *relaying) Answered(content []byte) { r.m.out.Answers = append(r.m.out.Answers, content) }
 
 // ReceiveAnswer takes one of Effects.Answers, decoded, but for its decision. An error means that someone on the way has lied.
-func (m *Machine) ReceiveAnswer(now time.Time, answer *pb.PollAnswer) (err error) {
-	r, via := &m.relaying, new(home)
+func (m *Machine) ReceiveAnswer(now time.Time, answer *pb.HomeMessage) error {
+	r := &m.relaying
 	if m.now = now; !r.cutOff {
 		return nil
 	}
@@ -210,23 +198,13 @@ func (m *Machine) ReceiveAnswer(now time.Time, answer *pb.PollAnswer) (err error
 		m.observer.Problem(0, ErrRelayed)
 	}
 	r.answeredAt = now
-	asked, direct := r.asked, r.known != m.stream.newest
-	for i := 0; i < len(answer.Messages) && err == nil; i++ {
-		switch kind := answer.Messages[i].GetKind().(type) {
-		case *pb.HomeMessage_EpochNews:
-			err = m.receiveNews(kind.EpochNews.GetChanges())
-		case *pb.HomeMessage_Record:
-			r.queries, r.asked, asked = r.queries[asked:], r.asked-asked, 0
-			err = m.receiveRecord(via, kind.Record)
-		}
+	if len(answer.Records) > 0 {
+		r.queries, r.asked = r.queries[r.asked:], 0
 	}
+	direct := r.known != m.stream.newest
+	err := m.receiveProofs(0, answer)
 	if !direct {
 		r.known = m.stream.newest
 	}
 	return err
-}
-
-// Decided says that the driver has taken the decision with that seal.
-func (m *Machine) Decided(now time.Time, seal *pb.DecisionSeal) {
-	m.relaying.decided, m.relaying.decidedAt = stamp{seal.Epoch, seal.Version}, now
 }

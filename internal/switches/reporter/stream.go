@@ -13,20 +13,19 @@ import (
 )
 
 const (
-	// resendAfter is the first wait for a receipt before a report is sent again. It doubles. An honest
-	// home that is connected and has not refused still holds the report, so this is a last resort,
-	// and a shorter wait would feed an overload.
-	resendAfter, resendLimit = 8 * time.Second, 32 * time.Second
-	// lateAfter is when a report's receipt is late. Until it comes no more are signed, and changes merge. That
-	// begins before the report is copied to more homes, so an overload makes fewer reports before it makes more copies.
-	lateAfter = HedgeAfter - 20*time.Millisecond
-	// lateDowns is how many reports of link-downs a late switch may have under way.
+	// lateAfter is when a report's receipt is late. Until it comes no more are signed, and changes merge.
+	lateAfter = 100 * time.Millisecond
+	// leastReport is the size that a report may have however little credit is left.
+	leastReport = RestingCredit
+	// lateDowns is how many reports of link-downs a late switch may have under way, or one with no credit.
 	lateDowns = 2
 	// maxRiders is the most flow changes that go along with a link-down that overtakes.
 	maxRiders = 16
 	// A stream is stuck once stuckProofs certificates, each stuckGap after the last, have passed it
-	// by. An outage makes no certificates, so it never looks like this.
-	stuckProofs, stuckGap = 3, time.Second
+	// by, and it has stood for stuckAfter. An outage makes no certificates, so it never looks like this.
+	stuckProofs, stuckGap, stuckAfter = 3, time.Second, 80 * time.Second
+	// checkEvery is how often a stream that stands still asks for such a certificate.
+	checkEvery = 16 * time.Second
 	// rebootAfter is the first pause before answering a thief's boot with another. It doubles.
 	rebootAfter, rebootLimit = 100 * time.Millisecond, time.Minute
 )
@@ -54,11 +53,13 @@ type stream struct {
 	witness witness
 	// window holds the signed reports without a receipt, oldest first.
 	window []*report
-	last   link
+	// unsaved is their size.
+	unsaved int
+	last    link
 
-	bootAt, heartbeatAt, resendAt time.Time
-	bootedAt, signedAt            time.Time
-	reboots, resends              int
+	bootAt, heartbeatAt, checkAt time.Time
+	bootedAt, signedAt, movedAt  time.Time
+	reboots                      int
 	// passedBy counts the certificates since the stream last moved; passedAt is the last one's time.
 	passedBy int
 	passedAt int64
@@ -80,10 +81,10 @@ type link struct {
 // report is a signed report, and what waits for its receipt.
 type report struct {
 	link
-	Offer
-	message *pb.SwitchMessage
-	ports   []statement
-	flows   int
+	entry    []byte
+	signedAt time.Time
+	ports    []statement
+	flows    int
 	// flowBytes is the most that it can add to the flows in the view.
 	flowBytes int64
 	tags      []Tag
@@ -109,19 +110,16 @@ func (s *stream) downsUnderWay() (n int) {
 func (m *Machine) tickStream() {
 	s := &m.stream
 	m.tickBoot()
-	if m.due(s.resendAt) {
-		s.resends++
-		s.resendAt = m.after(doubled(resendAfter, s.resends, resendLimit))
-		m.resend()
+	if m.due(s.checkAt) {
+		s.checkAt = m.now.Add(checkEvery)
+		m.askAll(&pb.RecordQuery{})
 	}
 }
 
 func (m *Machine) streamWake() time.Time {
 	switch s := &m.stream; {
 	case len(s.window) > 0:
-		return earliest(s.resendAt, s.claim.gatherUntil)
-	case m.held():
-		return s.signedAt.Add(holdLimit)
+		return earliest(s.checkAt, s.claim.gatherUntil)
 	case s.booted && s.heartbeatAt.After(m.now):
 		return s.heartbeatAt
 	case !s.booted && s.bootAt.After(m.now):
@@ -133,37 +131,42 @@ func (m *Machine) streamWake() time.Time {
 // late reports whether a receipt is overdue, as it is when the cluster has more work than it can do.
 func (m *Machine) late() bool {
 	window := m.stream.window
-	return len(window) > 0 && m.now.Sub(window[0].SignedAt) > lateAfter
+	return len(window) > 0 && m.now.Sub(window[0].signedAt) > lateAfter
 }
 
-// signReports signs the waiting changes, for as long as some home would take them. What must wait
-// goes on merging, so an overloaded cluster gets fewer and fuller reports. A switch that is late or held still
-// signs a link-down, unless it is late and two are under way: homes let those overtake, so the next need not wait long.
+// signReports signs the waiting changes, as far as the credit goes. What must wait
+// goes on merging, so an overloaded cluster gets fewer and fuller reports. A switch that is late or has no credit still
+// signs a link-down, unless two are under way: controllers let those overtake, so the next need not wait long.
 func (m *Machine) signReports() {
 	s := &m.stream
 	late := m.late()
-	wait := late || m.held()
-	for s.booted && len(s.window) < m.room() {
-		var d draft
+	for s.booted && len(s.window) < evidence.Window {
+		room := m.room()
+		d := draft{spare: evidence.MaxReportSize - min(max(room, leastReport), evidence.MaxReportSize)}
 		switch {
-		case !wait:
+		case !late && room > 0:
 			m.draftPorts(&d)
 			m.draftFlows(&d)
-		case slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown) && (!late || s.downsUnderWay() < lateDowns):
+		case slices.ContainsFunc(m.ports.queue, (*port).waitsToSayDown) && s.downsUnderWay() < lateDowns:
 			if m.draftPorts(&d); len(m.flows.queue) <= maxRiders {
 				m.draftFlows(&d)
 			}
-		case len(m.flows.queue) >= evidence.MaxObservations && m.roomForFlows(): // The report is full, and waiting would save none.
+		case room > 0 && len(m.flows.queue) >= evidence.MaxObservations && m.roomForFlows(): // The report is full, and waiting would save none.
 			m.draftPorts(&d)
 			m.draftFlows(&d)
-		default:
-			return
 		}
 		if len(d.observations) == 0 && (len(s.window) > 0 || !m.due(s.heartbeatAt)) {
 			return
 		}
 		m.signDraft(&d)
 	}
+}
+
+func (m *Machine) waitingChanges() int {
+	if m.flows.idle() {
+		return len(m.ports.queue)
+	}
+	return len(m.ports.queue) + max(len(m.flows.queue), 1)
 }
 
 func (m *Machine) signDraft(d *draft) {
@@ -179,8 +182,7 @@ func (m *Machine) sign(body *pb.Report, r *report) {
 	body.Switch, body.Generation, body.Boot, body.Seq = uint32(s.id), s.generation, s.last.at.Boot, s.last.at.Seq
 	entry := evidence.SignReport(m.lineage.Cluster(), m.config.Key, body)
 	s.last.hash = evidence.Chain(s.last.hash, ident.Sum(entry[len(entry)-body.SizeVT():]))
-	r.link, r.Offer = s.last, Offer{Seq: s.last.at.Seq, SignedAt: m.now}
-	r.message = &pb.SwitchMessage{Kind: &pb.SwitchMessage_Report{Report: entry}}
+	r.link, r.entry, r.signedAt, s.unsaved = s.last, entry, m.now, s.unsaved+len(entry)
 	if s.window = append(s.window, r); len(s.window) == 1 {
 		m.streamMoved()
 	}
@@ -192,9 +194,9 @@ func (m *Machine) sign(body *pb.Report, r *report) {
 // streamMoved starts the clocks of the oldest unconfirmed report.
 func (m *Machine) streamMoved() {
 	s := &m.stream
-	s.resends, s.passedBy, s.passedAt, s.resendAt = 0, 0, 0, time.Time{}
+	s.movedAt, s.passedBy, s.passedAt, s.checkAt = m.now, 0, 0, time.Time{}
 	if len(s.window) > 0 {
-		s.resendAt = m.after(resendAfter)
+		s.checkAt = m.after(checkEvery)
 	}
 }
 
@@ -208,7 +210,9 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	switch {
 	case i >= 0:
 		m.observer.Saved(proof)
-		m.homes.choice.Won(m.now, proof.Home, &s.window[0].Offer)
+		if !m.stinted() { // Otherwise the timer runs on, or a liar could slow a table at will.
+			m.courier.served(m.now, proof.Home)
+		}
 		m.doubtFlows(before, s.window[:i+1])
 		m.confirm(i + 1)
 	case !s.booted:
@@ -217,9 +221,9 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 		why := s.witness.blame(seen)
 		m.contest.raised = m.contest.raised || errors.Is(why, ErrStolenKey)
 		m.reboot(why)
-	case len(s.window) > 0 && (blockTime >= s.passedAt+stuckGap.Microseconds() || blockTime < s.passedAt) && m.homes.find(proof.Home).calm(m.now):
+	case len(s.window) > 0 && (blockTime >= s.passedAt+stuckGap.Microseconds() || blockTime < s.passedAt):
 		s.passedAt = blockTime
-		if s.passedBy++; s.passedBy > stuckProofs && s.resends >= stuckProofs && !m.homes.allBusy() {
+		if s.passedBy++; s.passedBy > stuckProofs && m.now.Sub(s.movedAt) > stuckAfter && !m.courier.strainedSince(m.now.Add(-stuckAfter)) {
 			m.reboot(errStuck)
 		}
 	}
@@ -231,13 +235,14 @@ func (m *Machine) confirm(n int) {
 	for _, r := range s.window[:n] {
 		m.certifyFlows(r.tags)
 		m.flows.unconfirmed -= r.flows
+		s.unsaved -= len(r.entry)
 		for _, said := range r.ports {
 			m.portReported(said)
 		}
 	}
 	s.window = slices.Delete(s.window, 0, n)
 	m.streamMoved()
-	m.homes.confirmed(n)
+	m.outbox.sent = max(m.outbox.sent-n, 0)
 	if !s.booted {
 		m.claimSaved()
 	}
@@ -264,9 +269,7 @@ func (m *Machine) dropWindow() {
 	}
 	s.window, m.flows.unconfirmed = nil, 0
 	m.streamMoved()
-	for _, h := range m.homes.all {
-		h.sent = 0
-	}
+	s.unsaved, m.outbox.sent = 0, 0
 }
 
 // draft is a report in the making.
@@ -274,6 +277,8 @@ type draft struct {
 	report
 	observations []*pb.Observation
 	size, ups    int
+	// spare is the part of a report's greatest size that it must leave unused.
+	spare int
 }
 
 // add appends an observation, if the report has room for it.
@@ -285,7 +290,7 @@ func (d *draft) add(o *pb.Observation) bool {
 	if o.GetLinkUp() != nil {
 		ups++
 	}
-	if len(d.observations) == evidence.MaxObservations || ups > evidence.MaxLinkUps || size > evidence.MaxReportSize-reserve {
+	if len(d.observations) == evidence.MaxObservations || ups > evidence.MaxLinkUps || size > evidence.MaxReportSize-reserve-d.spare && len(d.observations) > 0 {
 		return false
 	}
 	d.observations, d.size, d.ups = append(d.observations, o), size, ups

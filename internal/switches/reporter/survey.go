@@ -13,8 +13,8 @@ import (
 const (
 	// surveyEvery is the usual time between surveys.
 	surveyEvery = 15 * time.Minute
-	// askAgainAfter is how long a survey first waits for a page from homes that stay connected. It doubles.
-	askAgainAfter, askAgainLimit = 4 * time.Second, 15 * time.Second
+	// askAgainAfter is how long a survey first waits for a page from all its homes. It doubles. The carrier has RetryAfter to give it alone.
+	askAgainAfter, askAgainLimit = time.Second, 15 * time.Second
 )
 
 // survey is a comparison of the certified record with the switch, page by page.
@@ -32,7 +32,7 @@ type survey struct {
 	begun   bool
 	// askAt is when to ask for scope, and nextAt when to start the next survey.
 	askAt, nextAt time.Time
-	// asks counts the times that scope has been asked for.
+	// asks counts the times that scope has been asked for, from 1 if the carrier has failed an earlier page.
 	asks int
 	// tags are certified with the reports that the survey leads to.
 	tags []Tag
@@ -50,8 +50,6 @@ type survey struct {
 }
 
 func (s *survey) active() bool { return s.scope != nil }
-
-func (s *survey) askAgain(now time.Time) { s.askAt = now }
 
 // wants reports whether a record holds the pages that come next.
 func (s *survey) wants(scope *pb.RecordScope, at stamp) bool {
@@ -119,8 +117,11 @@ func (m *Machine) tickSurvey() {
 	if !s.begun {
 		s.begun, s.base = true, m.stream.newest
 	}
-	s.askAt, s.asks = m.after(doubled(askAgainAfter, s.asks, askAgainLimit)), s.asks+1
-	m.askAll(&pb.RecordQuery{MinVersion: s.base.version, Scope: s.scope})
+	m.ask(&pb.RecordQuery{MinVersion: s.base.version, Scope: s.scope}, s.asks > 0)
+	if s.askAt = m.now.Add(RetryAfter); s.asks > 0 {
+		s.askAt = m.after(doubled(askAgainAfter, s.asks-1, askAgainLimit))
+	}
+	s.asks++
 }
 
 func (m *Machine) surveyWake() time.Time {
@@ -153,7 +154,7 @@ func (m *Machine) surveySeen(scope *pb.RecordScope, at stamp, facts *receipt.Fac
 		next.Flows = &pb.FlowSpan{From: facts.Flows.Next}
 	}
 	s.scope, s.askAt, s.portsRead = next, m.now, s.portsRead || next.Ports == nil
-	if s.asks = 0; next.Ports == nil && next.Flows == nil {
+	if s.asks = min(s.asks-1, 1); next.Ports == nil && next.Flows == nil {
 		s.scope, s.nextAt = nil, m.after(surveyEvery)
 		m.planRecheck()
 	}

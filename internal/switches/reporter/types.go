@@ -38,10 +38,10 @@ type Status struct {
 	Unconfirmed int
 	// Settled is whether the certified view is known to show every port and flow as it is.
 	Settled bool
-	// Connected counts the homes in reach.
+	// Connected counts the homes that answer.
 	Connected int
-	// Late is whether a receipt is overdue, or a change waits that no home would take.
+	// Late is whether a receipt is overdue, or a change waits for credit.
 	Late bool
-	// Starved is whether the switch has waited long while some controllers that it wants are out of reach.
+	// Starved is whether the switch has had to send again while too few controllers answer to be sure of an honest one.
 	Starved bool
 }

@@ -45,7 +45,8 @@ func (m *Machine) tickWiring() time.Time {
 	if !m.stream.booted || !lacksWires && w.unproved == 0 {
 		return time.Time{}
 	}
-	if m.now.Before(w.askAt) {
+	// The homes answer the holdings of a new boot unasked.
+	if w.askAt = latest(w.askAt, m.stream.bootedAt.Add(RetryAfter)); m.now.Before(w.askAt) {
 		return w.askAt
 	}
 	w.askAt = m.now.Add(wiringAgain)
@@ -65,7 +66,7 @@ func (m *Machine) wiringSeen(at stamp, facts *receipt.Facts) bool {
 	current := facts.Stream.Boot > 0 && facts.Stream.Nonce == m.stream.nonce
 	rewired := facts.Wires != nil && m.wantsWiring(at) && (current || w.wires != nil)
 	if rewired {
-		w.wires, w.at, w.askAt, w.review = facts.Wires, at, m.now, true
+		w.wires, w.at, w.askAt, w.review = facts.Wires, at, m.now.Add(wiringAgain), true
 	}
 	if !m.config.Fences {
 		return rewired

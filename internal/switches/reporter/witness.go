@@ -3,26 +3,28 @@ package reporter
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
+
+// showEvery paces what one controller can ask a switch to show.
+const showEvery = 200 * time.Millisecond
 
 // ErrLostReceipt says that a later version lacks a report that the switch has a receipt for. No holder of the
 // switch's key can bring that about: the log has forked.
 var ErrLostReceipt = errors.New("the cluster has lost a report that it had saved")
 
-// witness is the certificate that the switch shows to each controller that it connects to. It is the newest, until the
+// witness is the certificate that the switch names in each probe, and shows to a controller that asks. It is the newest, until the
 // log has forked. The last one from before that is the proof, and is kept for the rest of its epoch.
 type witness struct {
 	certificate []byte
 	of          stamp
 	lost        bool
-	// askedBy is the last home that did not know the switch's roster, and askedSince the newest epoch that the two may share.
-	askedBy    ident.Member
-	askedSince uint64
 }
 
 // see takes a version newer than any before, with the switch's stream in that one and the last. In one log a stream only grows.
@@ -36,7 +38,16 @@ func (w *witness) see(proof Receipt, before, seen fact.Stream) {
 	}
 }
 
-// show encodes the certificate afresh. A lying home could have padded it until no hello would hold it.
+// header returns that of the certificate, or nil if there is none.
+func (w *witness) header() []byte {
+	c, err := receipt.Peek(w.certificate)
+	if err != nil {
+		return nil
+	}
+	return c.Header.Bytes()
+}
+
+// show encodes the certificate afresh. A lying home could have padded it until no message would hold it.
 func (w *witness) show() []byte {
 	var c pb.Certificate
 	_ = c.UnmarshalVTUnsafe(w.certificate) // It has been verified.
@@ -52,19 +63,28 @@ func (w *witness) blame(seen fact.Stream) error {
 	return fmt.Errorf("%w: report %d of boot %d", ErrStolenKey, seen.Seq, seen.Boot)
 }
 
-// testify shows the changes of membership that a home has asked for. It does so again at the start of each connection
-// to that home, since the home's next message may have ended the last before the answer was sent.
-func (m *Machine) testify(to ident.Member) {
-	w := &m.stream.witness
-	if to != w.askedBy || m.lineage.At(w.askedSince) == nil {
+// bearWitness shows the certificate, or the changes of membership, that a controller has asked for. If they are lost, it asks
+// again at the next probe.
+func (m *Machine) bearWitness(to ident.Member, asks *pb.HomeMessage) {
+	if !asks.ShowNewest && asks.TestifySince == nil {
+		return
+	}
+	if k := m.courier.find(to); k == nil || !m.atMostEvery(showEvery, &k.shownAt) {
+		return
+	}
+	shown := m.stream.witness.show()
+	if asks.ShowNewest {
+		m.to(to, false, len(shown)).Newest = shown
+	}
+	if asks.TestifySince == nil || m.lineage.At(*asks.TestifySince) == nil {
 		return
 	}
 	var newest *pb.Certificate
-	if shown := w.show(); len(shown) > 0 {
+	if len(shown) > 0 {
 		newest = new(pb.Certificate)
 		_ = newest.UnmarshalVT(shown) // It was just encoded.
 	}
-	if t := m.lineage.Testify(w.askedSince, newest, evidence.MaxReportSize); len(t.Changes) > 0 {
-		m.out.Send = append(m.out.Send, Envelope{to, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Testimony{Testimony: t}}})
+	if t := m.lineage.Testify(*asks.TestifySince, newest, evidence.MaxReportSize); len(t.Changes) > 0 {
+		m.to(to, true, t.SizeVT()).Testimony = t
 	}
 }

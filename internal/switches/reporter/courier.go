@@ -1,0 +1,280 @@
+package reporter
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+const (
+	// RetryAfter is the timer's first wait. The standbys make up for a carrier that is dead or drops a report, so the timer is
+	// for a receipt that is lost or withheld. It outlasts the commits of most bursts, and leaves half of the promise for the second try.
+	RetryAfter = 240 * time.Millisecond
+	// Later waits double from retryAgain up to retryLimit, and are cut by up to a quarter at random.
+	retryAgain, retryLimit = 320 * time.Millisecond, 800 * time.Millisecond
+	// perByte lengthens a wait by the time that bulk takes to send and to apply.
+	perByte = time.Microsecond
+
+	// RestingCredit is how many bytes of reports a switch may sign when it has had no word for creditHolds.
+	RestingCredit = 4096
+	creditHolds   = 2 * time.Second
+
+	// A switch goes back to its nearest home after returnAfter. That doubles while the home goes on failing.
+	returnAfter, returnLimit = 3 * time.Second, 5 * time.Minute
+	// A home that has not answered a probe gets another after probeAgain, which doubles.
+	probeAgain, probeLimit = 500 * time.Millisecond, 8 * time.Second
+
+	unmeasured = time.Duration(math.MaxInt64)
+)
+
+// courier decides which controllers a switch sends to and when it sends again, and keeps its credit. It knows nothing of
+// what is sent. All that it has learnt is a hint: a liar can cost the switch a wait by it, and no more.
+type courier struct {
+	random *rand.Rand
+	// all has the homes, the nearest first, and then the other controllers.
+	all   []contact
+	homes int
+
+	// substitute, unless 0, is the carrier until returnAt. strikes counts the times in a row that there has been one.
+	substitute ident.Member
+	returnAt   time.Time
+	strikes    int
+
+	// retryAt is the timer. It runs while the switch waits to be served, or expects any answer at all.
+	retryAt        time.Time
+	waits, expects bool
+	// since is when the present wait began, and first the place of its first carrier.
+	since time.Time
+	first int
+	// tries counts the times that the timer has run out in this wait, and unheard those since any controller was heard.
+	tries, unheard int
+
+	credit   int
+	creditAt time.Time
+
+	// longest bounds the timer. Each home is probed at the times that are a multiple of idle from its share of phase.
+	longest, idle time.Duration
+	phase         time.Time
+}
+
+// contact is what a switch knows of one controller.
+type contact struct {
+	id ident.Member
+	// inReach says that it has been heard, and has missed no probe since. unanswered counts the probes since it was heard.
+	inReach    bool
+	unanswered uint8
+	distance   time.Duration
+	// probeAt is when a home is next probed. strainedAt is when it last gave no credit, and shownAt when it was last shown proof.
+	probeAt, strainedAt, shownAt time.Time
+}
+
+// setControllers takes all that may be used, with the homes first.
+func (c *courier) setControllers(now time.Time, ids []ident.Member, homes int) {
+	all := make([]contact, len(ids))
+	for i, id := range ids {
+		all[i] = contact{id: id, distance: unmeasured, probeAt: now}
+		if known := c.find(id); known != nil {
+			all[i] = *known
+		}
+	}
+	c.all, c.homes, c.substitute = all, homes, 0
+	c.sortHomes()
+}
+
+func (c *courier) sortHomes() {
+	slices.SortStableFunc(c.all[:c.homes], func(a, b contact) int { return cmp.Compare(a.distance, b.distance) })
+}
+
+func (c *courier) place(id ident.Member) int {
+	for i := range c.all {
+		if c.all[i].id == id {
+			return i
+		}
+	}
+	return -1
+}
+
+func (c *courier) find(id ident.Member) *contact {
+	if i := c.place(id); i >= 0 {
+		return &c.all[i]
+	}
+	return nil
+}
+
+func (c *courier) carrier() ident.Member { return cmp.Or(c.substitute, c.all[0].id) }
+
+func (c *courier) setCarrier(now time.Time, id ident.Member) {
+	if id == c.all[0].id {
+		c.substitute = 0
+		return
+	}
+	if c.substitute == 0 {
+		c.returnAt, c.strikes = now.Add(doubled(returnAfter, c.strikes, returnLimit)), c.strikes+1
+	}
+	c.substitute = id
+}
+
+// order returns the carrier and its standbys. Those are homes until the second retry, and then all controllers in turn.
+// A switch that has by then heard from nobody tries them all at once.
+func (c *courier) order() []uint32 {
+	size, next := c.homes, c.tries
+	if c.unheard == 2 {
+		size = len(c.all)
+	}
+	ring := c.all[:size]
+	if c.tries > 1 {
+		ring, next = c.all, c.homes+(c.tries-2)*(c.homes-1)
+	}
+	order := append(make([]uint32, 0, size), uint32(c.carrier()))
+	for ; len(order) < size; next++ {
+		if id := ring[next%len(ring)].id; id != c.carrier() {
+			order = append(order, uint32(id))
+		}
+	}
+	return order
+}
+
+// tick reports whether the timer has run out. If the switch waits, the next controller is then its carrier.
+func (c *courier) tick(now time.Time) (retry bool) {
+	if !c.waits && now.Sub(c.creditAt) > creditHolds {
+		c.credit = RestingCredit
+	}
+	if c.substitute != 0 && c.tries == 0 && c.all[0].inReach && now.After(c.returnAt) {
+		c.substitute = 0
+	}
+	if c.retryAt.IsZero() || now.Before(c.retryAt) {
+		return false
+	}
+	c.retryAt, c.tries, c.unheard = time.Time{}, c.tries+1, c.unheard+1
+	if c.waits {
+		c.setCarrier(now, c.all[(c.first+c.tries)%len(c.all)].id)
+	}
+	return true
+}
+
+// arm starts or stops the timer, once all that is due has been sent. Unsaved is the size of the reports with no receipt.
+func (c *courier) arm(now time.Time, waits bool, unsaved int) {
+	if waits != c.waits || !waits && !c.expects {
+		c.waits, c.since, c.first, c.tries, c.retryAt = waits, now, c.place(c.carrier()), 0, time.Time{}
+	}
+	if !c.retryAt.IsZero() || !waits && !c.expects {
+		return
+	}
+	wait := RetryAfter
+	if c.tries > 0 {
+		wait = c.shortened(doubled(retryAgain, c.tries-1, c.longest))
+	}
+	c.retryAt = now.Add(wait + time.Duration(unsaved)*perByte)
+}
+
+func (c *courier) shortened(d time.Duration) time.Duration {
+	return d - time.Duration(c.random.Int64N(int64(d/4)))
+}
+
+// giveUpOn ends the first wait at once, if it is for that controller.
+func (c *courier) giveUpOn(now time.Time, id ident.Member) {
+	if c.waits && c.tries == 0 && id == c.carrier() {
+		c.retryAt = now
+	}
+}
+
+// served ends the present wait. A controller that has made up for a late carrier takes its place.
+func (c *courier) served(now time.Time, by ident.Member) {
+	if c.find(by) != nil && now.Sub(c.since) > lateAfter {
+		c.setCarrier(now, by)
+	}
+	// After more tries than there can be liars, it was the cluster that failed.
+	if by == c.all[0].id || c.tries >= c.homes {
+		c.strikes, c.returnAt = 0, now
+	}
+	c.waits, c.tries, c.retryAt = false, 0, time.Time{}
+}
+
+// heard takes any message of a controller. Credit counts if it is the carrier's, or if the carrier has none to give.
+func (c *courier) heard(now time.Time, from ident.Member, credit int) {
+	k := c.find(from)
+	if k == nil {
+		return
+	}
+	k.inReach, k.unanswered, c.expects, c.unheard = true, 0, false, 0
+	if credit == 0 {
+		k.strainedAt = now
+	} else if carrier := c.find(c.carrier()); c.credit == 0 || carrier.unanswered > 1 {
+		c.setCarrier(now, from)
+	}
+	if from == c.carrier() && (c.waits || c.credit == 0) {
+		c.credit, c.creditAt = credit, now
+	}
+}
+
+// measured takes a round trip to a controller. One that has met a queue counts for little.
+func (c *courier) measured(id ident.Member, roundTrip time.Duration) {
+	if k := c.find(id); k != nil && roundTrip > 0 {
+		if k.distance != unmeasured {
+			roundTrip = min(roundTrip, k.distance+k.distance/16)
+		}
+		k.distance = roundTrip
+		c.sortHomes()
+	}
+}
+
+// probed notes that a controller has been asked for an answer.
+func (c *courier) probed(now time.Time, id ident.Member) {
+	k := c.find(id)
+	k.probeAt = now.Add(c.shortened(doubled(probeAgain, int(k.unanswered), min(probeLimit, c.idle))))
+	k.inReach, k.unanswered, c.expects = k.inReach && k.unanswered == 0, min(k.unanswered+1, 16), true
+}
+
+// echoed takes the answer to a probe. The homes' next ones are evenly spaced, so that a switch soon finds that it is cut off.
+func (c *courier) echoed(now time.Time, from ident.Member, roundTrip time.Duration) {
+	if c.measured(from, roundTrip); c.find(from) != nil {
+		share := c.idle * time.Duration(c.place(from)) / time.Duration(c.homes)
+		c.find(from).probeAt = now.Add(c.idle - (now.Sub(c.phase)+share)%c.idle)
+	}
+}
+
+// lost takes the driver's word that a controller is out of reach.
+func (c *courier) lost(now time.Time, id ident.Member) {
+	if k := c.find(id); k != nil && k.inReach {
+		k.inReach, k.probeAt = false, earliest(k.probeAt, now.Add(time.Duration(c.random.Int64N(int64(probeAgain)))))
+	}
+}
+
+// alone reports whether every controller has been tried, and none has answered.
+func (c *courier) alone() bool { return c.unheard > 2 }
+
+// inReach counts those in reach among the first n controllers.
+func (c *courier) inReach(n int) (count int) {
+	for i := range c.all[:n] {
+		if c.all[i].inReach {
+			count++
+		}
+	}
+	return count
+}
+
+// reachesHonest reports whether more controllers are in reach than may lie.
+func (c *courier) reachesHonest() bool { return c.inReach(len(c.all)) >= c.homes }
+
+// strainedSince reports whether an honest controller has had no credit to give since some time.
+func (c *courier) strainedSince(t time.Time) bool {
+	count := 0
+	for i := range c.all {
+		if c.all[i].strainedAt.After(t) {
+			count++
+		}
+	}
+	return count >= c.homes
+}
+
+func (c *courier) wake() time.Time {
+	wake := c.retryAt
+	for i := range c.all[:c.homes] {
+		wake = earliest(wake, c.all[i].probeAt)
+	}
+	return wake
+}

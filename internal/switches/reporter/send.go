@@ -1,0 +1,213 @@
+package reporter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// MaxSmall is the most bytes of reports in a message that goes by datagrams. A larger report is bulk, and goes by a
+	// stream to the carrier alone.
+	MaxSmall = RestingCredit
+	// changeSize is about what one change adds to a report.
+	changeSize = 48
+
+	// A switch's number is a measure of its network's size. So the first switches probe their homes every probeOften,
+	// and a controller that starts soon has witnesses, while a large network stays cheap both at rest and in an outage.
+	probeOften, probePerSwitch, retryPerSwitch = 1500 * time.Millisecond, 3 * time.Millisecond, 16 * time.Microsecond
+	// A switch that takes decisions keeps its way through a NAT open, which lasts for 30 s. Others have only news to miss.
+	probeForRules, probeSeldom = 21 * time.Second, time.Minute
+)
+
+// outbox is what is due to the controllers at the next Flush, beside the messages in Effects.Send.
+type outbox struct {
+	// sent counts the reports of the window that have gone out since the timer last ran out.
+	sent int
+	// backlog is about how many bytes of changes wait for credit.
+	backlog int
+	// news says that the homes have yet to be told what the switch holds.
+	news bool
+}
+
+func (m *Machine) chooseHomes() {
+	ranked := rank(m.lineage.Roster(), m.config.Key.Public(), m.holdings.convicted)
+	ids := make([]ident.Member, len(ranked))
+	for i, member := range ranked {
+		ids[i] = member.ID
+	}
+	m.out.Homes = homesAmong(m.lineage.Roster(), ranked)
+	m.courier.setControllers(m.now, ids, len(m.out.Homes))
+}
+
+// pace fits the courier's times to the switch's number.
+func (m *Machine) pace() {
+	number, seldom := time.Duration(m.stream.id), probeSeldom
+	if m.config.Installs {
+		seldom = probeForRules
+	}
+	m.courier.idle, m.courier.longest = min(probeOften+number*probePerSwitch, seldom), max(retryLimit, number*retryPerSwitch)
+}
+
+// Measured gives a round trip to a controller that the driver has seen. The machine also measures them itself.
+func (m *Machine) Measured(id ident.Member, roundTrip time.Duration) {
+	m.courier.measured(id, roundTrip)
+}
+
+// Lost says that the driver's way to a controller has failed. The machine would find that out in time.
+func (m *Machine) Lost(now time.Time, id ident.Member) {
+	m.now = now
+	m.courier.lost(now, id)
+	m.failedBy(id)
+}
+
+// failedBy spares bulk its wait, since no standby has it.
+func (m *Machine) failedBy(id ident.Member) {
+	if slices.ContainsFunc(m.stream.window, (*report).isBulk) {
+		m.courier.giveUpOn(m.now, id)
+	}
+}
+
+func (r *report) isBulk() bool { return len(r.entry) > MaxSmall }
+
+// to returns the message that a controller is to get, by a stream or else by datagrams, and that has room for a query and some bytes of reports.
+func (m *Machine) to(id ident.Member, stream bool, bytes int) *pb.SwitchMessage {
+	for _, e := range slices.Backward(m.out.Send) {
+		if e.To != id || e.Stream != stream {
+			continue
+		}
+		if e.Message.Relayed == nil && len(e.Message.Queries) < receipt.MaxPollQueries && (bytes == 0 || e.Message.SizeVT()+bytes <= MaxSmall) {
+			return e.Message
+		}
+		break
+	}
+	message := new(pb.SwitchMessage)
+	m.out.Send = append(m.out.Send, Envelope{id, message, stream})
+	return message
+}
+
+// send decides what goes to whom, and completes the messages. After a retry that is all which the switch waits for.
+func (m *Machine) send(retry bool) {
+	c, o := &m.courier, &m.outbox
+	asked := o.backlog > 0
+	if o.backlog = 0; m.stream.booted && m.room() <= 0 {
+		o.backlog = m.waitingChanges() * changeSize
+	}
+	if retry {
+		o.sent = 0
+	}
+	m.sendReports()
+	if contest := m.contestDue(retry); retry || contest != nil {
+		for i, id := range c.order() {
+			m.to(ident.Member(id), false, 0).Contest = contest
+			// A report's first retry may be one of a whole slow burst's, and one answer shows that the switch is heard.
+			if i == 0 || c.tries > 1 || len(m.stream.window) == 0 {
+				m.probe(ident.Member(id))
+			}
+		}
+	}
+	if o.backlog > 0 && !asked {
+		m.probe(c.carrier())
+	}
+	for i := range c.all[:c.homes] {
+		if home := &c.all[i]; m.due(home.probeAt) {
+			m.probe(home.id)
+		} else if o.news {
+			m.to(home.id, false, 0)
+		}
+	}
+	o.news = false
+	c.arm(m.now, len(m.stream.window) > 0 || !m.stream.enrolled || o.backlog > 0 || m.contesting(), m.stream.unsaved)
+}
+
+// sendReports sends those that have not gone out. Of bulk, a retry has only the first report, unless a link-down waits behind it.
+func (m *Machine) sendReports() {
+	s, o := &m.stream, &m.outbox
+	if o.sent == len(s.window) {
+		return
+	}
+	all := m.courier.order()
+	for _, r := range s.window[o.sent:] {
+		if m.courier.tries > 0 && slices.ContainsFunc(s.window[:o.sent], (*report).isBulk) && s.downsUnderWay() == 0 {
+			return
+		}
+		order := all
+		if r.isBulk() {
+			order = all[:1]
+		}
+		for _, id := range order {
+			message := m.to(ident.Member(id), r.isBulk(), len(r.entry))
+			message.Reports, message.Order = append(message.Reports, r.entry), order
+			m.observer.Sent(ident.Member(id), r.at)
+		}
+		o.sent++
+	}
+}
+
+// stinted reports whether a table waits, and the carrier gives too little credit for one full report.
+func (m *Machine) stinted() bool {
+	return m.outbox.backlog > evidence.MaxReportSize && m.courier.credit < evidence.MaxReportSize
+}
+
+func (m *Machine) probe(id ident.Member) {
+	if message := m.to(id, false, 0); message.Probe == nil {
+		message.Probe = m.newProbe()
+		m.courier.probed(m.now, id)
+	}
+}
+
+func (m *Machine) newProbe() *pb.SwitchProbe {
+	return &pb.SwitchProbe{Sent: uint64(m.now.UnixMicro()), Roster: m.lineage.Roster().Hash[:], Header: m.stream.witness.header()}
+}
+
+// complete adds what every message says.
+func (m *Machine) complete(message *pb.SwitchMessage) {
+	message.Epoch, message.Holds, message.Unenrolled = m.lineage.Roster().Epoch, m.holdings.now, !m.stream.enrolled
+	if message.Backlog = uint32(m.outbox.backlog); m.config.Installs && m.stream.booted {
+		if message.Decided = new(uint64); m.decided.epoch == message.Epoch {
+			*message.Decided = m.decided.version
+		}
+	}
+}
+
+// Decided says that the driver has taken the decision with that seal.
+func (m *Machine) Decided(now time.Time, seal *pb.DecisionSeal) {
+	m.decided, m.decidedAt = stamp{seal.Epoch, seal.Version}, now
+}
+
+// A query is sent once. Whatever waits for its answer asks again.
+
+func (m *Machine) query(id ident.Member, q *pb.RecordQuery) {
+	message := m.to(id, q.GetScope().GetFlows() != nil, 0)
+	message.Queries = append(message.Queries, q)
+}
+
+// ask asks the carrier. If it has been asked before it may be silent, behind or lying, so the standbys are asked too.
+func (m *Machine) ask(q *pb.RecordQuery, again bool) {
+	if m.relaying.ask(q); !again {
+		m.query(m.courier.carrier(), q)
+		return
+	}
+	for _, id := range m.courier.order() {
+		m.query(ident.Member(id), q)
+	}
+}
+
+// askAll is for small answers that something waits for: the first good one counts.
+func (m *Machine) askAll(q *pb.RecordQuery) { m.ask(q, true) }
+
+// askOne asks about some ports.
+func (m *Machine) askOne(q *pb.RecordQuery) {
+	m.ask(q, slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.phase == checking && p.tries > 1 }))
+}
+
+// called answers a controller that has more to say than datagrams hold.
+func (m *Machine) called(by ident.Member, call *pb.StreamCall) {
+	if len(call.Queries) <= receipt.MaxPollQueries && call.SizeVT() <= MaxSmall {
+		m.out.Send = append(m.out.Send, Envelope{by, &pb.SwitchMessage{Queries: call.Queries}, true})
+	}
+}
