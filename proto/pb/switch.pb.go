@@ -685,11 +685,13 @@ type HomeMessage struct {
 	ShowNewest bool `protobuf:"varint,3,opt,name=show_newest,json=showNewest,proto3" json:"show_newest,omitempty"`
 	// The controller does not know SwitchProbe.roster, and asks for the changes that the
 	// switch has followed since this epoch.
-	TestifySince *uint64         `protobuf:"varint,4,opt,name=testify_since,json=testifySince,proto3,oneof" json:"testify_since,omitempty"`
-	EpochNews    *EpochNews      `protobuf:"bytes,5,opt,name=epoch_news,json=epochNews,proto3" json:"epoch_news,omitempty"`
-	Records      []*SwitchRecord `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
-	Refusal      *ReportRefusal  `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Decision     *Decision       `protobuf:"bytes,9,opt,name=decision,proto3" json:"decision,omitempty"`
+	TestifySince *uint64    `protobuf:"varint,4,opt,name=testify_since,json=testifySince,proto3,oneof" json:"testify_since,omitempty"`
+	EpochNews    *EpochNews `protobuf:"bytes,5,opt,name=epoch_news,json=epochNews,proto3" json:"epoch_news,omitempty"`
+	// A SwitchRecord with no scope, packed to fit one datagram.
+	Receipt  []byte          `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Records  []*SwitchRecord `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
+	Refusal  *ReportRefusal  `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Decision *Decision       `protobuf:"bytes,9,opt,name=decision,proto3" json:"decision,omitempty"`
 	// The answer to a relayed poll.
 	Relayed       *RelayParcel `protobuf:"bytes,10,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Fetch         *StreamCall  `protobuf:"bytes,11,opt,name=fetch,proto3" json:"fetch,omitempty"`
@@ -758,6 +760,13 @@ func (x *HomeMessage) GetTestifySince() uint64 {
 func (x *HomeMessage) GetEpochNews() *EpochNews {
 	if x != nil {
 		return x.EpochNews
+	}
+	return nil
+}
+
+func (x *HomeMessage) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -1842,7 +1851,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xbc\x03\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xd6\x03\n" +
 	"\vHomeMessage\x12\x12\n" +
 	"\x04echo\x18\x01 \x01(\x06R\x04echo\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\rR\x06credit\x12\x1f\n" +
@@ -1850,7 +1859,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"showNewest\x12(\n" +
 	"\rtestify_since\x18\x04 \x01(\x04H\x00R\ftestifySince\x88\x01\x01\x122\n" +
 	"\n" +
-	"epoch_news\x18\x05 \x01(\v2\x13.cairn.v1.EpochNewsR\tepochNews\x120\n" +
+	"epoch_news\x18\x05 \x01(\v2\x13.cairn.v1.EpochNewsR\tepochNews\x12\x18\n" +
+	"\areceipt\x18\x06 \x01(\fR\areceipt\x120\n" +
 	"\arecords\x18\a \x03(\v2\x16.cairn.v1.SwitchRecordR\arecords\x121\n" +
 	"\arefusal\x18\b \x01(\v2\x17.cairn.v1.ReportRefusalR\arefusal\x12.\n" +
 	"\bdecision\x18\t \x01(\v2\x12.cairn.v1.DecisionR\bdecision\x12/\n" +
