@@ -75,7 +75,15 @@ func (r *Replica) makeBlocks() {
 func (r *Replica) checked(job *derive.Job) {
 	r.chargeFlaws(r.chain.checker.Done(job))
 	r.countLoad(job.Verified())
-	r.noteCarried(job.Verified())
+	carried := make([]Carried, 0, job.Len())
+	for e := range job.Verified() {
+		if e.Report != nil {
+			carried = append(carried, Carried{e.Report.Switch, e.Report.Position})
+		}
+	}
+	if len(carried) > 0 {
+		r.out.Carried = append(r.out.Carried, carried)
+	}
 }
 
 // checkWhole goes on with the blocks that were fetched or read from the disk. It reports whether it has begun on one.

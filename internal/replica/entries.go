@@ -65,7 +65,6 @@ func (r *Replica) fillLane() {
 			break
 		}
 		r.countLoad(slices.Values(entries))
-		r.noteCarried(slices.Values(entries))
 		b := r.signBatch(entries)
 		r.lanes.Offer(r.awake, b, length, derive.Own(b, entries))
 	}

@@ -60,12 +60,6 @@ type Abused struct {
 // Introduced is a change of epoch that somebody other than a connected peer has proved to be in effect.
 type Introduced struct{ Change *pb.EpochChange }
 
-// Hedged says that a switch has sent a copy of a report, after waiting for another home. It comes before the copy is Submitted.
-type Hedged struct {
-	Report    *evidence.Report
-	WaitedFor ident.Member
-}
-
 // Witnessed is the newest certificate of a switch or a reader, unverified.
 type Witnessed struct{ Certificate *pb.Certificate }
 
@@ -91,7 +85,6 @@ func (Received) event()      {}
 func (HungUp) event()        {}
 func (Abused) event()        {}
 func (Introduced) event()    {}
-func (Hedged) event()        {}
 func (Witnessed) event()     {}
 func (Vouched) event()       {}
 func (Insisted) event()      {}
@@ -120,12 +113,18 @@ type Effects struct {
 	Shown, Backed []Commit
 	Refusals      []Refusal
 	Offences      []Offence
-	// Stalled gives, once, the seq of each switch's newest report in another lane that waits only for a leader.
-	Stalled map[ident.Switch]uint64
+	// Carried lists the reports that have been verified in peers' lanes.
+	Carried [][]Carried
 	// Status is the replica's state after these commits.
 	Status Status
 	// Wake is when to call Flush if nothing happens sooner.
 	Wake time.Time
+}
+
+// Carried names a report that is in a lane.
+type Carried struct {
+	Switch ident.Switch
+	evidence.Position
 }
 
 // Envelope is a message and its receivers.
@@ -224,8 +223,10 @@ type Status struct {
 	Outlived int64
 	// Complaint says why the controller is complaining about the term, if it is.
 	Complaint pace.ComplaintReason
-	// Silent lists the peers that have said nothing for too long, are not listened to, or drop reports, unless they are more than f.
-	Silent []ident.Member
+	// Unable lists the peers that cannot be counted on to carry reports: they are silent, not listened to, not voting or far behind.
+	Unable []ident.Member
+	// QuorumTrip is the round trip to a quorum.
+	QuorumTrip time.Duration
 	// CutOff lists the peers whose messages are all dropped, so that the driver need not read them.
 	CutOff []ident.Member
 	// Confirmed is a time before which nothing was saved that the backed commits so far lack.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica/blocktime"
-	"github.com/cairn-sdn/cairn/internal/replica/derive"
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
@@ -29,8 +28,6 @@ type monitor struct {
 	least time.Duration
 	// owed is since when the leader has owed a confirmed cut.
 	owed time.Duration
-	// stalled holds the batches whose reports have been listed as waiting for this term's leader.
-	stalled map[*derive.Parcel]bool
 	// excused is when the controller was last in no state to judge.
 	excused time.Duration
 	// complained is set once the controller has complained about this term, and passed if that took in
@@ -43,7 +40,7 @@ func (r *Replica) deadline() time.Duration { return r.monitor.judge.Deadline(r.m
 func (r *Replica) monitorTerm() {
 	w := &r.monitor
 	w.least = max(w.least, r.limits.Deadline)
-	w.began, w.complained, w.dates, w.stalled = r.awake, false, blocktime.Monitor{}, map[*derive.Parcel]bool{}
+	w.began, w.complained, w.dates = r.awake, false, blocktime.Monitor{}
 	if !r.quorumVotes() { // No leader could have saved the term that ends.
 		w.judge.Skip()
 	}
@@ -78,7 +75,7 @@ func (r *Replica) review() {
 		w.least = max(w.least, 2*r.peers.freshness.Slowest(r.awake, r.roster().Quorum(), r.limits.Promise/2))
 	}
 	w.judge.Relax(r.awake, w.least, w.owed, r.limits.Promise)
-	r.status.Complaint, r.status.Silent = r.complaint(), r.silentPeers()
+	r.status.Complaint, r.status.Unable = r.complaint(), r.unablePeers()
 	if r.status.Complaint != "" {
 		if passes := r.passesNext(); !w.complained || w.repeat || passes && !w.passed {
 			w.complained, w.passed = true, passes
@@ -86,7 +83,6 @@ func (r *Replica) review() {
 		}
 	}
 	w.repeat = false
-	r.listStalled()
 	r.wakeAt(r.now.Add(r.limits.Heartbeat / 4))
 }
 
@@ -161,8 +157,8 @@ func (r *Replica) skips(leader ident.Member) pace.ComplaintReason {
 
 func (r *Replica) lied(p *peer) bool { return r.convicted(p.id) || r.banned(p) }
 
-// silent reports whether a peer's switches should try their other homes. While the leader is overdue half the
-// usual wait is enough, so that their reports are in the lanes by the time that another has taken over.
+// silent reports whether standbys should take up a peer's reports. While the leader is overdue half the
+// usual wait is enough, so that those are in the lanes by the time that another has taken over.
 func (r *Replica) silent(p *peer) bool {
 	quiet, deadline := r.awake-p.heardAwake, r.deadline()
 	return p.gone || quiet > deadline || min(quiet, r.awake-r.monitor.owed) > deadline/2

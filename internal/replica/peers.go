@@ -10,7 +10,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/pace"
 	"github.com/cairn-sdn/cairn/internal/replica/police"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -25,8 +24,6 @@ type peers struct {
 	lags  lag.Lags
 	// settled is a certificate that every peer in good touch has had time to apply, and settling the next.
 	settled, settling cert.Mark
-	// carried holds the position of each switch's newest report in any lane.
-	carried []evidence.Position
 	// witnessed is set while a peer's newest vote has not been stored.
 	witnessed bool
 }
@@ -42,7 +39,8 @@ type peer struct {
 	// budget pays for all that it has the controller do in vain, and finedConvicted says that it was convicted at its last offence.
 	budget         *police.Budget
 	finedConvicted bool
-	drops          drops
+	// ackedAt is when it last sent acks, and all since keptUpAt have said that it is behind.
+	ackedAt, keptUpAt time.Duration
 	// stored is the head that it last claimed to have on disk.
 	stored durable.Place
 	// nextTestimony is when it may have another testimony judged.
@@ -90,6 +88,12 @@ func (r *Replica) dispatch(from ident.Member, p *peer, m *pb.PeerMessage) error 
 	// Those who take these three drop the padding of what they keep.
 	switch k := m.GetKind().(type) {
 	case *pb.PeerMessage_Lane:
+		if acks := k.Lane.GetAcks(); acks != nil {
+			if !acks.Behind || r.awake-p.ackedAt > r.limits.Promise/2 {
+				p.keptUpAt = r.awake
+			}
+			p.ackedAt = r.awake
+		}
 		r.followTerm()
 		return r.lanes.Receive(r.awake, from, k.Lane)
 	case *pb.PeerMessage_Block:

@@ -124,8 +124,6 @@ func (r *Replica) Step(now time.Time, event Event) {
 		r.introduced(e.Change)
 	case Abused:
 		r.offence(e.From, e.Err)
-	case Hedged:
-		r.hedged(e)
 	case Witnessed:
 		r.witnessed(e.Certificate)
 	case Testified:

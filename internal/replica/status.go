@@ -15,7 +15,7 @@ func (r *Replica) describe() Status {
 	s.Lineage, s.VoidOrder, s.Term, s.Leader = r.lineage, r.recovery.void, r.core.Term(), r.core.Leader()
 	s.Unvouched = s.Phase == Probing && r.quorumAnswered() && len(r.restart.answered) < r.answersNeeded()
 	s.Newest, _ = r.core.Target()
-	s.Deadline, s.Pending = r.deadline(), r.home.Len()
+	s.Deadline, s.Pending, s.QuorumTrip = r.deadline(), r.home.Len(), r.monitor.trip
 	return *s
 }
 
@@ -57,17 +57,16 @@ func (r *Replica) phase() (Phase, string) {
 	return Voting, ""
 }
 
-// silentPeers names none if they are more than f: the fault may then be this controller's own.
-func (r *Replica) silentPeers() (silent []ident.Member) {
+// unablePeers goes by a peer's own word that it is behind, with which a liar can only give its reports away. That must
+// have lasted for longer than a burst, and counts for nothing while this controller is behind too.
+func (r *Replica) unablePeers() (unable []ident.Member) {
 	for _, id := range r.core.Others() {
-		if p := r.peer(id); r.silent(p) || r.banned(p) {
-			silent = append(silent, id)
+		p := r.peer(id)
+		if r.silent(p) || r.banned(p) || !p.voting || p.ackedAt-p.keptUpAt > r.limits.Promise/2 && !(laneHost{r}).Behind() {
+			unable = append(unable, id)
 		}
 	}
-	if len(silent) > r.roster().F() {
-		return nil
-	}
-	return r.withDroppers(silent)
+	return unable
 }
 
 func (r *Replica) describePeers() []Peer {

@@ -74,7 +74,7 @@ func (d *dock) send(under cert.Header, length evidence.Work, entries ...[]byte) 
 	d.deliver(d.next(under, length, entries...))
 }
 
-func (d *dock) shunned() bool { return slices.Contains(d.witness.Status.Silent, d.sender.Signer.ID) }
+func (d *dock) shunned() bool { return slices.Contains(d.witness.Status.Unable, d.sender.Signer.ID) }
 
 // falseChange returns a change that follows the plan in force, with a false signature.
 func (d *dock) falseChange() []byte {

@@ -123,13 +123,13 @@ func TestForgersVotesStillMakeAQuorum(t *testing.T) {
 	}
 }
 
-func TestSwitchesHearOfASilentHomeBeforeItsTermEnds(t *testing.T) {
+func TestStandbysKnowOfASilentCarrierBeforeItsTermEnds(t *testing.T) {
 	t.Parallel()
 	s := storm(t)
 	s.Nodes[0].Pause()
 	s.Nodes[1].Pause()
 	s.await("all miss both", 60*time.Millisecond, func() bool {
-		return every(s.Nodes[2:], func(n *Node) bool { return len(n.Status.Silent) == 2 })
+		return every(s.Nodes[2:], func(n *Node) bool { return len(n.Status.Unable) == 2 })
 	})
 }
 
@@ -146,25 +146,6 @@ func TestWhatADeadHomeHadSpreadCommitsInTheNextTerm(t *testing.T) {
 	s.run(10 * time.Millisecond)
 	s.Nodes[1].Kill()
 	s.await("the report commits", 250*time.Millisecond, func() bool { return s.Oracle.Top.View.Position(sw.ID) == sw.signed })
-}
-
-func TestReportsThatWaitForALeaderAreListedOnceAndOnlyThen(t *testing.T) {
-	t.Parallel()
-	s := storm(t)
-	listed, lists := map[ident.Switch]uint64{}, 0
-	s.Nodes[3].Watch = func(e *replica.Effects) {
-		maps.Copy(listed, e.Stalled)
-		lists += len(e.Stalled)
-	}
-	s.burst()
-	if s.run(200 * time.Millisecond); lists > 0 {
-		t.Fatalf("%d reports were listed under a healthy leader", lists)
-	}
-	s.Nodes[0].Pause()
-	s.burst()
-	if s.run(70 * time.Millisecond); len(listed) < len(s.Switches) || lists > 3*len(s.Switches) {
-		t.Errorf("%d switches were listed, %d times in all", len(listed), lists)
-	}
 }
 
 func TestALeaderInTheFarSiteGivesWayOnceAllAreBack(t *testing.T) {

@@ -92,8 +92,8 @@ func TestABacklogOfAnHonestPeerIsNoOffence(t *testing.T) {
 	for i := range 20_000 {
 		witness.Deliver(replica.Received{From: peer.Signer.ID, Message: old[i%len(old)]})
 	}
-	if s.run(100 * time.Millisecond); len(witness.Status.Silent) > 0 {
-		t.Errorf("it calls %v silent", witness.Status.Silent)
+	if s.run(100 * time.Millisecond); len(witness.Status.Unable) > 0 {
+		t.Errorf("it calls %v silent", witness.Status.Unable)
 	}
 	s.Nodes[5].Kill()
 	s.Nodes[6].Kill()

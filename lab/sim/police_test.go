@@ -51,7 +51,7 @@ func TestForgersSwitchesAreSentAwayAndItsVotesStillCount(t *testing.T) {
 	gang.Lie(forger, lieOf(workload.Forge))
 	s.await("it is caught", promise, func() bool { return *caught > 0 })
 	for range 200 {
-		if !slices.Contains(witness.Status.Silent, forger.Signer.ID) && !witness.Head.View.Standing(forger.Signer.ID).Convicted {
+		if !slices.Contains(witness.Status.Unable, forger.Signer.ID) && !witness.Head.View.Standing(forger.Signer.ID).Convicted {
 			t.Fatal("its switches are not told to leave")
 		}
 		s.run(5 * time.Millisecond)
@@ -115,42 +115,6 @@ func TestALeaderThatCramsItsCutsDelaysLittle(t *testing.T) {
 	}
 }
 
-func TestAHomeThatDropsReportsIsCalledSilent(t *testing.T) {
-	t.Parallel()
-	s := stage(t, Config{Seed: 1, Switches: 20}).boot()
-	witness := s.Nodes[1]
-	hedge := func(switches []*Switch, ahead uint64, nearest ...ident.Member) []ident.Member {
-		for _, sw := range switches {
-			for _, m := range nearest {
-				r := &evidence.Report{Switch: sw.ID, Position: evidence.Position{Boot: 1, Seq: sw.signed.Seq + ahead}}
-				witness.Deliver(replica.Hedged{Report: r, WaitedFor: m})
-			}
-		}
-		s.run(time.Millisecond)
-		return witness.Status.Silent
-	}
-	s.Network.Impose(Rule{Kinds: Commits, For: 60 * time.Millisecond, Hold: true})
-	for _, sw := range s.Switches {
-		sw.Report()
-	}
-	s.run(50 * time.Millisecond)
-	if got := hedge(s.Switches, 0, 4); len(got) > 0 {
-		t.Error("copies of reports that are only slow to commit count")
-	}
-	if got := hedge(slices.Repeat(s.Switches[:1], 20), 1, 4); len(got) > 0 {
-		t.Error("one switch is believed")
-	}
-	if got := hedge(s.Switches, 1, 4); !slices.Equal(got, []ident.Member{4}) {
-		t.Errorf("it calls %v silent", got)
-	}
-	if s.run(10100 * time.Millisecond); len(witness.Status.Silent) > 0 {
-		t.Error("the home is never tried again")
-	}
-	if got := hedge(s.Switches, 1, 4, 5, 6, 7); len(got) > 0 {
-		t.Errorf("when all homes are late it calls %v silent", got)
-	}
-}
-
 // The voters stand still for most of the time, which their clocks leave out, and their slow answers stretch the deadline.
 func TestARushingLeaderIsDeposedByStarvedVoters(t *testing.T) {
 	t.Parallel()
@@ -159,18 +123,4 @@ func TestARushingLeaderIsDeposedByStarvedVoters(t *testing.T) {
 	s.run(time.Second)
 	s.gang.Lie(s.Nodes[0], lieOf(workload.Rush))
 	s.awaitTerm(2, promise)
-}
-
-func TestNoHomeIsCalledSilentForBeingLateInABurst(t *testing.T) {
-	t.Parallel()
-	s := stage(t, Config{Seed: 1, Switches: 300}).boot()
-	s.Load(9000)
-	s.run(1500 * time.Millisecond)
-	witness := s.Nodes[1]
-	for _, sw := range s.Switches {
-		witness.Deliver(replica.Hedged{Report: &evidence.Report{Switch: sw.ID, Position: evidence.Position{Boot: 2}}, WaitedFor: 4})
-	}
-	if s.run(time.Millisecond); len(witness.Status.Silent) > 0 {
-		t.Errorf("it calls %v silent", witness.Status.Silent)
-	}
 }

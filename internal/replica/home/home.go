@@ -1,5 +1,5 @@
 // Package home holds the entries that a controller has taken from its own switches and operators, until
-// they are final. It is the one place that decides whether an entry is taken. It has each verified, and
+// they are final. It has each verified, and
 // fills the batches of the controller's lane fairly. It is pure: its times are readings of the caller's clock.
 package home
 
@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// room is the length that a home holds: about 10,000 typical reports, so that a whole burst fits.
-	room = 4 * lanes.Window
+	// room is the length that a home holds: about 40,000 typical reports, so that a whole burst fits although two others are dead.
+	room = 32 * lanes.BlockLength
 	// switchRoom is the most that one switch may hold, and switchShare the most once the room is half full.
-	switchRoom, switchShare = room / 8, room / 128
+	switchRoom, switchShare = room / 32, room / 512
 	// laneShare is the most of the lane's window that one switch may fill, as its key may be stolen.
 	// In a surge no time is promised, and it may fill surgeShare: when a network boots, the longest table
 	// would otherwise end seconds after all the rest.

@@ -1,0 +1,156 @@
+package delivery
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// maxQueries is how many of a message's queries are answered. The switch repeats the others.
+	maxQueries = 2 * receipt.MaxPollQueries
+	// maxCertificate is far more than the largest roster's certificate takes.
+	maxCertificate = 8 << 10
+	// witnessRate is how many switches a second are asked for their certificates. A stale controller, which may be on
+	// an old disk and has nothing else to do, asks staleFactor times as many.
+	witnessRate, staleFactor = 400, 8
+)
+
+var errOverfull = errors.New("the message has too many reports, or names too many controllers")
+
+func check(m *pb.SwitchMessage) error {
+	if len(m.Reports) > evidence.Window || len(m.Order) > cert.MaxMembers {
+		return errOverfull
+	}
+	for _, q := range m.Queries {
+		if err := receipt.CheckScope(q.GetScope()); err != nil {
+			return err
+		}
+	}
+	return receipt.CheckHoldings(m.Holds)
+}
+
+// receive answers a message. Relayed is the answer to the poll that it carries, if there is one.
+func (s *shard) receive(a *account, path Path, m *pb.SwitchMessage, relayed *pb.RelayParcel) error {
+	if err := check(m); err != nil {
+		return err
+	}
+	s.note(a, path, m)
+	if err := s.takeReports(a, path, m); err != nil {
+		return err
+	}
+	s.apply(a, path, int(m.Backlog))
+	s.update(a, path)
+	if !s.writable(s.now) && len(m.Reports) == 0 && (m.Unenrolled || m.Backlog > 0) {
+		s.refuseAsStale(a, path, evidence.Position{})
+	}
+	if m.Probe != nil {
+		s.probed(s.reply(a, path).message, m.Probe)
+	}
+	s.offerDecision(a, path, m)
+	if relayed != nil {
+		s.newReply(a, path).message.Relayed = relayed
+	}
+	for _, q := range m.Queries[:min(len(m.Queries), maxQueries)] {
+		if !s.query(a, path, q) {
+			s.park(a, path, q)
+		}
+	}
+	s.testimony(a, m.Testimony)
+	return errors.Join(s.contest(a, m.Contest), s.witness(a, m.Newest))
+}
+
+// update proves to a switch what it lacks, and reports whether it lacks anything.
+func (s *shard) update(a *account, path Path) bool {
+	if a.current == s.edition && a.epoch >= s.lineage.Roster().Epoch && !s.ousts(a.sw, &a.claims) {
+		return false
+	}
+	scopes := s.lacks(a.sw, &a.claims)
+	if len(scopes) == 0 && a.epoch >= s.lineage.Roster().Epoch {
+		a.current = s.edition
+		return false
+	}
+	s.charge(a, workOf(scopes))
+	r := s.reply(a, path)
+	r.scopes = append(r.scopes, scopes...)
+	return true
+}
+
+// query answers a query, unless that is for a version which is yet to come.
+func (s *shard) query(a *account, path Path, q *pb.RecordQuery) bool {
+	if !s.knows(a.sw) || q.GetMinVersion() > s.latest.Header.Version() {
+		return false
+	}
+	r := s.newReply(a, path)
+	r.Query, r.scopes = q, scopesOf(s.plan, a.sw, q)
+	s.charge(a, workOf(r.scopes))
+	return true
+}
+
+// probed answers a probe. It asks for the switch's certificate unless that is of the controller's own term, since the branches
+// of a fork are soon in different terms. And it asks how the switch came by a roster that the epoch's recovery order knows nothing of.
+func (s *shard) probed(answer *pb.HomeMessage, p *pb.SwitchProbe) {
+	answer.Echo = p.Sent
+	if before := s.lineage.BeforeOrder(); before != nil && len(p.Roster) > 0 && !s.lineage.Knows(p.Roster) {
+		answer.TestifySince = new(before.Roster().Epoch)
+	}
+	h, err := cert.ParseHeader(p.Header)
+	if err != nil || s.witnesses.ahead(s.now) > time.Second {
+		return
+	}
+	rate := s.part(witnessRate)
+	if !s.writable(s.now) {
+		rate *= staleFactor
+	} else if own := &s.latest.Header; h.Epoch == own.Epoch && h.Term == own.Term {
+		return
+	}
+	s.witnesses.spend(s.now, 1, rate)
+	answer.ShowNewest = true
+}
+
+func (s *shard) witness(a *account, raw []byte) error {
+	if len(raw) == 0 {
+		return nil
+	}
+	s.charge(a, pageWork)
+	newest := new(pb.Certificate)
+	if len(raw) > maxCertificate || newest.UnmarshalVT(raw) != nil {
+		return fmt.Errorf("its certificate of %d bytes is malformed", len(raw))
+	}
+	s.out.Events = append(s.out.Events, replica.Witnessed{Certificate: newest})
+	return nil
+}
+
+func (s *shard) testimony(a *account, t *pb.Testimony) {
+	if t == nil || !s.lineage.Suspects(t) {
+		return
+	}
+	if s.charge(a, switchRate); len(t.Changes) > 0 {
+		s.out.Events = append(s.out.Events, replica.Testified{Testimony: t})
+	}
+	s.out.Events = append(s.out.Events, replica.Witnessed{Certificate: t.Newest})
+}
+
+func (s *shard) contest(a *account, raw []byte) error {
+	if len(raw) == 0 {
+		return nil
+	}
+	s.charge(a, pageWork) // A false one is verified by itself, and has no place in a stream that would bound its like.
+	e, err := evidence.Parse(raw)
+	if err == nil && s.contests(a.sw, e) {
+		s.out.Submit = append(s.out.Submit, e)
+	}
+	return err
+}
+
+// contests reports whether an entry contests the key of the switch that sent it, and is still to commit.
+func (st *state) contests(sw ident.Switch, e *evidence.Entry) bool {
+	return e.Contest != nil && ident.Switch(e.Contest.Switch) == sw && st.knows(sw) && st.latest.View.Screen(e) == nil
+}

@@ -1,0 +1,168 @@
+package delivery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// maxAwaited is more reports than a switch that keeps to its window has under way.
+	maxAwaited = 2 * evidence.Window
+	// maxDetail bounds the text of a refusal.
+	maxDetail = 256
+)
+
+// report is a report that has not been decoded, let alone verified.
+type report struct {
+	raw []byte
+	at  evidence.Position
+}
+
+// awaited is a report that is carried here, and whose receipt is owed.
+type awaited struct {
+	at evidence.Position
+	// since is when it was first submitted, and sentAt when it last was.
+	since, sentAt time.Time
+	size          int
+	class         class
+}
+
+// takeReports gives the receipt of those reports that are saved. It carries the others, or holds them if that is not its turn.
+func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage) error {
+	before := m.Order[:max(slices.Index(m.Order, uint32(s.core.self)), 0)]
+	for _, raw := range m.Reports {
+		sw, at := peek(raw)
+		switch {
+		case at.Boot != 0 && sw != a.sw && at.Boot < evidence.FirstBoot(s.lineage.Roster().LastRecovery):
+			// The recovery may have taken that number back. The switch learns of it from the answer.
+		case at.Boot == 0:
+			return errors.New("a switch may send only reports")
+		case sw != a.sw:
+			return fmt.Errorf("the report is of switch %d, not of its sender", sw)
+		case at.Compare(s.saved(sw)) <= 0:
+			s.reply(a, path).receipt = true
+		case !s.writable(s.now):
+			s.hold(a, path, report{raw, at}, before)
+			s.refuseAsStale(a, path, at)
+		case s.ableAmong(before) > 0:
+			s.hold(a, path, report{raw, at}, before)
+		case s.carry(a, path, report{raw, at}, classOf(len(raw))) && len(before) > 0:
+			s.out.TakenUp++
+		}
+	}
+	return nil
+}
+
+// carry submits a report, unless it is malformed. It does so each time that it is sent, since the replica may have had no room.
+func (s *shard) carry(a *account, path Path, r report, c class) bool {
+	e, err := evidence.Parse(r.raw)
+	if err == nil && (e.Report.Switch != a.sw || e.Report.Position != r.at) {
+		err = errors.New("the report's switch and position can be read in two ways")
+	}
+	if err != nil {
+		s.out.Offences = append(s.out.Offences, Offence{a.sw, err})
+		return false
+	}
+	s.charge(a, e.Work())
+	s.out.Submit, a.replyTo = append(s.out.Submit, e), path
+	if i := slices.IndexFunc(a.awaited, func(o awaited) bool { return o.at == r.at }); i >= 0 {
+		a.awaited[i].sentAt = s.now
+		return true
+	}
+	if len(a.awaited) == maxAwaited {
+		a.awaited = slices.Delete(a.awaited, 0, 1)
+	}
+	a.awaited = append(a.awaited, awaited{r.at, s.now, s.now, len(r.raw), c})
+	s.spend(a, len(r.raw))
+	return true
+}
+
+// settle gives a switch its receipt, if a report that is carried here has been saved.
+func (s *shard) settle(a *account) {
+	n := len(a.awaited)
+	if n == 0 {
+		return
+	}
+	saved := s.saved(a.sw)
+	a.awaited = slices.DeleteFunc(a.awaited, func(r awaited) bool {
+		if r.at.Compare(saved) > 0 {
+			return false
+		}
+		took := s.now.Sub(r.since)
+		if s.out.Took = append(s.out.Took, took); r.class == express {
+			s.credit.window.took(took, r.size)
+		}
+		return true
+	})
+	if len(a.awaited) < n {
+		s.recount(a)
+		s.reply(a, a.replyTo).receipt = true
+	}
+}
+
+// refused takes the replica's word that it does not hold a report. One for which it had no room goes on counting
+// against the credit, and its receipt is still owed: a standby takes it up, or the switch sends it again.
+func (s *shard) refused(r replica.Refusal) {
+	report := r.Entry.Report
+	if report == nil {
+		return
+	}
+	switch a := s.find(report.Switch); {
+	case a == nil || len(a.awaited) == 0 || errors.Is(r.Err, replica.ErrBusy) || errors.Is(r.Err, view.ErrReplayed):
+	case errors.Is(r.Err, replica.ErrStale):
+		s.hold(a, a.replyTo, reportOf(r.Entry), nil)
+		s.refuseAsStale(a, a.replyTo, report.Position)
+	default:
+		if errors.Is(r.Err, view.ErrForged) {
+			s.out.Offences = append(s.out.Offences, Offence{a.sw, r.Err})
+		}
+		a.awaited = slices.DeleteFunc(a.awaited, func(o awaited) bool { return o.at == report.Position })
+		s.recount(a)
+		s.reply(a, a.replyTo).message.Refusal = &pb.ReportRefusal{
+			Reason: pb.RefusalReason_REFUSAL_REASON_INVALID, Boot: report.Boot, Seq: report.Seq, Detail: fmt.Sprintf("%.*v", maxDetail, r.Err),
+		}
+	}
+}
+
+func reportOf(e *evidence.Entry) report { return report{e.Raw, e.Report.Position} }
+
+// refuseAsStale names the first report of a message that is refused, or none.
+func (s *shard) refuseAsStale(a *account, path Path, at evidence.Position) {
+	if m := s.reply(a, path).message; m.Refusal == nil {
+		m.Refusal = &pb.ReportRefusal{Reason: pb.RefusalReason_REFUSAL_REASON_STALE, Boot: at.Boot, Seq: at.Seq}
+		s.out.Stale++
+	}
+}
+
+// peek reads a report's switch and position, and leaves its observations undecoded. The position
+// is zero if raw is no report.
+func peek(raw []byte) (ident.Switch, evidence.Position) {
+	const bodyAt, switchField, bootField, seqField = 1 + keys.SignatureSize, 1, 3, 4
+	if len(raw) < bodyAt || evidence.Kind(raw[0]) != evidence.KindReport {
+		return 0, evidence.Position{}
+	}
+	var numbers [seqField + 1]uint64
+	for rest := raw[bodyAt:]; len(rest) > 0; {
+		field, kind, tagSize := protowire.ConsumeTag(rest)
+		_, _, size := protowire.ConsumeField(rest)
+		if size < 0 {
+			return 0, evidence.Position{}
+		}
+		if kind == protowire.VarintType && field <= seqField {
+			numbers[field], _ = protowire.ConsumeVarint(rest[tagSize:])
+		}
+		rest = rest[size:]
+	}
+	return ident.Switch(numbers[switchField]), evidence.Position{Boot: numbers[bootField], Seq: numbers[seqField]}
+}

@@ -1,0 +1,207 @@
+// Package delivery decides what a controller does with its switches' messages. It is pure, so the simulator runs it.
+//
+// There are no sessions. Each message says all that its answer depends on, and all that is kept of a switch may be lost
+// at no cost but its timer. A report names its carrier, which submits it and gives the receipt (carry.go), and standbys,
+// which hold it in case the carrier fails (standby.go). Every answer grants credit (credit.go). Whatever a switch lacks is
+// proved in an answer (answer.go), or pushed to where it last spoke from (push.go).
+//
+// The switches are divided among shards, each with its own lock. The controller's loop only calls Follow, which takes
+// none of those locks and looks at no single report.
+package delivery
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/signed/evidence"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// Config is what a Core needs.
+type Config struct {
+	Self   ident.Member
+	Shards int
+	// Plan and Lineage stand until the replica gives newer ones.
+	Plan    *plan.Plan
+	Lineage *cert.Lineage
+}
+
+// Path is a way back to a switch.
+type Path struct {
+	// Way is the driver's. It must be comparable, and not nil.
+	Way any
+	// Stream says that it is a connection, which may soon be closed.
+	Stream bool
+}
+
+// Output gathers what the driver must do.
+type Output struct {
+	// Submit and Events are for the replica.
+	Submit   []*evidence.Entry
+	Events   []replica.Event
+	Replies  []Reply
+	Offences []Offence
+	// Took has the time from each carried report's arrival until its receipt.
+	Took []time.Duration
+	// TakenUp counts the reports that were submitted in another's place, and Stale the messages refused for want of a quorum.
+	TakenUp, Stale int
+	// Stranded switches have begun to speak through their neighbours.
+	Stranded []ident.Switch
+}
+
+// Offence is bad input from a switch.
+type Offence struct {
+	Switch ident.Switch
+	Err    error
+}
+
+// Reset empties the output, and keeps its memory.
+func (o *Output) Reset() {
+	clear(o.Submit)
+	clear(o.Replies)
+	*o = Output{Submit: o.Submit[:0], Replies: o.Replies[:0], Took: o.Took[:0]}
+}
+
+// Core is one controller's side of delivery. It is safe for concurrent use.
+type Core struct {
+	self   ident.Member
+	state  atomic.Pointer[state]
+	shards []shard
+	polls  polls
+}
+
+// New returns a Core that knows no switch.
+func New(config Config) *Core {
+	c := &Core{self: config.Self, shards: make([]shard, max(config.Shards, 1))}
+	c.state.Store(&state{plan: config.Plan, lineage: config.Lineage})
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.core, s.index, s.decisions = c, i, map[ident.Switch]*decision{}
+	}
+	c.polls.carriers, c.polls.servedAt = map[ident.Switch]allowance{}, map[ident.Switch]time.Time{}
+	return c
+}
+
+// state is what the replica last said. It is immutable.
+type state struct {
+	// latest is the newest version that a quorum has on disk, or nil.
+	latest        *version
+	plan          *plan.Plan
+	lineage       *cert.Lineage
+	writableUntil time.Time
+	unable        []ident.Member
+	trip          time.Duration
+	// edition rises whenever the plan, the epoch or the convicted controllers change.
+	edition int
+}
+
+func (st *state) writable(now time.Time) bool {
+	return st.latest != nil && now.Before(st.writableUntil)
+}
+
+func (st *state) promise() time.Duration {
+	promise, _ := st.plan.Promise()
+	return promise
+}
+
+// Plan returns the plan by which switches are numbered and admitted.
+func (c *Core) Plan() *plan.Plan { return c.state.Load().plan }
+
+// Follow takes the effects of each of the replica's flushes, and reports whether the shards should be advanced now.
+func (c *Core) Follow(e *replica.Effects) (advance bool) {
+	was := c.state.Load()
+	advance = len(e.Backed) > 0 || !e.Status.WritableUntil.Equal(was.writableUntil) || !slices.Equal(e.Status.Unable, was.unable) ||
+		e.Status.Lineage != was.lineage
+	if advance {
+		c.state.Store(was.after(e))
+	}
+	if len(e.Backed)+len(e.Carried)+len(e.Refusals) > 0 {
+		for i := range c.shards {
+			c.shards[i].inbox.add(e)
+		}
+	}
+	return advance || len(e.Refusals) > 0
+}
+
+func (st *state) after(e *replica.Effects) *state {
+	next := *st
+	next.lineage, next.writableUntil, next.unable, next.trip = e.Status.Lineage, e.Status.WritableUntil, e.Status.Unable, e.Status.QuorumTrip
+	for _, commit := range slices.Backward(e.Backed) {
+		if commit.Head.Certificate != nil {
+			next.latest, next.plan = newVersion(commit.Head), commit.Head.View.Plan()
+			break
+		}
+	}
+	if is, was := next.latest, st.latest; is != was &&
+		(was == nil || next.plan.Hash() != st.plan.Hash() || is.Header.Epoch != was.Header.Epoch || !slices.Equal(is.convicted, was.convicted)) {
+		next.edition++
+	}
+	return &next
+}
+
+// inbox holds the replica's lists until a shard reads its own switches' part of them.
+type inbox struct {
+	mu sync.Mutex
+	tidings
+}
+
+type tidings struct {
+	saved    [][]ident.Switch
+	leapt    bool // Any stream may have moved.
+	carried  [][]replica.Carried
+	refusals [][]replica.Refusal
+}
+
+func (in *inbox) add(e *replica.Effects) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, commit := range e.Backed {
+		in.saved, in.leapt = append(in.saved, commit.Switches), in.leapt || commit.CaughtUp
+	}
+	if in.carried = append(in.carried, e.Carried...); len(e.Refusals) > 0 {
+		in.refusals = append(in.refusals, e.Refusals)
+	}
+}
+
+func (in *inbox) take() (t tidings) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	t, in.tidings = in.tidings, tidings{}
+	return t
+}
+
+// Shards returns the number of shards.
+func (c *Core) Shards() int { return len(c.shards) }
+
+func (c *Core) shardOf(sw ident.Switch) *shard { return &c.shards[int(sw)%len(c.shards)] }
+
+// Receive takes a message whose carrier has proved that it is from that switch. Nobody may change it afterwards.
+func (c *Core) Receive(now time.Time, sw ident.Switch, path Path, m *pb.SwitchMessage, out *Output) {
+	s := c.shardOf(sw)
+	var relayed *pb.RelayParcel
+	if m.Relayed != nil {
+		relayed = c.answerPoll(now, sw, m.Relayed, out)
+	}
+	defer s.enter(now, out).leave()
+	if err := s.receive(s.account(sw), path, m, relayed); err != nil {
+		out.Offences = append(out.Offences, Offence{sw, err})
+	}
+}
+
+// Advance has one shard act on what the replica has said, and on the time. It returns when to call it again at the latest.
+func (c *Core) Advance(now time.Time, shard int, out *Output) (wake time.Time) {
+	s := &c.shards[shard]
+	t := s.inbox.take() // The state is read afterwards, so that it has these commits.
+	defer s.enter(now, out).leave()
+	s.follow(t)
+	s.sweep()
+	wait := min(s.standBy(), s.announce(), s.promise()/10)
+	s.grant()
+	return now.Add(wait)
+}
