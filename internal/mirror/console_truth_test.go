@@ -78,6 +78,33 @@ func TestTheConsoleIsNotFreshWhileItWaitsForAChart(t *testing.T) {
 	b.sees("freshness", "[fresh]")
 }
 
+// An answer that came before the cluster's name would be dropped as another cluster's.
+func TestTheCardsAskNothingBeforeTheFirstState(t *testing.T) {
+	p, b := newProxy(t, follow(t, sample(t), false)), newBrowser(t)
+	release := make(chan struct{})
+	var polls atomic.Int64
+	p.behave(func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			behaviour := holdingChart(t, release)
+			if r.URL.Path == "/console/state" {
+				n := polls.Add(1)
+				if n == 2 {
+					close(release)
+				}
+				if n > 1 {
+					behaviour = standin.Hang("")
+				}
+			}
+			behaviour(honest).ServeHTTP(w, r)
+		})
+	})
+	must.Pass(t, chromedp.Do(b.ctx, chromedp.Navigate("http://"+p.address+"/#from=w&to=e")))
+	b.await(`document.getElementById("map-note").textContent`, "Placed by")
+	if card := b.await(`(document.getElementById("dst").dispatchEvent(new Event("input")), document.getElementById("route").textContent)`); card != "" {
+		t.Errorf("with a chart and no state, the card says %q", card)
+	}
+}
+
 func TestACardThatCannotBeRenewedSaysSo(t *testing.T) {
 	cluster := sample(t)
 	p, b := newProxy(t, follow(t, cluster, false)), newBrowser(t)

@@ -114,18 +114,18 @@ export class Inspector {
   /** Asks again, at the newest version. A card shows an answer only to its present question, and marks one that it could not renew. */
   async refresh() {
     const { map } = this, { from = "", to = "", switch: name } = Object.fromEntries(this.#wanted), asked = ++this.#asked;
-    const { chart } = map, typed = this.#typed, edited = typed.from !== from.trim() || typed.to !== to.trim();
-    if (!chart) return;
+    const { chart } = map, { state } = this, typed = this.#typed, edited = typed.from !== from.trim() || typed.to !== to.trim();
+    if (!chart || !state) return;
     const wanted = { route: from && to && !edited ? [from, to] : [], switch: name ? [name] : [] };
     /** @param {string[]} names */
-    const question = (names) => JSON.stringify([this.state?.cluster, chart.id, names]);
+    const question = (names) => JSON.stringify([state.cluster, chart.id, names]);
     const questions = { route: question(wanted.route), switch: question(wanted.switch) };
     /** @param {string[]} names */
     const askable = (names) => names.length > 0 && names.every((name) => map.ids.has(name));
     /** @param {string[]} names */
     const trouble = (names) => {
       const unknown = names.find((name) => !map.ids.has(name));
-      return unknown ? `No switch is named ${unknown}.` : this.state?.version === 0 ? "The mirror has no certified version yet." : "Waiting for the mirror.";
+      return unknown ? `No switch is named ${unknown}.` : state.version === 0 ? "The mirror has no certified version yet." : "Waiting for the mirror.";
     };
     if (this.#answered.route !== questions.route) {
       map.route = undefined;
