@@ -316,7 +316,7 @@ func TestTheConsoleShowsNoRawErrorAndNothingGreenWithoutItsMirror(t *testing.T) 
 	b.sees("banner", "[Stale. This page cannot reach its mirror, so all that it shows may be out of date. It keeps trying.]")
 	b.sees("margin", "Margin not known")
 	b.await(anyGreen, "false")
-	b.await(`/502|JSON|token|fetch|error/i.test(document.body.innerText)`, "false")
+	b.await(`/\b502\b|JSON|token|fetch|error/i.test(document.body.innerText)`, "false")
 	p.behave(nil)
 	b.sees("margin", "Can take 2 more failures")
 }
