@@ -98,7 +98,8 @@ func TestARecoveryThatLosesVersionsEndsTheWatch(t *testing.T) {
 		}
 	}
 	h, err := m.History(t.Context(), "hub", "1", 0, 10)
-	if err != nil || len(h.Events) != 1 || h.Events[0].Version != 1 {
+	// The link came up, and was vouched for again by the first report after the recovery.
+	if err != nil || len(h.Events) != 2 || h.Events[1].Version != 1 || h.Events[0].Version != anchor.Height+1 || !h.Events[0].Link.Up {
 		t.Fatalf("the history is %v, %v", h, err)
 	}
 }

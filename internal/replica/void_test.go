@@ -8,7 +8,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	history "github.com/cairn-sdn/cairn/lab/kit/chain"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -119,17 +118,4 @@ func TestASealedControllerStaysHaltedWhenItsEpochTurnsOutToHaveBegun(t *testing.
 	if s := sealed.last; s.Phase != Halted || s.Why != "sealed" {
 		t.Errorf("it has promised not to vote, and is %s: %s", s.Phase, s.Why)
 	}
-}
-
-func TestARecoveredViewIsStaleUntilASwitchIsBack(t *testing.T) {
-	c, _ := overtaken(t)
-	c.begin(1, 2, 3, 4)
-	c.wantAll(Voting)
-	fresh := 0
-	for _, m := range c.members {
-		if c.clock().Before(m.last.FreshUntil) {
-			fresh++
-		}
-	}
-	known.Bug(t, "recovered-view-fresh-early", "controllers that are fresh with no switch back", fresh, len(c.members))
 }

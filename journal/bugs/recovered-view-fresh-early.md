@@ -1,13 +1,17 @@
 # recovered-view-fresh-early
 
-**Open.** It is what is left of [rival-epoch-low-threshold](rival-epoch-low-threshold.md).
+It was what was left of [rival-epoch-low-threshold](rival-epoch-low-threshold.md).
 
-**How it shows.** A recovered epoch is fresh from its first block. Its links are as they were before the loss until their switches report, so a fresh route can cross one that was cut meanwhile. That is usually seconds.
-It has no end if the switches follow a rival list of controllers and reach none of the order's, since nobody can then show the rival. The switches count as silent after 90 s.
+**How it showed.** A recovered epoch is fresh from its first block. Its links were as before the loss until their switches reported, so a fresh route could cross one that had been cut meanwhile, with no warning. That was usually seconds.
+It had no end if the switches followed a rival list of controllers and reached none of the order's.
 
-**Cause.** Fresh means that a quorum is in touch. It says nothing of the switches.
+**Cause.** Fresh means that a quorum is in touch, and says nothing of the switches. What the view says of them is who is absent, and a recovery carried that over from before the loss.
 
-**A fix to try.** Tag reads stale while the view has switches that reported before the recovery, and none has since. Writes must stay open, and `plan apply` must work on such a view, or operators who have lost the switches' keys too could not enrol new ones.
-One stolen switch's key would end the wait, so a share of the switches may be the better rule. It was not built.
+**Fix** (a model). A recovery marks every switch absent. Each link is then unvouched until one of its ends reports in the new epoch: routes avoid it where they can, and the signed answer names it where they cannot.
+Orders of earlier releases give the roots that they signed, since the rule goes by the roster's format.
 
-**Test.** `TestARecoveredViewIsStaleUntilASwitchIsBack`, marked as known.
+**Not taken.** Tagging all reads stale until some share of the switches is back. Any share is wrong for the rest, one stolen key could end a wait for the first, and `plan apply` would have needed a way to work on a stale view.
+
+**Cost.** While no switch is back, all links weigh alike, so a route is the one of fewest hops.
+
+**Test.** `TestAfterARecoveryALinkIsUnvouchedUntilAnEndIsBack`.

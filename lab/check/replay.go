@@ -33,6 +33,7 @@ func (c *checker) replay(at func(version uint64)) {
 				c.model.plan.facts.follow(r.hash, false)
 				c.model.plan.facts.seat(r)
 				c.model.fence()
+				c.model.markAllAbsent()
 				if r.Terms != nil {
 					c.model.plan.facts.renumber(r.LastRecovery)
 				}

@@ -54,6 +54,15 @@ func (m *model) hear(sw uint32) {
 	}
 }
 
+// markAllAbsent follows a recovery.
+func (m *model) markAllAbsent() {
+	for id, s := range m.streams {
+		if s.generation > 0 {
+			m.roll.absent[id] = true
+		}
+	}
+}
+
 // weights is what routes count for the links at one version.
 type weights struct {
 	costs  []uint32

@@ -38,5 +38,5 @@ func (w *work) awaits(s *service) bool {
 	if !unseen || len(s.path) == 0 {
 		return unseen
 	}
-	return len(s.links) == len(s.path) && w.carriesAll(s, 0, len(s.links)) && !w.View.Absent(sw)
+	return len(s.links) == len(s.path) && w.carriesAll(s, 0, len(s.links)) && !w.View.Overdue(sw)
 }

@@ -30,3 +30,12 @@ func (ed *Editor) fenceStreams(from int) {
 		ed.setProgress(sw, at)
 	}
 }
+
+// markAllAbsent leaves each link unvouched until one of its ends reports, since it may have been cut in the lost time.
+func (ed *Editor) markAllAbsent() {
+	for sw := range ident.Switch(ed.plan.NumSwitches()) {
+		if at := ed.progress.at(sw); at.Generation > 0 && !at.absent {
+			ed.mark(sw, true)
+		}
+	}
+}

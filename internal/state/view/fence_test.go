@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	vt "github.com/cairn-sdn/cairn/lab/kit/viewtest"
@@ -45,4 +46,25 @@ func TestARosterThatNamesNoRecoveryMovesNoStream(t *testing.T) {
 	if v := must.Get(n.View.Recover(must.Get(n.Plan.NextRoster().MarshalVT()))); v.Stream(0) != n.View.Stream(0) {
 		t.Errorf("the stream is now %+v", v.Stream(0))
 	}
+}
+
+func TestAfterARecoveryALinkIsUnvouchedUntilAnEndIsBack(t *testing.T) {
+	n := vt.New(t, vt.Ring(4, 1)).Boot().Connect()
+	next := n.Plan.NextRoster()
+	next.LastRecovery = next.Epoch
+	n.View = must.Get(n.View.Recover(must.Get(next.MarshalVT())))
+	want := func(unvouched func(plan.Link) bool) {
+		t.Helper()
+		for _, v := range []*view.View{n.View, must.Get(view.FromTree(n.View.Tree(), n.View.Version(), n.View.Time(), nil))} {
+			for id := range uint32(n.Plan.NumLinks()) {
+				if l := n.Plan.Link(id); v.Costs().Unvouched(id) != unvouched(l) {
+					t.Errorf("link %d to %d is unvouched: %t", l.A, l.B, !unvouched(l))
+				}
+			}
+		}
+	}
+	want(func(plan.Link) bool { return true })
+	boot := &pb.Report{Generation: 1, Boot: evidence.FirstBoot(next.Epoch) + 1, Nonce: make([]byte, evidence.NonceSize)}
+	n.Commit(n.Entry(evidence.SignReport(n.Plan.Cluster(), n.S[0].Key, boot)))
+	want(func(l plan.Link) bool { return l.A != 0 && l.B != 0 })
 }

@@ -27,7 +27,13 @@ const (
 	lostAfter = 2*longGap + returnWithin
 )
 
-// Absent reports whether a roll call has found a switch silent since its newest report.
+// Overdue reports whether a switch is absent, and had used up its time to return at the newest roll call.
+func (s *state) Overdue(sw ident.Switch) bool {
+	at := s.progress.at(sw)
+	return at.absent && overdue(s.rollCall, at.time, s.rollCall.Last)
+}
+
+// Absent reports whether a roll call or a recovery has marked a switch since its newest report.
 func (s *state) Absent(sw ident.Switch) bool { return s.progress.at(sw).absent }
 
 // hear takes in that a report is in a block of that time.

@@ -135,6 +135,9 @@ func (v *View) Recover(roster []byte) (*View, error) {
 	ed := v.Edit()
 	ed.replan(p)
 	ed.fenceStreams(0)
+	if p.Roster().Format > 0 { // Stored orders of earlier releases signed a root without the marks.
+		ed.markAllAbsent()
+	}
 	return ed.Finish(max(v.version+1, p.Roster().Terms.GetStart()), v.time), nil
 }
 
