@@ -7,9 +7,12 @@ package rule
 //	 3  the stage
 //	22  the rank, which falls at every rule
 //	 2  the form, 1, which keeps the low 20 bits from being one of MPLS's reserved labels
-//	 9  a salt, which tells a service's detours apart. Its lowest bit is a colour that times its removal.
+//	 9  a salt, which tells a service's detours apart.
 //
 // In any stage but Cleared, the bits below the stage are laid out to name a [Waypoint].
+//
+// A label holds only what a rule is judged by. All else about a service, such as its ends, is found by its number.
+// journal/label-layout.md shows how tenants, several waypoints and the reuse of numbers fit.
 type Label uint64
 
 const (
