@@ -106,3 +106,22 @@ So I built a gate (812dce4). While over 1,000 entries were pending, it held up n
 That is about 3% for the gate. The later copies gain 8 to 12% in all, but hand a lying home 120 or 280 ms more, so they were never candidates; they show how little the copies cost.
 The schedule of crashes has the restarts that the gate was for. Played alternately on faster machines, without the checker, its p99 was 247 and 255 ms without the gate, and 240 and 265 with it.
 I removed it (3aed575). The chores were not the cause: the stalls that I had seen were [the collector's](collector-threads.md).
+
+## At the national size
+
+The first vote came 2 to 8.5 s after a start in the national drills, against a target of 3. I expected the folder to be the cause, and was wrong. These are folders from the end of a national drill
+(120,000 switches, 10M flows), opened alone on eight idle cores of a Xeon, with the files in the page cache. Each range is over three to five runs.
+
+| Step | Wall time | CPU |
+|---|--:|--:|
+| Open a view of 318 MB in one layer, and replay 49,000 reports (one run) | 0.41 s | 1.3 s |
+| Open one of 460 to 470 MB in layers, which is the most that there can be, and replay 35,000 | 0.75 to 0.95 s | 2.9 to 3.5 s |
+| Make the founding view, after a wipe (one run) | 0.88 s | 1.3 s |
+| Check the saved links; nothing waits for it | 0.44 to 0.60 s | the same |
+| Make all keys' tables (one run) | 1.2 s | 1.4 s |
+| Build the bounds for routes | 3.2 to 3.8 s | 1.6 to 2.2 s |
+
+In the same drill, where seven controllers and all switches shared eleven cores, opening took 5.9 s. So the time went on waiting for a core, mostly behind the switches' new TLS sessions.
+A mapped view could save half a second at best, and was not built. Writing the view whole more often would save up to 1.7 s of CPU at a start, and cost more than that in each minute of a storm.
+
+What did change: the keys' tables and the first bounds are now built on one core while the controller catches up. Before, the first burst paid for the tables, and the bounds began up to a second after the first vote.

@@ -49,6 +49,7 @@ func (c *controller) open() (*store.Store, durable.State, error) {
 		return nil, state, errors.Join(err, s.Close())
 	}
 	c.opened = state.Head.Header.Epoch
+	go c.warm(state.Head.View) // It holds nothing that a stop must wait for.
 	return s, state, nil
 }
 

@@ -33,15 +33,28 @@ func (c *Cache) KeepReady(ctx context.Context, ring *versions.Ring) {
 			continue
 		}
 		v := ring.Latest().View
-		layout, table := v.Plan().Layout(), v.Costs()
-		if layout != prepared && booting(v) {
-			table = allLit(v)
+		if layout := v.Plan().Layout(); layout != prepared {
+			prepared = layout
+			c.Prepare(v)
+		} else {
+			c.prepare(v, v.Costs())
 		}
-		g := c.Graph(v.Plan())
-		c.forget(time.Now().Add(-forgetAfter))
-		g.AtVersion(table, v.Version()).Prepare() // At would keep the costs of many old versions alive.
-		prepared = layout
 	}
+}
+
+// Prepare builds the first bounds for a view's wiring. They serve the versions soon after it too.
+func (c *Cache) Prepare(v *view.View) {
+	if booting(v) {
+		c.prepare(v, allLit(v))
+	} else {
+		c.prepare(v, v.Costs())
+	}
+}
+
+func (c *Cache) prepare(v *view.View, table costs.Table) {
+	g := c.Graph(v.Plan())
+	c.forget(time.Now().Add(-forgetAfter))
+	g.AtVersion(table, v.Version()).Prepare() // At would keep the costs of many old versions alive.
 }
 
 // booting reports whether most of the planned links have yet to come up. Bounds for such a version would

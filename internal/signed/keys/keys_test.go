@@ -269,3 +269,24 @@ func TestVerifyingAllocatesNothingForEachSignature(t *testing.T) {
 		t.Errorf("%v allocations, where only the verdicts need one", least)
 	}
 }
+
+func TestWarmedKeysGiveTheSameVerdicts(t *testing.T) {
+	check := func() {
+		var signatures [][]byte
+		verifiers := []*Verifier[Switch]{NewEnrolled[Switch]([PublicSize]byte{2})} // That is no point.
+		for i := range byte(21) {
+			key := FromSeed[Switch]([32]byte{i})
+			verifiers, signatures = append(verifiers, NewVerifier(key.Public())), append(signatures, key.Sign(Report, cluster, digest))
+		}
+		Warm(verifiers)
+		for i, v := range verifiers {
+			for j, sig := range signatures {
+				if got := v.Verify(Report, cluster, digest, sig); got != (i == j+1) {
+					t.Errorf("key %d says %t of signature %d", i, got, j)
+				}
+			}
+		}
+	}
+	check()
+	withLibrary(check)
+}

@@ -62,6 +62,21 @@ func (v *Verifier[R]) Verify(purpose Purpose[R], cluster ident.Cluster, digest i
 	return verdict[0]
 }
 
+// Warm builds the tables that the keys' first uses would.
+func Warm[R Role](all []*Verifier[R]) {
+	if Accelerated() != nil {
+		for _, v := range all {
+			v.expanded()
+		}
+		return
+	}
+	claims := make([]comb.Claim, len(all))
+	for i, v := range all {
+		claims[i].Key = &v.fast
+	}
+	comb.MakeTables(claims)
+}
+
 // Batch verifies many signatures for less than they cost one by one. With package comb, a bad signature
 // costs up to twenty times what a good one does, and leaves the cost of the others almost as it was. Without, it makes the
 // whole batch about three times dearer, so keep different senders' signatures apart.

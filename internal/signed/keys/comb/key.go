@@ -34,8 +34,8 @@ func (k *Key) hasLargeTable() bool { return k.large.Load() != nil }
 
 var builders = sync.Pool{New: func() any { return new(builder) }}
 
-// makeTables gives a table to each key that lacks one and can have one. Small ones for all the lanes cost as much as one.
-func makeTables(claims []Claim) {
+// MakeTables gives a table to each key that lacks one and can have one. Small ones for all the lanes cost as much as one.
+func MakeTables(claims []Claim) {
 	waiting := make([]*Key, 0, maxLanes)
 	for i := range claims {
 		switch k := claims[i].Key; {

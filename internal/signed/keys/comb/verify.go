@@ -48,7 +48,7 @@ var verifiers = sync.Pool{New: func() any { return &verifier{arithmetic: new(ari
 // Verify sets verdicts[i] to whether claims[i] is true.
 func Verify(claims []Claim, verdicts []bool) {
 	clear(verdicts[:len(claims)])
-	makeTables(claims)
+	MakeTables(claims)
 	v := verifiers.Get().(*verifier)
 	for _, isLarge := range [...]bool{false, true} {
 		for i := range claims {

@@ -314,7 +314,7 @@ func TestBusyKeysShareATable(t *testing.T) {
 	encoded := multiple(newSource(8).scalar(), 0)
 	a, b := newKey(encoded, true), newKey(encoded, true)
 	forgetLargeTables()
-	makeTables([]Claim{{Key: a}, {Key: b}})
+	MakeTables([]Claim{{Key: a}, {Key: b}})
 	if a.large.Load() == nil || a.large.Load() != b.large.Load() {
 		t.Error("they do not")
 	}
