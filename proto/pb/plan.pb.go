@@ -1119,12 +1119,14 @@ func (x *PlanPort) GetPort() string {
 
 // PlanLink is a planned link, and the least that it may cost.
 type PlanLink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	A             uint32                 `protobuf:"varint,1,opt,name=a,proto3" json:"a,omitempty"`
-	APort         string                 `protobuf:"bytes,2,opt,name=a_port,json=aPort,proto3" json:"a_port,omitempty"`
-	B             uint32                 `protobuf:"varint,3,opt,name=b,proto3" json:"b,omitempty"`
-	BPort         string                 `protobuf:"bytes,4,opt,name=b_port,json=bPort,proto3" json:"b_port,omitempty"`
-	Floor         uint32                 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	A     uint32                 `protobuf:"varint,1,opt,name=a,proto3" json:"a,omitempty"`
+	APort string                 `protobuf:"bytes,2,opt,name=a_port,json=aPort,proto3" json:"a_port,omitempty"`
+	B     uint32                 `protobuf:"varint,3,opt,name=b,proto3" json:"b,omitempty"`
+	BPort string                 `protobuf:"bytes,4,opt,name=b_port,json=bPort,proto3" json:"b_port,omitempty"`
+	Floor uint32                 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The names of its shared risk groups, with semicolons between.
+	Ducts         string `protobuf:"bytes,6,opt,name=ducts,proto3" json:"ducts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,6 +1194,13 @@ func (x *PlanLink) GetFloor() uint32 {
 		return x.Floor
 	}
 	return 0
+}
+
+func (x *PlanLink) GetDucts() string {
+	if x != nil {
+		return x.Ducts
+	}
+	return ""
 }
 
 // PlanPolicy sends routes between two regions through a switch of some role.
@@ -1870,13 +1879,14 @@ const file_cairn_v1_plan_proto_rawDesc = "" +
 	"\x03lon\x18\x02 \x01(\x01R\x03lon\"6\n" +
 	"\bPlanPort\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\rR\x06switch\x12\x12\n" +
-	"\x04port\x18\x02 \x01(\tR\x04port\"j\n" +
+	"\x04port\x18\x02 \x01(\tR\x04port\"\x80\x01\n" +
 	"\bPlanLink\x12\f\n" +
 	"\x01a\x18\x01 \x01(\rR\x01a\x12\x15\n" +
 	"\x06a_port\x18\x02 \x01(\tR\x05aPort\x12\f\n" +
 	"\x01b\x18\x03 \x01(\rR\x01b\x12\x15\n" +
 	"\x06b_port\x18\x04 \x01(\tR\x05bPort\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\rR\x05floor\"e\n" +
+	"\x05floor\x18\x05 \x01(\rR\x05floor\x12\x14\n" +
+	"\x05ducts\x18\x06 \x01(\tR\x05ducts\"e\n" +
 	"\n" +
 	"PlanPolicy\x12\x1f\n" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +

@@ -54,6 +54,7 @@ func Describe(p *Proposal) []Line {
 	d.coverage()
 	d.links()
 	edit, _ := p.Change.Edit() // It was decoded to make p.Next.
+	d.ducts(edit)
 	d.drains(edit, p.Change.Ends)
 	return d.lines
 }
@@ -201,7 +202,18 @@ func (d *describer) links() {
 			d.add(Removed, "link", "%s", d.old.LinkText(*was))
 		}
 		if is != nil {
-			d.add(Added, "link", "%s, floor %d", d.next.LinkText(*is), is.Floor)
+			d.add(Added, "link", "%s, floor %d%s", d.next.LinkText(*is), is.Floor, d.next.Ducts(*is).Phrase())
+		}
+	}
+}
+
+// ducts describes the links that stay, in other ducts.
+func (d *describer) ducts(edit *pb.PlanEdit) {
+	for _, wire := range edit.Wire {
+		l := linkOf(wire)
+		id, planned := d.old.LinkAt(l.A, l.APort)
+		if was, is := d.old.Ducts(l), d.next.Ducts(l); was != is && planned && d.old.Link(id).B == l.B && d.old.Link(id).BPort == l.BPort {
+			d.add(Altered, "link", "%s, duct %q -> %q", d.next.LinkText(l), was, is)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package change
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -67,15 +68,17 @@ func (d *Draft) Revoke(name string) {
 	d.revoked[name] = true
 }
 
-// Wire adds a link between two free ports, or changes a link's floor.
+// Wire adds a link between two free ports, or changes a link's floor. It keeps its ducts unless l has some.
 func (d *Draft) Wire(l netfile.Link) {
 	if l.A == l.B {
 		d.failf("a link cannot join %.80q to itself", l.A)
 	}
 	ends := l.Ends()
-	put(&d.target().Links, l, func(x netfile.Link) bool {
-		return x.Ends() == ends || x.Ends() == [2]netfile.Port{ends[1], ends[0]}
-	})
+	same := func(x netfile.Link) bool { return x.Ends() == ends || x.Ends() == [2]netfile.Port{ends[1], ends[0]} }
+	if i := slices.IndexFunc(d.target().Links, same); i >= 0 {
+		l.Ducts = cmp.Or(l.Ducts, d.network.Links[i].Ducts)
+	}
+	put(&d.network.Links, l, same)
 }
 
 // Unwire removes the link at a port.
@@ -208,7 +211,7 @@ func (d *Draft) compareLinks(edit *pb.PlanEdit, number plan.Numbering) error {
 			continue
 		}
 		l := plan.Wire{Port: row.APort, Peer: ident.Switch(wire.B), PeerPort: row.BPort, Floor: row.Cost}.Link(ident.Switch(wire.A))
-		if id, ok := d.base.LinkAt(l.A, l.APort); ok && d.base.Link(id) == l {
+		if id, ok := d.base.LinkAt(l.A, l.APort); ok && d.base.Link(id) == l && d.base.Ducts(l) == row.Ducts {
 			kept[id] = true
 		} else {
 			edit.Wire = append(edit.Wire, wire)

@@ -53,6 +53,9 @@ func facts(n *netfile.Network) map[string]string {
 	}
 	for _, l := range n.Links {
 		all[linkName(l)] = netfile.FormatUint(l.Cost)
+		if l.Ducts != "" {
+			all["the duct of "+linkName(l)] = string(l.Ducts)
+		}
 	}
 	for _, p := range n.Policies {
 		all[policyName(p)] = string(p.Via)

@@ -56,6 +56,7 @@ const (
 type edge struct {
 	ends       [2]netfile.Port // node ids, and port names where the file has them
 	metric, km float64         // NaN if not given
+	ducts      netfile.Ducts
 	line       int
 	metricKey  uint8 // the place in metricKeys of the metric's key
 	oneWay     bool  // its opposite, if the file has one, is the same link
@@ -66,13 +67,14 @@ type edge struct {
 var (
 	metricKeys = []string{"cost", "metric", "weight"}
 	lengthKeys = []string{"dist", "distance", "length"}
+	ductKeys   = []string{"duct", "ducts", "srlg", "srlgs"}
 	latKeys    = []string{"latitude", "lat"}
 	lonKeys    = []string{"longitude", "lon", "lng", "long"}
 	portKeys   = [2][]string{
 		{"a_port", "source_port", "sourceport", "src_port"},
 		{"b_port", "target_port", "targetport", "dst_port"},
 	}
-	usedKeys = slices.Concat(metricKeys, lengthKeys, latKeys, lonKeys, portKeys[0], portKeys[1],
+	usedKeys = slices.Concat(metricKeys, lengthKeys, ductKeys, latKeys, lonKeys, portKeys[0], portKeys[1],
 		[]string{"id", "source", "target", "directed", "isgroup", "label", "name", "region", "site", "country", "role", "policies", "why", "floor", "revoked"})
 )
 
@@ -144,6 +146,10 @@ func (g *graph) addEdge(e edge, attrs attributes) error {
 				return g.errorf(e.line, "port %w", err)
 			}
 		}
+	}
+	var err error
+	if e.ducts, err = netfile.ParseDucts(attrs.first(ductKeys...)); err != nil {
+		return g.errorf(e.line, "the duct %w", err)
 	}
 	e.metric, e.km = math.NaN(), math.NaN()
 	if i := slices.IndexFunc(metricKeys, func(key string) bool { return attrs[key] != "" }); i >= 0 {

@@ -18,6 +18,7 @@ type cable struct {
 	ends [2]port
 	// value is the metric or the length, or NaN.
 	value         float64
+	ducts         netfile.Ducts
 	line          int
 	oneWay, stale bool
 	// merged says that it has been taken for the other direction of an earlier cable.
@@ -38,7 +39,7 @@ func wire(g *graph, o Options, value func(edge) float64) ([]cable, error) {
 	w, cables := wirer{graph: g, Options: o}, make([]cable, 0, len(g.edges))
 	var loops leftOut
 	for _, e := range g.edges {
-		c := cable{value: value(e), line: e.line, oneWay: e.oneWay, stale: e.stale}
+		c := cable{value: value(e), ducts: e.ducts, line: e.line, oneWay: e.oneWay, stale: e.stale}
 		for side, end := range e.ends {
 			c.ends[side] = port{g.index[end.Switch], end.Name}
 		}
@@ -91,8 +92,13 @@ func (w *wirer) pairDirections(cables []cable, byValue bool) error {
 	return nil
 }
 
-// merge gives a link the cost of a second edge that stands for it.
-func (w *wirer) merge(link, again *cable) error {
+// merge gives a link the cost and the ducts of a second edge that stands for it.
+func (w *wirer) merge(link, again *cable) (err error) {
+	if again.ducts != link.ducts {
+		if link.ducts, err = netfile.ParseDucts(string(link.ducts + ";" + again.ducts)); err != nil {
+			return w.errorf(again.line, "the duct %w", err)
+		}
+	}
 	switch {
 	case math.IsNaN(again.value) || again.value == link.value:
 	case math.IsNaN(link.value):

@@ -210,3 +210,15 @@ func TestMoreNodesThanTheLimitAreRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnImportKeepsDucts(t *testing.T) {
+	for _, input := range []string{
+		sides(`duct "y; x"`, "", ""),
+		onosLinks(onosLink("a", "1", "b", "1", `,"annotations":{"SRLG":"y"}`), onosLink("b", "1", "a", "1", `,"annotations":{"srlg":"x"}`)),
+		"Termination A,Termination B,Device A,Device B,Status,cf_duct\ne1,e1,r1,r2,Connected,x;y\n",
+	} {
+		if result, err := Import(strings.NewReader(input), "x"); err != nil || result.Network.Links[0].Ducts != "x;y" {
+			t.Errorf("%s gives %v, %v", input, result, err)
+		}
+	}
+}

@@ -15,18 +15,19 @@ import (
 // its cable table's export as aliases. Each side B column follows its side A.
 var netBoxSchema = netfile.Schema{
 	Required: []string{"side_a_name", "side_b_name"},
-	Optional: []string{"side_a_device", "side_b_device", "side_a_type", "side_b_type", "side_a_site", "side_b_site", "type", "status", "length", "length_unit"},
+	Optional: []string{"side_a_device", "side_b_device", "side_a_type", "side_b_type", "side_a_site", "side_b_site", "type", "status", "length", "length_unit", "duct"},
 	Aliases: map[string]string{
 		"Device A": "side_a_device", "Device B": "side_b_device",
 		"Side A": "side_a_device", "Side B": "side_b_device",
 		"Termination A": "side_a_name", "Termination B": "side_b_name",
-		"Site A": "side_a_site", "Site B": "side_b_site",
+		"Site A": "side_a_site", "Site B": "side_b_site", "cf_duct": "duct",
 	},
 }
 
 const (
 	netBoxPort, netBoxDevice, netBoxPortType, netBoxSite    = 0, 2, 4, 6
 	netBoxCableType, netBoxStatus, netBoxLength, netBoxUnit = 8, 9, 10, 11
+	netBoxDuct                                              = 12
 )
 
 // The table's export does not say what kind of port a cable ends at, so only names can tell.
@@ -172,7 +173,7 @@ func (r *netBoxReader) keep(row *netfile.Row, e edge, untyped bool) {
 	} else if !math.IsNaN(number(strings.Replace(length, ",", ".", 1))) {
 		row.Failf("the length %s has no unit; add the column length_unit, or remove the lengths", length)
 	}
-	if located, failed := errors.AsType[*netfile.Error](r.addEdge(e, attributes{"length": length})); failed {
+	if located, failed := errors.AsType[*netfile.Error](r.addEdge(e, attributes{"length": length, "duct": cell(row, netBoxDuct)})); failed {
 		row.Failf("%w", located.Err)
 	}
 	if untyped {

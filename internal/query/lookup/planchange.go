@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -146,6 +147,6 @@ func (w *editWriter) wiring(edit *pb.PlanEdit) {
 		w.add("unwire %s", w.place(end.Switch, end.Port))
 	}
 	for _, l := range edit.Wire {
-		w.add("wire %s to %s at cost %d", w.place(l.A, l.APort), w.place(l.B, l.BPort), l.Floor)
+		w.add("wire %s to %s at cost %d%s", w.place(l.A, l.APort), w.place(l.B, l.BPort), l.Floor, netfile.Ducts(l.Ducts).Phrase())
 	}
 }

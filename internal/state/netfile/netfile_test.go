@@ -28,7 +28,7 @@ var clean = map[string]string{
 var (
 	cleanNetwork = &Network{
 		Switches: []Switch{{"a", "North East", Core, &Position{50.125, -3.5}}, {"-b", "Süd", Firewall, nil}},
-		Links:    []Link{{"a", "1", "-b", "xe-0/0/1", 10}, {"a", "2", "-b", "007", MaxCost}},
+		Links:    []Link{{"a", "1", "-b", "xe-0/0/1", 10, ""}, {"a", "2", "-b", "007", MaxCost, ""}},
 		Policies: []Policy{{"North East", "Süd", Firewall}},
 		Services: []Service{{"web", netip.MustParsePrefix("10.0.0.0/8"), "a", "-b"}},
 	}
@@ -261,5 +261,24 @@ func BenchmarkReadTwoMillionFlows(b *testing.B) {
 		if got, err := ReadFlows(dir, n); err != nil || len(got) != len(flows) {
 			b.Fatal(len(got), err)
 		}
+	}
+}
+
+func TestDuctsAreReadInOneFormAndWrittenBack(t *testing.T) {
+	files := map[string]string{SwitchesFile: clean[SwitchesFile], LinksFile: "a,a_port,b,b_port,cost,Duct\na,1,-b,1,1, north 7;;bridge ;north 7\na,2,-b,2,1,\n"}
+	n, _, err := readFolder(t, files)
+	if err != nil || n.Links[0].Ducts != "bridge;north 7" || n.Links[1].Ducts != "" {
+		t.Fatal(n, err)
+	}
+	dir := t.TempDir()
+	if err := Write(dir, n); err != nil {
+		t.Fatal(err)
+	}
+	if again, err := Read(dir); err != nil || !reflect.DeepEqual(again, n) {
+		t.Error(again, err)
+	}
+	files[LinksFile] += "a,3,-b,3,1," + strings.Repeat("x", MaxName+1)
+	if _, _, err := readFolder(t, files); err == nil || !strings.Contains(err.Error(), "line 4") {
+		t.Error(err)
 	}
 }

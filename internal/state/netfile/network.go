@@ -85,6 +85,7 @@ type Link struct {
 	A, APort string
 	B, BPort string
 	Cost     uint32
+	Ducts    Ducts
 }
 
 // Port names one end of a link.

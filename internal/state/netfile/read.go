@@ -15,7 +15,11 @@ var (
 		Optional: []string{"lat", "lon", "revoked"},
 		Aliases:  map[string]string{"latitude": "lat", "longitude": "lon", "lng": "lon"},
 	}
-	linksSchema    = Schema{Required: []string{"a", "a_port", "b", "b_port", "cost"}, Optional: []string{"why", "floor"}}
+	linksSchema = Schema{
+		Required: []string{"a", "a_port", "b", "b_port", "cost"},
+		Optional: []string{"why", "floor", "duct"},
+		Aliases:  map[string]string{"ducts": "duct"},
+	}
 	policiesSchema = Schema{Required: []string{"from_region", "to_region", "via_role"}}
 	servicesSchema = Schema{Required: []string{"name", "prefix", "from", "to"}}
 )
@@ -77,13 +81,15 @@ func (n *Network) readSwitches(path string) error {
 func IsQuarantined(why string) bool { return strings.HasPrefix(why, "quarantined:") }
 
 func (n *Network) readLinks(path string) error {
-	const a, aPort, b, bPort, cost, why, floor = 0, 1, 2, 3, 4, 5, 6
+	const a, aPort, b, bPort, cost, why, floor, duct = 0, 1, 2, 3, 4, 5, 6, 7
 	index, seen := n.Index(), firstLines[Port]{}
 	return ReadTable(path, linksSchema, n.notingUnread(LinksFile, func(r *Row) {
 		if IsQuarantined(r.Text(why)) {
 			r.Failf("the export marks this link as %q, and this row would put it to use; delete the row, or to accept the link at this cost, empty its cell under why", r.Text(why))
 		}
-		l := Link{r.Switch(a, index), r.Label(aPort), r.Switch(b, index), r.Label(bPort), r.Uint(cost, 1, MaxCost)}
+		ducts, err := ParseDucts(r.Text(duct))
+		r.Check(duct, err)
+		l := Link{r.Switch(a, index), r.Label(aPort), r.Switch(b, index), r.Label(bPort), r.Uint(cost, 1, MaxCost), ducts}
 		for _, end := range l.Ends() {
 			if line, taken := seen.claim(r, end); taken {
 				r.Failf("port %q of %s already has a link, on line %d", end.Name, end.Switch, line)

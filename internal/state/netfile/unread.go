@@ -20,10 +20,10 @@ func (c Column) MayNarrow() bool {
 	return (c.File == ServicesFile || c.File == PoliciesFile) && !prose.MatchString(foldHeading(c.Heading))
 }
 
-// expected has the columns that are no surprise, though they are not read: those of an export, and a link's duct.
+// expected has the columns that are no surprise, though they are not read: those of an export.
 var expected = map[string][]string{
 	SwitchesFile: {"drained", "silent", "flowsfull"},
-	LinksFile:    {"state", "usable", "unvouched", "duct"},
+	LinksFile:    {"state", "usable", "unvouched"},
 }
 
 // notingUnread returns visit for the rows of a file, which also adds to n.Unread.

@@ -60,9 +60,13 @@ func WriteTopology(dir string, n *Network) error {
 	if err != nil {
 		return err
 	}
-	return WriteTable(filepath.Join(dir, LinksFile), linksSchema.Required, func(t *TableWriter) {
+	columns := linksSchema.Required
+	if slices.ContainsFunc(n.Links, func(l Link) bool { return l.Ducts != "" }) {
+		columns = append(slices.Clip(columns), "duct")
+	}
+	return WriteTable(filepath.Join(dir, LinksFile), columns, func(t *TableWriter) {
 		for _, l := range n.Links {
-			t.Row(l.A, l.APort, l.B, l.BPort, FormatUint(l.Cost))
+			t.Row([]string{l.A, l.APort, l.B, l.BPort, FormatUint(l.Cost), string(l.Ducts)}[:len(columns)]...)
 		}
 	})
 }

@@ -50,6 +50,7 @@ func Diff(old, next *Plan) iter.Seq2[[]byte, []byte] {
 		for _, id := range rewired(old, next) {
 			put(WiringKey(id), next.wiring.appendRecord(nil, id))
 		}
+		diffSorted(old.ducts, next.ducts, compareDucted, ducted.record, put, ducted.key)
 	}
 }
 

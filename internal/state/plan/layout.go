@@ -68,6 +68,10 @@ func (p *Plan) Content() ident.Hash {
 	for _, a := range p.access {
 		put(accessTag, a.record())
 	}
+	for _, d := range p.ducts {
+		put(ductsTag, d.key())
+		put(ductsTag, d.record())
+	}
 	return ident.Hash(h.Sum(nil))
 }
 

@@ -98,6 +98,8 @@ func (l *loader) load(key, value []byte) error {
 		return err
 	case wiringTag:
 		return l.loadWiring(key, value)
+	case ductsTag:
+		return l.loadDucts(key, value)
 	default:
 		return errors.New("this release does not know its kind")
 	}

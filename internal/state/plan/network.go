@@ -28,7 +28,7 @@ func (number Numbering) Pair(a, b string) (ids [2]uint32, err error) {
 // Link returns a row of a network folder as an edit lists it.
 func (number Numbering) Link(l netfile.Link) (*pb.PlanLink, error) {
 	ids, err := number.Pair(l.A, l.B)
-	return &pb.PlanLink{A: ids[0], APort: l.APort, B: ids[1], BPort: l.BPort, Floor: l.Cost}, err
+	return &pb.PlanLink{A: ids[0], APort: l.APort, B: ids[1], BPort: l.BPort, Floor: l.Cost, Ducts: string(l.Ducts)}, err
 }
 
 // Service returns a row of a network folder as an edit lists it.
@@ -54,7 +54,7 @@ func (s *Switch) Row() netfile.Switch {
 
 // LinkRow returns a link as a network folder lists it.
 func (p *Plan) LinkRow(l Link) netfile.Link {
-	return netfile.Link{A: p.Switch(l.A).Name, APort: l.APort, B: p.Switch(l.B).Name, BPort: l.BPort, Cost: l.Floor}
+	return netfile.Link{A: p.Switch(l.A).Name, APort: l.APort, B: p.Switch(l.B).Name, BPort: l.BPort, Cost: l.Floor, Ducts: p.Ducts(l)}
 }
 
 // LinkText names a link by its two ends.

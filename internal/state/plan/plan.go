@@ -47,6 +47,7 @@ type parts struct {
 	controllers []Controller // Member m is at m-1.
 	switches    *switchTable
 	wiring      *wiring
+	ducts       []ducted // They change only with the wiring.
 	policies    []Policy
 	services    []Service
 	access      []Access

@@ -21,6 +21,7 @@ const (
 	policyTag    = 'p' // region, 0, region: pb.PlanPolicy
 	serviceTag   = 's' // name: pb.PlanService
 	wiringTag    = 'w' // number: for each port in order, its name, the peer, its port, the floor
+	ductsTag     = 'x' // number and port of a link's lower end: its ducts
 )
 
 // wireOverhead is the bytes of one port in a wiring record, besides the two names.

@@ -76,7 +76,7 @@ func (p *Plan) Link(id uint32) Link { return p.wiring.link(id) }
 // LinksOf returns the ids of a switch's links, in the order of its ports' names.
 func (p *Plan) LinksOf(sw ident.Switch) []uint32 { return p.wiring.of(sw) }
 
-// SameWiring reports whether q shares p's wiring, so that link ids and floors mean the same in
+// SameWiring reports whether q shares p's wiring, so that link ids, floors and ducts mean the same in
 // both. It takes no time, and may say false of equal wirings that were loaded apart.
 func (p *Plan) SameWiring(q *Plan) bool { return p.wiring == q.wiring }
 
@@ -102,6 +102,9 @@ func (p *Plan) noLink(sw ident.Switch, port string) error {
 func (p *Plan) editWiring(edit *pb.PlanEdit) error {
 	if len(edit.Unwire)+len(edit.Wire) == 0 {
 		return nil
+	}
+	if err := p.editDucts(edit); err != nil {
+		return err
 	}
 	gone := make([]bool, p.NumLinks())
 	for _, end := range edit.Unwire {

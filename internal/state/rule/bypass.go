@@ -48,7 +48,10 @@ const (
 type Ring uint32
 
 // The labels below MinRing are reserved by MPLS.
-const MinRing, MaxRing Ring = 16, 1<<20 - 1
+const (
+	MinRing Ring = 16
+	MaxRing Ring = 1<<20 - 1
+)
 
 func ringOf(label uint64) (Ring, bool) {
 	return Ring(label), uint64(MinRing) <= label && label <= uint64(MaxRing)

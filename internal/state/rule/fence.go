@@ -71,6 +71,9 @@ func (f *Fence) Count(flow *pb.Flow, delta int) (shut bool) {
 // Shuts reports whether labels are dropped at a port.
 func (f *Fence) Shuts(port string) bool { return f.walls > 0 && f.gates[port] == 0 }
 
+// Admits reports whether a port has a gate.
+func (f *Fence) Admits(port string) bool { return f.gates[port] > 0 }
+
 // Gates yields the ports that have one.
 func (f *Fence) Gates() iter.Seq[string] { return maps.Keys(f.gates) }
 

@@ -1,0 +1,70 @@
+package change_test
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/cli/change"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func inDucts(ducts ...netfile.Ducts) *netfile.Network {
+	n := line(len(ducts) + 1)
+	for i := range ducts {
+		n.Links[i].Ducts = ducts[i]
+	}
+	return n
+}
+
+func TestDuctsGoThroughAChangeAndItsRecords(t *testing.T) {
+	net, want := viewtest.New(t, inDucts("a", "a;b", "", "d")).Boot().Connect(), inDucts("a", "", "c", "e")
+	base := net.View.Plan()
+	d := change.NewDraft(base)
+	d.SetNetwork(inDucts("a", "", "c", "e"))
+	p := must.Get(d.Finish(""))
+	const lines = `[~ link s1:r - s2:l, duct "a;b" -> "" ~ link s2:r - s3:l, duct "" -> "c" ~ link s3:r - s4:l, duct "d" -> "e"]`
+	if got := fmt.Sprint(change.Describe(p)); got != lines {
+		t.Errorf("the signers are shown %s", got)
+	}
+	net.Commit(net.Change(must.Get(p.Change.Edit())))
+	next := net.View.Plan()
+	loaded := must.Get(plan.FromRecords(next.Records()))
+	if got := loaded.Network().Links; !reflect.DeepEqual(got, want.Links) {
+		t.Errorf("the plan has %v", got)
+	}
+	if next.Content() == base.Content() || loaded.Content() != next.Content() || next.Layout() != base.Layout() {
+		t.Error("ducts must count for a plan's content, and not for its layout")
+	}
+	if slices.ContainsFunc([]uint32{0, 1, 2, 3}, func(link uint32) bool { return net.View.Costs().At(link) == costs.Unusable }) {
+		t.Error("a new duct took a link down")
+	}
+	if change.CheckUndoing(base.Network(), next.Network(), base.Network()) == nil {
+		t.Error("an old export may take the ducts back")
+	}
+}
+
+func TestANewFloorKeepsALinksDucts(t *testing.T) {
+	d := change.NewDraft(viewtest.New(t, inDucts("a")).View.Plan())
+	d.Wire(netfile.Link{A: "s1", APort: "l", B: "s0", BPort: "r", Cost: 7})
+	if got := must.Get(d.Finish("")).Next.Network().Links[0]; got.Cost != 7 || got.Ducts != "a" {
+		t.Errorf("the link is %v", got)
+	}
+}
+
+func TestAPlanRefusesBadDucts(t *testing.T) {
+	base := viewtest.New(t, line(2)).View.Plan()
+	for _, ducts := range []string{"a\nb", strings.Repeat("a", netfile.MaxName+1), strings.Repeat("a;", netfile.MaxDucts)} {
+		_, err := base.NewChange(&pb.PlanEdit{Wire: []*pb.PlanLink{{APort: "x", B: 1, BPort: "x", Floor: 1, Ducts: ducts}}}, "")
+		if err == nil || !strings.Contains(err.Error(), "duct") {
+			t.Errorf("%.20q: %v", ducts, err)
+		}
+	}
+}
