@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -20,7 +21,7 @@ import (
 // Only a service's rule can lead to a Protection, none of the three touches the service's label, and every Transit lowers
 // the TTL. So whatever rules a packet meets, within Hops links it is dropped, or is as it was before it took the bypass.
 const (
-	// BypassCookie marks protections and transit rules, which the controllers lay.
+	// BypassCookie is the upper half of the cookie of protections and transit rules, which the controllers lay.
 	BypassCookie = Cookie | 10<<32
 	// FailoverCookie marks [BypassEnd] and [BypassStray], which a driver keeps by itself.
 	FailoverCookie = Cookie | 11<<32
@@ -82,7 +83,7 @@ func ParseProtection(f *pb.Flow) (Protection, bool) {
 	if !isBypass(f, ProtectionTable) || m.GetInPort() == "" || m.Label != 0 {
 		return Protection{}, false
 	}
-	if len(f.Actions) == 3 {
+	if len(f.Actions) == 3 && f.Cookie == BypassCookie {
 		ring, ok := ringOf(f.Actions[0].GetPushLabel())
 		hops, counted := HopsOf(f.Actions[1])
 		if via := f.Actions[2].GetOutput(); ok && counted && via != "" && via != m.InPort {
@@ -107,12 +108,14 @@ func HopsOf(a *pb.Action) (uint8, bool) {
 type Transit struct {
 	Ring Ring
 	Port string
+	// Head is the near end of the bypass that the rule was laid for. It is the lower half of the cookie.
+	Head ident.Switch
 }
 
 // Flow returns the rule as a flow entry.
 func (t Transit) Flow() *pb.Flow {
 	return &pb.Flow{
-		Priority: BypassPriority, Cookie: BypassCookie, Match: &pb.Match{Label: uint64(t.Ring)},
+		Priority: BypassPriority, Cookie: BypassCookie | uint64(t.Head), Match: &pb.Match{Label: uint64(t.Ring)},
 		Actions: []*pb.Action{other(CountHop), output(t.Port)},
 	}
 }
@@ -124,7 +127,7 @@ func ParseTransit(f *pb.Flow) (Transit, bool) {
 	if !ok || !isBypass(f, 0) || f.Match.InPort != "" {
 		return Transit{}, false
 	}
-	t := Transit{Ring: ring}
+	t := Transit{Ring: ring, Head: ident.Switch(f.Cookie)}
 	if len(f.Actions) == 2 && f.Actions[0].GetOther() == CountHop {
 		t.Port = f.Actions[1].GetOutput()
 	}
@@ -132,7 +135,7 @@ func ParseTransit(f *pb.Flow) (Transit, bool) {
 }
 
 func isBypass(f *pb.Flow, table uint32) bool {
-	return f.GetCookie() == BypassCookie && f.Table == table && f.Priority == BypassPriority &&
+	return f.GetCookie()&CookieMask == BypassCookie && f.Table == table && f.Priority == BypassPriority &&
 		len(f.Match.GetPrefix()) == 0 && f.Match.GetOther() == ""
 }
 

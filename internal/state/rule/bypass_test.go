@@ -9,7 +9,7 @@ import (
 )
 
 func TestEachFlowOfABypassParsesAsItselfAlone(t *testing.T) {
-	protection, transit := Protection{"east", "west", MaxRing, MaxHops}, Transit{MinRing, "west"}
+	protection, transit := Protection{"east", "west", MaxRing, MaxHops}, Transit{MinRing, "west", 7}
 	service := Rule{1, Match{Label: NewLabel(1, false, Cleared, 2, 0)}, Action{Deliver: true}}
 	for i, f := range []*pb.Flow{protection.Flow(), transit.Flow(), BypassEnd(), service.Flow(), BypassStray()} {
 		p, isProtection := ParseProtection(f)
@@ -29,7 +29,7 @@ func TestEachFlowOfABypassParsesAsItselfAlone(t *testing.T) {
 func FuzzParseBypass(f *testing.F) {
 	for _, flow := range []*pb.Flow{
 		Protection{"a", "b", 99, 3}.Flow(), Protection{"a", "a", 99, 3}.Flow(), Protection{"a", "b", 99, 0}.Flow(),
-		Protection{"a", "b", 3, 3}.Flow(), Transit{99, "a"}.Flow(), Transit{MaxRing + 1, "a"}.Flow(), {Cookie: BypassCookie, Priority: BypassPriority},
+		Protection{"a", "b", 3, 3}.Flow(), Transit{99, "a", 1}.Flow(), Transit{MaxRing + 1, "a", 1}.Flow(), {Cookie: BypassCookie, Priority: BypassPriority},
 	} {
 		seed, _ := proto.Marshal(flow)
 		f.Add(seed)
