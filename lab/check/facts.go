@@ -70,7 +70,10 @@ func (m *model) switchEntries(sw uint32, ports []port) []entry {
 		if m.plan.switches[sw].hasInherited() {
 			marks += 4
 		}
-		if marks > 0 {
+		if s.padded {
+			value = append(append(value, marks+8), numbers(s.lapsed)...)
+			value = append(value, make([]byte, max(0, pageSize-room-len(value)))...)
+		} else if marks > 0 {
 			value = append(value, marks)
 		}
 		entries = append(entries, entry{key: numberedKey(switchArea, sw, streamPart), value: value})

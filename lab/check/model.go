@@ -37,6 +37,9 @@ type stream struct {
 	nonce      []byte
 	time       int64
 	surveyed   bool
+	// padded says that the report came under the second rules, and lapsed is the boot's newest with a link-up that was not stored.
+	padded bool
+	lapsed uint64
 }
 
 type counter struct {
@@ -143,15 +146,17 @@ func (m *model) state(at port, s statement) {
 	}
 }
 
-// raise applies an "up", which counts only if it names each end's current key and boot.
-func (m *model) raise(up *linkUp) {
+// raise applies an "up", which counts only if it names each end's current key and boot. It says whether the reporter's end is stored.
+func (m *model) raise(reporter uint32, up *linkUp) (stored bool) {
 	for i, end := range up.ends {
 		s, now, said := m.plan.switches[end.sw], m.streams[end.sw], up.counters[i]
 		if s.revoked || said.generation != s.generation() || said.generation != now.generation || said.boot != now.boot {
-			return
+			return false
 		}
 	}
 	for i, end := range up.ends {
+		stored = stored || end.sw == reporter && up.counters[i].after(m.ports[end].counter)
 		m.state(end, statement{counter: up.counters[i], up: up})
 	}
+	return stored
 }

@@ -88,9 +88,9 @@ func (c *checker) playReport(version uint64, e *logged) {
 		blame(Order, fmt.Sprintf("right after report %d of boot %d", was.seq, was.boot))
 	}
 	if seq == 0 {
-		was.chain, was.nonce = hash{}, r.Nonce
+		was.chain, was.nonce, was.lapsed = hash{}, r.Nonce, 0
 	}
-	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time, was.surveyed}
+	m.streams[r.Switch] = stream{r.Generation, boot, seq, sha256.Sum256(append(was.chain[:], digest[:]...)), was.nonce, m.time, was.surveyed, m.newRules, was.lapsed}
 	m.hear(r.Switch)
 
 	aboutFlows := false
@@ -138,7 +138,10 @@ func (c *checker) playLinkUp(reporter uint32, wire *pb.LinkUp, blame func(Rule, 
 	for i, end := range []*pb.End{s.Low, s.High} {
 		up.ends[i], up.counters[i] = port{end.Switch, end.Port}, counter{end.Generation, end.Boot, end.N}
 	}
-	c.model.raise(up)
+	if s := c.model.streams[reporter]; !c.model.raise(reporter, up) && s.padded {
+		s.lapsed = s.seq
+		c.model.streams[reporter] = s
+	}
 }
 
 // fence brings every switch's stream up to the boot that the newest recovery starts from, as docs/view.md gives it.
@@ -146,7 +149,7 @@ func (m *model) fence() {
 	boot := m.plan.roster.GetLastRecovery() * 1e9
 	for sw := range uint32(len(m.plan.switches)) {
 		if was := m.streams[sw]; was.boot < boot {
-			m.streams[sw] = stream{generation: was.generation, boot: boot, nonce: make([]byte, 16), time: was.time}
+			m.streams[sw] = stream{generation: was.generation, boot: boot, nonce: make([]byte, 16), time: was.time, padded: was.padded, lapsed: was.lapsed}
 		}
 	}
 }

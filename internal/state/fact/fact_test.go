@@ -87,7 +87,7 @@ func TestReceipt(t *testing.T) {
 	n.Commit(boot, beat)
 	want := fact.Stream{
 		Generation: 1, Position: evidence.Position{Boot: 2, Seq: 1}, Nonce: [16]byte(boot.Report.Nonce),
-		Hash: evidence.Chain(evidence.Chain(ident.Hash{}, boot.Digest), beat.Digest), Time: n.View.Time(),
+		Hash: evidence.Chain(evidence.Chain(ident.Hash{}, boot.Digest), beat.Digest), Time: n.View.Time(), Padded: true,
 	}
 	if got, err := fact.VerifyStream(n.View.Root(), 1, n.View.ProveStream(1)); err != nil || got != want {
 		t.Errorf("got %+v, %v; want %+v", got, err, want)

@@ -3,6 +3,7 @@ package fact
 import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
 )
 
 // Limits on what one switch, or its stolen key, may add to the view. An
@@ -34,10 +35,19 @@ type Stream struct {
 	Surveyed bool
 	// Inherited says that a contested key was replaced, and that the switch has not been surveyed under a later one.
 	Inherited bool
+	// Lapsed is the seq of the current boot's newest report with a link-up that was not stored, or 0.
+	// So a receipt shows that the link-ups of later reports were.
+	Lapsed uint64
+	// Padded is set by the first report under evidence.Rules2. From then on the record holds Lapsed, and is alone in its page.
+	Padded bool
 }
 
-// The marks in a stream's last byte, which is left out if there are none.
-const contestedMark, surveyedMark, inheritedMark = 1, 2, 4
+// The marks in a stream's record, whose byte is left out if there are none.
+const contestedMark, surveyedMark, inheritedMark, paddedMark = 1, 2, 4, 8
+
+// paddedSize is that of a page of the tree. A switch with fewer bytes of flows has its stream filled up with zeros, which a
+// receipt leaves out. Otherwise the stream would share a page with ports or other switches, and its receipt would have to carry them.
+const paddedSize = 512
 
 // Restored reports whether the view's flows of the switch may be as old as the backup that a recovery started from,
 // or be those of the other holder of a former key.
@@ -50,6 +60,7 @@ func (s *Stream) FlowsFull() bool { return s.FlowBytes >= MaxFlowBytes }
 
 // Append appends the stream's record.
 func (s *Stream) Append(dst []byte) []byte {
+	start := len(dst)
 	dst = appendNumbers(dst, s.Boot, s.Seq, uint64(s.Generation), uint64(s.Time), uint64(s.Flows), uint64(s.FlowBytes))
 	var marks byte
 	if s.Contested {
@@ -61,10 +72,22 @@ func (s *Stream) Append(dst []byte) []byte {
 	if s.Inherited {
 		marks |= inheritedMark
 	}
+	if s.Padded {
+		marks |= paddedMark
+	}
 	if dst = append(append(dst, s.Nonce[:]...), s.Hash[:]...); marks != 0 {
 		dst = append(dst, marks)
 	}
+	if s.Padded {
+		dst = appendNumbers(dst, s.Lapsed)
+		dst = append(dst, make([]byte, s.padding(len(dst)-start))...)
+	}
 	return dst
+}
+
+// padding returns the number of zeros that follow a record of that size.
+func (s *Stream) padding(size int) uint64 {
+	return paddedSize - min(uint64(s.FlowBytes)+uint64(size), paddedSize)
 }
 
 // DecodeStream reads a stream's record.
@@ -74,9 +97,13 @@ func DecodeStream(value []byte) (s Stream, err error) {
 	s.Time, s.Flows, s.FlowBytes = int64(d.number()), int64(d.number()), int64(d.number())
 	copy(s.Nonce[:], d.take(evidence.NonceSize))
 	copy(s.Hash[:], d.take(uint64(len(s.Hash))))
-	if len(d.rest) == 1 && d.rest[0] > 0 && d.rest[0] <= contestedMark|surveyedMark|inheritedMark {
+	if len(d.rest) > 0 && d.rest[0] > 0 && d.rest[0] <= contestedMark|surveyedMark|inheritedMark|paddedMark {
 		marks := d.take(1)[0]
 		s.Contested, s.Surveyed, s.Inherited = marks&contestedMark != 0, marks&surveyedMark != 0, marks&inheritedMark != 0
+		if s.Padded = marks&paddedMark != 0; s.Padded {
+			s.Lapsed = d.number()
+			d.take(s.padding(len(value) - len(d.rest)))
+		}
 	}
 	return s, d.end()
 }
@@ -89,6 +116,12 @@ func (r *Reader) Stream(sw ident.Switch) Stream {
 
 // StreamOf asks for a switch's stream.
 func StreamOf(sw ident.Switch) Query[Stream] { return func(r *Reader) Stream { return r.Stream(sw) } }
+
+// UnpackStreamProof turns the packed proof of a stream's key into the proof for VerifyStream, and gives the root that it leads to.
+func UnpackStreamProof(sw ident.Switch, packed []byte) ([]byte, ident.Hash, error) {
+	proof, root, err := merkle.UnpackProof(AppendStreamKey(make([]byte, 0, switchKeySize), sw), packed)
+	return appendText(nil, proof), root, err
+}
 
 // VerifyStream checks the proof in a receipt.
 func VerifyStream(root ident.Hash, sw ident.Switch, proof []byte) (Stream, error) {

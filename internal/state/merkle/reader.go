@@ -56,8 +56,11 @@ func appendSized(dst, b []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
 }
 
+// maxPage is the size of the largest entry.
+const maxPage = 1 + binary.MaxVarintLen32 + MaxKey + MaxValue
+
 func (r *reader) page() (p page, count int) {
-	p = r.sized(1 + binary.MaxVarintLen32 + MaxKey + MaxValue)
+	p = r.sized(maxPage)
 	count, ok := p.check()
 	if !ok {
 		r.fail("a page is malformed")

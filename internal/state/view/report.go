@@ -89,7 +89,7 @@ func (ed *Editor) flush() {
 	if b == nil {
 		return
 	}
-	ed.writeSet, b.plan, b.last, b.wantsWires = nil, ed.plan, ed.last, ed.keepsLinks()
+	ed.writeSet, b.plan, b.rules, b.last, b.wantsWires = nil, ed.plan, ed.rules, ed.last, ed.keepsLinks()
 	b.sort()
 	ed.batch.EditGroups(b, b.workers())
 	ed.changed()

@@ -26,6 +26,7 @@ type writeSet struct {
 	groups []group
 
 	plan       *plan.Plan
+	rules      evidence.Rules
 	wantsWires bool
 	// last is the report whose superseded observations are wanted, and fullFlows lists its flows that had no room.
 	last      *evidence.Entry
@@ -275,8 +276,13 @@ func (w *writer) report(t *task) {
 	if t.entry.Report.Surveyed {
 		w.stream.Surveyed, w.stream.Inherited = true, false
 	}
+	if w.stream.Padded = w.rules >= evidence.Rules2; t.entry.Report.Seq == 0 {
+		w.stream.Lapsed = 0
+	}
 	for s := range w.ownStatements(t) {
-		w.restate(s)
+		if w.restate(s); w.stream.Padded && (s.void || s.paired && !s.stored) {
+			w.stream.Lapsed = t.entry.Report.Seq
+		}
 	}
 	for i, o := range t.entry.Report.FlowChanges() {
 		if !w.changeFlows(o) && t.entry == w.last {
