@@ -14,30 +14,10 @@ import (
 
 // observe notes what a message shows of its sender's health. Only prepare votes count, as a far controller
 // often has a block's certificate before it could vote to commit.
-func (c *controller) observe(now time.Time, from ident.Member, m *pb.PeerMessage) {
-	if acks := m.GetLane().GetAcks(); acks != nil {
-		promise, _ := c.ring.Plan().Promise()
-		c.laggards.Hear(now, from, acks.Behind, promise)
-	}
+func (c *controller) observe(from ident.Member, m *pb.PeerMessage) {
 	if v := m.GetVote(); v.GetKind() == cert.Prepare {
 		c.attendance.Voted(from, v.Height)
 	}
-}
-
-// withLaggards adds to the silent peers those that lag, since their switches do better elsewhere too. If that
-// makes more than f, or this controller lags as well, moving would not help.
-func (c *controller) withLaggards(now time.Time, silent []ident.Member, peers []replica.Peer) []ident.Member {
-	all := slices.Clip(silent)
-	for _, p := range peers {
-		if c.laggards.Lags(now, p.ID) && !slices.Contains(silent, p.ID) {
-			all = append(all, p.ID)
-		}
-	}
-	if len(all) == len(silent) || c.laggards.Lags(now, c.signer.ID) || len(all) > c.ring.Lineage().Roster().F() {
-		return silent
-	}
-	slices.Sort(all)
-	return all
 }
 
 // attend returns the replica's status, with nobody counted as voting whose votes do not arrive.
@@ -45,7 +25,7 @@ func (c *controller) attend(now time.Time, e *replica.Effects) replica.Status {
 	s, self := e.Status, c.signer.ID
 	promise, _ := c.ring.Plan().Promise()
 	for _, envelope := range e.Send {
-		c.observe(now, self, envelope.Message)
+		c.observe(self, envelope.Message)
 	}
 	if n := len(e.Commits); n > 0 {
 		c.attendance.Final(now, e.Commits[n-1].Head.Header.Version(), promise)
@@ -58,7 +38,6 @@ func (c *controller) attend(now time.Time, e *replica.Effects) replica.Status {
 	case c.attendance.Absent(self):
 		s.Phase, s.Why = health.Stalled, cmp.Or(s.Why, "its votes are late: it is cut off from the leader, or its disk or its processor is too slow")
 	}
-	s.Silent = c.withLaggards(now, s.Silent, s.Peers)
 	missing := func(p replica.Peer) bool {
 		return p.Voting && (c.attendance.Absent(p.ID) || now.Sub(p.Heard) > 2*promise)
 	}

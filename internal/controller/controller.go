@@ -12,7 +12,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -24,7 +23,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/controller/keeper"
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
-	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
@@ -37,7 +35,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/storage/blocklog"
 	"github.com/cairn-sdn/cairn/internal/storage/store"
@@ -51,14 +48,10 @@ const maxWorkers = 16
 
 // Gateway serves the switches.
 type Gateway interface {
-	Serve(context.Context, net.Listener) error
-	Committed(*versions.Version, []ident.Switch)
-	Refuse(ident.Switch, evidence.Position, error)
-	Decide(ident.Switch, func() *pb.Decision)
-	Silent([]ident.Member)
-	Stalled(map[ident.Switch]uint64)
-	Surge(bool)
-	Connections() int
+	Serve(context.Context, gateway.Sockets) error
+	Follow(*replica.Effects)
+	Decide(sw ident.Switch, version uint64, prove func() *pb.Decision)
+	Census() gateway.Census
 }
 
 // Parts is what a controller is put together from.
@@ -100,10 +93,8 @@ type controller struct {
 
 	// Only the loop touches these.
 	machine    replica.Machine
-	latency    latency
 	pacing     pacing
 	attendance health.Attendance
-	laggards   health.Laggards
 
 	loop      *loop
 	events    mailbox[replica.Event]
@@ -116,15 +107,12 @@ type controller struct {
 	newRoster chan struct{}
 	gateway   Gateway
 	ring      *versions.Ring
-	backed    *versions.Ring // What switches are told of: only versions that a quorum has on disk.
 	routers   routers.Cache
 	feed      *api.Feed
 	unfed     []replica.Commit
 	blocks    *blocklog.Log
 	keeper    *keeper.Keeper
 	rules     *dispatch.Dispatcher
-	decided   poll.Recent
-	polls     *poll.Desk
 	status    atomic.Pointer[status]
 	tally     *tally
 	metrics   *metrics
@@ -206,12 +194,12 @@ func newController(conf *config.Controller, parts Parts, log *slog.Logger, self 
 
 func (c *controller) assemble(parts Parts, disk *store.Store, mark *watermark.File, state durable.State, replayed []durable.Final, files fileBudget) {
 	c.ring = versions.NewRing(state.Head.View.Plan(), state.Lineage)
-	c.backed = versions.NewRing(state.Head.View.Plan(), state.Lineage)
 	c.feed = api.NewFeed(c.blocks.Answer)
 	c.writer = newWriter(disk, mark, c.blocks.Settle, c.post, c.bring, c.metrics, c.log)
-	c.latency = latency{c.metrics.commit, c.metrics.late, map[ident.Switch]timed{}}
-	c.polls = poll.NewDesk(poll.Config{Ring: c.backed, Log: c.log, Submit: c.submit, Decision: c.decided.Newest})
-	c.gateway = parts.Gateway(gateway.Config{Key: c.config.Key, Ring: c.backed, Submit: c.submit, Hedged: c.hedged, Polled: c.polls.Answer, Witnessed: c.witnessed, Testified: c.testified, Offence: c.tally.record, Connections: files.switches})
+	c.gateway = parts.Gateway(gateway.Config{
+		Self: c.signer.ID, Key: c.config.Key, Plan: state.Head.View.Plan(), Lineage: state.Lineage, Disk: parts.Disk, DataDir: c.config.DataDir,
+		Submit: c.submit, Post: c.postSoon, Offence: c.tally.record, Count: c.countDelivery, Log: c.log, Connections: files.switches,
+	})
 
 	settings := replica.Config{Signer: c.signer, Workers: min(cores.Count(), maxWorkers), Watermark: mark.Held(), Replayed: replayed, Held: c.held()}
 	_, _ = rand.Read(settings.Seed[:]) // It never fails.

@@ -21,7 +21,7 @@ type metrics struct {
 	registry                              *prometheus.Registry
 	commit, sync, checkpoint, turn, round prometheus.Histogram
 	blocks, entries, late, terms, pauses  prometheus.Counter
-	outlived                              prometheus.Counter
+	outlived, takenUp                     prometheus.Counter
 	refusals, offences, doubts            *prometheus.CounterVec
 	bypassing, wrongGates                 prometheus.Gauge
 }
@@ -44,7 +44,7 @@ func newMetrics() *metrics {
 	}
 	return &metrics{
 		registry: registry,
-		commit: histogram("cairn_commit_seconds", "From a report's arrival here until it is final here.",
+		commit: histogram("cairn_commit_seconds", "From a report's arrival here until its receipt.",
 			.005, .01, .02, .03, .045, .07, .1, .15, .2, .3, .5, 1, 2.5, 10),
 		sync: histogram("cairn_log_sync_seconds", "One write and sync of the log.",
 			.00025, .0005, .001, .002, .004, .008, .016, .025, .032, .064, .128, .256, .512, 1.024),
@@ -59,7 +59,8 @@ func newMetrics() *metrics {
 		terms:      counter("cairn_term_changes_total", "Changes of term."),
 		pauses:     counter("cairn_pauses_total", "Times that the process was stopped or starved for 50 ms or more."),
 		outlived:   counter("cairn_outlived_total", "Proofs that the controllers which a recovery gave up have saved versions since."),
-		refusals:   counters("cairn_refusals_total", "Submitted entries that were not taken.", "reason"),
+		takenUp:    counter("cairn_taken_up_total", "Reports that this controller has carried as a standby."),
+		refusals:   counters("cairn_refusals_total", "Submitted entries that were not taken, and requests for credit that had to wait.", "reason"),
 		offences:   counters("cairn_offences_total", "Bad input, by the controller that sent it, or other.", "from"),
 		doubts:     counters("cairn_doubts_total", "Refused input that may only be late, by the controller that sent it.", "from"),
 	}
@@ -104,8 +105,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("cairn_epoch", "The newest known epoch.", float64(roster.Epoch))
 	gauge("cairn_term", "The current term.", float64(s.Term))
 	gauge("cairn_pending_entries", "Entries that this controller has taken as a home, and that are not yet final.", float64(s.Pending))
-	gauge("cairn_switch_connections", "Open connections from switches.", float64(c.gateway.Connections()))
-	gauge("cairn_relayed_switches", "Switches that have reached this controller through their neighbours in the last minute.", float64(c.polls.Relayed(time.Now())))
+	census := c.gateway.Census()
+	gauge("cairn_switch_connections", "Open TLS streams from switches.", float64(census.Streams))
+	gauge("cairn_switch_contacts", "Switches that have lately spoken to this controller, and that it can push to.", float64(census.Contacts))
+	gauge("cairn_relayed_switches", "Switches that have reached this controller through their neighbours in the last minute.", float64(census.Relayed))
 	gauge("cairn_leader_deadline_seconds", "The time that the leader is given.", s.Deadline.Seconds())
 	gauge("cairn_signatures_accelerated", "1 if signatures are made and checked with AVX2 or AVX-512 IFMA.", number(keys.Accelerated() == nil))
 	used, mapped := arena.Usage()

@@ -4,12 +4,11 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/gateway"
+	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -23,7 +22,6 @@ func (c *controller) follow(lineage *cert.Lineage) error {
 	c.log.Info("entered a new epoch", "epoch", roster.Epoch, "controllers", roster.N())
 	known := c.ring.Lineage()
 	c.ring.SetLineage(lineage)
-	c.backed.SetLineage(lineage)
 	c.setPeers(lineage)
 	if c.moves(known, lineage) {
 		return moved{lineage}
@@ -43,24 +41,7 @@ func (c *controller) publish(now time.Time, e *replica.Effects) {
 	c.feedShown(now, e)
 	c.ring.Add(now, prove(e.Shown)...)
 	c.ring.SetFreshUntil(e.Status.FreshUntil)
-	c.backed.Add(now, prove(e.Backed)...)
-	c.backed.SetFreshUntil(e.Status.WritableUntil)
-	if len(e.Backed) == 0 {
-		return
-	}
-	// The newest version has its own certificate, and makes the shortest receipt for all of them.
-	latest := c.backed.Latest()
-	switches, caughtUp := []ident.Switch{}, false
-	for _, commit := range e.Backed {
-		switches = append(switches, commit.Switches...)
-		caughtUp = caughtUp || commit.CaughtUp
-	}
-	if caughtUp {
-		switches = nil // To the gateway, that means anyone.
-		clear(c.latency.waiting)
-	}
-	c.gateway.Committed(latest, switches)
-	c.latency.stop(now, latest.View, switches)
+	c.gateway.Follow(e)
 }
 
 // prove gives each commit a proof: its own certificate, or a later one and the headers between.
@@ -94,23 +75,34 @@ func prove(commits []replica.Commit) []*versions.Version {
 	return proven[first:]
 }
 
-func (c *controller) refuse(r replica.Refusal) {
-	reason, err := "invalid", r.Err
+func (c *controller) countRefusal(r replica.Refusal) {
+	reason := "invalid"
 	switch {
 	case errors.Is(r.Err, replica.ErrBusy):
-		reason, err = "busy", gateway.ErrBusy
+		reason = "busy"
 	case errors.Is(r.Err, replica.ErrStale):
-		reason, err = "stale", gateway.ErrStale
+		reason = "stale"
 	case errors.Is(r.Err, view.ErrReplayed):
 		reason = "committed"
 	}
 	c.metrics.refusals.WithLabelValues(reason).Inc()
-	switch report := r.Entry.Report; {
-	case report != nil:
-		c.latency.cancel(report)
-		c.gateway.Refuse(report.Switch, report.Position, err)
-	case r.Entry.Kind == evidence.KindChange && reason != "committed":
+	if r.Entry.Kind == evidence.KindChange && reason != "committed" {
 		c.log.Warn("refused a plan change", "error", r.Err)
+	}
+}
+
+// countDelivery adds what the gateway has just done to the metrics.
+func (c *controller) countDelivery(out *delivery.Output) {
+	for _, took := range out.Took {
+		c.metrics.commit.Observe(took.Seconds())
+		if promise, _ := c.ring.Plan().Promise(); took > promise {
+			c.metrics.late.Inc()
+		}
+	}
+	if out.TakenUp+out.Stale+out.Deferred > 0 {
+		c.metrics.takenUp.Add(float64(out.TakenUp))
+		c.metrics.refusals.WithLabelValues("stale").Add(float64(out.Stale))
+		c.metrics.refusals.WithLabelValues("busy").Add(float64(out.Deferred))
 	}
 }
 
@@ -124,11 +116,6 @@ func (c *controller) submit(e *evidence.Entry) bool {
 		c.metrics.refusals.WithLabelValues("busy").Inc()
 		return false
 	}
-}
-
-// hedged needs no turn of its own, as the copy follows.
-func (c *controller) hedged(r *evidence.Report, waitedFor ident.Member) {
-	c.events.post(replica.Hedged{Report: r, WaitedFor: waitedFor})
 }
 
 // submitChange returns nil once a signed plan change is on its way. Only a later version shows

@@ -13,7 +13,7 @@ import (
 // newDispatcher connects the services' rules to the ring, the peers and the switches.
 func (c *controller) newDispatcher() *dispatch.Dispatcher {
 	return dispatch.New(dispatch.Config{
-		Ring: c.ring, Routers: &c.routers, Signer: c.signer, Share: c.shareSeal, Decide: c.gateway.Decide, Sealed: c.decided.Add,
+		Ring: c.ring, Routers: &c.routers, Signer: c.signer, Share: c.shareSeal, Decide: c.gateway.Decide,
 		Offence: func(m ident.Member, err error) { c.tally.record(c.nameOf(m), err) },
 		Derived: func(took time.Duration, e forwarding.Exposure) {
 			c.metrics.round.Observe(took.Seconds())

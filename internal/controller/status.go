@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -49,11 +48,7 @@ func (c *controller) setStatus(now time.Time, s replica.Status) {
 			"stop them, back their folders up, and make again any change of the plan that 'cairnctl plan export --backup' shows there",
 			"one_was_saved_at", time.UnixMicro(s.Outlived).UTC().Format(time.RFC3339))
 	}
-	if !slices.Equal(s.Silent, old.Silent) {
-		c.gateway.Silent(s.Silent)
-	}
 	if s.Surge != old.Surge {
-		c.gateway.Surge(s.Surge)
 		c.log.Info("the load has changed", "surge", s.Surge)
 	}
 	if s.Term != old.Term {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxSubmitted holds a storm's burst of reports while the loop is busy.
-	maxSubmitted = 8192
+	maxSubmitted = 32 << 10
 	// turnSubmitted is how many of them one turn takes, so that votes do not wait behind a burst.
 	turnSubmitted = 512
 	// maxSleep bounds the wait between turns, which the health check relies on.
@@ -93,14 +93,12 @@ func (c *controller) gather(now time.Time) int {
 			c.keeper.Receive(from, kept)
 			return
 		}
-		c.observe(now, from, message)
+		c.observe(from, message)
 		c.machine.Step(now, replica.Received{From: from, Message: message})
 	})
 	entries := min(len(c.submitted), turnSubmitted)
 	for range entries {
-		s := <-c.submitted
-		c.latency.start(now, s.Entry)
-		c.machine.Step(now, s)
+		c.machine.Step(now, <-c.submitted)
 	}
 	return len(events) + messages + entries
 }
@@ -118,6 +116,12 @@ func (c *controller) offence(who string, err error) {
 func (c *controller) post(e replica.Event) {
 	c.events.post(e)
 	c.loop.wake()
+}
+
+// postSoon queues an event that can wait for a turn which something else brings about.
+func (c *controller) postSoon(e replica.Event) {
+	c.events.post(e)
+	c.loop.soon()
 }
 
 // bring queues an event, and takes the turn for it if it can.
@@ -149,7 +153,7 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	c.publish(now, e)
 	c.ring.Confirm(e.Status.Confirmed)
 	for _, r := range e.Refusals {
-		c.refuse(r)
+		c.countRefusal(r)
 	}
 	for _, o := range e.Offences {
 		if o.Doubtful {
@@ -159,8 +163,5 @@ func (c *controller) carryOut(now time.Time, e *replica.Effects) error {
 	}
 	c.mesh.CutOff(e.Status.CutOff)
 	c.setStatus(now, c.attend(now, e))
-	if len(e.Stalled) > 0 {
-		c.gateway.Stalled(e.Stalled)
-	}
 	return nil
 }

@@ -41,6 +41,5 @@ func (c *controller) heedVouchers(ctx context.Context, disk vfs.FS) error {
 
 // witnessed takes the newest certificate of a switch or a reader.
 func (c *controller) witnessed(newest *pb.Certificate) {
-	c.events.post(replica.Witnessed{Certificate: newest})
-	c.loop.soon()
+	c.postSoon(replica.Witnessed{Certificate: newest})
 }

@@ -97,6 +97,11 @@ var order = []struct {
 	{workload.Flood, zero[flood]},
 	{workload.BadRoute, zero[falseReceipts]},
 	{workload.StaleRead, zero[staleRead]},
+	{workload.Starve, zero[toSwitches]},
+	{workload.Lavish, zero[toSwitches]},
+	{workload.Withhold, zero[toSwitches]},
+	{workload.Grab, zero[toSwitches]},
+	{workload.Disown, zero[toSwitches]},
 }
 
 // zero casts an actor that starts from its zero value.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
-	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
@@ -35,8 +35,16 @@ type Gateway struct {
 
 // NewGateway returns a Gateway. It does not call liar until it is in use.
 func NewGateway(config gateway.Config, liar func() *Liar) *Gateway {
+	config.Filter = filter(liar)
 	return &Gateway{Gateway: gateway.New(config), liar: liar}
 }
+
+// filter is a liar that is yet to be made.
+type filter func() *Liar
+
+func (f filter) Hears(m *pb.SwitchMessage) *pb.SwitchMessage { return f().Hears(m) }
+func (f filter) Tells(m *pb.HomeMessage) *pb.HomeMessage     { return f().Tells(m) }
+func (f filter) Disowns() bool                               { return f().Disowns() }
 
 func (g *Gateway) lie() (workload.LieKind, bool) {
 	if g.liar().telling(workload.Forge) != nil {
@@ -46,15 +54,18 @@ func (g *Gateway) lie() (workload.LieKind, bool) {
 }
 
 // Decide passes a decision on, unless the controller lies.
-func (g *Gateway) Decide(sw ident.Switch, prove func() *pb.Decision) {
+func (g *Gateway) Decide(sw ident.Switch, version uint64, prove func() *pb.Decision) {
 	if _, lying := g.lie(); !lying {
-		g.Gateway.Decide(sw, prove)
+		g.Gateway.Decide(sw, version, prove)
 	}
 }
 
-// Committed is also when a liar pushes its rules.
-func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
-	g.Gateway.Committed(v, switches)
+// Follow is also when a liar pushes its rules.
+func (g *Gateway) Follow(e *replica.Effects) {
+	if g.Gateway.Follow(e); len(e.Backed) == 0 {
+		return
+	}
+	v := e.Backed[len(e.Backed)-1].Head
 	kind, lying := g.lie()
 	if !lying || len(v.View.Plan().Services()) == 0 || time.Since(g.pushed) < pushEvery {
 		return
@@ -63,7 +74,7 @@ func (g *Gateway) Committed(v *versions.Version, switches []ident.Switch) {
 	set := decision.NewSet(g.shortCuts(v.View))
 	seal := forgeSeal(g.liar().scene.Signer, v.View, set.Root())
 	for sw := range set.Changes() {
-		g.Gateway.Decide(sw, func() *pb.Decision { return set.Prove(sw, seal) })
+		g.Gateway.Decide(sw, seal.Version, func() *pb.Decision { return set.Prove(sw, seal) })
 		g.liar().acted(kind, "rule")
 	}
 }

@@ -44,9 +44,18 @@ const (
 	Freeze      LieKind = "freeze"       // as leader, holds block time still
 	Swamp       LieKind = "swamp"        // fills its window with forgeries that prove nothing
 	Cram        LieKind = "cram"         // as leader, fills its cuts with what its fellows give it alone
+
+	Starve   LieKind = "starve"   // grants switches no credit
+	Lavish   LieKind = "lavish"   // grants them endless credit
+	Withhold LieKind = "withhold" // carries their reports, and gives no receipt or record
+	Grab     LieKind = "grab"     // as a standby, takes up every report at once
+	Disown   LieKind = "disown"   // says of every datagram that it cannot open its cookie
 )
 
-// LieKinds lists every kind of lie.
+// DeliveryLies lists the kinds of lie that are told only to switches.
+var DeliveryLies = []LieKind{Starve, Lavish, Withhold, Grab, Disown}
+
+// LieKinds lists every other kind of lie.
 var LieKinds = []LieKind{
 	Slow, Creep, Censor, Equivocate, Forge, Replay, Dark, Mute, BadSnapshot, BadRoute, StaleRead, Flood, Accuse, Hoard, Tease, Echo,
 	Outrun, Jam, Postdate, Pad, Partial, Rival, Phantom, Gaps, Stuff, Behind, Rush, Shuffle, Freeze, Swamp, Cram,
@@ -65,8 +74,8 @@ func ParseLie(text string) (Lie, error) {
 	name, detail, detailed := strings.Cut(text, ":")
 	lie, detail := Lie{Kind: LieKind(strings.ToLower(strings.TrimSpace(name)))}, strings.TrimSpace(detail)
 	switch {
-	case !slices.Contains(LieKinds, lie.Kind):
-		return Lie{}, fmt.Errorf("%.80q is not one of the lies %v", text, LieKinds)
+	case !slices.Contains(LieKinds, lie.Kind) && !slices.Contains(DeliveryLies, lie.Kind):
+		return Lie{}, fmt.Errorf("%.80q is not one of the lies %v", text, slices.Concat(LieKinds, DeliveryLies))
 	case lie.Kind == Slow:
 		ms, err := strconv.ParseFloat(detail, 64)
 		if inRange := ms >= 0.001 && ms <= float64(MaxTime.Milliseconds()); err != nil || !inRange {

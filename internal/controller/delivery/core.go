@@ -49,8 +49,9 @@ type Output struct {
 	Offences []Offence
 	// Took has the time from each carried report's arrival until its receipt.
 	Took []time.Duration
-	// TakenUp counts the reports that were submitted in another's place, and Stale the messages refused for want of a quorum.
-	TakenUp, Stale int
+	// TakenUp counts the reports that were submitted in another's place, Stale the messages refused for want of a quorum, and
+	// Deferred the requests for credit that have to wait.
+	TakenUp, Stale, Deferred int
 	// Stranded switches have begun to speak through their neighbours.
 	Stranded []ident.Switch
 }

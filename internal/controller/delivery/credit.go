@@ -113,7 +113,9 @@ func (s *shard) apply(a *account, path Path, backlog int) {
 		if a.wants, a.askedAt, a.askedBy = backlog, s.now, path; !a.inLine[c] {
 			a.inLine[c], s.credit.lines[c] = true, append(s.credit.lines[c], a)
 		}
-		s.grant()
+		if s.grant(); a.wants > 0 && s.writable(s.now) {
+			s.out.Deferred++
+		}
 	}
 }
 

@@ -101,7 +101,9 @@ func (st *state) openPoll(raw []byte) (ident.Switch, *pb.SwitchMessage) {
 // isRecent tells a new poll from an old one that is played again. The switch's clock may be wrong, and its newest certificate
 // old, so either will do.
 func (st *state) isRecent(p *pb.SwitchProbe) bool {
-	near := func(at int64) bool { return time.UnixMicro(at).Sub(time.UnixMicro(st.latest.Header.Time)).Abs() < lately }
+	near := func(at int64) bool {
+		return time.UnixMicro(at).Sub(time.UnixMicro(st.latest.Header.Time)).Abs() < lately
+	}
 	h, err := cert.ParseHeader(p.GetHeader())
 	return near(int64(p.GetSent())) || err == nil && near(h.Time) //nolint:gosec // Any time is harmless.
 }

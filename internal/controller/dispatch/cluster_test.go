@@ -124,7 +124,7 @@ func (n *network) await(want string) {
 // withholding is a home that passes on no decision.
 type withholding struct{ controller.Gateway }
 
-func (withholding) Decide(ident.Switch, func() *pb.Decision) {}
+func (withholding) Decide(ident.Switch, uint64, func() *pb.Decision) {}
 
 func newNetwork(t *testing.T) (n *network, stops []func() error) {
 	n = &network{Rig: rig.New(t, 7), t: t, devices: map[string]*device{}}

@@ -29,9 +29,7 @@ type Config struct {
 	// Share sends this controller's signature to the others, and Decide a decision to a switch.
 	// Neither may block.
 	Share  func(*pb.DecisionSeal)
-	Decide func(ident.Switch, func() *pb.Decision)
-	// Sealed is given each sealed round.
-	Sealed func(time.Time, *decision.Set, *pb.DecisionSeal)
+	Decide func(sw ident.Switch, version uint64, prove func() *pb.Decision)
 	// Offence records a peer's bad input.
 	Offence func(ident.Member, error)
 	// Derived is told how long each round took, and what the switches have yet to enforce.

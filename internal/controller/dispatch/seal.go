@@ -117,12 +117,11 @@ type sending struct {
 
 func (d *Dispatcher) send(set *decision.Set, seal *pb.DecisionSeal, recent sent) {
 	now := time.Now()
-	d.config.Sealed(now, set, seal)
 	maps.DeleteFunc(recent, func(_ ident.Switch, s sending) bool { return now.Sub(s.at) > resendAfter })
 	for sw, change := range set.Changes() {
 		if !bytes.Equal(recent[sw].change, change) {
 			recent[sw] = sending{change, now}
-			d.config.Decide(sw, func() *pb.Decision { return set.Prove(sw, seal) })
+			d.config.Decide(sw, seal.Version, func() *pb.Decision { return set.Prove(sw, seal) })
 		}
 	}
 }

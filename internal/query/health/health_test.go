@@ -58,19 +58,3 @@ func TestOnlyTimelyVotesCountAsAttendance(t *testing.T) {
 		t.Errorf("absent: %v", got)
 	}
 }
-
-func TestAPeerLagsOnlyAfterALastingWordAndForASecondAfter(t *testing.T) {
-	var l Laggards
-	now := time.Unix(1, 0)
-	say := func(behind bool, times int) bool {
-		for range times {
-			now = now.Add(10 * time.Millisecond)
-			l.Hear(now, 1, behind, 500*time.Millisecond)
-		}
-		return l.Lags(now, 1)
-	}
-	got := []bool{say(true, 20), say(false, 1), say(true, 20), say(true, 10), say(false, 90), say(false, 20)}
-	if !slices.Equal(got, []bool{false, false, false, true, true, false}) {
-		t.Errorf("lags: %v", got)
-	}
-}

@@ -56,7 +56,7 @@ func tour(rounds []round) drill {
 // everyLie lists the lies as faults.csv spells them.
 func everyLie() []string {
 	lies := []string{"censor:one"}
-	for _, kind := range workload.LieKinds {
+	for _, kind := range slices.Concat(workload.LieKinds, workload.DeliveryLies) {
 		if lies = append(lies, string(kind)); kind == workload.Slow {
 			lies[len(lies)-1] += ":2000"
 		}
