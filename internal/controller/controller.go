@@ -228,7 +228,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.keepTrust(running) })
 	group.Go(func() error { return c.seekNews(running, parts.Network) })
 	group.Go(func() error { return c.rules.Run(running) })
-	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
+	group.Go(func() error { return c.gateway.Serve(running, gateway.Sockets{Streams: sockets.switches}) })
 	group.Go(func() error { return c.serveAPI(running, sockets.api, files.readers, handler) })
 	if parts.Change != nil {
 		go c.offer(running, parts.Change) // It holds nothing that a stop must wait for.

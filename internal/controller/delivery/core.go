@@ -52,8 +52,8 @@ type Output struct {
 	// TakenUp counts the reports that were submitted in another's place, Stale the messages refused for want of a quorum, and
 	// Deferred the requests for credit that have to wait.
 	TakenUp, Stale, Deferred int
-	// Stranded switches have begun to speak through their neighbours.
-	Stranded []ident.Switch
+	// Stranded names the switches that have begun to speak through their neighbours.
+	Stranded []string
 }
 
 // Offence is bad input from a switch.

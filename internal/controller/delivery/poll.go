@@ -61,7 +61,7 @@ func (c *Core) answerPoll(now time.Time, neighbour ident.Switch, parcel *pb.Rela
 		return nil
 	}
 	if st.isRecent(m.Probe) && c.polls.begins(now, sw) {
-		out.Stranded = append(out.Stranded, sw)
+		out.Stranded = append(out.Stranded, st.plan.Switch(sw).Name)
 	}
 
 	said := claimsOf(m)

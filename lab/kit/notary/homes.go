@@ -10,12 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
-	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/storage/vfs"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 )
 
@@ -28,20 +30,22 @@ type Homes struct {
 	Gateways []*gateway.Gateway
 	// Stale stops the blocks, and has the gateways refuse reports. Busy has them find no room.
 	Stale, Busy atomic.Bool
-	// Decided has the decisions for switches that poll.
-	Decided poll.Recent
 	// Offences gets what the gateways record, while it has room.
 	Offences chan error
+
+	mu sync.Mutex
+	// refusals has those that each gateway has yet to be told of.
+	refusals [7][]replica.Refusal
 }
 
 // Serve founds a cluster of seven for a network, and serves its switches until the test ends.
 func Serve(t testing.TB, network *netfile.Network) *Homes {
 	t.Helper()
 	controllers := bootstrap.Local(7)
-	listeners := make([]net.Listener, len(controllers))
+	listeners, folders := make([]net.Listener, len(controllers)), make([]string, len(controllers))
 	for i := range controllers {
 		l := must.Get(transport.TCP{}.Listen("127.0.0.1:0"))
-		listeners[i], controllers[i].SwitchAddress = l, l.Addr().String()
+		listeners[i], controllers[i].SwitchAddress, folders[i] = l, l.Addr().String(), t.TempDir()
 	}
 	cluster := must.Get(bootstrap.New(network, bootstrap.Options{Controllers: controllers, Seed: 1}))
 	h := &Homes{Notary: New(cluster, time.Now()), Offences: make(chan error, 64)}
@@ -49,13 +53,15 @@ func Serve(t testing.TB, network *netfile.Network) *Homes {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for i, l := range listeners {
-		var g *gateway.Gateway
-		submit := func(e *evidence.Entry) bool { return h.take(g, e) }
-		polls := poll.NewDesk(poll.Config{Ring: h.Ring, Log: slog.New(slog.DiscardHandler), Submit: submit, Decision: h.Decided.Newest})
-		g = gateway.New(gateway.Config{Key: cluster.Controllers[i], Ring: h.Ring, Offence: h.offence, Submit: submit, Polled: polls.Answer})
+		g := gateway.New(gateway.Config{
+			Self: cluster.Plan.Roster().Members[i].ID, Key: cluster.Controllers[i], Plan: cluster.Plan, Lineage: h.Ring.Lineage(),
+			Disk: vfs.OS{}, DataDir: folders[i], Log: slog.New(slog.DiscardHandler), Connections: 4096, Offence: h.offence,
+			Submit: func(e *evidence.Entry) bool { return h.take(i, e) }, Post: func(replica.Event) {}, Count: func(*delivery.Output) {},
+		})
+		g.Follow(h.Effects(nil, time.Now().Add(time.Hour)))
 		h.Gateways = append(h.Gateways, g)
 		running.Go(func() {
-			if err := g.Serve(ctx, l); err != nil {
+			if err := g.Serve(ctx, gateway.Sockets{Streams: l}); err != nil {
 				t.Error(err)
 			}
 		})
@@ -65,12 +71,14 @@ func Serve(t testing.TB, network *netfile.Network) *Homes {
 	return h
 }
 
-func (h *Homes) take(g *gateway.Gateway, e *evidence.Entry) bool {
+func (h *Homes) take(gateway int, e *evidence.Entry) bool {
 	if h.Busy.Load() {
 		return false
 	}
-	if err := h.Submit(e.Raw); err != nil && e.Report != nil {
-		g.Refuse(e.Report.Switch, e.Report.Position, err)
+	if err := h.Submit(e.Raw); err != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.refusals[gateway] = append(h.refusals[gateway], replica.Refusal{Entry: e, Err: err})
 	}
 	return true
 }
@@ -85,14 +93,17 @@ func (h *Homes) offence(who string, err error) {
 func (h *Homes) commitUntil(ctx context.Context) {
 	for tick := time.Tick(blockEvery); ctx.Err() == nil; {
 		now := <-tick
-		if h.Stale.Load() {
-			h.Ring.SetFreshUntil(time.Time{})
-			continue
+		e := &replica.Effects{Status: replica.Status{Lineage: h.Ring.Lineage()}}
+		if !h.Stale.Load() {
+			_, switches := h.Commit(now)
+			e = h.Effects(switches, now.Add(time.Hour))
 		}
-		v, switches := h.Commit(now)
-		h.Ring.SetFreshUntil(now.Add(time.Hour))
-		for _, g := range h.Gateways {
-			g.Committed(v, switches)
+		h.Ring.SetFreshUntil(e.Status.WritableUntil)
+		h.mu.Lock()
+		for i, g := range h.Gateways {
+			e.Refusals, h.refusals[i] = h.refusals[i], nil
+			g.Follow(e)
 		}
+		h.mu.Unlock()
 	}
 }
