@@ -19,6 +19,8 @@ import (
 
 const (
 	chaosTime = 1500 * time.Millisecond
+	// In one seed of scriptEvery the switches are scripted, and so can fill the lanes as no agent would.
+	scriptEvery = 3
 	// recoveryTime is how long a bare quorum gets to save everything once it is connected. It allows
 	// for deadlines that the chaos has doubled, and for a pass through all the leaders.
 	recoveryTime = 30 * time.Second
@@ -41,7 +43,7 @@ type chaos struct {
 // Chaos plays the schedule that a seed determines. It then connects only a quorum of honest
 // controllers and demands that they save every report, and at last that every honest one votes.
 func Chaos(seed uint64, transcript io.Writer) (Tally, ident.Hash, error) {
-	w, err := New(Config{Seed: seed, Controllers: sizeOf(seed), Transcript: transcript})
+	w, err := New(Config{Seed: seed, Controllers: sizeOf(seed), Agents: seed%scriptEvery != 0, Transcript: transcript})
 	if err != nil {
 		return Tally{}, ident.Hash{}, err
 	}
@@ -159,6 +161,9 @@ var Lies = slices.DeleteFunc(slices.Clone(workload.LieKinds), func(k workload.Li
 
 func (c *chaos) someLie() workload.Lie {
 	lie := workload.Lie{Kind: pick(c.World, Lies)}
+	if c.config.Agents && c.oneIn(4) {
+		lie.Kind = pick(c.World, workload.DeliveryLies)
+	}
 	lie.OneSwitch = lie.Kind == workload.Censor && c.oneIn(2)
 	if lie.Kind == workload.Slow {
 		lie.Every = time.Duration(50+c.Rand.IntN(500)) * time.Millisecond
@@ -267,6 +272,14 @@ func (c *chaos) demandVotes() {
 	})
 	if voting {
 		c.demand("block time stays wrong", func() bool { return c.blockTimeError().Abs() < 16*time.Second })
+		c.demandTruth()
+	}
+}
+
+// demandTruth waits until the agents have seen all certified, and compares the view with their switches.
+func (c *chaos) demandTruth() {
+	if c.config.Agents && c.demand("an agent does not settle", c.settled) {
+		c.showsAgents()
 	}
 }
 

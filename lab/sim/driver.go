@@ -1,10 +1,9 @@
 package sim
 
 import (
-	"errors"
-	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -15,13 +14,14 @@ import (
 type process struct {
 	machine replica.Machine
 	store   *store.Store
+	core    *delivery.Core
 	paused  bool
 	inbox   []func()
 	// buffer, unless 0, is how many bytes from each peer wait out a pause, and buffered how many do.
-	buffer   int
-	buffered map[ident.Member]int
-	// wake is the time of the soonest scheduled flush, and flushing is set while one is due now.
-	wake     time.Duration
+	buffer           int
+	buffered         map[ident.Member]int
+	alarm, coreAlarm alarm
+	// flushing is set while a flush is due now.
 	flushing bool
 	// wanted is the newest sync that was asked for, and syncing is set while one is under way.
 	wanted  uint64
@@ -30,8 +30,6 @@ type process struct {
 	watermark *durable.Watermark
 	// unsynced is the size of the records that no sync has begun on.
 	unsynced int
-	// refused lists the switches whose reports it has refused as stale.
-	refused []*Switch
 	// spins counts the flushes in a row that asked for another at once.
 	spins int
 }
@@ -78,7 +76,6 @@ func (n *Node) flush(p *process) {
 		n.Watch(&effects)
 	}
 	n.report(&effects)
-	n.resume(p, &effects)
 	for _, e := range effects.Send {
 		w.Network.send(n, e)
 	}
@@ -91,13 +88,9 @@ func (n *Node) flush(p *process) {
 	} else if p.spins > maxSpins && !n.Faulty {
 		w.Fail("%v never sleeps", n)
 	}
-	if wake := w.now + max(effects.Wake.Sub(n.clock()), 10*time.Microsecond); p.wake <= w.now || wake < p.wake {
-		p.wake = wake
-		n.after(p, wake-w.now, func() {
-			if p.wake == wake {
-				n.flush(p)
-			}
-		})
+	p.alarm.set(w, effects.Wake.Sub(n.clock()), func() { n.run(p, func() { n.flush(p) }) })
+	if p.core.Follow(&effects) {
+		n.advance(p)
 	}
 }
 
@@ -117,28 +110,6 @@ func (n *Node) report(effects *replica.Effects) {
 			w.log("%v commits %d with %d reports", n, c.Head.Header.Height, len(c.Switches))
 		}
 	}
-}
-
-// resume does what the gateway does: once the controller takes writes again, it tells the switches that it refused to send again.
-func (n *Node) resume(p *process, effects *replica.Effects) {
-	for _, r := range effects.Refusals {
-		for _, s := range n.world.Switches {
-			if errors.Is(r.Err, replica.ErrStale) && r.Entry.Report != nil && r.Entry.Report.Switch == s.ID && !slices.Contains(p.refused, s) {
-				p.refused = append(p.refused, s)
-			}
-		}
-	}
-	if len(effects.Backed) == 0 || !n.clock().Before(effects.Status.WritableUntil) {
-		return
-	}
-	for _, s := range p.refused {
-		n.after(p, 2*time.Millisecond, func() {
-			for _, pending := range s.pending {
-				n.Deliver(replica.Submitted{Entry: pending.Entry})
-			}
-		})
-	}
-	p.refused = nil
 }
 
 func (n *Node) write(p *process, effects *replica.Effects) {

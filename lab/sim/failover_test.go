@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/replica"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )

@@ -38,7 +38,7 @@ func NewGang(nodes ...*Node) *Gang {
 			for _, lie := range g.lies[n] {
 				l.Lie(lie)
 			}
-			g.liars, g.running[n] = append(g.liars, l), l
+			g.liars, g.running[n], n.Doorman = append(g.liars, l), l, l
 			return l
 		})
 	}
@@ -65,6 +65,7 @@ func (g *Gang) Lie(n *Node, lie workload.Lie) {
 
 // Steal gives the gang a switch's key.
 func (g *Gang) Steal(sw *Switch) {
+	sw.robbed = true
 	g.loot = &liar.Loot{Switch: sw.ID, Key: sw.key, Signed: func(entries [][]byte) {
 		for _, raw := range entries {
 			e, err := evidence.Parse(raw)

@@ -8,11 +8,20 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// oneWay holds the delays between the three sites of the reference set-up.
-var oneWay = [3][3]time.Duration{
-	{100 * time.Microsecond, 5 * time.Millisecond, 10 * time.Millisecond},
-	{5 * time.Millisecond, 100 * time.Microsecond, 12500 * time.Microsecond},
-	{10 * time.Millisecond, 12500 * time.Microsecond, 100 * time.Microsecond},
+// RoundTrips are the round trips from the first site to the second, from the first to the third, and from the second to the third.
+type RoundTrips [3]time.Duration
+
+// The round trips of the two set-ups.
+var (
+	Reference = RoundTrips{10 * time.Millisecond, 20 * time.Millisecond, 25 * time.Millisecond}
+	National  = RoundTrips{25 * time.Millisecond, 45 * time.Millisecond, 60 * time.Millisecond}
+)
+
+func (nw *Network) oneWay(a, b int) time.Duration {
+	if a == b {
+		return 100 * time.Microsecond
+	}
+	return nw.world.config.RoundTrips[a+b-1] / 2
 }
 
 // Network carries messages between nodes. By default it is like TCP between three sites.
@@ -23,6 +32,7 @@ type Network struct {
 	Jitter time.Duration
 	// Filter, if set, returns what arrives in place of a message, or nil for nothing.
 	Filter func(from, to *Node, m *pb.PeerMessage) *pb.PeerMessage
+	Access Access
 
 	world *World
 	cut   map[[2]*Node]bool
@@ -54,7 +64,9 @@ func (nw *Network) Impose(r Rule) {
 	nw.rules = append(slices.DeleteFunc(nw.rules, func(r Rule) bool { return r.until <= w.now }), r)
 }
 
-func newNetwork(w *World) Network { return Network{world: w, cut: map[[2]*Node]bool{}} }
+func newNetwork(w *World) Network {
+	return Network{world: w, cut: map[[2]*Node]bool{}, Access: Access{Unplugged: map[*Node]bool{}}}
+}
 
 // Cut loses what one node sends to another.
 func (nw *Network) Cut(from, to *Node) { nw.cut[[2]*Node{from, to}] = true }
@@ -80,7 +92,7 @@ func (nw *Network) Isolate(group ...*Node) {
 func (nw *Network) Heal() {
 	nw.world.log("the network heals")
 	clear(nw.cut)
-	nw.rules = nil
+	nw.rules, nw.Access = nil, Access{Unplugged: map[*Node]bool{}}
 	nw.Loss, nw.Duplication, nw.Jitter = 0, 0, 0
 }
 
@@ -115,7 +127,7 @@ func (nw *Network) send(from *Node, e replica.Envelope) {
 func (nw *Network) hangUp(from *Node) {
 	for _, to := range nw.world.Nodes {
 		if to.Signer.ID != from.Signer.ID && !nw.cut[[2]*Node{from, to}] {
-			nw.world.After(oneWay[nw.site(from)][nw.site(to)]+time.Microsecond, func() { to.Deliver(replica.HungUp{From: from.Signer.ID}) })
+			nw.world.After(nw.oneWay(nw.site(from), nw.site(to))+time.Microsecond, func() { to.Deliver(replica.HungUp{From: from.Signer.ID}) })
 		}
 	}
 }
@@ -125,7 +137,7 @@ func (nw *Network) carry(from, to *Node, m *pb.PeerMessage) {
 	if nw.Filter != nil {
 		m = nw.Filter(from, to, m)
 	}
-	if m == nil || nw.Loss > 0 && w.Rand.Float64() < nw.Loss {
+	if m == nil || w.happens(nw.Loss) {
 		return
 	}
 	var held time.Duration
@@ -147,8 +159,8 @@ func (nw *Network) carry(from, to *Node, m *pb.PeerMessage) {
 // deliver has a message arrive that was held for so long.
 func (nw *Network) deliver(from, to *Node, m *pb.PeerMessage, held time.Duration) {
 	w := nw.world
-	for again := true; again; again = nw.Duplication > 0 && w.Rand.Float64() < nw.Duplication {
-		delay := held + oneWay[nw.site(from)][nw.site(to)]
+	for again := true; again; again = w.happens(nw.Duplication) {
+		delay := held + nw.oneWay(nw.site(from), nw.site(to))
 		if nw.Jitter > 0 {
 			delay += w.Within(nw.Jitter)
 		}

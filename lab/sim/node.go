@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -28,6 +29,8 @@ type Node struct {
 	Faulty bool
 	// Wrap, if set, stands between the driver and the replica from the next start on.
 	Wrap func(replica.Machine, durable.State) replica.Machine
+	// Doorman, if set, may change or drop what the switches and the controller say to each other.
+	Doorman Doorman
 	// SyncTime bounds how long a sync takes, and JobTime a job. Skew is added to the wall clock.
 	SyncTime, JobTime, Skew time.Duration
 	// EntryTime is added to a job for each entry of a peer that it checks.
@@ -118,6 +121,7 @@ func (n *Node) Start() {
 	config := replica.Config{Signer: n.Signer, Workers: cmp.Or(w.config.Workers, 1+w.Rand.IntN(4)), Wall: n.Wall, Watermark: n.watermark, Replayed: s.Replayed()}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.Rand.Uint64())
 	p := &process{machine: replica.New(n.clock(), config, state), store: s}
+	p.core = delivery.New(delivery.Config{Self: n.Signer.ID, Shards: 2, Plan: state.Head.View.Plan(), Lineage: state.Lineage})
 	if n.Wrap != nil {
 		p.machine = n.Wrap(p.machine, state)
 	}

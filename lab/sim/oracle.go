@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -69,8 +70,17 @@ func newOracle(w *World) Oracle {
 func (o *Oracle) Roster() *cert.Roster { return o.lineage.Roster() }
 
 // Signed notes a report that its switches really signed.
-func (o *Oracle) Signed(e *evidence.Entry) {
-	o.signed[e.ID], o.evidence = o.followed, append(o.evidence, e)
+func (o *Oracle) Signed(e *evidence.Entry) { o.signedAfter(e, o.followed) }
+
+func (o *Oracle) signedAfter(e *evidence.Entry, recovery uint64) {
+	o.signed[e.ID], o.evidence = recovery, append(o.evidence, e)
+}
+
+// accuses checks that an honest node holds nothing against an agent, unless a thief may have signed it.
+func (o *Oracle) accuses(n *Node, offence delivery.Offence) {
+	if w := o.world; w.config.Agents && !n.Faulty && !w.Switches[offence.Switch].robbed {
+		w.Fail("%v blames switch %d: %v", n, offence.Switch, offence.Err)
+	}
 }
 
 // recovered takes in a signed order, and the view that it goes on from.
@@ -157,7 +167,7 @@ func (o *Oracle) commit(n *Node, c *replica.Commit) {
 	}
 }
 
-// shows checks that a node with a sound disk never goes back behind what it has shown, and gives the switches their receipts.
+// shows checks that a node with a sound disk never goes back behind what it has shown, and gives the scripted switches their receipts.
 func (o *Oracle) shows(n *Node, effects *replica.Effects) {
 	l := o.ledger(n)
 	if len(effects.Shown) > 0 {
@@ -171,7 +181,7 @@ func (o *Oracle) shows(n *Node, effects *replica.Effects) {
 		head := effects.Backed[last].Head
 		l.backed = head.Header
 		for _, s := range o.world.Switches {
-			if s.Pending() > 0 && (head.Header.Epoch >= o.recovery) == (o.followed == o.recovery) {
+			if s.agent == nil && s.Pending() > 0 && (head.Header.Epoch >= o.recovery) == (o.followed == o.recovery) {
 				s.receipt(n, head.View.Position(s.ID))
 			}
 		}
@@ -245,7 +255,7 @@ func (o *Oracle) advance(head durable.Head) {
 		}
 	}
 	for _, s := range w.Switches {
-		if s.generation > 0 && head.View.Position(s.ID).Compare(s.Saved) < 0 {
+		if s.generation > 0 && s.receiptIsIn(&head.Header) && head.View.Position(s.ID).Compare(s.Saved) < 0 {
 			w.Fail("version %d has lost saved reports of switch %d", head.View.Version(), s.ID)
 		}
 		s.follow(head.View)

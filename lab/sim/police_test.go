@@ -9,7 +9,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/lanes"
 	"github.com/cairn-sdn/cairn/internal/replica/police"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"

@@ -76,11 +76,12 @@ func (c *chaos) demandSaved(limit time.Duration, out []*Node) {
 		return
 	}
 	s := c.Switches[i]
-	s.Report()
-	signed, connected := s.signed, where(c.Members(), func(n *Node) bool { return !slices.Contains(out, n) })
+	s.ReportFlows(0, 1)
+	signed, tag, connected := s.signed, s.tags, where(c.Members(), func(n *Node) bool { return !slices.Contains(out, n) })
 	saved := func() bool {
 		c.vouch(connected)
-		return s.Saved.Compare(signed) >= 0
+		_, waits := s.changed[tag]
+		return s.Saved.Compare(signed) >= 0 && !waits
 	}
 	if ok, _ := c.RunUntil(limit, saved); !ok {
 		c.Fail("with only %v out, a report has waited for %v: %s", out, limit, c.Summary())

@@ -48,6 +48,8 @@ var strikes = []strike{
 	twinSplit,
 	{"one-way cut", always(func(c *chaos, n *Node) { c.Network.Cut(n, pick(c.World, c.Nodes)); c.later(c.Network.Heal) })},
 	{"bad network", always((*chaos).degrade)},
+	{"unplugged", always(func(c *chaos, n *Node) { c.Network.Unplug(append(c.some(0.2), n)...); c.later(c.Network.Heal) })},
+	{"agent restart", (*chaos).restartAgent},
 	{"sieve", always((*chaos).sieve)},
 	ambush,
 	{"witness", always((*chaos).witness)},
@@ -175,7 +177,15 @@ func (c *chaos) splitTwins(*Node) bool {
 func (c *chaos) degrade(*Node) {
 	nw := &c.Network
 	nw.Loss, nw.Duplication, nw.Jitter = c.Rand.Float64()*0.3, c.Rand.Float64()*0.2, 1+c.Within(60*time.Millisecond)
+	nw.Access.Loss, nw.Access.Duplication, nw.Access.Jitter = nw.Loss, nw.Duplication, nw.Jitter
 	c.later(nw.Heal)
+}
+
+func (c *chaos) restartAgent(*Node) bool {
+	if c.config.Agents {
+		pick(c.World, c.Switches).Restart()
+	}
+	return c.config.Agents
 }
 
 // sieve drops or holds some kinds of message between some nodes.

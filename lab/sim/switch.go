@@ -1,15 +1,18 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/internal/controller/delivery"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -20,7 +23,8 @@ const (
 	scoutAfter = 10 * time.Second
 )
 
-// Switch signs reports, and sends each to f+1 homes until one of them has committed it.
+// Switch runs the real reporter (agent.go) if its world has agents. Otherwise it follows a script, so that a test of ordering
+// decides what the replicas get: it signs what it is told to, heeds no credit, and has f+1 homes carry each report.
 type Switch struct {
 	ID ident.Switch
 	// Saved is the newest position that a home has certified.
@@ -37,6 +41,13 @@ type Switch struct {
 	signed     evidence.Position
 	counter    uint64
 	pending    []pendingReport
+
+	agent *agent
+	device
+	// receipted is the version of the agent's newest receipt, which a liar may give before any honest node has committed that.
+	receipted place
+	// robbed is set once a thief has had one of its keys.
+	robbed bool
 }
 
 type pendingReport struct {
@@ -46,25 +57,42 @@ type pendingReport struct {
 
 func newSwitch(w *World, id ident.Switch) *Switch {
 	s := &Switch{ID: id, world: w, key: w.Cluster.Switches[id], generation: 1, name: w.Cluster.Plan.Switch(id).Name}
-	s.nextKey = s.key
-	s.boot(1)
-	s.resend()
+	if s.equip(); !w.config.Agents {
+		s.boot(1)
+		s.resend()
+	}
 	return s
+}
+
+func (s *Switch) equip() {
+	s.nextKey, s.device = s.key, device{flows: map[string]reporter.Flow{}, lineage: s.world.Cluster.Lineage(), changed: map[reporter.Tag]time.Duration{}}
+}
+
+// receiptIsIn reports whether a version is as new as the switch's newest receipt.
+func (s *Switch) receiptIsIn(h *cert.Header) bool {
+	return cmp.Or(cmp.Compare(h.Epoch, s.receipted.epoch), cmp.Compare(h.Version(), s.receipted.height)) >= 0
 }
 
 // newcomer adds a switch with no links, which waits to be enrolled.
 func (w *World) newcomer() *Switch {
 	s := &Switch{world: w, key: keys.FromSeed[keys.Switch](w.Operators.seed()), name: fmt.Sprint("new", len(w.Switches))}
-	s.nextKey = s.key
 	w.Switches = append(w.Switches, s)
-	s.resend()
+	if s.equip(); w.config.Agents {
+		s.startAgent()
+	} else {
+		s.resend()
+	}
 	return s
 }
 
-// Restart begins the next boot. All of the switch's reports must be saved.
+// Restart begins the next boot. All of a scripted switch's reports must be saved.
 func (s *Switch) Restart() { s.boot(s.Saved.Boot + 1) }
 
 func (s *Switch) boot(number uint64) {
+	if s.agent != nil { // It finds the number itself.
+		s.startAgent()
+		return
+	}
 	if number <= s.Saved.Boot {
 		s.world.Fail("switch %s uses boot %d again", s.name, number)
 	}
@@ -77,8 +105,10 @@ func (s *Switch) follow(v *view.View) {
 	for _, key := range [...]keys.Private[keys.Switch]{s.nextKey, s.key} {
 		if id, enrolled := v.Plan().WithKey(key.Public().Array()); enrolled {
 			if generation := v.Plan().Switch(id).Generation; generation > s.generation {
-				s.ID, s.key, s.generation = id, key, generation
-				s.boot(v.Position(id).Boot + 1)
+				rekeyed := key.Public() != s.key.Public()
+				if s.ID, s.key, s.generation = id, key, generation; rekeyed || s.agent == nil {
+					s.boot(v.Position(id).Boot + 1)
+				}
 			}
 			return
 		}
@@ -88,11 +118,25 @@ func (s *Switch) follow(v *view.View) {
 // forget is what a switch does on hearing of a recovery: it waits to be shown its key and number again.
 func (s *Switch) forget() { s.generation, s.pending = 0, nil }
 
-// Pending returns how many reports wait to be saved.
-func (s *Switch) Pending() int { return len(s.pending) }
+// Pending returns how many reports and changes wait to be saved, if the switch is enrolled.
+func (s *Switch) Pending() int {
+	if s.generation == 0 {
+		return 0
+	}
+	return len(s.pending) + len(s.changed)
+}
 
 // Report signs and sends a random change of a flow or a link, if the switch's window has room.
-func (s *Switch) Report() { s.offer(&pb.Report{Observations: []*pb.Observation{s.observe()}}) }
+func (s *Switch) Report() {
+	switch w := s.world; {
+	case s.agent == nil:
+		s.offer(&pb.Report{Observations: []*pb.Observation{s.observe()}})
+	case len(s.ports) > 0 && w.oneIn(3):
+		pick(w, s.ports).toggle()
+	default:
+		s.ReportFlows(w.Rand.Uint32N(8), 1)
+	}
+}
 
 // ReportFlows is Report for a run of flows.
 func (s *Switch) ReportFlows(first uint32, count int) { s.offer(flowReport(first, count)) }
@@ -113,7 +157,9 @@ func longestReport() *pb.Report {
 }
 
 func (s *Switch) offer(r *pb.Report) {
-	if s.generation > 0 && len(s.pending) < evidence.Window && s.Saved.Boot >= s.signed.Boot {
+	if s.agent != nil {
+		s.agent.setFlows(r.Observations...)
+	} else if s.generation > 0 && len(s.pending) < evidence.Window && s.Saved.Boot >= s.signed.Boot {
 		s.signed.Seq++
 		s.send(r)
 	}
@@ -134,7 +180,7 @@ func (s *Switch) observe() *pb.Observation {
 		o = &pb.Observation{Kind: &pb.Observation_PortDown{PortDown: &pb.PortDown{Port: port, N: s.counter}}}
 	case 1:
 		low, high := w.Switches[link.A], w.Switches[link.B]
-		if low.generation == 0 || high.generation == 0 {
+		if low.generation == 0 || high.generation == 0 || low.signed.Boot == 0 || high.signed.Boot == 0 {
 			break
 		}
 		statement, _ := (&pb.LinkStatement{Low: low.end(link.APort), High: high.end(link.BPort), Cost: link.Floor + w.Rand.Uint32N(4)}).MarshalVT()
@@ -162,9 +208,10 @@ func (s *Switch) sign(r *pb.Report, at evidence.Position) *evidence.Entry {
 // that are not saved yet, or for the next. If it is of a link, the other end may not have signed it.
 func (s *Switch) Rival() *evidence.Entry {
 	w, o := s.world, s.observe()
-	at := evidence.Position{Boot: s.signed.Boot, Seq: max(1, s.signed.Seq+1-w.Rand.Uint64N(uint64(len(s.pending))+1))}
+	s.robbed = true
+	at := evidence.Position{Boot: max(1, s.signed.Boot), Seq: max(1, s.signed.Seq+1-w.Rand.Uint64N(uint64(len(s.pending))+1))}
 	up := o.GetLinkUp()
-	forged := up != nil && !w.oneIn(4)
+	forged := up != nil && (s.agent != nil || !w.oneIn(4))
 	if forged {
 		up.Countersignature = evidence.Countersign(w.Cluster.Plan.Cluster(), s.key, up.Statement)
 	}
@@ -190,8 +237,12 @@ func (s *Switch) send(r *pb.Report) {
 }
 
 func (s *Switch) submit(e *evidence.Entry) {
+	key, m := s.key.Public(), &pb.SwitchMessage{Reports: [][]byte{e.Raw}}
+	if e.Contest != nil {
+		m = &pb.SwitchMessage{Contest: e.Raw}
+	}
 	for _, home := range s.inTouch() {
-		s.world.After(time.Millisecond, func() { home.Deliver(replica.Submitted{Entry: e}) })
+		s.world.After(time.Millisecond, func() { home.hear(key, delivery.Path{Way: s}, m) })
 	}
 }
 
@@ -210,6 +261,9 @@ func (s *Switch) Homes() []*Node {
 	var homes []*Node
 	for i := range roster.F() + 1 {
 		id := roster.Members[(int(s.ID)+i*(roster.N()/(roster.F()+1)))%roster.N()].ID
+		if s.agent != nil {
+			id = reporter.Homes(roster, s.key.Public(), nil)[i].ID
+		}
 		for _, n := range s.world.Nodes {
 			if n.Signer.ID == id {
 				homes = append(homes, n)
@@ -232,9 +286,12 @@ func (s *Switch) inTouch() []*Node {
 
 // receipt takes a home's word, which the oracle has checked, of the switch's certified position.
 func (s *Switch) receipt(from *Node, at evidence.Position) {
-	if at.Compare(s.Saved) < 0 || !slices.Contains(s.inTouch(), from) {
-		return
+	if at.Compare(s.Saved) >= 0 && slices.Contains(s.inTouch(), from) {
+		s.confirm(at)
 	}
+}
+
+func (s *Switch) confirm(at evidence.Position) {
 	for s.Saved = at; len(s.pending) > 0 && s.pending[0].Report.Compare(at) <= 0; s.pending = s.pending[1:] {
 		s.Slowest = max(s.Slowest, s.world.now-s.pending[0].since)
 	}

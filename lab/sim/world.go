@@ -1,9 +1,10 @@
-// Package sim runs whole clusters of the production replica and store on a made-up clock, network and
-// disk, in one goroutine. A seed determines everything, so it replays any failure. The promises are
+// Package sim runs whole clusters of the production replica, store, delivery core and reporter on a made-up clock,
+// network and disk, in one goroutine. A seed determines everything, so it replays any failure. The promises are
 // checked after every step.
 package sim
 
 import (
+	"cmp"
 	"container/heap"
 	"crypto/sha256"
 	"encoding/binary"
@@ -18,6 +19,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
 
@@ -33,6 +35,10 @@ type Config struct {
 	Rate int
 	// Workers, if set, is how many jobs each controller runs at once.
 	Workers int
+	// Agents has each switch run the real reporter. Otherwise a script signs for it.
+	Agents bool
+	// RoundTrips are those between the sites: Reference unless set.
+	RoundTrips RoundTrips
 	// Transcript, if set, gets a line for each fault, message and change of state.
 	Transcript io.Writer
 }
@@ -48,6 +54,11 @@ type World struct {
 	Rand     *rand.Rand
 	// Operators change the plan.
 	Operators Operators
+	Traffic   Traffic
+	// Waits has the time from each change on a switch until its agent saw that certified.
+	Waits []time.Duration
+
+	certificates receipt.Cache
 
 	config Config
 	start  time.Time
@@ -68,6 +79,7 @@ func New(config Config) (*World, error) {
 	if config.Switches == 0 {
 		config.Switches = 6
 	}
+	config.RoundTrips = cmp.Or(config.RoundTrips, Reference)
 	cluster, err := bootstrap.New(viewtest.Ring(config.Switches, 1), bootstrap.Options{N: config.Controllers, Rate: config.Rate, Seed: config.Seed%16 + 1})
 	if err != nil {
 		return nil, err
@@ -83,8 +95,13 @@ func New(config Config) (*World, error) {
 	for id := range config.Switches {
 		w.Switches = append(w.Switches, newSwitch(w, ident.Switch(id)))
 	}
+	if config.Agents {
+		w.startAgents()
+	}
 	return w, w.err
 }
+
+func (w *World) clock() time.Time { return w.start.Add(w.now) }
 
 // Now returns the time since the world began.
 func (w *World) Now() time.Duration { return w.now }
@@ -147,6 +164,9 @@ func pick[T any](w *World, list []T) T { return list[w.Rand.IntN(len(list))] }
 // oneIn reports true once in n times.
 func (w *World) oneIn(n int) bool { return w.Rand.IntN(n) == 0 }
 
+// happens reports true with that chance.
+func (w *World) happens(chance float64) bool { return chance > 0 && w.Rand.Float64() < chance }
+
 // some returns a random part of the nodes, each with that chance.
 func (w *World) some(chance float64) []*Node {
 	return where(w.Nodes, func(*Node) bool { return w.Rand.Float64() < chance })
@@ -207,6 +227,21 @@ func (w *World) Fail(format string, args ...any) {
 func (w *World) log(format string, args ...any) {
 	if w.config.Transcript != nil {
 		_, _ = fmt.Fprintf(w.config.Transcript, "%9.3f %s\n", w.now.Seconds()*1000, fmt.Sprintf(format, args...))
+	}
+}
+
+// alarm is the time of the soonest call that is scheduled for one purpose.
+type alarm time.Duration
+
+// set has f called after a wait, unless a call is due sooner.
+func (a *alarm) set(w *World, wait time.Duration, f func()) {
+	if at := alarm(w.now + max(wait, 10*time.Microsecond)); *a <= alarm(w.now) || at < *a {
+		*a = at
+		w.After(time.Duration(at)-w.now, func() {
+			if *a == at {
+				f()
+			}
+		})
 	}
 }
 

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+)
+
+const (
+	// lastMile is the way from a switch to its site, and datagramSize what one datagram holds of a message.
+	lastMile, datagramSize = 500 * time.Microsecond, 1392
+	// streamTrips is how many one-way trips a message takes by a stream. A question and its answer share the two round trips that open it.
+	streamTrips = 3
+)
+
+// Access is the network between the agents and the controllers. Switches are dealt to the three sites in turn.
+type Access struct {
+	// Loss and Duplication are the chances of each for a datagram. Jitter bounds an extra delay, by which datagrams overtake each other.
+	Loss, Duplication float64
+	Jitter            time.Duration
+	// Unplugged nodes are out of the switches' reach.
+	Unplugged map[*Node]bool
+}
+
+// Traffic counts the agents' reports: how many were signed, how often they were sent, and how often controllers submitted any.
+type Traffic struct{ Signed, Sent, Submitted, Refused int }
+
+// travel carries a message between a switch and a node, either way. What arrives is decoded from its bytes.
+func travel[M any, P interface {
+	*M
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}](s *Switch, n *Node, stream bool, m P, arrive func(P)) {
+	w, nw := s.world, &s.world.Network
+	wire, _ := m.MarshalVT() // It never fails.
+	if w.record(n, []ident.Member{0}, wire); nw.Access.Unplugged[n] {
+		return
+	}
+	delay := lastMile + nw.oneWay(int(s.ID)%3, nw.site(n))
+	decode := func() {
+		if m := P(new(M)); m.UnmarshalVT(wire) == nil {
+			arrive(m)
+		}
+	}
+	if stream {
+		w.After(streamTrips*delay, decode)
+		return
+	}
+	for left := len(wire); left >= 0; left -= datagramSize {
+		if w.happens(nw.Access.Loss) {
+			return
+		}
+	}
+	for again := true; again; again = w.happens(nw.Access.Duplication) {
+		w.After(delay+w.Within(1+nw.Access.Jitter), decode)
+	}
+}
+
+// Unplug cuts a group off from all other nodes, and from the switches.
+func (nw *Network) Unplug(group ...*Node) {
+	nw.Isolate(group...)
+	for _, n := range group {
+		nw.Access.Unplugged[n] = true
+	}
+}
