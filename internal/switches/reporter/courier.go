@@ -15,7 +15,7 @@ const (
 	// for a receipt that is lost or withheld. It outlasts the commits of most bursts, and leaves half of the promise for the second try.
 	RetryAfter = 240 * time.Millisecond
 	// Later waits double from retryAgain up to retryLimit, and are cut by up to a quarter at random.
-	retryAgain, retryLimit = 320 * time.Millisecond, 800 * time.Millisecond
+	retryAgain, retryLimit = 280 * time.Millisecond, 800 * time.Millisecond
 	// perByte lengthens a wait by the time that bulk takes to send and to apply.
 	perByte = time.Microsecond
 
@@ -43,6 +43,8 @@ type courier struct {
 	substitute ident.Member
 	returnAt   time.Time
 	strikes    int
+	// suspect is the carrier that gave the last receipt, if that was late.
+	suspect ident.Member
 
 	// retryAt is the timer. It runs while the switch waits to be served, or expects any answer at all.
 	retryAt        time.Time
@@ -184,14 +186,25 @@ func (c *courier) giveUpOn(now time.Time, id ident.Member) {
 
 // served ends the present wait. A controller that has made up for a late carrier takes its place.
 func (c *courier) served(now time.Time, by ident.Member) {
-	if c.find(by) != nil && now.Sub(c.since) > lateAfter {
+	late := now.Sub(c.since) > lateAfter
+	if c.suspect = 0; late && c.tries == 0 && by == c.carrier() {
+		c.suspect = by
+	} else if late && c.find(by) != nil {
 		c.setCarrier(now, by)
 	}
 	// After more tries than there can be liars, it was the cluster that failed.
-	if by == c.all[0].id || c.tries >= c.homes {
+	if by == c.all[0].id && !late || c.tries >= c.homes {
 		c.strikes, c.returnAt = 0, now
 	}
 	c.waits, c.tries, c.retryAt = false, 0, time.Time{}
+}
+
+// seconded takes a receipt that came second. A standby gives one only if it had to carry the report itself, so the carrier
+// of a late one has dropped it, and was still the first to prove it saved.
+func (c *courier) seconded(now time.Time, by ident.Member) {
+	if c.suspect != 0 && by != c.suspect && c.find(by) != nil {
+		c.setCarrier(now, by)
+	}
 }
 
 // heard takes any message of a controller. Credit counts if it is the carrier's, or if the carrier has none to give.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -32,7 +31,7 @@ func TestUndoneChangeThatALiarHalfProvesDoesNotLast(t *testing.T) {
 		t.Fatal("the switch did not take the liar's record")
 	}
 	w.within(2*time.Second, "its gates are the plan's again", func() bool { return slices.Equal(n.gates, []string{"east", "west"}) })
-	if w.run(time.Second); poll.Wiring(w.View().Plan(), n.id, n.conn(n.homes[1].ID).holds) != nil {
+	if w.run(time.Second); n.conn(n.homes[1].ID).wiring(w.View().Plan()) != nil {
 		t.Fatal("it does not say that it holds the plan's links")
 	}
 }

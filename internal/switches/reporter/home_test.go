@@ -8,10 +8,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
@@ -22,130 +23,167 @@ import (
 // A lie replaces a home's message with others. A lying home also drops every report.
 type lie func(c *conn, honest *pb.HomeMessage) []*pb.HomeMessage
 
-// conn is a home's side of a connection, written plainly.
+// standBy is how long each standby waits for the one before it.
+const standBy = 60 * time.Millisecond
+
+// conn is what one controller knows of one switch, written plainly. The simulator has the real thing.
 type conn struct {
-	node            *node
-	home            ident.Member
-	closed, refused bool
-	deafToPolls     bool
-	epoch           uint64
-	plan            string
-	awaited         []*evidence.Report
-	holds           *pb.Holdings
-	minds           ident.Member
-	messages        int
-	copies          int
-	queries         int
-	// waitedFor lists the homes that reports came after.
-	waitedFor []ident.Member
+	node        *node
+	home        ident.Member
+	deafToPolls bool
+	// One that withholds carries reports, and proves nothing. credit is what it grants, or nil for plenty.
+	withholds bool
+	credit    *uint32
+	// refused has the reports that wait for the controller to be fresh.
+	refused [][]byte
+	epoch   uint64
+	plan    string
+	awaited []*evidence.Report
+	holds   *pb.Holdings
+	// shown is the last certificate that the switch has shown.
+	shown             []byte
+	messages, queries int
 }
 
-func (c *conn) isRefused() bool { return c.refused }
+func (c *conn) isRefused() bool { return len(c.refused) > 0 }
 
+// close has the controller forget the switch, as in a restart.
 func (c *conn) close() {
 	w := c.node.world
-	c.closed, w.conns = true, slices.DeleteFunc(slices.Clone(w.conns), func(o *conn) bool { return o == c })
-	c.node.do(func(m *reporter.Machine) { m.Disconnected(w.now, c.home) })
+	w.conns = slices.DeleteFunc(slices.Clone(w.conns), func(o *conn) bool { return o == c })
 }
 
 func (c *conn) receive(message *pb.SwitchMessage) {
 	w := c.node.world
-	if c.messages++; message.Copy {
-		c.copies++
+	if c.messages++; message.Relayed != nil {
+		c.relayed(message.Relayed)
 	}
-	if message.WaitedFor != 0 {
-		c.waitedFor = append(c.waitedFor, ident.Member(message.WaitedFor))
+	if answer := c.answer(message); answer.SizeVT() > 0 {
+		c.send(answer)
 	}
-	switch kind := message.Kind.(type) {
-	case *pb.SwitchMessage_Mind:
-		c.minds = ident.Member(kind.Mind)
-	case *pb.SwitchMessage_Relayed:
-		c.relayed(kind.Relayed)
-	case *pb.SwitchMessage_Contest:
-		if e := must.Get(evidence.Parse(kind.Contest)); w.lies[c.home] == nil && poll.Contests(w.View(), c.node.id, e) {
-			must.Pass(w, w.Submit(e.Raw))
-		}
-	case *pb.SwitchMessage_Holds:
-		c.holds = kind.Holds
-		c.proveWiring()
-	case *pb.SwitchMessage_Hello:
-		c.holds = kind.Hello.Holds
-		c.epoch = kind.Hello.Epoch
-		c.prove(&pb.RecordScope{Standings: true, Enrolments: []uint32{uint32(c.node.id)}})
-	case *pb.SwitchMessage_Query:
-		c.queries++
-		if !kind.Query.Neighbours {
-			c.prove(proto.CloneOf(kind.Query.Scope))
-		} else if w.tellsNeighbours || w.fences {
-			c.proveNeighbours()
-		}
-	case *pb.SwitchMessage_Report:
-		r := must.Get(evidence.Parse(kind.Report)).Report
-		c.awaited = append(c.awaited, r)
-		switch {
+	for _, raw := range message.Reports {
+		r := must.Get(evidence.Parse(raw)).Report
+		switch place := slices.Index(message.Order, uint32(c.home)); {
 		case r.Compare(w.View().Position(r.Switch)) <= 0:
-			c.sendReceipt()
 		case w.stale:
-			c.refused = true
+			c.refused = message.Reports
 			c.send(refusal(r.Position, pb.RefusalReason_REFUSAL_REASON_STALE))
 		case w.busy:
 			c.send(refusal(r.Position, pb.RefusalReason_REFUSAL_REASON_BUSY))
-		case w.lies[c.home] != nil, w.discard != nil && w.discard(r):
+		case place <= 0:
+			c.carry(raw)
 		default:
-			if err := w.Submit(kind.Report); err != nil && !errors.Is(err, view.ErrNotEnrolled) {
-				w.Fatalf("switch %d signed an invalid report: %v", r.Switch, err)
-			}
+			w.after(time.Duration(place)*standBy, func() {
+				if !w.spread[string(raw)] {
+					c.carry(raw)
+				}
+			})
 		}
 	}
 }
 
-func (c *conn) saySilent(peers ...ident.Member) {
-	silent := new(pb.SilentPeers)
-	for _, id := range peers {
-		silent.Members = append(silent.Members, uint32(id))
+func (c *conn) carry(raw []byte) {
+	w, r := c.node.world, must.Get(evidence.Parse(raw)).Report
+	if c.awaited = append(c.awaited, r); w.lies[c.home] != nil || w.discard != nil && w.discard(r) || r.Compare(w.View().Position(r.Switch)) <= 0 {
+		return
 	}
-	c.send(&pb.HomeMessage{Kind: &pb.HomeMessage_Silent{Silent: silent}})
+	w.spread[string(raw)] = true
+	if err := w.Submit(raw); err != nil && !errors.Is(err, view.ErrNotEnrolled) {
+		w.Fatalf("switch %d signed an invalid report: %v", r.Switch, err)
+	}
+}
+
+// answer returns what a message is owed at once.
+func (c *conn) answer(message *pb.SwitchMessage) *pb.HomeMessage {
+	w, id := c.node.world, uint32(c.node.id)
+	if c.holds, c.epoch = message.Holds, message.Epoch; message.Newest != nil {
+		c.shown = message.Newest
+	}
+	if message.Contest != nil && w.lies[c.home] == nil && w.View().Screen(must.Get(evidence.Parse(message.Contest))) == nil {
+		must.Pass(w, w.Submit(message.Contest))
+	}
+	var scopes []*pb.RecordScope
+	if message.Unenrolled || c.epoch < w.Ring.Lineage().Roster().Epoch {
+		scopes = append(scopes, &pb.RecordScope{Standings: true, Enrolments: []uint32{id}})
+	}
+	scopes = append(scopes, c.wiring(w.View().Plan())...)
+	var reports []*evidence.Report
+	for _, raw := range message.Reports {
+		reports = append(reports, must.Get(evidence.Parse(raw)).Report)
+	}
+	scopes = append(scopes, w.receiptFor(&reports)...)
+	for _, q := range message.Queries {
+		if c.queries++; !q.Neighbours {
+			scopes = append(scopes, proto.CloneOf(q.Scope))
+		} else if w.tellsNeighbours || w.fences {
+			scopes = append(scopes, &pb.RecordScope{Enrolments: []uint32{id - 1, id + 1}})
+		}
+	}
+	answer := c.prove(scopes...)
+	answer.Echo = message.Probe.GetSent()
+	return answer
+}
+
+// wiring returns the records that would bring the switch's holdings up to a plan.
+func (c *conn) wiring(p *plan.Plan) []*pb.RecordScope {
+	var digest receipt.WiringDigest
+	peers := new(pb.RecordScope)
+	for _, id := range p.LinksOf(c.node.id) {
+		wire := p.Link(id).From(c.node.id)
+		digest.Add(wire, p.Switch(wire.Peer).Generation, p.Switch(wire.Peer).Revoked)
+		peers.Enrolments = append(peers.Enrolments, uint32(wire.Peer))
+	}
+	if held := c.holds.GetWiring(); len(held) == 0 || slices.Equal(held, digest[:]) {
+		return nil
+	}
+	return []*pb.RecordScope{{Floors: true}, peers}
 }
 
 func (c *conn) committed() {
 	w := c.node.world
-	if c.refused {
-		c.refused = false
-		c.send(&pb.HomeMessage{Kind: &pb.HomeMessage_Resume{Resume: true}})
+	for _, raw := range c.refused {
+		c.carry(raw)
 	}
-	c.sendReceipt()
-	if plan := fmt.Sprint(w.View().Plan().Hash(), len(slices.Collect(w.View().Convictions()))); plan != c.plan && c.epoch > 0 {
-		c.plan = plan
-		c.prove(&pb.RecordScope{Standings: true})
-		c.proveWiring()
+	c.refused = nil
+	scopes := w.receiptFor(&c.awaited)
+	if plan := w.planAndStandings(); plan != c.plan {
+		c.plan, scopes = plan, slices.Concat(scopes, []*pb.RecordScope{{Standings: true}}, c.wiring(w.View().Plan()))
 	}
-}
-
-func (c *conn) proveWiring() {
-	for _, scope := range poll.Wiring(c.node.world.View().Plan(), c.node.id, c.holds) {
-		c.prove(scope)
+	if len(scopes) > 0 {
+		c.send(c.prove(scopes...))
 	}
 }
 
-// relayed answers a poll as a controller does.
+func (w *world) planAndStandings() string {
+	return fmt.Sprint(w.View().Plan().Hash(), len(slices.Collect(w.View().Convictions())))
+}
+
+// relayed answers a poll, and keeps nothing of it but its reports.
 func (c *conn) relayed(parcel *pb.RelayParcel) {
-	w := c.node.world
-	if w.polls++; w.desk == nil || c.deafToPolls || w.stale || w.lies[c.home] != nil {
+	w, signed, poll := c.node.world, new(pb.SignedPoll), new(pb.SwitchMessage)
+	if w.polls++; !w.answersPolls || c.deafToPolls || w.stale || w.lies[c.home] != nil {
 		return
 	}
-	if answer := w.desk.Answer(w.now, c.node.id, parcel); answer != nil {
-		c.send(&pb.HomeMessage{Kind: &pb.HomeMessage_Relayed{Relayed: answer}})
+	must.Pass(w, errors.Join(signed.UnmarshalVT(parcel.Content), poll.UnmarshalVT(signed.Poll)))
+	sw, ok := w.View().Plan().WithKey([keys.PublicSize]byte(signed.Key))
+	if !ok {
+		return
+	}
+	if !w.nodes[sw].key.Public().Verify(keys.Poll, w.Plan.Cluster(), ident.Sum(signed.Poll), signed.Signature) {
+		w.Fatalf("switch %d has not signed its poll", sw)
+	}
+	passing := &conn{node: w.nodes[sw], home: c.home}
+	c.send(&pb.HomeMessage{Relayed: &pb.RelayParcel{Path: parcel.Path, Content: must.Get(passing.answer(poll).MarshalVT())}})
+	for _, raw := range poll.Reports {
+		passing.carry(raw)
 	}
 }
 
-func (c *conn) proveNeighbours() {
-	c.prove(&pb.RecordScope{Enrolments: []uint32{uint32(c.node.id - 1), uint32(c.node.id + 1)}})
-}
-
-func (c *conn) sendReceipt() {
-	scope, waiting := new(pb.RecordScope), len(c.awaited)
-	c.awaited = slices.DeleteFunc(c.awaited, func(r *evidence.Report) bool {
-		saved := r.Compare(c.node.world.View().Position(r.Switch)) <= 0
+// receiptFor removes the reports that are saved, and returns the scope of their receipt, if there are any.
+func (w *world) receiptFor(reports *[]*evidence.Report) []*pb.RecordScope {
+	scope, waiting := new(pb.RecordScope), len(*reports)
+	*reports = slices.DeleteFunc(*reports, func(r *evidence.Report) bool {
+		saved := r.Compare(w.View().Position(r.Switch)) <= 0
 		for _, l := range r.Links {
 			if saved {
 				scope.Ports = receipt.Widen(scope.Ports, l.Own.Port)
@@ -153,56 +191,63 @@ func (c *conn) sendReceipt() {
 		}
 		return saved
 	})
-	if len(c.awaited) < waiting {
-		c.prove(scope)
+	if len(*reports) == waiting {
+		return nil
 	}
+	return []*pb.RecordScope{scope}
 }
 
-func (c *conn) prove(scope *pb.RecordScope) {
-	ring := c.node.world.Ring
+func (c *conn) prove(scopes ...*pb.RecordScope) *pb.HomeMessage {
+	ring, message := c.node.world.Ring, new(pb.HomeMessage)
 	if changes := ring.News(c.epoch); len(changes) > 0 {
-		c.send(news(changes...))
+		message = news(changes...)
 	}
-	c.epoch = ring.Lineage().Roster().Epoch
-	c.send(record(ring.Latest(), c.node.id, scope))
+	for _, scope := range scopes {
+		message.Records = append(message.Records, record(ring.Latest(), c.node.id, scope).Records...)
+	}
+	return message
 }
 
 func (c *conn) send(honest *pb.HomeMessage) {
-	w, messages := c.node.world, []*pb.HomeMessage{honest}
-	if lie := w.lies[c.home]; lie != nil {
-		messages = lie(c, honest)
+	w, messages, delay, to := c.node.world, []*pb.HomeMessage{honest}, hop, c.node.machine
+	if !w.stale && !w.busy {
+		honest.Credit = 512 << 10
 	}
-	delay := hop
-	if w.lies[c.home] != nil {
-		delay /= 2 // Lies come first.
+	if c.credit != nil {
+		honest.Credit = *c.credit
 	}
-	w.after(delay, func() {
+	if c.withholds {
+		honest.Records = nil
+	}
+	lie := w.lies[c.home]
+	if lie != nil {
+		messages, delay = lie(c, honest), hop/2 // Lies come first.
+	}
+	c.node.travel(c.home, delay, func() {
 		for _, message := range messages {
 			var err error
-			if !c.closed {
+			if c.node.machine == to {
 				c.node.do(func(m *reporter.Machine) { err = m.Receive(w.now, c.home, message) })
 			}
-			if err != nil && w.lies[c.home] == nil {
+			if err != nil && lie == nil {
 				w.Fatalf("switch %d rejects an honest home: %v", c.node.id, err)
 			} else if err != nil {
 				c.node.problems = append(c.node.problems, err)
-				c.close()
-				w.after(100*time.Millisecond, c.node.connect)
 			}
 		}
 	})
 }
 
 func record(v *versions.Version, sw ident.Switch, scope *pb.RecordScope) *pb.HomeMessage {
-	return &pb.HomeMessage{Kind: &pb.HomeMessage_Record{Record: &pb.SwitchRecord{
+	return &pb.HomeMessage{Credit: 512 << 10, Records: []*pb.SwitchRecord{{
 		Certificate: must.Get(v.Proof.Certificate.MarshalVT()), Switch: uint32(sw), Scope: scope, Proof: receipt.AppendProof(nil, v.View.Tree(), sw, scope),
 	}}}
 }
 
 func refusal(at evidence.Position, reason pb.RefusalReason) *pb.HomeMessage {
-	return &pb.HomeMessage{Kind: &pb.HomeMessage_Refusal{Refusal: &pb.ReportRefusal{Reason: reason, Boot: at.Boot, Seq: at.Seq}}}
+	return &pb.HomeMessage{Refusal: &pb.ReportRefusal{Reason: reason, Boot: at.Boot, Seq: at.Seq}}
 }
 
 func news(changes ...*pb.EpochChange) *pb.HomeMessage {
-	return &pb.HomeMessage{Kind: &pb.HomeMessage_EpochNews{EpochNews: &pb.EpochNews{Changes: changes}}}
+	return &pb.HomeMessage{EpochNews: &pb.EpochNews{Changes: changes}}
 }

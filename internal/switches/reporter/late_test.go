@@ -15,8 +15,9 @@ func TestASwitchThatNoHomeWouldHearIsLate(t *testing.T) {
 		t.Error("it is late with nothing to report")
 	}
 	tag := n.setFlow(1, "east")
-	if s := n.machine.Status(); !s.Late || s.Unconfirmed > 0 {
-		t.Errorf("with a change that it cannot sign: %+v", s)
+	w.run(promise / 2)
+	if s := n.machine.Status(); !s.Late {
+		t.Errorf("with a change that nobody takes: %+v", s)
 	}
 	clear(w.down)
 	n.connect()

@@ -16,16 +16,16 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// hedge is how long a switch leaves a report with one home.
-const hedge = 120 * time.Millisecond
+// hedge is how long a report waits for the last of its standbys.
+const hedge = 2 * standBy
 
 func silence(*conn, *pb.HomeMessage) []*pb.HomeMessage { return nil }
 
 // onRecords makes a lie of a replacement for each record.
 func onRecords(replace func(c *conn, r *pb.SwitchRecord) *pb.HomeMessage) lie {
 	return func(c *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
-		if r := honest.GetRecord(); r != nil {
-			honest = replace(c, proto.CloneOf(r))
+		for i, r := range honest.Records {
+			honest.Records[i] = replace(c, proto.CloneOf(r)).Records[0]
 		}
 		return []*pb.HomeMessage{honest}
 	}
@@ -48,14 +48,14 @@ func (w *world) allLies() []namedLie {
 			}
 			empty := &pb.RecordScope{Ports: r.Scope.Ports, Flows: &pb.FlowSpan{From: []byte{0xff}}}
 			wrong := record(w.Ring.Latest(), c.node.id, empty)
-			wrong.GetRecord().Scope = r.Scope
+			wrong.Records[0].Scope = r.Scope
 			return wrong
 		})},
 		{"short pages", onRecords(func(c *conn, r *pb.SwitchRecord) *pb.HomeMessage {
 			short := record(w.Ring.Latest(), c.node.id, r.Scope)
 			if r.GetScope().GetFlows() != nil {
 				r.Scope.Flows.Limit = 1
-				_, short.GetRecord().Proof = fact.Prove(w.View().Tree(), func(reader *fact.Reader) any {
+				_, short.Records[0].Proof = fact.Prove(w.View().Tree(), func(reader *fact.Reader) any {
 					if reader.Stream(c.node.id); r.Scope.Ports != nil {
 						reader.Statements(c.node.id, r.Scope.Ports.First, "", 1024)
 					}

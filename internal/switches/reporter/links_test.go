@@ -132,7 +132,7 @@ func TestNoHealthyLinkDrops(t *testing.T) {
 			if err := w.Convict(convicted); err != nil {
 				t.Fatal(err)
 			}
-			if w.run(time.Second); n.conn(convicted) != nil || n.machine.Status().Connected != 3 {
+			if w.run(time.Second); n.hasHome(convicted) || n.machine.Status().Connected != 3 {
 				t.Fatalf("the switch has not moved: %+v", n.machine.Status())
 			}
 

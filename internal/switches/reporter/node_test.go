@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -150,8 +151,10 @@ func (n *node) do(call func(*reporter.Machine)) {
 	e := m.Flush(w.now)
 	n.send(e.Frames)
 	for _, envelope := range e.Send {
-		c := n.conn(envelope.To)
-		w.after(hop, func() { c.receive(envelope.Message) })
+		if size := envelope.Message.SizeVT(); size > receipt.MaxSwitchMessage || !envelope.Stream && size > 2*reporter.MaxSmall {
+			w.Fatalf("a message has %d bytes", size)
+		}
+		n.travel(envelope.To, hop, func() { n.conn(envelope.To).receive(envelope.Message) })
 	}
 	if e.Gates != nil {
 		ports := []string{}
@@ -164,7 +167,7 @@ func (n *node) do(call func(*reporter.Machine)) {
 		n.trusted, n.gates, n.tokens = append(n.trusted, ports), ports, e.Gates
 	}
 	for _, raw := range e.Answers {
-		if answer := new(pb.PollAnswer); answer.UnmarshalVT(raw) == nil {
+		if answer := new(pb.HomeMessage); answer.UnmarshalVT(raw) == nil {
 			n.do(func(*reporter.Machine) { _ = m.ReceiveAnswer(w.now, answer) })
 		}
 	}
@@ -180,7 +183,6 @@ func (n *node) do(call func(*reporter.Machine)) {
 	}
 	if e.Homes != nil {
 		n.homes = e.Homes
-		w.after(hop, n.connect)
 	}
 }
 
@@ -218,24 +220,40 @@ func (n *node) list(m *reporter.Machine) {
 }
 
 func (n *node) conn(home ident.Member) *conn {
-	i := slices.IndexFunc(n.world.conns, func(c *conn) bool { return c.node == n && c.home == home })
+	w := n.world
+	i := slices.IndexFunc(w.conns, func(c *conn) bool { return c.node == n && c.home == home })
 	if i < 0 {
-		return nil
+		i, w.conns = len(w.conns), append(w.conns, &conn{node: n, home: home, plan: w.planAndStandings()})
 	}
-	return n.world.conns[i]
+	return w.conns[i]
 }
 
-// connect opens and closes connections until they are those that the machine wants and may have.
-func (n *node) connect() {
+func (n *node) hasHome(id ident.Member) bool {
+	return slices.ContainsFunc(n.homes, func(m *cert.Member) bool { return m.ID == id })
+}
+
+func (n *node) reaches(id ident.Member) bool {
+	return !n.world.down[id] && !n.offline && !n.barred && (n.reachesOnly == 0 || n.reachesOnly == id)
+}
+
+// travel takes a message to or from a controller.
+func (n *node) travel(id ident.Member, delay time.Duration, arrive func()) {
 	w := n.world
-	for _, member := range w.Plan.Roster().Members {
-		id := member.ID
-		wanted := !w.down[id] && !n.offline && !n.barred && (n.reachesOnly == 0 || n.reachesOnly == id) && slices.ContainsFunc(n.homes, func(m *cert.Member) bool { return m.ID == id })
-		if c := n.conn(id); c != nil && !wanted {
+	for again := n.reaches(id); again; again = w.copies > 0 && w.random.Float64() < w.copies {
+		if w.jitter > 0 {
+			delay += time.Duration(w.random.Int64N(int64(w.jitter)))
+		}
+		if w.loss == 0 || w.random.Float64() >= w.loss {
+			w.after(delay, arrive)
+		}
+	}
+}
+
+// connect has the controllers forget a switch that has stopped, or is out of their reach. The switch is told nothing.
+func (n *node) connect() {
+	for _, c := range n.world.conns {
+		if c.node == n && (n.machine == nil || !n.reaches(c.home)) {
 			c.close()
-		} else if c == nil && wanted {
-			w.conns = append(w.conns, &conn{node: n, home: id})
-			n.do(func(m *reporter.Machine) { m.Connected(w.now, id) })
 		}
 	}
 }

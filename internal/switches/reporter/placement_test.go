@@ -4,14 +4,15 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 )
 
 func TestHomesAreSpreadOverSitesAndControllers(t *testing.T) {
@@ -59,20 +60,29 @@ func TestHomesAreSpreadOverSitesAndControllers(t *testing.T) {
 	}
 }
 
-func TestASwitchWithNoHomeInReachTriesEveryControllerInTurn(t *testing.T) {
-	network := &netfile.Network{Switches: []netfile.Switch{{Name: "s", Region: "r", Role: netfile.Core}}}
-	cluster := must.Get(bootstrap.New(network, bootstrap.Options{Seed: 1}))
-	for seed := range byte(20) {
-		now, tried := time.Unix(1, 0), map[ident.Member]bool{}
-		m := reporter.New(now, reporter.Config{Key: cluster.Switches[0], Lineage: cluster.Lineage(), Seed: [32]byte{seed}})
-		for range 5 {
-			for _, home := range m.Flush(now).Homes {
-				tried[home.ID] = true
+func TestReplacingAControllerMovesNoSwitchBetweenThoseThatStay(t *testing.T) {
+	const switches = 600
+	before := must.Get(bootstrap.New(viewtest.Ring(3, 1), bootstrap.Options{Seed: 1})).Plan.Roster()
+	gone := before.Members[3]
+	successor := gone
+	successor.ID = 8
+	after := &cert.Roster{Members: append(slices.Delete(slices.Clone(before.Members), 3, 4), successor)}
+	moved := 0
+	for i := range uint32(switches) {
+		var seed [32]byte
+		binary.BigEndian.PutUint32(seed[:], i)
+		key := keys.FromSeed[keys.Switch](seed).Public()
+		homes := reporter.Homes(after, key, nil)
+		has := func(id ident.Member) bool {
+			return slices.ContainsFunc(homes, func(m *cert.Member) bool { return m.ID == id })
+		}
+		for _, old := range reporter.Homes(before, key, nil) {
+			if old.ID != gone.ID && !has(old.ID) && (old.Site != gone.Site || !has(successor.ID)) {
+				moved++
 			}
-			now = now.Add(5 * time.Second)
 		}
-		if len(tried) != 7 {
-			t.Errorf("seed %d: in 20 s it tried only %v", seed, tried)
-		}
+	}
+	if moved > 0 {
+		t.Errorf("%d switches, of %d, leave a home which stays for another", moved, switches)
 	}
 }

@@ -23,9 +23,13 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 	}
 	m.courier.heard(now, from, int(min(message.Credit, math.MaxInt32)))
 	m.bearWitness(from, message)
+	saved := m.stream.saved.Position
 	if err := m.receiveProofs(from, message); err != nil {
 		m.courier.giveUpOn(now, from)
 		return err
+	}
+	if len(message.Receipt) > 0 && saved == m.stream.saved.Position {
+		m.courier.seconded(now, from)
 	}
 	if message.Refusal != nil {
 		m.refused(from, message.Refusal)

@@ -104,9 +104,7 @@ func TestSwitchLeavesHomesThatProveNothingNew(t *testing.T) {
 	for name, answer := range map[string]func(old *versions.Version) lie{
 		"silent": func(*versions.Version) lie { return func(*conn, *pb.HomeMessage) []*pb.HomeMessage { return nil } },
 		"stale": func(old *versions.Version) lie {
-			return func(c *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
-				return []*pb.HomeMessage{record(old, c.node.id, honest.GetRecord().GetScope())}
-			}
+			return onRecords(func(c *conn, r *pb.SwitchRecord) *pb.HomeMessage { return record(old, c.node.id, r.Scope) })
 		},
 	} {
 		for running := 1; running <= 3; running++ {

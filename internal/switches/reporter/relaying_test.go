@@ -1,14 +1,10 @@
 package reporter_test
 
 import (
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/poll"
-	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/kit/must"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -18,12 +14,7 @@ import (
 func relayingWorld(t *testing.T, switches int, seed uint64) *world {
 	w := newWorld(t, switches, seed)
 	w.keepAlive, w.fences = 100*time.Millisecond, true
-	w.Ring.SetFreshUntil(time.Now().Add(24 * time.Hour))
-	w.desk = poll.NewDesk(poll.Config{
-		Ring: w.Ring, Log: slog.New(slog.DiscardHandler),
-		Submit:   func(e *evidence.Entry) bool { return w.Submit(e.Raw) == nil },
-		Decision: func(time.Time, ident.Switch, uint64) *pb.Decision { return nil },
-	})
+	w.answersPolls = true
 	for _, n := range w.nodes {
 		n.installs = true
 	}
@@ -226,12 +217,12 @@ func TestHomesAreToldWhatAnotherHasProved(t *testing.T) {
 		w.lies[home.ID] = func(*conn, *pb.HomeMessage) []*pb.HomeMessage { return nil }
 	}
 	silent := n.conn(n.homes[1].ID)
-	if poll.Wiring(before, n.id, silent.holds) != nil {
+	if silent.wiring(before) != nil {
 		t.Fatal("the switch does not say that it holds the plan's links")
 	}
 	must.Pass(t, w.Change(&pb.PlanEdit{Unwire: []*pb.PlanPort{{Switch: 0, Port: "east"}}}))
 	w.run(time.Second)
-	if poll.Wiring(w.View().Plan(), n.id, silent.holds) != nil || poll.Wiring(before, n.id, silent.holds) == nil {
+	if silent.wiring(w.View().Plan()) != nil || silent.wiring(before) == nil {
 		t.Fatal("a home that told of no change does not know that the switch holds it")
 	}
 }

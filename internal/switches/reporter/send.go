@@ -182,7 +182,7 @@ func (m *Machine) Decided(now time.Time, seal *pb.DecisionSeal) {
 // A query is sent once. Whatever waits for its answer asks again.
 
 func (m *Machine) query(id ident.Member, q *pb.RecordQuery) {
-	message := m.to(id, q.GetScope().GetFlows() != nil, 0)
+	message := m.to(id, q.GetScope().GetFlows() != nil && m.stream.saved.FlowBytes > MaxSmall, 0)
 	message.Queries = append(message.Queries, q)
 }
 

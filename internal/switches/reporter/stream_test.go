@@ -125,7 +125,7 @@ func TestOverflowIsMendedByASurvey(t *testing.T) {
 	}
 }
 
-func TestStaleHomesAreNotPolledAndAreUsedAsSoonAsTheyAreFresh(t *testing.T) {
+func TestStaleHomesAreTriedAtASteadyRateAndAreUsedAsSoonAsTheyAreFresh(t *testing.T) {
 	w := started(t, 1, 1)
 	n := w.nodes[0]
 	w.stale, n.sent, n.signed = true, 0, nil
@@ -134,7 +134,7 @@ func TestStaleHomesAreNotPolledAndAreUsedAsSoonAsTheyAreFresh(t *testing.T) {
 		last = n.setFlow(i%5, "east")
 		w.run(time.Second)
 	}
-	if limit := 3 * 2 * 600 / 10; n.sent > limit {
+	if limit := 3 * 600 * 3 / 2; n.sent > limit {
 		t.Errorf("%d sends in ten minutes", n.sent)
 	}
 	w.stale = false
@@ -155,7 +155,7 @@ func TestBusyHomesGetFewerAndFullerReports(t *testing.T) {
 		n.setFlow(i, "east")
 		w.run(10 * time.Millisecond)
 	}
-	if n.sent > 3*60 {
+	if n.sent > 3*60*3/2 {
 		t.Errorf("%d sends in a minute", n.sent)
 	}
 	w.busy = false
@@ -216,226 +216,6 @@ func TestALateSwitchStillSignsALinkDownAtOnceButNotWithoutEnd(t *testing.T) {
 	}
 	w.halted = false
 	w.settle()
-}
-
-func TestReportGoesToOneHomeUntilThatOneFails(t *testing.T) {
-	w := started(t, 1, 1)
-	n := w.nodes[0]
-	expect := func(sends int, limit time.Duration) {
-		t.Helper()
-		n.sent = 0
-		if took := w.timeTo(n.setFlow(1, "east")); took > limit || n.sent != sends {
-			t.Fatalf("%d sends in %v, not %d within %v", n.sent, took, sends, limit)
-		}
-	}
-	for (w.View().Position(0).Seq+1)%reporter.RaceEvery != 0 {
-		w.timeTo(n.setFlow(1, "east"))
-	}
-	expect(3, toReceipt)
-	expect(1, toReceipt)
-	w.lies[n.savedBy] = silence
-	expect(3, hedge+toReceipt)
-	expect(1, toReceipt)
-	expect(3, toReceipt)
-	n.conn(n.savedBy).close()
-	expect(2, toReceipt)
-}
-
-func TestReportGoesToTheNearestHomeWhichWinsItsPlaceBack(t *testing.T) {
-	w := started(t, 1, 1)
-	n := w.nodes[0]
-	var nearest ident.Member
-	for i, home := range n.homes {
-		if n.do(func(m *reporter.Machine) { m.Measured(home.ID, time.Duration(30-10*i)*time.Millisecond) }); i == 2 {
-			nearest = home.ID
-		}
-	}
-	expect := func(sends int, limit time.Duration) {
-		t.Helper()
-		n.sent = 0
-		if took := w.timeTo(n.setFlow(1, "east")); took > limit || n.sent != sends {
-			t.Fatalf("%d sends in %v, not %d within %v", n.sent, took, sends, limit)
-		}
-	}
-	// A lie that changes nothing, but comes first.
-	prompt := func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{honest} }
-	for range 2 {
-		w.lies[nearest] = prompt
-		w.timeTo(n.setFlow(1, "east"))
-		delete(w.lies, nearest)
-		for range 2 * reporter.RaceEvery {
-			if expect(1, toReceipt); n.savedBy != nearest {
-				t.Fatalf("the receipt came from %d, and %d is nearest", n.savedBy, nearest)
-			}
-		}
-		w.lies[nearest] = silence
-		expect(3, hedge+toReceipt)
-		expect(2, toReceipt)
-		expect(2, toReceipt)
-	}
-}
-
-// nearestOf makes a switch's homes 10, 20 and 30 ms away, and the first its favourite.
-func nearestOf(n *node) *conn {
-	for i, home := range n.homes {
-		n.do(func(m *reporter.Machine) { m.Measured(home.ID, time.Duration(10+10*i)*time.Millisecond) })
-	}
-	w, nearest := n.world, n.conn(n.homes[0].ID)
-	w.lies[nearest.home] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{honest} }
-	w.timeTo(n.setFlow(1, "east"))
-	delete(w.lies, nearest.home)
-	w.run(time.Second)
-	return nearest
-}
-
-func TestWordOfASilentHomeSavesTheWait(t *testing.T) {
-	w := started(t, 1, 1)
-	n := w.nodes[0]
-	nearest := nearestOf(n)
-	w.lies[nearest.home], n.sent = silence, 0
-	tag := n.setFlow(1, "west")
-	for _, c := range w.conns {
-		if c != nearest && c.minds != nearest.home {
-			t.Fatalf("home %d was asked to mind %d, not %d", c.home, c.minds, nearest.home)
-		} else if c != nearest {
-			c.saySilent(nearest.home)
-		}
-	}
-	if took := w.timeTo(tag); took > hop+toReceipt || n.sent != 3 {
-		t.Fatalf("a report under way took %v and %d sends", took, n.sent)
-	}
-	n.sent = 0
-	if took := w.timeTo(n.setFlow(1, "east")); took > toReceipt || n.sent != 1 {
-		t.Fatalf("the next took %v and %d sends", took, n.sent)
-	}
-	// One home's word that the nearest is back is enough to give it another chance.
-	n.conn(n.savedBy).saySilent()
-	w.run(2 * hop)
-	n.sent = 0
-	if w.timeTo(n.setFlow(1, "west")); n.sent != 2 {
-		t.Fatalf("%d sends, not one to the favourite and one to the nearest", n.sent)
-	}
-}
-
-func TestAFalseWordOfSilenceLoadsOnlyTheLiar(t *testing.T) {
-	w := started(t, 1, 1)
-	n := w.nodes[0]
-	nearest, honest, liar := nearestOf(n), n.conn(n.homes[1].ID), n.conn(n.homes[2].ID)
-	// It drops every report, and is first with every receipt.
-	w.lies[liar.home] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{honest} }
-	honest.messages, nearest.messages = 0, 0
-	const reports = 20
-	for i := range reports {
-		liar.saySilent([]ident.Member{nearest.home, honest.home}[:i%3]...)
-		if took := w.timeTo(n.setFlow(i, "east")); took > toReceipt {
-			t.Fatalf("report %d took %v", i, took)
-		}
-	}
-	if honest.messages != 0 || nearest.messages != reports {
-		t.Errorf("the nearest home got %d messages, and the other honest one %d", nearest.messages, honest.messages)
-	}
-}
-
-func TestOnlyAllThreeHomesCanAskForPatience(t *testing.T) {
-	w := started(t, 1, 1)
-	n := w.nodes[0]
-	say := func(home int, crowded bool) {
-		n.conn(n.homes[home].ID).send(&pb.HomeMessage{Kind: &pb.HomeMessage_Crowded{Crowded: crowded}})
-	}
-	sendsAfterAHedge := func(take func()) int {
-		for w.timeTo(n.setFlow(1, "east")); (w.View().Position(0).Seq+1)%reporter.RaceEvery == 0; {
-			w.timeTo(n.setFlow(1, "east"))
-		}
-		w.discard, n.sent = func(*evidence.Report) bool { return true }, 0
-		n.setFlow(1, "west")
-		take()
-		w.run(hedge + hedge/2)
-		sent := n.sent
-		w.discard = nil
-		w.settle()
-		return sent
-	}
-	for i, step := range []struct {
-		take func()
-		want int
-	}{
-		{func() { say(0, true); say(1, true) }, 3},
-		{func() { say(2, true) }, 1},
-		{func() { say(1, false) }, 3},
-	} {
-		if got := sendsAfterAHedge(step.take); got != step.want {
-			t.Errorf("step %d: %d sends, not %d", i, got, step.want)
-		}
-	}
-}
-
-func TestAReportIsMarkedAsACopyOnlyIfAnotherHomeMayStillCommitIt(t *testing.T) {
-	w := started(t, 1, 1)
-	n := w.nodes[0]
-	nearest, other := nearestOf(n), n.conn(n.homes[1].ID)
-	nearest.copies, other.copies, n.conn(n.homes[2].ID).copies, w.halted = 0, 0, 0, true
-	n.setFlow(1, "west")
-	if w.run(2 * hedge); nearest.copies != 0 || other.copies != 1 {
-		t.Errorf("after a hedge, the nearest has %d copies and another %d", nearest.copies, other.copies)
-	}
-	w.halted = false
-	w.settle()
-	nearest.close()
-	if w.timeTo(n.setFlow(1, "east")); other.copies+n.conn(n.homes[2].ID).copies != 3 {
-		t.Error("with the favourite gone, a report does not go as one original and one copy")
-	}
-}
-
-func TestInACrowdedClusterARefusedReportGoesToOneOtherHome(t *testing.T) {
-	w := started(t, 1, 1)
-	n := w.nodes[0]
-	nearest := nearestOf(n)
-	for _, c := range w.conns {
-		c.send(&pb.HomeMessage{Kind: &pb.HomeMessage_Crowded{Crowded: true}})
-	}
-	w.run(2 * hop)
-	w.lies[nearest.home], n.sent = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage { return []*pb.HomeMessage{honest} }, 0
-	tag := n.setFlow(1, "west")
-	nearest.send(refusal(n.signed[len(n.signed)-1].Report.Position, pb.RefusalReason_REFUSAL_REASON_STALE))
-	if took := w.timeTo(tag); n.sent != 2 || took > hop+toReceipt {
-		t.Errorf("%d sends in %v", n.sent, took)
-	}
-	if w.timeTo(n.setFlow(1, "east")); n.sent != 3 || n.savedBy != n.homes[1].ID {
-		t.Errorf("the next report took %d sends, and was saved by %d", n.sent-2, n.savedBy)
-	}
-}
-
-func TestManyHomesAreTriedOneAfterAnother(t *testing.T) {
-	w := newWorldOf(t, 31, 1, 1)
-	w.start()
-	n := w.nodes[0]
-	w.discard, n.sent = func(*evidence.Report) bool { return true }, 0
-	n.setFlow(1, "east")
-	w.run(hedge + hedge/2)
-	for want := 3; want <= 11; want++ {
-		if n.sent != want {
-			t.Fatalf("%d sends, not %d", n.sent, want)
-		}
-		w.run(hedge)
-	}
-}
-
-func TestLostReportIsSentAgain(t *testing.T) {
-	w := started(t, 1, 1)
-	n := w.nodes[0]
-	for _, reconnect := range []bool{false, true} {
-		w.discard = func(*evidence.Report) bool { return true }
-		tag, limit := n.setFlow(1, "east"), 12*time.Second
-		w.run(100 * time.Millisecond)
-		if w.discard = nil; reconnect {
-			w.conns[0].close()
-			n.connect()
-			limit = toReceipt
-		}
-		if took := w.timeTo(tag); took > limit {
-			t.Errorf("with reconnect=%t it took %v", reconnect, took)
-		}
-	}
 }
 
 func TestStuckStreamStartsANewBoot(t *testing.T) {
@@ -509,7 +289,7 @@ func TestSwitchFollowsAChangeOfControllers(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.run(time.Second)
-	if n.lineage.Roster().Epoch != 2 || n.conn(gone) != nil {
+	if n.lineage.Roster().Epoch != 2 || n.hasHome(gone) {
 		t.Fatalf("the switch is in epoch %d", n.lineage.Roster().Epoch)
 	}
 	w.timeTo(n.setFlow(1, "east"))

@@ -117,6 +117,9 @@ func (m *Machine) tickSurvey() {
 	if !s.begun {
 		s.begun, s.base = true, m.stream.newest
 	}
+	if len(s.tags) > 0 && s.scope.Flows != nil { // Someone waits for it.
+		s.asks = max(s.asks, 1)
+	}
 	m.ask(&pb.RecordQuery{MinVersion: s.base.version, Scope: s.scope}, s.asks > 0)
 	if s.askAt = m.now.Add(RetryAfter); s.asks > 0 {
 		s.askAt = m.after(doubled(askAgainAfter, s.asks-1, askAgainLimit))

@@ -13,20 +13,17 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// hello returns the switch's next hello. The switch is of no use afterwards.
-func (n *node) hello() *pb.SwitchHello {
-	n.machine.Connected(n.world.now, n.homes[0].ID)
-	for _, e := range n.machine.Flush(n.world.now).Send {
-		if hello := e.Message.GetHello(); hello != nil {
-			return hello
-		}
-	}
-	return nil
+// shown returns the certificate that the switch shows to a controller that asks.
+func (n *node) shown() []byte {
+	c := n.conn(n.homes[0].ID)
+	c.send(&pb.HomeMessage{ShowNewest: true})
+	n.world.run(2 * hop)
+	return c.shown
 }
 
-func (n *node) versionShown() uint64 { return must.Get(receipt.Peek(n.hello().Newest)).Header.Height }
+func (n *node) versionShown() uint64 { return must.Get(receipt.Peek(n.shown())).Header.Height }
 
-func TestAHelloShowsTheNewestReceiptsCertificate(t *testing.T) {
+func TestASwitchShowsTheNewestReceiptsCertificate(t *testing.T) {
 	w := started(t, 2, 1)
 	n, before := w.nodes[0], w.View().Version()
 	w.timeTo(n.setFlow(1, "east"))
@@ -51,12 +48,12 @@ func TestALostReceiptIsKeptAsProofAndIsNoTheft(t *testing.T) {
 	}
 }
 
-func TestAHomeCannotSwellASwitchsHello(t *testing.T) {
+func TestAHomeCannotSwellWhatASwitchShows(t *testing.T) {
 	w := started(t, 2, 1)
 	n := w.nodes[0]
 	for _, m := range n.homes {
 		w.lies[m.ID] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
-			if r := honest.GetRecord(); r != nil {
+			for _, r := range honest.Records {
 				kind := must.Get((&pb.Certificate{Kind: cert.Commit}).MarshalVT())
 				r.Certificate = slices.Concat(r.Certificate, bytes.Repeat(kind, receipt.MaxSwitchMessage))
 			}
@@ -64,7 +61,7 @@ func TestAHomeCannotSwellASwitchsHello(t *testing.T) {
 		}
 	}
 	w.timeTo(n.setFlow(1, "east"))
-	if size := n.hello().SizeVT(); size > receipt.MaxSwitchMessage {
-		t.Errorf("its hello has %d bytes", size)
+	if size := len(n.shown()); size > receipt.MaxSwitchMessage {
+		t.Errorf("it shows %d bytes", size)
 	}
 }

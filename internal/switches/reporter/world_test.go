@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/controller/poll"
 	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -39,12 +38,17 @@ type world struct {
 	agenda []appointment
 	nodes  []*node
 	fibres []*fibre
-	// conns holds the open connections, and lies how each lying home alters what it sends.
+	// conns holds what the controllers know of the switches, and lies how each lying home alters what it sends.
 	conns []*conn
 	lies  map[ident.Member]lie
-	// down homes take no connection. While stale there are no blocks, and while busy no room.
+	// down homes are out of reach. While stale there are no blocks, and while busy no room.
 	down        map[ident.Member]bool
 	stale, busy bool
+	// spread has the reports that some controller has carried.
+	spread map[string]bool
+	// loss and copies are the chances of a message to or from a controller, and jitter an extra delay.
+	loss, copies float64
+	jitter       time.Duration
 	// While halted, reports are taken and no block is made.
 	halted bool
 	// tellsNeighbours has the homes answer the query that saves a switch asking for each key.
@@ -57,9 +61,9 @@ type world struct {
 	// onGates sees each list of trusted ports before it takes effect.
 	onGates func(*node, []reporter.Gate)
 	cache   receipt.Cache
-	// desk answers the polls that neighbours carry, which are lost if there is none. polls counts them.
-	desk  *poll.Desk
-	polls int
+	// The polls that neighbours carry are lost unless answersPolls is set. polls counts them.
+	answersPolls bool
+	polls        int
 	// onCommit sees every version.
 	onCommit  func(*view.View)
 	lastTag   reporter.Tag
@@ -104,7 +108,7 @@ func newWorldOf(t testing.TB, controllers, switches int, seed uint64) *world {
 	}
 	w := &world{
 		TB: t, now: time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(seed, 0)),
-		lies: map[ident.Member]lie{}, down: map[ident.Member]bool{}, certified: map[reporter.Tag]time.Time{},
+		lies: map[ident.Member]lie{}, down: map[ident.Member]bool{}, certified: map[reporter.Tag]time.Time{}, spread: map[string]bool{},
 	}
 	w.Notary = notary.New(cluster, w.now)
 	for i := range switches {
