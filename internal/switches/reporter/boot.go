@@ -51,7 +51,7 @@ func (m *Machine) tickBoot() {
 		}
 	}
 	if until := s.claim.gatherUntil; !until.IsZero() && (m.due(until) || len(s.window) == 0 || !slices.ContainsFunc(m.ports.all, m.mayYetAgree)) {
-		var d draft
+		d := draft{bulk: true}
 		m.draftPorts(&d)
 		s.claim.gatherUntil = time.Time{}
 		m.signDraft(&d)

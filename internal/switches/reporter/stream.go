@@ -15,8 +15,6 @@ import (
 const (
 	// lateAfter is when a report's receipt is late. Until it comes no more are signed, and changes merge.
 	lateAfter = 100 * time.Millisecond
-	// leastReport is the size that a report may have however little credit is left.
-	leastReport = RestingCredit
 	// lateDowns is how many reports of link-downs a late switch may have under way, or one with no credit.
 	lateDowns = 2
 	// maxRiders is the most flow changes that go along with a link-down that overtakes.
@@ -142,7 +140,7 @@ func (m *Machine) signReports() {
 	late := m.late()
 	for s.booted && len(s.window) < evidence.Window {
 		room := m.room()
-		d := draft{spare: evidence.MaxReportSize - min(max(room, leastReport), evidence.MaxReportSize)}
+		d := draft{bulk: room > MaxSmall && len(m.flows.queue) >= evidence.MaxObservations}
 		switch {
 		case !late && room > 0:
 			m.draftPorts(&d)
@@ -277,8 +275,8 @@ type draft struct {
 	report
 	observations []*pb.Observation
 	size, ups    int
-	// spare is the part of a report's greatest size that it must leave unused.
-	spare int
+	// bulk says that it is a boot's links or part of a table, and need not fit in datagrams.
+	bulk bool
 }
 
 // add appends an observation, if the report has room for it.
@@ -287,10 +285,14 @@ func (d *draft) add(o *pb.Observation) bool {
 	// and length at most framing.
 	const reserve, framing = 256, 4
 	size, ups := d.size+o.SizeVT()+framing, d.ups
+	limit := MaxSmall
+	if d.bulk {
+		limit = evidence.MaxReportSize
+	}
 	if o.GetLinkUp() != nil {
 		ups++
 	}
-	if len(d.observations) == evidence.MaxObservations || ups > evidence.MaxLinkUps || size > evidence.MaxReportSize-reserve-d.spare && len(d.observations) > 0 {
+	if len(d.observations) == evidence.MaxObservations || ups > evidence.MaxLinkUps || size > limit-reserve && len(d.observations) > 0 {
 		return false
 	}
 	d.observations, d.size, d.ups = append(d.observations, o), size, ups
