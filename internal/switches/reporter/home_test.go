@@ -181,20 +181,9 @@ func (c *conn) relayed(parcel *pb.RelayParcel) {
 
 // receiptFor removes the reports that are saved, and returns the scope of their receipt, if there are any.
 func (w *world) receiptFor(reports *[]*evidence.Report) []*pb.RecordScope {
-	scope, waiting := new(pb.RecordScope), len(*reports)
-	*reports = slices.DeleteFunc(*reports, func(r *evidence.Report) bool {
-		saved := r.Compare(w.View().Position(r.Switch)) <= 0
-		for _, l := range r.Links {
-			if saved {
-				scope.Ports = receipt.Widen(scope.Ports, l.Own.Port)
-			}
-		}
-		return saved
-	})
-	if len(*reports) == waiting {
-		return nil
-	}
-	return []*pb.RecordScope{scope}
+	waiting := len(*reports)
+	*reports = slices.DeleteFunc(*reports, func(r *evidence.Report) bool { return r.Compare(w.View().Position(r.Switch)) <= 0 })
+	return make([]*pb.RecordScope, min(waiting-len(*reports), 1))
 }
 
 func (c *conn) prove(scopes ...*pb.RecordScope) *pb.HomeMessage {
@@ -203,7 +192,11 @@ func (c *conn) prove(scopes ...*pb.RecordScope) *pb.HomeMessage {
 		message = news(changes...)
 	}
 	for _, scope := range scopes {
-		message.Records = append(message.Records, record(ring.Latest(), c.node.id, scope).Records...)
+		if v := ring.Latest(); scope == nil {
+			message.Receipt = packed(v, c.node.id)
+		} else {
+			message.Records = append(message.Records, record(v, c.node.id, scope).Records...)
+		}
 	}
 	return message
 }
@@ -217,7 +210,7 @@ func (c *conn) send(honest *pb.HomeMessage) {
 		honest.Credit = *c.credit
 	}
 	if c.withholds {
-		honest.Records = nil
+		honest.Records, honest.Receipt = nil, nil
 	}
 	lie := w.lies[c.home]
 	if lie != nil {
@@ -242,6 +235,17 @@ func record(v *versions.Version, sw ident.Switch, scope *pb.RecordScope) *pb.Hom
 	return &pb.HomeMessage{Credit: 512 << 10, Records: []*pb.SwitchRecord{{
 		Certificate: must.Get(v.Proof.Certificate.MarshalVT()), Switch: uint32(sw), Scope: scope, Proof: receipt.AppendProof(nil, v.View.Tree(), sw, scope),
 	}}}
+}
+
+func packed(v *versions.Version, sw ident.Switch) []byte {
+	return receipt.NewProver(v.Proof.Certificate, v.View.Tree()).Append(nil, sw)
+}
+
+// unpack puts a message's receipt among its records, where a lie can alter it.
+func (c *conn) unpack(m *pb.HomeMessage) {
+	if m.Receipt != nil {
+		m.Records, m.Receipt = append(m.Records, must.Get(receipt.Unpack(c.node.world.Ring.Lineage(), m.Receipt))), nil
+	}
 }
 
 func refusal(at evidence.Position, reason pb.RefusalReason) *pb.HomeMessage {

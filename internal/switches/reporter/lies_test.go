@@ -24,6 +24,7 @@ func silence(*conn, *pb.HomeMessage) []*pb.HomeMessage { return nil }
 // onRecords makes a lie of a replacement for each record.
 func onRecords(replace func(c *conn, r *pb.SwitchRecord) *pb.HomeMessage) lie {
 	return func(c *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
+		c.unpack(honest)
 		for i, r := range honest.Records {
 			honest.Records[i] = replace(c, proto.CloneOf(r)).Records[0]
 		}

@@ -50,6 +50,15 @@ func (m *Machine) receiveProofs(from ident.Member, message *pb.HomeMessage) erro
 			return err
 		}
 	}
+	if len(message.Receipt) > 0 {
+		record, err := receipt.Unpack(m.lineage, message.Receipt)
+		if err == nil {
+			err = m.receiveRecord(from, record)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	for _, record := range message.Records {
 		if err := m.receiveRecord(from, record); err != nil {
 			return err

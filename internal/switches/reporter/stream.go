@@ -236,6 +236,7 @@ func (m *Machine) confirm(n int) {
 		s.unsaved -= len(r.entry)
 		for _, said := range r.ports {
 			m.portReported(said)
+			m.upReported(said, r.at.Seq)
 		}
 	}
 	s.window = slices.Delete(s.window, 0, n)
@@ -243,6 +244,21 @@ func (m *Machine) confirm(n int) {
 	m.outbox.sent = max(m.outbox.sent-n, 0)
 	if !s.booted {
 		m.claimSaved()
+	}
+}
+
+// upReported settles a link-up whose receipt shows that the view stored it. For any other it asks for the port's record.
+func (m *Machine) upReported(said statement, seq uint64) {
+	p, saved := said.port, &m.stream.saved
+	switch stored, current := saved.Padded && saved.Lapsed < seq, p.phase == checking && p.n == said.n; {
+	case !said.up:
+	case stored && current:
+		m.tellSaved(p)
+		m.enter(p, settled)
+	case stored:
+		m.release(p, said.n)
+	case current:
+		m.retryPort(p, 0)
 	}
 }
 

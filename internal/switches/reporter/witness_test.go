@@ -52,7 +52,8 @@ func TestAHomeCannotSwellWhatASwitchShows(t *testing.T) {
 	w := started(t, 2, 1)
 	n := w.nodes[0]
 	for _, m := range n.homes {
-		w.lies[m.ID] = func(_ *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
+		w.lies[m.ID] = func(c *conn, honest *pb.HomeMessage) []*pb.HomeMessage {
+			c.unpack(honest)
 			for _, r := range honest.Records {
 				kind := must.Get((&pb.Certificate{Kind: cert.Commit}).MarshalVT())
 				r.Certificate = slices.Concat(r.Certificate, bytes.Repeat(kind, receipt.MaxSwitchMessage))
