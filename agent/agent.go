@@ -1,7 +1,7 @@
 // Package agent runs on a switch, and gets its ports and flows into the certified view.
 //
 // A [Driver] connects it to one kind of switch. The agent shakes hands with its neighbours over the
-// links themselves, signs what it observes, and sends each report to up to f+1 controllers until it
+// links themselves, signs what it observes, and sends each report to f+1 controllers until it
 // holds a certified receipt. It believes nothing that a controller cannot prove, and keeps nothing
 // on disk but its key and the list of controllers.
 package agent
@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -66,6 +67,9 @@ func New(config Config) (*Agent, error) {
 	if config.Observer == nil {
 		config.Observer = NopObserver{}
 	}
+	if config.Dial == nil {
+		config.Dial = transport.TCP{}.Dial
+	}
 	if config.Seals == nil {
 		config.Seals = new(SealCache)
 	}
@@ -91,7 +95,6 @@ func (a *Agent) Run(ctx context.Context) error {
 	_, _ = rand.Read(config.Seed[:]) // It never fails.
 	r := newRunner(ctx, a, reporter.New(time.Now(), config))
 	defer r.aside.Wait()
-	defer r.homes.wait()
 	defer a.stop()
 	defer context.AfterFunc(ctx, a.rouse)()
 	a.turn = func() {

@@ -47,7 +47,7 @@ type box struct {
 	stop   func()
 	saved  chan agent.Tag
 	stale  atomic.Int32
-	busy   atomic.Int32
+	sent   atomic.Int32
 	dialed sync.Map
 	// installer is nil for a switch that only reports. lied says that it has refused a decision.
 	installer agent.Installer
@@ -192,14 +192,12 @@ func (b *box) Send(port string, frame []byte) {
 func (b *box) Certified(tag agent.Tag, _ uint64) { b.saved <- tag }
 
 func (b *box) Refused(_ agent.Controller, r *pb.ReportRefusal) {
-	switch r.Reason {
-	case pb.RefusalReason_REFUSAL_REASON_STALE:
+	if r.Reason == pb.RefusalReason_REFUSAL_REASON_STALE {
 		b.stale.Add(1)
-	case pb.RefusalReason_REFUSAL_REASON_BUSY:
-		b.busy.Add(1)
-	default:
 	}
 }
+
+func (b *box) Sent(agent.Controller, agent.Position) { b.sent.Add(1) }
 
 func (b *box) change() {
 	if err := b.agent.Load().SetFlow(flow(0, "-1"), 1); err != nil {
@@ -252,8 +250,9 @@ func TestChangesOutlastRefusalsAndBrokenConnections(t *testing.T) {
 	b.awaitSaved()
 
 	r.Busy.Store(true)
+	b.sent.Store(0)
 	b.change()
-	must.Await(t, "the report is tried again", func() bool { return b.busy.Load() > 3 })
+	must.Await(t, "the report is tried again", func() bool { return b.sent.Load() > 3 })
 	b.dialed.Range(func(_, conn any) bool { return conn.(net.Conn).Close() == nil })
 	r.Busy.Store(false)
 	b.awaitSaved()
@@ -267,7 +266,7 @@ func TestAgentLeavesAConvictedHomeAndFollowsAnEpoch(t *testing.T) {
 	if err := r.Convict(homes[0].ID); err != nil {
 		t.Fatal(err)
 	}
-	must.Await(t, "no switch uses the convicted controller", func() bool { return r.Gateways[homes[0].ID-1].Connections() == 0 })
+	must.Await(t, "no switch uses the convicted controller", func() bool { return r.Gateways[homes[0].ID-1].Census().Streams == 0 })
 	must.Await(t, "the switch has three homes again", func() bool { return b.agent.Load().Status().Connected == 3 })
 
 	roster := r.Plan.NextRoster()

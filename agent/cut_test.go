@@ -93,8 +93,9 @@ func TestAHomeThatIsOnlySlowKeepsItsConnection(t *testing.T) {
 	u.down = true // New dials would hang, and the open connections work.
 	u.mu.Unlock()
 	r.Busy.Store(true)
+	b.sent.Store(0)
 	b.change()
-	must.Await(t, "the report has waited for seconds", func() bool { return b.busy.Load() >= 3*7 })
+	must.Await(t, "the report has waited for seconds", func() bool { return b.sent.Load() >= 3*7 })
 	r.Busy.Store(false)
 	if b.awaitSaved(); u.hanging.Load() > 0 {
 		t.Error("a home was dialled again")

@@ -24,7 +24,7 @@ func (p proxied) Write(b []byte) (int, error) {
 }
 
 // The homes' connections stay open, and new ones are held too. So only another controller can save the change.
-func TestASwitchWhoseConnectionsAreAllHeldReportsThroughAScout(t *testing.T) {
+func TestASwitchWhoseConnectionsAreAllHeldReportsThroughAnotherController(t *testing.T) {
 	t.Parallel()
 	r := newRing(t, 3, 1, 1)
 	b := r.boxes[0]
@@ -41,4 +41,26 @@ func TestASwitchWhoseConnectionsAreAllHeldReportsThroughAScout(t *testing.T) {
 	holds.Store(true)
 	b.change()
 	b.awaitSaved()
+}
+
+// The wrapper hides the socket, so only the agent's own probes can show that the connection is dead.
+func TestADeadConnectionIsGivenUpWhateverWrapsIt(t *testing.T) {
+	t.Parallel()
+	r := newRing(t, 3, 1, 1)
+	b := r.boxes[0]
+	var holds atomic.Pointer[atomic.Bool]
+	holds.Store(new(atomic.Bool))
+	b.reachOnlyHomes(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := transport.TCP{}.Dial(ctx, address)
+		return proxied{conn, holds.Load()}, err
+	})
+	r.start()
+	must.Await(t, "the switch has three homes", func() bool { return b.agent.Load().Status().Connected >= 3 })
+	holds.Swap(new(atomic.Bool)).Store(true)
+	b.sent.Store(0)
+	b.change()
+	// The switch's own timer is the clock: it sends three copies at least every 800 ms.
+	if b.awaitSaved(); b.sent.Load() > 40 {
+		t.Errorf("the report was sent %d times", b.sent.Load())
+	}
 }

@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/decision"
@@ -92,31 +90,6 @@ type (
 	// SealCache is a SealChecker that remembers its last few answers. Its zero value is ready for use.
 	SealCache = decision.Cache
 )
-
-// receive takes a home's message. An error means that it was false or malformed.
-func (r *runner) receive(now time.Time, from Controller, message *pb.HomeMessage) error {
-	if d := message.GetDecision(); d != nil {
-		return r.install(now, d)
-	}
-	return r.machine.Receive(now, from, message)
-}
-
-// receiveAnswer takes what the neighbours have brought. Nobody can be blamed if it is false.
-func (r *runner) receiveAnswer(now time.Time, raw []byte) {
-	answer := new(pb.PollAnswer)
-	err := decode(raw, answer)
-	if err == nil {
-		err = r.machine.ReceiveAnswer(now, answer)
-	}
-	if i := slices.IndexFunc(answer.Messages, func(m *pb.HomeMessage) bool { return m.GetDecision() != nil }); i >= 0 && err == nil {
-		err = r.install(now, answer.Messages[i].GetDecision())
-	}
-	if err != nil {
-		r.lies.Do(func() {
-			r.agent.config.Observer.Problem(0, fmt.Errorf("a false answer has come through a neighbour: %w", err))
-		})
-	}
-}
 
 func (r *runner) install(now time.Time, d *pb.Decision) error {
 	a, m := r.agent, r.machine

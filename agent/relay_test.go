@@ -48,7 +48,9 @@ func TestSwitchThatReachesNoControllerBootsAndTakesOnlySealedDecisions(t *testin
 		for id := range ident.Member(signers - 1) {
 			seal.Signatures = append(seal.Signatures, decision.Sign(r.Signer(id+2), 1, version, set.Root()).Signatures...)
 		}
-		r.Decided.Add(time.Now(), set, seal)
+		for _, g := range r.Gateways {
+			g.Decide(far, version, func() *pb.Decision { return set.Prove(far, seal) })
+		}
 	}
 	must.Await(t, "it refuses a decision of two controllers", func() bool {
 		decide(1, 2)

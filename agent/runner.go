@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 )
@@ -14,13 +15,14 @@ import (
 // runner drives the machine of a running agent. Whichever goroutine has something for the machine takes
 // a turn at it, since waking another would cost as much as checking a receipt.
 type runner struct {
-	agent *Agent
-	ctx   context.Context
+	agent    *Agent
+	ctx      context.Context
+	identity func() *transport.Identity
 
 	// mu is held through a turn.
 	mu        sync.Mutex
 	machine   *reporter.Machine
-	homes     *homes
+	uplinks   []*uplink
 	decisions decision.Gate
 	events    []event
 	timer     *time.Timer
@@ -38,7 +40,7 @@ type runner struct {
 
 func newRunner(ctx context.Context, a *Agent, m *reporter.Machine) *runner {
 	r := &runner{agent: a, ctx: ctx, machine: m, lies: rate.Sometimes{Interval: time.Minute}}
-	r.homes = newHomes(r)
+	r.identity = sync.OnceValue(func() *transport.Identity { return transport.NewIdentity(a.config.Key) })
 	r.timer = time.AfterFunc(time.Hour, a.poke)
 	return r
 }
@@ -67,7 +69,7 @@ func (r *runner) turn(own event) bool {
 			return false
 		}
 		effects := m.Flush(now)
-		r.carryOut(effects)
+		r.carryOut(now, effects)
 		for _, answer := range effects.Answers {
 			r.receiveAnswer(now, answer)
 		}
@@ -77,13 +79,7 @@ func (r *runner) turn(own event) bool {
 		if effects.List || len(effects.Answers) > 0 {
 			continue
 		}
-		status := m.Status()
-		a.publish(status)
-		r.homes.calls.follow(status)
-		r.homes.redials.follow(status)
-		if status.Late {
-			r.expectHomes()
-		}
+		a.publish(m.Status())
 		if wake := effects.Wake; !wake.IsZero() && (!wake.Equal(r.alarm) || !now.Before(wake)) {
 			r.alarm = wake
 			r.timer.Reset(time.Until(wake))
@@ -92,27 +88,18 @@ func (r *runner) turn(own event) bool {
 	}
 }
 
-func (r *runner) carryOut(effects reporter.Effects) {
-	a, homes := r.agent, r.homes
+func (r *runner) carryOut(now time.Time, effects reporter.Effects) {
+	a := r.agent
 	if effects.Gates != nil {
 		setGates(a.config.Installer, effects.Gates)
 	}
 	r.sendFrames(effects.Frames)
-	homes.send(effects.Send)
+	if effects.Homes != nil {
+		r.setHomes(effects.Homes)
+	}
+	r.send(now, effects.Send)
 	if effects.Lineage != nil && a.config.SaveTrust != nil {
 		r.save(effects.Lineage)
-	}
-	if effects.Homes != nil {
-		homes.choose(r.ctx, effects.Homes, effects.Scout)
-	}
-}
-
-// expectHomes has every connection probed. Nothing is written to a home that has refused, so only that would show its death.
-func (r *runner) expectHomes() {
-	for _, h := range r.homes.all {
-		if h.current != nil {
-			h.current.watchdog.Expect()
-		}
 	}
 }
 

@@ -15,7 +15,11 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// Limits of the connection between a switch and a home.
+// The application protocols of a stream. A controller chooses SwitchProtocol. A switch offers SpareProtocol before it if
+// nothing waits for the stream, and its handshake then goes last.
+const SwitchProtocol, SpareProtocol = "cairn-switch", "cairn-spare"
+
+// Limits of the messages between a switch and a home.
 const (
 	// MaxSwitchMessage and MaxHomeMessage bound a frame in each direction.
 	MaxSwitchMessage = MaxPoll + relayFraming

@@ -184,7 +184,7 @@ func TestABootTakesFourRoundTripsAndALinkUpOne(t *testing.T) {
 		messages += n.conn(home.ID).messages
 	}
 	// The enrolment, the neighbours' keys beside the first report, the second report, and the survey.
-	if took := w.now.Sub(began); took > 3*2*hop+toReceipt || messages > 13 {
+	if took := w.now.Sub(began); took > 3*2*hop+toReceipt || messages > 15 {
 		t.Errorf("a boot took %v and %d messages", took, messages)
 	}
 	n.sent = 0

@@ -148,9 +148,16 @@ func (m *Machine) sendReports() {
 	}
 }
 
-// stinted reports whether a table waits, and the carrier gives too little credit for one full report.
-func (m *Machine) stinted() bool {
-	return m.outbox.backlog > evidence.MaxReportSize && m.courier.credit < evidence.MaxReportSize
+// servedBy takes word of a receipt. A liar could slow a table at will by its credit, so the timer runs on while that is too
+// little for one full report, and a carrier that gives enough keeps its place.
+func (m *Machine) servedBy(id ident.Member) {
+	switch c := &m.courier; {
+	case m.outbox.backlog > evidence.MaxReportSize && c.credit < evidence.MaxReportSize:
+	case slices.ContainsFunc(m.stream.window, (*report).isBulk):
+		c.served(m.now, 0)
+	default:
+		c.served(m.now, id)
+	}
 }
 
 func (m *Machine) probe(id ident.Member) {

@@ -208,9 +208,7 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	switch {
 	case i >= 0:
 		m.observer.Saved(proof)
-		if !m.stinted() { // Otherwise the timer runs on, or a liar could slow a table at will.
-			m.courier.served(m.now, proof.Home)
-		}
+		m.servedBy(proof.Home)
 		m.doubtFlows(before, s.window[:i+1])
 		m.confirm(i + 1)
 	case !s.booted:

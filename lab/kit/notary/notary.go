@@ -74,6 +74,9 @@ func (n *Notary) Commit(now time.Time) (*versions.Version, []ident.Switch) {
 	defer n.mu.Unlock()
 	parent, switches := n.View(), []ident.Switch{}
 	editor := parent.Edit()
+	if parent.Rules() < evidence.CurrentRules {
+		n.pending = slices.Insert(n.pending, 0, evidence.CurrentRules.Entry())
+	}
 	for held := -1; held != len(n.pending); {
 		held = len(n.pending)
 		n.pending = slices.DeleteFunc(n.pending, func(e *evidence.Entry) bool {

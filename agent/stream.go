@@ -1,0 +1,153 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// connectWithin outlasts the time for which a crowded controller may put a handshake off.
+	connectWithin = 12 * time.Second
+	// answerWithin is how long a stream may leave a probe unanswered. A cut closes no connection, and TCP
+	// retries ever more seldom, so a new one is then quicker.
+	answerWithin = 2 * time.Second
+	// redialAfter spaces the dials of one controller. Messages that have waited queueLife for one have been sent again.
+	redialAfter, queueLife = 100 * time.Millisecond, time.Second
+	// maxQueued bounds what waits to be written. It is two whole windows of reports.
+	maxQueued = 2 << 20
+)
+
+var (
+	errIdle = errors.New("the stream is idle")
+	errMute = errors.New("it does not answer")
+)
+
+// stream is one TLS connection to a controller, from before it is dialled. Its methods never wait.
+type stream struct {
+	cancel context.CancelCauseFunc
+	// urged says that there is more to send, which is the time to repeat a dial that hangs.
+	urged chan struct{}
+
+	mu sync.Mutex
+	// conn is nil until the handshake is over.
+	conn     *tls.Conn
+	queued   []byte
+	queuedAt time.Time
+	writing  bool
+	// timer ends the stream: if it is not open in time, if it was asked for an answer and gives none, or after linger of idleness.
+	timer  *time.Timer
+	asked  bool
+	linger time.Duration
+}
+
+func newStream(cancel context.CancelCauseFunc) *stream {
+	s := &stream{cancel: cancel, urged: make(chan struct{}, 1)}
+	s.timer = time.AfterFunc(connectWithin, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.conn == nil || s.asked {
+			cancel(errMute)
+		}
+		cancel(errIdle)
+	})
+	return s
+}
+
+// send queues a message, or loses it if the controller has left too much unread.
+func (s *stream) send(now time.Time, m *pb.SwitchMessage) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == nil && now.Sub(s.queuedAt) > queueLife {
+		s.queued, s.queuedAt = nil, now
+	}
+	if len(s.queued) < maxQueued {
+		s.queued = transport.AppendMessage(s.queued, m)
+	}
+	if s.conn != nil && !s.asked && m.Probe != nil {
+		s.asked = true
+		s.timer.Reset(answerWithin)
+	}
+	s.flush()
+}
+
+// keep has the stream stay open for so long after its last use.
+func (s *stream) keep(linger time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.linger = linger; s.conn != nil && !s.asked {
+		s.timer.Reset(linger)
+	}
+	select {
+	case s.urged <- struct{}{}:
+	default:
+	}
+}
+
+func (s *stream) flush() {
+	if s.conn != nil && s.queued != nil && !s.writing {
+		s.writing = true
+		go s.write()
+	}
+}
+
+func (s *stream) write() {
+	for frames := s.take(); frames != nil; frames = s.take() {
+		_, _ = s.conn.Write(frames) // The reader meets the failure too, and knows more of it.
+	}
+}
+
+func (s *stream) take() (frames []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	frames, s.queued, s.writing = s.queued, nil, s.queued != nil
+	return frames
+}
+
+// connect dials and shakes hands. The connection lasts until ctx ends.
+func (s *stream) connect(ctx context.Context, dial transport.DialFunc, address string, config *tls.Config) (*tls.Conn, error) {
+	raw, err := transport.Insist(ctx, dial, address, func(ctx context.Context) {
+		select {
+		case <-time.After(3 * redialAfter):
+		case <-ctx.Done():
+		}
+		select {
+		case <-s.urged:
+		case <-ctx.Done():
+		}
+	})
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	context.AfterFunc(ctx, func() { _ = raw.Close() }) // TLS's farewell could block.
+	conn := tls.Client(raw, config)
+	if err := conn.Handshake(); err != nil {
+		_ = raw.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, cmp.Or(context.Cause(ctx), err))
+	}
+	return conn, nil
+}
+
+// read writes what waits, and then passes on each frame that comes. It returns why the stream has ended.
+func (s *stream) read(ctx context.Context, conn *tls.Conn, receive func(frame []byte)) error {
+	for {
+		s.mu.Lock()
+		s.conn, s.asked = conn, false
+		s.timer.Reset(s.linger)
+		s.flush()
+		s.mu.Unlock()
+		frame, err := transport.ReadFrame(conn, receipt.MaxHomeMessage)
+		if err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		receive(frame)
+	}
+}

@@ -1,0 +1,187 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/cert"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+const (
+	// A stream stays open for passingLinger after its last use. One that is the only way to a home outlasts two probes.
+	passingLinger, homeLinger = 2 * time.Second, 150 * time.Second
+	// A controller is read at readRate bytes a second, and up to readBurst ahead of that, so its proofs take a few percent
+	// of a core at most. A message counts as minMessage at least.
+	readRate, readBurst, minMessage = 4 << 20, 500 * time.Millisecond, 2 << 10
+	// No message of up to lightMessage bytes can decode to more memory than one may take.
+	lightMessage = 8 << 10
+	// complainEvery paces the problems that one controller can cause.
+	complainEvery = 10 * time.Second
+)
+
+// uplink is the way to one controller. It opens a stream only when there is something to send, so the machine's timers are the
+// only ones. It is used in the runner's turns.
+type uplink struct {
+	runner *runner
+	member *cert.Member
+	home   bool
+	ticket transport.Ticket
+	// stream is nil while none is open or being dialled.
+	stream *stream
+	// readUntil is when all that it has sent is paid for, failedAt when its failure was last told, and liedAt its lie.
+	dialledAt, readUntil, failedAt, liedAt time.Time
+}
+
+// setHomes follows the machine's roster. A controller keeps its uplink for as long as it keeps its address and key.
+func (r *runner) setHomes(homes []*cert.Member) {
+	former, members := r.uplinks, r.machine.Roster().Members
+	r.uplinks = make([]*uplink, len(members))
+	for i := range members {
+		m := &members[i]
+		u := &uplink{runner: r, member: m}
+		if j := slices.IndexFunc(former, func(u *uplink) bool { return u.leadsTo(m) }); j >= 0 {
+			u = former[j]
+			former = slices.Delete(former, j, j+1)
+		}
+		if r.uplinks[i], u.home = u, slices.Contains(homes, m); u.stream != nil {
+			u.stream.keep(u.linger())
+		}
+	}
+	for _, u := range former {
+		u.close()
+	}
+}
+
+func (u *uplink) leadsTo(m *cert.Member) bool {
+	return u.member.ID == m.ID && u.member.SwitchAddress == m.SwitchAddress && u.member.Key.Public() == m.Key.Public()
+}
+
+func (u *uplink) close() {
+	if u.stream != nil {
+		u.stream.cancel(errIdle)
+	}
+}
+
+func (r *runner) send(now time.Time, envelopes []reporter.Envelope) {
+	for _, e := range envelopes {
+		if i := slices.IndexFunc(r.uplinks, func(u *uplink) bool { return u.member.ID == e.To }); i >= 0 {
+			r.uplinks[i].send(now, e)
+		}
+	}
+}
+
+func (u *uplink) send(now time.Time, e reporter.Envelope) {
+	if u.dial(now); u.stream != nil {
+		u.stream.keep(u.linger())
+		u.stream.send(now, e.Message)
+	}
+}
+
+func (u *uplink) linger() time.Duration {
+	if u.home {
+		return homeLinger
+	}
+	return passingLinger
+}
+
+// dial begins a stream, unless there is one or the last has only just failed.
+func (u *uplink) dial(now time.Time) {
+	if u.stream != nil || now.Sub(u.dialledAt) < redialAfter {
+		return
+	}
+	r := u.runner
+	ctx, cancel := context.WithCancelCause(r.ctx)
+	s := newStream(cancel)
+	u.stream, u.dialledAt = s, now
+	r.aside.Go(func() {
+		err := u.serve(ctx, s)
+		cancel(err)
+		s.timer.Stop()
+		r.agent.post(false, func(m *reporter.Machine, now time.Time) {
+			if u.stream = nil; !errors.Is(err, errIdle) {
+				m.Lost(now, u.member.ID)
+				u.complain(now, &u.failedAt, err)
+			}
+		})
+	})
+}
+
+// serve runs a stream, outside the turns, and returns why it has ended.
+func (u *uplink) serve(ctx context.Context, s *stream) error {
+	r := u.runner
+	config := r.identity().Client(u.member.Key.Public().Array())
+	u.ticket.Use(config)
+	config.NextProtos = []string{receipt.SwitchProtocol}
+	conn, err := s.connect(ctx, r.agent.config.Dial, u.member.SwitchAddress, config)
+	if err != nil {
+		return err
+	}
+	defer conn.NetConn().Close()
+	distance := transport.RoundTrip(conn.NetConn())
+	r.agent.post(false, func(m *reporter.Machine, _ time.Time) { m.Measured(u.member.ID, distance) })
+	return s.read(ctx, conn, func(frame []byte) {
+		// One message for each turn, so that a controller that floods cannot keep another's receipt waiting.
+		var wait time.Duration
+		r.turn(func(_ *reporter.Machine, now time.Time) {
+			u.receive(now, frame)
+			wait = u.ahead(now)
+		})
+		time.Sleep(wait)
+	})
+}
+
+// ahead returns for how long the controller has sent more than is read.
+func (u *uplink) ahead(now time.Time) time.Duration {
+	return u.readUntil.Add(-readBurst).Sub(now)
+}
+
+func (u *uplink) receive(now time.Time, frame []byte) {
+	if u.readUntil.Before(now) {
+		u.readUntil = now
+	}
+	u.readUntil = u.readUntil.Add(time.Duration(max(len(frame), minMessage)) * time.Second / readRate)
+	err := u.runner.take(now, frame, func(m *pb.HomeMessage) error { return u.runner.machine.Receive(now, u.member.ID, m) })
+	if err != nil {
+		u.complain(now, &u.liedAt, fmt.Errorf("false or malformed message: %w", err))
+	}
+}
+
+func (u *uplink) complain(now time.Time, last *time.Time, err error) {
+	if now.Sub(*last) > complainEvery {
+		*last = now
+		u.runner.agent.config.Observer.Problem(u.member.ID, fmt.Errorf("controller %s: %w", u.member.Name, err))
+	}
+}
+
+// take decodes a controller's message, has the machine receive it, and installs its decision.
+func (r *runner) take(now time.Time, frame []byte, receive func(*pb.HomeMessage) error) error {
+	message := new(pb.HomeMessage)
+	if len(frame) > lightMessage {
+		if _, err := transport.Weigh(frame, message.ProtoReflect().Descriptor(), 2*receipt.MaxHomeMessage); err != nil {
+			return err
+		}
+	}
+	if err := message.UnmarshalVTUnsafe(frame); err != nil {
+		return err
+	}
+	if err := receive(message); err != nil || message.Decision == nil {
+		return err
+	}
+	return r.install(now, message.Decision)
+}
+
+// receiveAnswer takes what the neighbours have brought. Nobody can be blamed if it is false.
+func (r *runner) receiveAnswer(now time.Time, raw []byte) {
+	if err := r.take(now, raw, func(m *pb.HomeMessage) error { return r.machine.ReceiveAnswer(now, m) }); err != nil {
+		r.lies.Do(func() {
+			r.agent.config.Observer.Problem(0, fmt.Errorf("a false answer has come through a neighbour: %w", err))
+		})
+	}
+}
