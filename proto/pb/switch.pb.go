@@ -693,8 +693,10 @@ type HomeMessage struct {
 	Refusal  *ReportRefusal  `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Decision *Decision       `protobuf:"bytes,9,opt,name=decision,proto3" json:"decision,omitempty"`
 	// The answer to a relayed poll.
-	Relayed       *RelayParcel `protobuf:"bytes,10,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	Fetch         *StreamCall  `protobuf:"bytes,11,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Relayed *RelayParcel `protobuf:"bytes,10,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Fetch   *StreamCall  `protobuf:"bytes,11,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	// With a standby's receipt: the carrier seemed well, and yet did not spread the report.
+	Dropped       bool `protobuf:"varint,12,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +806,13 @@ func (x *HomeMessage) GetFetch() *StreamCall {
 		return x.Fetch
 	}
 	return nil
+}
+
+func (x *HomeMessage) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
 }
 
 // StreamCall says that the controller has more for the switch than datagrams hold. The
@@ -1851,7 +1860,7 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"4\n" +
 	"\bPortSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\tR\x04last\"\xd6\x03\n" +
+	"\x04last\x18\x02 \x01(\tR\x04last\"\xf0\x03\n" +
 	"\vHomeMessage\x12\x12\n" +
 	"\x04echo\x18\x01 \x01(\x06R\x04echo\x12\x16\n" +
 	"\x06credit\x18\x02 \x01(\rR\x06credit\x12\x1f\n" +
@@ -1866,7 +1875,8 @@ const file_cairn_v1_switch_proto_rawDesc = "" +
 	"\bdecision\x18\t \x01(\v2\x12.cairn.v1.DecisionR\bdecision\x12/\n" +
 	"\arelayed\x18\n" +
 	" \x01(\v2\x15.cairn.v1.RelayParcelR\arelayed\x12*\n" +
-	"\x05fetch\x18\v \x01(\v2\x14.cairn.v1.StreamCallR\x05fetchB\x10\n" +
+	"\x05fetch\x18\v \x01(\v2\x14.cairn.v1.StreamCallR\x05fetch\x12\x18\n" +
+	"\adropped\x18\f \x01(\bR\adroppedB\x10\n" +
 	"\x0e_testify_since\"=\n" +
 	"\n" +
 	"StreamCall\x12/\n" +

@@ -94,12 +94,13 @@ func (s *shard) settle(a *account) {
 	if n == 0 {
 		return
 	}
-	saved := s.saved(a.sw)
+	saved, dropped := s.saved(a.sw), false
 	a.awaited = slices.DeleteFunc(a.awaited, func(r awaited) bool {
 		if r.at.Compare(saved) > 0 {
 			return false
 		}
 		took := s.now.Sub(r.since)
+		dropped = dropped || r.class == spare
 		if s.out.Took = append(s.out.Took, took); r.class == express {
 			s.credit.window.took(took, r.size)
 		}
@@ -107,7 +108,8 @@ func (s *shard) settle(a *account) {
 	})
 	if len(a.awaited) < n {
 		s.recount(a)
-		s.reply(a, a.replyTo).receipt = true
+		reply := s.reply(a, a.replyTo)
+		reply.receipt, reply.message.Dropped = true, dropped
 	}
 }
 

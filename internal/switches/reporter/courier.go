@@ -43,7 +43,7 @@ type courier struct {
 	substitute ident.Member
 	returnAt   time.Time
 	strikes    int
-	// suspect is the carrier that gave the last receipt, if that was late.
+	// suspect is the carrier of the last report that was saved, if that was late.
 	suspect ident.Member
 
 	// retryAt is the timer. It runs while the switch waits to be served, or expects any answer at all.
@@ -114,7 +114,11 @@ func (c *courier) setCarrier(now time.Time, id ident.Member) {
 		c.substitute = 0
 		return
 	}
-	if c.substitute == 0 {
+	if c.substitute == 0 && now.After(c.returnAt) {
+		// A home that has served for as long as it was last left has a clean slate.
+		if now.Sub(c.returnAt) > doubled(returnAfter, c.strikes, returnLimit)/2 {
+			c.strikes = 0
+		}
 		c.returnAt, c.strikes = now.Add(doubled(returnAfter, c.strikes, returnLimit)), c.strikes+1
 	}
 	c.substitute = id
@@ -145,7 +149,7 @@ func (c *courier) tick(now time.Time) (retry bool) {
 	if !c.waits && now.Sub(c.creditAt) > creditHolds {
 		c.credit = RestingCredit
 	}
-	if c.substitute != 0 && c.tries == 0 && c.all[0].inReach && now.After(c.returnAt) {
+	if c.substitute != 0 && c.tries == 0 && c.inReach(c.homes) > 0 && now.After(c.returnAt) {
 		c.substitute = 0
 	}
 	if c.retryAt.IsZero() || now.Before(c.retryAt) {
@@ -184,44 +188,58 @@ func (c *courier) giveUpOn(now time.Time, id ident.Member) {
 	}
 }
 
-// served ends the present wait. A controller that has made up for a late carrier takes its place.
+// served ends the present wait. The nearest home has its place back if it was the first to answer after all.
 func (c *courier) served(now time.Time, by ident.Member) {
-	late := now.Sub(c.since) > lateAfter
-	if c.suspect = 0; late && c.tries == 0 && by == c.carrier() {
-		c.suspect = by
-	} else if late && c.find(by) != nil {
+	late := now.Sub(c.since) > RetryAfter/4
+	if c.suspect = 0; late {
+		c.suspect = c.carrier()
+	}
+	if c.tries > 0 && c.find(by) != nil {
 		c.setCarrier(now, by)
 	}
 	// After more tries than there can be liars, it was the cluster that failed.
-	if by == c.all[0].id && !late || c.tries >= c.homes {
+	if c.tries >= c.homes {
 		c.strikes, c.returnAt = 0, now
 	}
 	c.waits, c.tries, c.retryAt = false, 0, time.Time{}
 }
 
-// seconded takes a receipt that came second. A standby gives one only if it had to carry the report itself, so the carrier
-// of a late one has dropped it, and was still the first to prove it saved.
-func (c *courier) seconded(now time.Time, by ident.Member) {
-	if c.suspect != 0 && by != c.suspect && c.find(by) != nil {
-		c.setCarrier(now, by)
+// dropped takes a standby's word that the carrier has dropped a report. A carrier that is merely dead keeps its place, since
+// the standbys then lose no time, and it has its share again as soon as it is back.
+func (c *courier) dropped(now time.Time, says ident.Member) {
+	if c.suspect != 0 && says != c.suspect && c.find(says) != nil {
+		c.setCarrier(now, says)
 	}
 }
 
-// heard takes any message of a controller. Credit counts if it is the carrier's, or if the carrier has none to give.
-func (c *courier) heard(now time.Time, from ident.Member, credit int) {
+// heard takes any message of a controller.
+func (c *courier) heard(now time.Time, from ident.Member) {
+	if k := c.find(from); k != nil {
+		k.inReach, k.unanswered, c.expects, c.unheard = true, 0, false, 0
+		if c.inReach(c.homes) == 0 && !c.find(c.carrier()).inReach {
+			c.setCarrier(now, from)
+		}
+	}
+}
+
+// granted takes a controller's credit. That counts if it is the carrier's while the switch waits, if it comes with a new
+// receipt, or if there is none. Only the carrier can grant enough for a table.
+func (c *courier) granted(now time.Time, from ident.Member, credit int, withReceipt bool) {
 	k := c.find(from)
 	if k == nil {
 		return
 	}
-	k.inReach, k.unanswered, c.expects, c.unheard = true, 0, false, 0
 	if credit == 0 {
 		k.strainedAt = now
-	} else if carrier := c.find(c.carrier()); c.credit == 0 || carrier.unanswered > 1 {
-		c.setCarrier(now, from)
 	}
-	if from == c.carrier() && (c.waits || c.credit == 0) {
-		c.credit, c.creditAt = credit, now
+	switch {
+	case from == c.carrier() && (c.waits || withReceipt):
+	case c.credit == 0 || withReceipt && c.credit <= RestingCredit:
+		credit = min(credit, RestingCredit)
+	default:
+		return
 	}
+	c.credit, c.creditAt = credit, now
 }
 
 // measured takes a round trip to a controller. One that has met a queue counts for little.

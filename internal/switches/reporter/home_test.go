@@ -34,6 +34,8 @@ type conn struct {
 	// One that withholds carries reports, and proves nothing. credit is what it grants, or nil for plenty.
 	withholds bool
 	credit    *uint32
+	// dropped says that it has taken up a report whose carrier is well.
+	dropped bool
 	// refused has the reports that wait for the controller to be fresh.
 	refused [][]byte
 	epoch   uint64
@@ -75,6 +77,7 @@ func (c *conn) receive(message *pb.SwitchMessage) {
 		default:
 			w.after(time.Duration(place)*standBy, func() {
 				if !w.spread[string(raw)] {
+					c.dropped = !w.down[ident.Member(message.Order[0])]
 					c.carry(raw)
 				}
 			})
@@ -150,7 +153,9 @@ func (c *conn) committed() {
 		c.plan, scopes = plan, slices.Concat(scopes, []*pb.RecordScope{{Standings: true}}, c.wiring(w.View().Plan()))
 	}
 	if len(scopes) > 0 {
-		c.send(c.prove(scopes...))
+		message := c.prove(scopes...)
+		message.Dropped, c.dropped = c.dropped, false
+		c.send(message)
 	}
 }
 

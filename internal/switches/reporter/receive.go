@@ -21,15 +21,16 @@ func (m *Machine) Receive(now time.Time, from ident.Member, message *pb.HomeMess
 	if message.Echo != 0 {
 		m.courier.echoed(now, from, now.Sub(time.UnixMicro(int64(message.Echo))))
 	}
-	m.courier.heard(now, from, int(min(message.Credit, math.MaxInt32)))
+	m.courier.heard(now, from)
 	m.bearWitness(from, message)
 	saved := m.stream.saved.Position
 	if err := m.receiveProofs(from, message); err != nil {
 		m.courier.giveUpOn(now, from)
 		return err
 	}
-	if len(message.Receipt) > 0 && saved == m.stream.saved.Position {
-		m.courier.seconded(now, from)
+	m.courier.granted(now, from, int(min(message.Credit, math.MaxInt32)), saved != m.stream.saved.Position)
+	if message.Dropped {
+		m.courier.dropped(now, from)
 	}
 	if message.Refusal != nil {
 		m.refused(from, message.Refusal)

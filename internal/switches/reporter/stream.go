@@ -208,7 +208,9 @@ func (m *Machine) streamSeen(seen fact.Stream, proof Receipt, blockTime int64) {
 	switch {
 	case i >= 0:
 		m.observer.Saved(proof)
-		m.servedBy(proof.Home)
+		if m.servedBy(proof.Home); m.late() {
+			m.recheckPorts()
+		}
 		m.doubtFlows(before, s.window[:i+1])
 		m.confirm(i + 1)
 	case !s.booted:
