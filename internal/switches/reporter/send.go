@@ -207,9 +207,9 @@ func (m *Machine) ask(q *pb.RecordQuery, again bool) {
 // askAll is for small answers that something waits for: the first good one counts.
 func (m *Machine) askAll(q *pb.RecordQuery) { m.ask(q, true) }
 
-// askOne asks about some ports. A tag that waits has usually been asked for already, on its neighbour's word.
+// askOne asks about some ports. One may have asked before by its timer, or on its neighbour's word.
 func (m *Machine) askOne(q *pb.RecordQuery) {
-	m.ask(q, slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.phase == checking && (p.tries > 1 || p.tries > 0 && len(p.waiting) > 0) }))
+	m.ask(q, slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.phase == checking && (p.tries > 1 || p.tries > 0 && m.now.Sub(p.askedAt) < checkLimit) }))
 }
 
 // recheckPorts ends the waits that grew while a receipt was late, and no port asked.
