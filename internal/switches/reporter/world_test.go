@@ -240,6 +240,9 @@ func (f *fibre) tell(end int, cost uint32) reporter.Tag {
 	if cost != 0 {
 		f.cost, state.Cost, state.CostSet = cost, cost, n.world.now
 		n.costs[state.Name] = state
+		if other := f.ends[1-end].costs[f.port[1-end]]; other.CostSet.Equal(state.CostSet) {
+			f.cost = max(cost, other.Cost) // Of two at once the dearer holds.
+		}
 	}
 	n.do(func(m *reporter.Machine) { m.SetPort(n.world.now, state, tag) })
 	return tag
