@@ -188,10 +188,9 @@ func (c *courier) giveUpOn(now time.Time, id ident.Member) {
 	}
 }
 
-// served ends the present wait. The nearest home has its place back if it was the first to answer after all.
+// served ends the present wait. After a retry, whoever has ended it is the carrier.
 func (c *courier) served(now time.Time, by ident.Member) {
-	late := now.Sub(c.since) > RetryAfter/4
-	if c.suspect = 0; late {
+	if c.suspect = 0; c.tries == 0 && now.Sub(c.since) > RetryAfter/4 {
 		c.suspect = c.carrier()
 	}
 	if c.tries > 0 && c.find(by) != nil {

@@ -128,7 +128,7 @@ func (m *Machine) Flush(now time.Time) Effects {
 	if m.flows.listing.complete {
 		m.tickStream()
 	}
-	m.signReports()
+	m.signReports(retry)
 	m.send(retry)
 	relayWake := m.relaying.flush(role)
 	for _, e := range m.out.Send {

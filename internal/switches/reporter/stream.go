@@ -135,9 +135,10 @@ func (m *Machine) late() bool {
 // signReports signs the waiting changes, as far as the credit goes. What must wait
 // goes on merging, so an overloaded cluster gets fewer and fuller reports. A switch that is late or has no credit still
 // signs a link-down, unless two are under way: controllers let those overtake, so the next need not wait long.
-func (m *Machine) signReports() {
+// What has waited also goes along with the first retry, or two slow commits in a row would add up.
+func (m *Machine) signReports(retry bool) {
 	s := &m.stream
-	late := m.late()
+	late := m.late() && (!retry || m.courier.tries > 1)
 	for s.booted && len(s.window) < evidence.Window {
 		room := m.room()
 		d := draft{bulk: room > MaxSmall && len(m.flows.queue) >= evidence.MaxObservations}

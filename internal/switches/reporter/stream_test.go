@@ -175,8 +175,8 @@ func TestChangesMergeWhileAReceiptIsLate(t *testing.T) {
 		w.run(90 * time.Millisecond)
 	}
 	w.discard = nil
-	if w.settle(); len(n.signed) != 3 {
-		t.Errorf("%d reports, not two and then one with the rest", len(n.signed))
+	if w.settle(); len(n.signed) != 4 {
+		t.Errorf("%d reports, not two, one with the first retry, and then one with the rest", len(n.signed))
 	}
 }
 
