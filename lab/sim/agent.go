@@ -170,7 +170,9 @@ func (a *agent) receive(from *Node, m *pb.HomeMessage) {
 	if w.config.Transcript != nil {
 		w.log("%v -> %s receipt %t, %d records, credit %d %v", from, a.name, m.Receipt != nil, len(m.Records), m.Credit, m.Refusal.GetReason())
 	}
-	if err := a.machine.Receive(w.clock(), from.Signer.ID, m); err != nil && !from.Faulty {
+	// A recovery may take back any key but a founding one. A controller that ran on still pushes to its holder.
+	_, founding := w.Cluster.Plan.WithKey(a.key.Public().Array())
+	if err := a.machine.Receive(w.clock(), from.Signer.ID, m); err != nil && !from.Faulty && (founding || w.Oracle.recovery == 0) {
 		w.Fail("%s blames honest %v: %v", a.name, from, err)
 	}
 	a.flush()

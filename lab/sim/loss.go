@@ -52,6 +52,7 @@ func (c *chaos) loseVersions() {
 		c.Network.Isolate(kept...)
 	}
 	c.demand("the recovered cluster commits nothing", func() bool { return c.Oracle.Top.Header.Epoch > roster.Epoch })
+	c.reinstall(kept)
 	for _, s := range slices.Backward(newcomers) {
 		c.operate(func() { c.Operators.Enrol(s) })
 		c.replay(lost)
@@ -60,6 +61,16 @@ func (c *chaos) loseVersions() {
 	c.replay(lost)
 	if stop(); c.err == nil && c.demandProgress() {
 		c.demandVotes()
+	}
+}
+
+// reinstall gives a new trust file to each agent that knows none of the controllers that are left.
+func (c *chaos) reinstall(left []*Node) {
+	for _, s := range c.Switches {
+		if s.agent != nil && !slices.ContainsFunc(left, func(n *Node) bool { return s.lineage.Roster().Member(n.Signer.ID) != nil }) {
+			s.lineage = c.Oracle.lineage
+			s.startAgent()
+		}
 	}
 }
 

@@ -65,7 +65,7 @@ func newSwitch(w *World, id ident.Switch) *Switch {
 }
 
 func (s *Switch) equip() {
-	s.nextKey, s.device = s.key, device{flows: map[string]reporter.Flow{}, lineage: s.world.Cluster.Lineage(), changed: map[reporter.Tag]time.Duration{}}
+	s.nextKey, s.device = s.key, device{flows: map[string]reporter.Flow{}, lineage: s.world.Oracle.lineage, changed: map[reporter.Tag]time.Duration{}}
 }
 
 // receiptIsIn reports whether a version is as new as the switch's newest receipt.

@@ -148,13 +148,18 @@ func (w *World) Leader() *Node {
 	return w.Node(roster.Leader(term))
 }
 
-// Summary says where each node stands.
+// Summary says where each node stands, and each agent that has not settled.
 func (w *World) Summary() string {
 	s := ""
 	for _, n := range w.Nodes {
 		h := &n.Head.Header
 		s += fmt.Sprintf("\n  %v: running %t, faulty %t, %s in term %d at block %d/%d/%d, %d pending, deadline %v %s",
 			n, n.Running(), n.Faulty, n.Status.Phase, n.Status.Term, h.Epoch, h.Term, h.Height, n.Status.Pending, n.Status.Deadline, n.Status.Why)
+	}
+	for _, sw := range w.Switches {
+		if sw.agent != nil && (sw.Pending() > 0 || !sw.agent.machine.Status().Settled) {
+			s += fmt.Sprintf("\n  %s: robbed %t, epoch %d, %d changes wait, %+v", sw.name, sw.robbed, sw.agent.machine.Roster().Epoch, len(sw.changed), sw.agent.machine.Status())
+		}
 	}
 	return s
 }
