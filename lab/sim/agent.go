@@ -71,15 +71,19 @@ func (s *Switch) newTag() reporter.Tag {
 	return s.tags
 }
 
-// setFlows gives each flow a new cookie, so that it is a change.
+// setFlows gives a flow that the switch has a new cookie, so that it is a change.
 func (a *agent) setFlows(observations ...*pb.Observation) {
 	for i, o := range observations {
 		f, tag := o.GetFlowSet(), reporter.Tag(0)
-		if f.Cookie = uint64(a.tags); i == len(observations)-1 {
+		key := string(fact.AppendFlowKey(nil, 0, f))
+		if _, known := a.flows[key]; known {
+			f.Cookie = uint64(a.tags)
+		}
+		if i == len(observations)-1 {
 			tag = a.newTag()
 		}
 		if flow, err := reporter.NewFlow(f); a.world.must(err) {
-			a.flows[string(fact.AppendFlowKey(nil, 0, f))] = flow
+			a.flows[key] = flow
 			a.machine.SetFlow(a.world.clock(), flow, tag)
 		}
 	}

@@ -45,6 +45,12 @@ func (d doorman) Tells(m *pb.HomeMessage) *pb.HomeMessage {
 	return m
 }
 
+var (
+	dropsReports      = doorman{hears: func(m *pb.SwitchMessage) { m.Reports = nil }}
+	withholdsReceipts = doorman{tells: func(m *pb.HomeMessage) { m.Receipt, m.Records = nil, nil }}
+	grantsNoCredit    = doorman{tells: func(m *pb.HomeMessage) { m.Credit = 0 }}
+)
+
 func (s scene) allReport() {
 	for _, sw := range s.Switches {
 		s.After(s.Within(5*ms), sw.Report)
@@ -81,22 +87,22 @@ func twoCarriers(d doorman) func(scene) {
 }
 
 func deliveryTrials() []trial {
-	kept := [2]time.Duration{promise, promise}
+	quick, oneWait, kept := [2]time.Duration{100 * ms, 200 * ms}, [2]time.Duration{350 * ms, promise}, [2]time.Duration{promise, promise}
 	return slices.Concat([]trial{
-		{"no fault", func(s scene) { s.allReport(); s.run(time.Second) }, kept, 3, 1},
-		{"carriers drop reports", twoCarriers(doorman{hears: func(m *pb.SwitchMessage) { m.Reports = nil }}), kept, 4, 2},
-		{"carriers withhold receipts", twoCarriers(doorman{tells: func(m *pb.HomeMessage) { m.Receipt, m.Records = nil, nil }}), kept, 4, 2},
+		{"no fault", func(s scene) { s.allReport(); s.run(time.Second) }, quick, 3, 1},
+		{"carriers drop reports", twoCarriers(dropsReports), oneWait, 3.5, 1.1},
+		{"carriers withhold receipts", twoCarriers(withholdsReceipts), kept, 3.75, 1.1},
 		{"carriers forge receipts", twoCarriers(doorman{tells: func(m *pb.HomeMessage) {
 			if m.Receipt != nil {
 				m.Receipt[len(m.Receipt)-10]++
 			}
-		}}), kept, 4, 2},
-		{"carriers grant no credit", twoCarriers(doorman{tells: func(m *pb.HomeMessage) { m.Credit = 0 }}), kept, 4, 2},
+		}}), oneWait, 3.75, 1.1},
+		{"carriers grant no credit", twoCarriers(grantsNoCredit), oneWait, 3.1, 1.1},
 		{"a hundredth is lost", func(s scene) {
 			s.Network.Access = Access{Loss: 0.01, Duplication: 0.01, Jitter: 10 * ms}
 			s.allReport()
 			s.run(4 * time.Second)
-		}, kept, 4, 2},
+		}, oneWait, 3.1, 1.1},
 		{"two are wiped", func(s scene) {
 			s.allReport()
 			s.run(s.Within(20 * ms))
@@ -105,25 +111,25 @@ func deliveryTrials() []trial {
 				n.Start()
 			}
 			s.run(2 * time.Second)
-		}, kept, 4, 2},
+		}, oneWait, 3.5, 1.25},
 		{"one is evicted", func(s scene) {
 			s.Operators.Pardon(s.Nodes[3]).Start()
 			s.Nodes[3].Kill()
 			s.After(s.Within(100*ms), s.allReport)
 			s.run(2 * time.Second)
-		}, kept, 4, 2},
+		}, oneWait, 3.5, 1.25},
 		{"all restart in turn", func(s scene) {
 			for _, n := range s.Nodes {
 				n.CutPower()
 				s.After(300*ms, n.Start)
 				s.await("it is back", 2*time.Second, n.Fresh)
 			}
-		}, kept, 4, 2},
+		}, oneWait, 4, 1.5},
 	},
-		inABurst("crash", func(_ scene, n *Node) { n.CutPower() }, kept, 4, 2),
-		inABurst("pause", func(_ scene, n *Node) { n.Pause() }, kept, 4, 2),
-		inABurst("cut from their peers", func(s scene, n *Node) { s.Network.Isolate(n) }, kept, 4, 2),
-		inABurst("cut from all", func(s scene, n *Node) { s.Network.Unplug(n) }, kept, 4, 2),
+		inABurst("crash", func(_ scene, n *Node) { n.CutPower() }, oneWait, 4.5, 1.75),
+		inABurst("pause", func(_ scene, n *Node) { n.Pause() }, oneWait, 4.5, 1.75),
+		inABurst("cut from their peers", func(s scene, n *Node) { s.Network.Isolate(n) }, oneWait, 4.5, 2.5),
+		inABurst("cut from all", func(s scene, n *Node) { s.Network.Unplug(n) }, oneWait, 4.5, 2),
 	)
 }
 
@@ -170,6 +176,27 @@ func TestDelivery(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The switch tries its nearest home again after 3 s, and then after 6.
+func TestALyingCarrierCostsAWaitOnlyNowAndThen(t *testing.T) {
+	t.Parallel()
+	for name, lie := range map[string]doorman{"drops": dropsReports, "withholds": withholdsReceipts, "starves": grantsNoCredit} {
+		t.Run(name, func(t *testing.T) {
+			s := deploy(t, 1, Reference, 6)
+			sw := s.Switches[0]
+			nearest := where(sw.Homes(), func(n *Node) bool { return s.Network.site(n) == 0 })[0]
+			nearest.Faulty, nearest.Doorman = true, lie
+			for end := s.Now() + 8*time.Second; s.Now() < end; s.run(50 * ms) {
+				sw.ReportFlows(0, 1)
+				s.converge(promise)
+			}
+			slow := slices.DeleteFunc(slices.Clone(s.Waits), func(d time.Duration) bool { return d < 70*ms })
+			if t.Logf("%d of %d were slow", len(slow), len(s.Waits)); len(slow) == 0 || len(slow) > 2 {
+				t.Error(slow)
+			}
+		})
 	}
 }
 

@@ -60,22 +60,37 @@ func TestTwoStolenKeysCannotOpenAShortCut(t *testing.T) {
 	}
 }
 
-func TestOverloadIsPushedBack(t *testing.T) {
-	t.Parallel()
-	overload(t, 2000).wantTerm(1)
-}
-
 // Disks this slow cannot sync a new leader's window within the deadline, which is not the leader's fault.
 func TestOverloadOfVerySlowDisksKeepsTheRate(t *testing.T) {
 	t.Parallel()
-	overload(t, 1000).wantTerm(1)
+	const capacity, seconds, flows = 1000, 2, 128
+	s := stage(t, Config{Seed: 1, Controllers: 4, Switches: 150, Agents: true}).boot()
+	for _, n := range s.Nodes {
+		n.DiskRate = capacity * len(s.Switches[0].sign(flowReport(0, flows), evidence.Position{Boot: 1, Seq: 1}).Raw)
+	}
+	for range seconds * 500 {
+		for range 3 * capacity / 500 {
+			sw := pick(s.World, s.Switches)
+			sw.ReportFlows(uint32(len(sw.flows)), flows) //nolint:gosec // They are thousands.
+		}
+		s.run(2 * time.Millisecond)
+	}
+	var saved int64
+	for _, sw := range s.Switches {
+		saved += s.Oracle.Top.View.Stream(sw.ID).Flows
+	}
+	rate := saved / flows / seconds
+	if t.Logf("%d a second: %+v", rate, s.Traffic); rate < capacity*3/4 {
+		t.Error("the rate collapsed")
+	}
+	s.wantTerm(1)
 }
 
-// overload has the disks set the capacity, in reports a second. Switches offer three times that,
+// The disks set the capacity, in reports a second. Switches that heed no credit offer three times that,
 // until their windows are full.
-func overload(t *testing.T, capacity int) scene {
-	t.Helper()
-	const seconds, flows = 2, 128
+func TestOverloadIsPushedBack(t *testing.T) {
+	t.Parallel()
+	const capacity, seconds, flows = 2000, 2, 128
 	s := stage(t, Config{Seed: 1, Controllers: 4, Switches: 150}).boot()
 	size, busy, most := len(s.Switches[0].sign(flowReport(0, flows), evidence.Position{Boot: 1, Seq: 1}).Raw), 0, 0
 	for _, n := range s.Nodes {
@@ -104,5 +119,5 @@ func overload(t *testing.T, capacity int) scene {
 	if busy == 0 || most > waiting*2/3 || rate < capacity*3/4 {
 		t.Error("the overload was not pushed back, or the rate collapsed")
 	}
-	return s
+	s.wantTerm(1)
 }
