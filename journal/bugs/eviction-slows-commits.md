@@ -13,9 +13,8 @@
 **Result.** The dials to c4 fell from over 28,000 to 3, and the CPU for the change from 2.5 to 1.3 s in the profiles. The worst second's p99 was 654 ms with the first fix and 513 ms with both; the worst 5 s had 645 ms before, 522 and 495 ms.
 Those are single runs on a busy machine, with the simulated switches up to 230 ms late, so they do not show that the promise holds.
 
-**Left.** Homes are picked by their place in the site's list. So when c8 replaces c4, the switches of c5 move too, which doubles the handshakes. They are spread over 30 s.
+**The rest.** Homes were picked by their place in the site's list. So when c8 replaced c4, 274 of 600 switches left a home that stayed, and each move was a handshake.
+They are now picked by the highest hash of the switch's key and the controller's number, and a switch has keys for all controllers before it needs them. So only the new controller has handshakes to make.
+It still takes 102 of the 600 from the other controller of its site, which takes as many of c4's. No hash of the present roster alone can avoid that: it would have to know whose place c8 took.
 
-**Tests.** `TestAFormerHomeIsNotDialledOnceItsConnectionEnds` in `agent`, and `TestAChangeOfRosterIsNotReadAgainForEachHome` in `reporter`.
-
-**Open.** What is left, above. `TestReplacingAControllerMovesOnlyItsOwnSwitches` in internal/switches/reporter replaces c4, and 274 of 600 switches leave a home that stays.
-Picking each site's home by the highest hash of the switch's key and the controller's would move far fewer. On 17 busy cores an eviction beside a liar had a p99 of 610 ms.
+**Tests.** `TestAChangeOfRosterIsNotReadAgainForEachHome` and `TestReplacingAControllerMovesNoSwitchBetweenThoseThatStay` in `reporter`, and "one is evicted" in lab/sim's `TestDelivery`, which holds every change to 500 ms.

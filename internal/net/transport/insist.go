@@ -17,7 +17,7 @@ func DialWatched(ctx context.Context, dial DialFunc, addr string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return Watch(conn, nil), nil
+	return Watch(conn), nil
 }
 
 // Insist dials, and while that hangs dials again each time that pause returns. TCP repeats a lost

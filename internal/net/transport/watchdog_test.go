@@ -3,7 +3,6 @@ package transport_test
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -49,25 +48,6 @@ func TestADialOverASlowPathIsLeftToFinish(t *testing.T) {
 		}, "a:1")
 		if !errors.Is(err, refused) || time.Since(began) != 1600*time.Millisecond {
 			t.Errorf("got %v after %v", err, time.Since(began))
-		}
-	})
-}
-
-func TestOnlyAnAwaitedAnswerThatNeverComesEndsAConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var waiting atomic.Bool
-		near, far := net.Pipe()
-		go func() { _, _ = io.Copy(io.Discard, far) }()
-		w := transport.Watch(near, waiting.Load)
-		_, _ = w.Write([]byte("needs no answer"))
-		time.Sleep(time.Hour)
-		waiting.Store(true)
-		asked := time.Now()
-		if _, err := w.Write([]byte("question")); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := w.Read(make([]byte, 1)); !errors.Is(err, transport.ErrMute) || time.Since(asked).Round(time.Second) != 20*time.Second {
-			t.Errorf("got %v after %v", err, time.Since(asked))
 		}
 	})
 }

@@ -138,7 +138,7 @@ func (m *Machine) late() bool {
 // What has waited also goes along with the first retry, or two slow commits in a row would add up.
 func (m *Machine) signReports(retry bool) {
 	s := &m.stream
-	late := m.late() && (!retry || m.courier.tries > 1)
+	late := m.late() && (!retry || m.courier.tries > 1 || s.downsUnderWay() >= lateDowns)
 	for s.booted && len(s.window) < evidence.Window {
 		room := m.room()
 		d := draft{bulk: room > MaxSmall && len(m.flows.queue) >= evidence.MaxObservations}
