@@ -1075,8 +1075,11 @@ type LinkInfo struct {
 	PlanCost bool `protobuf:"varint,21,opt,name=plan_cost,json=planCost,proto3" json:"plan_cost,omitempty"`
 	// If one end has reported it down and the other still has it up: that other
 	// end, and when the first reported.
-	StillUpAt     string                 `protobuf:"bytes,22,opt,name=still_up_at,json=stillUpAt,proto3" json:"still_up_at,omitempty"`
-	DownSince     *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=down_since,json=downSince,proto3" json:"down_since,omitempty"`
+	StillUpAt string                 `protobuf:"bytes,22,opt,name=still_up_at,json=stillUpAt,proto3" json:"still_up_at,omitempty"`
+	DownSince *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=down_since,json=downSince,proto3" json:"down_since,omitempty"`
+	// It is up, but has flapped or lost packets. Until this time services' paths
+	// keep off it if there is another way. Routes take no notice.
+	UnsteadyUntil *timestamppb.Timestamp `protobuf:"bytes,24,opt,name=unsteady_until,json=unsteadyUntil,proto3" json:"unsteady_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,6 +1208,13 @@ func (x *LinkInfo) GetStillUpAt() string {
 func (x *LinkInfo) GetDownSince() *timestamppb.Timestamp {
 	if x != nil {
 		return x.DownSince
+	}
+	return nil
+}
+
+func (x *LinkInfo) GetUnsteadyUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.UnsteadyUntil
 	}
 	return nil
 }
@@ -3830,7 +3840,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04port\x18\x03 \x01(\tR\x04port\"[\n" +
 	"\fLinkResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12&\n" +
-	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\"\xf0\x02\n" +
+	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\"\xb3\x03\n" +
 	"\bLinkInfo\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\x15\n" +
 	"\x06a_port\x18\x02 \x01(\tR\x05aPort\x12\f\n" +
@@ -3847,7 +3857,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\tplan_cost\x18\x15 \x01(\bR\bplanCost\x12\x1e\n" +
 	"\vstill_up_at\x18\x16 \x01(\tR\tstillUpAt\x129\n" +
 	"\n" +
-	"down_since\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tdownSince\"j\n" +
+	"down_since\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tdownSince\x12A\n" +
+	"\x0eunsteady_until\x18\x18 \x01(\v2\x1a.google.protobuf.TimestampR\runsteadyUntil\"j\n" +
 	"\fFlowsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x12\x12\n" +
@@ -4147,82 +4158,83 @@ var file_cairn_v1_api_proto_depIdxs = []int32{
 	2,  // 15: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
 	13, // 16: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
 	51, // 17: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
-	2,  // 18: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
-	16, // 19: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
-	2,  // 20: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
-	19, // 21: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	51, // 22: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
-	2,  // 23: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
-	22, // 24: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
-	24, // 25: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
-	42, // 26: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
-	2,  // 27: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	26, // 28: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	24, // 29: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 30: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	29, // 31: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	30, // 32: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
-	24, // 33: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 34: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
-	33, // 35: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
-	29, // 36: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
-	30, // 37: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	53, // 38: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
-	50, // 39: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	54, // 40: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	50, // 41: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	53, // 42: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	24, // 43: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
-	36, // 44: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	26, // 45: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	29, // 46: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	42, // 47: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
-	33, // 48: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
-	36, // 49: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	37, // 50: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	42, // 51: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	43, // 52: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	44, // 53: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	52, // 54: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	47, // 55: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	52, // 56: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	3,  // 57: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	8,  // 58: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	11, // 59: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	14, // 60: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	17, // 61: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	20, // 62: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	23, // 63: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	27, // 64: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	31, // 65: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	34, // 66: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	38, // 67: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	41, // 68: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	48, // 69: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	55, // 70: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	56, // 71: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	0,  // 72: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
-	4,  // 73: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	9,  // 74: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	12, // 75: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	15, // 76: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	18, // 77: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	21, // 78: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	25, // 79: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	28, // 80: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	32, // 81: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	35, // 82: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	40, // 83: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	45, // 84: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	49, // 85: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	57, // 86: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	58, // 87: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	1,  // 88: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
-	73, // [73:89] is the sub-list for method output_type
-	57, // [57:73] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	51, // 18: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
+	2,  // 19: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
+	16, // 20: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
+	2,  // 21: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
+	19, // 22: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
+	51, // 23: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	2,  // 24: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
+	22, // 25: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
+	24, // 26: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
+	42, // 27: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	2,  // 28: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	26, // 29: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	24, // 30: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 31: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	29, // 32: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	30, // 33: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
+	24, // 34: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 35: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
+	33, // 36: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
+	29, // 37: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
+	30, // 38: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
+	53, // 39: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	50, // 40: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	54, // 41: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	50, // 42: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	53, // 43: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	24, // 44: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	36, // 45: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	26, // 46: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	29, // 47: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	42, // 48: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	33, // 49: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	36, // 50: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	37, // 51: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	42, // 52: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	43, // 53: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	44, // 54: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	52, // 55: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	47, // 56: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	52, // 57: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	3,  // 58: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	8,  // 59: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	11, // 60: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	14, // 61: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	17, // 62: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	20, // 63: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	23, // 64: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	27, // 65: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	31, // 66: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	34, // 67: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	38, // 68: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	41, // 69: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	48, // 70: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	55, // 71: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	56, // 72: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	0,  // 73: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
+	4,  // 74: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	9,  // 75: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	12, // 76: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	15, // 77: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	18, // 78: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	21, // 79: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	25, // 80: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	28, // 81: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	32, // 82: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	35, // 83: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	40, // 84: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	45, // 85: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	49, // 86: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	57, // 87: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	58, // 88: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	1,  // 89: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
+	74, // [74:90] is the sub-list for method output_type
+	58, // [58:74] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
