@@ -87,6 +87,7 @@ func (d Drill) conduct(r *rig, w *workload.Workload, stopNarrating func()) (trou
 		return nil, err
 	}
 	note(r.crew.await(r.ctx, history.Stage_STAGE_SETTLED, r.Patience))
+	r.crew.awaitCalm(r.ctx)
 	stopNarrating()
 	if d.settled != nil {
 		d.settled(r.ctx, r)

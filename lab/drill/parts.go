@@ -174,6 +174,9 @@ func (p *part) switches(ctx context.Context, places []string) error {
 			word string
 		}{{history.Stage_STAGE_LOADED, "loaded"}, {history.Stage_STAGE_SETTLED, "settled"}} {
 			if clock.Poll(ctx, 50*time.Millisecond, func() bool { return c.total().Stage >= stage.Stage }) {
+				if stage.Stage == history.Stage_STAGE_SETTLED {
+					c.awaitCalm(ctx)
+				}
 				p.say(stage.word + p.start.since())
 			}
 		}

@@ -1,8 +1,9 @@
-// Package convergence measures how long a drill's services were out. It plays the schedule and the
-// switches' own reports of their rules side by side, and after each step follows a packet of every
-// service that the step touched, over the fibres as they really were.
+// Package convergence judges a drill's services. It plays the schedule and the switches' own reports of
+// their rules side by side, and after each step follows a packet of every service that the step touched,
+// over the fibres as they really were. It reads the flows by its own code.
 //
 // A rule counts from when its switch signed the report of it, which is a little after it was installed.
+// A switch takes a port's protection the moment that the port goes dark.
 package convergence
 
 import (
@@ -12,231 +13,230 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
+// newsTakes is how long after a failure a change of rules may still come that was decided without knowing of it.
+const newsTakes = 2 * time.Second
+
 // Report is what a switch signed, at a time of the schedule. Switch is its place in the network.
 type Report struct {
-	At           time.Duration
-	Switch       int
-	Boot         bool
-	Observations []*pb.Observation
+	At     time.Duration
+	Switch int
+	Boot   bool
+	// Observations is called once. All reports' together would not fit in memory.
+	Observations func() []*pb.Observation
 }
 
 // Record is what became of the services from time 0 on.
 type Record struct {
-	// Mended has the wait from each cut that broke a working path until a new path worked. Repaired has
-	// those that ended with the link's return instead.
-	Mended, Repaired []time.Duration
-	// Restarted has the waits in which the service's own first or last switch was down.
-	Restarted []time.Duration
-	// Unprovoked has the waits that began with a change of rules, and no cut.
-	Unprovoked []time.Duration
-	// Out counts the services that do not work at the end, and Changes the rules set or removed.
-	Out, Changes int
-	// Violations names each service that ever looped, or was delivered past its waypoint.
+	// Bypassed counts the times that a failure hit a working path, and a bypass took its packets at once.
+	Bypassed int
+	// Waits has, for each other time that a service was out, how long that was while a route existed.
+	Waits []time.Duration
+	// Mended has the whole wait from each cut that broke a working path until new rules worked. Repaired has
+	// those that ended with the link's return instead, and Restarted those in which the service's own first or
+	// last switch was down.
+	Mended, Repaired, Restarted []time.Duration
+	// Unprovoked describes each time that a change of rules broke a working path. Overtaken counts those left
+	// out, since the change led into a failure that was less than newsTakes old.
+	Unprovoked []string
+	Overtaken  int
+	// Changes counts the rules set or removed, and StormChanges those up to the last event.
+	Changes, StormChanges int
+	End
+	// Violations names each service that ever looped or was delivered past its waypoint, and tells of those left out.
 	Violations []string
 }
 
 type service struct {
+	probe
 	netfile.Service
 	from, to int
 	via      netfile.Role
-	// met holds the rules that a packet last looked for, found or not, and links those it was sent over.
-	met   []place
-	links []int
+	// path holds the links that its own rules last sent a packet to.
+	path []hop
 
-	works, faulty         bool
-	since                 time.Duration
-	restarted, unprovoked bool
+	works, faulty bool
+	outage        *outage
 }
 
-type place struct {
-	sw int
-	rule.Match
+// outage is a time in which a service that has worked does not.
+type outage struct {
+	since                 time.Duration
+	restarted, unprovoked bool
+	// routed says whether there has been a route since counted, and waited how long there was one before.
+	routed          bool
+	counted, waited time.Duration
+}
+
+func (o *outage) count(now time.Duration, routed bool) {
+	if o.routed {
+		o.waited += now - o.counted
+	}
+	o.counted, o.routed = now, routed
 }
 
 type replay struct {
 	Record
-	network *netfile.Network
-	index   map[string]int
-	truth   *workload.State
-	rules   []map[rule.Match]rule.Action
-	// powerCut holds the switches that have lost power since their agents last booted.
-	powerCut map[int]bool
-	// These find the services that a step touches.
-	byPlace map[place][]*service
-	byLink  map[int][]*service
-	byEnd   map[int][]*service
+	*fibres
+	tables
+	now      time.Duration
+	services []*service
+	byEnd    [][]*service
+	byLink   []watchers
+	// touched holds the probes to send again, and byEvent says why.
+	touched []*probe
+	byEvent bool
+	// powerCut marks the switches that have lost power since their agents last booted.
+	powerCut []bool
 }
 
-// Measure sorts the reports by time, and plays them with the events.
-func Measure(n *netfile.Network, events []workload.Event, reports []Report) Record {
+// Measure sorts the reports by time, and plays them with the workload's events.
+func Measure(w *workload.Workload, reports []Report) Record {
+	n := w.Network
 	r := &replay{
-		network: n, index: n.Index(), truth: workload.NewState(n), rules: make([]map[rule.Match]rule.Action, len(n.Switches)),
-		byPlace: map[place][]*service{}, byLink: map[int][]*service{}, byEnd: map[int][]*service{}, powerCut: map[int]bool{},
+		fibres: newFibres(n, workload.Stolen(w.Faults)), tables: newTables(len(n.Switches)),
+		byEnd: make([][]*service, len(n.Switches)), byLink: make([]watchers, len(n.Links)), powerCut: make([]bool, len(n.Switches)),
 	}
-	services := make([]*service, len(n.Services))
-	for i, planned := range n.Services {
-		s := &service{Service: planned, from: r.index[planned.From], to: r.index[planned.To], since: -1}
-		for _, p := range n.Policies {
-			if p.FromRegion == n.Switches[s.from].Region && p.ToRegion == n.Switches[s.to].Region {
-				s.via = p.Via
-			}
-		}
-		services[i], r.byEnd[s.from] = s, append(r.byEnd[s.from], s)
-		r.byEnd[s.to] = append(r.byEnd[s.to], s)
-		r.follow(s)
-	}
+	r.addServices()
 	slices.SortStableFunc(reports, func(a, b Report) int { return cmp.Compare(a.At, b.At) })
-	for len(events)+len(reports) > 0 {
-		if len(reports) == 0 || len(events) > 0 && events[0].At <= reports[0].At {
-			r.play(events[0])
-			events = events[1:]
-		} else {
+	var calm time.Duration
+	for i, e := range w.Events {
+		for ; len(reports) > 0 && reports[0].At < e.At; reports = reports[1:] {
 			r.hear(reports[0])
-			reports = reports[1:]
+		}
+		r.now, calm = e.At, e.At
+		if r.play(e); i+1 == len(w.Events) || w.Events[i+1].At > e.At {
+			r.review(true)
 		}
 	}
-	for _, s := range services {
-		if !s.works {
-			r.Out++
-		}
+	for ; len(reports) > 0 && reports[0].At < calm; reports = reports[1:] {
+		r.hear(reports[0])
 	}
+	r.now, r.StormChanges = calm, r.Changes
+	bypasses := r.watchBypasses()
+	for _, report := range reports {
+		r.hear(report)
+	}
+	r.judgeEnd(bypasses, calm)
 	return r.Record
+}
+
+func (r *replay) addServices() {
+	n, policies := r.network, map[[2]string]netfile.Role{}
+	for _, p := range n.Policies {
+		policies[[2]string{p.FromRegion, p.ToRegion}] = p.Via
+	}
+	for _, planned := range n.Services {
+		s := &service{Service: planned, from: r.index[planned.From], to: r.index[planned.To]}
+		s.via = policies[[2]string{n.Switches[s.from].Region, n.Switches[s.to].Region}]
+		s.send = func() { r.follow(s) }
+		r.services, r.byEnd[s.from] = append(r.services, s), append(r.byEnd[s.from], s)
+		r.byEnd[s.to] = append(r.byEnd[s.to], s)
+		s.send()
+	}
 }
 
 func (r *replay) play(e workload.Event) {
 	if e.Kind.IsFlow() {
 		return
 	}
-	r.truth.Apply(e)
-	sw := r.index[e.Switch]
-	if link, ok := r.truth.LinkAt(e.Switch, e.Port); ok {
-		r.review(slices.Clone(r.byLink[link]), e.At, true)
-		return
+	changed, moved := r.apply(e)
+	for _, link := range changed {
+		r.touch(&r.byLink[link])
 	}
-	r.powerCut[sw] = true
-	touched := r.wipe(sw)
-	for _, link := range r.truth.LinksOf(sw) {
-		touched = append(touched, r.byLink[link]...)
+	for _, sw := range moved {
+		for _, s := range r.byEnd[sw] {
+			if s.outage != nil {
+				s.outage.count(r.now, r.hasRoute(s))
+			}
+		}
 	}
-	r.review(touched, e.At, true)
-	for _, s := range r.byEnd[sw] {
-		s.restarted = true
+	if sw := r.index[e.Switch]; e.Kind == workload.SwitchDown || e.Kind == workload.SwitchUp {
+		r.powerCut[sw] = true
+		r.wipe(sw)
+		for _, s := range r.byEnd[sw] {
+			if s.outage != nil {
+				s.outage.restarted = true
+			}
+		}
 	}
-}
-
-// wipe empties a switch's table, and returns the services that used it.
-func (r *replay) wipe(sw int) (touched []*service) {
-	for match := range r.rules[sw] {
-		touched = append(touched, r.byPlace[place{sw, match}]...)
-	}
-	r.rules[sw] = nil
-	return touched
 }
 
 func (r *replay) hear(report Report) {
-	var touched []*service
 	sw := report.Switch
 	// An agent may sign a little after its switch has lost power. It also boots after a recovery, with its table whole.
-	if report.Boot && r.powerCut[sw] {
-		touched, r.powerCut[sw] = r.wipe(sw), false
+	if r.now = report.At; report.Boot && r.powerCut[sw] {
+		r.powerCut[sw] = false
+		r.wipe(sw)
 	}
-	for _, o := range report.Observations {
-		set, isRule := rule.Parse(o.GetFlowSet())
-		if isRule {
-			if r.rules[sw] == nil {
-				r.rules[sw] = map[rule.Match]rule.Action{}
-			}
-			r.rules[sw][set.Match] = set.Action
-		} else if set.Match, isRule = rule.MatchOf(o.GetFlowDelete()); isRule {
-			delete(r.rules[sw], set.Match)
-		}
-		if isRule && report.At >= 0 {
+	if r.powerCut[sw] {
+		return
+	}
+	for _, o := range report.Observations() {
+		if r.observe(sw, o) && r.now >= 0 {
 			r.Changes++
 		}
-		touched = append(touched, r.byPlace[place{sw, set.Match}]...)
 	}
-	r.review(touched, report.At, false)
+	r.review(false)
 }
 
-// review notes which of the services have stopped working, or started to.
-func (r *replay) review(services []*service, at time.Duration, event bool) {
-	for _, s := range services {
-		worked := s.works
-		switch r.follow(s); {
-		case worked && !s.works:
-			s.since, s.restarted, s.unprovoked = at, false, !event && r.lit(s)
-		case worked || !s.works || s.since < 0:
-		case s.restarted:
-			r.Restarted = append(r.Restarted, at-s.since)
-		case s.unprovoked:
-			r.Unprovoked = append(r.Unprovoked, at-s.since)
-		case event:
-			r.Repaired = append(r.Repaired, at-s.since)
-		default:
-			r.Mended = append(r.Mended, at-s.since)
-		}
+func (r *replay) review(byEvent bool) {
+	r.byEvent = byEvent
+	for _, p := range r.touched {
+		p.send()
 	}
+	r.touched = r.touched[:0]
 }
 
-// lit reports whether the links that a service's packet was last sent over are all up. A path can be
-// moved onto a link whose cut is not known yet.
-func (r *replay) lit(s *service) bool {
-	return len(s.links) == 0 || r.truth.Up(s.links[len(s.links)-1])
-}
-
-// follow sends a packet, and files the service under all that it met.
+// follow sends a packet, and notes whether the service has stopped working, or started to.
 func (r *replay) follow(s *service) {
-	unfile(r.byPlace, s.met, s)
-	unfile(r.byLink, s.links, s)
-	s.met, s.links = s.met[:0], s.links[:0]
-	works, fault := r.send(s)
-	if s.works = works; fault != "" && !s.faulty {
-		s.faulty, r.Violations = true, append(r.Violations, fmt.Sprintf("the rules of service %s %s", s.Name, fault))
+	worked, j := s.works, r.send(s)
+	if j.fault != "" && !s.faulty {
+		s.faulty, r.Violations = true, append(r.Violations, fmt.Sprintf("the rules of service %s %s", s.Name, j.fault))
 	}
-	file(r.byPlace, s.met, s)
-	file(r.byLink, s.links, s)
-}
-
-func (r *replay) send(s *service) (works bool, fault string) {
-	passed := s.via == ""
-	for at := (place{s.from, rule.Match{Prefix: s.Prefix}}); !slices.Contains(s.met, at); {
-		s.met = append(s.met, at)
-		action := r.rules[at.sw][at.Match]
-		if action.Filter {
-			at.Match, passed = rule.Match{Label: action.Next}, passed || r.network.Switches[at.sw].Role == s.via
-			continue
-		}
-		if action.Deliver && !passed {
-			return false, "delivered packets that had passed no " + string(s.via)
-		}
-		link, wired := r.truth.LinkAt(r.network.Switches[at.sw].Name, action.Port)
-		if !wired {
-			return action.Deliver && at.sw == s.to && r.truth.Alive(at.sw), ""
-		}
-		if s.links = append(s.links, link); !r.truth.Up(link) {
-			return false, ""
-		}
-		ends := r.truth.Ends(link)
-		at = place{ends[0] + ends[1] - at.sw, rule.Match{Label: action.Next}}
+	if j.delivered != worked || !slices.Equal(j.path, s.path) {
+		s.works, s.path, s.changed = j.delivered, j.path, r.now
 	}
-	return false, "formed a loop"
-}
-
-func file[K comparable](index map[K][]*service, keys []K, s *service) {
-	for _, key := range keys {
-		index[key] = append(index[key], s)
+	switch {
+	case r.now < 0:
+	case worked && s.works:
+		if r.byEvent && j.justBypassed {
+			r.Bypassed++
+		}
+	case worked:
+		r.begin(s, j.loss)
+	case s.works && s.outage != nil:
+		r.end(s)
 	}
 }
 
-func unfile[K comparable](index map[K][]*service, keys []K, s *service) {
-	for _, key := range keys {
-		if index[key] = slices.DeleteFunc(index[key], func(o *service) bool { return o == s }); len(index[key]) == 0 {
-			delete(index, key)
-		}
+func (r *replay) begin(s *service, l loss) {
+	s.outage = &outage{since: r.now, counted: r.now, routed: r.hasRoute(s)}
+	switch {
+	case r.byEvent:
+	case l.failed+newsTakes > r.now:
+		r.Overtaken++
+	default:
+		s.outage.unprovoked = true
+		r.Unprovoked = append(r.Unprovoked, fmt.Sprintf("%s at %.3f s: %s", s.Name, r.now.Seconds(), r.explain(l)))
+	}
+}
+
+func (r *replay) end(s *service) {
+	o := s.outage
+	if o.count(r.now, true); o.waited > 0 {
+		r.Waits = append(r.Waits, o.waited)
+	}
+	switch s.outage = nil; {
+	case o.restarted:
+		r.Restarted = append(r.Restarted, r.now-o.since)
+	case o.unprovoked:
+	case r.byEvent:
+		r.Repaired = append(r.Repaired, r.now-o.since)
+	default:
+		r.Mended = append(r.Mended, r.now-o.since)
 	}
 }

@@ -127,7 +127,7 @@ func (b *flowBook) play(e workload.Event, update int) {
 func (b *flowBook) observe(o *pb.Observation, heard entry) {
 	switch kind := o.Kind.(type) {
 	case *pb.Observation_FlowSet:
-		if kind.FlowSet.Cookie&rule.CookieMask == rule.Cookie {
+		if kind.FlowSet.Cookie>>48 == rule.Cookie>>48 {
 			return
 		}
 		var port string

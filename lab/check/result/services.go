@@ -2,10 +2,9 @@ package result
 
 import (
 	"fmt"
-	"slices"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/check/convergence"
 	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -13,20 +12,41 @@ import (
 
 // Services says how the plan's services fared. docs/forwarding-drills.md defines each figure.
 type Services struct {
-	Planned     int    `json:"planned"`
-	CutToPath   Spread `json:"cut_to_path_ms"`
-	Mended      int    `json:"mended"`
-	Repaired    int    `json:"repaired"`
-	RestartOut  Spread `json:"restart_out_ms"`
-	Restarted   int    `json:"restarted"`
-	Unprovoked  int    `json:"unprovoked"`
-	OutAtEnd    int    `json:"out_at_end"`
-	RuleChanges int    `json:"rule_changes"`
+	Planned    int    `json:"planned"`
+	Restored   Spread `json:"restored_ms"`
+	Bypassed   int    `json:"bypassed"`
+	Rerouted   Spread `json:"unbypassed_ms"`
+	Unbypassed int    `json:"unbypassed"`
+
+	CutToPath  Spread `json:"cut_to_path_ms"`
+	Mended     int    `json:"mended"`
+	Repaired   int    `json:"repaired"`
+	RestartOut Spread `json:"restart_out_ms"`
+	Restarted  int    `json:"restarted"`
+
+	Unprovoked      int      `json:"unprovoked"`
+	FirstUnprovoked []string `json:"first_unprovoked,omitempty"`
+	Overtaken       int      `json:"overtaken"`
+
+	RuleChanges      int     `json:"rule_changes"`
+	ChangesPerUpdate float64 `json:"rule_changes_per_update"`
+
+	SettledS    *float64 `json:"settled_s"`
+	OutAtEnd    int      `json:"out_at_end"`
+	LeftOut     int      `json:"left_out"`
+	OffRoute    int      `json:"off_route"`
+	Protected   int      `json:"protected"`
+	Unprotected int      `json:"unprotected"`
 }
 
 func (s *Services) headline() string {
-	return fmt.Sprintf("services     %d; cut to new path p50 %.1f ms, p99 %.1f ms, over %d cuts; %d breaks with no cut, %d out at the end",
-		s.Planned, s.CutToPath.P50, s.CutToPath.P99, s.Mended, s.Unprovoked, s.OutAtEnd)
+	end := fmt.Sprintf("not settled: %d left out, %d off their routes, %d unprotected", s.LeftOut, s.OffRoute, s.Unprotected)
+	if s.SettledS != nil {
+		end = fmt.Sprintf("settled %.1f s after the storm", *s.SettledS)
+	}
+	return fmt.Sprintf("services     %d; restored p50 %.1f ms, p99 %.1f ms; %d hits bypassed, and %d others with p99 %.1f ms\n"+
+		"rules        %.2f changes an update, which broke %d working paths; %s",
+		s.Planned, s.Restored.P50, s.Restored.P99, s.Bypassed, s.Unbypassed, s.Rerouted.P99, s.ChangesPerUpdate, s.Unprovoked, end)
 }
 
 func (r *Result) measureServices(rec *records, w *workload.Workload) {
@@ -40,20 +60,24 @@ func (r *Result) measureServices(rec *records, w *workload.Workload) {
 			continue
 		}
 		for _, s := range rec.switches[id] {
-			e, _ := evidence.Parse(s.entry) // checked on loading
-			if boot := s.position.Seq == 0; boot || slices.ContainsFunc(e.Report.Observations(), aboutRule) {
-				reports = append(reports, convergence.Report{At: rec.at(s.signed), Switch: i, Boot: boot, Observations: e.Report.Observations()})
-			}
+			entry := s.entry
+			reports = append(reports, convergence.Report{At: rec.at(s.signed), Switch: i, Boot: s.position.Seq == 0, Observations: func() []*pb.Observation {
+				e, _ := evidence.Parse(entry) // checked on loading
+				return e.Report.Observations()
+			}})
 		}
 	}
-	m := convergence.Measure(w.Network, w.Events, reports)
+	m := convergence.Measure(w, reports)
 	r.Violations = append(r.Violations, m.Violations...)
 	r.Services = &Services{
-		Planned: len(w.Network.Services), CutToPath: spread(m.Mended), Mended: len(m.Mended), Repaired: len(m.Repaired),
-		RestartOut: spread(m.Restarted), Restarted: len(m.Restarted), Unprovoked: len(m.Unprovoked), OutAtEnd: m.Out, RuleChanges: m.Changes,
+		Planned:  len(w.Network.Services),
+		Restored: spread(append(make([]time.Duration, m.Bypassed), m.Waits...)), Bypassed: m.Bypassed, Rerouted: spread(m.Waits), Unbypassed: len(m.Waits),
+		CutToPath: spread(m.Mended), Mended: len(m.Mended), Repaired: len(m.Repaired), RestartOut: spread(m.Restarted), Restarted: len(m.Restarted),
+		Unprovoked: len(m.Unprovoked), FirstUnprovoked: m.Unprovoked[:min(len(m.Unprovoked), 10)], Overtaken: m.Overtaken,
+		RuleChanges: m.Changes, ChangesPerUpdate: float64(m.StormChanges) / float64(max(1, r.Updates.Offered)),
+		OutAtEnd: m.Out, LeftOut: m.LeftOut, OffRoute: m.OffRoute, Protected: m.Protected, Unprotected: m.Unprotected,
 	}
-}
-
-func aboutRule(o *pb.Observation) bool {
-	return max(o.GetFlowSet().GetPriority(), o.GetFlowDelete().GetPriority()) >= rule.IngressPriority
+	if m.Settled != nil {
+		r.Services.SettledS = new(seconds(*m.Settled))
+	}
 }

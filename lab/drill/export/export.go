@@ -155,7 +155,7 @@ func (s source) writeFlows(ctx context.Context) error {
 	var readErr error
 	err := netfile.WriteTable(filepath.Join(s.dir, netfile.FlowsFile), flowColumns, func(t *netfile.TableWriter) {
 		_, readErr = s.AllFlows(ctx, func(sw string, f *client.Flow) error {
-			if f.Cookie&rule.CookieMask != rule.Cookie {
+			if f.Cookie>>48 != rule.Cookie>>48 {
 				t.Row(sw, netfile.FormatUint(f.Priority), f.Prefix, f.OutPort)
 			}
 			return nil

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -198,7 +199,7 @@ func (d driver) Flows() iter.Seq[*pb.Flow] {
 		d.mu.Lock()
 		flows, rules := maps.Clone(d.flows), maps.Clone(d.rules)
 		d.mu.Unlock()
-		for _, f := range rules {
+		for _, f := range slices.AppendSeq(d.fixedFlows(), maps.Values(rules)) {
 			if !yield(f) {
 				return
 			}

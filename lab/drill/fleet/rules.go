@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -16,6 +17,9 @@ func (d driver) Install(set, remove []*pb.Flow) {
 	}
 	if d.rules == nil {
 		d.rules = map[string]*pb.Flow{}
+	}
+	if len(set)+len(remove) > 0 {
+		d.fleet.installs.Add(1)
 	}
 	tell := func(err error) {
 		if err != nil {
@@ -37,6 +41,15 @@ func (d driver) Install(set, remove []*pb.Flow) {
 	}
 }
 
+// fixedFlows are those by which a driver says that it fails over. No packet crosses a simulated switch,
+// so the failing over is done where the record is judged, in package convergence.
+func (d *device) fixedFlows() []*pb.Flow {
+	if !d.fleet.share.FailOver {
+		return nil
+	}
+	return []*pb.Flow{rule.BypassEnd(), rule.BypassStray()}
+}
+
 func (d *device) loseRules() {
 	for _, f := range d.rules {
 		d.count(f, -1)
@@ -46,7 +59,7 @@ func (d *device) loseRules() {
 
 // count keeps the number of rules that take unlabelled packets somewhere.
 func (d *device) count(f *pb.Flow, delta int64) {
-	if len(f.GetActions()) > 0 && f.GetMatch().GetLabel() == 0 {
+	if len(f.GetActions()) > 0 && len(f.GetMatch().GetPrefix()) > 0 {
 		d.fleet.carried.Add(delta)
 	}
 }

@@ -186,6 +186,7 @@ func (f *Folder) writeShares(w *workload.Workload, members [][]int, stagger time
 	shares := make([]*Share, len(f.Shares))
 	for i, place := range f.Shares {
 		shares[i] = &Share{Number: i, Place: place, RoundTrips: f.RoundTrips, SharedConnections: f.SharedConnections, Neighbours: map[int]Place{}}
+		shares[i].FailOver = len(w.Network.Services) > 0
 		shares[i].BootAfter = time.Duration(i) * stagger
 	}
 	deal(w, shares, members)

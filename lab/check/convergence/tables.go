@@ -1,0 +1,163 @@
+package convergence
+
+import (
+	"cmp"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// The forms of Cairn's flows, as docs/services.md gives them.
+const (
+	localTable, filterTable, protectionTable = 1, 250, 252
+)
+
+const never time.Duration = math.MinInt64
+
+// slot is what a flow applies to.
+type slot struct {
+	kind slotKind
+	id   uint64
+}
+
+type slotKind uint64
+
+const (
+	ofPrefix   slotKind = iota // by its number in tables.prefixes
+	ofLabel                    // a service's
+	ofRing                     // a bypass's label
+	ofDarkness                 // at a link
+	ofLastHop                  // of any bypass
+)
+
+type verb uint8
+
+const (
+	drop verb = iota
+	output
+	filter
+	deliver
+	unwrap
+)
+
+// action is what a flow does. The zero action drops, as a missing flow does.
+type action struct {
+	// label is pushed or set.
+	label uint64
+	link  int32
+	verb  verb
+	// ttl is what a protection sets, and lowers whether a bypass's rule counts its hop.
+	ttl    uint8
+	lowers bool
+}
+
+// entry is a slot that holds a flow, or that a packet has looked for.
+type entry struct {
+	action
+	// wiped is when a loss of power emptied it, unless it has been written since.
+	wiped    time.Duration
+	watchers watchers
+}
+
+type tables struct {
+	entries  []map[slot]*entry
+	prefixes map[string]uint64
+}
+
+func newTables(switches int) tables {
+	return tables{make([]map[slot]*entry, switches), map[string]uint64{}}
+}
+
+func (t *tables) entry(sw int, at slot) *entry {
+	e := t.entries[sw][at]
+	if e == nil {
+		if e = (&entry{wiped: never}); t.entries[sw] == nil {
+			t.entries[sw] = map[slot]*entry{}
+		}
+		t.entries[sw][at] = e
+	}
+	return e
+}
+
+func (t *tables) prefixSlot(prefix []byte) slot {
+	id, known := t.prefixes[string(prefix)]
+	if !known {
+		id = uint64(len(t.prefixes))
+		t.prefixes[string(prefix)] = id
+	}
+	return slot{ofPrefix, id}
+}
+
+// wipe empties a switch's table.
+func (r *replay) wipe(sw int) {
+	for _, e := range r.entries[sw] {
+		if e.action != (action{}) {
+			e.action, e.wiped = action{}, r.now
+			r.touch(&e.watchers)
+		}
+	}
+}
+
+// observe applies an observation, and reports whether it was of a rule that the controllers lay.
+func (r *replay) observe(sw int, o *pb.Observation) bool {
+	at, ours := r.slotOf(sw, cmp.Or(o.GetFlowSet(), o.GetFlowDelete()))
+	if !ours {
+		return false
+	}
+	e, next := r.entry(sw, at), r.actionOf(sw, o.GetFlowSet())
+	if e.wiped = never; e.action != next {
+		e.action = next
+		r.touch(&e.watchers)
+	}
+	if next == (action{}) && len(e.watchers) == 0 {
+		delete(r.entries[sw], at)
+	}
+	return at.kind != ofLastHop
+}
+
+// slotOf goes by table and priority, since the report of a removal has no cookie.
+func (r *replay) slotOf(sw int, f *pb.Flow) (slot, bool) {
+	switch priority, match := f.GetPriority(), f.GetMatch(); {
+	case f.GetTable() == protectionTable:
+		link, wired := r.linkAt(sw, match.GetInPort())
+		return slot{ofDarkness, uint64(link)}, wired
+	case f.GetTable() != 0:
+	case priority >= 60000 && priority <= 60128:
+		return r.prefixSlot(match.GetPrefix()), true
+	case priority == 60200:
+		return slot{ofLabel, match.GetLabel()}, true
+	case priority == 60300:
+		return slot{ofRing, match.GetLabel()}, true
+	case priority == 60301:
+		return slot{kind: ofLastHop}, true
+	}
+	return slot{}, false
+}
+
+func (r *replay) actionOf(sw int, f *pb.Flow) (a action) {
+	for _, step := range f.GetActions() {
+		a.label |= step.GetPushLabel() | step.GetSetLabel()
+		ttl, setsTTL := strings.CutPrefix(step.GetOther(), "set_mpls_ttl:")
+		switch {
+		case step.GetOutput() != "":
+			if link, wired := r.linkAt(sw, step.GetOutput()); wired {
+				a.verb, a.link = output, int32(link)
+			}
+		case step.GetGotoTable() == filterTable:
+			a.verb = filter
+		case step.GetGotoTable() == localTable:
+			a.verb = deliver
+		case step.GetOther() == "look_again":
+			a.verb = unwrap
+		case step.GetOther() == "dec_mpls_ttl":
+			a.lowers = true
+		case setsTTL:
+			n, _ := strconv.ParseUint(ttl, 10, 8) // A packet with a TTL of 0 is lost.
+			a.ttl = uint8(n)
+		}
+	}
+	return a
+}
