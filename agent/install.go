@@ -21,7 +21,8 @@ type Installer interface {
 	// before those of set that overlap it are in: its packets would fall to flows that know of no policy.
 	//
 	// The driver tells of the result as of any other change, and only once the switch forwards by it,
-	// since the controllers take the report as leave to send traffic that way.
+	// since the controllers take the report as leave to send traffic that way. A change that it has not told of
+	// within 15 s counts as lost.
 	Install(set, remove []*pb.Flow)
 }
 
@@ -126,7 +127,9 @@ func (r *runner) install(now time.Time, d *pb.Decision) error {
 	}
 	change, err := r.decisions.Admit(a.config.Seals, m.Roster(), status.Switch, status.Saved.Boot, d)
 	if change != nil {
-		a.config.Installer.Install(change.Set, change.Remove)
+		if set := m.Admit(now, change); len(set)+len(change.Remove) > 0 {
+			a.config.Installer.Install(set, change.Remove)
+		}
 		m.Decided(now, d.Seal)
 	}
 	return err

@@ -106,7 +106,7 @@ func (c *checker) playReport(version uint64, e *logged) {
 			s := m.streams[r.Switch]
 			s.surveyed, sw.surveyedBy = true, r.Generation
 			m.streams[r.Switch] = s
-		case *pb.Observation_Heartbeat, *pb.Observation_PacedHeartbeat:
+		case *pb.Observation_Heartbeat, *pb.Observation_PacedHeartbeat, *pb.Observation_Acknowledged:
 		default:
 			blame(Evidence, "with an observation of no known kind")
 		}

@@ -206,6 +206,7 @@ type Observation struct {
 	//	*Observation_FlowDelete
 	//	*Observation_FlowsClear
 	//	*Observation_FlowsSurveyed
+	//	*Observation_Acknowledged
 	//	*Observation_PacedHeartbeat
 	//	*Observation_Heartbeat
 	Kind          isObservation_Kind `protobuf_oneof:"kind"`
@@ -304,6 +305,15 @@ func (x *Observation) GetFlowsSurveyed() *FlowsSurveyed {
 	return nil
 }
 
+func (x *Observation) GetAcknowledged() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Observation_Acknowledged); ok {
+			return x.Acknowledged
+		}
+	}
+	return 0
+}
+
 func (x *Observation) GetPacedHeartbeat() *Heartbeat {
 	if x != nil {
 		if x, ok := x.Kind.(*Observation_PacedHeartbeat); ok {
@@ -352,6 +362,12 @@ type Observation_FlowsSurveyed struct {
 	FlowsSurveyed *FlowsSurveyed `protobuf:"bytes,6,opt,name=flows_surveyed,json=flowsSurveyed,proto3,oneof"`
 }
 
+type Observation_Acknowledged struct {
+	// Answers the barrier of a RuleChange: each decision up to this block time
+	// has been reported, or will never be installed.
+	Acknowledged int64 `protobuf:"varint,9,opt,name=acknowledged,proto3,oneof"`
+}
+
 type Observation_PacedHeartbeat struct {
 	PacedHeartbeat *Heartbeat `protobuf:"bytes,14,opt,name=paced_heartbeat,json=pacedHeartbeat,proto3,oneof"`
 }
@@ -371,6 +387,8 @@ func (*Observation_FlowDelete) isObservation_Kind() {}
 func (*Observation_FlowsClear) isObservation_Kind() {}
 
 func (*Observation_FlowsSurveyed) isObservation_Kind() {}
+
+func (*Observation_Acknowledged) isObservation_Kind() {}
 
 func (*Observation_PacedHeartbeat) isObservation_Kind() {}
 
@@ -1182,7 +1200,7 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"\x04boot\x18\x03 \x01(\x04R\x04boot\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\"\n" +
-	"\fobservations\x18\x06 \x03(\fR\fobservations\"\xc5\x03\n" +
+	"\fobservations\x18\x06 \x03(\fR\fobservations\"\xeb\x03\n" +
 	"\vObservation\x12+\n" +
 	"\alink_up\x18\x01 \x01(\v2\x10.cairn.v1.LinkUpH\x00R\x06linkUp\x121\n" +
 	"\tport_down\x18\x02 \x01(\v2\x12.cairn.v1.PortDownH\x00R\bportDown\x12+\n" +
@@ -1191,7 +1209,8 @@ const file_cairn_v1_evidence_proto_rawDesc = "" +
 	"flowDelete\x127\n" +
 	"\vflows_clear\x18\x05 \x01(\v2\x14.cairn.v1.FlowsClearH\x00R\n" +
 	"flowsClear\x12@\n" +
-	"\x0eflows_surveyed\x18\x06 \x01(\v2\x17.cairn.v1.FlowsSurveyedH\x00R\rflowsSurveyed\x12>\n" +
+	"\x0eflows_surveyed\x18\x06 \x01(\v2\x17.cairn.v1.FlowsSurveyedH\x00R\rflowsSurveyed\x12$\n" +
+	"\facknowledged\x18\t \x01(\x03H\x00R\facknowledged\x12>\n" +
 	"\x0fpaced_heartbeat\x18\x0e \x01(\v2\x13.cairn.v1.HeartbeatH\x00R\x0epacedHeartbeat\x123\n" +
 	"\theartbeat\x18\x0f \x01(\v2\x13.cairn.v1.HeartbeatH\x00R\theartbeatB\x06\n" +
 	"\x04kind\"s\n" +
@@ -1312,6 +1331,7 @@ func file_cairn_v1_evidence_proto_init() {
 		(*Observation_FlowDelete)(nil),
 		(*Observation_FlowsClear)(nil),
 		(*Observation_FlowsSurveyed)(nil),
+		(*Observation_Acknowledged)(nil),
 		(*Observation_PacedHeartbeat)(nil),
 		(*Observation_Heartbeat)(nil),
 	}

@@ -117,7 +117,7 @@ func TestAServiceCrossesASwitchWhoseOwnFlowsFillTheView(t *testing.T) {
 	}
 	w.cut(w.linkAt("w", "e"))
 	w.outage(10 * time.Second)
-	known.Bug(t, "full-view-drops-service", "services that are still out after 10 s", w.out(), 1)
+	w.want("w m e", trace.Delivered)
 }
 
 // The services lose their only link for a moment. A path that has another way is mended in two rounds.

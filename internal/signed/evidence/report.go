@@ -69,6 +69,8 @@ type Report struct {
 	Links []Link
 	// Surveyed says that it holds a pb.FlowsSurveyed.
 	Surveyed bool
+	// Acknowledged is the latest barrier that it answers, or 0.
+	Acknowledged int64
 	// Heartbeat says that the report ends with a pb.Heartbeat, which does not count among its observations.
 	// Paced says that this is a paced_heartbeat. Only Rules1 heeds either.
 	Heartbeat, Paced bool
@@ -178,6 +180,9 @@ func (r *Report) check(index int, o *pb.Observation, p *parser) error {
 		return nil
 	case *pb.Observation_FlowsSurveyed:
 		r.Surveyed = true
+		return nil
+	case *pb.Observation_Acknowledged:
+		r.Acknowledged = max(r.Acknowledged, o.Acknowledged)
 		return nil
 	case *pb.Observation_Heartbeat, *pb.Observation_PacedHeartbeat:
 		_, r.Paced = o.(*pb.Observation_PacedHeartbeat)

@@ -3,6 +3,7 @@ package fact
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/crc32"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -17,6 +18,23 @@ const (
 	actionGotoTable
 	actionOther
 )
+
+// dateTag follows the actions of a flow that is Cairn's, and is followed by its date.
+const dateTag = 0x7f
+
+// Cairns reports whether a cookie is in the range that Cairn keeps for its own flows.
+func Cairns(cookie uint64) bool { return cookie>>48 == 0xca12 }
+
+// ReservedFlowBytes is the room past MaxFlowBytes that only Cairn's own flows may take.
+const ReservedFlowBytes = 16 << 20
+
+// AppendDate adds to a flow's record the time of the block that reports it.
+func AppendDate(record []byte, time int64) []byte {
+	return appendNumbers(record, dateTag, uint64(time))
+}
+
+// Fingerprint tells apart the records, without dates, that one key may have. It is never 0.
+func Fingerprint(record []byte) uint32 { return max(crc32.ChecksumIEEE(record), 1) }
 
 // AppendFlowKey appends the key of a flow that has passed evidence.CheckFlow: its
 // table, priority and prefix, and a hash of its other conditions if it has any.
@@ -71,9 +89,15 @@ func FlowPriority(key []byte) uint32 { return binary.BigEndian.Uint32(key[switch
 
 // DecodeFlow reads a flow's record. The flow always has a Match, whose prefix refers to key.
 func DecodeFlow(key, value []byte) (*pb.Flow, error) {
+	f, _, err := DecodeDatedFlow(key, value)
+	return f, err
+}
+
+// DecodeDatedFlow is DecodeFlow, and also returns the record's date, or 0 if it has none.
+func DecodeDatedFlow(key, value []byte) (_ *pb.Flow, date int64, _ error) {
 	const fixed = switchKeySize + 1 + 4
 	if _, part, _ := Owner(key); part != PartFlow || len(key) < fixed {
-		return nil, ErrRecord
+		return nil, 0, ErrRecord
 	}
 	k, d := decoder{rest: key[fixed:]}, decoder{rest: value}
 	f := &pb.Flow{Table: uint32(key[switchKeySize]), Priority: FlowPriority(key), Match: &pb.Match{}}
@@ -99,15 +123,18 @@ func DecodeFlow(key, value []byte) (*pb.Flow, error) {
 			a.Kind = &pb.Action_GotoTable{GotoTable: uint32(d.number())}
 		case actionOther:
 			a.Kind = &pb.Action_Other{Other: string(d.bytes())}
+		case dateTag:
+			date = int64(d.number())
+			continue
 		default:
-			return nil, ErrRecord
+			return nil, 0, ErrRecord
 		}
 		f.Actions = append(f.Actions, a)
 	}
 	if k.short || d.short {
-		return nil, ErrRecord
+		return nil, 0, ErrRecord
 	}
-	return f, nil
+	return f, date, nil
 }
 
 // FlowsOf asks for a page of a switch's flows, by rising table, priority and prefix.

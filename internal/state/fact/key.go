@@ -13,6 +13,7 @@ const (
 	areaConviction = 0x03
 	areaRollCall   = 0x04
 	areaAbsent     = 0x05
+	areaBarrier    = 0x08
 	areaSwitch     = 0x80
 
 	partStream = 0x00

@@ -32,6 +32,7 @@ func (ed *Editor) applyReport(e *evidence.Entry, time int64) error {
 	// Screening has made sure that only a boot changes the generation.
 	ed.setProgress(r.Switch, progress{r.Position, r.Generation, at.absent, at.contested, at.surveyed || r.Surveyed, time})
 	ed.hear(r, time)
+	ed.acknowledge(r, time)
 	if b := ed.writeSet; b != nil && len(b.tasks)+len(b.statements) >= maxWriteSet {
 		ed.flush()
 	}

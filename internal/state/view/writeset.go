@@ -285,7 +285,7 @@ func (w *writer) report(t *task) {
 		}
 	}
 	for i, o := range t.entry.Report.FlowChanges() {
-		if !w.changeFlows(o) && t.entry == w.last {
+		if !w.changeFlows(o, t.time) && t.entry == w.last {
 			w.fullFlows = append(w.fullFlows, i)
 		}
 	}
@@ -310,12 +310,16 @@ func (w *writer) hasRoomFor(port string) bool {
 	return planned || w.batch.Uncommitted().Count(merkle.Prefix(fact.AppendPortKey(nil, w.sw, ""))) < fact.MaxPorts
 }
 
-func (w *writer) changeFlows(o *pb.Observation) (applied bool) {
+func (w *writer) changeFlows(o *pb.Observation, time int64) (applied bool) {
 	count, size := w.batch.Uncommitted().Len(), w.batch.Uncommitted().Size()
 	switch kind := o.Kind.(type) {
 	case *pb.Observation_FlowSet:
 		key, value := fact.AppendFlowKey(w.key[:0], w.sw, kind.FlowSet), fact.AppendFlow(w.value[:0], kind.FlowSet)
-		if w.stream.FlowsFull() {
+		room := int64(fact.MaxFlowBytes)
+		if w.rules != evidence.Rules1 && fact.Cairns(kind.FlowSet.GetCookie()) {
+			value, room = fact.AppendDate(value, time), room+fact.ReservedFlowBytes
+		}
+		if w.stream.FlowBytes >= room {
 			if old, _ := w.batch.Get(key); len(value) > len(old) {
 				return false
 			}

@@ -1,6 +1,7 @@
 package reporter
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/evidence"
@@ -11,6 +12,8 @@ import (
 const (
 	// flowWindow is the part of the window that flows may fill. The rest is kept for links.
 	flowWindow = evidence.Window * 3 / 4
+	// expressWindow is how many more reports Cairn's own flows may take.
+	expressWindow = 2
 	// maxUnconfirmedFlows bounds the work that a link change may find ahead of it in the stream.
 	maxUnconfirmedFlows = 16 * evidence.MaxObservations
 	// maxQueuedDeletes bounds the queue, whose other changes are at most one for each flow in the table.
@@ -20,7 +23,11 @@ const (
 )
 
 // Flow is a well-formed flow, encoded as the view holds it, so that equal flows have equal bytes.
-type Flow struct{ key, value string }
+type Flow struct {
+	key, value string
+	// cairns says that it is one of Cairn's own, and not the operator's.
+	cairns bool
+}
 
 // NewFlow checks and encodes a flow.
 func NewFlow(f *pb.Flow) (Flow, error) {
@@ -33,7 +40,7 @@ func NewFlow(f *pb.Flow) (Flow, error) {
 func encodeFlow(f *pb.Flow) Flow {
 	key := fact.AppendFlowKey(make([]byte, 0, 96), 0, f)
 	both := string(fact.AppendFlow(key, f))
-	return Flow{both[:len(key)], both[len(key):]}
+	return Flow{both[:len(key)], both[len(key):], fact.Cairns(f.Cookie)}
 }
 
 // flowTable is the switch's flows, and the changes to them that are not signed yet.
@@ -41,15 +48,17 @@ type flowTable struct {
 	// entries is in no order, and index finds a flow in it by its key.
 	entries []flowEntry
 	index   map[string]int
-	// queue is oldest first, and queued finds a flow's change in it.
-	queue   []*flowChange
-	queued  map[string]*flowChange
-	deletes int
+	// The queues are oldest first, and queued finds a flow's change in them. Express has the changes of
+	// Cairn's own flows, which repairs wait for, and goes first.
+	queue, express []*flowChange
+	queued         map[string]*flowChange
+	deletes        int
 	// clear says that the next report must empty the certified table first.
 	clear bool
 	// unconfirmed counts the flow changes in the window.
 	unconfirmed int
 	listing     listing
+	installs    installs
 }
 
 type flowEntry struct {
@@ -59,16 +68,17 @@ type flowEntry struct {
 	listed, surveyed uint32
 }
 
-// flowChange is a flow to set or delete. One with no flow ends a survey, and carries its tags through the queue.
+// flowChange is a flow to set or delete. One with no flow answers a barrier, or ends a survey and carries its tags through the queue.
 type flowChange struct {
 	Flow
 	gone bool
 	// surveyed has the report say that the flows are a backup's no longer.
 	surveyed bool
+	barrier  int64
 	tags     []Tag
 }
 
-func (t *flowTable) idle() bool { return len(t.queue) == 0 && !t.clear }
+func (t *flowTable) idle() bool { return len(t.queue)+len(t.express) == 0 && !t.clear }
 
 // find returns a flow's entry, which is good until the table changes, or nil.
 func (t *flowTable) find(f Flow) *flowEntry {
@@ -114,6 +124,7 @@ func (m *Machine) SetFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
 	m.flows.listing.overtake(f)
 	m.setFlow(f, tag)
+	m.installed(f.key, f.value)
 }
 
 // DeleteFlow takes the removal of the flow with f's table, priority and match.
@@ -121,6 +132,7 @@ func (m *Machine) DeleteFlow(now time.Time, f Flow, tag Tag) {
 	m.now = now
 	m.flows.listing.overtake(f)
 	m.deleteFlow(f, tag)
+	m.installed(f.key, "")
 }
 
 func (m *Machine) setFlow(f Flow, tag Tag) {
@@ -134,6 +146,9 @@ func (m *Machine) setFlow(f Flow, tag Tag) {
 }
 
 func (m *Machine) deleteFlow(f Flow, tag Tag) {
+	if e := m.flows.find(f); e != nil {
+		f.cairns = e.cairns
+	}
 	if m.flows.remove(f) || tag != 0 {
 		m.queueFlow(f, true, tag)
 	}
@@ -148,7 +163,11 @@ func (m *Machine) queueFlow(f Flow, gone bool, tag Tag) {
 	c := t.queued[f.key]
 	if c == nil {
 		c = new(flowChange)
-		t.queued[f.key], t.queue = c, append(t.queue, c)
+		if t.queued[f.key] = c; f.cairns {
+			t.express = append(t.express, c)
+		} else {
+			t.queue = append(t.queue, c)
+		}
 	}
 	t.count(c, -1)
 	c.Flow, c.gone, c.tags = f, gone, appendTag(c.tags, tag)
@@ -167,10 +186,10 @@ func (t *flowTable) count(c *flowChange, delta int) {
 // forgetFlowChanges leaves the queue's work, and its tags, to the next survey.
 func (m *Machine) forgetFlowChanges() {
 	t := &m.flows
-	for _, c := range t.queue {
+	for _, c := range slices.Concat(t.express, t.queue) {
 		m.survey.tags = append(m.survey.tags, c.tags...)
 	}
-	t.queue, t.queued, t.deletes, t.clear = nil, map[string]*flowChange{}, 0, false
+	t.queue, t.express, t.queued, t.deletes, t.clear = nil, nil, map[string]*flowChange{}, 0, false
 }
 
 func (m *Machine) roomForFlows() bool {
@@ -178,8 +197,10 @@ func (m *Machine) roomForFlows() bool {
 }
 
 func (m *Machine) draftFlows(d *draft) {
-	t, window := &m.flows, m.stream.window
-	if t.idle() || !m.roomForFlows() {
+	t := &m.flows
+	bulk := m.roomForFlows()
+	express := len(m.stream.window) < flowWindow+expressWindow && (len(d.observations) == 0 || len(t.express) <= maxRiders)
+	if t.idle() || !express {
 		return
 	}
 	if t.clear {
@@ -188,9 +209,25 @@ func (m *Machine) draftFlows(d *draft) {
 		}
 		t.clear = false
 	}
-	for ; len(t.queue) > 0; t.queue = t.queue[1:] {
-		c := t.queue[0]
+	if t.express = m.draftChanges(d, t.express); bulk && len(t.express) == 0 {
+		t.queue = m.draftChanges(d, t.queue)
+	}
+	t.unconfirmed += d.flows
+	if t.idle() && d.flows > 1 {
+		// A map never shrinks, and a whole table has just passed through this one.
+		t.queue, t.express, t.queued = nil, nil, map[string]*flowChange{}
+	}
+}
+
+// draftChanges returns those that did not fit.
+func (m *Machine) draftChanges(d *draft, queue []*flowChange) []*flowChange {
+	t, window := &m.flows, m.stream.window
+	for ; len(queue) > 0; queue = queue[1:] {
+		c := queue[0]
 		if c.surveyed && !d.add(&pb.Observation{Kind: &pb.Observation_FlowsSurveyed{FlowsSurveyed: &pb.FlowsSurveyed{}}}) {
+			break
+		}
+		if c.barrier != 0 && !d.add(&pb.Observation{Kind: &pb.Observation_Acknowledged{Acknowledged: c.barrier}}) {
 			break
 		}
 		if c.key != "" {
@@ -203,7 +240,7 @@ func (m *Machine) draftFlows(d *draft) {
 			t.count(c, -1)
 			delete(t.queued, c.key)
 		}
-		switch t.queue[0] = nil; {
+		switch queue[0] = nil; {
 		case len(d.observations) > 0:
 			d.tags = append(d.tags, c.tags...)
 		case len(window) > 0:
@@ -213,11 +250,7 @@ func (m *Machine) draftFlows(d *draft) {
 			m.certifyFlows(c.tags)
 		}
 	}
-	t.unconfirmed += d.flows
-	if len(t.queue) == 0 && d.flows > 1 {
-		// A map never shrinks, and a whole table has just passed through this one.
-		t.queue, t.queued = nil, map[string]*flowChange{}
-	}
+	return queue
 }
 
 func (c *flowChange) observation() *pb.Observation {
