@@ -25,7 +25,7 @@ const (
 )
 
 // Gateway is the real gateway, but while its liar forges or gives bad routes, it withholds the
-// switches' true decisions, and pushes rules that take services round their firewalls.
+// switches' true decisions, and pushes rules that take services round their firewalls, and bypasses that loop.
 type Gateway struct {
 	*gateway.Gateway
 	liar    func() *Liar
@@ -80,26 +80,43 @@ func forgeSeal(signer cert.Signer, v *view.View, root ident.Hash) *pb.DecisionSe
 	return seal
 }
 
-// shortCuts puts services that a policy covers on their cheapest paths.
+// shortCuts puts services that a policy covers on their cheapest paths, and has the bypass of each one's first link loop.
 func (g *Gateway) shortCuts(v *view.View) map[ident.Switch]*pb.RuleChange {
 	changes, p, left := map[ident.Switch]*pb.RuleChange{}, v.Plan(), pushServices
+	set := func(sw ident.Switch, f *pb.Flow) {
+		if changes[sw] == nil {
+			changes[sw] = &pb.RuleChange{Boot: v.Position(sw).Boot}
+		}
+		changes[sw].Set = append(changes[sw].Set, f)
+	}
 	for _, s := range p.Services() {
 		if _, covered := g.routers.Graph(p).Policy(uint32(s.From), uint32(s.To)); !covered {
 			continue
 		}
 		path, _ := g.routers.At(v).Segment(uint32(s.From), uint32(s.To))
 		for i, r := range rulesAlong(p, s, path) {
-			sw := ident.Switch(path.Switches[i])
-			if changes[sw] == nil {
-				changes[sw] = &pb.RuleChange{Boot: v.Position(sw).Boot}
-			}
-			changes[sw].Set = append(changes[sw].Set, r.Flow())
+			set(ident.Switch(path.Switches[i]), r.Flow())
+		}
+		if len(path.Links) > 0 {
+			loopBypass(p, s.From, path.Links[0], set)
 		}
 		if left--; left == 0 {
 			break
 		}
 	}
 	return changes
+}
+
+// loopBypass protects a link by a tunnel that goes to and fro over another.
+func loopBypass(p *plan.Plan, head ident.Switch, link uint32, set func(ident.Switch, *pb.Flow)) {
+	for _, other := range p.LinksOf(head) {
+		if via := p.Link(other).From(head); other != link {
+			set(head, rule.Protection{Port: p.Link(link).From(head).Port, Via: via.Port, Ring: rule.MaxRing, Hops: rule.MaxHops}.Flow())
+			set(head, rule.Transit{Ring: rule.MaxRing, Port: via.Port, Head: head}.Flow())
+			set(via.Peer, rule.Transit{Ring: rule.MaxRing, Port: via.PeerPort, Head: head}.Flow())
+			return
+		}
+	}
 }
 
 func rulesAlong(p *plan.Plan, s plan.Service, path route.Route) (rules []rule.Rule) {

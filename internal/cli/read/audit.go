@@ -25,6 +25,10 @@ type auditReport struct {
 	Loops         int             `json:"loops"`
 	BlackHoles    int             `json:"black_holes"`
 	Findings      []findingReport `json:"findings"`
+	// Protections counts the bypasses of links that were followed.
+	Protections        int `json:"protections"`
+	UnreadyProtections int `json:"unready_protections"`
+	BrokenProtections  int `json:"broken_protections"`
 	// Unfiltered has the waypoints that have no filter.
 	Unfiltered []string `json:"unfiltered_waypoints"`
 	// Each caveat counts as unfollowed.
@@ -75,6 +79,7 @@ func (a app) audit() *cobra.Command {
 			tag: tagOf(asOf), Packets: coverage.Packets, Unfollowed: coverage.Unfollowed, Findings: tally.worst(),
 			Bypasses: tally.counts[trace.Bypass], Loops: tally.counts[trace.Loop], BlackHoles: tally.counts[trace.BlackHole],
 			MissingFences: tally.counts[trace.MissingFence],
+			Protections:   coverage.Protections, UnreadyProtections: coverage.Unready, BrokenProtections: tally.counts[trace.BrokenProtection],
 		}
 		if r.Unfiltered, _, err = c.Unfiltered(c.ctx, c.options...); err != nil {
 			return nil, err
@@ -94,12 +99,12 @@ func (a app) audit() *cobra.Command {
 type auditTally struct {
 	limit  uint
 	counts map[trace.Fault]int
-	kept   [8][]findingReport
+	kept   [10][]findingReport
 }
 
 func (t *auditTally) add(f trace.Finding) {
 	t.counts[f.Fault]++
-	rank := 2 * slices.Index([]trace.Fault{trace.Bypass, trace.MissingFence, trace.Loop, trace.BlackHole}, f.Fault)
+	rank := 2 * slices.Index([]trace.Fault{trace.Bypass, trace.MissingFence, trace.Loop, trace.BlackHole, trace.BrokenProtection}, f.Fault)
 	if f.Service == "" {
 		rank++
 	}
@@ -129,6 +134,9 @@ func printUnfiltered(p *printer, names []string, most int) {
 func (r auditReport) print(p *printer) {
 	r.tag.print(p)
 	p.line("%d packets followed: %d bypasses, %d loops, %d black holes, %d missing fences", r.Packets, r.Bypasses, r.Loops, r.BlackHoles, r.MissingFences)
+	if r.Protections > 0 {
+		p.line("%d protected ports: %d broken, %d not ready", r.Protections, r.BrokenProtections, r.UnreadyProtections)
+	}
 	if r.Unfollowed > 0 {
 		p.line("%d could not be followed to the end", r.Unfollowed)
 	}

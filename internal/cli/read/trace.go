@@ -21,7 +21,16 @@ type traceReport struct {
 	tag
 	Service string      `json:"service"`
 	Ways    []wayReport `json:"ways"`
+	// Protections is filled in on request.
+	Protections []standbyReport `json:"protections,omitempty"`
 	caveats
+}
+
+// standbyReport has no ways if the port has no protection.
+type standbyReport struct {
+	Switch string      `json:"switch"`
+	Port   string      `json:"port"`
+	Ways   []wayReport `json:"ways"`
 }
 
 type wayReport struct {
@@ -50,6 +59,8 @@ func (a app) trace() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&packet.Port, "in-port", "", "the `PORT` on which the packet comes in")
 	cmd.Flags().Uint64Var(&packet.Label, "label", 0, "the label that the packet bears")
+	cuts := cmd.Flags().StringArray("cut", nil, "suppose that the link at `SWITCH,PORT` has just failed; may be repeated")
+	protection := cmd.Flags().Bool("protection", false, "also follow the bypass of each link that a service's packet crosses")
 	return a.reading(cmd, func(c call) (report, error) {
 		p, asOf, err := c.holdPlan()
 		if err != nil {
@@ -60,10 +71,20 @@ func (a app) trace() *cobra.Command {
 			return nil, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age)
 		}
 		network := &lazyNetwork{Snapshot: trace.NewSnapshot(), call: c, read: map[string]bool{}}
+		for _, cut := range *cuts {
+			end, err := plannedEnd(p, cut)
+			if err != nil {
+				return nil, lookup.Tagged(err, asOf.Version, asOf.Stale, asOf.Age)
+			}
+			network.Cut(end)
+		}
 		service, _ := judge.Service(packet.Switch, packet.Dst)
 		r := traceReport{tag: tagOf(asOf), Service: service.Name}
 		for _, w := range trace.Follow(network, packet) {
 			r.Ways = append(r.Ways, describeWay(w, judge.FaultFrom(network, packet, w)))
+			if *protection {
+				r.addStandbys(trace.Standbys(network, packet, w))
+			}
 		}
 		if network.err != nil {
 			return nil, network.err
@@ -71,6 +92,29 @@ func (a app) trace() *cobra.Command {
 		r.note(asOf.Time, network.switches, network.links)
 		return r, nil
 	})
+}
+
+func plannedEnd(p *plan.Plan, text string) (end trace.End, err error) {
+	end.Switch, end.Port, _ = strings.Cut(text, ",")
+	sw, named := p.Named(end.Switch)
+	if _, planned := p.LinkAt(sw, end.Port); !named || !planned {
+		return end, fmt.Errorf("--cut takes the SWITCH,PORT of a planned link, not %.140q", text)
+	}
+	return end, nil
+}
+
+// addStandbys passes over those that an earlier way had too.
+func (r *traceReport) addStandbys(standbys []trace.Standby) {
+	for _, s := range standbys {
+		if slices.ContainsFunc(r.Protections, func(x standbyReport) bool { return x.Switch == s.Switch && x.Port == s.Port }) {
+			continue
+		}
+		ways := []wayReport{}
+		for _, w := range s.Ways {
+			ways = append(ways, describeWay(w, ""))
+		}
+		r.Protections = append(r.Protections, standbyReport{s.Switch, s.Port, ways})
+	}
 }
 
 // holdPlan reads the plan, and makes the call's later reads be of the same version.
@@ -157,6 +201,18 @@ func (r traceReport) print(p *printer) {
 		p.line("service %s", r.Service)
 	}
 	r.caveats.print(p)
+	if len(r.Protections) > 0 {
+		p.line("")
+		p.row("SWITCH", "PORT", "IF IT FAILS", "BY")
+	}
+	for _, s := range r.Protections {
+		if len(s.Ways) == 0 {
+			p.row(s.Switch, s.Port, "no protection", "-")
+		}
+		for _, w := range s.Ways {
+			p.row(s.Switch, s.Port, w.ending(), strings.Join(w.Path, " "))
+		}
+	}
 	for _, w := range r.Ways {
 		p.line("")
 		p.row("SWITCH", "IN", "TABLE", "PRIORITY", "MATCH", "ACTIONS")

@@ -29,6 +29,8 @@ type Coverage struct {
 	// outrank a fence, and the bypasses and gates that are faults only if a link that is down in the view
 	// carries packets or has a host in its place, or a table whose setting cannot be read passes its misses on.
 	Unfollowed int
+	// Protections counts the ports that services use and that have one, and Unready those whose bypass the controllers have yet to mend.
+	Protections, Unready int
 }
 
 // Audit sends packets from every switch, for each service that starts there and each entry that it has.
@@ -56,7 +58,7 @@ func Audit(p *plan.Plan, n *Snapshot, found func(Finding)) (total Coverage) {
 	}()
 	for done := range audited {
 		a := <-done
-		total = Coverage{total.Packets + a.Packets, total.Unfollowed + a.Unfollowed}
+		total = Coverage{total.Packets + a.Packets, total.Unfollowed + a.Unfollowed, total.Protections + a.Protections, total.Unready + a.Unready}
 		for _, f := range a.findings {
 			found(f)
 		}
@@ -75,6 +77,7 @@ func auditSwitch(judge *Judge, n Network, id ident.Switch) *auditor {
 		}
 	}
 	a.checkFence(id)
+	a.checkProtections(id)
 	return a
 }
 

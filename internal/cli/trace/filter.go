@@ -35,10 +35,10 @@ func (f *follower) fromFilter(steps []Step, at Step) {
 	f.look(steps, Step{End: at.End, wrapping: w, doubtful: at.doubtful, again: true})
 }
 
-// excludes reports whether an entry has a condition about the filter that a packet does not meet.
+// excludes reports whether an entry has a condition about the filter or a bypass that a packet does not meet.
 func (e *entry) excludes(at *Step) bool {
 	if e.other == "" {
-		return false
+		return e.isTunnels() && !at.inBypass()
 	}
 	for condition := range strings.SplitSeq(e.other, ",") {
 		if met, known := at.meets(condition); known && !met {
@@ -56,6 +56,10 @@ func (s *Step) meets(condition string) (met, known bool) {
 		return s.aside == 0, true
 	case rule.OverIPv4, rule.OverIPv6:
 		return len(s.labels) > 0 && rule.Label(top(s.labels)).IPv6() == (condition == rule.OverIPv6), true
+	case rule.InBypass:
+		return s.inBypass(), true
+	case rule.AtBypassEnd:
+		return s.inBypass() && s.hops == 1, !s.inBypass() || s.hops > 0
 	case rule.GivenBack:
 		return s.again && s.aside != 0, true
 	case rule.NotPassed:
@@ -66,5 +70,5 @@ func (s *Step) meets(condition string) (met, known bool) {
 
 // inspects reports whether a step lets its switch decide on the packet, as a rule that only sends it on does not.
 func (s *Step) inspects() bool {
-	return s.aside != 0 || s.table == 0 && (s.entry == nil || !s.entry.isRule())
+	return s.aside != 0 || s.table == 0 && !s.inBypass() && (s.entry == nil || !s.entry.isRule())
 }

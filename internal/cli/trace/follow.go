@@ -18,6 +18,8 @@ type follower struct {
 	Network
 	// auditing asks for each way once, whichever entries make it, and for what a link that is down would lead to.
 	auditing bool
+	// rejoinAt is the switch at which to stop following a packet that leaves its bypass there.
+	rejoinAt string
 	packet   Packet
 	ways     []Way
 	// ended holds the steps of all the ways, and current those of the one being followed.
@@ -81,7 +83,7 @@ func (f *follower) look(steps []Step, at Step) {
 			break
 		}
 		_, known := at.meets(e.other)
-		sure = sure || known || e.certain(top(at.labels))
+		sure = sure || known || e.certain(at.fenceLabel())
 		if f.auditing && slices.ContainsFunc(followed, e.actsAs) {
 			continue
 		}
@@ -138,6 +140,9 @@ func (f *follower) act(steps []Step) {
 	}
 	below := func() []uint64 { return slices.Clip(w.labels[:max(len(w.labels)-1, 0)]) }
 	for _, a := range at.entry.actions {
+		if !w.countHops(a) {
+			break
+		}
 		switch kind := a.Kind.(type) {
 		case *pb.Action_PushLabel:
 			w.labels = append(slices.Clip(w.labels), kind.PushLabel)
@@ -151,9 +156,12 @@ func (f *follower) act(steps []Step) {
 			if toAppliance {
 				break
 			}
-			if kind.Output != at.Port || at.entry.isRule() {
+			switch {
+			case at.entry.isRule(), at.entry.isTunnels():
+				f.forward(steps, kind.Output, w)
+			case kind.Output != at.Port:
 				f.send(steps, kind.Output, w)
-			} else if fate != Unknown {
+			case fate != Unknown:
 				fate = TurnedBack
 			}
 		default:
@@ -165,6 +173,10 @@ func (f *follower) act(steps []Step) {
 				toAppliance = true
 			case text == rule.FromFilter:
 				f.fromFilter(steps, at)
+			case text == rule.LookAgain && at.Switch == f.rejoinAt:
+				f.end(steps, Rejoined)
+			case text == rule.LookAgain:
+				f.look(steps, Step{End: at.End, wrapping: w, doubtful: at.doubtful, again: true})
 			case text == rule.ClearInPort:
 				at.Port = ""
 			case text == outputInPort && at.Port != "":

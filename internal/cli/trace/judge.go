@@ -19,6 +19,8 @@ const (
 	MissingFence Fault = "missing fence"
 	Loop         Fault = "loop"
 	BlackHole    Fault = "black hole"
+	// BrokenProtection is a port whose packets would go astray if it failed, for a cause that the controllers do not see.
+	BrokenProtection Fault = "broken protection"
 )
 
 // Judge holds ways against a plan.

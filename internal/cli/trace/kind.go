@@ -22,7 +22,7 @@ var everywhere = []kind{{prefix: netip.MustParsePrefix("0.0.0.0/0")}, {prefix: n
 // kinds returns what is sent to try an entry.
 func (e *entry) kinds() []kind {
 	switch ethType := e.ethType(); {
-	case e.table != 0, e.isAgents():
+	case e.table != 0, e.isAgents(), e.isTunnels():
 		return nil
 	case e.label != 0 && e.isRule(): // Only its service's packets bear that label.
 		return nil
@@ -87,7 +87,7 @@ func (o origin) parts(t *Table) iter.Seq[Packet] {
 // that it names stands for those that it does not.
 func (e *entry) frames() (frames []kind) {
 	switch ethType := e.ethType(); {
-	case e.isAgents(), rule.Label(e.label).Service() != 0:
+	case e.isAgents(), e.isTunnels(), rule.Label(e.label).Service() != 0:
 	case e.label != 0:
 		return []kind{{label: e.label, ethType: typeMPLS}}
 	case ethType != "" && !isIP(ethType):

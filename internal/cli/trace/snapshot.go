@@ -6,6 +6,7 @@ import "github.com/cairn-sdn/cairn/proto/pb"
 type Snapshot struct {
 	tables  map[string]*Table
 	outputs map[string]*details
+	hasCuts bool
 }
 
 type link struct {
@@ -14,7 +15,9 @@ type link struct {
 }
 
 // NewSnapshot returns a network with no flows or links.
-func NewSnapshot() *Snapshot { return &Snapshot{map[string]*Table{}, map[string]*details{}} }
+func NewSnapshot() *Snapshot {
+	return &Snapshot{tables: map[string]*Table{}, outputs: map[string]*details{}}
+}
 
 // AddLink adds a link. A port that is planned one way and cabled another keeps the link that is up.
 func (s *Snapshot) AddLink(l *pb.LinkInfo) {
@@ -39,5 +42,15 @@ func (s *Snapshot) Table(sw string) *Table {
 // Link implements Network.
 func (s *Snapshot) Link(sw, port string) (far End, up, ok bool) {
 	l, ok := s.Table(sw).links[port]
-	return l.far, l.up, ok
+	isCut := func(end End) bool { return s.tables[end.Switch] != nil && s.tables[end.Switch].cut[end.Port] }
+	return l.far, l.up && (!s.hasCuts || !isCut(End{sw, port}) && !isCut(l.far)), ok
+}
+
+// Cut supposes that the link at a port carries nothing.
+func (s *Snapshot) Cut(end End) {
+	t := s.Table(end.Switch)
+	if t.cut == nil {
+		t.cut = map[string]bool{}
+	}
+	t.cut[end.Port], s.hasCuts = true, true
 }

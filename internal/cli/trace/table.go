@@ -51,7 +51,8 @@ func (e *entry) isRule() bool { return e.cookie&rule.CookieMask == rule.Cookie }
 
 // actsAs reports whether a packet goes the same ways by either entry.
 func (e *entry) actsAs(other *entry) bool {
-	return e.isRule() == other.isRule() && slices.EqualFunc(e.actions, other.actions, func(a, b *pb.Action) bool { return proto.Equal(a, b) })
+	return e.isRule() == other.isRule() && e.isTunnels() == other.isTunnels() &&
+		slices.EqualFunc(e.actions, other.actions, func(a, b *pb.Action) bool { return proto.Equal(a, b) })
 }
 
 func (e *entry) flow() *pb.Flow {
@@ -65,6 +66,10 @@ type Table struct {
 	sorted  bool
 	// trapped says that the switch is a bridge with an agent, and fenced that it has some of a fence.
 	trapped, fenced bool
+	fence           rule.Fence
+	// protections is by port. Cut has the ports that are only supposed to have failed.
+	protections map[string]*entry
+	cut         map[string]bool
 	// filters says that the operator has a filter in the local table.
 	filters bool
 	// applianceIn is the port by which an appliance gives packets back.
@@ -101,6 +106,16 @@ func (t *Table) Add(f *pb.Flow) {
 			t.continues[f.Table] = &entry{e.key, e.priority, e.details}
 		}
 		return
+	}
+	if f.Table == rule.ProtectionTable && e.isTunnels() {
+		if t.protections == nil {
+			t.protections = map[string]*entry{}
+		}
+		t.protections[e.inPort] = &entry{e.key, e.priority, e.details}
+		return
+	}
+	if f.Cookie == rule.FenceCookie && m != nil {
+		t.fence.Count(f, +1)
 	}
 	t.filters = t.filters || f.Table == rule.LocalTable && rule.Filters(f)
 	if f.Cookie == rule.FilterCookie && e.other == rule.GivenBack {
@@ -173,7 +188,7 @@ func (t *Table) matching(at *Step, p *Packet) (found []*entry) {
 			}
 		}
 	}
-	if rule.Label(label).Service() != 0 && inPort != "" && !at.again {
+	if rule.Label(at.fenceLabel()).Service() != 0 && inPort != "" && !at.again {
 		if look(rule.AnyLabel, netip.Prefix{}); slices.ContainsFunc(found, (*entry).isGate) {
 			found = nil // The gate has the table look again, as if there were no fence.
 		}

@@ -72,6 +72,8 @@ const (
 	Looped    Fate = "loops"
 	// TurnedBack packets are lost, as a switch skips an output to the port that they came in by.
 	TurnedBack Fate = "lost by an output to its in-port"
+	// Rejoined is the fate of a [Standby] that works.
+	Rejoined Fate = "rejoins its path"
 	// Unknown is the fate of a packet that is left to an action that is only text, such as NORMAL, or
 	// that is past the limits of one trace.
 	Unknown Fate = "cannot be followed"
@@ -93,6 +95,8 @@ type Step struct {
 // wrapping is what the way so far has put round a packet, or taken off it.
 type wrapping struct {
 	labels []uint64
+	// hops is the TTL of the outermost, if it is known.
+	hops uint8
 	// aside is the label that a waypoint has taken off while its filter has the packet. Marked says that the
 	// destination address still holds a part of it.
 	aside  uint64
