@@ -87,7 +87,7 @@ func (m *model) switchEntries(sw uint32, ports []port) []entry {
 func (m *model) portValue(at port, s statement) []byte {
 	own := numbers(uint64(s.generation), s.boot, s.n, uint64(s.time))
 	if s.up == nil {
-		return append(own, 0)
+		return slices.Concat(own, numbers(0), s.flapsValue())
 	}
 	far := 1 - slices.Index(s.up.ends[:], at)
 	end, said := s.up.ends[far], s.up.counters[far]
@@ -95,7 +95,7 @@ func (m *model) portValue(at port, s statement) []byte {
 	if s.up.cost == 0 {
 		cost += 1 << 32
 	}
-	return slices.Concat(own, numbers(cost, uint64(end.sw), uint64(said.generation), said.boot, said.n), text(end.name))
+	return slices.Concat(own, numbers(cost, uint64(end.sw), uint64(said.generation), said.boot, said.n), text(end.name), s.flapsValue())
 }
 
 // flowFact returns the entry of a flow.

@@ -54,8 +54,9 @@ func (c counter) after(o counter) bool {
 // statement is a port's word: a "down" if up is nil.
 type statement struct {
 	counter
-	up   *linkUp
-	time int64
+	up    *linkUp
+	flaps flaps
+	time  int64
 }
 
 // linkUp is what both ends of a link signed.
@@ -139,7 +140,9 @@ func (m *model) state(at port, s statement) {
 	if !s.after(m.ports[at].counter) {
 		return
 	}
-	s.time = m.time
+	if s.time = m.time; m.newRules {
+		s.flaps = flapsAfter(m.ports[at], s)
+	}
 	m.ports[at] = s
 	if link, planned := m.plan.linkAt[at]; planned {
 		m.reprice(link)

@@ -72,6 +72,9 @@ func usability(l *client.Link) string {
 	if l.Unvouched {
 		return "unvouched: both ends are silent, so only routes with no other way use it"
 	}
+	if l.UnsteadyUntil != nil {
+		return "usable, but unsteady: it is flapping or lossy, so services keep off it where they can until " + when(l.UnsteadyUntil)
+	}
 	return "usable"
 }
 
@@ -117,7 +120,7 @@ type linksReport struct {
 func (a app) links() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "links",
-		Short: "List the links that are unvouched or not in use, the silent switches and the policies",
+		Short: "List the links that are unvouched, unsteady or not in use, the silent switches and the policies",
 		Args:  cobra.NoArgs,
 	}
 	all := cmd.Flags().Bool("all", false, "list the usable links too")
@@ -128,7 +131,7 @@ func (a app) links() *cobra.Command {
 		}
 		unusable := slices.DeleteFunc(slices.Clone(network.Links), (*client.Link).GetUsable)
 		r := linksReport{tagOf(asOf), len(network.Links), len(network.Links) - len(unusable), nil, []string{}, messages(network.Policies)}
-		r.Links = messages(slices.DeleteFunc(network.Links, func(l *client.Link) bool { return l.Usable && !l.Unvouched && !*all }))
+		r.Links = messages(slices.DeleteFunc(network.Links, func(l *client.Link) bool { return l.Usable && !l.Unvouched && l.UnsteadyUntil == nil && !*all }))
 		for _, sw := range network.Switches {
 			if sw.Silent {
 				r.Silent = append(r.Silent, sw.Name)

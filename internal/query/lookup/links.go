@@ -82,6 +82,9 @@ func (s source) describe(l *fact.Link) *pb.LinkInfo {
 		Cost: l.Cost(), PlanCost: status != fact.Down && l.A.PlanCost, Floor: l.Floor, Why: s.why(l),
 		Up: status != fact.Down, Usable: status == fact.Usable, Quarantined: status.Quarantined(),
 	}
+	if until := l.UnsteadyUntil(); info.Up && until > s.now {
+		info.UnsteadyUntil = timestamppb.New(time.UnixMicro(until))
+	}
 	for _, ends := range [...][2]*fact.Port{{&l.A, &l.B}, {&l.B, &l.A}} {
 		if up, down := ends[0], ends[1]; up.SaysUp() && !down.SaysUp() && up.Peer.Switch == down.Switch && up.Peer.Name == down.Name {
 			info.StillUpAt, info.DownSince = s.enrolment(up.Switch).Name, timestamppb.New(time.UnixMicro(down.Time))

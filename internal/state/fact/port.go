@@ -41,7 +41,8 @@ type Port struct {
 	PlanCost bool
 	Peer     End
 	// Time is that of the statement's block, in microseconds since 1970.
-	Time int64
+	Time  int64
+	Flaps Flaps
 }
 
 // SaysUp reports whether this end's statement is an "up". The other end may have moved on.
@@ -63,11 +64,16 @@ func (p *Port) Append(dst []byte) []byte {
 		cost |= planCostBit
 	}
 	dst = appendNumbers(dst, uint64(p.Generation), p.Boot, p.N, uint64(p.Time), cost)
-	if !p.SaysUp() {
-		return dst
+	if p.SaysUp() {
+		dst = appendNumbers(dst, uint64(p.Peer.Switch), uint64(p.Peer.Generation), p.Peer.Boot, p.Peer.N)
+		dst = appendText(dst, p.Peer.Name)
 	}
-	dst = appendNumbers(dst, uint64(p.Peer.Switch), uint64(p.Peer.Generation), p.Peer.Boot, p.Peer.N)
-	return appendText(dst, p.Peer.Name)
+	if p.Flaps.Falls > 0 {
+		if dst = appendNumbers(dst, uint64(p.Flaps.Falls)); p.SaysUp() {
+			dst = appendNumbers(dst, uint64(p.Time-p.Flaps.Rose))
+		}
+	}
+	return dst
 }
 
 // DecodePort reads a port's record.
@@ -90,6 +96,14 @@ func DecodePortOf(sw ident.Switch, name string, value []byte) (Port, error) {
 	cost := d.number()
 	if p.Cost, p.PlanCost = uint32(cost), cost&planCostBit != 0; p.SaysUp() {
 		p.Peer = End{Switch: ident.Switch(d.number()), Counter: counter(), Name: string(d.bytes())}
+	}
+	if len(d.rest) > 0 {
+		if p.Flaps.Falls = uint8(d.number()); p.Flaps.Falls == 0 || p.Flaps.Falls > maxFalls {
+			return p, ErrRecord
+		}
+		if p.SaysUp() {
+			p.Flaps.Rose = p.Time - int64(d.number())
+		}
 	}
 	return p, d.end()
 }

@@ -41,6 +41,7 @@ func (v *View) deriveLinks(workers int) *links {
 	switches := v.plan.NumSwitches()
 	usable := make([]uint32, v.plan.NumLinks())
 	quarantined := make([][]fact.Link, min(workers, 1+switches/switchesPerWorker))
+	holdKeys := make([][][]byte, len(quarantined))
 	var (
 		wg    sync.WaitGroup
 		taken atomic.Int64
@@ -49,7 +50,7 @@ func (v *View) deriveLinks(workers int) *links {
 		wg.Go(func() {
 			var ups []fact.Port
 			for end := int(taken.Add(switchesAtOnce)); end-switchesAtOnce < switches; end = int(taken.Add(switchesAtOnce)) {
-				ups = v.appendLowerUps(ups[:0], end-switchesAtOnce, min(end, switches))
+				ups, holdKeys[w] = v.scanPorts(ups[:0], holdKeys[w], end-switchesAtOnce, min(end, switches))
 				quarantined[w] = v.judgeUps(ups, usable, quarantined[w])
 			}
 		})
@@ -64,19 +65,26 @@ func (v *View) deriveLinks(workers int) *links {
 	for _, l := range slices.Concat(quarantined...) {
 		list.Put(portKey(l.A.End), portKey(l.B.End))
 	}
-	return &links{table.Table(), list.Commit(), nil}
+	holds := merkle.Tree{}.Edit()
+	for _, key := range slices.Concat(holdKeys...) {
+		holds.Put(key, []byte{})
+	}
+	return &links{table.Table(), list.Commit(), holds.Commit(), nil}
 }
 
-// appendLowerUps appends the ports of some switches that say that they are the lower end of a link.
-func (v *View) appendLowerUps(ups []fact.Port, from, to int) []fact.Port {
+// scanPorts appends the ports of some switches that say that they are the lower end of a link, and the keys of all their holds.
+func (v *View) scanPorts(ups []fact.Port, holdKeys [][]byte, from, to int) ([]fact.Port, [][]byte) {
 	for sw := ident.Switch(from); int(sw) < to; sw++ {
 		for p := range v.Ports(sw) {
 			if p.SaysUp() && p.Peer.Switch >= sw {
 				ups = append(ups, p)
 			}
+			if key := holdKey(&p); key != nil {
+				holdKeys = append(holdKeys, key)
+			}
 		}
 	}
-	return ups
+	return ups, holdKeys
 }
 
 // judgeUps sorts the ports' links into usable and quarantined.

@@ -16,9 +16,10 @@ type Editor struct {
 	// The state's time stays that of the view until Finish, which settles the drains that expired.
 	state
 	batch *merkle.Batch
-	// Both are nil in a replay that leaves the links to be derived afterwards.
+	// These three are nil in a replay that leaves the links to be derived afterwards.
 	costs       *costs.Editor
 	quarantine  *merkle.Batch
+	holds       *merkle.Batch
 	progressing column.Editor[progress]
 	writeSet    *writeSet
 	// last is the entry just applied, if it is a report.
@@ -34,7 +35,7 @@ func (v *View) Edit() *Editor { return v.edit(v.linked()) }
 func (v *View) edit(l *links) *Editor {
 	ed := &Editor{state: v.state, progressing: v.progress.edit(), batch: v.tree.Edit()}
 	if l != nil {
-		ed.costs, ed.quarantine = l.costs.Edit(), l.quarantine.Edit()
+		ed.costs, ed.quarantine, ed.holds = l.costs.Edit(), l.quarantine.Edit(), l.holds.Edit()
 		ed.saved = l.saved
 	}
 	return ed
@@ -98,7 +99,7 @@ func (ed *Editor) Finish(version uint64, time int64) *View {
 	ed.tree, ed.progress.Array = ed.batch.Commit(), ed.progressing.Finish()
 	v := &View{state: ed.state, version: version}
 	if ed.keepsLinks() {
-		v.links.Store(&links{ed.costs.Table(), ed.quarantine.Commit(), ed.saved})
+		v.links.Store(&links{ed.costs.Table(), ed.quarantine.Commit(), ed.holds.Commit(), ed.saved})
 	}
 	return v
 }

@@ -12,8 +12,9 @@ import (
 )
 
 // savedLinksFormat starts saved links. Each planned link's cost follows as a varint, and then the keys of
-// each quarantined link's two ports. It should change whenever the rule for a link's status does, or a start uses wrong ones until it has checked them.
-const savedLinksFormat = 2
+// each quarantined link's two ports, and
+// each hold's key with an empty one. It should change whenever the rule for a link's status does, or a start uses wrong ones until it has checked them.
+const savedLinksFormat = 3
 
 // SaveLinks encodes what DeriveLinks works out, or returns nil if that has not been done.
 func (v *View) SaveLinks() []byte {
@@ -25,8 +26,10 @@ func (v *View) SaveLinks() []byte {
 	for link := range uint32(l.costs.Len()) {
 		saved = binary.AppendUvarint(saved, uint64(l.costs.At(link)))
 	}
-	for low, high := range l.quarantine.Scan(merkle.Range{}) {
-		saved = protowire.AppendBytes(protowire.AppendBytes(saved, low), high)
+	for _, list := range [...]merkle.Tree{l.quarantine, l.holds} {
+		for key, value := range list.Scan(merkle.Range{}) {
+			saved = protowire.AppendBytes(protowire.AppendBytes(saved, key), value)
+		}
 	}
 	return saved
 }
@@ -39,7 +42,7 @@ func (v *View) RestoreLinks(saved []byte) {
 		return
 	}
 	saved = saved[1:]
-	table, list := costs.New(v.plan.NumLinks()).Edit(), merkle.Tree{}.Edit()
+	table, list, holds := costs.New(v.plan.NumLinks()).Edit(), merkle.Tree{}.Edit(), merkle.Tree{}.Edit()
 	for link := range uint32(v.plan.NumLinks()) {
 		cost, n := binary.Uvarint(saved)
 		if n <= 0 {
@@ -57,10 +60,14 @@ func (v *View) RestoreLinks(saved []byte) {
 			}
 			saved = saved[n:]
 		}
-		list.Put(ports[0], ports[1])
+		if len(ports[1]) == 0 {
+			holds.Put(ports[0], ports[1])
+		} else {
+			list.Put(ports[0], ports[1])
+		}
 	}
 	v.noteUnvouched(table)
-	v.links.Store(&links{table.Table(), list.Commit(), new(verdict)})
+	v.links.Store(&links{table.Table(), list.Commit(), holds.Commit(), new(verdict)})
 }
 
 // verdict is shared by all the views whose links go back to the same saved ones.
@@ -81,7 +88,7 @@ func (v *View) linksAtHand() *links {
 // checkLinks compares links that go back to saved ones with the tree. It takes one core, since nothing waits for it.
 func (v *View) checkLinks(l *links) {
 	truth := v.deriveLinks(1)
-	wrong := truth.quarantine.Root() != l.quarantine.Root()
+	wrong := truth.quarantine.Root() != l.quarantine.Root() || truth.holds.Root() != l.holds.Root()
 	for range costs.Diff(truth.costs, l.costs) {
 		wrong = true
 	}

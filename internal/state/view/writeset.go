@@ -301,6 +301,9 @@ func (w *writer) restate(s *statement) {
 	s.old = must(fact.DecodePortOf(w.sw, s.port.Name, old))
 	s.stored = s.port.Compare(s.old.Counter) > 0 && (s.old.Counter != fact.Counter{} || w.hasRoomFor(s.port.Name))
 	if s.stored {
+		if w.rules != evidence.Rules1 {
+			s.port.Follow(&s.old)
+		}
 		w.batch.Put(key, s.port.Append(w.value[:0]))
 	}
 }

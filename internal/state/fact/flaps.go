@@ -1,0 +1,61 @@
+package fact
+
+import "time"
+
+// Flap damping. A lossy link misses keep-alives now and then, so it shows as one that flaps.
+const (
+	// firstHold is how long a link is unsteady once it is back from its second fall.
+	firstHold = 12 * time.Second
+	// Each fall after patientFalls doubles the hold. A storm cuts few links so often.
+	patientFalls = 6
+	maxFalls     = patientFalls + 6
+	// A port that has been up for forgetAfter beyond its hold has a clean record.
+	forgetAfter = time.Minute
+	// A fall within bounce of coming up does not lengthen a hold, so that one bad second costs little.
+	bounce = time.Second
+)
+
+// Flaps is a port's recent history. It is zero if the port has not fallen lately.
+type Flaps struct {
+	// Falls counts the times that it went down.
+	Falls uint8
+	// Rose is the block time at which it came back, or 0 while it is down.
+	Rose int64
+}
+
+func (f Flaps) hold() time.Duration {
+	if f.Falls < 2 {
+		return 0
+	}
+	return firstHold << (max(f.Falls, patientFalls) - patientFalls)
+}
+
+// Until returns the block time at which the port is steady again, or 0 if it is down or has no hold.
+func (f Flaps) Until() int64 {
+	if f.Rose == 0 || f.hold() == 0 {
+		return 0
+	}
+	return f.Rose + f.hold().Microseconds()
+}
+
+// Follow gives a statement the history of the one that it replaces.
+func (p *Port) Follow(old *Port) {
+	f := old.Flaps
+	upFor := time.Duration(p.Time-f.Rose) * time.Microsecond
+	if old.SaysUp() && upFor >= f.hold()+forgetAfter {
+		f = Flaps{}
+	}
+	switch {
+	case old.SaysUp() && !p.SaysUp():
+		if f.Rose = 0; f.hold() == 0 || upFor >= bounce {
+			f.Falls = min(f.Falls+1, maxFalls)
+		}
+	case !old.SaysUp() && p.SaysUp() && f.Falls > 0:
+		f.Rose = p.Time
+	}
+	p.Flaps = f
+}
+
+// UnsteadyUntil returns the block time until which paths should keep off the link, because it flaps or
+// loses packets. It has no bearing on Status.
+func (l *Link) UnsteadyUntil() int64 { return max(l.A.Flaps.Until(), l.B.Flaps.Until()) }

@@ -1,0 +1,78 @@
+package view
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+)
+
+// The holds list each port that has one, in order of its end. A hold stays listed when it has ended, until
+// the port's record changes, so the list depends on the tree alone and time costs no work.
+
+func holdsFrom(time int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(time)) }
+
+// holdKey returns nil if the port has no hold.
+func holdKey(p *fact.Port) []byte {
+	until := p.Flaps.Until()
+	if until == 0 {
+		return nil
+	}
+	return append(binary.BigEndian.AppendUint32(holdsFrom(until), uint32(p.Switch)), p.Name...)
+}
+
+// rehold follows a port's record from one statement to the next.
+func (ed *Editor) rehold(old, next *fact.Port) {
+	if key := holdKey(old); key != nil {
+		ed.holds.Delete(key)
+	}
+	if key := holdKey(next); key != nil {
+		ed.holds.Put(key, []byte{})
+	}
+}
+
+func (v *View) heldLink(key []byte) (uint32, bool) {
+	return v.plan.LinkAt(ident.Switch(binary.BigEndian.Uint32(key[8:])), string(key[12:]))
+}
+
+// held yields the planned link at each port whose hold is in a range.
+func (v *View) held(r merkle.Range) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for key := range v.linked().holds.Scan(r) {
+			if link, planned := v.heldLink(key); planned && !yield(link) {
+				return
+			}
+		}
+	}
+}
+
+// IsUnsteady reports whether a planned link has flapped or lost packets so lately that paths should keep
+// off it while there is another way. Costs and routes take no notice.
+func (v *View) IsUnsteady(link uint32) bool {
+	if v.linked().holds.Len() == 0 {
+		return false
+	}
+	l := v.Link(link)
+	return l.UnsteadyUntil() > v.time
+}
+
+// Unsteady lists the unsteady links in order. Its cost follows their number.
+func (v *View) Unsteady() []uint32 {
+	return slices.Compact(slices.Sorted(v.held(merkle.Range{From: holdsFrom(v.time + 1)})))
+}
+
+// UnsteadyChanges yields each link that may be unsteady in only one of v and another view of the same wiring,
+// perhaps more than once. Its cost follows the changes.
+func (v *View) UnsteadyChanges(other *View) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for c := range merkle.Diff(other.linked().holds, v.linked().holds, merkle.Range{}) {
+			if link, planned := v.heldLink(c.Key); planned && !yield(link) {
+				return
+			}
+		}
+		v.held(merkle.Range{From: holdsFrom(min(v.time, other.time) + 1), To: holdsFrom(max(v.time, other.time) + 1)})(yield)
+	}
+}
