@@ -55,6 +55,9 @@ func (r *replay) watchBypasses() map[hop]*bypass {
 
 // shareRisk reports whether one accident would cut both links.
 func (f *fibres) shareRisk(a, b int) bool {
+	if x, y := f.network.Links[a].Ducts, f.network.Links[b].Ducts; x != "" && y != "" {
+		return x.Meets(y)
+	}
 	x, y := f.truth.Ends(a), f.truth.Ends(b)
 	return x == y || x == [2]int{y[1], y[0]}
 }
