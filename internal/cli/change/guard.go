@@ -55,7 +55,7 @@ func some(things []string, separator string) string {
 	return strings.Join(things, separator)
 }
 
-// CheckDrain objects to an on-call change whose drain ends a longer one early, or at any time leaves two
+// CheckDrain objects to an on-call change whose drain ends a longer one early, or at any time leaves a service or two
 // other switches with no route. It judges the planned links, and also those that are up: down has an end of each of the others.
 func CheckDrain(p *Proposal, now time.Time, down []netfile.Port) error {
 	edit, err := p.Change.Edit()

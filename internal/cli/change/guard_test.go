@@ -3,6 +3,7 @@ package change_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,7 @@ func TestADrainIsRefusedExactlyWhenTheRouterLosesRoutes(t *testing.T) {
 	for seed := range uint64(seeds) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		n := randomNetwork(r)
+		n.Services = nil
 		n.Switches[r.IntN(5)].Role = netfile.Firewall
 		n.Policies = []netfile.Policy{{FromRegion: n.Switches[0].Region, ToRegion: n.Switches[1].Region, Via: netfile.Firewall}}
 		base := must.Get(bootstrap.New(n, bootstrap.Options{Seed: 1, N: 4})).Plan
@@ -59,5 +61,33 @@ func TestADrainIsRefusedExactlyWhenTheRouterLosesRoutes(t *testing.T) {
 	}
 	if refused == 0 || refused == seeds {
 		t.Errorf("%d of %d drains were refused", refused, seeds)
+	}
+}
+
+func TestADrainIsRefusedExactlyWhenAServiceLosesItsRoute(t *testing.T) {
+	alone, spared := 0, 0
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		n := randomNetwork(r)
+		n.Switches[r.IntN(5)].Role = netfile.Firewall
+		n.Policies = []netfile.Policy{{FromRegion: n.Switches[0].Region, ToRegion: n.Switches[1].Region, Via: netfile.Firewall}}
+		n.Services = []netfile.Service{{Name: "pay", Prefix: netip.MustParsePrefix("10.0.0.0/8"), From: n.Switches[0].Name, To: n.Switches[r.IntN(5)].Name}}
+		base := must.Get(bootstrap.New(n, bootstrap.Options{Seed: 1, N: 4})).Plan
+		target := n.Links[r.IntN(len(n.Links))].Ends()[0]
+		if r.IntN(2) == 0 {
+			target.Name = ""
+		}
+		now := time.UnixMicro(base.Founded())
+		p := must.Get(change.Drain(base, now, target, time.Hour, ""))
+		lost, err := must.Get(change.EffectOf(p, now)).Services.Lost, change.CheckDrain(p, now, nil)
+		if named := change.IsObjection(err) && strings.Contains(err.Error(), "their traffic: pay"); named != (lost > 0) {
+			t.Fatalf("seed %d: draining %v loses %d services, and got %v", seed, target, lost, err)
+		}
+		if spared += 1 - lost; lost > 0 && !strings.Contains(err.Error(), "routes") {
+			alone++
+		}
+	}
+	if alone == 0 || spared == 0 {
+		t.Errorf("%d drains were refused for the service alone, and %d spared it", alone, spared)
 	}
 }

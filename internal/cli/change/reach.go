@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -18,15 +19,18 @@ type reach struct {
 	routes int
 	// stranded counts, for each policy, the connected pairs that lack a waypoint.
 	stranded map[plan.Policy]int
+	// partOf gives each unrevoked switch the roles in its part, and so tells the parts apart.
+	partOf []*map[plan.Role]bool
 }
 
 // reachOf does without the links that are out. If d drains a whole switch, that one is no end of a route.
 func reachOf(p *plan.Plan, out []bool, d plan.Drain) reach {
-	r := reach{plan: p, stranded: map[plan.Policy]int{}}
+	r := reach{plan: p, stranded: map[plan.Policy]int{}, partOf: make([]*map[plan.Role]bool, p.NumSwitches())}
 	for _, part := range connectedParts(p, func(id uint32) bool { return !out[id] }) {
 		roles, regions := map[plan.Role]bool{}, map[string]int{}
 		var ends []ident.Switch
 		for _, sw := range part {
+			r.partOf[sw] = &roles
 			if roles[p.Switch(sw).Role] = true; sw != d.Switch || d.Port != "" {
 				ends = append(ends, sw)
 				regions[p.Switch(sw).Region]++
@@ -72,9 +76,38 @@ func connectedParts(p *plan.Plan, usable func(link uint32) bool) (parts [][]iden
 
 // lossTo says what is lost when some of r's links go, which leaves after.
 func (r reach) lossTo(after reach) error {
-	if after.routes == r.routes {
+	var losses []string
+	if after.routes != r.routes {
+		losses = append(losses, r.routesLostTo(after))
+	}
+	if names := r.servicesLostTo(after); len(names) > 0 {
+		losses = append(losses, "strand these services, and so drop their traffic: "+some(names, ", "))
+	}
+	if len(losses) == 0 {
 		return nil
 	}
+	return fmt.Errorf("the drain would %s", strings.Join(losses, "; and it would "))
+}
+
+func (r reach) servicesLostTo(after reach) (names []string) {
+	policies := map[[2]string]plan.Role{}
+	for _, p := range r.plan.Policies() {
+		policies[[2]string{p.FromRegion, p.ToRegion}] = p.Via
+	}
+	for _, s := range r.plan.Services() {
+		via, guarded := policies[[2]string{r.plan.Switch(s.From).Region, r.plan.Switch(s.To).Region}]
+		routed := func(in reach) bool {
+			part := in.partOf[s.From]
+			return part != nil && part == in.partOf[s.To] && (!guarded || (*part)[via])
+		}
+		if routed(r) && !routed(after) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+func (r reach) routesLostTo(after reach) string {
 	var causes []string
 	if names := cutOff(r.plan, r.parts, after.parts); len(names) > 0 {
 		causes = append(causes, fmt.Sprintf("it cuts %s off from the rest", some(names, " ")))
@@ -84,7 +117,7 @@ func (r reach) lossTo(after reach) error {
 			causes = append(causes, fmt.Sprintf("it leaves no %s in reach for the policy from %s to %s", policy.Via, policy.FromRegion, policy.ToRegion))
 		}
 	}
-	return fmt.Errorf("the drain would lose %d routes: %s", r.routes-after.routes, some(causes, ", and "))
+	return fmt.Sprintf("lose %d routes: %s", r.routes-after.routes, some(causes, ", and "))
 }
 
 // cutOff names, in p's order, the switches that are not in the largest piece of the part that they were in.

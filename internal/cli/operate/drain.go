@@ -22,7 +22,7 @@ func (connect Connect) drain() *cobra.Command {
 	}
 	length := cmd.Flags().Duration("for", 2*time.Hour, "how long the drain lasts, up to 720h; draining again extends it")
 	reason := cmd.Flags().String("reason", "", "a line of `TEXT` for those who wonder why")
-	overrule := forcing(cmd, "drain even if other switches lose their routes, a longer drain is cut short, or the clocks disagree")
+	overrule := forcing(cmd, "drain even if services or other switches lose their routes, a longer drain is cut short, or the clocks disagree")
 	draft := func(base *plan.Plan, now time.Time, target netfile.Port) (*change.Proposal, error) {
 		return change.Drain(base, now, target, *length, *reason)
 	}
