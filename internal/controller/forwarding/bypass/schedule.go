@@ -1,0 +1,82 @@
+package bypass
+
+import (
+	"iter"
+	"math/bits"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+)
+
+// Bypasses share rules, and the view does not say since when a rule has been unused. So two kinds of decision take turns in
+// block time: those that lead a protection to old rules, and those that remove rules. Neither is made until the switches
+// have acknowledged the end of the other's turn. So however late a switch is, the two never cross.
+const (
+	joinTime, sweepTime = int64(2560 * time.Millisecond / time.Microsecond), int64(1280 * time.Millisecond / time.Microsecond)
+	// A rule is young for this long after its report. No removal has been decided, so it may be used at any time.
+	youth = int64(3 * time.Second / time.Microsecond)
+)
+
+const (
+	// A backlog is worked at this many places in turn, so that what a round sends can be reported before a round comes back to it.
+	// That also holds work back while the switches do not keep up. Controllers that skip rounds come to some of the same places.
+	fronts = 8
+	// The places move after this many ticks, so that switches which take no rules hold nobody up.
+	frontTicks = 192
+	// maxMends bounds a round's rules for traffic that is being lost.
+	maxMends       = 8192
+	ticksPerSecond = 25
+	// A budget counts a change of a rule as this many looks at work that has to wait.
+	looksPerChange = 4
+)
+
+// schedule is what the time lets a round do.
+type schedule struct {
+	tick  uint64
+	storm bool
+	// sweeping says whose turn it is, and since when.
+	sweeping bool
+	since    int64
+	// The rules that the round may set for traffic that is not being lost, and those that it may remove.
+	mayLay, maySweep int
+	// left is what remains of the budget for the backlog in hand.
+	left int
+}
+
+func scheduleAt(v *view.View, tick uint64, storm bool) schedule {
+	s := schedule{tick: tick, storm: storm, since: v.Time() - v.Time()%(joinTime+sweepTime)}
+	if s.sweeping = v.Time() >= s.since+joinTime; s.sweeping {
+		s.since += joinTime
+	}
+	_, rate := v.Plan().Promise()
+	promised := max(rate, plan.DefaultRate) / ticksPerSecond
+	if s.mayLay, s.maySweep = 4*promised, 4*promised; storm {
+		s.mayLay, s.maySweep = promised/4, promised/2
+	}
+	return s
+}
+
+// take yields a backlog's members, which are below size, from the round's place on, until a budget of changes is spent.
+// In a storm it stops at the next place, since searches that find nothing may be many, and are free.
+func (s *schedule) take(backlog *bitset, size, budget int, all bool) iter.Seq[uint32] {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	place, _ := bits.Mul64(s.tick/frontTicks*goldenRatio+s.tick%fronts*(1<<64/fronts), uint64(size))
+	from, to := int(place), int(place)+size
+	if !all {
+		to = from + size/fronts + 1
+	}
+	s.left = budget * looksPerChange
+	return func(yield func(uint32) bool) {
+		for _, span := range [2][2]int{{from, min(to, size)}, {0, max(to-size, 0)}} {
+			for n := range backlog.between(uint32(span[0]), uint32(span[1])) {
+				if s.left <= 0 || !yield(n) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// spend must be called only for work that every controller would find, whatever it has cached.
+func (s *schedule) spend(changes int) { s.left -= max(1, changes*looksPerChange) }

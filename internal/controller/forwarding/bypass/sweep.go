@@ -1,0 +1,87 @@
+package bypass
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// linger is how long an unneeded protection stays after its port last changed: the services may be about to come back.
+const linger = int64(30 * time.Second / time.Microsecond)
+
+// sweepRings removes the transit rules that no protection leads to.
+func (r *round) sweepRings() {
+	unused := func(t *transit) bool { return t.users == 0 }
+	for label := range r.take(&r.spareRings, int(rule.MaxRing)+1, r.maySweep, true) {
+		ring, removed := r.rings[rule.Ring(label)], 0
+		if !slices.ContainsFunc(ring.rules, unused) {
+			r.spareRings.remove(label)
+			continue
+		}
+		if r.maySweepRing(ring) {
+			for _, t := range ring.rules {
+				if r.spare(t) {
+					r.remove(t.sw, t.Flow())
+					removed++
+				}
+			}
+		}
+		r.spend(removed)
+	}
+}
+
+// remove leaves out the flow's actions, which may be wrong.
+func (r *round) remove(sw ident.Switch, f *pb.Flow) {
+	f.Actions = nil
+	r.out.Remove(sw, f)
+}
+
+func (r *round) spare(t *transit) bool { return t.users == 0 && t.date+youth <= r.since }
+
+// maySweepRing reports whether a ring has spare rules, and nothing that is on its way can put them to use. A protection that
+// lacks a rule hides which others it needs.
+func (r *round) maySweepRing(ring *ring) bool {
+	if !slices.ContainsFunc(ring.rules, r.spare) || slices.ContainsFunc(ring.users, func(g *guard) bool { return !g.ends }) {
+		return false
+	}
+	awaited := 0
+	for _, t := range ring.rules {
+		if here, head := r.caughtUp(t.sw), r.caughtUp(t.Head); !here || !head {
+			awaited++
+		}
+	}
+	r.spend(awaited)
+	return awaited == 0
+}
+
+// caughtUp is acknowledged, but does not wait for a switch that has gone.
+func (r *round) caughtUp(sw ident.Switch) bool {
+	planned := r.plan.Switch(sw)
+	return planned == nil || planned.Revoked || r.view.Absent(sw) && !r.view.Restored(sw) || r.acknowledged(sw)
+}
+
+// sweepProtections removes those that no service needs.
+func (r *round) sweepProtections() {
+	for id := range r.take(&r.spareHolders, r.plan.NumSwitches(), r.mayLay, true) {
+		sw, some := ident.Switch(id), false
+		for _, port := range slices.Sorted(maps.Keys(r.holders[sw].protections)) {
+			if link, planned := r.plan.LinkAt(sw, port); planned && !r.unneeded(r.guards[r.arcFrom(sw, link)]) {
+				continue
+			}
+			protection, removed := r.holders[sw].protections[port], 0
+			if max(protection.date, r.view.Port(sw, port).Time)+linger <= r.view.Time() && !r.env.Deaf(sw) {
+				r.remove(sw, protection.Flow())
+				removed++
+			}
+			r.spend(removed)
+			some = true
+		}
+		if !some {
+			r.spareHolders.remove(id)
+		}
+	}
+}
