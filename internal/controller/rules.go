@@ -15,10 +15,10 @@ func (c *controller) newDispatcher() *dispatch.Dispatcher {
 	return dispatch.New(dispatch.Config{
 		Ring: c.ring, Routers: &c.routers, Signer: c.signer, Share: c.shareSeal, Decide: c.gateway.Decide, Sealed: c.decided.Add,
 		Offence: func(m ident.Member, err error) { c.tally.record(c.nameOf(m), err) },
-		Derived: func(took time.Duration, e forwarding.Exposure) {
+		Derived: func(took time.Duration, s forwarding.Summary) {
 			c.metrics.round.Observe(took.Seconds())
-			c.metrics.bypassing.Set(float64(e.Services))
-			c.metrics.wrongGates.Set(float64(e.Gates))
+			c.metrics.bypassing.Set(float64(s.Exposure.Services))
+			c.metrics.wrongGates.Set(float64(s.Exposure.Gates))
 		},
 	})
 }

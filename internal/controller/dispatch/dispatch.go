@@ -34,14 +34,15 @@ type Config struct {
 	Sealed func(time.Time, *decision.Set, *pb.DecisionSeal)
 	// Offence records a peer's bad input.
 	Offence func(ident.Member, error)
-	// Derived is told how long each round took, and what the switches have yet to enforce.
-	Derived func(time.Duration, forwarding.Exposure)
+	// Derived is told how long each round took, and how the services then stood.
+	Derived func(time.Duration, forwarding.Summary)
 }
 
 // Dispatcher is one controller's part in deciding rules.
 type Dispatcher struct {
-	config Config
-	wake   chan struct{}
+	config  Config
+	wake    chan struct{}
+	deriver forwarding.Deriver
 
 	mu sync.Mutex
 	// open holds this controller's newest unsealed rounds, and shares each peer's newest signatures.
@@ -54,18 +55,20 @@ func New(config Config) *Dispatcher {
 	return &Dispatcher{config: config, wake: make(chan struct{}, 1), shares: map[ident.Member][]*pb.DecisionSeal{}}
 }
 
+// Deriver returns the one that decides the rounds.
+func (d *Dispatcher) Deriver() *forwarding.Deriver { return &d.deriver }
+
 // Run works until ctx ends, and returns its error.
 func (d *Dispatcher) Run(ctx context.Context) error {
 	var sealing sync.WaitGroup
 	defer sealing.Wait()
 	sealing.Go(func() { d.seal(ctx) })
 
-	var deriver forwarding.Deriver
 	for done := uint64(0); ctx.Err() == nil; {
 		changed := d.config.Ring.Changed()
 		r, seen, ok := d.next(done)
 		if done = seen; ok {
-			d.derive(&deriver, r)
+			d.derive(r)
 			continue
 		}
 		select {
@@ -102,10 +105,10 @@ func (d *Dispatcher) next(done uint64) (best forwarding.Round, seen uint64, ok b
 	return best, latest.View.Version(), false
 }
 
-func (d *Dispatcher) derive(deriver *forwarding.Deriver, r forwarding.Round) {
+func (d *Dispatcher) derive(r forwarding.Round) {
 	router, began := d.config.Routers.At(r.View), time.Now()
-	defer func() { d.config.Derived(time.Since(began), deriver.Exposure()) }()
-	changes, roster := deriver.Derive(r, router), r.View.Plan().Roster()
+	defer func() { d.config.Derived(time.Since(began), d.deriver.Summary()) }()
+	changes, roster := d.deriver.Derive(r, router), r.View.Plan().Roster()
 	if len(changes) == 0 || roster.Member(d.config.Signer.ID) == nil {
 		return
 	}

@@ -1,87 +1,125 @@
 package forwarding
 
 import (
-	"cmp"
+	"iter"
+	"math/bits"
 	"slices"
 
-	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
-// agenda finds the planned services that a round may have work for, without a look at the rest.
+// agenda finds the services that a round may have work for, without a look at the rest.
 type agenda struct {
-	costs costs.Table
-	// byLink has the services whose path crosses each link, and byPhase those at each place in the cycle.
-	byLink  map[uint32][]*service
-	byPhase [][]*service
-	// flagged has every service that is not known to be at rest on a path that works.
-	flagged []*service
+	// unlawful has those with a rule that the plan forbids.
+	unlawful set[*service]
+	// A planned service is in one of these at most: if its path has stopped working, if it has had none, or if
+	// it works and rules have since been laid beside it.
+	broken, unlaid, moving queue
+	// untidy has those with spare rules or on a link that they should soon leave, and reviews all, by their numbers.
+	untidy  [tidyEvery]sorted
+	reviews [slowReviewEvery]sorted
+
+	// A service for which nothing can be done until a link returns is parked, and in no queue. That changes no decision.
+	// Its lot is that of the island with one of its ends, or else mainland.
+	islands  map[ident.Switch]*lot
+	mainland lot
+	floods   uint64
 }
 
-// reset starts again from a plan's services.
-func (a *agenda) reset(planned []*service, table costs.Table, cycle uint64) {
-	for _, s := range a.flagged {
-		s.flagged = false
+// file puts a service where rounds will find it.
+func (x *index) file(s *service) {
+	a, leaves := &x.agenda, false
+	a.unlawful.put(s, x.services[s.ID] == s && (!s.planned || x.forbidden(s) || x.suspect(s)))
+	switch {
+	case !s.planned || x.forbidden(s):
+		s.enqueue(nil)
+	case !s.works(0, len(s.path)):
+		s.enqueue(a.queueFor(s))
+	case s.spareLaid > s.laid:
+		s.enqueue(&a.moving)
+	default:
+		s.enqueue(nil)
+		s.route, s.routed, leaves = nil, 0, s.leaves()
 	}
-	*a = agenda{costs: table, byLink: map[uint32][]*service{}, byPhase: make([][]*service, cycle)}
-	for _, s := range planned {
-		phase := uint64(s.ID) % cycle
-		s.links, a.byPhase[phase] = nil, append(a.byPhase[phase], s)
-		a.flag(s)
+	a.untidy[s.ID%tidyEvery].put(s, s.planned && (leaves || s.hasSpare()))
+	x.recount(s)
+}
+
+// leaves reports whether a path is on a link that it should not wait for its review to leave.
+func (s *service) leaves() bool {
+	return slices.ContainsFunc(s.path, func(h hop) bool { return h.wire != nil && (h.wire.state == unattended || h.wire.state == mending) })
+}
+
+// queueFor tells a service that has had a path from a new one, whose oldest rule is the drop at its ingress.
+func (a *agenda) queueFor(s *service) *queue {
+	if len(s.path) > 1 || slices.ContainsFunc(s.rules, func(e entry) bool { return !s.entered() || e.date < s.laid }) {
+		return &a.broken
+	}
+	return &a.unlaid
+}
+
+// sorted is services by rising number.
+type sorted []*service
+
+func (l *sorted) put(s *service, in bool) {
+	switch i, found := slices.BinarySearchFunc(*l, s, byID); {
+	case in && !found:
+		*l = slices.Insert(*l, i, s)
+	case found && !in:
+		*l = slices.Delete(*l, i, i+1)
 	}
 }
 
-func (a *agenda) flag(s *service) {
-	if !s.flagged {
-		s.flagged, a.flagged = true, append(a.flagged, s)
+// queue holds services in the order of their first switches, so those that a round takes have switches in common.
+type queue struct {
+	byFirst map[ident.Switch]sorted
+	// used has a bit for each key of byFirst.
+	used []uint64
+}
+
+// enqueue moves a service to a queue, or to none.
+func (s *service) enqueue(q *queue) {
+	if s.parked = false; s.queue != q {
+		s.queue.put(s, false)
+		q.put(s, true)
+		s.queue = q
 	}
 }
 
-func (a *agenda) flagLink(link uint32) {
-	for _, s := range a.byLink[link] {
-		a.flag(s)
+func (q *queue) put(s *service, in bool) {
+	if q == nil {
+		return
+	}
+	if q.byFirst == nil {
+		q.byFirst = map[ident.Switch]sorted{}
+	}
+	word, bit, list := int(s.From/64), uint64(1)<<(s.From%64), q.byFirst[s.From]
+	q.used = append(q.used, make([]uint64, max(0, word+1-len(q.used)))...)
+	if list.put(s, in); len(list) > 0 {
+		q.byFirst[s.From], q.used[word] = list, q.used[word]|bit
+	} else {
+		q.used[word] &^= bit
+		delete(q.byFirst, s.From)
 	}
 }
 
-// followCosts flags the services that cross a link that has become unusable.
-func (a *agenda) followCosts(table costs.Table) {
-	for link := range costs.Diff(a.costs, table) {
-		if table.At(link) == costs.Unusable {
-			a.flagLink(link)
+// from yields all the services, starting at a share, in 65,536ths, of the way through a network and through each switch's services.
+func (q *queue) from(share uint16, switches int) iter.Seq[*service] {
+	return func(yield func(*service) bool) {
+		start := int(share) * switches >> 16
+		for _, span := range [...][2]int{{start, 64 * len(q.used)}, {0, min(start, 64*len(q.used))}} {
+			for sw := span[0]; sw < span[1] && len(q.byFirst) > 0; sw++ {
+				if word := q.used[sw/64] >> (sw % 64); word&1 == 0 {
+					sw += min(bits.TrailingZeros64(word), 64-sw%64) - 1
+					continue
+				}
+				list := q.byFirst[ident.Switch(sw)]
+				for i := range list {
+					if !yield(list[(i+int(share)*len(list)>>16)%len(list)]) {
+						return
+					}
+				}
+			}
 		}
 	}
-	a.costs = table
-}
-
-// moved takes in that a service's path was over the former links. A link may be in a path twice.
-func (a *agenda) moved(s *service, former []uint32) {
-	for _, link := range former {
-		if link == noLink || slices.Contains(s.links, link) {
-			continue
-		}
-		if a.byLink[link] = slices.DeleteFunc(a.byLink[link], func(o *service) bool { return o == s }); len(a.byLink[link]) == 0 {
-			delete(a.byLink, link)
-		}
-	}
-	for _, link := range s.links {
-		if link != noLink && !slices.Contains(former, link) {
-			a.byLink[link] = append(a.byLink[link], s)
-		}
-	}
-}
-
-// take returns the services that are flagged or have a chore in a round, in the plan's order. It
-// clears the flags.
-func (a *agenda) take(r Round) []*service {
-	for phase := range r.phasesWithChores() {
-		for _, s := range a.byPhase[phase] {
-			a.flag(s)
-		}
-	}
-	due := a.flagged
-	a.flagged = make([]*service, 0, len(due))
-	for _, s := range due {
-		s.flagged = false
-	}
-	slices.SortFunc(due, func(a, b *service) int { return cmp.Compare(a.place, b.place) })
-	return due
 }

@@ -11,54 +11,73 @@ import (
 const (
 	// maxFlows bounds one switch's change, which has to fit in a message.
 	maxFlows = 4096
-	// shareEvery is how often routine work goes along with urgent, which a switch may never report as done.
+	// shareEvery is how often less urgent work goes along with more urgent, which a switch may never report as done.
 	shareEvery = 8
 )
 
-// urgency sorts a switch's work.
+// urgency sorts a switch's work. It is sent only the most urgent that it has, since it may refuse a change as a whole,
+// and a small change comes sooner.
 type urgency int
 
 const (
-	// urgent work stops packets that must not pass. It only replaces and removes flows, which a full
-	// table allows, and is sent by itself, since a switch may refuse a change as a whole.
+	// urgent work stops packets that must not pass. It only replaces and removes flows, which a full table allows.
 	urgent urgency = iota
+	repair
 	routine
 )
 
-// step is a rule to set, or to remove.
+// step is a flow to set, or to remove.
 type step struct {
-	rule.Rule
+	flow   *pb.Flow
 	remove bool
+	// expect is the fingerprint of the flow that it replaces. An urgent step replaces any.
+	expect uint32
+}
+
+// orders is one switch's work.
+type orders struct {
+	steps   [routine + 1][]step
+	barrier int64
 }
 
 // changes gathers a round's result.
 type changes struct {
 	index    *index
-	bySwitch map[ident.Switch]*[routine + 1][]step
+	bySwitch map[ident.Switch]*orders
+	steps    int
 }
 
-func (c *changes) set(u urgency, service uint32, at place, action rule.Action) {
-	if at.Label != 0 && c.index.crowded(at.sw) {
-		if _, replaces := c.index.byID[service].rules[at]; !replaces {
-			return
-		}
+func (c *changes) of(sw ident.Switch) *orders {
+	o := c.bySwitch[sw]
+	if o == nil {
+		o = new(orders)
+		c.bySwitch[sw] = o
 	}
-	c.add(u, at.sw, step{Rule: rule.Rule{Service: service, Match: at.Match, Action: action}})
+	return o
 }
 
-func (c *changes) remove(u urgency, service uint32, at place) {
-	c.add(u, at.sw, step{rule.Rule{Service: service, Match: at.Match}, true})
+// set adds a rule, or puts it in the place of one. A switch that has anything else there by then skips the step.
+func (c *changes) set(u urgency, s *service, at place, action rule.Action, replaces *entry) {
+	next := step{flow: rule.Rule{Service: s.ID, Match: s.match(at), Action: action}.Flow()}
+	if replaces != nil {
+		next.expect = replaces.print
+	}
+	c.add(u, at.sw, next)
 }
 
-// add keeps all urgent work. Routine work that does not fit in one change waits for the switch's reports.
+// drop has an ingress rule drop, whatever it does by then.
+func (c *changes) drop(service uint32, at entrance) {
+	c.add(urgent, at.sw, step{flow: rule.Rule{Service: service, Match: rule.Match{Prefix: at.prefix}}.Flow()})
+}
+
+func (c *changes) remove(u urgency, service uint32, sw ident.Switch, match rule.Match) {
+	c.add(u, sw, step{flow: rule.Rule{Service: service, Match: match}.Flow(), remove: true})
+}
+
+// add keeps all urgent work. Any other that does not fit in one change waits for the switch's reports.
 func (c *changes) add(u urgency, sw ident.Switch, s step) {
-	if c.index.restored(sw) {
-		return
-	}
-	if c.bySwitch[sw] == nil {
-		c.bySwitch[sw] = new([routine + 1][]step)
-	}
-	if steps := &c.bySwitch[sw][u]; u == urgent || len(*steps) < maxFlows {
+	c.steps++
+	if steps := &c.of(sw).steps[u]; u == urgent || len(*steps) < maxFlows {
 		*steps = append(*steps, s)
 	}
 }
@@ -74,20 +93,28 @@ func page(steps []step, turn uint64) []step {
 	return slices.Concat(steps[from:], steps[:from])[:maxFlows]
 }
 
-// decide returns what each switch is sent in a round.
+// decide returns what each switch is sent in a round. A restored one is sent nothing.
 func (c *changes) decide(r Round) map[ident.Switch]*pb.RuleChange {
 	decided := make(map[ident.Switch]*pb.RuleChange, len(c.bySwitch))
-	for sw, work := range c.bySwitch {
-		steps := page(work[urgent], r.Tick+uint64(sw)) // Any one hop stops a path, so they start at different pages.
-		if len(steps) == 0 || r.Tick%shareEvery == 0 && len(steps)+len(work[routine]) <= maxFlows {
-			steps = append(steps, work[routine]...)
+	for sw, o := range c.bySwitch {
+		forced := page(o.steps[urgent], r.Tick+uint64(sw)) // Any one hop stops a path, so they start at different pages.
+		var others []step
+		for _, steps := range o.steps[repair:] {
+			if taken := len(forced) + len(others); taken == 0 {
+				others = steps
+			} else if r.Tick%shareEvery == 0 && taken+len(steps) <= maxFlows {
+				others = append(others, steps...)
+			}
 		}
-		change := &pb.RuleChange{Boot: r.View.Position(sw).Boot}
-		for _, s := range steps {
+		if c.index.restored(sw) || len(forced)+len(others) == 0 && o.barrier == 0 {
+			continue
+		}
+		change := &pb.RuleChange{Boot: r.View.Position(sw).Boot, Barrier: o.barrier}
+		for i, s := range append(others, forced...) {
 			if s.remove {
-				change.Remove = append(change.Remove, s.Flow())
-			} else {
-				change.Set = append(change.Set, s.Flow())
+				change.Remove = append(change.Remove, s.flow)
+			} else if change.Set = append(change.Set, s.flow); i < len(others) {
+				change.Expect = append(change.Expect, s.expect)
 			}
 		}
 		decided[sw] = change

@@ -4,9 +4,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/state/plan"
-	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 )
 
@@ -18,14 +15,14 @@ const (
 	// maxTicks bounds the ticks that one round makes up for. They outlast the 250 ms between an idle cluster's versions.
 	maxTicks = 8
 
-	// A cycle has at least minCycle ticks, and more if over reviewsPerTick would start in one.
-	minCycle, reviewsPerTick = 64, 20
-	// A move that starts at tick 0 may go on every followEvery ticks, up to lastFollow.
-	followEvery, lastFollow = 6, 18
-	// At the next tick, new labels change colour. A second later, the spare rules of the other colour
-	// are removed: no turn into them has been decided since, so none should be on its way.
-	recolour = lastFollow + 1
-	sweepAt  = recolour + 25
+	// These periods, in ticks, spread work over rounds. Nothing is safe or unsafe by them. They are odd, since
+	// controllers that are behind decide only every second, fourth or eighth round.
+	tidyEvery, reviewEvery, slowReviewEvery = 21, 63, 3 * reviewEvery
+	// idleEvery is the time between the rounds of a plan that has never had a service.
+	idleEvery = 64
+
+	// A storm is over stormPorts changes of ports in this second of block time and the two before.
+	stormPorts = 512
 )
 
 // Round is a version at which the controllers decide.
@@ -36,62 +33,48 @@ type Round struct {
 }
 
 // RoundAt returns the round of a version, if it is one, given the time of the version before. A plan that
-// has never had a service has one a cycle, for the rules that an earlier cluster may have left.
+// has never had a service has a few, for the rules that an earlier cluster may have left.
 func RoundAt(v *view.View, before int64) (Round, bool) {
 	tick, since := uint64(v.Time()/Tick.Microseconds()), uint64(before/Tick.Microseconds())
 	r := Round{v, max(since, tick-min(tick, maxTicks)), tick}
 	if !v.Plan().HadServices() {
-		return r, tick/minCycle > since/minCycle
+		return r, tick/idleEvery > since/idleEvery
 	}
 	return r, tick > since || v.Version()%everyVersions == 0
 }
 
-// thins reports whether it is time to remove rules from a switch that is over its limit.
-func (r Round) thins(sw ident.Switch) bool {
-	return !r.View.Plan().HadServices() || r.choresOf(uint32(sw)).sweep
-}
-
-// chores is what a round asks of a service whose path works.
-type chores struct{ review, follow, sweep bool }
-
-func (r Round) cycle() uint64 { return cycleOf(r.View.Plan()) }
-
-func cycleOf(p *plan.Plan) uint64 { return uint64(max(minCycle, len(p.Services())/reviewsPerTick)) }
-
-// colourOf returns the lowest bit of the labels that a service is given in this round.
-func (r Round) colourOf(service uint32) uint32 {
-	return uint32((r.Tick + uint64(service) + r.cycle() - recolour) / r.cycle() % 2)
-}
-
-// doomed reports whether a sweep is under a second away that takes a label, should it find it off the path.
-func (r Round) doomed(service uint32, l rule.Label) bool {
-	phase := (r.Tick + uint64(service)) % r.cycle()
-	return recolour <= phase && phase < sweepAt && colourOf(l) != r.colourOf(service)
-}
-
-// at returns c and the chores of a tick at that phase of a service's cycle.
-func (c chores) at(phase uint64) chores {
-	return chores{c.review || phase == 0, c.follow || phase <= lastFollow && phase%followEvery == 0, c.sweep || phase == sweepAt}
-}
-
-func (r Round) choresOf(service uint32) (c chores) {
-	cycle := r.cycle()
-	for tick := r.since + 1; tick <= r.Tick; tick++ {
-		c = c.at((tick + uint64(service)) % cycle)
-	}
-	return c
-}
-
-// phasesWithChores yields the numbers, modulo the cycle, of the services that have chores.
-func (r Round) phasesWithChores() iter.Seq[uint64] {
+// phases yields the round's ticks, modulo a period.
+func (r Round) phases(period uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		cycle := r.cycle()
 		for tick := r.since + 1; tick <= r.Tick; tick++ {
-			for phase := range uint64(sweepAt + 1) {
-				if (chores{}).at(phase) != (chores{}) && !yield((phase+cycle-tick%cycle)%cycle) {
-					return
-				}
+			if !yield(tick % period) {
+				return
 			}
 		}
 	}
+}
+
+// due reports whether the turn of a number, which comes once in a period, falls in the round.
+func (r Round) due(number uint32, period uint64) bool {
+	for phase := range r.phases(period) {
+		if phase == uint64(number)%period {
+			return true
+		}
+	}
+	return false
+}
+
+// weather counts the ports by the second of their newest statement.
+type weather map[int64]int
+
+func (w weather) count(at int64, delta int) {
+	second := at / time.Second.Microseconds()
+	if w[second] += delta; w[second] == 0 {
+		delete(w, second)
+	}
+}
+
+func (w weather) storm(now int64) bool {
+	second := now / time.Second.Microseconds()
+	return w[second]+w[second-1]+w[second-2] > stormPorts
 }

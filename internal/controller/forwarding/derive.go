@@ -1,8 +1,9 @@
 package forwarding
 
 import (
-	"net/netip"
+	"iter"
 	"slices"
+	"sync"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/route"
@@ -10,208 +11,196 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// One round takes on maxMends services whose path has broken, and maxStarts that have none, so that
-// adding thousands delays no repair. The rest wait for a later one. No withdrawal waits.
-const maxMends, maxStarts = 2048, 256
+// A round's work is counted in steps, which set or remove a rule. A service that gets any counts for visitWork more.
+// What is over these bounds waits for a later round. No withdrawal waits.
+const (
+	visitWork  = 2
+	repairWork = 16384
+	// Laying new services gives way to repairs, down to leastLayWork.
+	layWork, leastLayWork = 8192, 1024
+	moveWork              = 3072
+	// In a storm routes change faster than paths could follow them. So only these many are reviewed in a tick.
+	stormReviews = 4
+	// Past manyServices, each is reviewed less often.
+	manyServices = 20_000
 
-// maxRivals bounds the routes that are laid beside a repair.
-const maxRivals = 2
+	// Successive rounds start at one of arcs places in a long queue, so that a round does not repeat the one before.
+	// Those move every driftEvery ticks, so that services which make no progress cannot hold up the rest.
+	arcs, driftEvery = 9, 128
+)
 
-// Deriver decides rounds, in any order. Its zero value is ready for use, by one goroutine.
+// Deriver decides rounds, in any order. Its zero value is ready for use, and it is safe for concurrent use.
 type Deriver struct {
-	index    index
-	exposure exposure
-}
-
-// Derive returns the change for each switch that needs one. The router must be the round's.
-func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.RuleChange {
-	x := &d.index
-	x.advance(r.View)
-	w := &work{
-		Round: r, index: x, router: router, ways: map[gap]route.Route{}, doorless: map[ident.Switch][]netip.Prefix{},
-		out: changes{x, map[ident.Switch]*[routine + 1][]step{}},
-	}
-	due := x.agenda.take(r)
-	for _, s := range due {
-		w.follow(s)
-	}
-	d.exposure.survey(x, due)
-	var broken, pathless []*service
-	for _, s := range due {
-		works, evades := w.works(s, 0, len(s.path)), s.evades || w.spills(s)
-		if outlaws := !evades && w.removeOutlaws(s); outlaws || !works || s.oldDoors() {
-			x.agenda.flag(s)
-		}
-		if s.oldDoors() {
-			w.shutOldDoors(s)
-		}
-		switch {
-		case works:
-			w.maintain(s)
-		case evades:
-			w.withdraw(s)
-		case w.awaits(s):
-		case len(s.links) > 0:
-			broken = append(broken, s)
-		default:
-			pathless = append(pathless, s)
-		}
-	}
-	w.mendSome(broken, maxMends)
-	w.mendSome(pathless, maxStarts)
-	for _, s := range slices.Concat(broken, pathless) {
-		w.sweepIfDue(s)
-	}
-	w.clearStrays()
-	w.swapDoors()
-	for id := range ident.Switch(x.plan.NumSwitches()) {
-		if !x.switches[id].heeded && !x.plan.Switch(id).Revoked {
-			w.thin(id)
-		}
-	}
-	return w.out.decide(r)
+	mu    sync.Mutex
+	index index
 }
 
 // work is one round's derivation.
 type work struct {
 	Round
 	*index
-	router, gatedRouter *route.Router
-	ways                map[gap]route.Route
-	// doorless has the prefixes of the services that lack their first rule, by first switch.
-	doorless map[ident.Switch][]netip.Prefix
-	waiting  []oldDoor
-	out      changes
+	router *route.Router
+	now    int64
+	storm  bool
+	out    changes
+
+	ways map[gap]route.Route
+	// incumbents has the ingress rules that stay until their heirs' paths are ready, and entering the services whose own is seen to.
+	incumbents map[*service]*entry
+	entering   set[*service]
+	// parking has the services that leave their queues at the round's end.
+	parking map[*service]*lot
 }
 
-// follow brings a service's path up to date.
-func (w *work) follow(s *service) {
-	if s.stale {
-		former := slices.Clone(s.links)
-		s.walk(w.index)
-		w.agenda.moved(s, former)
+// Derive returns the change for each switch that needs one. The router must be the round's.
+func (d *Deriver) Derive(r Round, router *route.Router) map[ident.Switch]*pb.RuleChange {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	x, a := &d.index, &d.index.agenda
+	x.advance(r.View)
+	w := &work{
+		Round: r, index: x, router: router, now: r.View.Time(), storm: x.weather.storm(r.View.Time()),
+		out:  changes{index: x, bySwitch: map[ident.Switch]*orders{}},
+		ways: map[gap]route.Route{}, incumbents: map[*service]*entry{}, parking: map[*service]*lot{},
 	}
-	if len(s.path) == 0 {
-		w.doorless[s.From] = append(w.doorless[s.From], s.Prefix)
+	x.protect(r.Tick, &w.out)
+	x.settle()
+	w.enforce()
+	share := uint16(r.Tick%arcs<<16/arcs + r.Tick/driftEvery*40503) // 65,536 over the golden ratio
+	repairs := w.serve(a.broken.from(share, len(x.switches)), repairWork, w.mend)
+	w.serve(a.unlaid.from(share, len(x.switches)), max(leastLayWork, layWork-8*repairs), w.mend)
+	moves := w.serve(a.moving.from(share, len(x.switches)), moveWork, w.moveOn)
+	w.serve(w.untidy(), moveWork, w.tidy)
+	w.serve(w.reviewed(), moveWork-moves, w.move)
+	for s, l := range w.parking {
+		l.park(s)
 	}
+	return w.out.decide(r)
 }
 
-// works reports whether packets get from path[from] to path[to]. To be delivered, they must get to
-// one past the end.
-func (w *work) works(s *service, from, to int) bool {
-	if to == len(s.path) {
-		if to--; !s.arrives {
-			return false
-		}
-	}
-	return w.carriesAll(s, from, to)
-}
-
-func (w *work) carriesAll(s *service, from, to int) bool {
-	for i := from; i < to; i++ {
-		if !w.carries(s, i) {
-			return false
-		}
-	}
-	return true
-}
-
-// mayMove reports whether it is time to start on a move onto the route, or to go on with one.
-func (w *work) mayMove(s *service) bool {
-	c := w.choresOf(s.ID)
-	return c.review || c.follow && len(s.rules) > len(s.path)
-}
-
-func (w *work) maintain(s *service) {
-	if w.mayMove(s) {
-		w.steer(s, w.ontoRoute(s))
-	} else {
-		w.sweepIfDue(s)
-	}
-}
-
-// mendSome takes at most limit services, starting at another in each round.
-func (w *work) mendSome(services []*service, limit int) {
-	for i := range min(len(services), limit) {
-		w.mend(services[(w.View.Version()*uint64(limit)+uint64(i))%uint64(len(services))])
-	}
-}
-
-// mend drops a service's packets at its first switch unless it has a path to repair. A new service
-// starts so too: nothing is routed for a switch until it has shown that it installs rules.
-func (w *work) mend(s *service) {
-	if len(s.path) > 0 && w.repair(s) || s.drops() || w.leadsOutOfSight(s) {
-		return
-	}
-	w.out.set(routine, s.ID, s.door(), rule.Action{})
-}
-
-// repair takes the next step in getting a path to work, and reports whether there is a way to.
-func (w *work) repair(s *service) bool {
-	detours, ok := w.repairs(s)
-	if !ok {
-		return false
-	}
-	awaited := w.steer(s, detours)
-	if w.mayMove(s) {
-		w.layRivals(s, awaited)
-	}
-	return true
-}
-
-// repairs returns the detours that get a path to work, or false if there is no way to.
-func (w *work) repairs(s *service) ([]detour, bool) {
-	stops, ok := w.patched(s)
-	if !ok || slices.ContainsFunc(stops, func(at stop) bool { return w.deaf(s, at.sw) }) {
-		r, routed := w.routeFor(s, nil)
-		if !routed {
-			return nil, false
-		}
-		stops = w.stopsOf(s, r)
-	}
-	return w.roundGaps(s, stops), true
-}
-
-// layRivals lays routes that do without the switches that a repair waits for. The view does not show every
-// switch that takes no rules, as one whose table is full. Whichever way is ready first carries the packets.
-func (w *work) layRivals(s *service, awaited []ident.Switch) {
-	var shunned []uint32
-	for range maxRivals {
-		known := len(shunned)
-		for _, sw := range awaited {
-			if sw != s.From && sw != s.To {
-				shunned = append(shunned, uint32(sw))
+// serve visits services until their work has reached a bound, and returns that work.
+func (w *work) serve(services iter.Seq[*service], bound int, visit func(*service)) (done int) {
+	const together = 128
+	batch := make([]*service, 0, together)
+	flush := func() {
+		w.findRoutes(batch)
+		for _, s := range batch {
+			before := w.out.steps
+			if done >= bound {
+				break
+			}
+			if visit(s); w.out.steps > before {
+				done += w.out.steps - before + visitWork
 			}
 		}
-		if len(shunned) == known {
-			return
+		batch = batch[:0]
+	}
+	for s := range services {
+		if done >= bound {
+			break
 		}
-		r, ok := w.routeFor(s, shunned)
-		if !ok {
-			return
+		if batch = append(batch, s); len(batch) == together {
+			flush()
 		}
-		awaited = w.steer(s, w.roundGaps(s, w.stopsOf(s, r)))
+	}
+	flush()
+	return done
+}
+
+func (w *work) untidy() iter.Seq[*service] {
+	var due []*service
+	for phase := range w.phases(tidyEvery) {
+		due = append(due, w.agenda.untidy[phase]...)
+	}
+	return rotated(due, w.Tick/tidyEvery*moveWork/4, len(due))
+}
+
+// reviewed yields the services at rest whose paths are to be compared with their routes.
+func (w *work) reviewed() iter.Seq[*service] {
+	period, most := uint64(reviewEvery), 0
+	if len(w.byEntrance) > manyServices {
+		period = slowReviewEvery
+	}
+	var due []*service
+	for phase := range w.phases(period) {
+		for most += stormReviews; phase < slowReviewEvery; phase += period {
+			due = append(due, w.agenda.reviews[phase]...)
+		}
+	}
+	due = slices.DeleteFunc(due, func(s *service) bool { return s.queue != nil || !s.works(0, len(s.path)) || s.hasSpare() || s.leaves() })
+	if !w.storm {
+		most = len(due)
+	}
+	return rotated(due, w.Tick/period*stormReviews, most)
+}
+
+// rotated yields at most so many services, from a place in a list and round its end.
+func rotated(list []*service, start uint64, most int) iter.Seq[*service] {
+	if len(list) > 0 {
+		start %= uint64(len(list))
+		list = slices.Concat(list[start:], list[:start])
+	}
+	return slices.Values(list[:min(most, len(list))])
+}
+
+// mend works on a service whose packets do not arrive. A new one starts with a drop, which keeps its packets from flows
+// that know of no policy. So nothing is routed for a switch until it has shown that it installs rules.
+func (w *work) mend(s *service) {
+	u := repair
+	if s.queue == &w.agenda.unlaid {
+		u = routine
+	}
+	switch {
+	case w.entering.has(s) || w.awaits(s):
+	case !s.entered() && w.incumbents[s] == nil:
+		w.out.set(u, s, s.path[0].place, rule.Action{}, nil)
+	case w.repair(u, s) || w.leadsOutOfSight(s):
+	case s.drops() || w.stalls(s):
+		w.parking[s] = w.lotOf(s)
+	default:
+		w.out.set(u, s, s.path[0].place, rule.Action{}, s.path[0].rule)
 	}
 }
 
-// ontoRoute returns the detours that move a working path onto its route.
-func (w *work) ontoRoute(s *service) []detour {
+// stalls reports whether a path with no way round is stopped only by links that are down. It is left as it is: it
+// loses its packets there, and carries them again as soon as the links do.
+func (w *work) stalls(s *service) bool {
+	return !carryAll(s.path) && !slices.ContainsFunc(s.path, func(h hop) bool { return h.wire != nil && h.wire.withheld })
+}
+
+// moveOn goes on with a move whose rules have not expired.
+func (w *work) moveOn(s *service) {
+	if w.fresh(s.spareLaid, w.now) {
+		w.move(s)
+	}
+}
+
+func (w *work) tidy(s *service) {
+	moving := s.queue == &w.agenda.moving && w.fresh(s.spareLaid, w.now)
+	if waits := w.sweep(s); !waits && !moving && s.works(0, len(s.path)) && w.mayMove(s) {
+		w.move(s)
+	}
+}
+
+// mayMove gives the mending of a bypass its time, though the view may not show why that stalls. Other moves wait for a storm's end.
+func (w *work) mayMove(s *service) bool {
+	if !s.leaves() {
+		return !w.storm
+	}
+	since, dated := w.brokenSince(s)
+	return !dated || w.now-since > patience/2
+}
+
+// move takes the next step in moving a working path onto its route.
+func (w *work) move(s *service) {
+	if s.settled == w.era {
+		return
+	}
 	r, ok := w.routeFor(s, nil)
-	if !ok || s.crosses(r.Links) {
-		return nil
+	if ok && !s.crosses(r.Links) {
+		stops := w.stopsOf(s, r)
+		w.build(routine, s, s.fitted(stops, s.detours(stops)))
+	} else if !ok || s.crosses(s.route.Links) && !w.shaky(s.route.Links) {
+		s.settled, s.route, s.routed = w.era, nil, 0
 	}
-	stops := w.stopsOf(s, r)
-	return s.fitted(stops, w.detours(s, stops))
-}
-
-func (w *work) roundGaps(s *service, stops []stop) []detour {
-	return s.fitted(stops, slices.DeleteFunc(w.detours(s, stops), func(d detour) bool { return w.works(s, d.fork, d.join) }))
-}
-
-// steer builds detours, and returns the switches that it has work for.
-func (w *work) steer(s *service, detours []detour) (awaited []ident.Switch) {
-	for _, d := range detours {
-		awaited = append(awaited, s.build(d, w.colourOf(s.ID), &w.out)...)
-	}
-	return awaited
 }

@@ -1,9 +1,6 @@
 package forwarding
 
 import (
-	"encoding/binary"
-	"hash/crc32"
-	"iter"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
@@ -14,8 +11,8 @@ import (
 // rankGap is the fall in rank at each hop of a new path, which leaves room for detours.
 const rankGap = 1 << 12
 
-// maxSalts bounds the labels that are tried for a new rule before it takes a spare one's.
-const maxSalts = 4
+// maxSalts bounds the labels that are tried for a new rule.
+const maxSalts = 8
 
 // stop is a rule on a route. A route may stop at a switch again, but in another stage, as it does at its waypoint.
 type stop struct {
@@ -61,26 +58,17 @@ func (s *service) whole(stops []stop) []detour {
 }
 
 // detours cuts a route wherever it meets the path further on than it last did. Labels that name another waypoint never meet the path's.
-//
-// The sweep spares what a rule of the new colour leads to. A turn straight back into the path has no such rule, and
-// an earlier turn that the view has yet to show may leave its target to be swept. So until the sweep is past, such
-// a detour goes on for a stop.
-func (w *work) detours(s *service, stops []stop) []detour {
+func (s *service) detours(stops []stop) []detour {
 	via := waypointOf(stops)
 	if via != s.waypoint() {
 		return s.whole(stops)
 	}
-	var all []detour
+	all := make([]detour, 0, len(s.path))
 	start, fork := 0, 0
 	for i := 1; i < len(stops); i++ {
-		ahead := slices.IndexFunc(s.path[fork+1:], func(at place) bool { return at.sw == stops[i].sw && at.Label.Stage() == stops[i].stage })
-		if ahead < 0 {
-			continue
-		}
-		d := detour{stops[start:i], fork, fork + 1 + ahead, via}
-		straight := len(d.stops) == 1 && s.rules[s.path[fork]] != d.stops[0].action(s.end(d))
-		if !straight || !w.doomed(s.ID, s.end(d)) {
-			all, start, fork = append(all, d), i, d.join
+		if ahead := slices.IndexFunc(s.path[fork+1:], func(h hop) bool { return h.sw == stops[i].sw && h.label.Stage() == stops[i].stage }); ahead >= 0 {
+			all = append(all, detour{stops[start:i], fork, fork + 1 + ahead, via})
+			start, fork = i, fork+1+ahead
 		}
 	}
 	return append(all, detour{stops[start:], fork, len(s.path), via})
@@ -91,7 +79,7 @@ func (s *service) end(d detour) rule.Label {
 	if d.join == len(s.path) {
 		return 0
 	}
-	return s.path[d.join].Label
+	return s.path[d.join].label
 }
 
 // fall returns how far rank falls at each hop of a detour, or 0 if there is no room for it.
@@ -109,52 +97,78 @@ func (s *service) fitted(stops []stop, detours []detour) []detour {
 	return detours
 }
 
-// rulesOf yields a detour's rules, from its end back to the turn at its fork.
-func (s *service) rulesOf(d detour, colour uint32) iter.Seq2[place, rule.Action] {
-	return func(yield func(place, rule.Action) bool) {
+// build adds the rules that some detours lack, or if they lack none, turns their forks into them. It returns
+// the switches that it has work for.
+func (w *work) build(u urgency, s *service, detours []detour) (awaited []ident.Switch) {
+	turns := make([]rule.Action, len(detours))
+	for n, d := range detours {
 		next, rank, fall := s.end(d), s.end(d).Rank(), s.fall(d)
-		for i, stop := range slices.Backward(d.stops) {
-			action, at := stop.action(next), s.path[d.fork]
-			if rank += fall; i > 0 {
-				at = s.newPlace(stop, d.via, rank, colour, action)
+		for _, stop := range slices.Backward(d.stops[1:]) {
+			rank += fall
+			label := func(salt uint32) rule.Label { return d.via.Label(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt) }
+			var ready bool
+			if next, ready = w.lay(u, s, stop.sw, label, stop.action(next)); !ready {
+				awaited = append(awaited, stop.sw)
 			}
-			if !yield(at, action) {
-				return
+			if next == 0 {
+				return awaited
 			}
-			next = at.Label
 		}
+		turns[n] = d.stops[0].action(next)
 	}
-}
-
-// build adds the rules that a detour lacks, or if it lacks none, turns the fork into it. It returns the
-// switches that it has work for.
-func (s *service) build(d detour, colour uint32, out *changes) (awaited []ident.Switch) {
-	for at, action := range s.rulesOf(d, colour) {
-		if have, ok := s.rules[at]; (!ok || have != action) && (at != s.path[d.fork] || len(awaited) == 0) {
-			out.set(routine, s.ID, at, action)
-			awaited = append(awaited, at.sw)
+	if len(awaited) > 0 {
+		return awaited
+	}
+	if w.due(s.ID, tidyEvery) { // A full table may refuse the turns with the additions that they are sent with.
+		u = repair
+	}
+	for n, d := range slices.Backward(detours) {
+		fork := s.path[d.fork]
+		if fork.rule == nil { // No other turn may lead here yet.
+			w.out.set(u, s, fork.place, turns[n], w.incumbents[s])
+			return []ident.Switch{fork.sw}
+		}
+		if fork.rule.Action != turns[n] {
+			w.out.set(u, s, fork.place, turns[n], fork.rule)
+			awaited = append(awaited, fork.sw)
 		}
 	}
 	return awaited
 }
 
-// newPlace names a rule after what it does, so that the next round gives a detour the same labels.
-func (s *service) newPlace(stop stop, via rule.Waypoint, rank, colour uint32, action rule.Action) place {
-	salt := saltOf(action, colour)
-	for tries := uint32(0); ; tries++ {
-		at := place{stop.sw, rule.Match{Label: via.Label(s.ID, s.Prefix.Addr().Is6(), stop.stage, rank, salt+2*tries)}}
-		// A turn into a spare rule may be on its way, so that is left alone too, unless a switch claims to have
-		// every label. Ranks fall along the path, so at most one of its rules can be in the way.
-		if have, taken := s.rules[at]; !taken || have == action || tries >= maxSalts && !slices.Contains(s.path, at) {
-			return at
+// lay sees to it that a switch has a rule with some action. It returns the rule's label, or 0 if all are taken, and
+// whether traffic may be turned into it. A rule is named after what it does, so the next round gives a detour the same labels.
+func (w *work) lay(u urgency, s *service, sw ident.Switch, label func(salt uint32) rule.Label, action rule.Action) (_ rule.Label, ready bool) {
+	var free rule.Label
+	salt := saltOf(action)
+	for try := range uint32(maxSalts) {
+		at := place{sw, label(salt + try)}
+		switch e := s.find(at); {
+		case e == nil && free == 0 && at != s.last().place:
+			free = at.label
+		case e == nil || e.Action != action:
+		case w.fresh(e.date, w.now) || s.onPath(at):
+			return at.label, true
+		default:
+			if since, dated := w.brokenSince(s); dated {
+				return at.label, w.fresh(e.date, since) || w.acknowledged(sw, since)
+			}
+		}
+		if free != 0 && !s.hasSpare() {
+			break
 		}
 	}
+	if free != 0 && !w.crowded(sw) {
+		w.out.set(u, s, place{sw, free}, action, nil)
+	}
+	return free, false
 }
 
 // saltOf only spreads labels, and no rule is judged by it.
-func saltOf(action rule.Action, colour uint32) uint32 {
-	name := append(binary.BigEndian.AppendUint64(make([]byte, 0, 32), uint64(action.Next)), action.Port...)
-	return crc32.ChecksumIEEE(name)<<1 | colour
+func saltOf(action rule.Action) uint32 {
+	sum := uint64(action.Next)
+	for i := range len(action.Port) {
+		sum = sum*31 + uint64(action.Port[i])
+	}
+	return uint32(sum * 0x9e3779b97f4a7c15 >> 48)
 }
-
-func colourOf(l rule.Label) uint32 { return uint32(l % 2) }

@@ -1,41 +1,39 @@
 // Package forwarding turns the plan's services into changes of the switches' rules.
 //
-// What it decides is a function of a version and of the time of the version before: of the plan, the
-// usable links, and the flows that the switches have reported. A [Deriver] remembers only what it could
-// read again from the version, so a controller that has restarted, or skipped versions, agrees with
-// the rest.
+// What it decides is a function of a version and of the time of the version before. A [Deriver] remembers only what
+// it could read again from the version, so a controller that has restarted, or skipped versions, agrees with the rest.
 //
 // # Paths
 //
-// A service's path is whatever the certified rules say, followed from its first switch. When that does
-// not arrive over usable links, it is given the cheapest way round each gap, or failing that the route.
-// Where the old way and the new part and meet again, the new side is a detour: its rules are added
-// under labels of their own, and once the switches have reported them all, the one rule at the fork is
-// pointed at them. So a cut touches a few switches, not the whole path. Package rule says why every
-// mixture of old and new rules is safe.
+// A service's path is whatever the certified rules say, followed from its first switch. Where it and a better way part
+// and meet again, the new side is a detour: its rules are added under labels of their own, and once the switches have
+// reported them all, the one rule at the fork is turned into them. Package rule says why every mixture of old and new
+// rules is free of loops, and passes its waypoint.
 //
-// A repair that still waits at the start of the cycle is given rivals, which avoid the switches that it waits for.
+// A path is left alone while each of its links delivers, by itself or by its bypass. Otherwise it is repaired at once, by the
+// cheapest way round each gap, or failing that by its route. With no route it stays as it is, and costs nothing until a
+// link returns. A path that works is moved onto its route at its review. In a storm, few are reviewed.
 //
-// A link carries a service only if its far end has no fence, or reports a gate for it.
+// # Late decisions
 //
-// After a recovery, a switch's rules are unknown until it has been surveyed again. A path that leads to such a switch is left
-// alone, with all its spare rules, while the links so far carry it. No path turns into that switch.
+// A switch may take a decision at any later time, though never after a newer one. Three rules make that harmless.
+//
+//  1. A step names the rule that it replaces, and the agent skips it if it has another by then.
+//  2. Traffic is turned only into rules that are on the path, or that no sweep can have taken. The view dates each rule, and
+//     no sweep takes one within a window of its date. None is decided while a path is broken, so a repair may also use an
+//     older rule, once its switch has acknowledged the time of the break.
+//  3. A service's spare rules are swept once that window has closed after its last change, and each switch that could be
+//     turned into one has acknowledged the window's end. Then no such turn is on its way, and by 2 none will be decided.
 //
 // # Withdrawals
 //
 // Under a policy, every label of a path names the switch whose filter its packets pass. So one test serves for each
 // rule: it stays only while the switch that it names has the role. That needs no knowledge of the other switches, nor of
-// the plan that the rule was laid under, which a recovery may have lost. An earlier release's label under a policy fails it.
+// the plan that the rule was laid under, which a recovery may have lost.
 //
-// A path that fails the test, or is seen to evade its policy, is taken away at every hop at once. So are a first rule
-// that the plan has dropped, and a removed service's rules. A service that moves takes a new number, so its old rules are a
-// removed service's. A switch is sent such work by itself.
+// A path that fails the test, or is seen to evade its policy, is taken away at every hop at once, and none of the three
+// rules holds that up. So are an ingress rule that the plan has dropped, and a removed service's rules.
 //
-// # The cycle
-//
-// A broken path is mended at once. One that works is left alone but for a few moments in a cycle of
-// some seconds, which is kept by block time and staggered over the services. At its start the path
-// is moved onto the route, if that has become another. After the last chance to move, new labels change
-// colour, and a second later the rules of the old colour that are off the path are removed, but for a detour that
-// still waits for its turn. That damps flapping links, and bounds the routes computed.
+// After a recovery, a switch's rules are unknown until it has been surveyed again. A path that leads to such a switch is left
+// alone, with all its spare rules, while the links in sight carry it. No path turns into that switch.
 package forwarding

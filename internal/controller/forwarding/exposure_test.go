@@ -13,8 +13,8 @@ func TestAPolicyThatNoSwitchOfAPathHearsIsCountedUntilOneDoes(t *testing.T) {
 		expect := func(services int) {
 			t.Helper()
 			for range 2 * 64 {
-				if w.step(); w.deriver.Exposure() != (forwarding.Exposure{Services: services}) {
-					t.Fatalf("%s: %+v; want %d services", first, w.deriver.Exposure(), services)
+				if w.step(); w.deriver.Summary().Exposure != (forwarding.Exposure{Services: services}) {
+					t.Fatalf("%s: %+v; want %d services", first, w.deriver.Summary().Exposure, services)
 				}
 			}
 		}

@@ -66,16 +66,16 @@ func TestACutIsMendedByADetourOnceItIsReported(t *testing.T) {
 	w.checkSettled()
 }
 
-func TestWithNoFirewallInReachPacketsAreDropped(t *testing.T) {
+func TestWithNoFirewallInReachNoPacketArrives(t *testing.T) {
 	w := spur(t)
 	w.cut(w.linkAt("hub", "fw"))
-	w.step()
-	w.want("w", trace.Dropped)
-	w.settle()
-	w.checkSettled()
+	for range 3 * 64 {
+		if flows := w.step(); flows > 0 || w.out() != 1 {
+			t.Fatalf("%d rules change, and %d services are out", flows, w.out())
+		}
+	}
 	w.raise(w.linkAt("hub", "fw"), 0)
-	w.run(2)
-	w.want("w hub fw hub a e", trace.Delivered)
+	w.checkSettled()
 }
 
 func TestANewPolicyStopsTheOldPathAtOnce(t *testing.T) {

@@ -2,8 +2,12 @@ package forwarding
 
 import (
 	"maps"
+	"slices"
 
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/decision"
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/merkle"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
@@ -20,210 +24,348 @@ const flowsPerSwitch, flowsPerService = 1 << 14, 16
 // does. No port has that name, so a path ends there.
 var foreign = rule.Action{Port: "\x00"}
 
-// index is one version's services and certified rules, sorted by service.
-type index struct {
-	tree merkle.Tree
-	plan *plan.Plan
-	view *view.View
-	// recovery is the epoch that the newest recovery began, or 0.
-	recovery uint64
-	// planned is in the plan's order. byID and doors have the same services, by number and by first rule.
-	planned []*service
-	byID    map[uint32]*service
-	doors   map[place]*service
-	// strays has the rules of the services that the plan lacks.
-	strays   map[place]stray
-	switches []holder
-	names    names
-	agenda   agenda
+type set[T comparable] map[T]struct{}
+
+func (s *set[T]) has(item T) bool {
+	_, in := (*s)[item]
+	return in
 }
 
-type stray struct {
-	service uint32
-	action  rule.Action
+func (s *set[T]) put(item T, in bool) {
+	switch {
+	case !in:
+		delete(*s, item)
+	case *s == nil:
+		*s = set[T]{item: {}}
+	default:
+		(*s)[item] = struct{}{}
+	}
+}
+
+// index is one version's services and certified rules. It holds nothing that could not be read again from that version.
+type index struct {
+	view *view.View
+	plan *plan.Plan
+	// recovery is the epoch that the newest recovery began, or 0.
+	recovery uint64
+	// era rises whenever a route may have changed.
+	era uint64
+
+	services map[uint32]*service
+	catalogue
+	switches []holder
+	// heavy has the switches with so many flows that their limit may matter.
+	heavy    set[ident.Switch]
+	wires    wires
+	bypasses bypass.Planner
+	unsteady set[uint32]
+	weather  weather
+	agenda   agenda
+	summary  Summary
+
+	// These wait for the end of an advance.
+	touched  []*service
+	doubted  []*wire
+	refenced set[ident.Switch]
+	scratch  []hop
 }
 
 // holder is what the index knows of one switch.
 type holder struct {
 	// flows counts those under Cairn's cookies. The index holds them only while heeded is set.
-	flows  int
-	heeded bool
+	flows, wrongGates int
+	heeded            bool
+	// deaf says that it can be given no new rules.
+	deaf bool
+	// connected has an era in which it was on no island within each reach, and flood is the last search for one that met it.
+	connected [afar + 1]uint64
+	flood     uint64
 	rule.Fence
 }
 
-// advance moves to another version, at a cost that follows what differs.
+// report is one of Cairn's flows that has come, or with a delta of -1 gone.
+type report struct {
+	flow  *pb.Flow
+	date  int64
+	delta int
+}
+
+// advance moves to another version, at a cost that follows what differs. It leaves the services for settle to file.
 func (x *index) advance(v *view.View) {
-	if recovery := v.Plan().Roster().LastRecovery; recovery != x.recovery {
-		*x = index{recovery: recovery} // That is quicker than to forget each switch.
+	var was merkle.Tree
+	if recovery := v.Plan().Roster().LastRecovery; x.view == nil || recovery != x.recovery || v.Plan().NumSwitches() < len(x.switches) {
+		*x = index{recovery: recovery, services: map[uint32]*service{}, wires: wires{byEnd: map[end]*wire{}}, weather: weather{}}
+	} else {
+		was = x.view.Tree()
 	}
+	before := x.view
 	x.view = v
-	first := x.plan == nil
-	if p := v.Plan(); first || x.plan.Hash() != p.Hash() {
-		x.replan(p)
-		x.agenda.reset(x.planned, v.Costs(), cycleOf(p))
+	x.bypasses.Advance(v)
+	var recheck []ident.Switch
+	if before == nil || x.plan.Hash() != v.Plan().Hash() {
+		recheck = slices.AppendSeq(x.replan(was), maps.Keys(x.heavy))
 	}
-	x.agenda.followCosts(v.Costs())
-	spans := []merkle.Range{{}}
-	if first {
-		// Most of a tree is other flows, which would all differ.
-		spans = spans[:0]
-		for sw := range ident.Switch(len(x.switches)) {
-			spans = append(spans, ownKeys(sw))
+	if before == nil {
+		x.readAll()
+	} else {
+		x.readChanges(was)
+	}
+	x.followLinks(before)
+	for _, sw := range recheck {
+		x.take(sw, v.Tree(), nil)
+	}
+	for sw := range x.refenced {
+		x.refence(sw)
+	}
+	x.refenced = nil
+	for _, s := range x.touched {
+		x.follow(s)
+	}
+	for _, w := range x.wires.shifted {
+		if x.doubted = append(x.doubted, w); len(w.users) == 0 {
+			delete(x.wires.byEnd, w.end)
+		}
+		if w.planned {
+			x.bypasses.Carry(w.sw, w.link, len(w.users) > 0)
 		}
 	}
-	for _, span := range spans {
-		for change := range merkle.Diff(x.tree, v.Tree(), span) {
-			if sw, part, _ := fact.Owner(change.Key); part == fact.PartFlow {
-				x.count(sw, ours(change.Key, change.Old), -1)
-				x.count(sw, ours(change.Key, change.New), +1)
-			}
+	x.wires.shifted = nil
+}
+
+// settle files the services whose rules or links have changed.
+func (x *index) settle() {
+	for _, w := range x.doubted {
+		x.restate(w)
+	}
+	for _, s := range x.touched {
+		s.touched = false
+		x.file(s)
+	}
+	x.touched, x.doubted = nil, nil
+}
+
+func (x *index) touch(s *service) {
+	if !s.touched {
+		s.touched, s.settled, x.touched = true, 0, append(x.touched, s)
+	}
+}
+
+func (x *index) follow(s *service) {
+	if !s.planned {
+		x.guessEnds(s)
+	}
+	if x.walk(s); !s.planned && len(s.rules)+len(s.ingresses) == 0 {
+		delete(x.services, s.ID)
+	}
+}
+
+// readAll reads no more of a tree than it must. Most of it is other flows.
+func (x *index) readAll() {
+	for sw := range ident.Switch(len(x.switches)) {
+		for port := range x.view.Ports(sw) {
+			x.weather.count(port.Time, +1)
+		}
+		x.switches[sw].heeded = true
+		x.take(sw, merkle.Tree{}, ownFlows(x.view.Tree(), sw, +1))
+	}
+}
+
+func (x *index) readChanges(was merkle.Tree) {
+	var reports []report
+	at, begun := ident.Switch(0), false
+	for change := range merkle.Diff(was, x.view.Tree(), merkle.Range{From: fact.AppendStreamKey(nil, 0)}) {
+		sw, part, _ := fact.Owner(change.Key)
+		if begun && sw != at {
+			x.take(at, was, reports)
+			reports = reports[:0]
+		}
+		switch at, begun = sw, true; part {
+		case fact.PartFlow:
+			reports = appendOwn(appendOwn(reports, change.Key, change.Old, -1), change.Key, change.New, +1)
+		case fact.PartPort:
+			x.notePort(change.Key, change.Old, -1)
+			x.notePort(change.Key, change.New, +1)
+		case fact.PartStream:
 		}
 	}
-	x.tree = v.Tree()
-	for id := range x.switches {
-		if sw := ident.Switch(id); x.switches[sw].heeded != x.matters(sw) {
-			x.reread(sw)
+	if begun {
+		x.take(at, was, reports)
+	}
+	for change := range merkle.Diff(was, x.view.Tree(), merkle.Prefix(fact.AbsentPrefix())) {
+		sw, _ := fact.AbsentSwitch(change.Key)
+		x.listen(sw)
+	}
+}
+
+func (x *index) notePort(key, value []byte, delta int) {
+	if value == nil {
+		return
+	}
+	port, _ := fact.DecodePort(key, value) // The view wrote it.
+	x.weather.count(port.Time, delta)
+	if link, planned := x.plan.LinkAt(port.Switch, port.Name); planned && x.view.Costs().At(link) == costs.Unusable {
+		x.doubt(link)
+	}
+}
+
+// followLinks takes in the changes of links' costs. After a change of the wiring all have been doubted.
+func (x *index) followLinks(before *view.View) {
+	if before == nil || !x.plan.SameWiring(before.Plan()) {
+		x.unsteady = nil
+		for _, link := range x.view.Unsteady() {
+			x.unsteady.put(link, x.view.IsUnsteady(link))
+		}
+		return
+	}
+	for link := range x.view.UnsteadyChanges(before) {
+		x.unsteady.put(link, x.view.IsUnsteady(link))
+		x.era++
+	}
+	for link := range costs.Diff(before.Costs(), x.view.Costs()) {
+		x.era++
+		x.doubt(link)
+		x.agenda.wakeAt()
+		if l := x.plan.Link(link); before.Costs().At(link) == costs.Unusable {
+			x.agenda.wakeAt(l.A, l.B)
 		}
 	}
 }
 
-// ownKeys returns the keys of a switch's flows in the table and at the priorities that are Cairn's.
-func ownKeys(sw ident.Switch) merkle.Range {
-	return merkle.Range{From: fact.AppendFlowKey(nil, sw, &pb.Flow{Priority: rule.IngressPriority}), To: fact.AppendFlowKey(nil, sw, &pb.Flow{Table: 1})}
+// ownSpans returns the keys of a switch's flows in the tables and at the priorities that are Cairn's.
+func ownSpans(sw ident.Switch) [2]merkle.Range {
+	key := func(table, priority uint32) []byte {
+		return fact.AppendFlowKey(nil, sw, &pb.Flow{Table: table, Priority: priority})
+	}
+	return [...]merkle.Range{
+		{From: key(0, rule.IngressPriority), To: key(1, 0)},
+		{From: key(rule.ProtectionTable, rule.IngressPriority), To: key(rule.ProtectionTable+1, 0)},
+	}
 }
 
-// ours returns the flow in a record, if it is among Cairn's own.
-func ours(key, value []byte) *pb.Flow {
+func ownFlows(tree merkle.Tree, sw ident.Switch, delta int) (all []report) {
+	for _, span := range ownSpans(sw) {
+		for key, value := range tree.Scan(span) {
+			all = appendOwn(all, key, value, delta)
+		}
+	}
+	return all
+}
+
+// appendOwn appends the flow in a record, if it is among Cairn's own.
+func appendOwn(to []report, key, value []byte, delta int) []report {
 	if value == nil || fact.FlowPriority(key) < rule.IngressPriority {
-		return nil
+		return to
 	}
-	f, _ := fact.DecodeFlow(key, value) // The view wrote it.
-	if f.Table != 0 || !rule.Owns(f.Cookie) {
-		return nil
+	f, date, _ := fact.DecodeDatedFlow(key, value) // The view wrote it.
+	if f.Table != 0 && f.Table != rule.ProtectionTable || !fact.Cairns(f.Cookie) {
+		return to
 	}
-	return f
+	return append(to, report{f, date, delta})
 }
 
 func (x *index) limit() int { return flowsPerSwitch + flowsPerService*x.plan.ServicesEver() }
 
-// matters reports whether a switch's flows do. A revoked one can carry nothing, and be told nothing. One
-// that is over its limit could fill every controller's memory. A restored one may have quite other flows.
-func (x *index) matters(sw ident.Switch) bool {
-	planned := x.plan.Switch(sw)
-	return planned != nil && !planned.Revoked && x.switches[sw].flows <= x.limit() && !x.restored(sw)
-}
-
 // crowded reports whether a switch is to be given no more labels.
 func (x *index) crowded(sw ident.Switch) bool { return x.switches[sw].flows > x.limit()/2 }
 
-// count takes a flow that has come or gone, or nil.
-func (x *index) count(sw ident.Switch, f *pb.Flow, delta int) {
-	if f == nil {
-		return
-	}
+// restored reports whether a switch has yet to be surveyed after a recovery, so that its flows may be as old as a backup.
+func (x *index) restored(sw ident.Switch) bool {
+	return x.recovery > 0 && x.view.Restored(sw) && !x.plan.Switch(sw).Revoked
+}
+
+// take takes in how a switch's flows differ from those in a tree. Those of some switches are ignored: a revoked one can carry
+// nothing, one that is over its limit could fill every controller's memory, and a restored one may have quite others.
+func (x *index) take(sw ident.Switch, was merkle.Tree, reports []report) {
 	h := &x.switches[sw]
-	if h.flows += delta; h.heeded && !x.matters(sw) {
-		x.forget(sw)
+	for _, r := range reports {
+		h.flows += r.delta
 	}
-	if h.heeded {
-		x.note(sw, f, delta)
-	}
-}
-
-// reread takes in a switch's flows if they matter, and otherwise lets go of them.
-func (x *index) reread(sw ident.Switch) {
-	if !x.matters(sw) {
-		x.forget(sw)
+	trusted, overfull := !x.plan.Switch(sw).Revoked && !x.restored(sw), h.flows > x.limit()
+	x.heavy.put(sw, h.flows > flowsPerSwitch/2)
+	defer x.listen(sw)
+	switch heed := trusted && !overfull; {
+	case heed && !h.heeded:
+		reports = ownFlows(x.view.Tree(), sw, +1)
+	case !heed && h.heeded:
+		reports = ownFlows(was, sw, -1)
+	case !heed:
 		return
 	}
-	x.switches[sw].heeded = true
-	for key, value := range x.tree.Scan(ownKeys(sw)) {
-		if f := ours(key, value); f != nil {
-			x.note(sw, f, +1)
-		}
+	if h.heeded != (trusted && !overfull) {
+		h.heeded = !h.heeded
+		x.refenced.put(sw, true)
+	}
+	for _, r := range reports {
+		x.note(sw, r)
 	}
 }
 
-func (x *index) forget(sw ident.Switch) {
-	x.switches[sw] = holder{flows: x.switches[sw].flows}
-	maps.DeleteFunc(x.strays, func(at place, _ stray) bool { return at.sw == sw })
-	for _, s := range x.planned {
-		for at := range s.rules {
-			if at.sw == sw {
-				s.delete(at)
-				x.agenda.flag(s)
-			}
-		}
+// listen works out whether a switch is deaf.
+func (x *index) listen(sw ident.Switch) {
+	h := &x.switches[sw]
+	if deaf := x.view.Absent(sw) || x.restored(sw) || h.ReportsOnly() || x.crowded(sw); deaf != h.deaf {
+		h.deaf = deaf
+		x.bypasses.Touch(sw)
 	}
 }
 
-func (x *index) note(sw ident.Switch, f *pb.Flow, delta int) {
-	if f.Cookie&rule.CookieMask != rule.Cookie {
-		x.noteFence(sw, f, delta)
-		return
+func (x *index) deaf(sw ident.Switch) bool { return x.switches[sw].deaf }
+
+func (x *index) note(sw ident.Switch, r report) {
+	switch cookie := r.flow.Cookie; {
+	case cookie&rule.CookieMask == rule.Cookie:
+		x.noteRule(sw, r)
+	case cookie == rule.FenceCookie || cookie == rule.TrapCookie:
+		x.switches[sw].Count(r.flow, r.delta)
+		x.refenced.put(sw, true)
+	case cookie&rule.CookieMask == rule.BypassCookie || cookie == rule.FailoverCookie:
+		x.bypasses.Note(sw, r.flow, r.date, r.delta)
 	}
-	match, ok := rule.MatchOf(f)
+}
+
+func (x *index) noteRule(sw ident.Switch, r report) {
+	match, ok := rule.MatchOf(r.flow)
 	if !ok {
 		return
 	}
-	at, id := place{sw, match}, uint32(f.Cookie)
-	if s := x.byID[id]; delta > 0 {
-		x.put(id, at, actionOf(f))
-	} else if s != nil {
-		s.delete(at)
-		x.agenda.flag(s)
+	s, e := x.service(uint32(r.flow.Cookie)), entry{place: place{sw, match.Label}}
+	if r.delta > 0 {
+		e.Action, e.date, e.print = foreign, r.date, decision.Fingerprint(r.flow)
+		if parsed, ok := rule.Parse(r.flow); ok {
+			e.Action = parsed.Action
+		}
+	}
+	if s.unsorted = true; match.Label == 0 {
+		s.ingresses = append(s.ingresses, ingress{e, match.Prefix})
 	} else {
-		delete(x.strays, at)
+		s.rules = append(s.rules, e)
 	}
 }
 
-func actionOf(f *pb.Flow) rule.Action {
-	if r, ok := rule.Parse(f); ok {
-		return r.Action
+// service returns the one with a number, and touches it.
+func (x *index) service(id uint32) *service {
+	s := x.services[id]
+	if s == nil {
+		s = &service{Service: plan.Service{ID: id}, state: unplanned}
+		x.services[id] = s
 	}
-	return foreign
+	x.touch(s)
+	return s
 }
 
-func (x *index) put(id uint32, at place, action rule.Action) {
-	if s := x.byID[id]; s != nil {
-		s.put(at, action)
-		x.agenda.flag(s)
-	} else {
-		x.strays[at] = stray{id, action}
-	}
-}
-
-func (x *index) replan(p *plan.Plan) {
-	x.names.extend(p)
-	via := map[[2]string]plan.Role{}
-	for _, policy := range p.Policies() {
-		via[[2]string{policy.FromRegion, policy.ToRegion}] = policy.Via
-	}
-	// With no flows yet, a switch has none to read again.
-	for len(x.switches) < p.NumSwitches() {
-		x.switches = append(x.switches, holder{heeded: !x.view.Restored(ident.Switch(len(x.switches)))})
-	}
-	former, strays := x.byID, x.strays
-	x.plan, x.planned, x.strays = p, nil, map[place]stray{}
-	x.byID, x.doors = make(map[uint32]*service, len(p.Services())), make(map[place]*service, len(p.Services()))
-	for _, planned := range p.Services() {
-		if planned.ID > rule.MaxService {
-			continue
+// refence takes in that a switch's gates may have changed, or whether it is known to install rules.
+func (x *index) refence(sw ident.Switch) {
+	x.era++
+	x.agenda.wakeAt()
+	x.countGates(sw)
+	for _, link := range x.plan.LinksOf(sw) {
+		x.doubt(link)
+		if w := x.wires.byEnd[x.farEnd(sw, link)]; w != nil {
+			for _, u := range w.users {
+				if !u.arrives {
+					x.touch(u.service)
+				}
+			}
 		}
-		s := former[planned.ID]
-		if delete(former, planned.ID); s == nil {
-			s = &service{rules: map[place]rule.Action{}}
-		}
-		s.Service, s.stale, s.place = planned, true, len(x.planned)
-		s.role = via[[2]string{p.Switch(s.From).Region, p.Switch(s.To).Region}]
-		x.planned, x.byID[s.ID], x.doors[s.door()] = append(x.planned, s), s, s
-	}
-	for id, s := range former {
-		for at, action := range s.rules {
-			x.put(id, at, action)
-		}
-	}
-	for at, r := range strays {
-		x.put(r.service, at, r.action)
 	}
 }

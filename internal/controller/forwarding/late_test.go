@@ -3,11 +3,8 @@ package forwarding_test
 import (
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
-	"github.com/cairn-sdn/cairn/lab/kit/known"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -88,46 +85,47 @@ func TestATurnThatASwitchTakesLateFindsItsRules(t *testing.T) {
 	}
 }
 
-// While w stands still it is sent a turn in each colour. It takes the first and reports it, and stands still again before the second.
+// While w stands still the way changes twice. It then takes all that it was sent, in order, and stands still again after each change.
 func TestASwitchThatStallsBetweenTwoLateTurnsLosesNoPacket(t *testing.T) {
-	w := stalledFork(t)
-	w.cut(w.linkAt("w", "e"))
-	var turns []*pb.RuleChange
-	for round := 0; len(turns) < 2; round++ {
-		if round > 4*64 {
-			t.Fatalf("w is sent %d turns", len(turns))
+	for _, between := range []int{5, 64, 3 * 64} {
+		w := stalledFork(t)
+		first := w.devices[w.id("w")]
+		var late []*pb.RuleChange
+		run := func(rounds int) {
+			for range rounds {
+				if change := w.decide()[w.id("w")]; change != nil {
+					late = append(late, change)
+				}
+				w.deliver()
+				w.forbid(trace.BlackHole)
+			}
 		}
-		if turn := w.decide()[w.id("w")]; turn != nil && (turns == nil || !proto.Equal(turn, turns[0])) {
-			turns = append(turns, turn)
+		w.cut(w.linkAt("w", "e"))
+		run(between)
+		w.raise(w.linkAt("w", "y"), 0)
+		for run(between); len(late) > 0; {
+			first.install(late[0])
+			if late = late[1:]; len(first.unreported) > 0 {
+				run(2 * 64)
+			}
 		}
-		w.step()
+		w.checkSettled()
 	}
-	w.write("w", turns[0])
-	w.run(2 * 64)
-	w.want("w x e", trace.Delivered)
-	w.write("w", turns[1])
-	w.devices[w.id("w")].deaf = false
-	rounds := 0
-	for ; rounds < 64; rounds++ {
-		if _, fault := w.send(w.View.Plan().Services()[0]); fault == "" {
-			break
-		}
-		w.run(1)
-	}
-	known.Bug(t, "second-turn-finds-rules-swept", "rounds in which packets are dropped", rounds, 2)
 }
 
 func TestAForkThatNeverTurnsKeepsOnlyTheRulesOfOneWay(t *testing.T) {
 	w := stalledFork(t)
 	for _, via := range []string{"x", "y", "x", "y"} {
-		left := map[string]string{"x": "y", "y": "x"}[via]
-		w.raise(w.linkAt("w", left), 20)
+		w.raise(w.linkAt("w", map[string]string{"x": "y", "y": "x"}[via]), 20)
 		w.raise(w.linkAt("w", via), 0)
 		w.settle()
-		if kept, gone := len(w.devices[w.id(via)].flows), len(w.devices[w.id(left)].flows); kept != 2 || gone != 0 {
-			t.Fatalf("%s has %d rules and %s has %d; want one of each colour, and none", via, kept, left, gone)
+		if x, y := len(w.devices[w.id("x")].flows), len(w.devices[w.id("y")].flows); x != 1 || y != 0 {
+			t.Fatalf("x has %d rules and y has %d; want only the one that w may yet be turned into", x, y)
 		}
 	}
+	w.devices[w.id("w")].deaf = false
+	w.settle()
+	w.checkSettled()
 }
 
 // stalledFork has a path straight from w to e, and dearer ways through x and y. w takes no change.

@@ -47,10 +47,11 @@ func TestNoOrderOfChangesLoopsOrBypasses(t *testing.T) {
 				if draw < 130 {
 					age = rng.IntN(len(d.inbox))
 				}
-				d.install(d.inbox[len(d.inbox)-1-age])
+				d.force(d.inbox[len(d.inbox)-1-age])
 				w.forbid(trace.Loop, trace.Bypass)
 			}
 		}
+		w.outlastFlaps()
 		w.settle()
 		w.checkSettled()
 	})
@@ -97,6 +98,47 @@ func TestMovingAPathLosesNoPacket(t *testing.T) {
 		if changes == 0 && (longest > 64 || steady.Add(1) > seeds/1000) || changes > 0 && longest == 0 {
 			w.t.Errorf("%d changes of rules, where a route differed for %d rounds", changes, longest)
 		}
+	})
+}
+
+// The same, but switches stand still for up to 16 s at a time, with their reports, and then take any part of what they were sent.
+func TestNoStallOfASwitchLosesAPacket(t *testing.T) {
+	eachSeed(t, 30, func(w *world, rng *rand.Rand) {
+		w.run(3)
+		down, wakes := uint32(0), make([]int, len(w.S))
+		for round := range 1500 {
+			if link := rng.Uint32N(uint32(w.View.Plan().NumLinks())); rng.IntN(100) == 0 {
+				w.raise(down, 0)
+				w.cut(link)
+				down = link
+			} else if link != down && rng.IntN(30) == 0 {
+				w.raise(link, rng.Uint32N(12))
+			}
+			if changes := w.decide(); round%10 == 0 {
+				w.checkPure(changes)
+			}
+			for _, sw := range rng.Perm(len(w.S)) {
+				d := w.devices[sw]
+				for ; len(d.inbox) > 0 && round >= wakes[sw]; d.inbox = d.inbox[1:] {
+					if rng.IntN(8+len(d.inbox)) == 0 {
+						wakes[sw] = round + 1 + rng.IntN(400)
+						break
+					}
+					if rng.IntN(4) > 0 {
+						d.install(d.inbox[0])
+						w.forbid(trace.Loop, trace.Bypass, trace.BlackHole)
+					}
+				}
+				if round >= wakes[sw] || rng.IntN(100) == 0 {
+					w.report(sw)
+				}
+			}
+		}
+		w.raise(down, 0)
+		w.step()
+		w.outlastFlaps()
+		w.settle()
+		w.checkSettled()
 	})
 }
 

@@ -1,42 +1,32 @@
 package forwarding
 
 import (
-	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/state/costs"
 )
 
-// restored reports whether a switch has yet to be surveyed after a recovery, so that its flows may be as old as a backup.
-// The index holds none of its rules, and it is sent nothing.
-func (x *index) restored(sw ident.Switch) bool {
-	return x.recovery > 0 && x.view.Restored(sw) && !x.view.Plan().Switch(sw).Revoked
-}
-
-// outOfSight returns the restored switch that a service's packets come to, if any. They may well arrive from there,
-// and by any of the spare rules.
-func (w *work) outOfSight(s *service) (ident.Switch, bool) {
-	if w.recovery == 0 {
-		return 0, false
-	}
-	for at := s.door(); ; {
-		action, known := s.rules[at]
-		if !known {
-			return at.sw, w.restored(at.sw)
-		}
-		if _, at, known = at.onward(w.plan, action); !known {
-			return 0, false
-		}
-	}
-}
-
-func (w *work) leadsOutOfSight(s *service) bool {
-	_, unseen := w.outOfSight(s)
-	return unseen
+// leadsOutOfSight reports whether a path comes to a restored switch. Its packets may well arrive from there, and by any of the spare rules.
+func (x *index) leadsOutOfSight(s *service) bool {
+	return s.last().rule == nil && x.restored(s.last().sw)
 }
 
 // awaits reports whether a path is sound as far as it is known, and the rest may yet be reported.
 func (w *work) awaits(s *service) bool {
-	sw, unseen := w.outOfSight(s)
-	if !unseen || len(s.path) == 0 {
+	if unseen := w.leadsOutOfSight(s); !unseen || !s.entered() {
 		return unseen
 	}
-	return len(s.links) == len(s.path) && w.carriesAll(s, 0, len(s.links)) && !w.View.Overdue(sw)
+	return carryAll(s.path) && !w.View.Overdue(s.last().sw) && !w.cutBehind(s)
+}
+
+// cutBehind reports whether a switch with a spare rule, where the path may come back into sight, has lost a link to a restored one.
+func (w *work) cutBehind(s *service) bool {
+	for e := range s.spare() {
+		if slices.ContainsFunc(w.plan.LinksOf(e.sw), func(link uint32) bool {
+			return w.View.Costs().At(link) == costs.Unusable && w.restored(w.plan.Across(link, e.sw))
+		}) {
+			return true
+		}
+	}
+	return false
 }

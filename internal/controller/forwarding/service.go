@@ -2,71 +2,111 @@ package forwarding
 
 import (
 	"cmp"
-	"math"
+	"iter"
+	"net/netip"
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/route"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
-// place is a rule's switch and match.
+// place is a rule's switch and label. That of a service's ingress rule has the label 0.
 type place struct {
-	sw ident.Switch
-	rule.Match
+	sw    ident.Switch
+	label rule.Label
 }
 
-func comparePlaces(a, b place) int {
-	return cmp.Or(cmp.Compare(a.sw, b.sw), cmp.Compare(a.Label, b.Label),
-		a.Prefix.Addr().Compare(b.Prefix.Addr()), cmp.Compare(a.Prefix.Bits(), b.Prefix.Bits()))
+func (p place) compare(o place) int {
+	if p.sw != o.sw {
+		return cmp.Compare(p.sw, o.sw)
+	}
+	return cmp.Compare(p.label, o.label)
 }
 
 // rank returns what the labels that a rule gives must be below.
 func (p place) rank() uint32 {
-	if p.Label == 0 {
+	if p.label == 0 {
 		return rule.TopRank
 	}
-	return p.Label.Rank()
+	return p.label.Rank()
 }
 
-// noLink stands for the way through a switch's filter, from one of its rules to the next.
-const noLink = math.MaxUint32
-
-// onward returns the link that a rule sends packets over and the place that they come to, if it is planned and the rank falls.
-func (p place) onward(planned *plan.Plan, action rule.Action) (link uint32, far place, ok bool) {
-	link, far = noLink, place{p.sw, rule.Match{Label: action.Next}}
-	if !action.Filter {
-		if link, ok = planned.LinkAt(p.sw, action.Port); !ok {
-			return 0, place{}, false
-		}
-		far.sw = planned.Link(link).From(p.sw).Peer
-	}
-	return link, far, action.Next.Rank() < p.rank()
+// entry is a rule that the view has.
+type entry struct {
+	place
+	rule.Action
+	// date is the time of the block that reported it.
+	date int64
+	// print is its decision.Fingerprint. In a service that has yet to be sorted, 0 says that the rule has gone.
+	print uint32
 }
 
-// service is a planned service and its certified rules.
+// ingress is a rule that takes unlabelled packets.
+type ingress struct {
+	entry
+	prefix netip.Prefix
+}
+
+// entrance is where an ingress rule is.
+type entrance struct {
+	sw     ident.Switch
+	prefix netip.Prefix
+}
+
+func (in *ingress) entrance() entrance { return entrance{in.sw, in.prefix} }
+
+// hop is a place on a path.
+type hop struct {
+	place
+	// rule is nil if the switch lacks it, and then the path ends.
+	rule *entry
+	// wire is where the rule sends packets, or nil. The hop is at wire.users[slot].
+	wire *wire
+	slot int
+}
+
+// service is a number that the plan or some rule has, and its certified rules.
 type service struct {
+	// Of one that is not planned, the ends and the prefix are guessed from its rules.
 	plan.Service
+	planned bool
 	// role is the one that its policy asks for, or empty.
 	role plan.Role
-	// place is its index among the planned services, and flagged says that it is on the agenda.
-	place   int
-	flagged bool
-	rules   map[place]rule.Action
-	// doors counts the rules that take unlabelled packets.
-	doors int
 
-	// The rest is worked out by walk, which must run again while stale is set.
-	stale bool
-	// path holds the rules that a packet meets, and links[i] is the link that path[i] sends it over.
-	path  []place
-	links []uint32
+	// While unsorted is set, these two have each change at their ends, and the path's rules are void.
+	rules     []entry
+	ingresses []ingress
+	// touched says that all below is to be worked out again.
+	unsorted, touched bool
+
+	path []hop
 	// arrives says that the path ends in delivery at the last switch, and evades that it may let a
 	// packet past the plan's waypoint, as when the policy is newer than the path.
 	arrives, evades bool
+	// laid is the newest date on the path, and spareLaid that off it.
+	laid, spareLaid int64
+	state           State
+	why             Reason
+	queue           *queue
+	parked          bool
+
+	// route is the router's answer in the era routed. In the era settled, the path was found to need no move.
+	route           *route.Route
+	routed, settled uint64
 }
 
-func (s *service) door() place { return place{s.From, rule.Match{Prefix: s.Prefix}} }
+func byID(a, b *service) int { return cmp.Compare(a.ID, b.ID) }
+
+func (s *service) entrance() entrance { return entrance{s.From, s.Prefix} }
+
+func (s *service) match(at place) rule.Match {
+	if at.label == 0 {
+		return rule.Match{Prefix: s.Prefix}
+	}
+	return rule.Match{Label: at.label}
+}
 
 // stage returns that of a packet as it comes to the first switch.
 func (s *service) stage() rule.Stage {
@@ -76,74 +116,150 @@ func (s *service) stage() rule.Stage {
 	return rule.Awaiting
 }
 
-func (s *service) put(at place, action rule.Action) {
-	if s.rules[at], s.stale = action, true; at.Label == 0 {
-		s.doors++
+// sort takes in the changes. Making each in its place would be quadratic in what a stolen key can report.
+func (s *service) sort() {
+	s.unsorted = false
+	s.rules = latest(s.rules, func(a, b entry) int { return a.compare(b.place) }, func(e *entry) bool { return e.print != 0 })
+	s.ingresses = latest(s.ingresses, func(a, b ingress) int {
+		return cmp.Or(cmp.Compare(a.sw, b.sw), a.prefix.Addr().Compare(b.prefix.Addr()), cmp.Compare(a.prefix.Bits(), b.prefix.Bits()))
+	}, func(in *ingress) bool { return in.print != 0 })
+}
+
+// latest sorts a list, and keeps the last of equal items if that is live.
+func latest[T any](list []T, compare func(a, b T) int, live func(*T) bool) []T {
+	slices.SortStableFunc(list, compare)
+	kept := list[:0]
+	for i := range list {
+		if (i+1 == len(list) || compare(list[i], list[i+1]) != 0) && live(&list[i]) {
+			kept = append(kept, list[i])
+		}
+	}
+	if cap(kept) > 2*len(kept)+4 {
+		return append([]T(nil), kept...)
+	}
+	return kept
+}
+
+// find returns the rule at a place, or nil.
+func (s *service) find(at place) *entry {
+	if at.label != 0 {
+		if i, ok := slices.BinarySearchFunc(s.rules, at, func(e entry, at place) int { return e.compare(at) }); ok {
+			return &s.rules[i]
+		}
+	} else if i := slices.IndexFunc(s.ingresses, func(in ingress) bool { return in.entrance() == s.entrance() }); i >= 0 {
+		return &s.ingresses[i].entry
+	}
+	return nil
+}
+
+func (s *service) last() *hop { return &s.path[len(s.path)-1] }
+
+// entered reports whether the service has its ingress rule.
+func (s *service) entered() bool { return s.path[0].rule != nil }
+
+// drops reports whether the first switch is known to drop the service's packets.
+func (s *service) drops() bool { return s.entered() && s.path[0].rule.Action == rule.Action{} }
+
+// oldIngresses reports whether packets can enter by a rule that the plan no longer asks for.
+func (s *service) oldIngresses() bool {
+	return len(s.ingresses) > 1 || len(s.ingresses) == 1 && !s.entered()
+}
+
+func (s *service) onPath(at place) bool {
+	return slices.ContainsFunc(s.path, func(h hop) bool { return h.place == at })
+}
+
+func (s *service) hasSpare() bool {
+	used := len(s.path) - 1
+	if used > 0 && s.last().rule == nil {
+		used--
+	}
+	return len(s.rules) > used
+}
+
+// spare yields the labels' rules that are off the path, in order.
+func (s *service) spare() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		if !s.hasSpare() {
+			return
+		}
+		for i := range s.rules {
+			if e := &s.rules[i]; !s.onPath(e.place) && !yield(e) {
+				return
+			}
+		}
 	}
 }
 
-func (s *service) delete(at place) {
-	delete(s.rules, at)
-	if s.stale = true; at.Label == 0 {
-		s.doors--
-	}
-}
-
-// walk finds the path, and judges it. It goes on over links that are down, so that a detour can rejoin the path.
-func (s *service) walk(x *index) {
-	s.stale, s.path, s.links, s.arrives, s.evades = false, s.path[:0], s.links[:0], false, false
-	for at := s.door(); ; {
-		action, ok := s.rules[at]
-		if !ok {
-			return
-		}
-		s.path = append(s.path, at)
-		next, kept := action.Next, x.keepsStage(s, at, action)
-		if action.Deliver {
-			s.arrives, s.evades = kept, !kept
-			return
-		}
-		// A path that still has a filter which its policy no longer asks for works until it is laid again.
-		s.evades = next != 0 && (!x.vouches(s, next) || !kept && s.role != "")
-		link, far, ok := at.onward(x.plan, action)
-		if !ok || !kept || s.evades || next.Service() != s.ID || next.IPv6() != s.Prefix.Addr().Is6() {
-			return
-		}
-		s.links, at = append(s.links, link), far
-	}
-}
-
-// crosses reports whether the path is over those links.
+// crosses reports whether the path arrives, over those links.
 func (s *service) crosses(links []uint32) bool {
-	for _, link := range s.links {
-		if link == noLink {
+	for _, h := range s.path {
+		if h.wire == nil {
 			continue
 		}
-		if len(links) == 0 || links[0] != link {
+		if len(links) == 0 || links[0] != h.wire.link {
 			return false
 		}
 		links = links[1:]
 	}
-	return len(links) == 0
+	return s.arrives && len(links) == 0
 }
 
-// drops reports whether the first switch is known to drop the service's packets.
-func (s *service) drops() bool {
-	action, ok := s.rules[s.door()]
-	return ok && action == rule.Action{}
+// carries reports whether packets get from a hop to the next, or will once a bypass is mended.
+func (h hop) carries() bool { return h.wire == nil || h.wire.state != cut }
+
+func carryAll(hops []hop) bool {
+	return !slices.ContainsFunc(hops, func(h hop) bool { return !h.carries() })
 }
 
-// oldDoors reports whether packets can enter by a rule that the plan no longer asks for.
-func (s *service) oldDoors() bool { return s.doors > min(len(s.path), 1) }
+// works reports whether packets get from path[from] to path[to]. To be delivered, they must get to one past the end.
+func (s *service) works(from, to int) bool {
+	return (to < len(s.path) || s.arrives) && carryAll(s.path[from:to])
+}
 
-// spare returns the rules that are off the path, in order.
-func (s *service) spare() []place {
-	var spare []place
-	for at := range s.rules {
-		if !slices.Contains(s.path, at) {
-			spare = append(spare, at)
-		}
+// walk finds the path, and judges it. It goes on over links that are down, so that a detour can rejoin the path.
+func (x *index) walk(s *service) {
+	if s.unsorted {
+		s.sort()
 	}
-	slices.SortFunc(spare, comparePlaces)
-	return spare
+	path := x.scratch[:0]
+	s.arrives, s.evades, s.laid, s.spareLaid = false, false, 0, 0
+	for at, more := (place{sw: s.From}), true; more; {
+		h := hop{place: at, rule: s.find(at)}
+		if more = h.rule != nil; more {
+			if i := len(path); i < len(s.path) && s.path[i].wire != nil && s.path[i].wire.end == (end{at.sw, h.rule.Port}) {
+				h.wire = s.path[i].wire
+			}
+			s.laid = max(s.laid, h.rule.date)
+			at, more = x.onward(s, &h)
+		}
+		path = append(path, h)
+	}
+	x.wires.move(s, path)
+	x.scratch = path
+	for e := range s.spare() {
+		s.spareLaid = max(s.spareLaid, e.date)
+	}
+}
+
+// onward judges a hop's rule, and returns where its packets come to, if the path goes on.
+func (x *index) onward(s *service, h *hop) (place, bool) {
+	next, kept := h.rule.Next, x.keepsStage(s, h.rule)
+	if h.rule.Deliver {
+		s.arrives, s.evades = kept, !kept
+		return place{}, false
+	}
+	// A path that still has a filter which its policy no longer asks for works until it is laid again.
+	s.evades = next != 0 && (!x.vouches(s, next) || !kept && s.role != "")
+	if !kept || s.evades || next.Rank() >= h.rank() || next.Service() != s.ID || next.IPv6() != s.Prefix.Addr().Is6() {
+		h.wire = nil
+		return place{}, false
+	}
+	if h.rule.Filter {
+		return place{h.sw, next}, true
+	}
+	if h.wire == nil {
+		h.wire = x.wireAt(end{h.sw, h.rule.Port})
+	}
+	return place{h.wire.far.sw, next}, h.wire.planned
 }

@@ -3,45 +3,92 @@ package forwarding
 import (
 	"cmp"
 	"slices"
+	"time"
 
-	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
 )
 
-// sweepIfDue removes the labels that no packet should come to, nor will by a turn that is on its way.
-func (w *work) sweepIfDue(s *service) {
-	if len(s.rules) == len(s.path) || !w.choresOf(s.ID).sweep || w.leadsOutOfSight(s) {
-		return
+// window is how long after its report a spare rule may be turned into, in block time. The old way of a path stays at least as long.
+const window = int64(3 * time.Second / time.Microsecond)
+
+func byDate(a, b entry) int { return cmp.Compare(a.date, b.date) }
+
+// past returns a date, or 0 for one that is ahead because block time has been set back.
+func (w *work) past(date int64) int64 {
+	if date > w.now+window {
+		return 0
 	}
-	spare, colour := s.spare(), w.colourOf(s.ID)
-	kept, awaited := map[rule.Label]bool{}, map[place]bool{}
-	if len(s.path) > 0 {
-		// A path that is cut short by a change of the plan may still carry packets.
-		kept[s.rules[s.path[len(s.path)-1]].Next] = true
-		// A fork that has stalled may yet take a turn of the other colour.
-		for _, d := range w.unfinished(s) {
-			for at := range s.rulesOf(d, colour^1) {
-				awaited[at] = true
-			}
-		}
-	}
-	// By falling rank, a rule comes before the one that it leads to.
-	slices.SortStableFunc(spare, func(a, b place) int { return cmp.Compare(b.rank(), a.rank()) })
-	for _, at := range spare {
-		switch {
-		case at.Label == 0:
-		case kept[at.Label] || awaited[at] || colourOf(at.Label) == colour:
-			kept[s.rules[at].Next] = true
-		default:
-			w.out.remove(routine, s.ID, at)
-		}
-	}
+	return date
 }
 
-// unfinished returns the detours that a path has yet to be turned into.
-func (w *work) unfinished(s *service) []detour {
-	if w.works(s, 0, len(s.path)) {
-		return w.ontoRoute(s)
+// fresh reports whether no sweep up to some time can have taken a rule of that date.
+func (w *work) fresh(date, at int64) bool { return w.past(date)+window >= at }
+
+// acknowledged reports whether a switch is done with all that was decided up to a time. If not, it is asked.
+func (w *work) acknowledged(sw ident.Switch, barrier int64) bool {
+	done := w.View.Acknowledged(sw) >= barrier
+	if !done {
+		w.out.Barrier(sw, barrier)
 	}
-	detours, _ := w.repairs(s)
-	return detours
+	return done
+}
+
+// brokenSince returns a time since which a path has had a link down or a rule missing, if the view shows one. No sweep has been decided since.
+func (w *work) brokenSince(s *service) (since int64, dated bool) {
+	since = w.now
+	if last := s.last().rule; last != nil && last.Next == 0 && !last.Deliver {
+		since, dated = 0, true
+	}
+	for i, h := range s.path {
+		ends := i == len(s.path)-2 && s.last().rule == nil
+		if h.wire == nil || !h.wire.planned || h.wire.state == sound && !ends {
+			continue
+		}
+		// A switch that has lost its rules with its power has brought its links up again since.
+		if at, down := w.statedAt(h.wire); down || ends && at > h.rule.date {
+			since, dated = min(since, at), true
+		}
+	}
+	return min(max(since, w.past(s.laid)), w.now), dated
+}
+
+// sweep removes a service's spare rules once no turn into them can be on its way. It reports whether that waits for a switch that should answer.
+func (w *work) sweep(s *service) (waits bool) {
+	changed := max(w.past(s.laid), w.past(s.spareLaid))
+	if !s.hasSpare() || !s.entered() || w.fresh(changed, w.now) || w.leadsOutOfSight(s) {
+		return false
+	}
+	// A path that is cut short by a change of the plan may still carry packets.
+	if _, dated := w.brokenSince(s); dated || s.last().rule != nil && !s.arrives {
+		return false
+	}
+	for _, h := range s.path {
+		if h.wire != nil {
+			changed = max(changed, w.past(w.View.Port(h.sw, h.wire.port).Time))
+		}
+	}
+	if w.fresh(changed, w.now) {
+		return false
+	}
+	spare, done := slices.Collect(s.spare()), true
+	for _, h := range s.path {
+		if slices.ContainsFunc(spare, func(e *entry) bool { return w.couldTurn(h.place, e.place) }) && !w.acknowledged(h.sw, changed+window) {
+			done, waits = false, waits || !w.deaf(h.sw)
+		}
+	}
+	if done {
+		for _, e := range spare {
+			w.out.remove(routine, s.ID, e.sw, s.match(e.place))
+		}
+	}
+	return waits
+}
+
+// couldTurn reports whether a decision could point the rule at one place to another.
+func (w *work) couldTurn(from, to place) bool {
+	a, b := from.sw, to.sw
+	if len(w.plan.LinksOf(a)) > len(w.plan.LinksOf(b)) {
+		a, b = b, a
+	}
+	return from.rank() > to.rank() && (a == b || slices.ContainsFunc(w.plan.LinksOf(a), func(link uint32) bool { return w.plan.Across(link, a) == b }))
 }

@@ -35,7 +35,12 @@ func (n *names) extend(p *plan.Plan) {
 }
 
 // waypoint returns the one that the path's labels name.
-func (s *service) waypoint() rule.Waypoint { return s.rules[s.door()].Next.Waypoint() }
+func (s *service) waypoint() rule.Waypoint {
+	if !s.entered() {
+		return rule.NoWaypoint
+	}
+	return s.path[0].rule.Next.Waypoint()
+}
 
 // serves reports whether a waypoint has the role that a service's policy asks for.
 func (x *index) serves(s *service, via rule.Waypoint) bool {
@@ -74,9 +79,10 @@ func (x *index) vouches(s *service, l rule.Label) bool {
 }
 
 // keepsStage reports whether a rule treats a packet as its stage and its waypoint require.
-func (x *index) keepsStage(s *service, at place, action rule.Action) bool {
-	stage, via := at.Label.Stage(), at.Label.Waypoint()
-	if at.Label == 0 {
+func (x *index) keepsStage(s *service, e *entry) bool {
+	at, action := e.place, e.Action
+	stage, via := at.label.Stage(), at.label.Waypoint()
+	if at.label == 0 {
 		stage, via = s.stage(), action.Next.Waypoint()
 	}
 	if action.Deliver {

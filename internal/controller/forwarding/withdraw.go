@@ -5,97 +5,124 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
 
-// withdraw stops a path that evades its policy at every hop, so any one switch that listens is enough.
-// The spare rules go too, since a switch may have turned into them and not have said so.
-func (w *work) withdraw(s *service) {
-	for _, at := range slices.SortedFunc(maps.Keys(s.rules), comparePlaces) {
-		if at == s.door() {
-			w.out.set(urgent, s.ID, at, rule.Action{})
-		} else if at.Label != 0 {
-			w.out.remove(urgent, s.ID, at)
-		}
-	}
+// forbidden reports whether a path evades its policy, or ends at a bridge with neither its rule nor a fence, whose other
+// flows may send the labels anywhere.
+func (x *index) forbidden(s *service) bool {
+	return s.evades || len(s.path) > 1 && s.last().rule == nil && s.path[len(s.path)-2].wire != nil && x.switches[s.last().sw].ReportsOnly()
 }
 
-// removeOutlaws takes away the spare rules that could carry a packet round a waypoint, and reports whether there
-// may be any. They cannot wait for the sweep: a switch that no longer listens may be sending packets into them.
-func (w *work) removeOutlaws(s *service) bool {
-	if len(s.rules) == len(s.path) {
-		return false
-	}
-	suspect := s.oldDoors()
-	for at, action := range s.rules {
-		suspect = suspect || at.Label != 0 && !w.lawful(s, at, action) && !slices.Contains(s.path, at)
-	}
-	if !suspect {
-		return false
-	}
-	// Nothing is laid for a door until it is in, so until then every label is an old one.
-	doorless := len(s.path) == 0 && !w.restored(s.From)
-	for _, at := range s.spare() {
-		if at.Label != 0 && (doorless || !w.lawful(s, at, s.rules[at])) {
-			w.out.remove(urgent, s.ID, at)
+// suspect reports whether a rule off a service's path could carry a packet round a waypoint.
+func (x *index) suspect(s *service) bool {
+	for e := range s.spare() {
+		if !x.lawful(s, e) {
+			return true
 		}
 	}
-	return true
+	return s.oldIngresses()
 }
 
 // lawful reports whether a label's rule fits its stage, and its label the policy that now holds.
-func (w *work) lawful(s *service, at place, action rule.Action) bool {
-	return w.vouches(s, at.Label) && (action.Next == 0 && !action.Deliver || w.keepsStage(s, at, action))
+func (x *index) lawful(s *service, e *entry) bool {
+	return x.vouches(s, e.label) && (e.Next == 0 && !e.Deliver || x.keepsStage(s, e))
 }
 
-// shutDoor takes away a way in that the plan has dropped. While a service lacks its own door for some of
-// the same addresses, the old one drops them, or they would fall to a flow that knows of no policy.
-func (w *work) shutDoor(service uint32, at place, action rule.Action) {
+// enforce takes away all that the plan forbids, at every hop, so any one switch that listens is enough. It waits for no
+// acknowledgement: a switch that no longer listens may be sending packets into those rules.
+func (w *work) enforce() {
+	for _, s := range slices.SortedFunc(maps.Keys(w.agenda.unlawful), byID) {
+		if heir := w.heirOf(s); heir != nil {
+			w.incumbents[heir] = s.path[0].rule
+			continue
+		}
+		// Nothing is laid for an ingress rule until it is in, so until then every label is an old one.
+		all := !s.planned || w.forbidden(s) || !s.entered() && !w.restored(s.From)
+		for i := range s.ingresses {
+			if in := &s.ingresses[i]; !s.planned || in.entrance() != s.entrance() {
+				w.retire(s.ID, in)
+			} else if all {
+				w.out.drop(s.ID, in.entrance())
+			}
+		}
+		for i := range s.rules {
+			if e := &s.rules[i]; all || !w.lawful(s, e) && !s.onPath(e.place) {
+				w.out.remove(urgent, s.ID, e.sw, s.match(e.place))
+			}
+		}
+	}
+	for sw := range w.heavy {
+		w.thin(sw)
+	}
+}
+
+// heirOf returns the service that has taken over a removed one's prefix, if the old path may stay until the new is ready.
+// It may if the view shows it whole, under the same policy as the new, with no rule that could evade that.
+func (w *work) heirOf(s *service) *service {
+	heir := w.byEntrance[s.entrance()]
+	if s.planned || heir == nil || !s.works(0, len(s.path)) || heir.role != s.role || w.suspect(s) || w.suspect(heir) {
+		return nil
+	}
+	if _, routed := w.routeFor(heir, nil); !routed || slices.ContainsFunc([]ident.Switch{heir.From, heir.To}, w.deaf) {
+		return nil
+	}
+	return heir
+}
+
+// retire takes away a way in that the plan has dropped. While a service lacks its own for some of the same
+// addresses, the old one drops them, or they would fall to a flow that knows of no policy.
+func (w *work) retire(id uint32, in *ingress) {
+	if heir := w.byEntrance[in.entrance()]; heir != nil {
+		w.entering.put(heir, true)
+		w.out.drop(heir.ID, in.entrance())
+		return
+	}
+	heirs := slices.DeleteFunc(slices.Concat(w.agenda.broken.byFirst[in.sw], w.agenda.unlaid.byFirst[in.sw]), func(s *service) bool {
+		return s.entered() || !s.Prefix.Overlaps(in.prefix)
+	})
 	switch {
-	case w.doors[at] != nil: // It has passed to another service, whose own door replaces it.
-		w.out.set(urgent, w.doors[at].ID, at, rule.Action{})
-	case !slices.ContainsFunc(w.doorless[at.sw], at.Prefix.Overlaps):
-		w.out.remove(urgent, service, at)
-	case action != rule.Action{}:
-		w.out.set(urgent, service, at, rule.Action{})
+	case len(heirs) == 0:
+		w.out.remove(urgent, id, in.sw, rule.Match{Prefix: in.prefix})
+	case in.Action != rule.Action{}:
+		w.out.drop(id, in.entrance())
 	default:
-		w.waiting = append(w.waiting, oldDoor{service, at})
+		w.swap(id, in, heirs)
 	}
 }
 
-func (w *work) shutOldDoors(s *service) {
-	for _, at := range s.spare() {
-		if at.Label == 0 {
-			w.shutDoor(s.ID, at, s.rules[at])
+// swap removes an old ingress rule in the very change that adds its heirs', so a full table has room for them. If the switch
+// goes on refusing that, it is offered one heir alone, unless a policy could apply to the packets that this leaves to other flows.
+func (w *work) swap(id uint32, in *ingress, heirs []*service) {
+	if len(heirs) >= maxFlows-len(w.out.of(in.sw).steps[repair]) {
+		return
+	}
+	bound := slices.ContainsFunc(w.plan.Policies(), func(p plan.Policy) bool { return p.FromRegion == w.plan.Switch(in.sw).Region })
+	refused := !bound && w.now-in.date > 2*patience
+	for i, s := range heirs {
+		if !w.entering.has(s) && (i == 0 || !refused) {
+			w.out.set(repair, s, s.path[0].place, rule.Action{}, nil)
 		}
+		w.entering.put(s, true)
 	}
+	w.out.remove(repair, id, in.sw, rule.Match{Prefix: in.prefix})
 }
 
-// clearStrays takes away the rules of services that the plan lacks, at every hop, since their doors may never shut.
-func (w *work) clearStrays() {
-	for _, at := range slices.SortedFunc(maps.Keys(w.strays), comparePlaces) {
-		if r := w.strays[at]; at.Label == 0 {
-			w.shutDoor(r.service, at, r.action)
-		} else {
-			w.out.remove(urgent, r.service, at)
-		}
-	}
-}
-
-// thin removes some of the rules of a switch that is over its limit, once a cycle. An honest one may hold
-// those of an earlier cluster. The doors come first.
+// thin removes some of the rules of a switch that is over its limit. An honest one may hold those of an earlier cluster.
+// The ingress rules come first.
 func (w *work) thin(sw ident.Switch) {
-	if !w.thins(sw) {
+	if w.switches[sw].flows <= w.limit() || w.plan.Switch(sw).Revoked || w.plan.HadServices() && !w.due(uint32(sw), reviewEvery) {
 		return
 	}
 	read, removed := 0, 0
-	for key, value := range w.tree.Scan(ownKeys(sw)) {
+	for key, value := range w.View.Tree().Scan(ownSpans(sw)[0]) {
 		if read++; read > w.limit() || removed == maxFlows {
 			return
 		}
-		if f := ours(key, value); f.GetCookie()&rule.CookieMask == rule.Cookie {
-			if match, ok := rule.MatchOf(f); ok && w.doors[place{sw, match}] == nil {
-				w.out.remove(routine, uint32(f.Cookie), place{sw, match})
+		for _, r := range appendOwn(nil, key, value, -1) {
+			if match, ok := rule.MatchOf(r.flow); ok && r.flow.Cookie&rule.CookieMask == rule.Cookie && w.byEntrance[entrance{sw, match.Prefix}] == nil {
+				w.out.remove(routine, uint32(r.flow.Cookie), sw, match)
 				removed++
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cairn-sdn/cairn/internal/cli/trace"
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
@@ -17,6 +18,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/state/fact"
 	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -109,13 +111,32 @@ func (w *world) decide() map[ident.Switch]*pb.RuleChange {
 
 // checkPure compares a round's changes with those of a controller that has just started.
 func (w *world) checkPure(changes map[ident.Switch]*pb.RuleChange) {
-	fresh := new(forwarding.Deriver).Derive(w.round, w.routers.At(w.round.View))
+	started := new(forwarding.Deriver)
+	fresh := started.Derive(w.round, w.routers.At(w.round.View))
+	if started.Summary() != w.deriver.Summary() {
+		w.t.Fatalf("a new deriver counts %+v, and an old one %+v", started.Summary(), w.deriver.Summary())
+	}
 	if decision.NewSet(fresh).Root() != decision.NewSet(changes).Root() {
 		w.t.Fatalf("a new deriver decides %v, and an old one %v", fresh, changes)
 	}
 }
 
+// install does as an agent does.
 func (d *device) install(change *pb.RuleChange) {
+	if change.Barrier != 0 {
+		d.unreported = append(d.unreported, &pb.Observation{Kind: &pb.Observation_Acknowledged{Acknowledged: change.Barrier}})
+	}
+	admitted := &pb.RuleChange{Remove: change.Remove}
+	for i, f := range change.Set {
+		if i >= len(change.Expect) || change.Expect[i] == decision.Fingerprint(d.flows[string(fact.AppendFlowKey(nil, 0, f))]) {
+			admitted.Set = append(admitted.Set, f)
+		}
+	}
+	d.force(admitted)
+}
+
+// force takes every step, whatever it expects.
+func (d *device) force(change *pb.RuleChange) {
 	for _, f := range change.Remove {
 		delete(d.flows, string(fact.AppendFlowKey(nil, 0, f)))
 		d.unreported = append(d.unreported, viewtest.Delete(f))
@@ -137,6 +158,10 @@ func (w *world) report(sw int) {
 // step is a round whose changes are all installed and reported. It returns how many there were.
 func (w *world) step() (flows int) {
 	w.decide()
+	return w.deliver()
+}
+
+func (w *world) deliver() (flows int) {
 	for sw, d := range w.devices {
 		for _, change := range d.inbox {
 			if d.takes(change) {
@@ -157,12 +182,20 @@ func (w *world) run(rounds int) (flows int) {
 	return flows
 }
 
-// settle runs until two whole cycles, one of each colour, change nothing. They must come after six at most.
+// settle runs until nothing changes for as long as a sweep can take. That must come in the fourth such time at the latest.
 func (w *world) settle() {
 	for pairs := 0; w.run(2*64) > 0; pairs++ {
 		if pairs == 3 {
 			w.t.Fatal("the rules never come to rest")
 		}
+	}
+}
+
+// outlastFlaps lets time pass until no link is unsteady.
+func (w *world) outlastFlaps() {
+	w.Pass(time.Hour)
+	for _, s := range w.S {
+		w.Commit(s.Report())
 	}
 }
 
@@ -239,30 +272,41 @@ func (w *world) underPolicy(s plan.Service) bool {
 	return covered
 }
 
-// checkSettled checks that each service is on its route, or dropped if it has none, and that the
-// switches hold nothing else.
+// checkSettled checks that each service is on its route, and that the switches hold no other service's rule.
+// One that has no route may keep its rules, but they deliver nothing over the usable links.
 func (w *world) checkSettled() {
 	w.t.Helper()
-	p, spare := w.View.Plan(), 0
+	p, spare := w.View.Plan(), map[uint64]int{}
 	for _, d := range w.devices {
-		spare += len(d.flows)
-	}
-	for _, s := range p.Services() {
-		want, fate := []string{p.Switch(s.From).Name}, trace.Dropped
-		if r, ok := w.routers.At(w.View).Route(uint32(s.From), uint32(s.To)); ok {
-			want, fate = nil, trace.Delivered
-			for _, sw := range r.Switches {
-				want = append(want, p.Switch(ident.Switch(sw)).Name)
+		for _, f := range d.flows {
+			if kind := f.Cookie & rule.CookieMask; kind != rule.BypassCookie && kind != rule.FailoverCookie {
+				spare[f.Cookie]++
 			}
 		}
-		if way, _ := w.send(s); way.Fate != fate || !slices.Equal(way.Switches(), want) {
-			w.t.Fatalf("%s is %s after %v; want %s after %v", s.Name, way.Fate, way.Switches(), fate, want)
+	}
+	for _, s := range p.Services() {
+		cookie := rule.Cookie | uint64(s.ID)
+		r, ok := w.routers.At(w.View).Route(uint32(s.From), uint32(s.To))
+		if !ok {
+			if delete(spare, cookie); w.arrives(s) {
+				w.t.Fatalf("%s arrives with no route", s.Name)
+			}
+			continue
 		}
-		if spare -= len(want); fate == trace.Delivered && w.underPolicy(s) {
-			spare-- // The waypoint has a rule on each side of its filter.
+		var want []string
+		for _, sw := range r.Switches {
+			want = append(want, p.Switch(ident.Switch(sw)).Name)
+		}
+		if way, _ := w.send(s); way.Fate != trace.Delivered || !slices.Equal(way.Switches(), want) {
+			w.t.Fatalf("%s is %s after %v; want %v", s.Name, way.Fate, way.Switches(), want)
+		}
+		if spare[cookie] -= len(want); w.underPolicy(s) {
+			spare[cookie]-- // The waypoint has a rule on each side of its filter.
 		}
 	}
-	if spare != 0 {
-		w.t.Fatalf("%d rules are left over", spare)
+	for cookie, n := range spare {
+		if n != 0 {
+			w.t.Fatalf("%d rules with the cookie %x are left over", n, cookie)
+		}
 	}
 }

@@ -1,0 +1,73 @@
+package forwarding
+
+import (
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/decision"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// protect has the planner of bypasses decide a round.
+func (x *index) protect(tick uint64, out *changes) {
+	x.bypasses.Derive(tick, surroundings{x}, out)
+	for from, link := range x.bypasses.Changed() {
+		if w := x.wires.byEnd[end{from, x.plan.Link(link).From(from).Port}]; w != nil {
+			x.doubted = append(x.doubted, w)
+		}
+	}
+}
+
+// lacks returns why a sound wire is not protected, if it is not.
+func (x *index) lacks(w *wire) Reason {
+	switch {
+	case x.bypasses.Protected(w.sw, w.link):
+		return None
+	case x.bypasses.Spur(w.link):
+		return Spur
+	}
+	return NoBypass
+}
+
+// bypassOf returns the state of a wire whose link carries nothing.
+func (x *index) bypassOf(w *wire) carriage {
+	return [...]carriage{bypass.None: cut, bypass.Mendable: mending, bypass.Delivers: bypassed}[x.bypasses.State(w.sw, w.link)]
+}
+
+// surroundings is a bypass.Env.
+type surroundings struct{ *index }
+
+func (x surroundings) Deaf(sw ident.Switch) bool { return x.deaf(sw) }
+
+func (x surroundings) Storm() bool { return x.weather.storm(x.view.Time()) }
+
+func (x surroundings) Forwards(from ident.Switch, link uint32) bool {
+	if x.view.Costs().At(link) != costs.Unusable {
+		return !x.shut(from, link)
+	}
+	w := wire{end: end{from, x.plan.Link(link).From(from).Port}, far: x.farEnd(from, link)}
+	if _, down := x.statedAt(&w); down {
+		return x.admits(w.end) && x.admits(w.far)
+	}
+	return !x.shut(from, link) && !x.plan.Switch(from).Revoked && !x.plan.Switch(w.far.sw).Revoked
+}
+
+// Set implements bypass.Out.
+func (c *changes) Set(awaited bool, sw ident.Switch, flow, replaces *pb.Flow) {
+	u := routine
+	if awaited {
+		u = repair
+	}
+	c.add(u, sw, step{flow: flow, expect: decision.Fingerprint(replaces)})
+}
+
+// Remove implements bypass.Out.
+func (c *changes) Remove(sw ident.Switch, flow *pb.Flow) {
+	c.add(routine, sw, step{flow: flow, remove: true})
+}
+
+// Barrier has a switch acknowledge a block time.
+func (c *changes) Barrier(sw ident.Switch, barrier int64) {
+	c.steps++
+	c.of(sw).barrier = max(c.of(sw).barrier, barrier)
+}

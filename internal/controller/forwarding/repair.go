@@ -1,0 +1,128 @@
+package forwarding
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+)
+
+const (
+	// A repair gets one more rival for each patience that it has waited, up to maxRivals.
+	patience  = int64(750 * time.Millisecond / time.Microsecond)
+	maxRivals = 16
+)
+
+// repair takes the next step in getting a path to work, and reports whether there is a way to.
+func (w *work) repair(u urgency, s *service) bool {
+	if w.island(s.From, s.To, nearby) != nil {
+		return false
+	}
+	stops, ok := w.patched(s)
+	if !ok {
+		r, routed := w.routeFor(s, nil)
+		if !routed {
+			return false
+		}
+		stops = w.stopsOf(s, r)
+	}
+	if awaited := w.build(u, s, s.roundGaps(stops)); w.due(s.ID, tidyEvery) {
+		w.layRivals(s, awaited)
+	}
+	return true
+}
+
+// layRivals lays routes that do without the switches that a repair waits for. The view does not show every
+// switch that takes no rules, as one whose table is full. Whichever way is ready first carries the packets.
+func (w *work) layRivals(s *service, awaited []ident.Switch) {
+	var shunned []uint32
+	since, dated := w.brokenSince(s)
+	rivals := min((w.now-since)/patience, maxRivals)
+	switch {
+	case s.queue == &w.agenda.unlaid && !s.hasSpare(): // It has waited only for its turn.
+		return
+	case s.queue == &w.agenda.unlaid:
+		rivals = min((w.now-slices.MinFunc(s.rules, byDate).date)/window, maxRivals)
+	case !dated && w.due(s.ID, reviewEvery):
+		rivals = 2
+	}
+	for range rivals {
+		known := len(shunned)
+		for _, sw := range awaited {
+			if sw != s.From && sw != s.To {
+				shunned = append(shunned, uint32(sw))
+			}
+		}
+		if len(shunned) == known {
+			return
+		}
+		r, ok := w.routeFor(s, shunned)
+		if w.out.steps += searchWork; !ok {
+			return
+		}
+		awaited = w.build(repair, s, s.roundGaps(w.stopsOf(s, r)))
+	}
+}
+
+func (s *service) roundGaps(stops []stop) []detour {
+	return s.fitted(stops, slices.DeleteFunc(s.detours(stops), func(d detour) bool { return s.works(d.fork, d.join) }))
+}
+
+// gap is a run of links that carry nothing, by the switches at its ends.
+type gap struct{ from, to ident.Switch }
+
+// patched returns a service's path with the cheapest way round each gap in it, or false if the path lacks
+// rules too, or a gap has no way round that every switch can be told of. The thousand services that a
+// backbone link may carry share one search.
+func (w *work) patched(s *service) ([]stop, bool) {
+	if !s.arrives {
+		return nil, false
+	}
+	r := route.Route{Switches: append(make([]uint32, 0, len(s.path)+8), uint32(s.From)), Links: make([]uint32, 0, len(s.path)+8)}
+	for i := 0; i < len(s.path); {
+		end := i
+		for !s.path[end].carries() {
+			end++
+		}
+		if end == i {
+			if wire := s.path[i].wire; wire != nil {
+				r.Links, r.Switches = append(r.Links, wire.link), append(r.Switches, uint32(wire.far.sw))
+			}
+			i++
+			continue
+		}
+		way := w.wayRound(gap{s.path[i].sw, s.path[end].sw})
+		if way.Switches == nil || slices.ContainsFunc(way.Switches, func(sw uint32) bool { return w.shuns(s, ident.Switch(sw)) }) {
+			return nil, false
+		}
+		r.Links, r.Switches, i = append(r.Links, way.Links...), append(r.Switches, way.Switches[1:]...), end
+	}
+	return straighten(w.stopsOf(s, r)), true
+}
+
+func (w *work) wayRound(g gap) route.Route {
+	way, known := w.ways[g]
+	if !known {
+		search := func(router *route.Router) (route.Route, bool) { return router.Segment(uint32(g.from), uint32(g.to)) }
+		if w.island(g.from, g.to, nearby) == nil {
+			if best, ok := search(w.router); ok {
+				way, _ = w.refine(best, search, nil, func(sw ident.Switch) bool { return sw != g.from && sw != g.to && w.deaf(sw) })
+			}
+		}
+		w.ways[g] = way
+	}
+	return way
+}
+
+// straighten leaves out each stretch that comes back to a switch in the stage that it left it in.
+func straighten(stops []stop) []stop {
+	straight := stops[:0]
+	for _, next := range stops {
+		if i := slices.IndexFunc(straight, func(s stop) bool { return s.sw == next.sw && s.stage == next.stage }); i >= 0 {
+			straight = straight[:i]
+		}
+		straight = append(straight, next)
+	}
+	return straight
+}

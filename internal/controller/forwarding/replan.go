@@ -1,0 +1,150 @@
+package forwarding
+
+import (
+	"slices"
+
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/internal/state/merkle"
+	"github.com/cairn-sdn/cairn/internal/state/plan"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+)
+
+// regions are those of a service's first and last switches.
+type regions [2]string
+
+func regionsOf(p *plan.Plan, s *service) regions {
+	return regions{p.Switch(s.From).Region, p.Switch(s.To).Region}
+}
+
+// catalogue finds the planned services that a change of the plan touches.
+type catalogue struct {
+	byEntrance map[entrance]*service
+	byRegions  map[regions]set[*service]
+	via        map[regions]plan.Role
+	names      names
+}
+
+// replan takes in the view's plan, by the records in which it differs from a tree's. It returns the switches that have changed.
+func (x *index) replan(was merkle.Tree) (switches []ident.Switch) {
+	old, p, prefix := x.plan, x.view.Plan(), fact.PlanKey(nil)
+	x.plan, x.switches = p, append(x.switches, make([]holder, p.NumSwitches()-len(x.switches))...)
+	x.era++
+	x.names.extend(p)
+	former := x.via
+	x.via = map[regions]plan.Role{}
+	for _, policy := range p.Policies() {
+		x.via[regions{policy.FromRegion, policy.ToRegion}] = policy.Via
+	}
+	if old == nil {
+		x.byEntrance, x.byRegions = make(map[entrance]*service, len(p.Services())), map[regions]set[*service]{}
+		for _, planned := range p.Services() {
+			x.enter(planned)
+		}
+		return nil
+	}
+
+	var names []string
+	for change := range merkle.Diff(was, x.view.Tree(), merkle.Prefix(prefix)) {
+		if name, ok := plan.ServiceOfKey(change.Key[len(prefix):]); ok {
+			names = append(names, name)
+		} else if sw, ok := plan.SwitchOfKey(change.Key[len(prefix):]); ok {
+			switches = append(switches, sw)
+		}
+	}
+	names = append(names, x.recast(old, former, switches)...)
+	for _, name := range names {
+		if planned, ok := old.Service(name); ok {
+			x.strike(old, planned)
+		}
+	}
+	for _, name := range names {
+		if planned, ok := p.Service(name); ok {
+			x.enter(planned)
+		}
+	}
+	for s := range x.agenda.unlawful {
+		x.touch(s)
+	}
+	x.rewire(old, switches)
+	return switches
+}
+
+// recast returns the names of the services whose policy may have changed, or the switches that can serve it.
+func (x *index) recast(old *plan.Plan, former map[regions]plan.Role, switches []ident.Switch) (names []string) {
+	left, roles := map[string]bool{}, map[plan.Role]bool{}
+	for _, sw := range switches {
+		was, is := old.Switch(sw), x.plan.Switch(sw)
+		if was == nil {
+			continue
+		}
+		left[was.Region] = left[was.Region] || was.Region != is.Region
+		roles[was.Role] = roles[was.Role] || was.Role != is.Role
+	}
+	for pair, services := range x.byRegions {
+		if role := x.via[pair]; role != former[pair] || roles[role] || left[pair[0]] || left[pair[1]] {
+			for s := range services {
+				names = append(names, s.Name)
+			}
+		}
+	}
+	return names
+}
+
+// rewire takes in what a change of the plan has done to links.
+func (x *index) rewire(old *plan.Plan, switches []ident.Switch) {
+	x.agenda.wakeAll()
+	if !x.plan.SameWiring(old) {
+		for _, w := range x.wires.byEnd {
+			if x.wires.shifted = append(x.wires.shifted, w); x.trace(w) {
+				x.touchUsers(w)
+			}
+		}
+	}
+	for _, d := range slices.Concat(old.Drains(), x.plan.Drains()) {
+		x.refenced.put(d.Switch, true)
+	}
+	for _, sw := range switches {
+		x.refenced.put(sw, true)
+		for _, link := range x.plan.LinksOf(sw) {
+			x.refenced.put(x.farEnd(sw, link).sw, true)
+		}
+	}
+}
+
+func (x *index) enter(planned plan.Service) {
+	if planned.ID > rule.MaxService {
+		return
+	}
+	s := x.service(planned.ID)
+	s.Service, s.planned = planned, true
+	pair := regionsOf(x.plan, s)
+	peers := x.byRegions[pair]
+	peers.put(s, true)
+	s.role, x.byEntrance[s.entrance()], x.byRegions[pair] = x.via[pair], s, peers
+	x.agenda.reviews[s.ID%slowReviewEvery].put(s, true)
+}
+
+func (x *index) strike(old *plan.Plan, planned plan.Service) {
+	if s := x.services[planned.ID]; s != nil && s.planned {
+		s.planned = false
+		x.touch(s)
+		delete(x.byEntrance, s.entrance())
+		delete(x.byRegions[regionsOf(old, s)], s)
+		x.agenda.reviews[s.ID%slowReviewEvery].put(s, false)
+		s.enqueue(nil)
+	}
+}
+
+// guessEnds takes the ends of a service that the plan lacks from its rules.
+func (x *index) guessEnds(s *service) {
+	s.sort()
+	s.Service = plan.Service{ID: s.ID}
+	if len(s.ingresses) == 1 {
+		s.From, s.To, s.Prefix = s.ingresses[0].sw, s.ingresses[0].sw, s.ingresses[0].prefix
+	}
+	if i := slices.IndexFunc(s.rules, func(e entry) bool { return e.Deliver }); i >= 0 {
+		s.To = s.rules[i].sw
+	}
+	s.role = x.via[regionsOf(x.plan, s)]
+}

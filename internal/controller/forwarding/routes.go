@@ -1,0 +1,127 @@
+package forwarding
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/route"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+)
+
+const (
+	// maxSearches bounds those for one route, each of which avoids what was wrong with those before.
+	maxSearches = 8
+	// searchWork is what a search that no other round or service shares counts for, in steps.
+	searchWork = 64
+	// routesPerCore is the fewest that repay waking another core.
+	routesPerCore = 16
+)
+
+// shuns reports whether a switch is deaf, and a service might do without it.
+func (w *work) shuns(s *service, sw ident.Switch) bool {
+	return sw != s.From && sw != s.To && w.deaf(sw)
+}
+
+func (w *work) shaky(links []uint32) bool { return slices.ContainsFunc(links, w.unsteady.has) }
+
+// routeFor returns the route that a service should take, without some switches.
+func (w *work) routeFor(s *service, without []uint32) (route.Route, bool) {
+	if s.routed != w.era {
+		if s.route, s.routed = nil, w.era; w.island(s.From, s.To, nearby) == nil {
+			w.findRoute(s)
+		}
+	}
+	if s.route == nil {
+		return route.Route{}, false
+	}
+	// A deaf switch need not be told of a path that stays as it is.
+	stays := s.crosses(s.route.Links) && carryAll(s.path) && !w.shaky(s.route.Links)
+	search := func(router *route.Router) (route.Route, bool) { return w.search(router, s) }
+	return w.refine(*s.route, search, without, func(sw ident.Switch) bool { return !stays && w.shuns(s, sw) })
+}
+
+func (w *work) search(router *route.Router, s *service) (route.Route, bool) {
+	r, ok := router.Route(uint32(s.From), uint32(s.To))
+	return r, ok && (s.role == "" || w.waypointOn(s, r.Switches) != rule.NoWaypoint)
+}
+
+func (w *work) findRoute(s *service) {
+	s.route, s.routed = nil, w.era
+	if r, ok := w.search(w.router, s); ok {
+		s.route = &r
+	}
+}
+
+// findRoutes looks up, on all cores, the routes that visits to some services are likely to need.
+func (w *work) findRoutes(services []*service) {
+	services = slices.DeleteFunc(slices.Clone(services), func(s *service) bool {
+		patches, rests := s.arrives && s.queue == &w.agenda.broken, w.storm && s.arrives && !w.fresh(s.spareLaid, w.now)
+		return s.routed == w.era || s.settled == w.era || !s.entered() || patches || rests || w.island(s.From, s.To, nearby) != nil
+	})
+	var (
+		next    atomic.Int64
+		workers sync.WaitGroup
+	)
+	for range min(cores.Count(), len(services)/routesPerCore) {
+		workers.Go(func() {
+			for i := next.Add(1); int(i) <= len(services); i = next.Add(1) {
+				w.findRoute(services[i-1])
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// refine turns the router's answer into a route that comes to no shut gate, and to none of the barred switches. Where it can,
+// that also avoids unsteady links, and deaf switches, which a new path would wait for for ever.
+func (w *work) refine(r route.Route, search func(*route.Router) (route.Route, bool), barred []uint32, deaf func(ident.Switch) bool) (open route.Route, ok bool) {
+	// Each wish is met on top of those before it, or else given up.
+	wishes := [...]func(from ident.Switch, link uint32) bool{
+		w.shut,
+		func(from ident.Switch, _ uint32) bool { return deaf(from) },
+		func(_ ident.Switch, link uint32) bool { return w.unsteady.has(link) },
+	}
+	var avoided []uint32
+	if len(barred) > 0 {
+		if r, ok = search(w.router.Avoiding(barred, nil)); !ok {
+			return route.Route{}, false
+		}
+	}
+	for wish := range wishes {
+		tried, links, met := r, avoided, false
+		for range maxSearches {
+			known := len(links)
+			if links = w.appendFaults(links, tried, wishes[:wish+1]); len(links) == known {
+				met = true
+				break
+			}
+			if tried, ok = search(w.router.Avoiding(barred, links)); !ok || wish > 0 && len(tried.Unvouched) > len(r.Unvouched) {
+				break
+			}
+		}
+		switch {
+		case met:
+			r, avoided = tried, links
+		case wish == 0:
+			return route.Route{}, false
+		default:
+			wishes[wish] = nil
+		}
+	}
+	return r, true
+}
+
+// appendFaults appends the links that have a fault, at each switch that a route leaves by such a link.
+func (w *work) appendFaults(links []uint32, r route.Route, faults []func(ident.Switch, uint32) bool) []uint32 {
+	for _, has := range faults {
+		for i, link := range r.Links {
+			if from := ident.Switch(r.Switches[i]); has != nil && has(from, link) {
+				links = append(links, slices.DeleteFunc(slices.Clone(w.plan.LinksOf(from)), func(l uint32) bool { return !has(from, l) })...)
+			}
+		}
+	}
+	return links
+}

@@ -1,0 +1,174 @@
+package forwarding
+
+import (
+	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/costs"
+	"github.com/cairn-sdn/cairn/internal/state/fact"
+)
+
+// end is a switch's port.
+type end struct {
+	sw   ident.Switch
+	port string
+}
+
+// carriage is what becomes of the packets that are sent to a port.
+type carriage uint8
+
+const (
+	// cut loses them, or must not be given them. Each path is repaired at once.
+	cut carriage = iota
+	sound
+	// unattended is a link whose bridges forward while an agent is dead. Paths leave it, new path first.
+	unattended
+	// bypassed is a link that is down, and whose bypass delivers. Paths leave it at their reviews.
+	bypassed
+	// mending is one whose bypass is being mended, which is one repair for all its paths.
+	mending
+)
+
+// wire is a port that some path leaves by. A link's id would not do, since a change of the wiring renumbers them all.
+type wire struct {
+	end
+	// Link and far hold only if the port is planned.
+	planned bool
+	link    uint32
+	far     end
+
+	state carriage
+	// withheld says that the link is not to be used even if it carries packets.
+	withheld bool
+	// lacks is why the link is not protected, if it is not.
+	lacks Reason
+	users []user
+}
+
+// user is a hop of a path.
+type user struct {
+	*service
+	hop int
+}
+
+type wires struct {
+	byEnd map[end]*wire
+	// shifted has those that have gained a first user or lost a last one.
+	shifted []*wire
+}
+
+// move gives a service a copy of a path.
+func (ws *wires) move(s *service, path []hop) {
+	for i, h := range s.path {
+		if w := h.wire; w != nil && (i >= len(path) || path[i].wire != w) {
+			last := len(w.users) - 1
+			moved := w.users[last]
+			moved.path[moved.hop].slot, w.users[h.slot] = h.slot, moved
+			if w.users[last], w.users = (user{}), w.users[:last]; last == 0 {
+				ws.shifted = append(ws.shifted, w)
+			}
+		}
+	}
+	for i := range path {
+		switch h := &path[i]; {
+		case h.wire == nil:
+		case i < len(s.path) && s.path[i].wire == h.wire:
+			h.slot = s.path[i].slot
+		default:
+			if h.slot, h.wire.users = len(h.wire.users), append(h.wire.users, user{s, i}); h.slot == 0 {
+				ws.shifted = append(ws.shifted, h.wire)
+			}
+		}
+	}
+	s.path = append(s.path[:0], path...)
+	clear(s.path[len(path):cap(s.path)])
+}
+
+func (x *index) wireAt(at end) *wire {
+	w := x.wires.byEnd[at]
+	if w == nil {
+		w = &wire{end: at}
+		x.wires.byEnd[at] = w
+		x.trace(w)
+	}
+	return w
+}
+
+// trace looks a wire up in the plan, and reports whether it now leads elsewhere.
+func (x *index) trace(w *wire) bool {
+	was := w.far
+	w.far = end{}
+	if w.link, w.planned = x.plan.LinkAt(w.sw, w.port); w.planned {
+		w.far = x.farEnd(w.sw, w.link)
+	}
+	return w.far != was
+}
+
+func (x *index) farEnd(from ident.Switch, link uint32) end {
+	planned := x.plan.Link(link).From(from)
+	return end{planned.Peer, planned.PeerPort}
+}
+
+// shut reports whether the labels that a switch sends over a link meet a fence with no gate.
+func (x *index) shut(from ident.Switch, link uint32) bool {
+	far := &x.switches[x.plan.Across(link, from)]
+	return far.Shuts("") && far.Shuts(x.farEnd(from, link).port) // No port has the empty name, so that asks for the fence alone.
+}
+
+// statedAt returns the time of a planned link's newest statement, and whether it is down. One that is drained is not.
+func (x *index) statedAt(w *wire) (at int64, down bool) {
+	near, far := x.view.Port(w.sw, w.port), x.view.Port(w.far.sw, w.far.port)
+	return max(near.Time, far.Time), !fact.Joined(&near, &far)
+}
+
+// doubt has the state of a link's wires worked out again.
+func (x *index) doubt(link uint32) {
+	x.bypasses.TouchLink(link)
+	l := x.plan.Link(link)
+	for _, at := range [...]end{{l.A, l.APort}, {l.B, l.BPort}} {
+		if w := x.wires.byEnd[at]; w != nil {
+			x.doubted = append(x.doubted, w)
+		}
+	}
+}
+
+// restate works out a wire's state, and if that has changed, has its paths filed again.
+func (x *index) restate(w *wire) {
+	usable := w.planned && x.view.Costs().At(w.link) != costs.Unusable
+	state, lacks, withheld := cut, NoBypass, !usable && (!w.planned || x.withheld(w))
+	switch {
+	case withheld:
+	case usable:
+		if !x.switches[w.far.sw].Shuts(w.far.port) {
+			state, lacks = sound, x.lacks(w)
+		}
+	case x.admits(w.end) && x.admits(w.far):
+		state = unattended
+	default:
+		state = x.bypassOf(w)
+	}
+	if state != w.state || lacks != w.lacks || withheld != w.withheld {
+		w.state, w.lacks, w.withheld = state, lacks, withheld
+		x.touchUsers(w)
+	}
+}
+
+// withheld reports whether a link is unusable by the plan's will or for want of trust, and not merely down.
+func (x *index) withheld(w *wire) bool {
+	planned := x.plan.Link(w.link)
+	if _, down := x.statedAt(w); !down || x.plan.Switch(planned.A).Revoked || x.plan.Switch(planned.B).Revoked {
+		return true
+	}
+	for _, d := range x.plan.Drains() {
+		if d.Covers(planned) {
+			return true
+		}
+	}
+	return false
+}
+
+func (x *index) admits(at end) bool { return x.switches[at.sw].Admits(at.port) }
+
+func (x *index) touchUsers(w *wire) {
+	for _, u := range w.users {
+		x.touch(u.service)
+	}
+}
