@@ -32,6 +32,7 @@ func (ed *Editor) applyReport(e *evidence.Entry, time int64) error {
 	// Screening has made sure that only a boot changes the generation.
 	ed.setProgress(r.Switch, progress{r.Position, r.Generation, at.absent, at.contested, at.surveyed || r.Surveyed, time})
 	ed.hear(r, time)
+	ed.acknowledge(r, time)
 	if b := ed.writeSet; b != nil && len(b.tasks)+len(b.statements) >= maxWriteSet {
 		ed.flush()
 	}
@@ -118,6 +119,7 @@ func (ed *Editor) settle(statements []statement) {
 	for i := range statements {
 		if s := &statements[i]; s.stored {
 			ed.part(&s.old, s.wire)
+			ed.rehold(&s.old, &s.port)
 		}
 	}
 	if len(statements) == 2 && anyStored(statements) {
