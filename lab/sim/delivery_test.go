@@ -137,7 +137,7 @@ func deliveryTrials() []trial {
 func deploy(t *testing.T, seed uint64, trips RoundTrips, switches int) scene {
 	t.Helper()
 	s := stage(t, Config{Seed: seed, Switches: switches, Agents: true, RoundTrips: trips})
-	s.run(2 * time.Second)
+	s.run(5 * time.Second) // Some left their nearest home while the cluster started, and have by then forgotten that.
 	s.await("the agents settle", time.Second, s.settled)
 	s.Traffic, s.Waits = Traffic{}, nil
 	return s
