@@ -206,6 +206,11 @@ func (a *agent) Sent(ident.Member, evidence.Position) { a.world.Traffic.Sent++ }
 func (a *agent) Refused(ident.Member, *pb.ReportRefusal) { a.world.Traffic.Refused++ }
 
 func (a *agent) Saved(r reporter.Receipt) {
+	var c pb.Certificate
+	_ = c.UnmarshalVT(r.Certificate) // A malformed one names no block.
+	if a.world.Oracle.ballots.blocks[ident.Sum(c.Header)] == nil {
+		a.world.Fail("%s takes a receipt from a block that no controller has stored", a.name)
+	}
 	a.receipted = place{r.Epoch, r.Version}
 	a.confirm(r.Position)
 }

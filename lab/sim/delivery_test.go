@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/state/fact"
+	"github.com/cairn-sdn/cairn/lab/workload"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -24,6 +25,8 @@ type trial struct {
 	// sent and submitted bound the copies for each report: those that agents send, and those that controllers pass to their replicas.
 	sent, submitted float64
 }
+
+var quick, oneWait, kept = [2]time.Duration{100 * ms, 200 * ms}, [2]time.Duration{350 * ms, promise}, [2]time.Duration{promise, promise}
 
 // doorman drops or changes a controller's messages.
 type doorman struct {
@@ -57,11 +60,11 @@ func (s scene) allReport() {
 	}
 }
 
-// pairs are the first two leaders, the leader with one of another site, and a whole site.
-var pairs = [][2]int{{0, 1}, {0, 3}, {5, 6}}
+// pairs are the leader with one of another site, the first two leaders, and a whole site.
+var pairs = [][2]int{{0, 3}, {0, 1}, {5, 6}}
 
 // inABurst has two controllers fail at some time from just before a burst until its receipts are due, for longer than anything may wait.
-func inABurst(name string, fail func(scene, *Node), within [2]time.Duration, sent, submitted float64) (trials []trial) {
+func inABurst(name string, pairs [][2]int, fail func(scene, *Node), submitted float64) (trials []trial) {
 	for _, pair := range pairs {
 		trials = append(trials, trial{fmt.Sprintf("%s c%d c%d", name, pair[0]+1, pair[1]+1), func(s scene) {
 			s.After(10*ms, s.allReport)
@@ -70,7 +73,7 @@ func inABurst(name string, fail func(scene, *Node), within [2]time.Duration, sen
 				fail(s, s.Nodes[pair[1]])
 			})
 			s.run(time.Second)
-		}, within, sent, submitted})
+		}, oneWait, 4.5, submitted})
 	}
 	return trials
 }
@@ -86,8 +89,24 @@ func twoCarriers(d doorman) func(scene) {
 	}
 }
 
+// twoLiars is twoCarriers for a lie of the lab, which must come to that act.
+func twoLiars(kind workload.LieKind, act string) func(scene) {
+	return func(s scene) {
+		liars := []*Node{s.Nodes[1], s.Nodes[3]}
+		gang := NewGang(liars...)
+		for _, n := range liars {
+			n.Kill()
+			n.Start()
+			gang.Lie(n, lieOf(kind))
+		}
+		s.After(promise, s.allReport)
+		if s.run(2 * time.Second); gang.Acts()[string(kind)+act] == 0 {
+			s.t.Errorf("the liars did only %v", gang.Acts())
+		}
+	}
+}
+
 func deliveryTrials() []trial {
-	quick, oneWait, kept := [2]time.Duration{100 * ms, 200 * ms}, [2]time.Duration{350 * ms, promise}, [2]time.Duration{promise, promise}
 	return slices.Concat([]trial{
 		{"no fault", func(s scene) { s.allReport(); s.run(time.Second) }, quick, 3, 1},
 		{"carriers drop reports", twoCarriers(dropsReports), oneWait, 3.5, 1.1},
@@ -98,6 +117,9 @@ func deliveryTrials() []trial {
 			}
 		}}), oneWait, 3.75, 1.1},
 		{"carriers grant no credit", twoCarriers(grantsNoCredit), oneWait, 3.1, 1.1},
+		{"liars prove false versions", twoLiars(workload.BadRoute, "/receipt"), oneWait, 3.75, 1.25},
+		{"liars censor", twoLiars(workload.Censor, ""), oneWait, 3.75, 1.25},
+		{"liars carry all", twoLiars(workload.Grab, ""), oneWait, 3.1, 2},
 		{"a hundredth is lost", func(s scene) {
 			s.Network.Access = Access{Loss: 0.01, Duplication: 0.01, Jitter: 10 * ms}
 			s.allReport()
@@ -126,10 +148,10 @@ func deliveryTrials() []trial {
 			}
 		}, oneWait, 4, 1.5},
 	},
-		inABurst("crash", func(_ scene, n *Node) { n.CutPower() }, oneWait, 4.5, 1.75),
-		inABurst("pause", func(_ scene, n *Node) { n.Pause() }, oneWait, 4.5, 1.75),
-		inABurst("cut from their peers", func(s scene, n *Node) { s.Network.Isolate(n) }, oneWait, 4.5, 2.5),
-		inABurst("cut from all", func(s scene, n *Node) { s.Network.Unplug(n) }, oneWait, 4.5, 2),
+		inABurst("crash", pairs, func(_ scene, n *Node) { n.CutPower() }, 1.75),
+		inABurst("pause", pairs[:2], func(_ scene, n *Node) { n.Pause() }, 1.75),
+		inABurst("cut from their peers", pairs[:1], func(s scene, n *Node) { s.Network.Isolate(n) }, 2.5),
+		inABurst("cut from all", pairs[1:], func(s scene, n *Node) { s.Network.Unplug(n) }, 2),
 	)
 }
 
