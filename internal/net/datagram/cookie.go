@@ -1,0 +1,80 @@
+package datagram
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+)
+
+// KeyLife is how long a server makes cookies under one key. It opens them for as long again, and clients renew theirs sooner.
+const KeyLife = 24 * time.Hour
+
+// A cookie is the ID of a CookieKey, a nonce, and a sealed grant.
+const (
+	idSize, addressSize = 4, 16 + 2
+	cookieSize          = idSize + nonceSize + keySize + 32 + addressSize + chacha20poly1305.Overhead
+)
+
+// association names a client's key, so that many clients can share a socket. It is the start of each of its cookies' nonces.
+type association [8]byte
+
+func associationOf(cookie []byte) association { return association(cookie[idSize:]) }
+
+// CookieKey is a server's secret.
+type CookieKey struct {
+	ID     uint32
+	Secret [keySize]byte
+}
+
+// NewCookieKey returns a random key.
+func NewCookieKey() CookieKey {
+	var b [idSize + keySize]byte
+	_, _ = rand.Read(b[:]) // It never fails.
+	return CookieKey{binary.BigEndian.Uint32(b[:]), [keySize]byte(b[idSize:])}
+}
+
+// grant is what a cookie says. The address is zero in a client's first.
+type grant struct {
+	key     [keySize]byte
+	holder  transport.Key
+	address [addressSize]byte
+}
+
+func addressBytes(a netip.AddrPort) [addressSize]byte {
+	ip := a.Addr().As16()
+	return [addressSize]byte(binary.BigEndian.AppendUint16(ip[:], a.Port()))
+}
+
+func (k *CookieKey) seal(name association, g grant) []byte {
+	nonce := make([]byte, nonceSize)
+	_, _ = rand.Read(nonce[copy(nonce, name[:]):]) // It never fails.
+	cookie := append(binary.BigEndian.AppendUint32(make([]byte, 0, cookieSize), k.ID), nonce...)
+	return newCipher(k.Secret[:]).Seal(cookie, nonce, slices.Concat(g.key[:], g.holder[:], g.address[:]), nil)
+}
+
+func keyOf(keys []CookieKey, cookie []byte) *CookieKey {
+	for i := range keys {
+		if keys[i].ID == binary.BigEndian.Uint32(cookie) {
+			return &keys[i]
+		}
+	}
+	return nil
+}
+
+// openCookie returns a cookie's grant and the key that sealed it, which is nil if none of them did.
+func openCookie(keys []CookieKey, cookie []byte) (g grant, k *CookieKey) {
+	if k = keyOf(keys, cookie); k == nil {
+		return g, nil
+	}
+	plain, err := newCipher(k.Secret[:]).Open(nil, cookie[idSize:idSize+nonceSize], cookie[idSize+nonceSize:], nil)
+	if err != nil {
+		return g, nil
+	}
+	return grant{[keySize]byte(plain), transport.Key(plain[keySize:]), [addressSize]byte(plain[len(plain)-addressSize:])}, k
+}

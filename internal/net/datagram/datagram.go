@@ -1,0 +1,160 @@
+// Package datagram carries messages between switches and controllers in sealed UDP datagrams. A server needs nothing but its
+// cookie keys to open any client's, so its restart costs no handshake.
+//
+// # Keys
+//
+// As in Network Time Security (RFC 8915), a client makes one TLS handshake, and both ends take a key from TLS's exporter. The
+// server seals that and the client's identity into a cookie, which the client puts before each datagram. All sealing is by
+// XChaCha20-Poly1305 under random nonces, so no restart or old disk can repeat one. Once a cookie key is erased, and the
+// clients have renewed theirs, nobody can open what was sent under it.
+//
+// # Replays
+//
+// A cookie names the client's address. A datagram from any other is not acted on: it gets a smaller answer, which holds a
+// cookie for that address, sealed for the client alone. So a replay redirects nothing, and a new address costs one round trip.
+// A client's datagrams are numbered, and a server takes each once for as long as it remembers the client. A server's may be
+// replayed to the client, whose messages must bear that.
+//
+// # Forms
+//
+//	to a server:   cookie, nonce, sealed(number, index, count, part)
+//	to a client:   association, nonce, sealed(number, index, count, part)
+//	a new cookie:  the same, with the number of the datagram that it answers, and a count of 0
+//	a refusal:     association, the nonce of the datagram whose cookie did not open
+package datagram
+
+import (
+	"bytes"
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+const (
+	// Protocol is the application protocol of a TLS connection whose first frame is a cookie.
+	Protocol = "cairn-keys"
+	// MaxMessage bounds a message, which is split if it must be. It is lost if any part is.
+	MaxMessage = 12 << 10
+	// MaxDatagram fits an MTU of 1,500 under IPv6.
+	MaxDatagram = 1452
+
+	keySize, nonceSize = chacha20poly1305.KeySize, chacha20poly1305.NonceSizeX
+	headerSize         = 8 + 2
+	sealSize           = nonceSize + headerSize + chacha20poly1305.Overhead
+	maxParts           = MaxMessage/(MaxDatagram-cookieSize-sealSize) + 1
+)
+
+// Conn is a socket, such as a *net.UDPConn.
+type Conn interface {
+	ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error)
+	WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error)
+}
+
+// readAll lends each datagram to take, until the socket is closed.
+func readAll(conn Conn, take func(datagram []byte, from netip.AddrPort)) error {
+	for buffer := make([]byte, MaxDatagram); ; {
+		n, from, err := conn.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		take(buffer[:n], from)
+	}
+}
+
+func exportKey(state tls.ConnectionState) ([]byte, error) {
+	return state.ExportKeyingMaterial("EXPORTER-cairn-datagrams", nil, keySize)
+}
+
+func newCipher(key []byte) cipher.AEAD {
+	aead, _ := chacha20poly1305.NewX(key) // Only a wrong length is an error.
+	return aead
+}
+
+// part is the content of one datagram. Those of a message have consecutive numbers.
+type part struct {
+	number       uint64
+	index, count uint8
+	data         []byte
+}
+
+var buffers = sync.Pool{New: func() any { return new([MaxDatagram]byte) }}
+
+// send seals the part behind a prefix, and returns its nonce. The seal covers the prefix, whose length tells the two directions apart.
+func (p part) send(conn Conn, to netip.AddrPort, aead cipher.AEAD, prefix []byte) [nonceSize]byte {
+	buffer := buffers.Get().(*[MaxDatagram]byte)
+	defer buffers.Put(buffer)
+	head := buffer[:copy(buffer[:], prefix)+nonceSize]
+	nonce := head[len(prefix):]
+	_, _ = rand.Read(nonce) // It never fails.
+	plain := append(append(binary.BigEndian.AppendUint64(head[len(head):], p.number), p.index, p.count), p.data...)
+	sealed := aead.Seal(plain[:0], nonce, plain, prefix)
+	_, _ = conn.WriteToUDPAddrPort(buffer[:len(head)+len(sealed)], to) // A datagram may be lost.
+	return [nonceSize]byte(nonce)
+}
+
+// open returns the part that follows a prefix of some length, in new memory.
+func open(aead cipher.AEAD, datagram []byte, prefix int) (part, bool) {
+	if len(datagram) < prefix+sealSize {
+		return part{}, false
+	}
+	plain, err := aead.Open(nil, datagram[prefix:prefix+nonceSize], datagram[prefix+nonceSize:], datagram[:prefix])
+	if err != nil {
+		return part{}, false
+	}
+	return part{binary.BigEndian.Uint64(plain), plain[8], plain[9], plain[headerSize:]}, true
+}
+
+// split passes on the parts of a message, numbered from *next, for datagrams with a prefix of some length.
+func split(message []byte, prefix int, next *uint64, send func(part)) {
+	room := MaxDatagram - prefix - sealSize
+	p := part{count: uint8((len(message) + room - 1) / room)}
+	for p.data = range slices.Chunk(message, room) {
+		p.number = *next
+		send(p)
+		p.index++
+		*next++
+	}
+}
+
+// joiner holds the last few messages of which parts are missing.
+type joiner []partial
+
+type partial struct {
+	first uint64
+	parts [][]byte
+}
+
+// add returns the message that a part completes, or nil.
+func (j *joiner) add(p part) []byte {
+	const maxPartial = 4
+	if p.index >= p.count || p.count > maxParts || len(p.data) == 0 {
+		return nil
+	}
+	if p.count == 1 {
+		return p.data
+	}
+	first := p.number - uint64(p.index)
+	i := slices.IndexFunc(*j, func(m partial) bool { return m.first == first && len(m.parts) == int(p.count) })
+	if i < 0 {
+		if len(*j) == maxPartial {
+			*j = slices.Delete(*j, 0, 1)
+		}
+		i, *j = len(*j), append(*j, partial{first, make([][]byte, p.count)})
+	}
+	parts := (*j)[i].parts
+	if parts[p.index] = p.data; slices.ContainsFunc(parts, func(b []byte) bool { return b == nil }) {
+		return nil
+	}
+	*j = slices.Delete(*j, i, i+1)
+	return bytes.Join(parts, nil)
+}
