@@ -13,6 +13,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -67,9 +68,6 @@ func New(config Config) (*Agent, error) {
 	if config.Observer == nil {
 		config.Observer = NopObserver{}
 	}
-	if config.Dial == nil {
-		config.Dial = transport.TCP{}.Dial
-	}
 	if config.Seals == nil {
 		config.Seals = new(SealCache)
 	}
@@ -83,6 +81,31 @@ func New(config Config) (*Agent, error) {
 func (a *Agent) Run(ctx context.Context) error {
 	if a.started.Swap(true) {
 		return errors.New("the agent has run before")
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	if a.config.Dial == nil && a.config.Datagrams == nil {
+		conn, err := net.ListenUDP("udp", nil)
+		if err != nil {
+			return err
+		}
+		a.config.Datagrams = NewDatagrams(conn)
+		read := make(chan error)
+		go func() {
+			err := a.config.Datagrams.Run()
+			fail(err)
+			read <- err
+		}()
+		a.run(ctx)
+		return errors.Join(conn.Close(), <-read)
+	}
+	a.run(ctx)
+	return nil
+}
+
+func (a *Agent) run(ctx context.Context) {
+	if a.config.Dial == nil {
+		a.config.Dial = transport.TCP{}.Dial
 	}
 	config := reporter.Config{
 		Key: a.config.Key, Lineage: a.config.Trust, Observer: a.config.Observer,
@@ -105,7 +128,6 @@ func (a *Agent) Run(ctx context.Context) error {
 	for r.turn(nil) {
 		<-a.wake
 	}
-	return nil
 }
 
 // SetPort tells of a change of light or cost. If the link is to be up, the tag is certified once a

@@ -56,8 +56,11 @@ type Config struct {
 	// KeepAlive is the time between keep-alives on each link: from 1 ms to MaxKeepAlive, 0 for
 	// DefaultKeepAlive, or LightOnly. A link is down when four in a row go missing in either direction.
 	KeepAlive time.Duration
-	// Dial opens a connection to a controller's address. The default is TCP.
+	// Dial opens a connection to a controller's address. The default is TCP. If it is set and Datagrams is not, all
+	// the agent's traffic goes through it, as a proxy or a network that bars UDP needs.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Datagrams is the socket for reports and receipts, which agents may share. With neither it nor Dial, the agent opens its own.
+	Datagrams *Datagrams
 	// Schedule lets the agents of one process share a few goroutines. It must have turn called once,
 	// soon, on another goroutine, and must not block. An agent asks for one turn at a time. By default
 	// the turns are taken on the goroutine of Run.

@@ -28,6 +28,8 @@ type runner struct {
 	timer     *time.Timer
 	alarm     time.Time
 	ended     bool
+	// leisureAt is when keys that nothing waits for may next be fetched.
+	leisureAt time.Time
 	// lies paces the complaints of false answers.
 	lies rate.Sometimes
 
@@ -65,6 +67,9 @@ func (r *runner) turn(own event) bool {
 		}
 		if r.ended = r.ctx.Err() != nil; r.ended {
 			r.timer.Stop()
+			for _, u := range r.uplinks {
+				u.close()
+			}
 			r.sendFrames(m.Leave(now))
 			return false
 		}
@@ -79,7 +84,9 @@ func (r *runner) turn(own event) bool {
 		if effects.List || len(effects.Answers) > 0 {
 			continue
 		}
-		a.publish(m.Status())
+		status := m.Status()
+		a.publish(status)
+		r.renewKeys(now, status)
 		if wake := effects.Wake; !wake.IsZero() && (!wake.Equal(r.alarm) || !now.Before(wake)) {
 			r.alarm = wake
 			r.timer.Reset(time.Until(wake))

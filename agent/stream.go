@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/net/transport"
@@ -35,7 +36,8 @@ var (
 type stream struct {
 	cancel context.CancelCauseFunc
 	// urged says that there is more to send, which is the time to repeat a dial that hangs.
-	urged chan struct{}
+	urged    chan struct{}
+	dialling atomic.Bool
 
 	mu sync.Mutex
 	// conn is nil until the handshake is over.
@@ -59,7 +61,13 @@ func newStream(cancel context.CancelCauseFunc) *stream {
 		}
 		cancel(errIdle)
 	})
+	s.timer.Stop()
 	return s
+}
+
+func (s *stream) end(why error) {
+	s.cancel(why)
+	s.timer.Stop()
 }
 
 // send queues a message, or loses it if the controller has left too much unread.
@@ -114,6 +122,8 @@ func (s *stream) take() (frames []byte) {
 
 // connect dials and shakes hands. The connection lasts until ctx ends.
 func (s *stream) connect(ctx context.Context, dial transport.DialFunc, address string, config *tls.Config) (*tls.Conn, error) {
+	s.timer.Reset(connectWithin)
+	s.dialling.Store(true)
 	raw, err := transport.Insist(ctx, dial, address, func(ctx context.Context) {
 		select {
 		case <-time.After(3 * redialAfter):
@@ -124,7 +134,7 @@ func (s *stream) connect(ctx context.Context, dial transport.DialFunc, address s
 		case <-ctx.Done():
 		}
 	})
-	if err != nil {
+	if s.dialling.Store(false); err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() }) // TLS's farewell could block.

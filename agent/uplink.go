@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ import (
 
 const (
 	// A stream stays open for passingLinger after its last use. One that is the only way to a home outlasts two probes.
-	passingLinger, homeLinger = 2 * time.Second, 150 * time.Second
+	passingLinger, homeLinger = time.Second, 150 * time.Second
 	// A controller is read at readRate bytes a second, and up to readBurst ahead of that, so its proofs take a few percent
 	// of a core at most. A message counts as minMessage at least.
 	readRate, readBurst, minMessage = 4 << 20, 500 * time.Millisecond, 2 << 10
@@ -35,6 +36,9 @@ type uplink struct {
 	ticket transport.Ticket
 	// stream is nil while none is open or being dialled.
 	stream *stream
+	keying
+	// refusedAt is when it last had the switch fetch keys by refusing some.
+	refusedAt time.Time
 	// readUntil is when all that it has sent is paid for, failedAt when its failure was last told, and liedAt its lie.
 	dialledAt, readUntil, failedAt, liedAt time.Time
 }
@@ -67,6 +71,12 @@ func (u *uplink) close() {
 	if u.stream != nil {
 		u.stream.cancel(errIdle)
 	}
+	if u.fetch != nil {
+		u.fetch.cancel(errIdle)
+	}
+	if u.link != nil {
+		u.link.Close()
+	}
 }
 
 func (r *runner) send(now time.Time, envelopes []reporter.Envelope) {
@@ -78,6 +88,9 @@ func (r *runner) send(now time.Time, envelopes []reporter.Envelope) {
 }
 
 func (u *uplink) send(now time.Time, e reporter.Envelope) {
+	if u.runner.agent.config.Datagrams != nil && !e.Stream && u.sendDatagrams(now, e) {
+		return
+	}
 	if u.dial(now); u.stream != nil {
 		u.stream.keep(u.linger())
 		u.stream.send(now, e.Message)
@@ -85,7 +98,7 @@ func (u *uplink) send(now time.Time, e reporter.Envelope) {
 }
 
 func (u *uplink) linger() time.Duration {
-	if u.home {
+	if u.home && u.runner.agent.config.Datagrams == nil {
 		return homeLinger
 	}
 	return passingLinger
@@ -102,8 +115,7 @@ func (u *uplink) dial(now time.Time) {
 	u.stream, u.dialledAt = s, now
 	r.aside.Go(func() {
 		err := u.serve(ctx, s)
-		cancel(err)
-		s.timer.Stop()
+		s.end(err)
 		r.agent.post(false, func(m *reporter.Machine, now time.Time) {
 			if u.stream = nil; !errors.Is(err, errIdle) {
 				m.Lost(now, u.member.ID)
@@ -113,19 +125,29 @@ func (u *uplink) dial(now time.Time) {
 	})
 }
 
+// connect opens a stream's connection, outside the turns. The ticket may be nil.
+func (u *uplink) connect(ctx context.Context, s *stream, ticket *transport.Ticket, protocols ...string) (*tls.Conn, error) {
+	r := u.runner
+	config := r.identity().Client(u.member.Key.Public().Array())
+	if config.NextProtos = protocols; ticket != nil {
+		ticket.Use(config)
+	}
+	conn, err := s.connect(ctx, r.agent.config.Dial, u.member.SwitchAddress, config)
+	if err == nil {
+		distance := transport.RoundTrip(conn.NetConn())
+		r.agent.post(false, func(m *reporter.Machine, _ time.Time) { m.Measured(u.member.ID, distance) })
+	}
+	return conn, err
+}
+
 // serve runs a stream, outside the turns, and returns why it has ended.
 func (u *uplink) serve(ctx context.Context, s *stream) error {
 	r := u.runner
-	config := r.identity().Client(u.member.Key.Public().Array())
-	u.ticket.Use(config)
-	config.NextProtos = []string{receipt.SwitchProtocol}
-	conn, err := s.connect(ctx, r.agent.config.Dial, u.member.SwitchAddress, config)
+	conn, err := u.connect(ctx, s, &u.ticket, receipt.SwitchProtocol)
 	if err != nil {
 		return err
 	}
 	defer conn.NetConn().Close()
-	distance := transport.RoundTrip(conn.NetConn())
-	r.agent.post(false, func(m *reporter.Machine, _ time.Time) { m.Measured(u.member.ID, distance) })
 	return s.read(ctx, conn, func(frame []byte) {
 		// One message for each turn, so that a controller that floods cannot keep another's receipt waiting.
 		var wait time.Duration
@@ -154,7 +176,7 @@ func (u *uplink) receive(now time.Time, frame []byte) {
 }
 
 func (u *uplink) complain(now time.Time, last *time.Time, err error) {
-	if now.Sub(*last) > complainEvery {
+	if !errors.Is(err, errIdle) && u.runner.ctx.Err() == nil && now.Sub(*last) > complainEvery {
 		*last = now
 		u.runner.agent.config.Observer.Problem(u.member.ID, fmt.Errorf("controller %s: %w", u.member.Name, err))
 	}

@@ -58,6 +58,21 @@ func (m *Machine) Measured(id ident.Member, roundTrip time.Duration) {
 	m.courier.measured(id, roundTrip)
 }
 
+// Reached says that the driver has a new way to a controller, and has lost what was sent to it before.
+func (m *Machine) Reached(now time.Time, id ident.Member) {
+	if m.now = now; m.courier.find(id) == nil {
+		return
+	}
+	if order := m.courier.order(); slices.Contains(order, uint32(id)) {
+		for _, r := range m.stream.window[:m.outbox.sent] {
+			if !r.isBulk() {
+				m.sendReport(id, r, order)
+			}
+		}
+	}
+	m.probe(id)
+}
+
 // Lost says that the driver's way to a controller has failed. The machine would find that out in time.
 func (m *Machine) Lost(now time.Time, id ident.Member) {
 	m.now = now
@@ -140,12 +155,16 @@ func (m *Machine) sendReports() {
 			order = all[:1]
 		}
 		for _, id := range order {
-			message := m.to(ident.Member(id), r.isBulk(), len(r.entry))
-			message.Reports, message.Order = append(message.Reports, r.entry), order
-			m.observer.Sent(ident.Member(id), r.at)
+			m.sendReport(ident.Member(id), r, order)
 		}
 		o.sent++
 	}
+}
+
+func (m *Machine) sendReport(to ident.Member, r *report, order []uint32) {
+	message := m.to(to, r.isBulk(), len(r.entry))
+	message.Reports, message.Order = append(message.Reports, r.entry), order
+	m.observer.Sent(to, r.at)
 }
 
 // servedBy takes word of a receipt. A liar could slow a table at will by its credit, so the timer runs on while that is too

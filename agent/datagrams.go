@@ -1,0 +1,193 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/state/receipt"
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
+)
+
+const (
+	// maxFetches is how many of one socket's agents fetch keys from one controller at once.
+	maxFetches = 64
+	// Keys that nothing waits for are fetched one at a time, after pauses that grow with the switch's number, and so with the network.
+	leisure, leisurePerSwitch = time.Second, 5 * time.Millisecond
+	// deafAfter is how long a home that has given keys may answer no datagram before the observer is told.
+	deafAfter = 10 * time.Second
+)
+
+var errDeaf = errors.New("it gives keys over TCP, but answers no datagram; allow UDP to the same port")
+
+// DatagramConn is a UDP socket that is not connected, such as a *net.UDPConn.
+type DatagramConn = datagram.Conn
+
+// Datagrams is a socket by which any number of agents talk to the controllers.
+type Datagrams struct {
+	socket *datagram.Socket
+	// fetches has a semaphore for each controller's address.
+	fetches sync.Map
+}
+
+// NewDatagrams returns Datagrams that have yet to be run.
+func NewDatagrams(conn DatagramConn) *Datagrams { return &Datagrams{socket: datagram.NewSocket(conn)} }
+
+// Run reads the socket, and returns nil once that is closed.
+func (d *Datagrams) Run() error { return d.socket.Run() }
+
+func (d *Datagrams) fetchesFrom(address string) chan struct{} {
+	slots, _ := d.fetches.LoadOrStore(address, make(chan struct{}, maxFetches))
+	return slots.(chan struct{})
+}
+
+// keying is an uplink's datagram keys.
+type keying struct {
+	// link is nil until the first keys have come. It is used until others replace it, which is due at renewAt.
+	link    *datagram.Link
+	renewAt time.Time
+	// fetch is the connection that is fetching keys, or nil, and fetchedAt when the last began or brought some.
+	fetch     *stream
+	fetchedAt time.Time
+	// refused says that the controller cannot use these keys, heard that it has, and missed that a message was lost for want of keys.
+	refused, heard, missed bool
+}
+
+// sendDatagrams reports whether the message is dealt with. With no keys it is lost, and the machine is told when they come.
+func (u *uplink) sendDatagrams(now time.Time, e reporter.Envelope) bool {
+	if u.link == nil || u.refused {
+		u.missed = true
+		u.fetchKeys(now)
+	}
+	if u.link == nil {
+		return true
+	}
+	if u.home && !u.heard && e.Message.Unenrolled && now.Sub(u.fetchedAt) > deafAfter {
+		u.complain(now, &u.failedAt, errDeaf)
+	}
+	raw, _ := e.Message.MarshalVT() // It never fails.
+	return u.link.Send(raw)
+}
+
+// Message implements datagram.Receiver.
+func (u *uplink) Message(message []byte) {
+	u.runner.agent.post(false, func(_ *reporter.Machine, now time.Time) {
+		if u.heard, u.refused = true, false; u.ahead(now) <= 0 {
+			u.receive(now, message)
+		}
+	})
+}
+
+// Refused implements datagram.Receiver.
+func (u *uplink) Refused() {
+	u.runner.agent.post(false, func(_ *reporter.Machine, now time.Time) {
+		// New keys are not refused in good faith, so a liar cannot have each report cost a handshake.
+		if !u.refused && now.Sub(u.refusedAt) > complainEvery {
+			u.refused, u.missed, u.refusedAt = true, true, now
+			u.fetchKeys(now)
+		}
+	})
+}
+
+// renewKeys fetches the keys of one controller, if some are lacking or old and it is time.
+func (r *runner) renewKeys(now time.Time, s Status) {
+	if r.agent.config.Datagrams == nil || !s.Booted || s.Late || now.Before(r.leisureAt) {
+		return
+	}
+	first, pause := r.leisureAt.IsZero(), leisure+time.Duration(s.Switch)*leisurePerSwitch
+	if r.leisureAt = now.Add(pause/2 + rand.N(pause)); first {
+		return
+	}
+	var oldest *uplink
+	for _, u := range r.uplinks {
+		if now.After(u.renewAt) && (oldest == nil || u.fetchedAt.Before(oldest.fetchedAt)) {
+			oldest = u
+		}
+	}
+	if oldest != nil {
+		oldest.fetchKeys(now)
+	}
+}
+
+// inLine reports whether the controller is a home that is in reach, and has yet to give its first keys. Then a whole
+// network may be booting, and the other controllers have their own switches to serve.
+func (u *uplink) inLine() bool {
+	return u.home && u.link == nil && u.failedAt.IsZero() && u.fetch != nil && !u.fetch.dialling.Load()
+}
+
+func (u *uplink) fetchKeys(now time.Time) {
+	r := u.runner
+	if u.fetch != nil {
+		u.fetch.keep(0)
+		return
+	}
+	if now.Sub(u.fetchedAt) < redialAfter || !u.home && slices.ContainsFunc(r.uplinks, (*uplink).inLine) {
+		return
+	}
+	ctx, cancel := context.WithCancelCause(r.ctx)
+	s := newStream(cancel)
+	u.fetch, u.fetchedAt = s, now
+	r.aside.Go(func() {
+		link, err := u.shake(ctx, s)
+		s.end(err)
+		taken := false
+		r.turn(func(m *reporter.Machine, now time.Time) { taken = true; u.fetched(m, now, link, err) })
+		if !taken && link != nil {
+			link.Close()
+		}
+	})
+}
+
+// shake fetches keys, outside the turns.
+func (u *uplink) shake(ctx context.Context, s *stream) (*datagram.Link, error) {
+	a := u.runner.agent
+	slots := a.config.Datagrams.fetchesFrom(u.member.SwitchAddress)
+	select {
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	protocols := []string{datagram.Protocol}
+	if status := a.Status(); !status.Starved && status.Connected > 0 {
+		protocols = []string{receipt.SpareProtocol, datagram.Protocol}
+	}
+	conn, err := u.connect(ctx, s, nil, protocols...)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.NetConn().Close()
+	cookie, err := transport.ReadFrame(conn, datagram.MaxDatagram)
+	if err != nil {
+		return nil, err
+	}
+	to, err := net.ResolveUDPAddr("udp", u.member.SwitchAddress)
+	if err != nil {
+		return nil, err
+	}
+	return a.config.Datagrams.socket.Link(conn.ConnectionState(), cookie, netip.AddrPortFrom(to.AddrPort().Addr().Unmap(), to.AddrPort().Port()), u)
+}
+
+func (u *uplink) fetched(m *reporter.Machine, now time.Time, link *datagram.Link, err error) {
+	switch u.fetch = nil; {
+	case err != nil:
+		u.complain(now, &u.failedAt, err)
+	case !slices.Contains(u.runner.uplinks, u):
+		link.Close()
+	default:
+		if u.link != nil {
+			u.link.Close()
+		}
+		if u.home || u.missed {
+			m.Reached(now, u.member.ID)
+		}
+		u.keying = keying{link: link, fetchedAt: now, renewAt: now.Add(datagram.KeyLife/4 + rand.N(datagram.KeyLife/2))}
+	}
+}
