@@ -162,7 +162,7 @@ func (s *Server) forget(p *Path) {
 // Restore returns the path that Marshal has described.
 func (s *Server) Restore(conn Conn, raw []byte) (*Path, error) {
 	var to netip.AddrPort
-	if len(raw) < cookieSize || to.UnmarshalBinary(raw[cookieSize:]) != nil {
+	if len(raw) < cookieSize || to.UnmarshalBinary(raw[cookieSize:]) != nil || to.Port() == 0 {
 		return nil, errPath
 	}
 	g, key := openCookie(s.currentKeys(), raw[:cookieSize])

@@ -1,0 +1,246 @@
+package datagram_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+)
+
+// No real socket is used.
+var here, there, elsewhere = netip.MustParseAddrPort("192.0.2.1:1"), netip.MustParseAddrPort("192.0.2.2:2"), netip.MustParseAddrPort("192.0.2.1:3")
+
+type packet struct {
+	data    []byte
+	address netip.AddrPort
+}
+
+// tray is a socket that seems closed whenever it is empty, so its reader returns.
+type tray struct{ in, out []packet }
+
+func (t *tray) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	if len(t.in) == 0 {
+		return 0, netip.AddrPort{}, net.ErrClosed
+	}
+	p := t.in[0]
+	t.in = t.in[1:]
+	return copy(b, p.data), p.address, nil
+}
+
+func (t *tray) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	t.out = append(t.out, packet{bytes.Clone(b), to})
+	return len(b), nil
+}
+
+func (t *tray) take() (out []packet) {
+	out, t.out = t.out, nil
+	return out
+}
+
+// pair is a client and a server, with what each has been given.
+type pair struct {
+	key         datagram.CookieKey
+	holder      transport.Key
+	server      *datagram.Server
+	socket      *datagram.Socket
+	link        *datagram.Link
+	path        *datagram.Path
+	near, far   tray
+	up, down    [][]byte
+	refusals    int
+	state       tls.ConnectionState
+	firstCookie []byte
+}
+
+func (p *pair) Message(m []byte) { p.down = append(p.down, m) }
+
+func (p *pair) Refused() { p.refusals++ }
+
+func newPair(t testing.TB) *pair {
+	sw, controller := keys.Generate[keys.Switch](), keys.Generate[keys.Controller]()
+	a, b := net.Pipe()
+	client := tls.Client(a, transport.NewIdentity(sw).Client(controller.Public().Array()))
+	server := tls.Server(b, transport.NewIdentity(controller).Server(func(transport.Key) error { return nil }))
+	done := make(chan error)
+	go func() { done <- server.Handshake() }()
+	must.Pass(t, client.Handshake())
+	must.Pass(t, <-done)
+
+	p := &pair{key: datagram.NewCookieKey(), holder: sw.Public().Array(), state: client.ConnectionState()}
+	p.server, p.socket = datagram.NewServer(p.key), datagram.NewSocket(&p.near)
+	p.firstCookie = must.Get(p.server.Cookie(server.ConnectionState()))
+	p.link = must.Get(p.socket.Link(p.state, p.firstCookie, there, p))
+	p.toClient(p.toServer(p.near.take(), here))
+	return p
+}
+
+// toServer returns what the server sends at once.
+func (p *pair) toServer(packets []packet, from netip.AddrPort) []packet {
+	for _, sent := range packets {
+		p.far.in = append(p.far.in, packet{sent.data, from})
+	}
+	_ = p.server.Serve(&p.far, func(path *datagram.Path, m []byte) { p.path, p.up = path, append(p.up, m) })
+	return p.far.take()
+}
+
+func (p *pair) toClient(packets []packet) []packet {
+	p.near.in = packets
+	_ = p.socket.Run()
+	return p.near.take()
+}
+
+func (p *pair) sent(message []byte) []packet {
+	p.link.Send(message)
+	return p.near.take()
+}
+
+var report = bytes.Repeat([]byte("report"), 25)
+
+func TestMessagesOfEverySizeOutlastCopiesAndReordering(t *testing.T) {
+	p, random := newPair(t), rand.New(rand.NewPCG(1, 1))
+	jumble := func(packets []packet) []packet {
+		random.Shuffle(len(packets), func(i, j int) { packets[i], packets[j] = packets[j], packets[i] })
+		return packets
+	}
+	for size := datagram.MaxMessage; size > 0; size -= 97 {
+		message := make([]byte, size)
+		for i := range message {
+			message[i] = byte(random.Uint32())
+		}
+		p.up, p.down = nil, nil
+		p.toServer(jumble(slices.Repeat(slices.Concat(p.sent(message), p.sent(message)), 2)), here)
+		p.path.Send(message)
+		p.path.Send(message)
+		p.toClient(jumble(p.far.take()))
+		if both := [][]byte{message, message}; !slices.EqualFunc(p.up, both, bytes.Equal) || !slices.EqualFunc(p.down, both, bytes.Equal) {
+			t.Fatalf("of two messages of %d bytes, %d and %d came", size, len(p.up), len(p.down))
+		}
+	}
+	if large := make([]byte, datagram.MaxMessage+1); p.link.Send(large) || p.path.Send(large) || p.path.Holder() != p.holder {
+		t.Error("too large a message is sent, or the path is another's")
+	}
+	if p.path.Send(make([]byte, 1392)); len(p.far.out) != 1 {
+		t.Errorf("the largest receipt takes %d datagrams", len(p.far.out))
+	}
+}
+
+func TestARestartedServerHearsAndPushesAtOnce(t *testing.T) {
+	p := newPair(t)
+	p.toServer(p.sent(report), here)
+	saved := p.path.Marshal()
+	p.server = datagram.NewServer(datagram.NewCookieKey(), p.key)
+	if answers := p.toServer(p.sent(report), here); len(p.up) != 2 || len(answers) > 0 {
+		t.Errorf("%d messages came, and the server sent %d datagrams", len(p.up), len(answers))
+	}
+	must.Get(datagram.NewServer(p.key).Restore(&p.far, saved)).Send(report)
+	if pushed := p.far.take(); pushed[0].address != here || len(p.toClient(pushed)) > 0 || len(p.down) != 1 {
+		t.Error("the push is lost")
+	}
+}
+
+func TestAReplayIsNeitherRedirectedNorAmplified(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		for size := range 20 {
+			p := newPair(t)
+			sent := p.sent(report[:1+size])
+			if p.toServer(sent, here); restarted {
+				p.server = datagram.NewServer(p.key)
+			}
+			answers := p.toServer(sent, elsewhere)
+			if len(p.up) != 1 || len(answers) > 1 || len(answers) == 1 && len(answers[0].data) >= len(sent[0].data) {
+				t.Fatalf("%d messages came, and the replay of %d bytes drew %v", len(p.up), len(sent[0].data), answers)
+			}
+		}
+	}
+	p := newPair(t)
+	first := p.sent(report)
+	p.toServer(first, here)
+	for range 100 {
+		p.toServer(slices.Concat(p.sent(report), first), here)
+	}
+	if len(p.up) != 101 {
+		t.Errorf("101 messages came as %d", len(p.up))
+	}
+}
+
+func TestANewAddressCostsOneRoundTripAndAnOldCookieCannotBeForcedBack(t *testing.T) {
+	p := newPair(t)
+	stray := p.toServer(p.sent(report), there)
+	p.toServer(p.toClient(p.toServer(p.sent(report), elsewhere)), elsewhere)
+	p.toClient(stray)
+	p.server = datagram.NewServer(p.key)
+	if p.toServer(p.sent(report), elsewhere); len(p.up) != 2 {
+		t.Errorf("%d of two messages came", len(p.up))
+	}
+}
+
+func TestAServerWhoseKeyIsGoneSaysSoInFewerBytes(t *testing.T) {
+	p := newPair(t)
+	p.toServer(p.sent(report), here)
+	p.server.SetKeys(datagram.NewCookieKey())
+	sent := p.sent(report[:1])
+	answers := p.toServer(sent, here)
+	if p.toClient(answers); len(p.up) != 1 || p.refusals != 1 || len(answers[0].data) >= len(sent[0].data) {
+		t.Fatalf("%d messages and %d refusals came", len(p.up), p.refusals)
+	}
+	p.sent(report)
+	if p.toClient(answers); p.refusals != 1 {
+		t.Error("an old refusal counts again")
+	}
+	if _, err := p.server.Restore(&p.far, p.path.Marshal()); err == nil {
+		t.Error("a path outlasts its key")
+	}
+}
+
+func TestNoChangedOrReflectedDatagramIsTaken(t *testing.T) {
+	p := newPair(t)
+	p.toServer(p.sent(report), here)
+	p.path.Send(report)
+	up, down := p.sent(report), p.far.take()
+	p.toServer(down, here)
+	p.toClient([]packet{up[0], {data: up[0].data[4:]}})
+	for _, sent := range slices.Concat(up, down) {
+		for i := range sent.data {
+			changed := []packet{{data: bytes.Clone(sent.data)}, {data: sent.data[:i]}}
+			changed[0].data[i]++
+			p.toServer(changed, here)
+			p.toClient(changed)
+		}
+	}
+	if len(p.up) != 1 || len(p.down)+p.refusals > 0 {
+		t.Errorf("the server took %d messages, and the client %d and %d refusals", len(p.up), len(p.down), p.refusals)
+	}
+}
+
+func TestAServerCannotTakeOverAnothersAssociation(t *testing.T) {
+	p := newPair(t)
+	for _, cookie := range [][]byte{p.firstCookie, nil} {
+		if _, err := p.socket.Link(p.state, cookie, elsewhere, p); err == nil {
+			t.Errorf("a cookie of %d bytes is taken", len(cookie))
+		}
+	}
+}
+
+func FuzzDatagram(f *testing.F) {
+	other := newPair(f)
+	f.Add(other.sent(report)[0].data)
+	p := newPair(f)
+	f.Add(append(bytes.Clone(p.firstCookie), report...))
+	f.Add(append(bytes.Clone(p.firstCookie[4:12]), report...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		answers := p.toServer([]packet{{data: data}}, here)
+		p.toClient([]packet{{data: data}})
+		_, err := p.server.Restore(&p.far, data)
+		if len(p.up)+len(p.down) > 0 || len(answers) > 0 && len(answers[0].data) >= len(data) || err == nil {
+			t.Fatal("a false datagram or path is taken, or draws more bytes than it has")
+		}
+	})
+}
