@@ -44,8 +44,8 @@ func (s *shard) takeReports(a *account, path Path, m *pb.SwitchMessage) error {
 	for _, raw := range m.Reports {
 		sw, at := peek(raw)
 		switch {
-		case at.Boot != 0 && sw != a.sw && at.Boot < evidence.FirstBoot(s.lineage.Roster().LastRecovery):
-			// The recovery may have taken that number back. The switch learns of it from the answer.
+		case at.Boot != 0 && sw != a.sw && (at.Boot < evidence.FirstBoot(s.lineage.Roster().LastRecovery) || m.Epoch > s.plan.Roster().Epoch):
+			// A recovery that only one of the two knows of may have changed the switch's number.
 		case at.Boot == 0:
 			return errors.New("a switch may send only reports")
 		case sw != a.sw:

@@ -3,7 +3,6 @@ package trunk
 import (
 	"context"
 	"math"
-	"net"
 
 	"github.com/cairn-sdn/cairn/internal/controller"
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
@@ -20,6 +19,7 @@ func Adapt(parts *controller.Parts) {
 
 type sharedGateway struct{ controller.Gateway }
 
-func (g sharedGateway) Serve(ctx context.Context, l net.Listener) error {
-	return g.Gateway.Serve(ctx, listen(l))
+func (g sharedGateway) Serve(ctx context.Context, s gateway.Sockets) error {
+	s.Streams = listen(s.Streams)
+	return g.Gateway.Serve(ctx, s)
 }

@@ -103,8 +103,7 @@ func (b *box) send(entry []byte) (rejected bool) {
 	conn, err := transport.NewIdentity(b.key()).Dial(b.t.Context(), nil, home.SwitchAddress, home.Key.Public().Array())
 	b.must(err)
 	defer conn.Close()
-	hello := transport.AppendMessage(nil, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Hello{Hello: &pb.SwitchHello{Epoch: 1}}})
-	_, err = conn.Write(transport.AppendMessage(hello, &pb.SwitchMessage{Kind: &pb.SwitchMessage_Report{Report: entry}}))
+	_, err = conn.Write(transport.AppendMessage(nil, &pb.SwitchMessage{Epoch: 1, Reports: [][]byte{entry}}))
 	b.must(err)
 	defer time.AfterFunc(200*time.Millisecond, func() { _ = conn.SetReadDeadline(time.Now()) }).Stop()
 	for {
