@@ -46,11 +46,11 @@ func (m *Machine) chooseHomes() {
 
 // pace fits the courier's times to the switch's number.
 func (m *Machine) pace() {
-	number, seldom := time.Duration(m.stream.id), probeSeldom
+	number, seldom := m.stream.id, probeSeldom
 	if m.config.Installs {
 		seldom = probeForRules
 	}
-	m.courier.idle, m.courier.longest = min(probeOften+number*probePerSwitch, seldom), max(retryLimit, number*retryPerSwitch)
+	m.courier.idle, m.courier.longest = min(probeOften+time.Duration(number)*probePerSwitch, seldom), max(retryLimit, time.Duration(number)*retryPerSwitch)
 }
 
 // Measured gives a round trip to a controller that the driver has seen. The machine also measures them itself.
@@ -228,7 +228,9 @@ func (m *Machine) askAll(q *pb.RecordQuery) { m.ask(q, true) }
 
 // askOne asks about some ports. One may have asked before by its timer, or on its neighbour's word.
 func (m *Machine) askOne(q *pb.RecordQuery) {
-	m.ask(q, slices.ContainsFunc(m.ports.all, func(p *port) bool { return p.phase == checking && (p.tries > 1 || p.tries > 0 && m.now.Sub(p.askedAt) < checkLimit) }))
+	m.ask(q, slices.ContainsFunc(m.ports.all, func(p *port) bool {
+		return p.phase == checking && (p.tries > 1 || p.tries > 0 && m.now.Sub(p.askedAt) < checkLimit)
+	}))
 }
 
 // recheckPorts ends the waits that grew while a receipt was late, and no port asked.
