@@ -159,7 +159,6 @@ func run(ctx context.Context, conf *config.Controller, parts Parts, chores *chor
 		return c.unlessMoved(ctx, parts.Network, state.Lineage, err)
 	}
 	files := shareFiles(limit)
-	files.check(state.Head.View.Plan(), log)
 
 	log.Info("started", "cluster", conf.Lineage.Cluster(), "epoch", state.Lineage.Roster().Epoch,
 		"version", state.Head.Header.Version(), "took", time.Since(began).Round(time.Millisecond))
@@ -228,7 +227,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	group.Go(func() error { return c.keepTrust(running) })
 	group.Go(func() error { return c.seekNews(running, parts.Network) })
 	group.Go(func() error { return c.rules.Run(running) })
-	group.Go(func() error { return c.gateway.Serve(running, gateway.Sockets{Streams: sockets.switches}) })
+	group.Go(func() error { return c.gateway.Serve(running, sockets.switches) })
 	group.Go(func() error { return c.serveAPI(running, sockets.api, files.readers, handler) })
 	if parts.Change != nil {
 		go c.offer(running, parts.Change) // It holds nothing that a stop must wait for.

@@ -7,14 +7,16 @@ import (
 	"os"
 	"strings"
 
+	"github.com/cairn-sdn/cairn/internal/controller/gateway"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
 )
 
 type listeners struct {
-	peers, switches, api, monitoring net.Listener
-	peerAddress, switchAddress       string
+	peers, api, monitoring     net.Listener
+	switches                   gateway.Sockets
+	peerAddress, switchAddress string
 }
 
 // addresses returns where a controller listens.
@@ -81,13 +83,13 @@ func (c *controller) setPeers(lineage *cert.Lineage) {
 // listenForSwitches may come before anything accepts. Their calls then wait in the kernel, and need not be repeated.
 func (l *listeners) listenForSwitches(network transport.Network, conf *config.Controller, self *cert.Member) (err error) {
 	address := addresses(conf, self).Switch
-	if l.switches != nil {
+	if l.switches.Streams != nil {
 		if address == l.switchAddress {
 			return nil
 		}
-		_ = l.switches.Close()
+		l.switches.Close()
 	}
-	if l.switches, err = listenAt(network, address); err != nil {
+	if l.switches.Streams, err = listenAt(network, address); err != nil {
 		return fmt.Errorf("cannot listen for switches: %w", err)
 	}
 	l.switchAddress = address
@@ -98,6 +100,9 @@ func (l *listeners) listenForSwitches(network transport.Network, conf *config.Co
 func (l *listeners) listen(network transport.Network, conf *config.Controller, self *cert.Member) (err error) {
 	if err := l.listenForSwitches(network, conf, self); err != nil {
 		return err
+	}
+	if err := l.switches.ListenForDatagrams(); err != nil {
+		return fmt.Errorf("cannot listen for switches: %w", err)
 	}
 	if l.api, err = listenAt(network, addresses(conf, self).API); err != nil {
 		return fmt.Errorf("cannot listen for readers: %w", err)
@@ -112,7 +117,8 @@ func (l *listeners) listen(network transport.Network, conf *config.Controller, s
 }
 
 func (l *listeners) close() {
-	for _, listener := range []net.Listener{l.peers, l.switches, l.api, l.monitoring} {
+	l.switches.Close()
+	for _, listener := range []net.Listener{l.peers, l.api, l.monitoring} {
 		if listener != nil {
 			_ = listener.Close()
 		}

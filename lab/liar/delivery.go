@@ -44,6 +44,3 @@ func (l *Liar) Tells(m *pb.HomeMessage) *pb.HomeMessage {
 	}
 	return m
 }
-
-// Disowns reports whether the controller says that it cannot open the cookie of a datagram.
-func (l *Liar) Disowns() bool { return l.acts(workload.Disown, "cookie") }

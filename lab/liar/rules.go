@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/gateway"
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -20,6 +21,8 @@ import (
 const (
 	// A liar pushes short cuts for up to pushServices services, every pushEvery.
 	pushEvery, pushServices = 100 * time.Millisecond, 16
+	// disownEvery is how often it throws its cookie key away.
+	disownEvery = 100 * time.Millisecond
 	// pushAhead is added to the version, so that a switch that fell for it would ignore honest homes.
 	pushAhead = 1 << 40
 )
@@ -28,9 +31,9 @@ const (
 // switches' true decisions, and pushes rules that take services round their firewalls, and bypasses that loop.
 type Gateway struct {
 	*gateway.Gateway
-	liar    func() *Liar
-	routers routers.Cache
-	pushed  time.Time
+	liar             func() *Liar
+	routers          routers.Cache
+	pushed, disowned time.Time
 }
 
 // NewGateway returns a Gateway. It does not call liar until it is in use.
@@ -44,7 +47,6 @@ type filter func() *Liar
 
 func (f filter) Hears(m *pb.SwitchMessage) *pb.SwitchMessage { return f().Hears(m) }
 func (f filter) Tells(m *pb.HomeMessage) *pb.HomeMessage     { return f().Tells(m) }
-func (f filter) Disowns() bool                               { return f().Disowns() }
 
 func (g *Gateway) lie() (workload.LieKind, bool) {
 	if g.liar().telling(workload.Forge) != nil {
@@ -60,10 +62,14 @@ func (g *Gateway) Decide(sw ident.Switch, version uint64, prove func() *pb.Decis
 	}
 }
 
-// Follow is also when a liar pushes its rules.
+// Follow is also when a liar pushes its rules, and disowns its cookies.
 func (g *Gateway) Follow(e *replica.Effects) {
 	if g.Gateway.Follow(e); len(e.Backed) == 0 {
 		return
+	}
+	if time.Since(g.disowned) >= disownEvery && g.liar().acts(workload.Disown, "key") {
+		g.disowned = time.Now()
+		g.Datagrams.SetKeys(datagram.NewCookieKey())
 	}
 	v := e.Backed[len(e.Backed)-1].Head
 	kind, lying := g.lie()

@@ -49,7 +49,7 @@ const (
 	Lavish   LieKind = "lavish"   // grants them endless credit
 	Withhold LieKind = "withhold" // carries their reports, and gives no receipt or record
 	Grab     LieKind = "grab"     // as a standby, takes up every report at once
-	Disown   LieKind = "disown"   // says of every datagram that it cannot open its cookie
+	Disown   LieKind = "disown"   // soon says of every cookie that it cannot open it
 )
 
 // DeliveryLies lists the kinds of lie that are told only to switches.

@@ -211,7 +211,7 @@ func (c *Core) Restore(now time.Time, sw ident.Switch, path Path, m *pb.SwitchMe
 	s := c.shardOf(sw)
 	defer s.enter(now, nil).leave()
 	if a := s.account(sw); !s.reaches(a) {
-		s.note(a, path, m)
+		a.contact = contact{claims: claimsOf(m), path: path, heardAt: s.now}
 		s.round.edition = 0 // The plan may have changed meanwhile.
 	}
 }

@@ -1,5 +1,5 @@
 // Package gateway joins package delivery, which decides, to the switches: by sealed datagrams (datagrams.go), and by TLS
-// streams (streams.go), whose handshakes wait their turn (handshakes.go). It saves the ways back to the switches (contacts.go).
+// streams (streams.go), whose handshakes wait their turn (handshakes.go). It saves its cookie keys and the ways back to the switches (saved.go).
 //
 // Whoever reads a message answers it. Each shard has a goroutine for all that is sent later, such as receipts.
 package gateway
@@ -7,7 +7,6 @@ package gateway
 import (
 	"context"
 	"log/slog"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/replica"
@@ -63,17 +63,13 @@ type Config struct {
 type Filter interface {
 	Hears(*pb.SwitchMessage) *pb.SwitchMessage
 	Tells(*pb.HomeMessage) *pb.HomeMessage
-	// Disowns says whether to answer a datagram as if its cookie could not be opened.
-	Disowns() bool
-}
-
-// Sockets are where switches call.
-type Sockets struct {
-	Streams net.Listener
 }
 
 // Gateway serves switches.
 type Gateway struct {
+	// Datagrams gets the saved keys when Serve begins.
+	Datagrams *datagram.Server
+
 	config Config
 	core   *delivery.Core
 	// due has a signal for each shard.
@@ -83,7 +79,7 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	g := &Gateway{config: config, streams: streams{open: map[transport.Key][]*stream{}}}
+	g := &Gateway{Datagrams: datagram.NewServer(datagram.NewCookieKey()), config: config, streams: streams{open: map[transport.Key][]*stream{}}}
 	g.core = delivery.New(delivery.Config{Self: config.Self, Shards: min(max(cores.Count()/2, 1), maxShards), Plan: config.Plan, Lineage: config.Lineage})
 	for range g.core.Shards() {
 		g.due = append(g.due, make(chan struct{}, 1))
@@ -96,6 +92,13 @@ func (g *Gateway) Serve(ctx context.Context, sockets Sockets) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range g.due {
 		group.Go(func() error { g.advance(ctx, shard); return nil })
+	}
+	defer sockets.Close()
+	context.AfterFunc(ctx, sockets.Close)
+	cookieKeys := g.loadKeys()
+	group.Go(func() error { g.keepFiles(ctx, cookieKeys, sockets.Datagrams[0]); return nil })
+	for _, conn := range sockets.Datagrams {
+		group.Go(func() error { return g.Datagrams.Serve(conn, g.takeDatagrams) })
 	}
 	group.Go(func() error { g.serveStreams(ctx, sockets.Streams); return nil })
 	return group.Wait()

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
@@ -43,9 +44,9 @@ func (g *Gateway) serveStreams(ctx context.Context, l net.Listener) {
 		}
 		return nil
 	})
-	config.NextProtos = []string{receipt.SwitchProtocol}
+	config.NextProtos = []string{datagram.Protocol, receipt.SwitchProtocol}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, queue.await(hello.Context(), hello.Conn, slices.Contains(hello.SupportedProtos, spareProtocol))
+		return nil, queue.await(hello.Context(), hello.Conn, slices.Contains(hello.SupportedProtos, receipt.SpareProtocol))
 	}
 	transport.IssueTickets(config, g.config.Key)
 	warn := rate.Sometimes{Interval: time.Minute}
@@ -69,8 +70,6 @@ func (g *Gateway) serveStreams(ctx context.Context, l net.Listener) {
 	})
 }
 
-const spareProtocol = "cairn-spare"
-
 var warnMismatch = rate.Sometimes{Interval: 10 * time.Second}
 
 // shake blames nobody when it fails, since nobody has proved who they are.
@@ -88,7 +87,14 @@ func (g *Gateway) shake(ctx context.Context, conn *tls.Conn) *stream {
 		}
 		return nil
 	}
-	key, err := transport.PeerKey(conn.ConnectionState())
+	state := conn.ConnectionState()
+	key, err := transport.PeerKey(state)
+	if err == nil && state.NegotiatedProtocol == datagram.Protocol {
+		var cookie []byte
+		if cookie, err = g.Datagrams.Cookie(state); err == nil {
+			_, err = conn.Write(transport.AppendFrame(nil, cookie))
+		}
+	}
 	if err != nil {
 		return nil
 	}

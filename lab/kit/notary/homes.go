@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,10 +42,10 @@ type Homes struct {
 func Serve(t testing.TB, network *netfile.Network) *Homes {
 	t.Helper()
 	controllers := bootstrap.Local(7)
-	listeners, folders := make([]net.Listener, len(controllers)), make([]string, len(controllers))
+	listeners, folders := make([]gateway.Sockets, len(controllers)), make([]string, len(controllers))
 	for i := range controllers {
-		l := must.Get(transport.TCP{}.Listen("127.0.0.1:0"))
-		listeners[i], controllers[i].SwitchAddress, folders[i] = l, l.Addr().String(), t.TempDir()
+		l := Listen()
+		listeners[i], controllers[i].SwitchAddress, folders[i] = l, l.Streams.Addr().String(), t.TempDir()
 	}
 	cluster := must.Get(bootstrap.New(network, bootstrap.Options{Controllers: controllers, Seed: 1}))
 	h := &Homes{Notary: New(cluster, time.Now()), Offences: make(chan error, 64)}
@@ -61,7 +61,7 @@ func Serve(t testing.TB, network *netfile.Network) *Homes {
 		g.Follow(h.Effects(nil, time.Now().Add(time.Hour)))
 		h.Gateways = append(h.Gateways, g)
 		running.Go(func() {
-			if err := g.Serve(ctx, gateway.Sockets{Streams: l}); err != nil {
+			if err := g.Serve(ctx, l); err != nil {
 				t.Error(err)
 			}
 		})
@@ -69,6 +69,17 @@ func Serve(t testing.TB, network *netfile.Network) *Homes {
 	h.Ring.SetFreshUntil(time.Now().Add(time.Hour))
 	running.Go(func() { h.commitUntil(ctx) })
 	return h
+}
+
+// Listen opens a gateway's sockets at a port of the loopback address that is free for both protocols.
+func Listen() gateway.Sockets {
+	for {
+		s := gateway.Sockets{Streams: must.Get(transport.TCP{}.Listen("127.0.0.1:0"))}
+		if err := s.ListenForDatagrams(); !errors.Is(err, syscall.EADDRINUSE) {
+			return must.Get(s, err)
+		}
+		s.Close()
+	}
 }
 
 func (h *Homes) take(gateway int, e *evidence.Entry) bool {
