@@ -101,7 +101,7 @@ func (l *listeners) listen(network transport.Network, conf *config.Controller, s
 	if err := l.listenForSwitches(network, conf, self); err != nil {
 		return err
 	}
-	if err := l.switches.ListenForDatagrams(); err != nil {
+	if err := l.switches.ListenForDatagrams(network); err != nil {
 		return fmt.Errorf("cannot listen for switches: %w", err)
 	}
 	if l.api, err = listenAt(network, addresses(conf, self).API); err != nil {

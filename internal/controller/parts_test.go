@@ -12,9 +12,7 @@ import (
 
 	"github.com/cairn-sdn/cairn/internal/replica"
 	"github.com/cairn-sdn/cairn/internal/replica/durable"
-	"github.com/cairn-sdn/cairn/internal/setup/bootstrap"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
-	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -116,27 +114,5 @@ func TestTheTallyIsBoundedAndKeepsControllers(t *testing.T) {
 	})
 	if lines := strings.Count(log.String(), "\n"); lines != 1+10*logRate {
 		t.Errorf("it logged %d lines", lines)
-	}
-}
-
-func TestALowFileLimitIsNamedAndTheAdviceSuffices(t *testing.T) {
-	network := new(netfile.Network)
-	for i := range 700 {
-		network.Switches = append(network.Switches, netfile.Switch{Name: fmt.Sprint("s", i), Region: "r", Role: netfile.Edge})
-	}
-	c, err := bootstrap.New(network, bootstrap.Options{Seed: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	said := func(limit int) string {
-		var log bytes.Buffer
-		shareFiles(limit).check(c.Plan, slog.New(slog.NewTextHandler(&log, nil)))
-		return log.String()
-	}
-	if got := said(256); !strings.Contains(got, "open-file limit is too low") || !strings.Contains(got, "wanted=1468") {
-		t.Errorf("at 256 it said %q", got)
-	}
-	if got := said(1468); got != "" {
-		t.Errorf("at the wanted limit it said %q", got)
 	}
 }

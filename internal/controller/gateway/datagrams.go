@@ -1,13 +1,8 @@
 package gateway
 
 import (
-	"context"
-	"errors"
 	"net"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/cairn-sdn/cairn/internal/controller/delivery"
 	"github.com/cairn-sdn/cairn/internal/net/datagram"
@@ -15,38 +10,16 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-// A burst waits in the kernel while the cores are busy, and burstBuffer holds about 70,000 reports. Each socket asks for
-// socketBuffer, and gets what net.core.rmem_max allows. With Linux's default, maxSockets hold about 30,000.
-const burstBuffer, socketBuffer, maxSockets = 64 << 20, 4 << 20, 64
-
 // Sockets are where switches call.
 type Sockets struct {
-	Streams net.Listener
-	// Datagrams share one address. The kernel divides the senders among them.
-	Datagrams []*net.UDPConn
+	Streams   net.Listener
+	Datagrams []transport.UDPConn
 }
 
 // ListenForDatagrams opens UDP sockets at the address and port of the streams.
-func (s *Sockets) ListenForDatagrams() error {
-	buffered := 0
-	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) {
-		closed := socket.Control(func(fd uintptr) {
-			err = errors.Join(
-				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
-				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer))
-			size, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) // It has just been set.
-			buffered += size
-		})
-		return errors.Join(closed, err)
-	}}
-	for buffered < burstBuffer && len(s.Datagrams) < maxSockets {
-		conn, err := config.ListenPacket(context.Background(), "udp", s.Streams.Addr().String())
-		if err != nil {
-			return err
-		}
-		s.Datagrams = append(s.Datagrams, conn.(*net.UDPConn))
-	}
-	return nil
+func (s *Sockets) ListenForDatagrams(network transport.Network) (err error) {
+	s.Datagrams, err = network.ListenUDP(s.Streams.Addr().String())
+	return err
 }
 
 // Close closes those that are open.

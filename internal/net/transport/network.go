@@ -12,10 +12,11 @@ import (
 // DialFunc opens a stream to a host:port address.
 type DialFunc = func(ctx context.Context, addr string) (net.Conn, error)
 
-// Network opens streams.
+// Network opens sockets.
 type Network interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 	Listen(addr string) (net.Listener, error)
+	ListenUDP(addr string) ([]UDPConn, error)
 }
 
 // TCP is the real network.

@@ -75,7 +75,7 @@ func Serve(t testing.TB, network *netfile.Network) *Homes {
 func Listen() gateway.Sockets {
 	for {
 		s := gateway.Sockets{Streams: must.Get(transport.TCP{}.Listen("127.0.0.1:0"))}
-		if err := s.ListenForDatagrams(); !errors.Is(err, syscall.EADDRINUSE) {
+		if err := s.ListenForDatagrams(transport.TCP{}); !errors.Is(err, syscall.EADDRINUSE) {
 			return must.Get(s, err)
 		}
 		s.Close()
