@@ -1,0 +1,34 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/datagram"
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+)
+
+func TestACookieKeyIsKeptForTwoLivesAndThenErased(t *testing.T) {
+	var k cookieKeys
+	now := time.Unix(1_800_000_000, 0)
+	k.rotate(now)
+	first := k.Keys[0]
+	if k.rotate(now.Add(datagram.KeyLife-time.Hour)) || !k.rotate(now.Add(datagram.KeyLife)) || k.Keys[0] == first || k.Keys[1] != first {
+		t.Fatal("the first rotation comes at the wrong time, or drops the key")
+	}
+	second := k.Keys[0]
+	if k.rotate(now.Add(3 * datagram.KeyLife)); slices.Contains(k.Keys[:], first) || slices.Contains(k.Keys[:], second) {
+		t.Fatal("a key outlasts a long stop")
+	}
+}
+
+func FuzzContactsFile(f *testing.F) {
+	f.Add(transport.AppendFrame(transport.AppendFrame(nil, make([]byte, 132)), []byte{8, 1}))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		g := New(Config{})
+		if g.restoreContacts(nil, raw); g.Census().Contacts > 0 {
+			t.Fatal("a contact was restored without its cookie key")
+		}
+	})
+}
