@@ -40,7 +40,7 @@ func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskReq
 	}
 	began := time.Now()
 	reply, err := api.Ask(ctx, request)
-	if err == nil || !h.hearsay {
+	if request.Services == nil && (err == nil || !h.hearsay) {
 		p.waited(request.Questions, time.Since(began), err == nil)
 	}
 	if err != nil {
@@ -56,14 +56,19 @@ func (c *Client) wordOf(ctx context.Context, h head, p *peer, request *pb.AskReq
 // agree returns the answers at a version of h's that enough controllers signed alike. It asks those in
 // order. Lead, unless nil, is the word of one more, and counts like any other.
 func (c *Client) agree(ctx context.Context, h head, order []*peer, questions []*pb.RouteQuestion, lead *word) (*pb.RouteAnswers, error) {
-	request := &pb.AskRequest{Version: h.version, OrLater: h.orLater, Questions: questions}
+	return c.agreeOn(ctx, h, order, &pb.AskRequest{Questions: questions}, h.patience(questions), lead)
+}
+
+// agreeOn is agree for any request. It fills in the version.
+func (c *Client) agreeOn(ctx context.Context, h head, order []*peer, request *pb.AskRequest, patience time.Duration, lead *word) (*pb.RouteAnswers, error) {
+	request.Version, request.OrLater = h.version, h.orLater
 	signers := map[ident.Hash][]word{}
 	var best word
 	r := race[word]{
 		head:     h,
 		order:    order,
 		first:    h.need,
-		patience: h.patience(questions),
+		patience: patience,
 		ask:      func(ctx context.Context, p *peer) (word, error) { return c.wordOf(ctx, h, p, request) },
 		take: func(_ *peer, w word) int {
 			if signers[w.digest] = append(signers[w.digest], w); len(signers[w.digest]) > len(signers[best.digest]) {
@@ -85,7 +90,7 @@ func (c *Client) agree(ctx context.Context, h head, order []*peer, questions []*
 			}
 		}
 	}
-	return parseAnswers(h, best.answers, questions)
+	return parseAnswers(h, best.answers, request.Questions)
 }
 
 // judgeDissent deals with a word that differs from the agreed one. It is a lie, unless just one of the two is of a later

@@ -41,13 +41,16 @@ func scanning(ranges []merkle.Range) question[fact.Scanned] {
 	}
 }
 
+func (c *Client) proofTimeout(h head) time.Duration {
+	if c.mirror != nil {
+		return cmp.Or(h.proofTimeout, mirrorTimeout)
+	}
+	return cmp.Or(h.proofTimeout, proveTimeout)
+}
+
 // prove gets the answer to q from the first controller whose proof holds.
 func prove[T any](ctx context.Context, c *Client, h head, q question[T]) (result proved[T], err error) {
-	timeout := proveTimeout
-	if c.mirror != nil {
-		timeout = mirrorTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(h.proofTimeout, timeout))
+	ctx, cancel := context.WithTimeout(ctx, c.proofTimeout(h))
 	defer cancel()
 	request := &pb.ProveRequest{Version: h.version, OrLater: h.orLater, Lookup: q.request.Lookup}
 	in, work := quickQueue, time.Duration(0)

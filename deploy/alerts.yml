@@ -124,7 +124,21 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Switches that take no orders carry traffic round a waypoint, or take labels from a port that the plan does not trust.
-          description: "`cairnctl audit` names them. Start their agents, or unplug and revoke them."
+          description: "`cairnctl service status` and `cairnctl audit` name them. Start their agents, or unplug and revoke them."
+      - alert: CairnServicesDown
+        expr: quantile(0.5, max by (instance) (cairn_services{job="cairn", state="down"})) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} services carry no traffic."
+          description: "`cairnctl service status` says which, and where each is broken."
+      - alert: CairnServicesUnprotected
+        expr: quantile(0.5, max by (instance) (cairn_services{job="cairn", state="unprotected"})) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} services cross a link that has no bypass ready, so a cut there would stop them until the controllers acted."
+          description: "`cairnctl service status` names the links. Services on spurs, which can have no bypass, are not counted."
       - alert: CairnRelayedSwitches
         expr: max(cairn_relayed_switches{job="cairn"}) > 0
         for: 5m

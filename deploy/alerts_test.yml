@@ -148,6 +148,33 @@ tests:
           - {labels: 'ALERTS{alertname="CairnPlanNotInForce", alertstate="firing", severity="page"}', value: 1}
       - {expr: 'ALERTS{alertname="CairnPlanNotInForce"}', eval_time: 17m, exp_samples: *not-in-force}
 
+  - name: services that stay down or unprotected raise alerts, which a liar can neither hide nor invent, and spurs raise none
+    interval: 1m
+    input_series:
+      - {series: 'cairn_services{job="cairn", instance="c1", state="down"}', values: 0x3 2 0 2x4 0x30}
+      - {series: 'cairn_services{job="cairn", instance="c2", state="down"}', values: 0x3 2 0 2x4 0x30}
+      - {series: 'cairn_services{job="cairn", instance="c3", state="down"}', values: 9x3 0x36}
+      - {series: 'cairn_services{job="cairn", instance="c1", state="unprotected"}', values: 0x12 5x28}
+      - {series: 'cairn_services{job="cairn", instance="c2", state="unprotected"}', values: 0x12 5x28}
+      - {series: 'cairn_services{job="cairn", instance="c3", state="unprotected"}', values: 9x12 0x28}
+      - {series: 'cairn_services{job="cairn", instance="c1", state="spur"}', values: 7x41}
+      - {series: 'cairn_services{job="cairn", instance="c2", state="spur"}', values: 7x41}
+      - {series: 'cairn_services{job="cairn", instance="c3", state="spur"}', values: 7x41}
+      - {series: 'cairn_services{job="cairn", instance="c3", state="down", copy="a"}', values: 9x3 0x36}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"CairnServices.*"}', eval_time: 3m}
+      - {expr: 'ALERTS{alertname=~"CairnServices.*", alertstate="firing"}', eval_time: 4m50s}
+      - expr: ALERTS{alertname=~"CairnServices.*"}
+        eval_time: 8m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnServicesDown", alertstate="firing", severity="page"}', value: 1}
+      - {expr: 'ALERTS{alertname=~"CairnServices.*"}', eval_time: 12m}
+      - {expr: 'ALERTS{alertname=~"CairnServices.*", alertstate="firing"}', eval_time: 20m}
+      - expr: ALERTS{alertname=~"CairnServices.*"}
+        eval_time: 25m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="CairnServicesUnprotected", alertstate="firing", severity="ticket"}', value: 1}
+
   - name: a drain that is about to end raises an alert, which a liar can neither hide nor invent
     interval: 1m
     input_series:

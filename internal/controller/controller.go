@@ -29,6 +29,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
 	"github.com/cairn-sdn/cairn/internal/query/api"
+	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/query/health"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
@@ -227,6 +228,7 @@ func (c *controller) serve(ctx context.Context, parts Parts, sockets *listeners,
 	defer c.mesh.Close() // The peers hear of the end before the disk is closed.
 	handler := parts.API(api.Config{
 		Ring: c.ring, Routers: &c.routers, Feed: c.feed, Signer: &c.signer, Status: c.serverStatus, Submit: c.submitChange, Witnessed: c.witnessed, Pressed: c.pressed,
+		Census: census.New(c.rules.Deriver()),
 	})
 
 	group, running := errgroup.WithContext(ctx)

@@ -23,6 +23,7 @@ type metrics struct {
 	blocks, entries, late, terms, pauses  prometheus.Counter
 	outlived                              prometheus.Counter
 	refusals, offences, doubts            *prometheus.CounterVec
+	services                              *prometheus.GaugeVec
 	bypassing, wrongGates                 prometheus.Gauge
 }
 
@@ -53,6 +54,7 @@ func newMetrics() *metrics {
 		round:      histogram("cairn_rule_round_seconds", "Deriving the services' rules at one version.", prometheus.ExponentialBuckets(.00025, 2, 13)...),
 		bypassing:  gauge("cairn_bypassing_services", "Services whose reported rules still deliver packets round their waypoint."),
 		wrongGates: gauge("cairn_wrong_gates", "Reported gates whose link has left the plan, or leads to a revoked switch."),
+		services:   auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_services", Help: "The plan's services, by what their reported rules do."}, []string{"state"}),
 		blocks:     counter("cairn_blocks_total", "Blocks that became final."),
 		entries:    counter("cairn_entries_total", "Reports and other entries that became final."),
 		late:       counter("cairn_late_commits_total", "Those of cairn_commit_seconds that took longer than the promise."),

@@ -30,6 +30,7 @@ func TestTheManualAndTheAlertsNameTheMetricsThatAreServed(t *testing.T) {
 	c.AwaitReady(c.without()...)
 	c.Change(&pb.PlanEdit{Drains: []*pb.PlanDrain{{Target: &pb.PlanPort{}, Until: time.Now().Add(1000 * time.Second).UnixMicro()}}})
 	c.awaitPage("/metrics", `cairn_drain_remaining_seconds{port="",switch="`)
+	c.awaitPage("/metrics", `cairn_services{state="down"} 0`)
 	c.AwaitStatus("c1", func(s *pb.ServerStatus) bool { return s.Release == program.Release() })
 
 	page := must.Get(get(http.DefaultClient, "http://"+c.Spare+"/metrics"))

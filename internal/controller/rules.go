@@ -6,6 +6,7 @@ import (
 	"github.com/cairn-sdn/cairn/internal/controller/dispatch"
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/controller/mesh"
+	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -19,6 +20,9 @@ func (c *controller) newDispatcher() *dispatch.Dispatcher {
 			c.metrics.round.Observe(took.Seconds())
 			c.metrics.bypassing.Set(float64(s.Exposure.Services))
 			c.metrics.wrongGates.Set(float64(s.Exposure.Gates))
+			for state, count := range census.ByState(s) {
+				c.metrics.services.WithLabelValues(state).Set(float64(count))
+			}
 		},
 	})
 }

@@ -37,6 +37,9 @@ func (b badRoute) signed(s *pb.SignedAnswers) {
 		b.route(a.Route)
 		b.hop(a.Hop)
 	}
+	if count := all.Services.GetServices(); count > 0 {
+		all.Services = &pb.ServicesInfo{Services: count, Carrying: count, Protected: count}
+	}
 	s.Answers, _ = all.MarshalVT() // It never fails.
 	s.Signature = b.config.Signer.Key.Sign(keys.Answer, b.config.Signer.Cluster, ident.Sum(s.Answers))
 }

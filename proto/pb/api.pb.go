@@ -1219,6 +1219,391 @@ func (x *LinkInfo) GetUnsteadyUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+type ServicesRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// As in ServicesQuestion.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServicesRequest) Reset() {
+	*x = ServicesRequest{}
+	mi := &file_cairn_v1_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServicesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServicesRequest) ProtoMessage() {}
+
+func (x *ServicesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServicesRequest.ProtoReflect.Descriptor instead.
+func (*ServicesRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ServicesRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ServicesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ServicesRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ServicesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AsOf          *AsOf                  `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Status        *ServicesInfo          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServicesResponse) Reset() {
+	*x = ServicesResponse{}
+	mi := &file_cairn_v1_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServicesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServicesResponse) ProtoMessage() {}
+
+func (x *ServicesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServicesResponse.ProtoReflect.Descriptor instead.
+func (*ServicesResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ServicesResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
+func (x *ServicesResponse) GetStatus() *ServicesInfo {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+type ServicesQuestion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many to list: 100 by default, and at most 10,000.
+	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// List this service alone, even if it is protected.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServicesQuestion) Reset() {
+	*x = ServicesQuestion{}
+	mi := &file_cairn_v1_api_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServicesQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServicesQuestion) ProtoMessage() {}
+
+func (x *ServicesQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServicesQuestion.ProtoReflect.Descriptor instead.
+func (*ServicesQuestion) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ServicesQuestion) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ServicesQuestion) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// ServicesInfo is how the plan's services stand, by the flows and links that the switches have reported.
+type ServicesInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is either carrying or down.
+	Services uint32 `protobuf:"varint,1,opt,name=services,proto3" json:"services,omitempty"`
+	Carrying uint32 `protobuf:"varint,2,opt,name=carrying,proto3" json:"carrying,omitempty"`
+	Down     uint32 `protobuf:"varint,3,opt,name=down,proto3" json:"down,omitempty"`
+	// Each that is carrying is one of these three. It is protected if every link
+	// of its path has a bypass ready, and on a spur if the only links without one
+	// can have none.
+	Protected   uint32 `protobuf:"varint,4,opt,name=protected,proto3" json:"protected,omitempty"`
+	Unprotected uint32 `protobuf:"varint,5,opt,name=unprotected,proto3" json:"unprotected,omitempty"`
+	Spurs       uint32 `protobuf:"varint,6,opt,name=spurs,proto3" json:"spurs,omitempty"`
+	// Those whose packets are still delivered round their waypoint. They count as down.
+	Breaches uint32 `protobuf:"varint,7,opt,name=breaches,proto3" json:"breaches,omitempty"`
+	// Those in breach, down, unprotected and on spurs, in that order and then by name.
+	Listed []*ServiceInfo `protobuf:"bytes,8,rep,name=listed,proto3" json:"listed,omitempty"`
+	// How many more the limit left out.
+	Unlisted      uint32 `protobuf:"varint,9,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServicesInfo) Reset() {
+	*x = ServicesInfo{}
+	mi := &file_cairn_v1_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServicesInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServicesInfo) ProtoMessage() {}
+
+func (x *ServicesInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServicesInfo.ProtoReflect.Descriptor instead.
+func (*ServicesInfo) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ServicesInfo) GetServices() uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return 0
+}
+
+func (x *ServicesInfo) GetCarrying() uint32 {
+	if x != nil {
+		return x.Carrying
+	}
+	return 0
+}
+
+func (x *ServicesInfo) GetDown() uint32 {
+	if x != nil {
+		return x.Down
+	}
+	return 0
+}
+
+func (x *ServicesInfo) GetProtected() uint32 {
+	if x != nil {
+		return x.Protected
+	}
+	return 0
+}
+
+func (x *ServicesInfo) GetUnprotected() uint32 {
+	if x != nil {
+		return x.Unprotected
+	}
+	return 0
+}
+
+func (x *ServicesInfo) GetSpurs() uint32 {
+	if x != nil {
+		return x.Spurs
+	}
+	return 0
+}
+
+func (x *ServicesInfo) GetBreaches() uint32 {
+	if x != nil {
+		return x.Breaches
+	}
+	return 0
+}
+
+func (x *ServicesInfo) GetListed() []*ServiceInfo {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *ServicesInfo) GetUnlisted() uint32 {
+	if x != nil {
+		return x.Unlisted
+	}
+	return 0
+}
+
+type ServiceInfo struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	From   string                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	To     string                 `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	// One of "breach", "down", "unprotected", "spur" and "protected".
+	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// Why it is not protected, in words, and where that is. The port may be empty.
+	Why           string `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
+	Switch        string `protobuf:"bytes,7,opt,name=switch,proto3" json:"switch,omitempty"`
+	Port          string `protobuf:"bytes,8,opt,name=port,proto3" json:"port,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceInfo) Reset() {
+	*x = ServiceInfo{}
+	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceInfo) ProtoMessage() {}
+
+func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceInfo.ProtoReflect.Descriptor instead.
+func (*ServiceInfo) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ServiceInfo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetSwitch() string {
+	if x != nil {
+		return x.Switch
+	}
+	return ""
+}
+
+func (x *ServiceInfo) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
 type FlowsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1233,7 +1618,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[14]
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1630,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[14]
+	mi := &file_cairn_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1643,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FlowsRequest) GetVersion() uint64 {
@@ -1303,7 +1688,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[15]
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1700,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[15]
+	mi := &file_cairn_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1713,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FlowsResponse) GetAsOf() *AsOf {
@@ -1380,7 +1765,7 @@ type FlowInfo struct {
 
 func (x *FlowInfo) Reset() {
 	*x = FlowInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[16]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1777,7 @@ func (x *FlowInfo) String() string {
 func (*FlowInfo) ProtoMessage() {}
 
 func (x *FlowInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[16]
+	mi := &file_cairn_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1790,7 @@ func (x *FlowInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowInfo.ProtoReflect.Descriptor instead.
 func (*FlowInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FlowInfo) GetTable() uint32 {
@@ -1480,7 +1865,7 @@ type AccusationsRequest struct {
 
 func (x *AccusationsRequest) Reset() {
 	*x = AccusationsRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[17]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1877,7 @@ func (x *AccusationsRequest) String() string {
 func (*AccusationsRequest) ProtoMessage() {}
 
 func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[17]
+	mi := &file_cairn_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1890,7 @@ func (x *AccusationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsRequest.ProtoReflect.Descriptor instead.
 func (*AccusationsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AccusationsRequest) GetVersion() uint64 {
@@ -1525,7 +1910,7 @@ type AccusationsResponse struct {
 
 func (x *AccusationsResponse) Reset() {
 	*x = AccusationsResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1922,7 @@ func (x *AccusationsResponse) String() string {
 func (*AccusationsResponse) ProtoMessage() {}
 
 func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[18]
+	mi := &file_cairn_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1935,7 @@ func (x *AccusationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationsResponse.ProtoReflect.Descriptor instead.
 func (*AccusationsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AccusationsResponse) GetAsOf() *AsOf {
@@ -1585,7 +1970,7 @@ type AccusationInfo struct {
 
 func (x *AccusationInfo) Reset() {
 	*x = AccusationInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1982,7 @@ func (x *AccusationInfo) String() string {
 func (*AccusationInfo) ProtoMessage() {}
 
 func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[19]
+	mi := &file_cairn_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1995,7 @@ func (x *AccusationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccusationInfo.ProtoReflect.Descriptor instead.
 func (*AccusationInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccusationInfo) GetController() string {
@@ -1664,7 +2049,7 @@ type PoliciesRequest struct {
 
 func (x *PoliciesRequest) Reset() {
 	*x = PoliciesRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +2061,7 @@ func (x *PoliciesRequest) String() string {
 func (*PoliciesRequest) ProtoMessage() {}
 
 func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[20]
+	mi := &file_cairn_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +2074,7 @@ func (x *PoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesRequest.ProtoReflect.Descriptor instead.
 func (*PoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PoliciesRequest) GetVersion() uint64 {
@@ -1710,7 +2095,7 @@ type PoliciesResponse struct {
 
 func (x *PoliciesResponse) Reset() {
 	*x = PoliciesResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +2107,7 @@ func (x *PoliciesResponse) String() string {
 func (*PoliciesResponse) ProtoMessage() {}
 
 func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[21]
+	mi := &file_cairn_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +2120,7 @@ func (x *PoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoliciesResponse.ProtoReflect.Descriptor instead.
 func (*PoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PoliciesResponse) GetAsOf() *AsOf {
@@ -1765,7 +2150,7 @@ type PolicyInfo struct {
 
 func (x *PolicyInfo) Reset() {
 	*x = PolicyInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +2162,7 @@ func (x *PolicyInfo) String() string {
 func (*PolicyInfo) ProtoMessage() {}
 
 func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[22]
+	mi := &file_cairn_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +2175,7 @@ func (x *PolicyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyInfo.ProtoReflect.Descriptor instead.
 func (*PolicyInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PolicyInfo) GetFromRegion() string {
@@ -1826,7 +2211,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2223,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[23]
+	mi := &file_cairn_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2236,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RouteRequest) GetVersion() uint64 {
@@ -1894,7 +2279,7 @@ type Avoid struct {
 
 func (x *Avoid) Reset() {
 	*x = Avoid{}
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2291,7 @@ func (x *Avoid) String() string {
 func (*Avoid) ProtoMessage() {}
 
 func (x *Avoid) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[24]
+	mi := &file_cairn_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2304,7 @@ func (x *Avoid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Avoid.ProtoReflect.Descriptor instead.
 func (*Avoid) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Avoid) GetSwitches() []string {
@@ -1947,7 +2332,7 @@ type RouteResponse struct {
 
 func (x *RouteResponse) Reset() {
 	*x = RouteResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2344,7 @@ func (x *RouteResponse) String() string {
 func (*RouteResponse) ProtoMessage() {}
 
 func (x *RouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[25]
+	mi := &file_cairn_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2357,7 @@ func (x *RouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteResponse.ProtoReflect.Descriptor instead.
 func (*RouteResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RouteResponse) GetAsOf() *AsOf {
@@ -2007,7 +2392,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2404,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[26]
+	mi := &file_cairn_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2417,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RouteInfo) GetCost() uint64 {
@@ -2088,7 +2473,7 @@ type NextHopRequest struct {
 
 func (x *NextHopRequest) Reset() {
 	*x = NextHopRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2485,7 @@ func (x *NextHopRequest) String() string {
 func (*NextHopRequest) ProtoMessage() {}
 
 func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[27]
+	mi := &file_cairn_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2498,7 @@ func (x *NextHopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopRequest.ProtoReflect.Descriptor instead.
 func (*NextHopRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NextHopRequest) GetVersion() uint64 {
@@ -2176,7 +2561,7 @@ type NextHopResponse struct {
 
 func (x *NextHopResponse) Reset() {
 	*x = NextHopResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2573,7 @@ func (x *NextHopResponse) String() string {
 func (*NextHopResponse) ProtoMessage() {}
 
 func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[28]
+	mi := &file_cairn_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2586,7 @@ func (x *NextHopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopResponse.ProtoReflect.Descriptor instead.
 func (*NextHopResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NextHopResponse) GetAsOf() *AsOf {
@@ -2238,7 +2623,7 @@ type HopInfo struct {
 
 func (x *HopInfo) Reset() {
 	*x = HopInfo{}
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2635,7 @@ func (x *HopInfo) String() string {
 func (*HopInfo) ProtoMessage() {}
 
 func (x *HopInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[29]
+	mi := &file_cairn_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2648,7 @@ func (x *HopInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopInfo.ProtoReflect.Descriptor instead.
 func (*HopInfo) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HopInfo) GetPort() string {
@@ -2319,7 +2704,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2716,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[30]
+	mi := &file_cairn_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2729,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Step) GetPort() string {
@@ -2372,7 +2757,7 @@ type NextHopTableRequest struct {
 
 func (x *NextHopTableRequest) Reset() {
 	*x = NextHopTableRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2769,7 @@ func (x *NextHopTableRequest) String() string {
 func (*NextHopTableRequest) ProtoMessage() {}
 
 func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[31]
+	mi := &file_cairn_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2782,7 @@ func (x *NextHopTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableRequest.ProtoReflect.Descriptor instead.
 func (*NextHopTableRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NextHopTableRequest) GetVersion() uint64 {
@@ -2432,7 +2817,7 @@ type NextHopTableResponse struct {
 
 func (x *NextHopTableResponse) Reset() {
 	*x = NextHopTableResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2829,7 @@ func (x *NextHopTableResponse) String() string {
 func (*NextHopTableResponse) ProtoMessage() {}
 
 func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[32]
+	mi := &file_cairn_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2842,7 @@ func (x *NextHopTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopTableResponse.ProtoReflect.Descriptor instead.
 func (*NextHopTableResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NextHopTableResponse) GetAsOf() *AsOf {
@@ -2490,7 +2875,7 @@ type TableEntry struct {
 
 func (x *TableEntry) Reset() {
 	*x = TableEntry{}
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2887,7 @@ func (x *TableEntry) String() string {
 func (*TableEntry) ProtoMessage() {}
 
 func (x *TableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[33]
+	mi := &file_cairn_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2900,7 @@ func (x *TableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEntry.ProtoReflect.Descriptor instead.
 func (*TableEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TableEntry) GetDst() string {
@@ -2573,7 +2958,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2970,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[34]
+	mi := &file_cairn_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2983,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HeadRequest) GetEpoch() uint64 {
@@ -2677,7 +3062,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +3074,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[35]
+	mi := &file_cairn_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +3087,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HeadResponse) GetVersion() uint64 {
@@ -2779,7 +3164,7 @@ type RouteQuestion struct {
 
 func (x *RouteQuestion) Reset() {
 	*x = RouteQuestion{}
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +3176,7 @@ func (x *RouteQuestion) String() string {
 func (*RouteQuestion) ProtoMessage() {}
 
 func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[36]
+	mi := &file_cairn_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +3189,7 @@ func (x *RouteQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteQuestion.ProtoReflect.Descriptor instead.
 func (*RouteQuestion) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RouteQuestion) GetSrc() string {
@@ -2873,7 +3258,7 @@ type RouteAnswer struct {
 
 func (x *RouteAnswer) Reset() {
 	*x = RouteAnswer{}
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +3270,7 @@ func (x *RouteAnswer) String() string {
 func (*RouteAnswer) ProtoMessage() {}
 
 func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[37]
+	mi := &file_cairn_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +3283,7 @@ func (x *RouteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswer.ProtoReflect.Descriptor instead.
 func (*RouteAnswer) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RouteAnswer) GetQuestion() *RouteQuestion {
@@ -2950,14 +3335,15 @@ type AskRequest struct {
 	// At most 1,024.
 	Questions []*RouteQuestion `protobuf:"bytes,2,rep,name=questions,proto3" json:"questions,omitempty"`
 	// A server that no longer holds the version may answer from a later one. All servers choose the same.
-	OrLater       bool `protobuf:"varint,3,opt,name=or_later,json=orLater,proto3" json:"or_later,omitempty"`
+	OrLater       bool              `protobuf:"varint,3,opt,name=or_later,json=orLater,proto3" json:"or_later,omitempty"`
+	Services      *ServicesQuestion `protobuf:"bytes,4,opt,name=services,proto3" json:"services,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3355,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[38]
+	mi := &file_cairn_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3368,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AskRequest) GetVersion() uint64 {
@@ -3006,6 +3392,13 @@ func (x *AskRequest) GetOrLater() bool {
 	return false
 }
 
+func (x *AskRequest) GetServices() *ServicesQuestion {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
 // RouteAnswers is a pure function of a version and some questions, so honest
 // controllers encode it to the same bytes.
 type RouteAnswers struct {
@@ -3016,14 +3409,16 @@ type RouteAnswers struct {
 	Time    int64          `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	Answers []*RouteAnswer `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"`
 	// The version that was asked for, if this is a later one.
-	InsteadOf     uint64 `protobuf:"varint,5,opt,name=instead_of,json=insteadOf,proto3" json:"instead_of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InsteadOf        uint64            `protobuf:"varint,5,opt,name=instead_of,json=insteadOf,proto3" json:"instead_of,omitempty"`
+	ServicesQuestion *ServicesQuestion `protobuf:"bytes,6,opt,name=services_question,json=servicesQuestion,proto3" json:"services_question,omitempty"`
+	Services         *ServicesInfo     `protobuf:"bytes,7,opt,name=services,proto3" json:"services,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RouteAnswers) Reset() {
 	*x = RouteAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3430,7 @@ func (x *RouteAnswers) String() string {
 func (*RouteAnswers) ProtoMessage() {}
 
 func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[39]
+	mi := &file_cairn_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3443,7 @@ func (x *RouteAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteAnswers.ProtoReflect.Descriptor instead.
 func (*RouteAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RouteAnswers) GetVersion() uint64 {
@@ -3086,6 +3481,20 @@ func (x *RouteAnswers) GetInsteadOf() uint64 {
 	return 0
 }
 
+func (x *RouteAnswers) GetServicesQuestion() *ServicesQuestion {
+	if x != nil {
+		return x.ServicesQuestion
+	}
+	return nil
+}
+
+func (x *RouteAnswers) GetServices() *ServicesInfo {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
 // SignedAnswers is one controller's word.
 type SignedAnswers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3098,7 +3507,7 @@ type SignedAnswers struct {
 
 func (x *SignedAnswers) Reset() {
 	*x = SignedAnswers{}
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3519,7 @@ func (x *SignedAnswers) String() string {
 func (*SignedAnswers) ProtoMessage() {}
 
 func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[40]
+	mi := &file_cairn_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3532,7 @@ func (x *SignedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAnswers.ProtoReflect.Descriptor instead.
 func (*SignedAnswers) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SignedAnswers) GetAnswers() []byte {
@@ -3162,7 +3571,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3583,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[41]
+	mi := &file_cairn_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3596,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ProveRequest) GetVersion() uint64 {
@@ -3320,7 +3729,7 @@ type PortName struct {
 
 func (x *PortName) Reset() {
 	*x = PortName{}
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3741,7 @@ func (x *PortName) String() string {
 func (*PortName) ProtoMessage() {}
 
 func (x *PortName) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[42]
+	mi := &file_cairn_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3754,7 @@ func (x *PortName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortName.ProtoReflect.Descriptor instead.
 func (*PortName) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PortName) GetSwitch() string {
@@ -3372,7 +3781,7 @@ type KeyRanges struct {
 
 func (x *KeyRanges) Reset() {
 	*x = KeyRanges{}
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3793,7 @@ func (x *KeyRanges) String() string {
 func (*KeyRanges) ProtoMessage() {}
 
 func (x *KeyRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[43]
+	mi := &file_cairn_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3806,7 @@ func (x *KeyRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRanges.ProtoReflect.Descriptor instead.
 func (*KeyRanges) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *KeyRanges) GetRanges() []*KeyRange {
@@ -3418,7 +3827,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3839,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[44]
+	mi := &file_cairn_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3852,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KeyRange) GetFrom() []byte {
@@ -3470,7 +3879,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3891,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[45]
+	mi := &file_cairn_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3904,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ProveResponse) GetVersion() *VersionProof {
@@ -3528,7 +3937,7 @@ type Exhibit struct {
 
 func (x *Exhibit) Reset() {
 	*x = Exhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3949,7 @@ func (x *Exhibit) String() string {
 func (*Exhibit) ProtoMessage() {}
 
 func (x *Exhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[46]
+	mi := &file_cairn_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3962,7 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
 func (*Exhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Exhibit) GetFormat() uint32 {
@@ -3617,7 +4026,7 @@ type ReceiptExhibit struct {
 
 func (x *ReceiptExhibit) Reset() {
 	*x = ReceiptExhibit{}
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +4038,7 @@ func (x *ReceiptExhibit) String() string {
 func (*ReceiptExhibit) ProtoMessage() {}
 
 func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[47]
+	mi := &file_cairn_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +4051,7 @@ func (x *ReceiptExhibit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptExhibit.ProtoReflect.Descriptor instead.
 func (*ReceiptExhibit) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReceiptExhibit) GetVersion() *VersionProof {
@@ -3675,7 +4084,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +4096,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[48]
+	mi := &file_cairn_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +4109,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SubmitChangeRequest) GetChange() []byte {
@@ -3718,7 +4127,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +4139,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_api_proto_msgTypes[49]
+	mi := &file_cairn_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +4152,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_cairn_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 var File_cairn_v1_api_proto protoreflect.FileDescriptor
@@ -3858,7 +4267,36 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\vstill_up_at\x18\x16 \x01(\tR\tstillUpAt\x129\n" +
 	"\n" +
 	"down_since\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tdownSince\x12A\n" +
-	"\x0eunsteady_until\x18\x18 \x01(\v2\x1a.google.protobuf.TimestampR\runsteadyUntil\"j\n" +
+	"\x0eunsteady_until\x18\x18 \x01(\v2\x1a.google.protobuf.TimestampR\runsteadyUntil\"U\n" +
+	"\x0fServicesRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"g\n" +
+	"\x10ServicesResponse\x12#\n" +
+	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12.\n" +
+	"\x06status\x18\x02 \x01(\v2\x16.cairn.v1.ServicesInfoR\x06status\"<\n" +
+	"\x10ServicesQuestion\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x97\x02\n" +
+	"\fServicesInfo\x12\x1a\n" +
+	"\bservices\x18\x01 \x01(\rR\bservices\x12\x1a\n" +
+	"\bcarrying\x18\x02 \x01(\rR\bcarrying\x12\x12\n" +
+	"\x04down\x18\x03 \x01(\rR\x04down\x12\x1c\n" +
+	"\tprotected\x18\x04 \x01(\rR\tprotected\x12 \n" +
+	"\vunprotected\x18\x05 \x01(\rR\vunprotected\x12\x14\n" +
+	"\x05spurs\x18\x06 \x01(\rR\x05spurs\x12\x1a\n" +
+	"\bbreaches\x18\a \x01(\rR\bbreaches\x12-\n" +
+	"\x06listed\x18\b \x03(\v2\x15.cairn.v1.ServiceInfoR\x06listed\x12\x1a\n" +
+	"\bunlisted\x18\t \x01(\rR\bunlisted\"\xb1\x01\n" +
+	"\vServiceInfo\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\x12\x10\n" +
+	"\x03why\x18\x06 \x01(\tR\x03why\x12\x16\n" +
+	"\x06switch\x18\a \x01(\tR\x06switch\x12\x12\n" +
+	"\x04port\x18\b \x01(\tR\x04port\"j\n" +
 	"\fFlowsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x12\x12\n" +
@@ -3994,19 +4432,22 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\funknown_link\x18\x05 \x01(\v2\x12.cairn.v1.PortNameR\vunknownLink\x12*\n" +
 	"\x05table\x18\x06 \x03(\v2\x14.cairn.v1.TableEntryR\x05tableB\n" +
 	"\n" +
-	"\b_unknownJ\x04\b\a\x10\b\"x\n" +
+	"\b_unknownJ\x04\b\a\x10\b\"\xb0\x01\n" +
 	"\n" +
 	"AskRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\tquestions\x18\x02 \x03(\v2\x17.cairn.v1.RouteQuestionR\tquestions\x12\x19\n" +
-	"\bor_later\x18\x03 \x01(\bR\aorLater\"\xa0\x01\n" +
+	"\bor_later\x18\x03 \x01(\bR\aorLater\x126\n" +
+	"\bservices\x18\x04 \x01(\v2\x1a.cairn.v1.ServicesQuestionR\bservices\"\x9d\x02\n" +
 	"\fRouteAnswers\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12/\n" +
 	"\aanswers\x18\x04 \x03(\v2\x15.cairn.v1.RouteAnswerR\aanswers\x12\x1d\n" +
 	"\n" +
-	"instead_of\x18\x05 \x01(\x04R\tinsteadOf\"G\n" +
+	"instead_of\x18\x05 \x01(\x04R\tinsteadOf\x12G\n" +
+	"\x11services_question\x18\x06 \x01(\v2\x1a.cairn.v1.ServicesQuestionR\x10servicesQuestion\x122\n" +
+	"\bservices\x18\a \x01(\v2\x16.cairn.v1.ServicesInfoR\bservices\"G\n" +
 	"\rSignedAnswers\x12\x18\n" +
 	"\aanswers\x18\x01 \x01(\fR\aanswers\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9e\x02\n" +
@@ -4046,7 +4487,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\fR\x06stream\"-\n" +
 	"\x13SubmitChangeRequest\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\"\x16\n" +
-	"\x14SubmitChangeResponse2\xaa\b\n" +
+	"\x14SubmitChangeResponse2\xf2\b\n" +
 	"\vViewService\x12>\n" +
 	"\x06Status\x12\x17.cairn.v1.StatusRequest\x1a\x16.cairn.v1.ServerStatus\"\x03\x90\x02\x01\x12@\n" +
 	"\x06Switch\x12\x17.cairn.v1.SwitchRequest\x1a\x18.cairn.v1.SwitchResponse\"\x03\x90\x02\x01\x12:\n" +
@@ -4056,7 +4497,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\bPolicies\x12\x19.cairn.v1.PoliciesRequest\x1a\x1a.cairn.v1.PoliciesResponse\"\x03\x90\x02\x01\x12=\n" +
 	"\x05Route\x12\x16.cairn.v1.RouteRequest\x1a\x17.cairn.v1.RouteResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aNextHop\x12\x18.cairn.v1.NextHopRequest\x1a\x19.cairn.v1.NextHopResponse\"\x03\x90\x02\x01\x12R\n" +
-	"\fNextHopTable\x12\x1d.cairn.v1.NextHopTableRequest\x1a\x1e.cairn.v1.NextHopTableResponse\"\x03\x90\x02\x01\x125\n" +
+	"\fNextHopTable\x12\x1d.cairn.v1.NextHopTableRequest\x1a\x1e.cairn.v1.NextHopTableResponse\"\x03\x90\x02\x01\x12F\n" +
+	"\bServices\x12\x19.cairn.v1.ServicesRequest\x1a\x1a.cairn.v1.ServicesResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Head\x12\x15.cairn.v1.HeadRequest\x1a\x16.cairn.v1.HeadResponse\x124\n" +
 	"\x03Ask\x12\x14.cairn.v1.AskRequest\x1a\x17.cairn.v1.SignedAnswers\x128\n" +
 	"\x05Prove\x12\x16.cairn.v1.ProveRequest\x1a\x17.cairn.v1.ProveResponse\x12M\n" +
@@ -4077,7 +4519,7 @@ func file_cairn_v1_api_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_api_proto_rawDescData
 }
 
-var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_cairn_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_cairn_v1_api_proto_goTypes = []any{
 	(*BackedRequest)(nil),         // 0: cairn.v1.BackedRequest
 	(*BackedResponse)(nil),        // 1: cairn.v1.BackedResponse
@@ -4093,148 +4535,161 @@ var file_cairn_v1_api_proto_goTypes = []any{
 	(*LinkRequest)(nil),           // 11: cairn.v1.LinkRequest
 	(*LinkResponse)(nil),          // 12: cairn.v1.LinkResponse
 	(*LinkInfo)(nil),              // 13: cairn.v1.LinkInfo
-	(*FlowsRequest)(nil),          // 14: cairn.v1.FlowsRequest
-	(*FlowsResponse)(nil),         // 15: cairn.v1.FlowsResponse
-	(*FlowInfo)(nil),              // 16: cairn.v1.FlowInfo
-	(*AccusationsRequest)(nil),    // 17: cairn.v1.AccusationsRequest
-	(*AccusationsResponse)(nil),   // 18: cairn.v1.AccusationsResponse
-	(*AccusationInfo)(nil),        // 19: cairn.v1.AccusationInfo
-	(*PoliciesRequest)(nil),       // 20: cairn.v1.PoliciesRequest
-	(*PoliciesResponse)(nil),      // 21: cairn.v1.PoliciesResponse
-	(*PolicyInfo)(nil),            // 22: cairn.v1.PolicyInfo
-	(*RouteRequest)(nil),          // 23: cairn.v1.RouteRequest
-	(*Avoid)(nil),                 // 24: cairn.v1.Avoid
-	(*RouteResponse)(nil),         // 25: cairn.v1.RouteResponse
-	(*RouteInfo)(nil),             // 26: cairn.v1.RouteInfo
-	(*NextHopRequest)(nil),        // 27: cairn.v1.NextHopRequest
-	(*NextHopResponse)(nil),       // 28: cairn.v1.NextHopResponse
-	(*HopInfo)(nil),               // 29: cairn.v1.HopInfo
-	(*Step)(nil),                  // 30: cairn.v1.Step
-	(*NextHopTableRequest)(nil),   // 31: cairn.v1.NextHopTableRequest
-	(*NextHopTableResponse)(nil),  // 32: cairn.v1.NextHopTableResponse
-	(*TableEntry)(nil),            // 33: cairn.v1.TableEntry
-	(*HeadRequest)(nil),           // 34: cairn.v1.HeadRequest
-	(*HeadResponse)(nil),          // 35: cairn.v1.HeadResponse
-	(*RouteQuestion)(nil),         // 36: cairn.v1.RouteQuestion
-	(*RouteAnswer)(nil),           // 37: cairn.v1.RouteAnswer
-	(*AskRequest)(nil),            // 38: cairn.v1.AskRequest
-	(*RouteAnswers)(nil),          // 39: cairn.v1.RouteAnswers
-	(*SignedAnswers)(nil),         // 40: cairn.v1.SignedAnswers
-	(*ProveRequest)(nil),          // 41: cairn.v1.ProveRequest
-	(*PortName)(nil),              // 42: cairn.v1.PortName
-	(*KeyRanges)(nil),             // 43: cairn.v1.KeyRanges
-	(*KeyRange)(nil),              // 44: cairn.v1.KeyRange
-	(*ProveResponse)(nil),         // 45: cairn.v1.ProveResponse
-	(*Exhibit)(nil),               // 46: cairn.v1.Exhibit
-	(*ReceiptExhibit)(nil),        // 47: cairn.v1.ReceiptExhibit
-	(*SubmitChangeRequest)(nil),   // 48: cairn.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),  // 49: cairn.v1.SubmitChangeResponse
-	(*durationpb.Duration)(nil),   // 50: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 51: google.protobuf.Timestamp
-	(*VersionProof)(nil),          // 52: cairn.v1.VersionProof
-	(*Certificate)(nil),           // 53: cairn.v1.Certificate
-	(*EpochChange)(nil),           // 54: cairn.v1.EpochChange
-	(*CatchupRequest)(nil),        // 55: cairn.v1.CatchupRequest
-	(*FollowRequest)(nil),         // 56: cairn.v1.FollowRequest
-	(*CatchupReply)(nil),          // 57: cairn.v1.CatchupReply
-	(*CertifiedRun)(nil),          // 58: cairn.v1.CertifiedRun
+	(*ServicesRequest)(nil),       // 14: cairn.v1.ServicesRequest
+	(*ServicesResponse)(nil),      // 15: cairn.v1.ServicesResponse
+	(*ServicesQuestion)(nil),      // 16: cairn.v1.ServicesQuestion
+	(*ServicesInfo)(nil),          // 17: cairn.v1.ServicesInfo
+	(*ServiceInfo)(nil),           // 18: cairn.v1.ServiceInfo
+	(*FlowsRequest)(nil),          // 19: cairn.v1.FlowsRequest
+	(*FlowsResponse)(nil),         // 20: cairn.v1.FlowsResponse
+	(*FlowInfo)(nil),              // 21: cairn.v1.FlowInfo
+	(*AccusationsRequest)(nil),    // 22: cairn.v1.AccusationsRequest
+	(*AccusationsResponse)(nil),   // 23: cairn.v1.AccusationsResponse
+	(*AccusationInfo)(nil),        // 24: cairn.v1.AccusationInfo
+	(*PoliciesRequest)(nil),       // 25: cairn.v1.PoliciesRequest
+	(*PoliciesResponse)(nil),      // 26: cairn.v1.PoliciesResponse
+	(*PolicyInfo)(nil),            // 27: cairn.v1.PolicyInfo
+	(*RouteRequest)(nil),          // 28: cairn.v1.RouteRequest
+	(*Avoid)(nil),                 // 29: cairn.v1.Avoid
+	(*RouteResponse)(nil),         // 30: cairn.v1.RouteResponse
+	(*RouteInfo)(nil),             // 31: cairn.v1.RouteInfo
+	(*NextHopRequest)(nil),        // 32: cairn.v1.NextHopRequest
+	(*NextHopResponse)(nil),       // 33: cairn.v1.NextHopResponse
+	(*HopInfo)(nil),               // 34: cairn.v1.HopInfo
+	(*Step)(nil),                  // 35: cairn.v1.Step
+	(*NextHopTableRequest)(nil),   // 36: cairn.v1.NextHopTableRequest
+	(*NextHopTableResponse)(nil),  // 37: cairn.v1.NextHopTableResponse
+	(*TableEntry)(nil),            // 38: cairn.v1.TableEntry
+	(*HeadRequest)(nil),           // 39: cairn.v1.HeadRequest
+	(*HeadResponse)(nil),          // 40: cairn.v1.HeadResponse
+	(*RouteQuestion)(nil),         // 41: cairn.v1.RouteQuestion
+	(*RouteAnswer)(nil),           // 42: cairn.v1.RouteAnswer
+	(*AskRequest)(nil),            // 43: cairn.v1.AskRequest
+	(*RouteAnswers)(nil),          // 44: cairn.v1.RouteAnswers
+	(*SignedAnswers)(nil),         // 45: cairn.v1.SignedAnswers
+	(*ProveRequest)(nil),          // 46: cairn.v1.ProveRequest
+	(*PortName)(nil),              // 47: cairn.v1.PortName
+	(*KeyRanges)(nil),             // 48: cairn.v1.KeyRanges
+	(*KeyRange)(nil),              // 49: cairn.v1.KeyRange
+	(*ProveResponse)(nil),         // 50: cairn.v1.ProveResponse
+	(*Exhibit)(nil),               // 51: cairn.v1.Exhibit
+	(*ReceiptExhibit)(nil),        // 52: cairn.v1.ReceiptExhibit
+	(*SubmitChangeRequest)(nil),   // 53: cairn.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),  // 54: cairn.v1.SubmitChangeResponse
+	(*durationpb.Duration)(nil),   // 55: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 56: google.protobuf.Timestamp
+	(*VersionProof)(nil),          // 57: cairn.v1.VersionProof
+	(*Certificate)(nil),           // 58: cairn.v1.Certificate
+	(*EpochChange)(nil),           // 59: cairn.v1.EpochChange
+	(*CatchupRequest)(nil),        // 60: cairn.v1.CatchupRequest
+	(*FollowRequest)(nil),         // 61: cairn.v1.FollowRequest
+	(*CatchupReply)(nil),          // 62: cairn.v1.CatchupReply
+	(*CertifiedRun)(nil),          // 63: cairn.v1.CertifiedRun
 }
 var file_cairn_v1_api_proto_depIdxs = []int32{
-	50, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
-	51, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
-	50, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
-	52, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
-	50, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
+	55, // 0: cairn.v1.AsOf.age:type_name -> google.protobuf.Duration
+	56, // 1: cairn.v1.AsOf.time:type_name -> google.protobuf.Timestamp
+	55, // 2: cairn.v1.ServerStatus.age:type_name -> google.protobuf.Duration
+	57, // 3: cairn.v1.ServerStatus.proof:type_name -> cairn.v1.VersionProof
+	55, // 4: cairn.v1.ServerStatus.deadline:type_name -> google.protobuf.Duration
 	6,  // 5: cairn.v1.ServerStatus.peers:type_name -> cairn.v1.PeerStatus
 	7,  // 6: cairn.v1.ServerStatus.offences:type_name -> cairn.v1.OffenceRecord
 	5,  // 7: cairn.v1.ServerStatus.commit_latency:type_name -> cairn.v1.LatencyBucket
-	50, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
-	50, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
-	51, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
+	55, // 8: cairn.v1.PeerStatus.silent_for:type_name -> google.protobuf.Duration
+	55, // 9: cairn.v1.PeerStatus.round_trip:type_name -> google.protobuf.Duration
+	56, // 10: cairn.v1.OffenceRecord.time:type_name -> google.protobuf.Timestamp
 	2,  // 11: cairn.v1.SwitchResponse.as_of:type_name -> cairn.v1.AsOf
 	10, // 12: cairn.v1.SwitchResponse.switch:type_name -> cairn.v1.SwitchInfo
-	51, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
+	56, // 13: cairn.v1.SwitchInfo.last_report:type_name -> google.protobuf.Timestamp
 	13, // 14: cairn.v1.SwitchInfo.links:type_name -> cairn.v1.LinkInfo
 	2,  // 15: cairn.v1.LinkResponse.as_of:type_name -> cairn.v1.AsOf
 	13, // 16: cairn.v1.LinkResponse.link:type_name -> cairn.v1.LinkInfo
-	51, // 17: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
-	51, // 18: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
-	2,  // 19: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
-	16, // 20: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
-	2,  // 21: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
-	19, // 22: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
-	51, // 23: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
-	2,  // 24: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
-	22, // 25: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
-	24, // 26: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
-	42, // 27: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
-	2,  // 28: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
-	26, // 29: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
-	24, // 30: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 31: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
-	29, // 32: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
-	30, // 33: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
-	24, // 34: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
-	2,  // 35: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
-	33, // 36: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
-	29, // 37: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
-	30, // 38: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
-	53, // 39: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
-	50, // 40: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
-	54, // 41: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
-	50, // 42: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
-	53, // 43: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
-	24, // 44: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
-	36, // 45: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
-	26, // 46: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
-	29, // 47: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
-	42, // 48: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
-	33, // 49: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
-	36, // 50: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
-	37, // 51: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
-	42, // 52: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
-	43, // 53: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
-	44, // 54: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
-	52, // 55: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
-	47, // 56: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
-	52, // 57: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
-	3,  // 58: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
-	8,  // 59: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
-	11, // 60: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
-	14, // 61: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
-	17, // 62: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
-	20, // 63: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
-	23, // 64: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
-	27, // 65: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
-	31, // 66: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
-	34, // 67: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
-	38, // 68: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
-	41, // 69: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
-	48, // 70: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
-	55, // 71: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
-	56, // 72: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
-	0,  // 73: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
-	4,  // 74: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
-	9,  // 75: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
-	12, // 76: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
-	15, // 77: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
-	18, // 78: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
-	21, // 79: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
-	25, // 80: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
-	28, // 81: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
-	32, // 82: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
-	35, // 83: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
-	40, // 84: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
-	45, // 85: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
-	49, // 86: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
-	57, // 87: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
-	58, // 88: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
-	1,  // 89: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
-	74, // [74:90] is the sub-list for method output_type
-	58, // [58:74] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	56, // 17: cairn.v1.LinkInfo.down_since:type_name -> google.protobuf.Timestamp
+	56, // 18: cairn.v1.LinkInfo.unsteady_until:type_name -> google.protobuf.Timestamp
+	2,  // 19: cairn.v1.ServicesResponse.as_of:type_name -> cairn.v1.AsOf
+	17, // 20: cairn.v1.ServicesResponse.status:type_name -> cairn.v1.ServicesInfo
+	18, // 21: cairn.v1.ServicesInfo.listed:type_name -> cairn.v1.ServiceInfo
+	2,  // 22: cairn.v1.FlowsResponse.as_of:type_name -> cairn.v1.AsOf
+	21, // 23: cairn.v1.FlowsResponse.flows:type_name -> cairn.v1.FlowInfo
+	2,  // 24: cairn.v1.AccusationsResponse.as_of:type_name -> cairn.v1.AsOf
+	24, // 25: cairn.v1.AccusationsResponse.accusations:type_name -> cairn.v1.AccusationInfo
+	56, // 26: cairn.v1.AccusationInfo.time:type_name -> google.protobuf.Timestamp
+	2,  // 27: cairn.v1.PoliciesResponse.as_of:type_name -> cairn.v1.AsOf
+	27, // 28: cairn.v1.PoliciesResponse.policies:type_name -> cairn.v1.PolicyInfo
+	29, // 29: cairn.v1.RouteRequest.avoid:type_name -> cairn.v1.Avoid
+	47, // 30: cairn.v1.Avoid.links:type_name -> cairn.v1.PortName
+	2,  // 31: cairn.v1.RouteResponse.as_of:type_name -> cairn.v1.AsOf
+	31, // 32: cairn.v1.RouteResponse.route:type_name -> cairn.v1.RouteInfo
+	29, // 33: cairn.v1.NextHopRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 34: cairn.v1.NextHopResponse.as_of:type_name -> cairn.v1.AsOf
+	34, // 35: cairn.v1.NextHopResponse.hop:type_name -> cairn.v1.HopInfo
+	35, // 36: cairn.v1.HopInfo.equal_cost:type_name -> cairn.v1.Step
+	29, // 37: cairn.v1.NextHopTableRequest.avoid:type_name -> cairn.v1.Avoid
+	2,  // 38: cairn.v1.NextHopTableResponse.as_of:type_name -> cairn.v1.AsOf
+	38, // 39: cairn.v1.NextHopTableResponse.entries:type_name -> cairn.v1.TableEntry
+	34, // 40: cairn.v1.TableEntry.hop:type_name -> cairn.v1.HopInfo
+	35, // 41: cairn.v1.TableEntry.transit:type_name -> cairn.v1.Step
+	58, // 42: cairn.v1.HeadRequest.newest:type_name -> cairn.v1.Certificate
+	55, // 43: cairn.v1.HeadResponse.age:type_name -> google.protobuf.Duration
+	59, // 44: cairn.v1.HeadResponse.changes:type_name -> cairn.v1.EpochChange
+	55, // 45: cairn.v1.HeadResponse.fresh_for:type_name -> google.protobuf.Duration
+	58, // 46: cairn.v1.HeadResponse.certificate:type_name -> cairn.v1.Certificate
+	29, // 47: cairn.v1.RouteQuestion.avoid:type_name -> cairn.v1.Avoid
+	41, // 48: cairn.v1.RouteAnswer.question:type_name -> cairn.v1.RouteQuestion
+	31, // 49: cairn.v1.RouteAnswer.route:type_name -> cairn.v1.RouteInfo
+	34, // 50: cairn.v1.RouteAnswer.hop:type_name -> cairn.v1.HopInfo
+	47, // 51: cairn.v1.RouteAnswer.unknown_link:type_name -> cairn.v1.PortName
+	38, // 52: cairn.v1.RouteAnswer.table:type_name -> cairn.v1.TableEntry
+	41, // 53: cairn.v1.AskRequest.questions:type_name -> cairn.v1.RouteQuestion
+	16, // 54: cairn.v1.AskRequest.services:type_name -> cairn.v1.ServicesQuestion
+	42, // 55: cairn.v1.RouteAnswers.answers:type_name -> cairn.v1.RouteAnswer
+	16, // 56: cairn.v1.RouteAnswers.services_question:type_name -> cairn.v1.ServicesQuestion
+	17, // 57: cairn.v1.RouteAnswers.services:type_name -> cairn.v1.ServicesInfo
+	47, // 58: cairn.v1.ProveRequest.link:type_name -> cairn.v1.PortName
+	48, // 59: cairn.v1.ProveRequest.scan:type_name -> cairn.v1.KeyRanges
+	49, // 60: cairn.v1.KeyRanges.ranges:type_name -> cairn.v1.KeyRange
+	57, // 61: cairn.v1.ProveResponse.version:type_name -> cairn.v1.VersionProof
+	52, // 62: cairn.v1.Exhibit.receipt:type_name -> cairn.v1.ReceiptExhibit
+	57, // 63: cairn.v1.ReceiptExhibit.version:type_name -> cairn.v1.VersionProof
+	3,  // 64: cairn.v1.ViewService.Status:input_type -> cairn.v1.StatusRequest
+	8,  // 65: cairn.v1.ViewService.Switch:input_type -> cairn.v1.SwitchRequest
+	11, // 66: cairn.v1.ViewService.Link:input_type -> cairn.v1.LinkRequest
+	19, // 67: cairn.v1.ViewService.Flows:input_type -> cairn.v1.FlowsRequest
+	22, // 68: cairn.v1.ViewService.Accusations:input_type -> cairn.v1.AccusationsRequest
+	25, // 69: cairn.v1.ViewService.Policies:input_type -> cairn.v1.PoliciesRequest
+	28, // 70: cairn.v1.ViewService.Route:input_type -> cairn.v1.RouteRequest
+	32, // 71: cairn.v1.ViewService.NextHop:input_type -> cairn.v1.NextHopRequest
+	36, // 72: cairn.v1.ViewService.NextHopTable:input_type -> cairn.v1.NextHopTableRequest
+	14, // 73: cairn.v1.ViewService.Services:input_type -> cairn.v1.ServicesRequest
+	39, // 74: cairn.v1.ViewService.Head:input_type -> cairn.v1.HeadRequest
+	43, // 75: cairn.v1.ViewService.Ask:input_type -> cairn.v1.AskRequest
+	46, // 76: cairn.v1.ViewService.Prove:input_type -> cairn.v1.ProveRequest
+	53, // 77: cairn.v1.ViewService.SubmitChange:input_type -> cairn.v1.SubmitChangeRequest
+	60, // 78: cairn.v1.ViewService.Catchup:input_type -> cairn.v1.CatchupRequest
+	61, // 79: cairn.v1.ViewService.Follow:input_type -> cairn.v1.FollowRequest
+	0,  // 80: cairn.v1.ViewService.Backed:input_type -> cairn.v1.BackedRequest
+	4,  // 81: cairn.v1.ViewService.Status:output_type -> cairn.v1.ServerStatus
+	9,  // 82: cairn.v1.ViewService.Switch:output_type -> cairn.v1.SwitchResponse
+	12, // 83: cairn.v1.ViewService.Link:output_type -> cairn.v1.LinkResponse
+	20, // 84: cairn.v1.ViewService.Flows:output_type -> cairn.v1.FlowsResponse
+	23, // 85: cairn.v1.ViewService.Accusations:output_type -> cairn.v1.AccusationsResponse
+	26, // 86: cairn.v1.ViewService.Policies:output_type -> cairn.v1.PoliciesResponse
+	30, // 87: cairn.v1.ViewService.Route:output_type -> cairn.v1.RouteResponse
+	33, // 88: cairn.v1.ViewService.NextHop:output_type -> cairn.v1.NextHopResponse
+	37, // 89: cairn.v1.ViewService.NextHopTable:output_type -> cairn.v1.NextHopTableResponse
+	15, // 90: cairn.v1.ViewService.Services:output_type -> cairn.v1.ServicesResponse
+	40, // 91: cairn.v1.ViewService.Head:output_type -> cairn.v1.HeadResponse
+	45, // 92: cairn.v1.ViewService.Ask:output_type -> cairn.v1.SignedAnswers
+	50, // 93: cairn.v1.ViewService.Prove:output_type -> cairn.v1.ProveResponse
+	54, // 94: cairn.v1.ViewService.SubmitChange:output_type -> cairn.v1.SubmitChangeResponse
+	62, // 95: cairn.v1.ViewService.Catchup:output_type -> cairn.v1.CatchupReply
+	63, // 96: cairn.v1.ViewService.Follow:output_type -> cairn.v1.CertifiedRun
+	1,  // 97: cairn.v1.ViewService.Backed:output_type -> cairn.v1.BackedResponse
+	81, // [81:98] is the sub-list for method output_type
+	64, // [64:81] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_api_proto_init() }
@@ -4245,9 +4700,9 @@ func file_cairn_v1_api_proto_init() {
 	file_cairn_v1_catchup_proto_init()
 	file_cairn_v1_cert_proto_init()
 	file_cairn_v1_api_proto_msgTypes[10].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[26].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
-	file_cairn_v1_api_proto_msgTypes[41].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[31].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[42].OneofWrappers = []any{}
+	file_cairn_v1_api_proto_msgTypes[46].OneofWrappers = []any{
 		(*ProveRequest_Switch)(nil),
 		(*ProveRequest_Link)(nil),
 		(*ProveRequest_Named)(nil),
@@ -4255,7 +4710,7 @@ func file_cairn_v1_api_proto_init() {
 		(*ProveRequest_Accusations)(nil),
 		(*ProveRequest_Scan)(nil),
 	}
-	file_cairn_v1_api_proto_msgTypes[46].OneofWrappers = []any{
+	file_cairn_v1_api_proto_msgTypes[51].OneofWrappers = []any{
 		(*Exhibit_Accusation)(nil),
 		(*Exhibit_Receipt)(nil),
 	}
@@ -4265,7 +4720,7 @@ func file_cairn_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_api_proto_rawDesc), len(file_cairn_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

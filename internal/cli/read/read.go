@@ -24,7 +24,7 @@ import (
 func Commands(configPath func() string, options ...client.Option) []*cobra.Command {
 	a := app{configPath, options}
 	return []*cobra.Command{
-		a.status(), a.oneSwitch(), a.link(), a.links(), a.flows(), a.route(), a.nextHop(), a.nextHops(), a.trace(), a.audit(),
+		a.status(), a.oneSwitch(), a.link(), a.links(), a.flows(), a.route(), a.nextHop(), a.nextHops(), a.service(), a.trace(), a.audit(),
 		a.accusations(), a.receipt(), a.verify(), a.export(), a.credentials(), a.token(),
 		a.watch(), a.history(), a.why(), a.diff(),
 	}

@@ -16,9 +16,11 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
 	"github.com/cairn-sdn/cairn/internal/process/cores"
+	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/signed/cert"
@@ -43,6 +45,7 @@ var weights = map[string]int{
 	pbconnect.ViewServiceProveProcedure:        4,
 	pbconnect.ViewServiceCatchupProcedure:      4,
 	pbconnect.ViewServiceFlowsProcedure:        4,
+	pbconnect.ViewServiceServicesProcedure:     4,
 	pbconnect.ViewServiceSwitchProcedure:       4,
 	pbconnect.ViewServiceSubmitChangeProcedure: maxOpen / 4,
 }
@@ -63,6 +66,8 @@ type Config struct {
 	Pressed func() bool
 	// Routers may be shared with others who compute routes.
 	Routers *routers.Cache
+	// Census may share its index with the rounds that derive rules.
+	Census *census.Census
 	// Feed serves mirrors.
 	Feed *Feed
 	// Past returns a version that the ring no longer holds. Its errors are passed on as they are.
@@ -85,6 +90,9 @@ type service struct {
 func New(config Config) http.Handler {
 	if config.Routers == nil {
 		config.Routers = new(routers.Cache)
+	}
+	if config.Census == nil {
+		config.Census = census.New(new(forwarding.Deriver))
 	}
 	go config.Routers.Graph(config.Ring.Plan())
 	slots := cores.Count() / 2

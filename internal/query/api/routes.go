@@ -67,6 +67,11 @@ func (s *service) Ask(ctx context.Context, req *pb.AskRequest) (*pb.SignedAnswer
 	if req.Version != head.Version {
 		head.InsteadOf = req.Version
 	}
+	if head.ServicesQuestion = req.Services; req.Services != nil {
+		if head.Services, err = s.servicesAt(ctx, v, req.Services); err != nil {
+			return nil, err
+		}
+	}
 	encoded := appendEncoded(make([]byte, 0, head.SizeVT()+usualAnswer*len(req.Questions)), head)
 	err = s.answer(ctx, v, req.Questions, func(a *pb.RouteAnswer) {
 		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, answersField, protowire.BytesType), uint64(a.SizeVT()))

@@ -52,6 +52,8 @@ const (
 	// ViewServiceNextHopTableProcedure is the fully-qualified name of the ViewService's NextHopTable
 	// RPC.
 	ViewServiceNextHopTableProcedure = "/cairn.v1.ViewService/NextHopTable"
+	// ViewServiceServicesProcedure is the fully-qualified name of the ViewService's Services RPC.
+	ViewServiceServicesProcedure = "/cairn.v1.ViewService/Services"
 	// ViewServiceHeadProcedure is the fully-qualified name of the ViewService's Head RPC.
 	ViewServiceHeadProcedure = "/cairn.v1.ViewService/Head"
 	// ViewServiceAskProcedure is the fully-qualified name of the ViewService's Ask RPC.
@@ -80,6 +82,7 @@ type ViewServiceClient interface {
 	Route(context.Context, *pb.RouteRequest) (*pb.RouteResponse, error)
 	NextHop(context.Context, *pb.NextHopRequest) (*pb.NextHopResponse, error)
 	NextHopTable(context.Context, *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error)
+	Services(context.Context, *pb.ServicesRequest) (*pb.ServicesResponse, error)
 	// Head says which version the server has, and whether it is fresh.
 	Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error)
 	// Ask answers many route questions under one signature.
@@ -170,6 +173,13 @@ func NewViewServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		services: connect.NewClient[pb.ServicesRequest, pb.ServicesResponse](
+			httpClient,
+			baseURL+ViewServiceServicesProcedure,
+			connect.WithSchema(viewServiceMethods.ByName("Services")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		head: connect.NewClient[pb.HeadRequest, pb.HeadResponse](
 			httpClient,
 			baseURL+ViewServiceHeadProcedure,
@@ -226,6 +236,7 @@ type viewServiceClient struct {
 	route        *connect.Client[pb.RouteRequest, pb.RouteResponse]
 	nextHop      *connect.Client[pb.NextHopRequest, pb.NextHopResponse]
 	nextHopTable *connect.Client[pb.NextHopTableRequest, pb.NextHopTableResponse]
+	services     *connect.Client[pb.ServicesRequest, pb.ServicesResponse]
 	head         *connect.Client[pb.HeadRequest, pb.HeadResponse]
 	ask          *connect.Client[pb.AskRequest, pb.SignedAnswers]
 	prove        *connect.Client[pb.ProveRequest, pb.ProveResponse]
@@ -316,6 +327,15 @@ func (c *viewServiceClient) NextHopTable(ctx context.Context, req *pb.NextHopTab
 	return nil, err
 }
 
+// Services calls cairn.v1.ViewService.Services.
+func (c *viewServiceClient) Services(ctx context.Context, req *pb.ServicesRequest) (*pb.ServicesResponse, error) {
+	response, err := c.services.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Head calls cairn.v1.ViewService.Head.
 func (c *viewServiceClient) Head(ctx context.Context, req *pb.HeadRequest) (*pb.HeadResponse, error) {
 	response, err := c.head.CallUnary(ctx, connect.NewRequest(req))
@@ -382,6 +402,7 @@ type ViewServiceHandler interface {
 	Route(context.Context, *pb.RouteRequest) (*pb.RouteResponse, error)
 	NextHop(context.Context, *pb.NextHopRequest) (*pb.NextHopResponse, error)
 	NextHopTable(context.Context, *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error)
+	Services(context.Context, *pb.ServicesRequest) (*pb.ServicesResponse, error)
 	// Head says which version the server has, and whether it is fresh.
 	Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error)
 	// Ask answers many route questions under one signature.
@@ -468,6 +489,13 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	viewServiceServicesHandler := connect.NewUnaryHandlerSimple(
+		ViewServiceServicesProcedure,
+		svc.Services,
+		connect.WithSchema(viewServiceMethods.ByName("Services")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	viewServiceHeadHandler := connect.NewUnaryHandlerSimple(
 		ViewServiceHeadProcedure,
 		svc.Head,
@@ -530,6 +558,8 @@ func NewViewServiceHandler(svc ViewServiceHandler, opts ...connect.HandlerOption
 			viewServiceNextHopHandler.ServeHTTP(w, r)
 		case ViewServiceNextHopTableProcedure:
 			viewServiceNextHopTableHandler.ServeHTTP(w, r)
+		case ViewServiceServicesProcedure:
+			viewServiceServicesHandler.ServeHTTP(w, r)
 		case ViewServiceHeadProcedure:
 			viewServiceHeadHandler.ServeHTTP(w, r)
 		case ViewServiceAskProcedure:
@@ -587,6 +617,10 @@ func (UnimplementedViewServiceHandler) NextHop(context.Context, *pb.NextHopReque
 
 func (UnimplementedViewServiceHandler) NextHopTable(context.Context, *pb.NextHopTableRequest) (*pb.NextHopTableResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.NextHopTable is not implemented"))
+}
+
+func (UnimplementedViewServiceHandler) Services(context.Context, *pb.ServicesRequest) (*pb.ServicesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.ViewService.Services is not implemented"))
 }
 
 func (UnimplementedViewServiceHandler) Head(context.Context, *pb.HeadRequest) (*pb.HeadResponse, error) {

@@ -215,9 +215,9 @@ export class Inspector {
     const byPort = links.toSorted((a, b) => a.aPort.localeCompare(b.aPort, "en", { numeric: true }));
     const unusable = byPort.filter((l) => !l.usable);
     /** @param {LinkInfo} l */
-    const tone = (l) => l.usable && !l.unvouched ? "dim" : `toned ${l.up ? "warn" : "bad"}`;
+    const tone = (l) => l.usable && !l.unvouched && !l.unsteadyUntil ? "dim" : `toned ${l.up ? "warn" : "bad"}`;
     /** @param {LinkInfo} l */
-    const state = (l) => l.usable ? `${l.unvouched ? "unvouched, " : ""}cost ${count(l.cost ?? 0)}`
+    const state = (l) => l.usable ? `${l.unvouched ? "unvouched, " : ""}${l.unsteadyUntil ? "unsteady, " : ""}cost ${count(l.cost ?? 0)}`
       : l.quarantined ? "quarantined" : l.up ? "not in use" : drainedPorts.includes(l.aPort) ? "drained, down" : "down";
     show("switch-facts", `${role} in ${region} · ${count(links.length - unusable.length)}/${several(links.length, "link")} usable · ${several(flowCount, "flow")}`);
     show("switch-troubles", element("b", "toned warn", Object.entries({ dead, silent, contested, revoked, drained }).filter(([, is]) => is).map(([word]) => word).join(", ")));

@@ -6,6 +6,7 @@ import { Inspector } from "./inspect.js";
 import { NetworkMap } from "./map.js";
 import { showLost, showState } from "./panels.js";
 import { startSearch } from "./search.js";
+import { showServices, showServicesLost } from "./services.js";
 import { showTroubles } from "./troubles.js";
 
 const pollEvery = 500;
@@ -66,6 +67,7 @@ async function repeat(step, failed = () => {}) {
   }
 }
 
-// Neither waits for the other, so slow cards cannot put off the banner.
+// None waits for another, so slow cards cannot put off the banner.
 repeat(poll, () => lose("mirror"));
 repeat(() => inspector.refresh());
+repeat(() => showServices((name) => inspector.want({ switch: name })), showServicesLost);

@@ -28,7 +28,12 @@ interface State {
 interface RouteInfo { cost?: string; path: string[]; waypoint?: number; unvouched?: number[] }
 interface LinkInfo {
   aPort: string; b: string; bPort: string; cost?: number; floor?: number;
-  up?: boolean; usable?: boolean; unvouched?: boolean; quarantined?: boolean; why?: string;
+  up?: boolean; usable?: boolean; unvouched?: boolean; quarantined?: boolean; why?: string; unsteadyUntil?: string;
+}
+interface ServiceInfo { name: string; from: string; to: string; state: string; why: string; switch: string; port?: string }
+interface ServicesInfo {
+  services?: number; down?: number; protected?: number; unprotected?: number; spurs?: number; breaches?: number;
+  listed?: ServiceInfo[]; unlisted?: number;
 }
 interface SwitchInfo {
   name: string; region: string; role: string; flowCount?: number; links?: LinkInfo[];

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// timePerCensus is what a controller is allowed for the services' status before others are asked.
+const timePerCensus = 300 * time.Millisecond
+
+type (
+	// Services counts the plan's services by how they stand, and lists the worst.
+	Services = pb.ServicesInfo
+	// ServiceStatus is how one service stands, and why it is down or unprotected if it is.
+	ServiceStatus = pb.ServiceInfo
+)
+
+// Services returns the status of the plan's services. It lists up to limit of those that are not protected, or 100 for 0.
+// Like a route, it is what f+1 controllers signed alike.
+func (c *Client) Services(ctx context.Context, limit uint32, options ...ReadOption) (*Services, AsOf, error) {
+	return c.census(ctx, &pb.ServicesQuestion{Limit: limit}, options)
+}
+
+// ServiceStatus returns the status of the service with that name.
+func (c *Client) ServiceStatus(ctx context.Context, name string, options ...ReadOption) (*ServiceStatus, AsOf, error) {
+	if err := netfile.CheckName(name); err != nil {
+		return nil, AsOf{}, fmt.Errorf("%w: %w", ErrNotFound, err)
+	}
+	status, asOf, err := c.census(ctx, &pb.ServicesQuestion{Name: name}, options)
+	if err != nil {
+		return nil, asOf, err
+	}
+	return status.Listed[0], asOf, nil
+}
+
+func (c *Client) census(ctx context.Context, q *pb.ServicesQuestion, options []ReadOption) (status *Services, asOf AsOf, err error) {
+	if err := lookup.CheckServicesQuestion(q); err != nil {
+		return nil, asOf, err
+	}
+	asOf, err = c.read(ctx, gatherOptions(options), func(ctx context.Context, h head) (stamp, error) {
+		ctx, cancel := context.WithTimeout(ctx, c.proofTimeout(h))
+		defer cancel()
+		agreed, err := c.agreeOn(ctx, h.once(), h.inOrder(bulkQueue, 0), &pb.AskRequest{Services: q}, h.roundTrips()+timePerCensus, nil)
+		if err != nil {
+			return stamp{}, err
+		}
+		if status = agreed.Services; status == nil || !proto.Equal(agreed.ServicesQuestion, q) {
+			return stamp{}, fmt.Errorf("%w: the signed answers are to other questions", ErrUnavailable)
+		}
+		return stampOf(agreed), lookup.UnknownService(q, status)
+	})
+	if err != nil {
+		return nil, asOf, err
+	}
+	return status, asOf, nil
+}

@@ -1,0 +1,89 @@
+package read
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-sdn/cairn/client"
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+)
+
+func (a app) service() *cobra.Command {
+	cmd := &cobra.Command{Use: "service", Short: "Show how the services stand", Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(a.serviceStatus())
+	return cmd
+}
+
+func (a app) serviceStatus() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status [NAME]",
+		Short: "Count the services that are carrying, protected or down, and say why any is down or unprotected",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	limit := cmd.Flags().Uint32("limit", lookup.UsualServices, "list at most this many, worst first; up to 10000")
+	return a.reading(cmd, func(c call) (report, error) {
+		if len(c.args) == 1 {
+			s, asOf, err := c.ServiceStatus(c.ctx, c.args[0], c.options...)
+			if err != nil {
+				return nil, err
+			}
+			return serviceReport{tagOf(asOf), message[*client.ServiceStatus]{s}}, nil
+		}
+		s, asOf, err := c.Services(c.ctx, max(*limit, 1), c.options...)
+		if err != nil {
+			return nil, err
+		}
+		if *limit == 0 {
+			s.Listed, s.Unlisted = nil, s.Unlisted+uint32(len(s.Listed))
+		}
+		return servicesReport{tagOf(asOf), s.Services, s.Carrying, s.Protected, s.Unprotected, s.Spurs, s.Down, s.Breaches, messages(s.Listed), s.Unlisted}, nil
+	})
+}
+
+type servicesReport struct {
+	tag
+	Services    uint32                           `json:"services"`
+	Carrying    uint32                           `json:"carrying"`
+	Protected   uint32                           `json:"protected"`
+	Unprotected uint32                           `json:"unprotected"`
+	Spurs       uint32                           `json:"spurs"`
+	Down        uint32                           `json:"down"`
+	Breaches    uint32                           `json:"breaches"`
+	Listed      []message[*client.ServiceStatus] `json:"listed"`
+	Unlisted    uint32                           `json:"unlisted"`
+}
+
+func (r servicesReport) print(p *printer) {
+	r.tag.print(p)
+	p.line("services %d: carrying %d, down %d", r.Services, r.Carrying, r.Down)
+	if r.Carrying > 0 {
+		p.line("of those carrying: protected %d, unprotected %d, on spurs %d", r.Protected, r.Unprotected, r.Spurs)
+	}
+	if r.Breaches > 0 {
+		p.line("IN BREACH: %d still deliver packets round their waypoint", r.Breaches)
+	}
+	if printServices(p, r.Listed...); r.Unlisted > 0 && len(r.Listed) > 0 {
+		p.line("and %d more; raise --limit, or name a service", r.Unlisted)
+	}
+}
+
+type serviceReport struct {
+	tag
+	Service message[*client.ServiceStatus] `json:"service"`
+}
+
+func (r serviceReport) print(p *printer) {
+	r.tag.print(p)
+	printServices(p, r.Service)
+}
+
+func printServices(p *printer, services ...message[*client.ServiceStatus]) {
+	if len(services) == 0 {
+		return
+	}
+	p.row()
+	p.row("SERVICE", "PREFIX", "FROM", "TO", "STATE", "AT", "PORT", "WHY")
+	for _, service := range services {
+		s := service.of
+		p.row(s.Name, s.Prefix, s.From, s.To, s.State, orDash(s.Switch), orDash(s.Port), orDash(s.Why))
+	}
+}

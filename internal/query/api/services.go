@@ -1,0 +1,42 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// censusReach is how far back the services' status is given. The index has to undo all that happened since.
+const censusReach = 5 * time.Second
+
+func (s *service) Services(ctx context.Context, req *pb.ServicesRequest) (*pb.ServicesResponse, error) {
+	v, asOf, err := s.tagged(ctx, req.Version)
+	if err != nil {
+		return nil, err
+	}
+	q := &pb.ServicesQuestion{Limit: req.Limit, Name: req.Name}
+	status, err := s.servicesAt(ctx, v, q)
+	if err != nil {
+		return nil, err
+	}
+	if err := lookup.UnknownService(q, status); err != nil {
+		return nil, NotFound(err, asOf)
+	}
+	return &pb.ServicesResponse{AsOf: asOf, Status: status}, readerOf(ctx).charge(ctx, status.SizeVT()/bytesPerRequest)
+}
+
+func (s *service) servicesAt(ctx context.Context, v *versions.Version, q *pb.ServicesQuestion) (*pb.ServicesInfo, error) {
+	if err := lookup.CheckServicesQuestion(q); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if latest := s.Ring.Latest(); latest != nil && latest.Header.Time-v.Header.Time > censusReach.Microseconds() {
+		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the services' status is given only for the last %v of versions", censusReach))
+	}
+	return s.Census.Take(ctx, v.View, q)
+}

@@ -1,0 +1,47 @@
+package census_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/query/census"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
+	"github.com/cairn-sdn/cairn/internal/state/rule"
+	"github.com/cairn-sdn/cairn/internal/state/view"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	vt "github.com/cairn-sdn/cairn/lab/kit/viewtest"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+func TestEachVersionListsItsFirstServicesThatAreDown(t *testing.T) {
+	const services = 40
+	network := vt.Ring(3, 1)
+	for i := range byte(services) {
+		network.Services = append(network.Services, netfile.Service{Name: fmt.Sprint("v", i), From: "s0", To: "s0", Prefix: netip.PrefixFrom(netip.AddrFrom4([4]byte{10, i}), 16)})
+	}
+	n := vt.New(t, network).Boot().Connect()
+	down := map[*view.View][]string{}
+	for i, row := range network.Services {
+		for _, left := range network.Services[i:] {
+			down[n.View] = append(down[n.View], left.Name)
+		}
+		s, _ := n.Plan.Service(row.Name)
+		n.Commit(n.S[0].Report(vt.Set(rule.Rule{Service: s.ID, Match: rule.Match{Prefix: row.Prefix}, Action: rule.Action{Deliver: true}}.Flow())))
+	}
+	c := census.New(new(forwarding.Deriver))
+	for v, want := range down {
+		const limit = 3
+		status := must.Get(c.Take(t.Context(), v, &pb.ServicesQuestion{Limit: limit}))
+		var got []string
+		for _, s := range status.Listed {
+			got = append(got, s.Name)
+		}
+		if slices.Sort(want); !slices.Equal(got, want[:min(limit, len(want))]) || int(status.Down) != len(want) ||
+			int(status.Unlisted) != len(want)-len(got) || status.Protected != services-status.Down {
+			t.Errorf("version %d has %v down, and got %v", v.Version(), want, status)
+		}
+	}
+}
