@@ -192,10 +192,14 @@ func (c *controller) derive(w *world) decided {
 	return out
 }
 
+func (w *world) nextTick() {
+	w.View = w.View.Edit().Finish(w.View.Version()+1, (w.View.Time()/tick.Microseconds()+1)*tick.Microseconds())
+}
+
 // decide moves on to the next tick, and sends each switch its change. A controller that has just started must agree,
 // and each link whose state changes must be named.
 func (w *world) decide() {
-	w.View = w.View.Edit().Finish(w.View.Version()+1, (w.View.Time()/tick.Microseconds()+1)*tick.Microseconds())
+	w.nextTick()
 	out := w.derive(w)
 	for sw, change := range out {
 		w.devices[sw].inbox = append(w.devices[sw].inbox, change)
