@@ -16,7 +16,7 @@ import (
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
-var seeds = flag.Uint64("seeds", 24, "how many random worlds to try")
+var seeds = flag.Uint64("seeds", 48, "how many random worlds to try")
 
 // randomNetwork is a ring with chords, some of them in ducts.
 func randomNetwork(rng *rand.Rand) *netfile.Network {
@@ -117,7 +117,7 @@ func (w *world) whole(from port) bool {
 	return ok
 }
 
-// Each round is also compared with a new planner's.
+// Rounds are also compared with a new planner's.
 func TestNoChangeBreaksABypassHoweverLateAndAllComeToRest(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -17,9 +17,11 @@ import (
 
 func BenchmarkNational(b *testing.B)  { atScale(b, "national", 200_000) }
 func BenchmarkReference(b *testing.B) { atScale(b, "meridian", 100_000) }
+func BenchmarkEveryLink(b *testing.B) { atScale(b, "national", 0) }
 
-// atScale lays the bypasses for a preset's routes, and plays the cuts of the first 30 s of its storm. The services
-// stay where they are. A change is reported three rounds after it was decided. The times are the planner's and the diff's.
+// atScale lays the bypasses for a preset's routes, or with no services for all of its links,
+// and plays the cuts of the first 30 s of its storm. The services stay where they are.
+// A change is reported three rounds after it was decided. The times are the planner's and the diff's.
 func atScale(b *testing.B, preset string, services int) {
 	load := must.Get(gen.Generate(preset, 1, gen.Overrides{Services: &services, Seconds: new(30)}))
 	load.Flows = nil
@@ -33,7 +35,11 @@ func atScale(b *testing.B, preset string, services int) {
 				w.carried[port{ident.Switch(r.Switches[i]), p.Link(link).From(ident.Switch(r.Switches[i])).Port}] = true
 			}
 		}
-		w.large = true
+		if w.large = true; services == 0 {
+			for _, p := range w.ports() {
+				w.carried[p] = true
+			}
+		}
 		w.measure("laying", func(time.Duration) bool { return false })
 		state, events := workload.NewState(load.Network), load.Events
 		w.storm = true

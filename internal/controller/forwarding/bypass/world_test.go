@@ -34,6 +34,7 @@ type world struct {
 	devices []device
 	carried map[port]bool
 	storm   bool
+	rounds  int
 	// large leaves out the checks whose cost grows with the network.
 	large bool
 }
@@ -196,7 +197,7 @@ func (w *world) nextTick() {
 	w.View = w.View.Edit().Finish(w.View.Version()+1, (w.View.Time()/tick.Microseconds()+1)*tick.Microseconds())
 }
 
-// decide moves on to the next tick, and sends each switch its change. A controller that has just started must agree,
+// decide moves on to the next tick, and sends each switch its change. Now and then a controller that has just started must agree,
 // and each link whose state changes must be named.
 func (w *world) decide() {
 	w.nextTick()
@@ -204,15 +205,15 @@ func (w *world) decide() {
 	for sw, change := range out {
 		w.devices[sw].inbox = append(w.devices[sw].inbox, change)
 	}
-	if w.large {
+	for from, link := range w.planner.Changed() {
+		w.told[port{from, w.View.Plan().Link(link).From(from).Port}] = w.planner.State(from, link)
+	}
+	if w.rounds++; w.rounds%5 != 0 {
 		return
 	}
 	var fresh controller
 	if other := fresh.derive(w); decision.NewSet(other).Root() != decision.NewSet(out).Root() {
 		w.t.Fatalf("a new planner decides %v, and an old one %v", other, out)
-	}
-	for from, link := range w.planner.Changed() {
-		w.told[port{from, w.View.Plan().Link(link).From(from).Port}] = w.planner.State(from, link)
 	}
 	for _, p := range w.ports() {
 		if is, want := w.state(p), fresh.planner.State(p.sw, w.link(p)); is != want || w.told[p] != want {
