@@ -1,10 +1,13 @@
 package bypass_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding/bypass"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 	"github.com/cairn-sdn/cairn/lab/kit/viewtest"
 	"github.com/cairn-sdn/cairn/proto/pb"
@@ -60,6 +63,25 @@ func TestABypassHasAtMostMaxHops(t *testing.T) {
 		if w.run(tick); len(w.tunnel(w.at("s0 e0"))) != hops || w.planner.Spur(0) != (hops == 0) {
 			t.Errorf("a ring of %d has a bypass of %d links", size, len(w.tunnel(w.at("s0 e0"))))
 		}
+	}
+}
+
+func TestABypassIsTheCheapestUnlessLargeRegionsHideIt(t *testing.T) {
+	for size, want := range map[int]string{1: "d e b", 5000: "c b"} {
+		n := new(netfile.Network)
+		for _, name := range strings.Fields("a b c d e x y") {
+			n.Switches = append(n.Switches, netfile.Switch{Name: name, Region: "r", Role: netfile.Core})
+		}
+		for ends, cost := range map[string]uint32{"ab": 100, "ac": 500, "cb": 500, "ad": 100, "de": 100, "eb": 100} {
+			n.Links = append(n.Links, netfile.Link{A: ends[:1], APort: ends[1:], B: ends[1:], BPort: ends[:1], Cost: cost})
+		}
+		for i := range size {
+			n.Links = append(n.Links, netfile.Link{A: "ab"[i%2:][:1], APort: fmt.Sprint(i), B: "xy"[i%2:][:1], BPort: fmt.Sprint(i), Cost: 1})
+		}
+		w := newWorld(t, n)
+		w.carried[w.at("a b")] = true
+		w.run(tick)
+		w.want(want)
 	}
 }
 

@@ -35,7 +35,9 @@ type graph struct {
 	grades []grade
 	// watchers has for each switch the searches whose result depends on its links.
 	watchers [][]watcher
-	sides    [2]side
+	// These are the memory of searches.
+	sides [2]side
+	read  []ident.Switch
 }
 
 // watcher is out of date once its guard has been judged again.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
+	"github.com/cairn-sdn/cairn/internal/state/netfile"
 	"github.com/cairn-sdn/cairn/internal/state/plan"
 	"github.com/cairn-sdn/cairn/internal/state/rule"
 )
@@ -18,8 +19,8 @@ const (
 	unsteadyFlaws, riskFlaws = 1, 2
 )
 
-// maxLooks bounds the links that one search looks at.
-const maxLooks = 1 << 15
+// These bound the links that a search looks at for the cheapest way, and then for the one with the fewest hops.
+const looksByCost, looksByHops = 1 << 11, 1 << 16
 
 func weightOf(l plan.Link) uint64 {
 	return uint64(l.Floor)<<floorShift | hashOfHop(l.A, l.B)%(1<<tieBits)
@@ -66,9 +67,23 @@ const (
 	wired
 )
 
-// search finds the lightest bypass for an arc, by Dijkstra's method from both ends. Each does as much work as the other, so
-// a spur or a broken ring costs no more than its own size.
+// search finds the cheapest bypass for an arc. For a long-haul link that would take a look at the whole region round each
+// end, so it gets the one with the fewest hops.
 func (p *Planner) search(protected arc, within scope) way {
+	p.read = p.read[:0]
+	found := p.lightest(protected, within, 0, looksByCost)
+	if p.sides[0].looks+p.sides[1].looks >= looksByCost {
+		if other := p.lightest(protected, within, netfile.MaxCost<<floorShift, looksByHops); other.arcs != nil {
+			found = other
+		}
+	}
+	found.read = p.read
+	return found
+}
+
+// lightest is Dijkstra's method from both ends. Each does as much work as the other, so a spur or a broken ring costs
+// no more than its own size. It adds to p.read.
+func (p *Planner) lightest(protected arc, within scope, perHop uint64, maxLooks int) way {
 	sides, best, meeting := &p.sides, uint64(math.MaxUint64), protected
 	sides[0].start(p.near(protected))
 	sides[1].start(p.far(protected))
@@ -91,7 +106,7 @@ func (p *Planner) search(protected arc, within scope) way {
 			if within == wired {
 				flaws = 0
 			}
-			next := mark{from.weight + p.links[link].weight + uint64(flaws)*flawWeight, out, from.hops + 1, true}
+			next := mark{from.weight + perHop + p.links[link].weight + uint64(flaws)*flawWeight, out, from.hops + 1, true}
 			this.reach(to, next)
 			if rest := other.marks[to]; rest.reached && int(next.hops)+int(rest.hops) <= rule.MaxHops && lighter(next.weight+rest.weight, out, best, meeting) {
 				best, meeting = next.weight+rest.weight, out^back
@@ -100,14 +115,15 @@ func (p *Planner) search(protected arc, within scope) way {
 	}
 	for i := range sides {
 		if meeting == protected && len(sides[i].queue) == 0 && len(sides[i].settled) < rule.MaxHops {
-			return way{read: sides[i].settled} // Nothing beyond them could join the two ends.
+			p.read = append(p.read, sides[i].settled...) // Nothing beyond them could join the two ends.
+			return way{}
 		}
 	}
-	sides[0].settled = append(sides[0].settled, sides[1].settled...)
+	p.read = append(append(p.read, sides[0].settled...), sides[1].settled...)
 	if meeting == protected {
-		return way{read: sides[0].settled}
+		return way{}
 	}
-	return way{p.arcsThrough(meeting), int(best / flawWeight), sides[0].settled}
+	return way{arcs: p.arcsThrough(meeting), flaws: int(best / flawWeight)}
 }
 
 // arcsThrough returns the way that the two sides have found to an arc.
