@@ -1080,6 +1080,9 @@ type LinkInfo struct {
 	// It is up, but has flapped or lost packets. Until this time services' paths
 	// keep off it if there is another way. Routes take no notice.
 	UnsteadyUntil *timestamppb.Timestamp `protobuf:"bytes,24,opt,name=unsteady_until,json=unsteadyUntil,proto3" json:"unsteady_until,omitempty"`
+	// Its shared risk groups, with semicolons between. Only a read of the whole
+	// network gives them.
+	Ducts         string `protobuf:"bytes,25,opt,name=ducts,proto3" json:"ducts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1220,13 @@ func (x *LinkInfo) GetUnsteadyUntil() *timestamppb.Timestamp {
 		return x.UnsteadyUntil
 	}
 	return nil
+}
+
+func (x *LinkInfo) GetDucts() string {
+	if x != nil {
+		return x.Ducts
+	}
+	return ""
 }
 
 type ServicesRequest struct {
@@ -4249,7 +4259,7 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\x04port\x18\x03 \x01(\tR\x04port\"[\n" +
 	"\fLinkResponse\x12#\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x0e.cairn.v1.AsOfR\x04asOf\x12&\n" +
-	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\"\xb3\x03\n" +
+	"\x04link\x18\x02 \x01(\v2\x12.cairn.v1.LinkInfoR\x04link\"\xc9\x03\n" +
 	"\bLinkInfo\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\x15\n" +
 	"\x06a_port\x18\x02 \x01(\tR\x05aPort\x12\f\n" +
@@ -4267,7 +4277,8 @@ const file_cairn_v1_api_proto_rawDesc = "" +
 	"\vstill_up_at\x18\x16 \x01(\tR\tstillUpAt\x129\n" +
 	"\n" +
 	"down_since\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tdownSince\x12A\n" +
-	"\x0eunsteady_until\x18\x18 \x01(\v2\x1a.google.protobuf.TimestampR\runsteadyUntil\"U\n" +
+	"\x0eunsteady_until\x18\x18 \x01(\v2\x1a.google.protobuf.TimestampR\runsteadyUntil\x12\x14\n" +
+	"\x05ducts\x18\x19 \x01(\tR\x05ducts\"U\n" +
 	"\x0fServicesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +

@@ -76,3 +76,16 @@ func TestEachExportThatCanBeReadBackMarksARevokedSwitch(t *testing.T) {
 	must.Pass(t, netfile.WriteTopology(dir, must.Get(importer.Import(strings.NewReader(graph), "export")).Network))
 	check("graphml")
 }
+
+func TestEachExportThatCanBeReadBackKeepsDucts(t *testing.T) {
+	network := standin.Sample()
+	network.Links[1].Ducts = "=bridge;north, 7"
+	cluster, dir := standin.New(t, network), t.TempDir()
+	want(t, cluster, "export csv "+dir)
+	graph := must.Get(run(t, cluster, "export", "graphml", "-"))
+	for _, n := range []*netfile.Network{must.Get(netfile.Read(dir)), must.Get(importer.Import(strings.NewReader(graph), "export")).Network} {
+		if !slices.Equal(n.Links, network.Links) {
+			t.Errorf("the links are %v", n.Links)
+		}
+	}
+}

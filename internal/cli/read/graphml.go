@@ -36,6 +36,7 @@ var edgeAttributes = []attribute[*client.Link]{
 	{"usable", "boolean", func(l *client.Link) string { return strconv.FormatBool(l.Usable) }},
 	{"why", "string", exportedWhy},
 	{"unvouched", "boolean", func(l *client.Link) string { return strconv.FormatBool(l.Unvouched) }},
+	{"duct", "string", (*client.Link).GetDucts},
 }
 
 // graphWriter writes the elements one by one, as the XML encoder takes several times as long.
