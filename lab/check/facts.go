@@ -11,7 +11,7 @@ import (
 // The first byte of a key under the root, and the byte after a switch's number.
 const (
 	formatArea, planArea, controllerArea, convictionArea, switchArea = 0, 1, 2, 3, 0x80
-	rollCallArea, absentArea                                         = 4, 5
+	rollCallArea, absentArea, barrierArea                            = 4, 5, 8
 	streamPart, portPart, flowPart                                   = 0, 0x80, 0xc0
 )
 
@@ -40,6 +40,9 @@ func (m *model) commonEntries() []entry {
 		rules = newRules[1:]
 	}
 	entries := slices.Concat([]entry{{key: []byte{formatArea}, value: rules}}, m.plan.entries(), m.convictions, m.roll.entries())
+	for sw, time := range m.acknowledged {
+		entries = append(entries, entry{key: numberedKey(barrierArea, sw), value: binary.BigEndian.AppendUint64(nil, uint64(time))})
+	}
 	for member, s := range m.standings {
 		entries = append(entries, entry{key: numberedKey(controllerArea, member), value: numbers(s.incarnation, s.rejoins, s.convictions, 0)})
 	}
@@ -99,7 +102,7 @@ func (m *model) portValue(at port, s statement) []byte {
 }
 
 // flowFact returns the entry of a flow.
-func flowFact(sw uint32, f *pb.Flow) (e entry) {
+func flowFact(sw uint32, f heldFlow) (e entry) {
 	match := f.GetMatch()
 	e.key = slices.Concat(numberedKey(switchArea, sw, flowPart, byte(f.GetTable())), fourBytes(f.GetPriority()), text(string(match.GetPrefix())))
 	if match.GetLabel() != 0 || match.GetInPort()+match.GetOther() != "" {
@@ -125,6 +128,9 @@ func flowFact(sw uint32, f *pb.Flow) (e entry) {
 			b = append(numbers(6), text(a.Other)...)
 		}
 		e.value = append(e.value, b...)
+	}
+	if f.date != 0 {
+		e.value = append(e.value, numbers(0x7f, uint64(f.date))...)
 	}
 	return e
 }

@@ -31,17 +31,34 @@ func keyOf(f *pb.Flow) flowKey {
 	return k
 }
 
+// flowReport is the body of a report, its block's time, and whether the rules then dated Cairn's own flows.
+type flowReport struct {
+	body  []byte
+	time  int64
+	dates bool
+}
+
+// heldFlow is a flow, and its date or 0.
+type heldFlow struct {
+	*pb.Flow
+	date int64
+}
+
 // flowsOf plays a switch's reports about flows. No model keeps the tables, since all of them at once
 // would not fit in memory.
-func (m *model) flowsOf(sw uint32) map[flowKey]*pb.Flow {
-	table := map[flowKey]*pb.Flow{}
-	for _, body := range m.aboutFlows[sw] {
+func (m *model) flowsOf(sw uint32) map[flowKey]heldFlow {
+	table := map[flowKey]heldFlow{}
+	for _, report := range m.aboutFlows[sw] {
 		var r pb.Report
-		_ = r.UnmarshalVTUnsafe(body) // It has been decoded before.
+		_ = r.UnmarshalVTUnsafe(report.body) // It has been decoded before.
 		for _, o := range r.Observations {
 			switch o := o.Kind.(type) {
 			case *pb.Observation_FlowSet:
-				table[keyOf(o.FlowSet)] = o.FlowSet
+				held := heldFlow{Flow: o.FlowSet}
+				if report.dates && o.FlowSet.GetCookie()>>48 == serviceCookie>>16 {
+					held.date = report.time
+				}
+				table[keyOf(o.FlowSet)] = held
 			case *pb.Observation_FlowDelete:
 				delete(table, keyOf(o.FlowDelete))
 			case *pb.Observation_FlowsClear:
@@ -86,7 +103,7 @@ func (c *checker) compareFlows(rule Rule, source string, tableOf func(sw uint32)
 			}
 			if out, ok := listed[k]; !ok {
 				c.violate(rule, "%s lacks the log's flow for %v at priority %d on %s", source, k.prefix, k.priority, p.switches[sw].name)
-			} else if out == outPort(f) {
+			} else if out == outPort(f.Flow) {
 				delete(listed, k)
 			}
 		}

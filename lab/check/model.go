@@ -15,11 +15,12 @@ type model struct {
 	streams map[uint32]stream
 	// ports holds each port's newest statement.
 	ports map[port]statement
-	// aboutFlows holds the bodies of each switch's reports that change flows.
-	aboutFlows  map[uint32][][]byte
-	standings   map[uint32]standing
-	convictions []entry
-	roll        *rollCall
+	// aboutFlows holds each switch's reports that change flows.
+	aboutFlows   map[uint32][]flowReport
+	acknowledged map[uint32]int64
+	standings    map[uint32]standing
+	convictions  []entry
+	roll         *rollCall
 
 	// costs holds the cost of each hop of the graph, or 0 if its link is not usable. With graph it is
 	// worked out again after a plan change, or when a drain ends at the time expiry.
@@ -68,7 +69,7 @@ type linkUp struct {
 }
 
 func newModel(p *plan) *model {
-	m := &model{plan: p, streams: map[uint32]stream{}, ports: map[port]statement{}, aboutFlows: map[uint32][][]byte{}}
+	m := &model{plan: p, streams: map[uint32]stream{}, ports: map[port]statement{}, aboutFlows: map[uint32][]flowReport{}, acknowledged: map[uint32]int64{}}
 	m.standings = map[uint32]standing{}
 	m.replan()
 	return m

@@ -106,13 +106,17 @@ func (c *checker) playReport(version uint64, e *logged) {
 			s := m.streams[r.Switch]
 			s.surveyed, sw.surveyedBy = true, r.Generation
 			m.streams[r.Switch] = s
-		case *pb.Observation_Heartbeat, *pb.Observation_PacedHeartbeat, *pb.Observation_Acknowledged:
+		case *pb.Observation_Acknowledged:
+			if old := m.acknowledged[r.Switch]; 0 < o.Acknowledged && o.Acknowledged <= m.time && (o.Acknowledged > old || old > m.time) {
+				m.acknowledged[r.Switch] = o.Acknowledged
+			}
+		case *pb.Observation_Heartbeat, *pb.Observation_PacedHeartbeat:
 		default:
 			blame(Evidence, "with an observation of no known kind")
 		}
 	}
 	if aboutFlows {
-		m.aboutFlows[r.Switch] = append(m.aboutFlows[r.Switch], e.body)
+		m.aboutFlows[r.Switch] = append(m.aboutFlows[r.Switch], flowReport{e.body, m.time, m.newRules})
 	}
 }
 
