@@ -1,6 +1,6 @@
 # replayed-poll-counts-as-relayed
 
-**Open.** It was found by a tester (a model).
+**Found by** a tester (a model).
 
 **How it shows.** A neighbour that once carried a switch's poll sends it again an hour later. The controller logs the switch as relayed and counts it in `cairn_relayed_switches`. One repeat a minute keeps that up.
 
@@ -9,7 +9,8 @@
 **What it does not do.** It cannot make `audit` doubt the switch: that goes by the view, which a poll changes only by its switch's own new entries.
 A neighbour gets that doubt by signing their link down. That is meant, since the view cannot tell it from a dead switch, and the switch's next report ends it (`TestASwitchIsUnheardOnceItOwesAReport`).
 
-**What would fix it.** A poll could name the newest version that its switch has seen, and count only if that is recent. That changes the wire, and a switch that was long cut off must still be answered.
+**Fix.** A poll has the switch's clock, and the header of its newest certificate. It counts as relayed only if either is within a minute of the newest block, since a clock may be wrong and a switch that was long cut off has an old certificate.
+It is answered in any case. So a replay prolongs the count by a minute at most, also at a controller that has restarted and remembers no earlier poll.
 Ignoring a repeat of the last poll's bytes is no fix: an idle switch repeats itself, and a liar can take turns with two polls.
 
-**Test.** `TestAReplayedPollMakesNoSwitchCountAsRelayed` in internal/controller/poll.
+**Test.** `TestAReplayedPollMakesNoSwitchCountAsRelayed` in internal/controller/delivery.

@@ -218,13 +218,13 @@ func (b *bench) fill(s *vt.Switch) (length evidence.Work) {
 }
 
 func TestTheRoomIsSharedAmongSwitchesAndNeverKeepsOutAPlanChange(t *testing.T) {
-	b := newBench(t, 80)
+	b := newBench(t, 320)
 	b.net.Unsigned = true
 	var took []evidence.Work
 	for _, s := range b.net.S {
 		took = append(took, b.fill(s))
 	}
-	if took[0] < switchRoom || took[0] > switchRoom*11/10 || took[10] < switchShare || took[10] > 2*switchShare || took[79] != 0 || b.length > room*101/100 {
+	if took[0] < switchRoom || took[0] > switchRoom*11/10 || took[40] < switchShare || took[40] > 2*switchShare || took[319] != 0 || b.length > room*101/100 {
 		t.Errorf("the switches took %v", took)
 	}
 	b.submit(b.net.Change(&pb.PlanEdit{Promise: &pb.PlanPromise{LatencyMs: 500, Rate: 5001}}))
