@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 
+	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/lab/bench/peers/cairn"
 	"github.com/cairn-sdn/cairn/lab/bench/peers/comet"
 	"github.com/cairn-sdn/cairn/lab/bench/peers/etcd"
@@ -17,7 +18,7 @@ type system struct {
 }
 
 var systems = map[string]system{
-	"cairn":           {cairn.Run, load.Style{Checker: cairn.Checker, Chooser: load.AsTheAgent}},
+	"cairn":           {cairn.Run, load.Style{Checker: cairn.Checker, Standbys: true, Wait: reporter.RetryAfter}},
 	"cometbft":        {comet.Run, load.Style{Checker: comet.Checker}},
 	"cometbft-shared": {comet.Run, load.Style{Checker: comet.Checker, Shared: true}},
 	"etcd":            {etcd.Run, load.Style{Checker: etcd.Checker}},
@@ -26,12 +27,8 @@ var systems = map[string]system{
 // styleFor gives a peer what suits the trial: every home at once for latency, and one home for the
 // highest rate. Cairn's switches always do as its agent does.
 func (s system) styleFor(climbs bool) load.Style {
-	switch {
-	case s.style.Chooser != nil:
-	case climbs:
-		s.style.Chooser = load.Fixed(promise)
-	default:
-		s.style.Chooser = load.Fixed(0)
+	if climbs && !s.style.Standbys {
+		s.style.Wait = promise
 	}
 	return s.style
 }

@@ -1,4 +1,4 @@
-// Package front lets a peer speak Cairn's switch protocol, so that one load generator drives every
+// Package front lets a peer speak Cairn's switch protocol on streams, so that one load generator drives every
 // system. It does less than Cairn's gateway: it has no limits, no queries and no refusals, and any
 // connection may carry any switch's reports.
 package front
@@ -45,14 +45,13 @@ func Reports(take func(*evidence.Entry, *Pipe)) func(net.Conn) error {
 			if err := m.UnmarshalVTUnsafe(frame); err != nil {
 				return err
 			}
-			if m.GetHello() != nil {
-				continue
+			for _, raw := range m.Reports {
+				e, err := ParseReport(raw)
+				if err != nil {
+					return err
+				}
+				take(e, back)
 			}
-			e, err := ParseReport(m.GetReport())
-			if err != nil {
-				return err
-			}
-			take(e, back)
 		}
 	}
 }
@@ -68,5 +67,5 @@ func ParseReport(raw []byte) (*evidence.Entry, error) {
 
 // Answer sends a record to a switch.
 func (p *Pipe) Answer(r *pb.SwitchRecord) {
-	p.Send(&pb.HomeMessage{Kind: &pb.HomeMessage_Record{Record: r}})
+	p.Send(&pb.HomeMessage{Records: []*pb.SwitchRecord{r}})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
 	"github.com/cairn-sdn/cairn/internal/state/receipt"
-	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -33,8 +32,8 @@ func Proved(root ident.Hash, r *pb.SwitchRecord) (Answer, error) {
 	return Answer{Seq: facts.Stream.Seq, Hash: facts.Stream.Hash}, err
 }
 
-// listen reads until the connection ends or an answer is wrong. Sw is the switch that made it.
-func (f *Fleet) listen(sw ident.Switch, conn net.Conn, home ident.Member) error {
+// listen reads until the connection ends or an answer is wrong.
+func (f *Fleet) listen(conn net.Conn, home ident.Member) error {
 	for {
 		frame, err := transport.ReadFrame(conn, receipt.MaxHomeMessage)
 		if err != nil {
@@ -44,26 +43,29 @@ func (f *Fleet) listen(sw ident.Switch, conn net.Conn, home ident.Member) error 
 		if err := m.UnmarshalVTUnsafe(frame); err != nil {
 			return err
 		}
-		switch kind := m.Kind.(type) {
-		case *pb.HomeMessage_Record:
-			err = f.record(kind.Record, home)
-		case *pb.HomeMessage_Refusal:
-			err = f.refusal(kind.Refusal)
-		default:
-			f.hear(sw, home, &m)
-		}
-		if err != nil {
+		if err := f.hear(&m, home); err != nil {
 			return err
 		}
 	}
 }
 
-// hear takes a home's word on the load, or on its peers.
-func (f *Fleet) hear(sw ident.Switch, home ident.Member, m *pb.HomeMessage) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.states[sw].chooser.Hear(home, m)
-	f.send(sw, time.Now())
+func (f *Fleet) hear(m *pb.HomeMessage, home ident.Member) error {
+	if len(m.Receipt) > 0 {
+		r, err := receipt.Unpack(f.lineage, m.Receipt)
+		if err != nil {
+			return err
+		}
+		m.Records = append(m.Records, r)
+	}
+	for _, r := range m.Records {
+		if err := f.record(r, home); err != nil {
+			return err
+		}
+	}
+	if m.Refusal != nil {
+		return f.refusal(m.Refusal)
+	}
+	return nil
 }
 
 // record checks a record, unless its switch waits for none: another home was quicker.
@@ -96,16 +98,13 @@ func (f *Fleet) settle(sw ident.Switch, a Answer, home ident.Member, now time.Ti
 		return fmt.Errorf("the answer to report %d of switch %d is not about what was sent", a.Seq, sw)
 	}
 	f.term = max(f.term, a.Term)
-	state, won := &f.states[sw], false
+	state := &f.states[sw]
 	state.waiting = slices.DeleteFunc(state.waiting, func(i int) bool {
 		if i < saved[0] || i > saved[len(saved)-1] {
 			return false
 		}
 		fate := &f.fates[i]
-		if fate.answered, fate.wait = true, now.Sub(fate.due); !won {
-			state.chooser.Won(now, home, &fate.offer)
-		}
-		won, fate.offer = true, reporter.Offer{}
+		fate.answered, fate.wait, state.first = true, now.Sub(fate.due), state.place(home)
 		return true
 	})
 	f.send(sw, now)

@@ -4,6 +4,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,6 @@ import (
 	"github.com/cairn-sdn/cairn/lab/bench/peers/front"
 	"github.com/cairn-sdn/cairn/lab/bench/peers/stage"
 	"github.com/cairn-sdn/cairn/lab/drill/wan"
-	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
 // patience bounds the wait for a cluster to start, or to answer its backlog.
@@ -34,8 +34,10 @@ const patience = time.Minute
 type Style struct {
 	// Checker makes the check of one cluster's answers.
 	Checker func(*cert.Lineage) Checker
-	// Chooser makes a switch's rule for which homes get its reports, and when.
-	Chooser func(*cert.Roster) Chooser
+	// Wait is how long a report is left to one home, before it goes to all. That home is the nearest, until another answers first.
+	Wait time.Duration
+	// Standbys sends it to all at once instead, as the agent does, and names that home as its carrier. After Wait, the next is.
+	Standbys bool
 	// Shared has all of a fleet's switches share one connection to each node.
 	Shared bool
 }
@@ -68,8 +70,9 @@ type session struct {
 
 // state is one switch.
 type state struct {
-	chooser Chooser
-	homes   []home
+	homes []home
+	// first is the place of the home that reports are left to.
+	first int
 	// waiting holds the places in the tape of its unanswered reports, oldest first. They are looked at
 	// again at retry, and then sent afresh if shared, which says that every home has had them.
 	waiting []int
@@ -79,13 +82,22 @@ type state struct {
 
 // home is a switch's connection. Next is the first place in the tape that it has not been sent.
 type home struct {
-	id   ident.Member
-	pipe *front.Pipe
+	id ident.Member
+	line
 	next int
 }
 
-func (s *state) home(id ident.Member) *home {
-	return &s.homes[slices.IndexFunc(s.homes, func(h home) bool { return h.id == id })]
+func (s *state) place(id ident.Member) int {
+	return slices.IndexFunc(s.homes, func(h home) bool { return h.id == id })
+}
+
+// order lists the homes from the first.
+func (s *state) order() []uint32 {
+	order := make([]uint32, len(s.homes))
+	for i := range order {
+		order[i] = uint32(s.homes[(s.first+i)%len(order)].id)
+	}
+	return order
 }
 
 // line is a connection, and the round trip that it has shown.
@@ -128,10 +140,9 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 	for _, sw := range f.tape.switches {
 		id := sync.OnceValue(func() *transport.Identity { return transport.NewIdentity(f.tape.keys[sw]) })
 		state := &s.states[sw]
-		state.chooser = style.Chooser(f.lineage.Roster())
 		for _, member := range reporter.Homes(f.lineage.Roster(), f.tape.keys[sw].Public(), nil) {
 			if !style.Shared || shared[member.ID] == nil {
-				shared[member.ID] = sync.OnceValues(func() (line, error) { return f.dial(sw, id(), member) })
+				shared[member.ID] = sync.OnceValues(func() (line, error) { return f.dial(id(), member) })
 			}
 			open := shared[member.ID]
 			dials.Go(func() error {
@@ -142,9 +153,8 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 				}
 				s.mu.Lock()
 				defer s.mu.Unlock()
-				state.homes = append(state.homes, home{id: member.ID, pipe: l.pipe})
-				state.chooser.Connected(member.ID)
-				state.chooser.Measured(member.ID, l.distance)
+				state.homes = append(state.homes, home{id: member.ID, line: l})
+				slices.SortFunc(state.homes, func(a, b home) int { return cmp.Compare(a.distance, b.distance) })
 				return nil
 			})
 		}
@@ -160,13 +170,13 @@ func (f *Fleet) Connect(ctx context.Context, style Style) error {
 }
 
 // dial tries until the node listens.
-func (f *Fleet) dial(sw ident.Switch, id *transport.Identity, home *cert.Member) (line, error) {
+func (f *Fleet) dial(id *transport.Identity, home *cert.Member) (line, error) {
 	ctx, cancel := context.WithTimeout(f.ctx, patience)
 	defer cancel()
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		conn, err := id.Dial(ctx, f.sites.Dialer(f.site), home.SwitchAddress, transport.Key(home.Key.Public().Bytes()))
 		if err == nil {
-			return line{f.greet(sw, conn, conn.NetConn(), home), transport.RoundTrip(conn.NetConn())}, nil
+			return line{f.open(conn, conn.NetConn(), home), transport.RoundTrip(conn.NetConn())}, nil
 		}
 		if ctx.Err() != nil {
 			return line{}, fmt.Errorf("connecting to %s: %w", home.Name, err)
@@ -174,11 +184,10 @@ func (f *Fleet) dial(sw ident.Switch, id *transport.Identity, home *cert.Member)
 	}
 }
 
-func (f *Fleet) greet(sw ident.Switch, conn, raw net.Conn, home *cert.Member) *front.Pipe {
+func (f *Fleet) open(conn, raw net.Conn, home *cert.Member) *front.Pipe {
 	context.AfterFunc(f.ctx, func() { _ = raw.Close() })
 	pipe := front.NewPipe(conn)
-	f.busy.Go(func() { f.stop(fmt.Errorf("reading from %s: %w", home.Name, f.listen(sw, conn, home.ID))) })
-	pipe.Send(&pb.SwitchMessage{Kind: &pb.SwitchMessage_Hello{Hello: &pb.SwitchHello{Epoch: f.lineage.Roster().Epoch}}})
+	f.busy.Go(func() { f.stop(fmt.Errorf("reading from %s: %w", home.Name, f.listen(conn, home.ID))) })
 	return pipe
 }
 

@@ -23,7 +23,7 @@ func played(t *testing.T) (*Fleet, *viewtest.Net) {
 		}
 		n.Commit(n.Entry(r.raw))
 		f.fates = append(f.fates, fate{due: time.Now()})
-		f.states[r.sw].waiting, f.states[r.sw].chooser = append(f.states[r.sw].waiting, i), AsTheAgent(n.Plan.Roster())
+		f.states[r.sw].waiting = append(f.states[r.sw].waiting, i)
 	}
 	f.check = func(r *pb.SwitchRecord) (Answer, error) { return Proved(n.View.Root(), r) }
 	return f, n

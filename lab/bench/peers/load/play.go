@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/signed/ident"
-	"github.com/cairn-sdn/cairn/internal/switches/reporter"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
 
@@ -41,7 +40,6 @@ type fate struct {
 	due      time.Time
 	wait     time.Duration
 	answered bool
-	offer    reporter.Offer
 	// sentAt is when it was last sent to any home.
 	sentAt time.Time
 }
@@ -60,7 +58,7 @@ func (f *Fleet) Play(s Storm) (o Outcome, err error) {
 		o.Lag = max(o.Lag, now.Sub(due))
 		f.mu.Lock()
 		r := &f.tape.reports[first+i]
-		f.fates = append(f.fates, fate{due: due, offer: reporter.Offer{Seq: r.seq, SignedAt: now}})
+		f.fates = append(f.fates, fate{due: due})
 		f.states[r.sw].waiting = append(f.states[r.sw].waiting, first+i)
 		f.send(r.sw, now)
 		for ; s.GiveUp > 0 && judged <= first+i && now.Sub(f.fates[judged].due) > s.GiveUp; judged++ {
@@ -94,34 +92,38 @@ func (f *Fleet) drain() error {
 	return ErrStuck
 }
 
-// send gives a switch's homes what its Chooser says they should have by now. It is called with the lock held.
+// send gives a switch's homes what they should have by now. It is called with the lock held.
 func (f *Fleet) send(sw ident.Switch, now time.Time) {
 	state := &f.states[sw]
-	state.chooser.AskToMind(func(e reporter.Envelope) { state.home(e.To).pipe.Send(e.Message) })
 	if len(state.waiting) == 0 {
 		return
 	}
-	oldest := &f.fates[state.waiting[0]]
-	state.retry = state.chooser.Pick(now, &oldest.offer, func(ident.Member) reporter.Room { return reporter.RoomForAll }, func(id ident.Member) {
+	oldest, again := &f.fates[state.waiting[0]], retryAfter
+	var order []uint32
+	if f.style.Standbys {
+		order, again = state.order(), max(f.style.Wait, min(now.Sub(oldest.due), retryAfter))
+	}
+	state.retry = oldest.due.Add(f.style.Wait)
+	state.shared = f.style.Standbys || !now.Before(state.retry)
+	for place := range state.homes {
 		for _, i := range state.waiting {
-			if h := state.home(id); i >= h.next {
+			if h := &state.homes[place]; i >= h.next && (state.shared || place == state.first) {
 				h.next = i + 1
-				h.pipe.Send(&pb.SwitchMessage{Kind: &pb.SwitchMessage_Report{Report: f.tape.reports[i].raw}})
-				f.noteSent(&f.fates[i], id, now)
+				h.pipe.Send(&pb.SwitchMessage{Epoch: f.lineage.Roster().Epoch, Reports: [][]byte{f.tape.reports[i].raw}, Order: order})
+				f.noteSent(&f.fates[i], now)
 			}
 		}
-	})
-	if state.shared = state.retry.IsZero(); state.shared {
-		state.retry = oldest.sentAt.Add(retryAfter)
+	}
+	if state.shared {
+		state.retry = oldest.sentAt.Add(again)
 	}
 }
 
-func (f *Fleet) noteSent(fate *fate, to ident.Member, now time.Time) {
+func (f *Fleet) noteSent(fate *fate, now time.Time) {
 	if !fate.sentAt.IsZero() && now.After(fate.sentAt) {
 		f.resent++
 	}
 	fate.sentAt = now
-	fate.offer.Sent(now, to)
 }
 
 // resend sends overdue reports again, until the session ends.
@@ -136,6 +138,9 @@ func (f *Fleet) resend() {
 			if state := &f.states[sw]; !f.fates[i].answered && now.After(state.retry) {
 				for h := 0; state.shared && h < len(state.homes); h++ {
 					state.homes[h].next = 0
+				}
+				if f.style.Standbys {
+					state.first = (state.first + 1) % len(state.homes)
 				}
 				f.send(sw, now)
 			}
