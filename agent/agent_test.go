@@ -31,6 +31,8 @@ type ring struct {
 	boxes    []*box
 	cache    agent.CertificateCache
 	schedule func(turn func())
+	// datagrams is nil if the agents have only streams.
+	datagrams *agent.Datagrams
 	// keepAlive is LightOnly at first, so that a busy machine is not taken for a broken link.
 	keepAlive time.Duration
 }
@@ -116,7 +118,7 @@ func (b *box) start() {
 	t := b.ring.t
 	a, err := agent.New(agent.Config{
 		Key: b.key, Trust: b.trust.Load(), Driver: b, Installer: b.installer, Observer: b, Certificates: &b.ring.cache, Dial: b.dial, Schedule: b.ring.schedule,
-		SaveTrust: func(trust *agent.Trust) error { b.hang(); b.trust.Store(trust); return nil }, KeepAlive: b.ring.keepAlive,
+		SaveTrust: func(trust *agent.Trust) error { b.hang(); b.trust.Store(trust); return nil }, KeepAlive: b.ring.keepAlive, Datagrams: b.ring.datagrams,
 	})
 	if err != nil {
 		t.Fatal(err)

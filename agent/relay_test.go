@@ -37,29 +37,30 @@ func TestSwitchThatReachesNoControllerBootsAndTakesOnlySealedDecisions(t *testin
 	}
 	must.Await(t, "its flows are in the view", func() bool { return r.View().Stream(far).Flows == 100 })
 
-	decide := func(rules, signers int) {
-		change := &pb.RuleChange{Boot: r.View().Position(far).Boot}
-		for i := range rules {
-			change.Set = append(change.Set, flow(i, "+1"))
-		}
-		set, version := decision.NewSet(map[ident.Switch]*pb.RuleChange{far: change}), r.View().Version()
-		seal := decision.Sign(r.Signer(1), 1, version, set.Root())
-		for id := range ident.Member(signers - 1) {
-			seal.Signatures = append(seal.Signatures, decision.Sign(r.Signer(id+2), 1, version, set.Root()).Signatures...)
-		}
-		for _, g := range r.Gateways {
-			g.Decide(far, version, func() *pb.Decision { return set.Prove(far, seal) })
-		}
-	}
 	must.Await(t, "it refuses a decision of two controllers", func() bool {
-		decide(1, 2)
+		r.decide(far, 1, 2)
 		return r.boxes[far].lied.Load()
 	})
 	must.Await(t, "it takes one of three", func() bool {
-		decide(4096, 3)
+		r.decide(far, 4096, 3)
 		return installed.Load() > 0
 	})
 	if got := installed.Load(); got%4096 != 0 {
 		t.Fatalf("it has installed %d flows", got)
+	}
+}
+
+func (r *ring) decide(sw ident.Switch, rules, signers int) {
+	change := &pb.RuleChange{Boot: r.View().Position(sw).Boot}
+	for i := range rules {
+		change.Set = append(change.Set, flow(i, "+1"))
+	}
+	set, version := decision.NewSet(map[ident.Switch]*pb.RuleChange{sw: change}), r.View().Version()
+	seal := decision.Sign(r.Signer(1), 1, version, set.Root())
+	for id := range ident.Member(signers - 1) {
+		seal.Signatures = append(seal.Signatures, decision.Sign(r.Signer(id+2), 1, version, set.Root()).Signatures...)
+	}
+	for _, g := range r.Gateways {
+		g.Decide(sw, version, func() *pb.Decision { return set.Prove(sw, seal) })
 	}
 }
