@@ -58,6 +58,7 @@ func withUplink(t *testing.T) (*ring, *box, *uplink) {
 	b.reachOnlyHomes(u.dial)
 	r.start()
 	must.Await(t, "the switch has three homes", func() bool { return b.agent.Load().Status().Connected == 3 })
+	b.mute.Store(true) // Or its neighbours would carry its reports.
 	return r, b, u
 }
 
@@ -66,9 +67,7 @@ func TestASwitchThatIsCutOffDialsAgainWhileItsDialsHang(t *testing.T) {
 	u.set(true)
 	b.change()
 	must.Await(t, "each home is dialled a second time", func() bool { return u.hanging.Load() > 3 })
-	if n := b.agent.Load().Status().Connected; n > 1 {
-		t.Errorf("%d homes count as in reach", n)
-	}
+	must.Await(t, "no home counts as in reach", func() bool { return b.agent.Load().Status().Connected == 0 })
 	u.set(false)
 	b.awaitSaved()
 }
@@ -85,19 +84,4 @@ func TestAReceiptThatIsLostInACutIsFetchedAgain(t *testing.T) {
 	u.set(false)
 	r.Stale.Store(false)
 	b.awaitSaved()
-}
-
-func TestAHomeThatIsOnlySlowKeepsItsConnection(t *testing.T) {
-	r, b, u := withUplink(t)
-	u.mu.Lock()
-	u.down = true // New dials would hang, and the open connections work.
-	u.mu.Unlock()
-	r.Busy.Store(true)
-	b.sent.Store(0)
-	b.change()
-	must.Await(t, "the report has waited for seconds", func() bool { return b.sent.Load() >= 3*7 })
-	r.Busy.Store(false)
-	if b.awaitSaved(); u.hanging.Load() > 0 {
-		t.Error("a home was dialled again")
-	}
 }

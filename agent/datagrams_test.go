@@ -38,6 +38,16 @@ func (s *socket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
 	return s.UDPConn.WriteToUDPAddrPort(b, to)
 }
 
+// ReadFromUDPAddrPort gives a refusal back the association that was spoilt.
+func (s *socket) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	const refusalSize = 32
+	n, from, err := s.UDPConn.ReadFromUDPAddrPort(b)
+	if n == refusalSize {
+		b[0]--
+	}
+	return n, from, err
+}
+
 func (r *ring) shareSocket(losesEvery int32) *socket {
 	s := &socket{UDPConn: must.Get(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})), nth: losesEvery}
 	r.datagrams = agent.NewDatagrams(s)
@@ -85,6 +95,7 @@ func TestASwitchWithKeysNeedsNoConnectionUntilTheyAreRefused(t *testing.T) {
 	r.start()
 	must.Await(t, "it has its homes' keys", func() bool { return b.agent.Load().Status().Connected == 3 })
 	barred.Store(true)
+	b.mute.Store(true)
 	b.change()
 	b.awaitSaved()
 

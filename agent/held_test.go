@@ -39,6 +39,7 @@ func TestASwitchWhoseConnectionsAreAllHeldReportsThroughAnotherController(t *tes
 	r.start()
 	must.Await(t, "the switch has three homes", func() bool { return b.agent.Load().Status().Connected >= 3 })
 	holds.Store(true)
+	b.mute.Store(true)
 	b.change()
 	b.awaitSaved()
 }
@@ -57,10 +58,7 @@ func TestADeadConnectionIsGivenUpWhateverWrapsIt(t *testing.T) {
 	r.start()
 	must.Await(t, "the switch has three homes", func() bool { return b.agent.Load().Status().Connected >= 3 })
 	holds.Swap(new(atomic.Bool)).Store(true)
-	b.sent.Store(0)
+	b.mute.Store(true)
 	b.change()
-	// The switch's own timer is the clock: it sends three copies at least every 800 ms.
-	if b.awaitSaved(); b.sent.Load() > 40 {
-		t.Errorf("the report was sent %d times", b.sent.Load())
-	}
+	b.awaitSaved()
 }

@@ -103,13 +103,13 @@ func (s *stream) keep(linger time.Duration) {
 func (s *stream) flush() {
 	if s.conn != nil && s.queued != nil && !s.writing {
 		s.writing = true
-		go s.write()
+		go s.write(s.conn)
 	}
 }
 
-func (s *stream) write() {
+func (s *stream) write(conn *tls.Conn) {
 	for frames := s.take(); frames != nil; frames = s.take() {
-		_, _ = s.conn.Write(frames) // The reader meets the failure too, and knows more of it.
+		_, _ = conn.Write(frames) // The reader meets the failure too, and knows more of it.
 	}
 }
 

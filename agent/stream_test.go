@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/net/transport"
+	"github.com/cairn-sdn/cairn/internal/signed/keys"
+	"github.com/cairn-sdn/cairn/lab/kit/must"
+	"github.com/cairn-sdn/cairn/proto/pb"
+)
+
+// The connection is no socket, so the kernel can tell nothing of it.
+func TestAStreamLastsWhileItsProbesAreAnsweredAndTwoSecondsMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		key := keys.Generate[keys.Controller]()
+		server := tls.Server(far, transport.NewIdentity(key).Server(func(transport.Key) error { return nil }))
+		ctx, cancel := context.WithCancelCause(t.Context())
+		s, ended := newStream(cancel), make(chan error, 1)
+		s.keep(homeLinger)
+		go func() {
+			config := transport.NewIdentity(keys.Generate[keys.Switch]()).Client(key.Public().Array())
+			conn := must.Get(s.connect(ctx, func(context.Context, string) (net.Conn, error) { return near, nil }, "", config))
+			ended <- s.read(ctx, conn, func([]byte) {})
+		}()
+		probe := func() {
+			s.send(time.Now(), &pb.SwitchMessage{Probe: &pb.SwitchProbe{Sent: 1}})
+			must.Get(transport.ReadFrame(server, lightMessage))
+		}
+		for range 10 {
+			probe()
+			time.Sleep(time.Second)
+			must.Get(server.Write(transport.AppendMessage(nil, &pb.HomeMessage{Echo: 1})))
+			time.Sleep(time.Minute)
+		}
+		asked := time.Now()
+		probe()
+		if err := <-ended; !errors.Is(err, errMute) || time.Since(asked) != 2*time.Second {
+			t.Errorf("it ended after %v with %v", time.Since(asked), err)
+		}
+	})
+}
