@@ -20,7 +20,7 @@ func TestACarrierGivesOneReceiptAndAgainOnRequest(t *testing.T) {
 	o.wantSubmitted(1)
 	o.wantNothing(0)
 	o.save(1)
-	if m := o.wantReceipt(0, 0); m.Credit != delivery.RestingCredit {
+	if m := o.wantReceipt(0); m.Credit != delivery.RestingCredit {
 		t.Errorf("the credit is %d", m.Credit)
 	}
 	o.run(time.Second)
@@ -29,7 +29,7 @@ func TestACarrierGivesOneReceiptAndAgainOnRequest(t *testing.T) {
 	o.run(tick)
 	o.report(0, 0, 2, 3, self)
 	o.wantSubmitted(0)
-	o.wantReceipt(0, 0)
+	o.wantReceipt(0)
 }
 
 func TestAStaleControllerRefusesButTakesTheReportUpOnceFresh(t *testing.T) {
@@ -51,7 +51,7 @@ func TestAStaleControllerRefusesButTakesTheReportUpOnceFresh(t *testing.T) {
 	o.run(tick)
 	o.wantSubmitted(1) // The other's carrier has only just had its chance.
 	o.save(1)
-	o.wantReceipt(0, 0)
+	o.wantReceipt(0)
 }
 
 func (o *office) show(sw ident.Switch) {
@@ -86,7 +86,7 @@ func TestStandbysTakeUpInTurnWhatNoLaneShows(t *testing.T) {
 	o.run(tick)
 	o.wantSubmitted(3)
 	o.save(3)
-	o.wantReceipt(2, 0)
+	o.wantReceipt(2)
 }
 
 func TestAStandbyTakesUpAWholeBurstOnlyIfItsCarrierHasFailed(t *testing.T) {
@@ -120,7 +120,7 @@ func TestAStandbyGivesTheReceiptThatADeadCarrierMayNotHave(t *testing.T) {
 	o.run(tick)
 	o.wantSubmitted(0)
 	o.wantNothing(0)
-	o.wantReceipt(1, 0)
+	o.wantReceipt(1)
 }
 
 func TestAReportThatFoundNoRoomGetsItsReceiptIfAnotherCarriesIt(t *testing.T) {
@@ -129,7 +129,7 @@ func TestAReportThatFoundNoRoomGetsItsReceiptIfAnotherCarriesIt(t *testing.T) {
 	o.refusals = []replica.Refusal{{Entry: o.submitted[0], Err: replica.ErrBusy}}
 	o.run(tick)
 	o.save(1)
-	o.wantReceipt(0, 0)
+	o.wantReceipt(0)
 }
 
 func TestBadInputIsRecordedAgainstItsSender(t *testing.T) {

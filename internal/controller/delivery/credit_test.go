@@ -60,7 +60,7 @@ func TestTablesTakeTurnsAndLeaveRoomForLinks(t *testing.T) {
 		t.Fatalf("the first turns go to %v", first)
 	}
 	o.report(switches, 0)
-	if o.save(1); o.wantReceipt(switches, 0).Credit != delivery.RestingCredit {
+	if o.save(1); o.wantReceipt(switches).Credit != delivery.RestingCredit {
 		t.Fatal("the tables take the credit of small reports")
 	}
 	// Those switches never send their tables.

@@ -154,11 +154,11 @@ func (o *office) facts(r *pb.SwitchRecord) receipt.Facts {
 	return must.Get(receipt.Verify(c.Header.Root, ident.Switch(r.Switch), r.Scope, r.Proof))
 }
 
-func (o *office) wantReceipt(sw ident.Switch, seq uint64) *pb.HomeMessage {
+func (o *office) wantReceipt(sw ident.Switch) *pb.HomeMessage {
 	o.Helper()
 	m := o.only(sw)
-	if at := o.facts(must.Get(receipt.Unpack(o.Ring.Lineage(), m.Receipt))).Stream.Position; at != (evidence.Position{Boot: 1, Seq: seq}) {
-		o.Fatalf("the receipt is for %v, not for report %d", at, seq)
+	if at := o.facts(must.Get(receipt.Unpack(o.Ring.Lineage(), m.Receipt))).Stream.Position; at != (evidence.Position{Boot: 1}) {
+		o.Fatalf("the receipt is for %v, not for the boot", at)
 	}
 	return m
 }

@@ -93,7 +93,7 @@ func TestASwitchIsToldOfAnotherHoldersBootAndMayContestItsKey(t *testing.T) {
 	for sw := range ident.Switch(2) {
 		o.report(sw, 0)
 		o.save(1)
-		o.wantReceipt(sw, 0)
+		o.wantReceipt(sw)
 		o.send(sw, &pb.SwitchMessage{Holds: &pb.Holdings{Boot: 1}})
 	}
 	// One thief speaks to this controller, and the other only to others.
