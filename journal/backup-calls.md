@@ -1,5 +1,7 @@
 # The home decides when a backup call is let in
 
+**Superseded** for switches by [one-timer](one-timer.md).
+
 A switch needs one honest home, and cannot know which that is. A home can make about 1,200 handshakes a second beside its commits. So a switch that calls one home at a time may wait on a liar,
 and switches that press all three make a backlog three times as long.
 

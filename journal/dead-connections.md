@@ -1,5 +1,7 @@
 # Noticing a dead connection
 
+**Superseded** for switches by [one-timer](one-timer.md).
+
 ## The problem
 
 After a silent cut of 60 s, a switch's change was saved 51 s after the heal. TCP doubles its wait at each retransmission, and the

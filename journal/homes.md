@@ -1,5 +1,7 @@
 # To how many homes does a report go?
 
+**Superseded** for switches by [one-timer](one-timer.md).
+
 One of a switch's f+1 homes is honest, so sending to all of them means that liars cost no time. But
 then a report is three packets out and three receipts back, and on separate machines packets were the
 scarce thing. I built three designs:

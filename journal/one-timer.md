@@ -1,0 +1,50 @@
+# A switch has one timer, and goes by credit
+
+## The problem
+
+A switch kept a TLS session with each of three homes, and sent a report to one of them. A controller's death cost each of its switches a wait and then a handshake. With 120,000 switches and two crashes at each
+burst the p99 was [2.8 to 7.7 s](national-drills.md). To hide that, a home could say seven things and a switch three, a call had one of five errands, and scouts looked for other controllers. No seed could replay any of it.
+
+## What was chosen
+
+Each message says all that its answer depends on, as a relayed poll already did. So there is one pair of messages for datagrams, streams and neighbours, and no hello.
+
+| What the session did | What does it now |
+|---|---|
+| The hello showed the switch's newest certificate, which tells a controller that its disk is old. | A probe names its header, and the controller asks for the rest. The plan's first switches probe every 1.5 s, so there are soon witnesses in a network of any size. |
+| TCP repeated a query or a push. | Whatever waits for an answer asks again. Every message says what the switch holds, so a lost push is made up for at the next. |
+| The kernel noticed a dead connection. | Probes. The agent's shell has no timer to redial by: it dials when the machine has something to send. |
+| Busy, stale, resume, hold and crowded | Credit, in bytes. A count of reports would have let a switch at rest sign 32 KiB of flows ahead of its next link-down. |
+| Silent, stalled, hedges and scouts | Standbys, and the timer |
+
+A boot takes four round trips after its keys: the enrolment, the neighbours' keys beside the first report, the second report, and the survey. A link-up takes one on the link and one to the controllers.
+Its other end asks nothing unless a tag waits there. A boot's survey now goes to the carrier first, where it went to all three homes.
+
+## The first wait
+
+These are from lab/sim's `TestDelivery`, with 90 switches at the national round trips, over three seeds. Each cell has the p99 and the longest wait in ms, and then the datagrams sent for each report.
+
+| First wait | The leader and its successor crash in a burst | 1% loss | Two carriers withhold receipts |
+|---|---|---|---|
+| 160 ms | 332, 429; 3.67 | 179, 290; 3.06 | 221, 276; 3.28 |
+| **240 ms** | 380, 405; 3.96 | 248, 321; 3.04 | 301, 418; 3.35 |
+| 400 ms | 412, 413; 3.11 | 263, 449; 3.02 | 461, 723; 3.36 |
+
+400 ms sends no burst again during a change of leader, but two liars then break the promise. 160 ms looks best here, where CPU is free. A real hurricane's commits take longer than that, so most of it would go twice.
+240 ms is the longest of the three that keeps the promise.
+
+## Wrong guesses
+
+- **Whoever gives the first receipt should be the carrier.** That was the old rule, and I kept it. A standby's receipt for a dead carrier then moved the switch, and a controller that had been down for 3 s had 3 of its 15 switches back.
+  Sending to a dead carrier costs nothing once the standbys know. So only the timer moves a switch, or a standby's word that a carrier which seemed well has dropped a report.
+- **Progress should restart the timer.** A liar that grants one byte of credit then lets a table through at one small report a commit. The timer now runs on while a table has too little credit. The liar then won its
+  place back with each late receipt, and 30,000 flows took 1,080 ms for 80. So a receipt moves nothing while bulk is under way.
+- **Changes can wait for a late receipt.** One waited 135 ms behind a slow commit, met a change of leader, and took 502 ms in all. What waits is now signed with the first retry.
+- **A port's query needs no standby.** With a dead carrier, a tagged link-up took 760 to 800 ms at its other end. The second query now goes to all homes.
+
+## What it costs
+
+- Every small report is sent three times. In an outage a waiting switch sends three datagrams about every 700 ms, where it used to wait for a word from its homes.
+- A carrier that drops reports and is still first with their receipts costs a standby's turn, until the standby says so.
+- A switch that has only streams gives one up after 2 s of silence, so a paused controller now costs it a handshake.
+- Bulk goes to the carrier alone. A link-down that is signed behind it waits for the timer if that carrier dies: 240 ms, and 1 ms more for each KB.
