@@ -246,9 +246,9 @@ func TestDrillThroughCrashes(t *testing.T) {
 	}
 }
 
-func TestDrillEvictsAControllerOverSharedConnections(t *testing.T) {
+func TestDrillEvictsAControllerWhileDatagramsAreLost(t *testing.T) {
 	b := newBench(t, 3, "500,evict,c2")
-	b.judge("drill", "net", "--out", "out", "--controllers", "4", "--shared-connections", "--mirror", "--copies")
+	b.judge("drill", "net", "--out", "out", "--controllers", "4", "--shared-connections", "--loss", "1", "--mirror", "--copies")
 	if r := b.passed("c1", "c3", "c4", "c5"); r.Checked["answers from a mirror"] == 0 || r.Checked["versions told to watchers"] == 0 || r.Checked["linearizable answers"] == 0 {
 		t.Errorf("the answers of the mirror, the copies or the linearizable reads went unchecked: %v", r.Checked)
 	}

@@ -34,8 +34,10 @@ func layoutFlags(flags *pflag.FlagSet, o *runfolder.Options) {
 	flags.IntVar(&o.Controllers, "controllers", defaultControllers, "number of controllers, 4 to 31")
 	flags.IntVar(&o.Cores, "cores", 0, "pin each controller to this many cores of its own")
 	flags.Var(&o.RoundTrips, "rtt", "round trips to add between dc1-dc2, dc1-dc3 and dc2-dc3, such as 10,20,25")
-	flags.IntVar(&o.SwitchesPerProcess, "switches-per-process", 0, "most switches in one process (default: 4,000, or what the limit on open files allows)")
-	flags.BoolVar(&o.SharedConnections, "shared-connections", false, "carry the TLS sessions of a process's switches in one socket to each controller")
+	flags.IntVar(&o.SwitchesPerProcess, "switches-per-process", 0, "most switches in one process (default: 40,000)")
+	flags.Bool("shared-connections", false, "does nothing")
+	flags.Lookup("shared-connections").Hidden = true
+	flags.Float64Var(&o.Loss, "loss", 0, "lose this percentage of the datagrams to and from switches, and repeat and reorder as many")
 	flags.DurationVar(&o.Stagger, "stagger", 0, "boot the switches one process at a time, this long apart (default: all at once)")
 	flags.BoolVar(&o.Copies, "copies", false, "have each site's reader also keep a local copy of the view, and ask linearizable questions")
 	flags.IntVar(&o.ReadRate, "reads", runfolder.AutoReadRate, "verified route questions a second; -1 is two for each switch, up to 2,000")

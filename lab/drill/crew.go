@@ -43,7 +43,7 @@ func (c *crew) startSwitches(f *runfolder.Folder, shares []int, memory int64) er
 	// that each took every core would spend their time looking for work.
 	threads := min(cores, 20, 1+8*cores/max(len(shares), 1))
 	env := []string{fmt.Sprint("GOMEMLIMIT=", memory/int64(max(len(shares), 1)))}
-	if !f.SharedConnections {
+	if !f.Large {
 		// A stack that is shrunk must grow again in the next burst. A very large network needs the memory more.
 		env = append(env, "GODEBUG=gcshrinkstackoff=1")
 	}

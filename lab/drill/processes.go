@@ -25,7 +25,6 @@ import (
 	"github.com/cairn-sdn/cairn/lab/drill/readers"
 	"github.com/cairn-sdn/cairn/lab/drill/recorder"
 	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
-	"github.com/cairn-sdn/cairn/lab/drill/trunk"
 )
 
 // process returns a hidden command that another part of the lab starts as a child. Its record is nil
@@ -52,7 +51,6 @@ func process(use string, role history.Role, name func(args []string) string, run
 
 func controllerProcess() *cobra.Command {
 	var o node.Options
-	var shared bool
 	name := func([]string) string { return filepath.Base(filepath.Dir(o.Config)) }
 	cmd := process("controller", history.Controller, name, func(cmd *cobra.Command, _ []string, record *history.Writer) error {
 		if record != nil {
@@ -62,16 +60,12 @@ func controllerProcess() *cobra.Command {
 			o.Record = record
 			o.Wrap = func(m replica.Machine, self ident.Member) replica.Machine { return recorder.Wrap(m, self, record) }
 		}
-		if shared {
-			o.Adapt = trunk.Adapt
-		}
 		cores.KeepSpareThreads()
 		go memory.Tune(cmd.Context())
 		o.In, o.Out, o.Log = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 		return node.Run(cmd.Context(), o)
 	})
 	o.Flags(cmd.Flags())
-	cmd.Flags().BoolVar(&shared, "shared-connections", false, "expect many switches in each socket")
 	return cmd
 }
 

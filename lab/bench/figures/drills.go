@@ -50,7 +50,7 @@ func atBursts(r round) drill { return drill{gen: "--seconds 120", rounds: []roun
 func large(preset string, seconds int) drill {
 	return drill{
 		gen: fmt.Sprint(preset, " --seconds ", seconds), load: 150 * time.Second,
-		flags: "--shared-connections --switches-per-process 40000", alone: "--patience 5m",
+		alone: "--patience 5m",
 	}
 }
 

@@ -120,7 +120,8 @@ func (d *device) boot(fleetCtx context.Context) {
 	ctx, stop := context.WithCancel(fleetCtx)
 	plugged, unplug := context.WithCancel(ctx)
 	a, err := agent.New(agent.Config{
-		Key: d.key, Trust: f.sites.Lineage(), SaveTrust: f.sites.Follow, Dial: f.dial, Certificates: &f.certificates,
+		Key: d.key, Trust: f.sites.Lineage(), SaveTrust: f.sites.Follow, Certificates: &f.certificates,
+		Dial: f.access.Dial, Datagrams: f.sockets[int(d.id)%len(f.sockets)],
 		Driver: driver{d, plugged.Err}, Installer: driver{d, plugged.Err}, Seals: &f.seals, Schedule: d.schedule, Observer: &observer{device: d},
 		KeepAlive: agent.LightOnly, // A simulated fibre fails only by going dark.
 	})

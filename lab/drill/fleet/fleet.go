@@ -1,5 +1,5 @@
-// Package fleet plays one share of a run's switches. Each runs the public agent, with its own key and
-// its own connections, over a simulated device whose ports and flows follow the schedule, open loop.
+// Package fleet plays one share of a run's switches. Each runs the public agent, with its own keys,
+// over a simulated device whose ports and flows follow the schedule, open loop.
 package fleet
 
 import (
@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-sdn/cairn/agent"
-	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/setup/config"
 	"github.com/cairn-sdn/cairn/internal/setup/install"
 	"github.com/cairn-sdn/cairn/internal/signed/keys"
@@ -21,7 +20,7 @@ import (
 	"github.com/cairn-sdn/cairn/lab/drill/child"
 	"github.com/cairn-sdn/cairn/lab/drill/clock"
 	"github.com/cairn-sdn/cairn/lab/drill/runfolder"
-	"github.com/cairn-sdn/cairn/lab/drill/trunk"
+	"github.com/cairn-sdn/cairn/lab/drill/wan"
 )
 
 // surveyEvery is how often the agents are asked whether they have settled. A process with few of them
@@ -34,6 +33,9 @@ const playEvery = 250 * time.Microsecond
 
 // Ending an agent is work that a dead switch never does, so the agents of many that die together end in turn.
 const burialsPerSecond, burialsAtOnce = 10_000, 20
+
+// The switches share sockets, but enough of them to buffer a burst, and to be spread over each controller's.
+const switchesPerSocket, maxSockets = 500, 32
 
 // heapPerSwitch is about the most that a usual switch adds to the heap, garbage included.
 const heapPerSwitch = 800 << 10
@@ -63,7 +65,8 @@ type Fleet struct {
 	record  *history.Writer
 
 	sites        *runfolder.Sites
-	dial         transport.DialFunc
+	access       wan.Access
+	sockets      []*agent.Datagrams
 	certificates agent.CertificateCache
 	seals        agent.SealCache
 	carried      atomic.Int64
@@ -92,9 +95,7 @@ func New(dir runfolder.Dir, number int, record *history.Writer) (*Fleet, error) 
 	if f.sites, err = dir.Sites(share.RoundTrips); err != nil {
 		return nil, err
 	}
-	if f.dial = f.sites.Dialer(share.Place.Site); share.SharedConnections {
-		f.dial = trunk.Dialer(f.dial)
-	}
+	f.access = wan.Access{Map: f.sites.Map, Site: share.Place.Site, Loss: share.Loss / 100}
 	for i, sw := range share.Switches {
 		key, err := config.ReadKey[keys.Switch](install.SwitchKeyPath(string(dir), sw.Name))
 		if err != nil {
@@ -116,6 +117,15 @@ func (f *Fleet) Run(ctx context.Context, zero <-chan time.Time, tell func(Progre
 	f.turns.start(ctx, len(f.devices))
 	if f.fibres, err = listen(ctx, f.share, func(to runfolder.End, frame []byte) { f.devices[to.Switch].receive(ctx, to.Port, frame) }); err != nil {
 		return fmt.Errorf("share %d: %w", f.share.Number, err)
+	}
+	for range 1 + min(len(f.devices)/switchesPerSocket, maxSockets-1) {
+		socket, err := f.access.Open(ctx)
+		if err != nil {
+			return err
+		}
+		datagrams := agent.NewDatagrams(socket)
+		f.sockets = append(f.sockets, datagrams)
+		go func() { _ = datagrams.Run() }() // The lab's socket fails only by closing.
 	}
 	f.record.Reach(time.Now(), history.Stage_STAGE_STARTED)
 	go f.record.RecordUsage(ctx, f.turns.handOverLags)

@@ -32,8 +32,8 @@ type Folder struct {
 	Dir        Dir `json:"-"`
 	Format     int
 	RoundTrips wan.RoundTrips
-	// SharedConnections says that the switches of a process share one socket to each controller.
-	SharedConnections bool
+	// Large says that the switches' processes must be sparing with memory.
+	Large bool
 	// Cores is as in Options.
 	Cores int
 	// Controllers are the founding ones.

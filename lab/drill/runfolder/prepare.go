@@ -37,10 +37,10 @@ type Options struct {
 	// Cores pins each controller to that many cores of its own, unless it is 0.
 	Cores      int
 	RoundTrips wan.RoundTrips
-	// SwitchesPerProcess is chosen to fit this machine's limits if it is 0.
+	// SwitchesPerProcess is switchesPerProcess if it is 0.
 	SwitchesPerProcess int
-	// SharedConnections is as in Folder.
-	SharedConnections bool
+	// Loss is the percentage of the switches' datagrams that are lost. As many are repeated, and reordered.
+	Loss float64
 	// Stagger is the time between the boots of one process's switches and the next one's.
 	Stagger time.Duration
 	// ReadRate is in questions a second, or AutoReadRate.
@@ -87,7 +87,7 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 	if err := o.check(w); err != nil {
 		return nil, err
 	}
-	f := &Folder{Dir: d, Format: format, Cores: o.Cores, RoundTrips: o.RoundTrips, SharedConnections: o.SharedConnections, Faults: w.Faults, Span: w.Span()}
+	f := &Folder{Dir: d, Format: format, Cores: o.Cores, RoundTrips: o.RoundTrips, Large: len(w.Network.Switches) > switchesPerProcess, Faults: w.Faults, Span: w.Span()}
 	members, err := f.layOut(w, o)
 	if err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func (d Dir) Prepare(w *workload.Workload, o Options) (*Folder, error) {
 		return install.Trial(string(d), cluster)
 	})
 	group.Go(func() error { return save(d.Path(questionsFile), chooseQuestions(w, o)) })
-	group.Go(func() error { return f.writeShares(w, members, o.Stagger) })
+	group.Go(func() error { return f.writeShares(w, members, o) })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
@@ -123,33 +123,29 @@ func (o Options) check(w *workload.Workload) error {
 		return fmt.Errorf("a process cannot have %d switches", o.SwitchesPerProcess)
 	case o.ReadRate < AutoReadRate:
 		return fmt.Errorf("readers cannot ask %d questions a second", o.ReadRate)
+	case !(o.Loss >= 0 && o.Loss <= 30):
+		return fmt.Errorf("a loss of %v%% is not from 0 to 30", o.Loss)
 	case len(o.ControllerHosts)+len(o.SwitchHosts) > 0 && len(o.ControllerHosts) < len(wan.Sites):
 		return fmt.Errorf("the controllers need a host in each of %d sites, and %d are named; a host may be named twice", len(wan.Sites), len(o.ControllerHosts))
 	}
 	return workload.CheckTargets(w.Faults, o.Controllers)
 }
 
+// switchesPerProcess is a site of the national network. Processes that share cores cost far more,
+// as they take them from each other in the middle of holding locks.
+const switchesPerProcess = 40_000
+
 // layOut gives every controller and share its place, and returns the switches of each share.
 func (f *Folder) layOut(w *workload.Workload, o Options) (members [][]int, err error) {
-	limits, homes := readLimits(), (o.Controllers-1)/3+1
-	perProcess := cmp.Or(o.SwitchesPerProcess, min(switchesPerProcess, limits.mostSwitches(homes)))
-	if o.SharedConnections {
-		limits, perProcess = unlimited, cmp.Or(o.SwitchesPerProcess, switchesPerSharingProcess)
-	}
+	perProcess := cmp.Or(o.SwitchesPerProcess, switchesPerProcess)
 	var sites []string
 	for i, switches := range bySite(w.Network) {
 		for _, share := range divide(switches, (len(switches)+perProcess-1)/perProcess) {
-			if len(share) > limits.mostSwitches(homes) {
-				return nil, fmt.Errorf("the limit of %d open files allows %d switches in a process, not %d", limits.files, limits.mostSwitches(homes), len(share))
-			}
 			members, sites = append(members, share), append(sites, wan.Sites[i])
 		}
 	}
 	portsEach := PortsPerController * (1 + workload.Evictions(w.Faults))
 	if len(o.ControllerHosts) == 0 {
-		if err := limits.checkControllers(len(w.Network.Switches), homes, o.Controllers); err != nil {
-			return nil, err
-		}
 		var host string
 		if host, o.Port, err = wan.FreePorts(portsEach*o.Controllers + len(members)); err != nil {
 			return nil, err
@@ -179,15 +175,15 @@ func (f *Folder) layOut(w *workload.Workload, o Options) (members [][]int, err e
 	return members, nil
 }
 
-func (f *Folder) writeShares(w *workload.Workload, members [][]int, stagger time.Duration) error {
+func (f *Folder) writeShares(w *workload.Workload, members [][]int, o Options) error {
 	if err := os.MkdirAll(f.Dir.Path(sharesDir), 0o755); err != nil {
 		return err
 	}
 	shares := make([]*Share, len(f.Shares))
 	for i, place := range f.Shares {
-		shares[i] = &Share{Number: i, Place: place, RoundTrips: f.RoundTrips, SharedConnections: f.SharedConnections, Neighbours: map[int]Place{}}
+		shares[i] = &Share{Number: i, Place: place, RoundTrips: f.RoundTrips, Loss: o.Loss, Neighbours: map[int]Place{}}
 		shares[i].FailOver = len(w.Network.Services) > 0
-		shares[i].BootAfter = time.Duration(i) * stagger
+		shares[i].BootAfter = time.Duration(i) * o.Stagger
 	}
 	deal(w, shares, members)
 	var group errgroup.Group

@@ -13,8 +13,8 @@ type Share struct {
 	Number     int
 	Place      Place
 	RoundTrips wan.RoundTrips
-	// SharedConnections is as in Folder.
-	SharedConnections bool
+	// Loss is as in Options.
+	Loss float64
 	// BootAfter is how long its process waits before it boots the switches.
 	BootAfter time.Duration
 	// Neighbours are the other shares that its links lead to.

@@ -146,7 +146,7 @@ func (c *controller) start(orders []wire.Order, paused bool) {
 func (c *controller) launch(paused bool) (err error) {
 	args := []string{
 		"controller", "--config", c.path(config.ControllerFile), "--rtt", c.s.folder.RoundTrips.String(),
-		"--history", c.s.History, "--profiles", c.s.Profiles, fmt.Sprint("--shared-connections=", c.s.folder.SharedConnections),
+		"--history", c.s.History, "--profiles", c.s.Profiles,
 		fmt.Sprint("--fragile=", workload.Crashes(c.s.folder.Faults)),
 	}
 	for _, order := range c.orders {
