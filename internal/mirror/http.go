@@ -44,7 +44,7 @@ func (m *Mirror) serve(ctx context.Context, l net.Listener, connections int, han
 
 func (m *Mirror) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/"+pbconnect.ViewServiceName+"/", api.New(api.Config{Ring: m.ring, Routers: &m.routers, Anonymous: true, Past: m.past, Barrier: m.follower.Barrier, Status: m.status}))
+	mux.Handle("/"+pbconnect.ViewServiceName+"/", api.New(api.Config{Ring: m.ring, Routers: &m.routers, Census: m.census, Anonymous: true, Past: m.past, Barrier: m.follower.Barrier, Status: m.status}))
 	path, calls := pbconnect.NewMirrorServiceHandler(&service{Mirror: m, watchers: make(limit, maxWatchers), searches: make(limit, maxSearches), listings: make(limit, maxListings)},
 		web.CallOptions(maxRequest))
 	mux.Handle(path, impatiently(calls))

@@ -13,9 +13,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
 	"github.com/cairn-sdn/cairn/internal/mirror/archive"
 	"github.com/cairn-sdn/cairn/internal/net/transport"
 	"github.com/cairn-sdn/cairn/internal/net/web"
+	"github.com/cairn-sdn/cairn/internal/query/census"
 	"github.com/cairn-sdn/cairn/internal/query/follow"
 	"github.com/cairn-sdn/cairn/internal/query/routers"
 	"github.com/cairn-sdn/cairn/internal/query/versions"
@@ -41,6 +43,7 @@ type Mirror struct {
 	log      *slog.Logger
 	ring     *versions.Ring
 	routers  routers.Cache
+	census   *census.Census
 	archive  *archive.Archive // nil unless it is configured
 	follower *follow.Follower
 	metrics  *metrics
@@ -53,7 +56,7 @@ type Mirror struct {
 
 // Open reads the archive, if there is one, and takes the mirror's addresses. The caller must call Run.
 func Open(conf *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
-	m := &Mirror{config: conf, log: log, leapt: make(chan struct{}, 1)}
+	m := &Mirror{config: conf, log: log, census: census.New(new(forwarding.Deriver)), leapt: make(chan struct{}, 1)}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, m.close())
@@ -121,7 +124,8 @@ func (m *Mirror) Run(ctx context.Context) error {
 		m.log.Warn("the view and the tokens cross the network in plain HTTP; put a proxy with TLS in front", "listen", m.Address())
 	}
 	group, running := errgroup.WithContext(ctx)
-	go m.routers.KeepReady(running, m.ring) // It holds nothing that a stop must wait for.
+	go m.routers.KeepReady(running, m.ring) // These hold nothing that a stop must wait for.
+	go m.census.KeepReady(running, m.ring)
 	group.Go(func() error { return m.follower.Run(running) })
 	group.Go(func() error { return m.serve(running, m.listener, m.connections, m.handler()) })
 	if m.monitoring != nil {

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/cairn-sdn/cairn/internal/controller/forwarding"
+	"github.com/cairn-sdn/cairn/internal/process/elapsed"
 	"github.com/cairn-sdn/cairn/internal/query/lookup"
+	"github.com/cairn-sdn/cairn/internal/query/versions"
 	"github.com/cairn-sdn/cairn/internal/state/view"
 	"github.com/cairn-sdn/cairn/proto/pb"
 )
@@ -17,6 +19,8 @@ const (
 	// A census keeps the rounds from their index. So the next waits restFactor times as long as it took, up to maxRest.
 	restFactor = 9
 	maxRest    = time.Second
+
+	followEvery = 200 * time.Millisecond
 )
 
 // Census answers one question at a time.
@@ -27,6 +31,15 @@ type Census struct {
 
 // New returns a Census that reads the deriver's index.
 func New(d *forwarding.Deriver) *Census { return &Census{d, make(chan struct{}, 1)} }
+
+// KeepReady keeps the index near the newest version until ctx ends, for a server that derives no rules.
+func (c *Census) KeepReady(ctx context.Context, ring *versions.Ring) {
+	for elapsed.Pause(ctx, followEvery) {
+		if v := ring.Latest(); v != nil && v.View.Plan().HadServices() {
+			c.deriver.Statuses(v.View, nil)
+		}
+	}
+}
 
 // Take answers a question. The answer is a pure function of that and the version.
 func (c *Census) Take(ctx context.Context, v *view.View, q *pb.ServicesQuestion) (*pb.ServicesInfo, error) {
