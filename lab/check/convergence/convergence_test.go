@@ -47,7 +47,7 @@ func set(at int, sw int, r interface{ Flow() *pb.Flow }) convergence.Report {
 }
 
 func boot(at int, sw int) convergence.Report {
-	r := say(at, sw, viewtest.Set(rule.BypassEnd()))
+	r := say(at, sw, viewtest.Heartbeat())
 	r.Boot = true
 	return r
 }
@@ -99,7 +99,7 @@ func TestBypassesAreFollowed(t *testing.T) {
 	}
 	laid := reports{protect(-1, 0, 3), protect(-1, 1, 3)}
 	for sw := range 4 {
-		laid = append(laid, boot(-9, sw), set(-2, sw, rule.Transit{Ring: ring, Port: "w0"}))
+		laid = append(laid, say(-9, sw, viewtest.Set(rule.BypassEnd())), set(-2, sw, rule.Transit{Ring: ring, Port: "w0"}))
 	}
 	cut, mend := event(10, workload.LinkDown, "s0", "e0"), event(20, workload.LinkUp, "s0", "e0")
 	leftOut := func(why string) string {
@@ -119,6 +119,11 @@ func TestBypassesAreFollowed(t *testing.T) {
 		"a late protection": {
 			events{cut, mend}, reports{protect(5, 1, 2), protect(27, 1, 3)},
 			record{Bypassed: 1, Changes: 2, StormChanges: 1, End: end{Protected: 1, Settled: new(7 * sec)}},
+		},
+		"a far end that has restarted": {
+			events{event(1, workload.SwitchDown, "s2", ""), event(2, workload.SwitchUp, "s2", "")},
+			reports{boot(3, 2), exit(4), set(5, 2, rule.Transit{Ring: ring, Port: "w0"})},
+			record{Waits: waits{2 * sec}, Restarted: waits{3 * sec}, Changes: 2, End: end{Protected: 1, Settled: new(3 * sec)}},
 		},
 		"no route, which is not counted": {
 			events{cut, event(12, workload.LinkDown, "s0", "w0")}, nil, record{Bypassed: 1, End: end{Out: 1, Settled: new(0 * sec)}},

@@ -91,10 +91,10 @@ func (t *tables) prefixSlot(prefix []byte) slot {
 	return slot{ofPrefix, id}
 }
 
-// wipe empties a switch's table.
+// wipe empties a switch's table of rules. The driver's own flow is back when it starts, and is not reported again.
 func (r *replay) wipe(sw int) {
-	for _, e := range r.entries[sw] {
-		if e.action != (action{}) {
+	for at, e := range r.entries[sw] {
+		if e.action != (action{}) && at.kind != ofLastHop {
 			e.action, e.wiped = action{}, r.now
 			r.touch(&e.watchers)
 		}
