@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cairn-sdn/cairn/internal/replica"
+	"github.com/cairn-sdn/cairn/lab/kit/known"
+)
+
+// The home has room for all of it, but its lane takes one window for each commit.
+func TestABurstThatFallsOnOneHomeIsTakenWhole(t *testing.T) {
+	t.Parallel()
+	const switches, each = 1000, 29
+	s := stage(t, Config{Seed: 1, Switches: switches, RoundTrips: National}).boot()
+	s.Nodes[4].Kill()
+	s.Nodes[5].Kill()
+	s.run(promise)
+	home, began := s.Nodes[3], s.Now()
+	for range each {
+		for _, sw := range s.Switches {
+			sw.signed.Seq++
+			report := sw.sign(flowReport(0, 1), sw.signed)
+			s.Oracle.Signed(report)
+			home.Deliver(replica.Submitted{Entry: report})
+		}
+	}
+	s.await("all commit, though none is sent again", 5*time.Second, func() bool {
+		last := s.Switches[switches-1]
+		return home.Status.Pending == 0 && s.Oracle.Top.View.Position(last.ID) == last.signed
+	})
+	known.Bug(t, "promise-4-missed", "the burst's time beyond the promise", s.Now()-began-promise, 800*time.Millisecond)
+}
